@@ -10,6 +10,7 @@ mod platform;
 pub mod process;
 mod punctual;
 mod reach;
+mod read_ahead;
 mod socket;
 mod tls;
 

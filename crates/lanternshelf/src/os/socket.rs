@@ -16,7 +16,10 @@ use tokio::{
 };
 use tokio_rustls::TlsStream;
 
-use super::punctual::{self, Gate};
+use super::{
+    punctual::{self, Gate},
+    read_ahead::ReadAhead,
+};
 
 /// A batch this large takes long enough to make that the server's load would show in it.
 const LARGE_BATCH_BYTES: usize = 64 * 1024;
@@ -44,6 +47,7 @@ pub(super) struct Socket {
     /// A client holds every batch. A server holds only large ones, since it costs a wake-up.
     holds_all: bool,
     gate: Option<Gate>,
+    ahead: ReadAhead,
 }
 
 impl Socket {
@@ -52,7 +56,13 @@ impl Socket {
         tcp.set_nodelay(true)?;
         // Without it a link still works on a clean path, and `server check` says what to do.
         let _ = super::congestion::use_bbr(&tcp);
-        Ok(Self { tcp: Some(tcp), traffic, holds_all: false, gate: None })
+        Ok(Self {
+            tcp: Some(tcp),
+            traffic,
+            holds_all: false,
+            gate: None,
+            ahead: ReadAhead::default(),
+        })
     }
 
     pub(super) fn holding_all(self, holds_all: bool) -> Self {
@@ -70,9 +80,10 @@ impl AsyncRead for Socket {
         cx: &mut Context<'_>,
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let before = buf.filled().len();
-        self.tcp()?.poll_read(cx, buf).map_ok(|()| {
-            self.traffic.received.inc_by((buf.filled().len() - before) as u64);
+        let (before, Self { tcp, ahead, traffic, .. }) = (buf.filled().len(), &mut *self);
+        let tcp = tcp.as_mut().ok_or(io::ErrorKind::NotConnected)?;
+        ahead.poll_read(Pin::new(tcp), cx, buf).map_ok(|()| {
+            traffic.received.inc_by((buf.filled().len() - before) as u64);
         })
     }
 }
