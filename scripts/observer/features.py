@@ -111,6 +111,17 @@ def phase(at: Array, period: int) -> Array:
     return np.asarray((at - centre + period // 2) % period - period // 2)
 
 
+def lateness(at: Array, size: Array, tick: int) -> Array:
+    """How much later each packet is than the one that carried the same byte of the last batch.
+    Counting bytes finds that one however batches are cut up and spread."""
+    sent = np.cumsum(size)
+    if len(at) < 2:
+        return np.zeros(len(at))
+    in_a_tick = np.median(sent - np.interp(at - tick, at, sent, left=0))
+    before = np.searchsorted(sent, sent - size / 2 - in_a_tick)
+    return np.asarray(at - at[before] - tick)
+
+
 def series(link: Link, up: bool, tick: int) -> dict[str, tuple[Array, Array]]:
     """What one end sends, as named (times, values). Relay links may beat twice in a tick."""
     mine = link.up == up
@@ -128,6 +139,9 @@ def series(link: Link, up: bool, tick: int) -> dict[str, tuple[Array, Array]]:
         "jitter": (starts, np.abs((gaps + tick // 4) % (tick // 2) - tick // 4)),
         "phase": (starts, phase(starts, tick // 2)),
         "phase in 1 ms": (starts, phase(starts, 1_000_000)),
+        "packet phase": (at, phase(at, tick // 2)),
+        "packet phase in 1 ms": (at, phase(at, 1_000_000)),
+        "lateness": (at, lateness(at, link.size[data], tick)),
         "batch span": (starts, at[last] - starts),
         "ack delay": (
             link.at[acks][acked >= 0],

@@ -7,6 +7,7 @@ import argparse
 import json
 import sys
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -17,6 +18,7 @@ from sklearn.ensemble import RandomForestClassifier
 from sklearn.linear_model import LogisticRegression
 from sklearn.metrics import roc_auc_score
 from sklearn.model_selection import GroupKFold
+from sklearn.utils.parallel import Parallel, delayed
 
 PRODUCT_AUC_MAX, CONTROL_AUC_MIN = 0.55, 0.9
 RESAMPLES = 400
@@ -77,6 +79,8 @@ def load(paths: list[Path]) -> tuple[dict[tuple[str, str], Windows], list[str]]:
 def held_out_scores(windows: Windows) -> dict[str, Array]:
     models = {
         "logistic": LogisticRegression(C=0.3, max_iter=1000, class_weight="balanced"),
+        # Signs that are faint and spread over many features want a stiffer model.
+        "stiff logistic": LogisticRegression(C=0.003, class_weight="balanced"),
         "forest": RandomForestClassifier(
             150, min_samples_leaf=4, class_weight="balanced", random_state=0
         ),
@@ -105,23 +109,42 @@ def interval(windows: Windows, scores: Array) -> Array:
     return np.asarray(np.percentile(aucs, [2.5, 97.5]))
 
 
-def report(title: str, windows: Windows, names: list[str]) -> Score | None:
-    """Prints the better classifier's result, and the single feature that tells most."""
-    if len(set(windows.run[windows.busy])) < 2:
-        return None
+def runs_told(windows: Windows, scores: Array) -> str:
+    """A patient observer: in how many runs do all the busy windows together outscore the idle?"""
+    leads = [
+        scores[run & windows.busy].mean() - scores[run & ~windows.busy].mean()
+        for run in (windows.run == number for number in set(windows.run))
+        if len(set(windows.busy[run])) == 2
+    ]
+    return f"{sum(lead > 0 for lead in leads)} of {len(leads)}"
+
+
+def judge(windows: Windows, names: list[str]) -> tuple[Score, str]:
+    """The best classifier's result, and a table row with the single feature that tells most."""
     scores = held_out_scores(windows)
     auc, model = max(
         (roc_auc_score(windows.busy, scores[name]), name) for name in scores
     )
     score = Score(float(auc), *interval(windows, scores[model]))
-    lean = windows.features[windows.busy].mean(0) - windows.features[
-        ~windows.busy
-    ].mean(0)
+    busy, idle = windows.features[windows.busy], windows.features[~windows.busy]
+    lean = busy.mean(0) - idle.mean(0)
     top = int(np.abs(lean).argmax())
-    counts = f"{len(set(windows.run))} | {(~windows.busy).sum()} | {windows.busy.sum()}"
-    result = f"{score} | {model} | {names[top]} {lean[top]:+.2f}"
-    print(f"| {title} | {counts} | {result} |", flush=True)
-    return score
+    told = runs_told(windows, scores[model])
+    row = [len(idle), len(busy), score, told, model, f"{names[top]} {lean[top]:+.2f}"]
+    return score, " | ".join(map(str, row))
+
+
+def cases(view: str, windows: Windows, detail: bool) -> Iterator[tuple[str, Windows]]:
+    product = windows.where(~np.isin(windows.setting, ["leaky", "freeze"]))
+    yield "all", product
+    yield "control", windows.where(windows.setting == "leaky")
+    # A relay's neighbours do see it freeze. Only the client's link must hide that.
+    if view.startswith("client link"):
+        yield "frozen couriers", windows.where(windows.setting == "freeze")
+    for setting in sorted(set(product.setting)) * detail:
+        yield setting, product.where(product.setting == setting)
+    for activity in sorted(set(product.activity) - {"idle"}) * detail:
+        yield activity, product.where(np.isin(product.activity, [activity, "idle"]))
 
 
 def main() -> None:
@@ -135,29 +158,24 @@ def main() -> None:
     )
     args = parser.parse_args()
     views, names = load(args.runs)
+    chosen = [
+        (f"{view} | {lane} | {name}", name, case)
+        for (view, lane), windows in sorted(views.items())
+        if view.startswith(args.view)
+        for name, case in cases(view, windows, args.detail)
+        if len(set(case.run[case.busy])) >= 2
+    ]
+    results = Parallel(n_jobs=-1, return_as="generator")(
+        delayed(judge)(case, names) for _, _, case in chosen
+    )
     print(
-        "| View | Lane | Windows of | Runs | Idle | Busy | AUC (95%) | Model | Top feature |"
+        "| View | Lane | Windows of | Idle | Busy | AUC (95%) | Runs told | Model | Top feature |"
     )
     print("|---" * 9 + "|")
     scores: list[tuple[str, str, Score]] = []
-    for (view, lane), windows in sorted(views.items()):
-        if not view.startswith(args.view):
-            continue
-        product = windows.where(~np.isin(windows.setting, ["leaky", "freeze"]))
-        cases = {"all": product, "control": windows.where(windows.setting == "leaky")}
-        # A relay's neighbours do see it freeze. Only the client's link must hide that.
-        if view.startswith("client link"):
-            cases["frozen couriers"] = windows.where(windows.setting == "freeze")
-        for setting in sorted(set(product.setting)) * args.detail:
-            cases[setting] = product.where(product.setting == setting)
-        for activity in sorted(set(product.activity) - {"idle"}) * args.detail:
-            cases[activity] = product.where(
-                np.isin(product.activity, [activity, "idle"])
-            )
-        for name, case in cases.items():
-            title = f"{view} | {lane} | {name}"
-            if score := report(title, case, names):
-                scores.append((title, name, score))
+    for (title, name, _), (score, row) in zip(chosen, results):
+        print(f"| {title} | {row} |", flush=True)
+        scores.append((title, name, score))
     print()
     for title, name, score in scores:
         if not score.passes(name):
