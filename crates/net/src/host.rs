@@ -20,14 +20,19 @@ use crate::identity::{Contact, ServerId};
 
 /// The first byte on every connection.
 pub const PROTOCOL_VERSION: u8 = 1;
+/// Larger than a batch of a reader's link, a warm link or an idle one.
+pub const FAST_BATCH_BYTES: usize = 4096;
 
 /// A private, reliable byte stream whose listening end has proved its identity.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
     /// Hands the stream's wake-ups to the calling task's thread, after a move between pools.
     fn adopt(&mut self) -> io::Result<()>;
 
-    /// Says that the next `bytes` are the batch of `tick`. A real stream may then send them a
-    /// fixed time after it, so that the time they took to make does not show.
+    /// Has a real stream send batches of `from_bytes` or more at random moments after their tick,
+    /// so that the machine's other work does not show in when they leave.
+    fn hold_batches(&mut self, _from_bytes: usize) {}
+
+    /// Says that the next `bytes` are the batch of `tick`.
     fn begin_batch(
         &mut self,
         _tick: Instant,

@@ -58,6 +58,7 @@ async fn dial_and_run(
     let dial = shared.host.dial(&guard.contact, Purpose::ClientLink);
     let mut stream = timeout(DIAL_TIMEOUT, dial).await.map_err(io::Error::from)??;
     stream.write_u8(shared.lane as u8).await?;
+    stream.hold_batches(0);
     let waker = Arc::new(AtomicWaker::new());
     shared.seats.lock().linked(&guard, waker.clone(), Instant::now());
     Err(link::run(stream, &mut GuardLink::new(shared.clone(), guard), &waker).await)

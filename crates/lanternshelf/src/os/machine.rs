@@ -18,7 +18,7 @@ use tokio::{
     sync::watch,
 };
 
-use super::{Traffic, punctual};
+use super::{Traffic, rank};
 
 const SERVER_THREADS_MAX: usize = 4;
 const BLOCKING_THREADS_MAX: usize = 8;
@@ -66,7 +66,7 @@ where
     F: Future<Output = Result<T>>,
 {
     // Threads inherit their rank.
-    punctual::rank_thread(Pool::Work);
+    rank::rank_thread(Pool::Work);
     let mut builder =
         if threads.work > 1 { Builder::new_multi_thread() } else { Builder::new_current_thread() };
     let runtime = builder
@@ -117,7 +117,7 @@ impl Machine {
         thread::Builder::new()
             .name("paced".into())
             .spawn(move || {
-                punctual::rank_thread(Pool::Paced);
+                rank::rank_thread(Pool::Paced);
                 runtime.block_on(running.changed())
             })
             .expect("the system has room for a thread");

@@ -1,18 +1,22 @@
 //! The real world behind [`shelf_net::host::Host`]: threads, sockets, files and processes.
 
+mod alarm;
 pub mod congestion;
 pub mod files;
+mod gate;
+mod intake;
 pub mod logging;
 mod machine;
 mod memory;
 mod naps;
 mod platform;
 pub mod process;
-mod punctual;
+mod rank;
 mod reach;
 mod read_ahead;
 mod socket;
 mod tls;
+mod window;
 
 pub use machine::{Machine, Threads, run};
 pub use reach::Reach;

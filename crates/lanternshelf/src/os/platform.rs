@@ -102,10 +102,9 @@ impl Platform for RealPlatform {
     fn dial(&self, to: &Contact) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
         let connector = TlsConnector::from(Arc::new(tls::dialler(to.id, self.credentials.clone())));
         let (home, address, reach) = (self.home, to.address, self.reach.clone());
-        let (traffic, is_client) = (self.machine.traffic().clone(), self.credentials.is_none());
+        let traffic = self.machine.traffic().clone();
         async move {
             let socket = Socket::new(reach.connect(home, address).await?, traffic)?;
-            let socket = socket.holding_all(is_client);
             let stream = connector.connect(address.ip().into(), socket).await?;
             Ok(Box::new(Secured(stream.into())) as Box<dyn Stream>)
         }

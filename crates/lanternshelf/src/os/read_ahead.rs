@@ -9,7 +9,10 @@ use std::{
 };
 
 use bytes::{Buf, BytesMut};
-use tokio::io::{AsyncRead, ReadBuf};
+use tokio::{
+    io::{AsyncRead, ReadBuf},
+    net::TcpStream,
+};
 use tokio_util::io::poll_read_buf;
 
 const GULP_BYTES: usize = 64 * 1024;
@@ -23,6 +26,16 @@ pub(super) struct ReadAhead {
 }
 
 impl ReadAhead {
+    pub(super) fn is_empty(&self) -> bool {
+        self.unread.is_empty()
+    }
+
+    /// Takes up to `bytes` in one call, without waiting. Returns how many there were.
+    pub(super) fn take(&mut self, tcp: &TcpStream, bytes: usize) -> io::Result<usize> {
+        self.unread.reserve(bytes);
+        tcp.try_read_buf(&mut self.unread)
+    }
+
     pub(super) fn poll_read(
         &mut self,
         source: Pin<&mut impl AsyncRead>,

@@ -8,7 +8,7 @@ use std::{
 };
 
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
-use shelf_net::host::Stream;
+use shelf_net::host::{FAST_BATCH_BYTES, Stream};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
@@ -16,15 +16,7 @@ use tokio::{
 };
 use tokio_rustls::TlsStream;
 
-use super::{
-    punctual::{self, Gate},
-    read_ahead::ReadAhead,
-};
-
-/// A batch this large takes long enough to make that the server's load would show in it.
-const LARGE_BATCH_BYTES: usize = 64 * 1024;
-/// Larger than a reader's batch, which must not miss its guard's next tick.
-const FAST_BATCH_BYTES: usize = 4096;
+use super::{gate::Gate, intake::Intake, read_ahead::ReadAhead, window};
 
 /// Bytes on a process's connections, with TLS framing and without TCP and IP headers.
 #[derive(Clone, Default)]
@@ -44,9 +36,11 @@ pub(super) struct Socket {
     /// Empty only after a failed move.
     tcp: Option<TcpStream>,
     traffic: Traffic,
-    /// A client holds every batch. A server holds only large ones, since it costs a wake-up.
-    holds_all: bool,
+    /// Batches of this size or more are held. That costs wake-ups, so most links hold none.
+    held_from_bytes: usize,
     gate: Option<Gate>,
+    /// Set while the link's batches are held and large.
+    intake: Option<Intake>,
     ahead: ReadAhead,
 }
 
@@ -56,17 +50,23 @@ impl Socket {
         tcp.set_nodelay(true)?;
         // Without it a link still works on a clean path, and `server check` says what to do.
         let _ = super::congestion::use_bbr(&tcp);
-        Ok(Self {
-            tcp: Some(tcp),
-            traffic,
-            holds_all: false,
-            gate: None,
-            ahead: ReadAhead::default(),
-        })
+        let (tcp, ahead) = (Some(tcp), ReadAhead::default());
+        Ok(Self { tcp, traffic, held_from_bytes: usize::MAX, gate: None, intake: None, ahead })
     }
 
-    pub(super) fn holding_all(self, holds_all: bool) -> Self {
-        Self { holds_all, ..self }
+    fn hold(&mut self, tick: Instant, interval: Duration, bytes: usize) -> io::Result<()> {
+        let tcp = self.tcp.as_ref().ok_or(io::ErrorKind::NotConnected)?;
+        let is_held = bytes >= self.held_from_bytes;
+        match (self.intake.take(), is_held && bytes >= FAST_BATCH_BYTES) {
+            (None, true) => self.intake = Some(Intake::new(tcp)?),
+            (Some(_), false) => window::open(tcp),
+            (intake, _) => self.intake = intake,
+        }
+        if is_held {
+            let gate = self.gate.take().map_or_else(Gate::new, Ok)?;
+            self.gate.insert(gate).plan(tick, interval, bytes);
+        }
+        Ok(())
     }
 
     fn tcp(&mut self) -> io::Result<Pin<&mut TcpStream>> {
@@ -80,8 +80,13 @@ impl AsyncRead for Socket {
         cx: &mut Context<'_>,
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let (before, Self { tcp, ahead, traffic, .. }) = (buf.filled().len(), &mut *self);
+        let (before, Self { tcp, ahead, traffic, intake, .. }) = (buf.filled().len(), &mut *self);
         let tcp = tcp.as_mut().ok_or(io::ErrorKind::NotConnected)?;
+        if let Some(intake) = intake
+            && ahead.is_empty()
+        {
+            ready!(intake.poll_take(cx, tcp, ahead))?;
+        }
         ahead.poll_read(Pin::new(tcp), cx, buf).map_ok(|()| {
             traffic.received.inc_by((buf.filled().len() - before) as u64);
         })
@@ -102,11 +107,18 @@ impl AsyncWrite for Socket {
         cx: &mut Context<'_>,
         bufs: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        if let Some(gate) = &mut self.gate {
-            ready!(gate.poll_open(cx))?;
-        }
-        self.tcp()?.poll_write_vectored(cx, bufs).map_ok(|written| {
-            self.traffic.sent.inc_by(written as u64);
+        let Self { tcp, traffic, gate, intake, .. } = &mut *self;
+        let tcp = tcp.as_mut().ok_or(io::ErrorKind::NotConnected)?;
+        let mut write = |cx: &mut Context<'_>, bufs: &[IoSlice<'_>]| {
+            let mut write = |tcp: &mut TcpStream| Pin::new(tcp).poll_write_vectored(cx, bufs);
+            if intake.is_some() { window::while_open(tcp, write) } else { write(tcp) }
+        };
+        let written = match gate {
+            Some(gate) => gate.poll_write(cx, bufs, write),
+            None => write(cx, bufs),
+        };
+        written.map_ok(|written| {
+            traffic.sent.inc_by(written as u64);
             written
         })
     }
@@ -135,24 +147,17 @@ impl Stream for Secured {
         Ok(())
     }
 
+    fn hold_batches(&mut self, from_bytes: usize) {
+        self.0.get_mut().0.held_from_bytes = from_bytes;
+        // A batch is encrypted whole while it is held.
+        match &mut self.0 {
+            TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(None),
+            TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(None),
+        }
+    }
+
     fn begin_batch(&mut self, tick: Instant, interval: Duration, bytes: usize) -> io::Result<()> {
-        let socket = self.0.get_ref().0;
-        if !socket.holds_all && bytes < LARGE_BATCH_BYTES {
-            return Ok(());
-        }
-        // A batch that is still held at the next tick would cost that tick its own.
-        let wide = punctual::WIDE_JITTER.min(interval * 35 / 100);
-        let jitter = if bytes >= FAST_BATCH_BYTES { wide } else { punctual::JITTER };
-        if socket.gate.is_none() {
-            socket.tcp.iter().for_each(punctual::open_window);
-            // A batch is encrypted whole while it is held, and leaves in one write.
-            match &mut self.0 {
-                TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(None),
-                TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(None),
-            }
-            self.0.get_mut().0.gate = Some(Gate::new()?);
-        }
-        self.0.get_mut().0.gate.as_mut().map_or(Ok(()), |gate| gate.close(tick, jitter))
+        self.0.get_mut().0.hold(tick, interval, bytes)
     }
 }
 

@@ -86,6 +86,8 @@ pub async fn run<E: Endpoint>(
             let heard = std::mem::take(&mut wire.heard);
             silence = if heard { Duration::ZERO } else { silence + awake };
             endpoint.handle_tick(now, silence)?;
+            // After a late wake-up, the last batch may only be waiting for us.
+            wire.write(cx)?;
             if wire.written.is_none() {
                 endpoint.fill(now, &mut wire.batch);
                 wire.stream.begin_batch(timer.deadline(), endpoint.interval(), wire.batch.len())?;

@@ -19,7 +19,7 @@ use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use shelf_net::{
-    host::{Pool, Purpose, Stream},
+    host::{FAST_BATCH_BYTES, Pool, Purpose, Stream},
     identity::{Contact, ServerId},
     lane::Lane,
     link,
@@ -39,6 +39,10 @@ use crate::Node;
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 const LANE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The slowest lanes on which one circuit makes enough work to show in a link's timing: on a
+/// client's link, and between relays. Holding the rest would only cost time.
+const GUARDS_HOLD_FROM: Lane = Lane::Desk;
+const RELAYS_HOLD_FROM: Lane = Lane::Newsroom;
 
 pub struct Relay {
     node: Arc<Node>,
@@ -64,6 +68,7 @@ impl Relay {
         self.node.host.spawn(Pool::Paced, async move {
             let _place = place;
             let Ok(lane) = read_lane(&mut stream).await else { return };
+            hold_from(GUARDS_HOLD_FROM, lane, &mut *stream);
             let port = Port::new(lane);
             link::run(stream, &mut ClientLink::new(relay, port.clone()), &AtomicWaker::new()).await;
             port.close();
@@ -80,6 +85,7 @@ impl Relay {
         self.node.host.spawn(Pool::Paced, async move {
             let _place = place;
             let Ok(lane) = read_lane(&mut stream).await else { return };
+            hold_from(RELAYS_HOLD_FROM, lane, &mut *stream);
             let node = relay.node.clone();
             if relay.house() == Some(House::Courier) {
                 let (mut end, waker) = (CourierLink::new(relay, lane), AtomicWaker::new());
@@ -118,6 +124,7 @@ impl Relay {
         let dial = async {
             let mut stream = self.node.host.dial(&contact, Purpose::RelayLink).await?;
             stream.write_u8(port.lane as u8).await?;
+            hold_from(RELAYS_HOLD_FROM, port.lane, &mut *stream);
             io::Result::Ok(stream)
         };
         if let Ok(Ok(stream)) = timeout(DIAL_TIMEOUT, dial).await {
@@ -134,4 +141,10 @@ async fn read_lane(stream: &mut Box<dyn Stream>) -> io::Result<Lane> {
     stream.adopt()?;
     let byte = timeout(LANE_TIMEOUT, stream.read_u8()).await??;
     Lane::from_byte(byte).ok_or(io::ErrorKind::InvalidData.into())
+}
+
+fn hold_from(slowest: Lane, lane: Lane, stream: &mut dyn Stream) {
+    if lane >= slowest {
+        stream.hold_batches(FAST_BATCH_BYTES);
+    }
 }

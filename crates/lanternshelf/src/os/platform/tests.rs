@@ -1,7 +1,11 @@
-use shelf_net::{host::Purpose, identity::ServerId};
+use shelf_net::{
+    host::{FAST_BATCH_BYTES, Purpose},
+    identity::ServerId,
+};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     sync::oneshot,
+    time::Instant,
 };
 
 use super::*;
@@ -57,6 +61,33 @@ fn a_write_costs_its_length_and_one_record() {
             stream.write_all(&batch).await.unwrap();
             assert_eq!(machine.traffic().sent.get() - before, 3000 + 22);
         }
+    });
+}
+
+#[test]
+fn held_batches_cross_whole_while_their_size_changes_and_the_end_is_seen() {
+    on_a_server(|machine, server, contact| async move {
+        let near = machine.client_host(local()).dial(&contact, Purpose::Calls).await.unwrap();
+        let mut far = server.accept().await.unwrap();
+        far.purpose().await.unwrap();
+        let interval = Duration::from_millis(40);
+        let exchange = async |mut stream: Box<dyn Stream>, from_bytes| {
+            stream.hold_batches(from_bytes);
+            for bytes in [320, 346_038, 27_117, 1, 519_012, 346_038] {
+                let batch: Vec<u8> = (0..bytes).map(|n| (n % 251) as u8).collect();
+                let mut received = vec![0; bytes];
+                stream.begin_batch(Instant::now(), interval, bytes).unwrap();
+                let (mut reader, mut writer) = tokio::io::split(&mut stream);
+                let write = async { writer.write_all(&batch).await.and(writer.flush().await) };
+                tokio::try_join!(write, reader.read_exact(&mut received)).unwrap();
+                assert!(received == batch, "{bytes}");
+            }
+            stream
+        };
+        let (near, mut far) =
+            tokio::join!(exchange(near, 0), exchange(far.stream, FAST_BATCH_BYTES));
+        drop(near);
+        assert_eq!(far.read_u8().await.unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
     });
 }
 
