@@ -152,7 +152,8 @@ def storm() -> None:
             report_healing(net, "since the first loss", start, P4_SECONDS)
             readers = json.loads(bench.communicate()[0])
         totals, lost = net.totals() + gone - before, gone["holder_blocks"]
-        written = totals["holder_repaired_blocks"]
+        handed_over = COLUMNS * totals["holder_handed_over_stripes"]
+        written = totals["holder_repaired_blocks"] - handed_over
         report(
             f"{written} blocks written for {lost} copies lost: {written / lost:.3f} times; "
             f"{totals['repair_blocks_sent']} sent by repair, "

@@ -143,6 +143,17 @@ class Network:
         client = self.client("newsroom")
         self.documents += in_parallel(client.publish, sizes)
         run("client", "stop", "--home", client.home)
+        self.await_handover()
+
+    def await_handover(self) -> None:
+        """Waits until the guards have their copies, and the stand-ins have shed theirs."""
+        quiet = 0
+        # The gauges are up to a second behind.
+        while quiet < 2:
+            time.sleep(1)
+            totals = self.totals()
+            is_busy = totals["holder_hidden_blocks"] + totals["repair_unsettled_segments"]
+            quiet = 0 if is_busy else quiet + 1
 
     def restart_all(self, *options: object) -> None:
         run("testnet", "down", "--dir", self.dir)

@@ -4,7 +4,9 @@ use std::fmt;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shelf_format::{StripeName, pass::Stamp};
+use shelf_format::{Pass, StripeName, pass::Stamp};
+
+use crate::handover::Turn;
 
 /// The most stripes that one [`Errand::Read`] combines: a stack.
 pub const READ_STRIPES_MAX: usize = 3;
@@ -21,11 +23,14 @@ pub enum Errand {
     /// Writes `Stripe::padded(used, filler)` to the middle and courier houses.
     /// Answer: `StripeReceipts` for `nonce`.
     Store { name: StripeName, stamp: Stamp, filler: [u8; 32], nonce: [u8; 16], used: Bytes },
-    /// Has all three houses vouch for a stripe, after writing whatever is missing.
+    /// Has all three houses vouch for a stripe, after writing whatever is missing. Guards see when.
     /// Answer: `StripeReceipts` for `nonce`.
-    Seal { name: StripeName, nonce: [u8; 16] },
+    Place { name: StripeName, nonce: [u8; 16] },
     /// Answer: a `Vec<u8>` of the copies seen of each column. Guards are not asked (R10).
     Check { name: StripeName },
+    /// Has three operators outside the guards' house vouch for a stripe, after writing whatever is
+    /// missing. Guards hear of it at `turn`. Answer: `StripeReceipts` for `nonce`.
+    Seal { name: StripeName, nonce: [u8; 16], turn: Turn, permit: Stamp },
 }
 
 /// Why a courier did not run an errand.
@@ -43,22 +48,34 @@ pub enum Refusal {
     Unreachable,
     #[error("a courier could not make sense of the request")]
     Malformed,
+    #[error("the network's disks are full until the next handover")]
+    Lent,
 }
 
 /// Raw bytes for a read; for the other errands, `wire::encode` of the type that each names.
 pub type Answer = Result<Bytes, Refusal>;
 
 impl Errand {
+    pub fn seal(name: StripeName, nonce: [u8; 16], turn: Turn, pass: &Pass) -> Self {
+        Self::Seal { name, nonce, turn, permit: pass.stamp(&permit_subject(&name, &nonce)) }
+    }
+
     /// All that may be logged or counted about an errand (R15).
     pub fn kind(&self) -> &'static str {
         match self {
             Self::Read { .. } => "read",
             Self::Pick { .. } => "pick",
             Self::Store { .. } => "store",
+            Self::Place { .. } => "place",
             Self::Seal { .. } => "seal",
             Self::Check { .. } => "check",
         }
     }
+}
+
+/// What a seal's permit is a stamp on. A seal borrows room, and every holder knows a stripe's own stamp.
+pub fn permit_subject(name: &StripeName, nonce: &[u8; 16]) -> StripeName {
+    StripeName(blake3::derive_key("lanternshelf 1 seal permit", &[&name.0[..], nonce].concat()))
 }
 
 impl fmt::Debug for Errand {
@@ -69,8 +86,6 @@ impl fmt::Debug for Errand {
 
 #[cfg(test)]
 mod tests {
-    use shelf_format::Pass;
-
     use super::*;
     use crate::wire::encode;
 
@@ -86,13 +101,15 @@ mod tests {
         let store = Errand::Store { name, stamp, filler, nonce, used: "ab".into() };
         let fields = [&[2][..], &name.0, &encode(&stamp), &filler, &nonce, b"\x02ab"];
         assert_eq!(encode(&store), fields.concat());
-        assert_eq!(encode(&Errand::Seal { name, nonce }), [&[3][..], &name.0, &nonce].concat());
+        assert_eq!(encode(&Errand::Place { name, nonce }), [&[3][..], &name.0, &nonce].concat());
         assert_eq!(encode(&Errand::Check { name }), [&[4][..], &name.0].concat());
+        let seal = Errand::Seal { name, nonce, turn: Turn::Odd, permit: stamp };
+        assert_eq!(encode(&seal), [&[5][..], &name.0, &nonce, &[1], &encode(&stamp)].concat());
 
         use Refusal::*;
         assert_eq!(
-            encode(&[NotFound, Busy, Full, BadPass, Unreachable, Malformed]),
-            [0, 1, 2, 3, 4, 5]
+            encode(&[NotFound, Busy, Full, BadPass, Unreachable, Malformed, Lent]),
+            [0, 1, 2, 3, 4, 5, 6]
         );
     }
 }

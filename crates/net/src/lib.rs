@@ -2,6 +2,7 @@
 
 pub mod circuit;
 pub mod errand;
+pub mod handover;
 pub mod host;
 pub mod identity;
 pub mod lane;

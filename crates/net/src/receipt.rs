@@ -27,7 +27,7 @@ pub struct Receipt {
 /// How far a publish has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
-    /// Uploaded, and not yet at the guards.
+    /// Uploaded, with two copies.
     Staged,
     /// Saved.
     Sealed,

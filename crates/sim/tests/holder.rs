@@ -17,7 +17,7 @@ use shelf_server::{
     control::{Inspect, Retire},
     holder::{
         DiskState,
-        calls::{Claim, Claimed, Confirm, Get, Offer, Put, PutRefusal, Reason},
+        calls::{Claim, Claimed, Confirm, Get, Offer, Put, PutRefusal, Reason, Sealing},
     },
 };
 use shelf_sim::{Cluster, Plan, World, cluster::SimServer};
@@ -26,7 +26,7 @@ use tokio::time::{Instant, sleep};
 const NONCE: Nonce = [7; 16];
 const PATIENCE: Duration = Duration::from_secs(30);
 
-/// Calls one holder in the name of the cluster's first server.
+/// Calls one holder in the name of the cluster's first middle.
 struct Caller {
     cluster: Cluster,
     peers: Peers,
@@ -36,7 +36,7 @@ struct Caller {
 impl Caller {
     fn new(world: &World, plan: Plan) -> Self {
         let cluster = Cluster::start(world, Plan { seed_stripes: 0, ..plan });
-        let peers = peers_as(world, cluster.servers[0].id());
+        let peers = peers_as(world, cluster.servers[1].id());
         let holder = cluster.house(House::Courier).next().unwrap().clone();
         Self { cluster, peers, holder }
     }
@@ -57,8 +57,8 @@ impl Caller {
         self.call(Put { block: block.clone().into_inner(), reason, nonce: NONCE }).await
     }
 
-    async fn confirm(&self, address: BlockAddress, seal: bool) -> bool {
-        let receipt = self.call(Confirm { address, nonce: NONCE, seal }).await;
+    async fn confirm(&self, address: BlockAddress, sealing: Sealing) -> bool {
+        let receipt = self.call(Confirm { address, nonce: NONCE, sealing }).await;
         receipt.is_some_and(|receipt| receipt.holds(&address, &NONCE))
     }
 }
@@ -101,7 +101,7 @@ fn publishes_leave_room_for_repair_and_writes_share_flushes() {
     World::run(1, async |world| {
         let caller = Caller::new(&world, Plan { slots: 50, ..Plan::default() });
         caller.holder.machine.set_job_time(Duration::from_millis(20));
-        for (reason, room) in [(Reason::Stage, 40), (Reason::Seal, 0), (Reason::Repair, 10)] {
+        for (reason, room) in [(Reason::Stage, 40), (Reason::Place, 0), (Reason::Repair, 10)] {
             let blocks: Vec<_> = (0..60).map(|_| caller.block()).collect();
             let outcomes = join_all(blocks.iter().map(|block| caller.put(block, reason))).await;
             assert_eq!(outcomes.iter().flatten().count(), room);
@@ -122,7 +122,7 @@ fn no_write_gets_in_without_a_pass() {
         let stripe = caller.stripe();
         let own_pass = column(&stripe, 0, &Pass::from_seed([1; 32]));
         let borrowed_stamp = stripe.block(0, caller.block().stamp);
-        for reason in [Reason::Stage, Reason::Seal, Reason::Repair] {
+        for reason in [Reason::Stage, Reason::Place, Reason::Repair] {
             assert_eq!(caller.put(&own_pass, reason).await, Err(PutRefusal::BadPass));
             assert_eq!(caller.put(&borrowed_stamp, reason).await, Err(PutRefusal::BadPass));
             let block = shelf_format::Block {
@@ -205,7 +205,7 @@ fn a_stripe_is_offered_only_once_sealed_and_cannot_be_staged_again() {
         let offer = || caller.call(Offer { count: 2, fresh: true });
         caller.put(&block, Reason::Stage).await.unwrap();
         assert!(offer().await.is_empty());
-        assert!(caller.confirm(block.address, true).await);
+        assert!(caller.confirm(block.address, Sealing::Now).await);
         assert_eq!(offer().await, [(block.address.stripe, true)]);
         caller.put(&block, Reason::Stage).await.unwrap();
         assert_eq!(offer().await, [(block.address.stripe, false)]);
@@ -231,7 +231,7 @@ fn a_bad_disk_earns_no_receipt_and_raises_the_alarm() {
         assert_eq!(disk_state(), DiskState::Good);
 
         caller.holder.disk.rot(200);
-        assert!(!caller.confirm(old.address, false).await);
+        assert!(!caller.confirm(old.address, Sealing::No).await);
         assert_eq!(disk_state(), DiskState::LosingBlocks);
     });
 }
@@ -245,12 +245,12 @@ fn strangers_get_no_answer_and_peers_get_no_control() {
         let stranger = peers_as(&world, ServerId::of(&Identity::from_seed([1; 32])));
         assert!(stranger.call(holder, &Get { address: block.address }, PATIENCE).await.is_err());
         assert_eq!(caller.peers.call(holder, &Retire, PATIENCE).await, Err(CallError::Unsupported));
-        assert!(caller.confirm(block.address, false).await);
+        assert!(caller.confirm(block.address, Sealing::No).await);
 
         let owner = peers_as(&world, holder.id);
         owner.call(holder, &Retire, PATIENCE).await.unwrap();
         assert!(owner.call(holder, &Inspect, PATIENCE).await.unwrap().0.retiring);
-        assert!(!caller.confirm(block.address, false).await, "nobody may count on its copy");
+        assert!(!caller.confirm(block.address, Sealing::No).await, "nobody may count on its copy");
         assert_eq!(caller.put(&caller.block(), Reason::Repair).await, Err(PutRefusal::Full));
     });
 }
@@ -261,7 +261,7 @@ fn replies_stay_within_the_bandwidth_limit() {
         let limits = Limits { bandwidth: Some(2_500_000), ..Limits::default() };
         let caller = Caller::new(&world, Plan { limits, ..Plan::default() });
         let block = caller.block();
-        caller.put(&block, Reason::Stage).await.unwrap();
+        caller.put(&block, Reason::Place).await.unwrap();
         let callers =
             caller.cluster.servers[3..7].iter().map(|server| peers_as(&world, server.id()));
         let callers: Vec<_> = callers.collect();
@@ -283,7 +283,7 @@ fn callers_that_hang_up_leave_no_debt_of_bandwidth() {
         let limits = Limits { bandwidth: Some(250_000), ..Limits::default() };
         let caller = Caller::new(&world, Plan { limits, ..Plan::default() });
         let block = caller.block();
-        caller.put(&block, Reason::Stage).await.unwrap();
+        caller.put(&block, Reason::Place).await.unwrap();
         let (holder, get) = (&caller.holder.member.contact, Get { address: block.address });
         for _ in 0..100 {
             let impatient = peers_as(&world, caller.cluster.servers[3].id());

@@ -31,7 +31,9 @@ fn a_seed_replays_exactly() {
 #[test]
 fn each_checker_catches_its_planted_bug() {
     let calm = |story: Story, bug| {
-        let plan = Plan { slots: story.fleet_slots() / 12, ..Plan::default() };
+        // More than the story uses as randomizers, whose fourth copies would make up for a loss.
+        let seed_stripes = if story == Story::Raids { 12 } else { 4 };
+        let plan = Plan { slots: story.fleet_slots() / 12, seed_stripes, ..Plan::default() };
         Scenario { seed: 1, story, plan, weather: Conditions::default(), bug }.run().violations
     };
     assert_eq!([calm(Story::Raids, None), calm(Story::Flood, None)], [[], []]);

@@ -13,6 +13,7 @@ struct Counts {
     done: u64,
     total: Option<u64>,
     sealing: bool,
+    shown_to_guards: bool,
 }
 
 impl Progress {
@@ -29,6 +30,15 @@ impl Progress {
     /// Whether a publish has uploaded everything, and is collecting the final receipts.
     pub fn sealing(&self) -> bool {
         self.0.lock().sealing
+    }
+
+    /// Whether a publish had to call on the guards, because the other servers were full or too few.
+    pub fn shown_to_guards(&self) -> bool {
+        self.0.lock().shown_to_guards
+    }
+
+    pub(super) fn note_shown_to_guards(&self) {
+        self.0.lock().shown_to_guards = true;
     }
 
     pub(super) fn advance(&self, bytes: u64) {

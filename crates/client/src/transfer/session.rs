@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use shelf_net::{
     errand::{Errand, Refusal},
+    handover::HANDOVER_TIME,
     host::Host,
     identity::ServerId,
     wire,
@@ -71,9 +72,10 @@ pub(super) struct Tries<'a> {
     started: Instant,
     failures: u32,
     failures_max: u32,
-    /// Refusals in a row that said "full" or "bad pass".
+    /// Final refusals in a row.
     verdicts: u32,
-    takes_verdicts: bool,
+    /// Set for a step that adds data. Room that is still lent after this was lent again.
+    wait_for_room: Option<Duration>,
     /// The couriers of the latest failure.
     avoid: Vec<ServerId>,
 }
@@ -144,7 +146,13 @@ impl Session {
 
     /// For a step that adds data, which the network may refuse for good.
     pub(super) fn tries_to_write(&self) -> Tries<'_> {
-        Tries { takes_verdicts: true, ..self.tries() }
+        let wait = self.carrier.directory().network().grace + HANDOVER_TIME;
+        Tries { wait_for_room: Some(wait), ..self.tries() }
+    }
+
+    /// A seal does not wait for lent room, since it may be the borrower itself.
+    pub(super) fn tries_to_seal(&self) -> Tries<'_> {
+        Tries { wait_for_room: Some(Duration::ZERO), ..self.tries() }
     }
 
     pub(super) fn tries_up_to(&self, failures_max: u32) -> Tries<'_> {
@@ -154,7 +162,7 @@ impl Session {
             failures: 0,
             failures_max,
             verdicts: 0,
-            takes_verdicts: false,
+            wait_for_room: None,
             avoid: Vec::new(),
         }
     }
@@ -238,8 +246,11 @@ impl Tries<'_> {
         let since = self.started.max(*self.session.last_success.lock());
         let hopeless = self.failures >= TRIES_MIN && since.elapsed() >= PATIENCE;
         // Waiting does not mend these, but one courier's word is not enough.
-        let verdict = self.takes_verdicts
-            && matches!(trouble, Trouble::Refused(Refusal::BadPass | Refusal::Full));
+        let verdict = self.wait_for_room.is_some_and(|wait| match trouble {
+            Trouble::Refused(Refusal::BadPass | Refusal::Full) => true,
+            Trouble::Refused(Refusal::Lent) => self.started.elapsed() >= wait,
+            _ => false,
+        });
         self.verdicts = if verdict { self.verdicts + 1 } else { 0 };
         if hopeless || self.verdicts >= TRIES_MIN || self.failures >= self.failures_max {
             return Err(trouble);

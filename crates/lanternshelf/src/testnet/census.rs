@@ -8,7 +8,7 @@ use serde::Serialize;
 use shelf_format::{BlockAddress, COLUMNS, DATA_COLUMNS, StripeName};
 use shelf_net::roster::House;
 
-use super::{Testnet, in_parallel};
+use super::{Testnet, in_parallel, plan::Node};
 use crate::volunteer::Folder;
 
 #[derive(Debug, Default, PartialEq, Eq, Serialize)]
@@ -34,14 +34,19 @@ impl Testnet {
         let running: Vec<_> =
             self.plan.server_nodes().filter(|node| self.pid(*node).is_some()).collect();
         let copies = Mutex::new(Copies::default());
-        in_parallel(&running, |node| {
+        let scan = |node: &Node| {
             let mut held = Vec::new();
             Folder::new(self.folder(*node))
                 .scan(|_, block| held.push(block.address))
                 .with_context(|| format!("cannot read the disk of {node}"))?;
             copies.lock().add_server(held);
             Ok(())
-        })?;
+        };
+        // Guards last, or a copy that is handed over meanwhile could be missed at both ends.
+        let is_guard = |node: &&Node| matches!(node, Node::Server(index) if index % 3 == 0);
+        let (guards, others): (Vec<_>, Vec<_>) = running.iter().partition(is_guard);
+        in_parallel(&others, scan)?;
+        in_parallel(&guards, scan)?;
         Ok(Census { servers_running: running.len(), ..copies.into_inner().census() })
     }
 }

@@ -15,6 +15,8 @@ pub enum Mark {
     Cheat,
     /// Refused a block for lack of room. Sending it more would only waste bandwidth.
     Full,
+    /// Full, but it expects room at a handover.
+    Lent,
 }
 
 #[derive(Default)]
@@ -24,7 +26,7 @@ impl Marks {
     pub fn set(&self, id: ServerId, mark: Mark) {
         let lasts = match mark {
             Mark::Cheat => Duration::from_secs(300),
-            Mark::Full => Duration::from_secs(3),
+            Mark::Full | Mark::Lent => Duration::from_secs(3),
         };
         let now = Instant::now();
         let mut marks = self.0.lock();

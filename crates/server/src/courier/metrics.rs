@@ -48,7 +48,7 @@ impl Metrics {
             Ok(_) => "done",
             Err(Refusal::NotFound) => "not_found",
             Err(Refusal::Busy) => "busy",
-            Err(Refusal::Full) => "full",
+            Err(Refusal::Full | Refusal::Lent) => "full",
             Err(Refusal::BadPass) => "bad_pass",
             Err(Refusal::Unreachable) => "unreachable",
             Err(Refusal::Malformed) => "malformed",

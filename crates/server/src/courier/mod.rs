@@ -103,7 +103,10 @@ impl Courier {
             },
             Errand::Pick { count } => self.chore(survey::pick(&self.gatherer, count)).await,
             Errand::Check { name } => self.chore(survey::check(&self.gatherer, name)).await,
-            Errand::Seal { name, nonce } => self.chore(self.writer.seal(name, nonce)).await,
+            Errand::Place { name, nonce } => self.chore(self.writer.place(name, nonce)).await,
+            Errand::Seal { name, nonce, turn, permit } => {
+                self.chore(self.writer.seal(name, nonce, turn, permit)).await
+            }
             Errand::Store { name, stamp, filler, nonce, used } => {
                 self.chore(self.writer.store(name, stamp, filler, nonce, used)).await
             }

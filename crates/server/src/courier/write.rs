@@ -1,4 +1,4 @@
-//! Store and Seal: put each block of a stripe in each house, and bring back receipts.
+//! Store, Seal and Place: put each block of a stripe with enough operators, and bring back receipts.
 
 use std::{
     sync::{
@@ -15,7 +15,8 @@ use shelf_format::{
     BlockAddress, COLUMNS, CheckedBlock, DATA_COLUMNS, STRIPE_DATA_BYTES, Stamp, Stripe, StripeName,
 };
 use shelf_net::{
-    errand::Refusal,
+    errand::{Refusal, permit_subject},
+    handover::Turn,
     receipt::{Nonce, Receipt, Stage, StripeReceipts},
     ring::DEPTH,
     roster::{House, Member, PassState, Roster},
@@ -34,7 +35,7 @@ use super::{
     search::Search,
 };
 use crate::{
-    holder::calls::{Confirm, Put, PutRefusal, Reason},
+    holder::calls::{Confirm, Put, PutRefusal, Reason, Sealing},
     repair::calls::Nudge,
 };
 
@@ -51,18 +52,19 @@ pub struct Writer {
     promises: Promises,
 }
 
-/// One Store or Seal under way.
+/// One errand under way.
 struct Job<'a> {
     writer: &'a Writer,
     roster: &'a Roster,
     name: StripeName,
     nonce: Nonce,
-    stage: Stage,
-    /// A Store has the stripe from the start. A Seal fetches only the blocks that some holder lacks.
+    reason: Reason,
+    /// A Store has the stripe from the start. The others fetch only the blocks that some holder lacks.
     whole: OnceCell<Result<Arc<Rebuilt>, Shortage>>,
     blocks: [OnceCell<Result<CheckedBlock, Refusal>>; COLUMNS],
     valid_stamp: Mutex<Option<Stamp>>,
     met_full: AtomicBool,
+    met_lent: AtomicBool,
 }
 
 impl Writer {
@@ -79,19 +81,30 @@ impl Writer {
         used: Bytes,
     ) -> Result<StripeReceipts, Refusal> {
         let roster = self.gatherer.node.directory.current();
-        if roster.pass(&stamp.pass) != PassState::Current || !stamp.covers(&name) {
-            return Err(Refusal::BadPass);
-        }
+        check_pass(&roster, &stamp, &name)?;
         let stripe = (used.len() <= STRIPE_DATA_BYTES).then(|| Stripe::padded(&used, &filler));
         let stripe = stripe.filter(|stripe| stripe.name() == name).ok_or(Refusal::Malformed)?;
         drop(used);
         let whole = OnceCell::from(Ok(Rebuilt::new(stripe, stamp)));
-        Job { whole, ..self.job(&roster, name, nonce, Stage::Staged) }.run().await
+        Job { whole, ..self.job(&roster, name, nonce, Reason::Stage) }.run().await
     }
 
-    pub async fn seal(&self, name: StripeName, nonce: Nonce) -> Result<StripeReceipts, Refusal> {
+    /// Calls no guard, whatever goes wrong. Only the publisher may decide that they are to know.
+    pub async fn seal(
+        &self,
+        name: StripeName,
+        nonce: Nonce,
+        turn: Turn,
+        permit: Stamp,
+    ) -> Result<StripeReceipts, Refusal> {
         let roster = self.gatherer.node.directory.current();
-        self.job(&roster, name, nonce, Stage::Sealed).run().await
+        check_pass(&roster, &permit, &permit_subject(&name, &nonce))?;
+        self.job(&roster, name, nonce, Reason::Seal(turn)).run().await
+    }
+
+    pub async fn place(&self, name: StripeName, nonce: Nonce) -> Result<StripeReceipts, Refusal> {
+        let roster = self.gatherer.node.directory.current();
+        self.job(&roster, name, nonce, Reason::Place).run().await
     }
 
     fn job<'a>(
@@ -99,29 +112,42 @@ impl Writer {
         roster: &'a Roster,
         name: StripeName,
         nonce: Nonce,
-        stage: Stage,
+        reason: Reason,
     ) -> Job<'a> {
         Job {
             writer: self,
             roster,
             name,
             nonce,
-            stage,
+            reason,
             whole: OnceCell::new(),
             blocks: Default::default(),
             valid_stamp: Mutex::new(None),
             met_full: AtomicBool::new(false),
+            met_lent: AtomicBool::new(false),
         }
     }
 }
 
+fn check_pass(roster: &Roster, stamp: &Stamp, subject: &StripeName) -> Result<(), Refusal> {
+    let is_good = roster.pass(&stamp.pass) == PassState::Current && stamp.covers(subject);
+    is_good.then_some(()).ok_or(Refusal::BadPass)
+}
+
 impl<'a> Job<'a> {
     async fn run(&self) -> Result<StripeReceipts, Refusal> {
+        self.all_columns().await.map_err(|refusal| match refusal {
+            Refusal::Full if self.met_lent.load(Relaxed) => Refusal::Lent,
+            refusal => refusal,
+        })
+    }
+
+    async fn all_columns(&self) -> Result<StripeReceipts, Refusal> {
         let gatherer = &self.writer.gatherer;
         let audited = gatherer.node.host.random::<1>()[0] % COLUMNS as u8;
         let column = async |column| {
             let signed = self.column(column).await;
-            if signed.is_err() && self.stage == Stage::Sealed && self.met_full.load(Relaxed) {
+            if signed.is_err() && self.reason == Reason::Place && self.met_full.load(Relaxed) {
                 self.leave_to_repair(column).await;
             }
             (column, signed)
@@ -131,16 +157,17 @@ impl<'a> Job<'a> {
         let mut well_placed = 0;
         while let Some((column, signed)) = columns.next().await {
             // A failing seal still visits every column: that releases an abandoned upload to repair.
-            if signed.is_err() && self.stage == Stage::Sealed {
+            if signed.is_err() && self.reason != Reason::Stage {
                 while columns.next().await.is_some() {}
             }
             let signed = signed?;
             well_placed +=
                 usize::from(signed.iter().any(|(it, _)| self.is_first_choice(column, it)));
-            for (holder, receipt) in signed {
+            for (index, (holder, receipt)) in signed.into_iter().enumerate() {
                 receipts.add(column, receipt);
                 if !self.is_first_choice(column, holder) {
-                    gatherer.lore.metrics.writes_moved.inc();
+                    // A seal's third copy is meant to lie with a stand-in.
+                    gatherer.lore.metrics.writes_moved.inc_by((index < self.houses().len()).into());
                 } else if column == audited && holder.house != House::Guard {
                     self.writer.promises.note(holder.contact, self.address(column));
                 }
@@ -162,16 +189,18 @@ impl<'a> Job<'a> {
         let (address, nonce) = (self.address(column), self.nonce);
         let holders = OPEN_HOUSES.iter().flat_map(|house| self.allowed(column, *house));
         let release = async |holder| {
-            if let Ok(Some(_)) = self.call(holder, &Confirm { address, nonce, seal: true }).await {
+            if let Ok(Some(_)) =
+                self.call(holder, &Confirm { address, nonce, sealing: Sealing::Now }).await
+            {
                 let _ = self.call(holder, &Nudge(vec![address.position()])).await;
             }
         };
         join_all(holders.map(release)).await;
     }
 
-    /// Receipts for one block, from as many operators as this stage has houses.
+    /// Receipts for one block, each from another operator.
     async fn column(&self, column: u8) -> Result<Vec<(&'a Member, Receipt)>, Refusal> {
-        let houses = if self.stage == Stage::Staged { OPEN_HOUSES } else { &House::ALL };
+        let houses = self.houses();
         let mut placing: FuturesUnordered<_> =
             houses.iter().map(|house| self.place(column, self.allowed(column, *house))).collect();
         let (mut signed, mut refusals) = (Vec::new(), Vec::new());
@@ -186,8 +215,7 @@ impl<'a> Job<'a> {
             if !matches!(refusal, Refusal::Full | Refusal::Unreachable) {
                 return Err(refusal);
             }
-            let is_new =
-                |it: &&Member| signed.iter().all(|(other, _)| other.operator != it.operator);
+            let is_new = |it: &&Member| is_of_new_operator(it, &signed);
             // Guards last: a Seal then finds the stand-in that the Store chose, and readers can use it.
             let housed = houses
                 .iter()
@@ -197,7 +225,40 @@ impl<'a> Job<'a> {
             let stand_ins: Vec<_> = stand_ins.collect();
             signed.push(self.place(column, stand_ins.into_iter()).await.map_err(|_| refusal)?);
         }
+        if self.reason != Reason::Stage && signed.len() < Stage::Sealed.copies() {
+            signed.push(self.stand_in_for_guard(column, &signed).await?);
+        }
         Ok(signed)
+    }
+
+    /// A receipt from a server that keeps the third copy until the handover.
+    async fn stand_in_for_guard(
+        &self,
+        column: u8,
+        signed: &[(&'a Member, Receipt)],
+    ) -> Result<(&'a Member, Receipt), Refusal> {
+        // The two houses share the load, and a repeated seal finds the same stand-in.
+        let first = self.address(column).position() as usize;
+        let ranked = OPEN_HOUSES.iter().enumerate().flat_map(|(index, house)| {
+            let ranks = self.allowed(column, *house).enumerate();
+            ranks.map(move |(rank, member)| ((rank, (first ^ index) % 2), member))
+        });
+        let mut stand_ins: Vec<_> =
+            ranked.filter(|(_, it)| is_of_new_operator(it, signed)).collect();
+        stand_ins.sort_by_key(|(order, _)| *order);
+        let placed = self.place(column, stand_ins.iter().map(|(_, member)| *member)).await;
+        // "Full" sends the publisher to the guards, so silencing servers must not bring it about.
+        let marks = &self.writer.gatherer.lore.marks;
+        let full = stand_ins.iter().filter(|(_, it)| marks.has(it.id(), Mark::Full)).count();
+        placed.map_err(|refusal| match refusal {
+            Refusal::Full | Refusal::Unreachable if 2 * full >= stand_ins.len() => Refusal::Full,
+            Refusal::Full => Refusal::Unreachable,
+            refusal => refusal,
+        })
+    }
+
+    fn houses(&self) -> &'static [House] {
+        if self.reason == Reason::Place { &House::ALL } else { OPEN_HOUSES }
     }
 
     /// One receipt, from the first of `holders` that will give it.
@@ -278,25 +339,28 @@ impl<'a> Job<'a> {
     async fn obtain(&self, column: u8, holder: &Member) -> Result<Receipt, Failure> {
         let (address, nonce) = (self.address(column), self.nonce);
         let marks = &self.writer.gatherer.lore.marks;
-        let sealing = self.stage == Stage::Sealed;
+        let (reason, sealing) = (self.reason, self.reason.sealing());
         // A full holder can still vouch for a block that it has.
         let is_full = marks.has(holder.id(), Mark::Full);
-        if (sealing || is_full)
-            && let Some(receipt) =
-                self.call(holder, &Confirm { address, nonce, seal: sealing }).await?
+        if (sealing != Sealing::No || is_full)
+            && let Some(receipt) = self.call(holder, &Confirm { address, nonce, sealing }).await?
         {
             return Ok(receipt);
         }
         if is_full {
+            self.met_lent.fetch_or(marks.has(holder.id(), Mark::Lent), Relaxed);
             return Err(Failure::Theirs(Refusal::Full));
         }
         let block = self.blocks[usize::from(column)].get_or_init(|| Box::pin(self.fetch(column)));
         let block = block.await.clone().map_err(Failure::Ours)?.into_inner();
-        let reason = if sealing { Reason::Seal } else { Reason::Stage };
         self.call(holder, &Put { block, reason, nonce }).await?.map_err(|refusal| {
             Failure::Theirs(match refusal {
-                PutRefusal::Full => {
+                PutRefusal::Full | PutRefusal::Lent => {
                     marks.set(holder.id(), Mark::Full);
+                    if refusal == PutRefusal::Lent {
+                        marks.set(holder.id(), Mark::Lent);
+                        self.met_lent.store(true, Relaxed);
+                    }
                     Refusal::Full
                 }
                 PutRefusal::BadPass => Refusal::BadPass,
@@ -346,6 +410,10 @@ impl<'a> Job<'a> {
     fn address(&self, column: u8) -> BlockAddress {
         BlockAddress { stripe: self.name, column }
     }
+}
+
+fn is_of_new_operator(member: &Member, signed: &[(&Member, Receipt)]) -> bool {
+    signed.iter().all(|(other, _)| other.operator != member.operator)
 }
 
 /// Why one holder gave no receipt.

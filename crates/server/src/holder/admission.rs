@@ -24,10 +24,13 @@ const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
 impl Holder {
     /// Whether the ring allows this server for `position`.
     pub(super) fn is_placed_here(&self, position: u64) -> bool {
+        self.is_among_first(DEPTH + DEPTH_SLACK, position)
+    }
+
+    pub(super) fn is_among_first(&self, depth: usize, position: u64) -> bool {
         let roster = self.node.directory.current();
         roster.member(&self.node.id).is_some_and(|me| {
-            let mut allowed =
-                roster.ring().candidates(position, me.house).take(DEPTH + DEPTH_SLACK);
+            let mut allowed = roster.ring().candidates(position, me.house).take(depth);
             allowed.any(|member| member.id() == self.node.id)
         })
     }

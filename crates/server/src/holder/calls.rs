@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use shelf_format::{Block, BlockAddress, StripeName};
 use shelf_net::{
+    handover::Turn,
     receipt::{Nonce, Receipt},
     rpc::Call,
 };
@@ -29,8 +30,15 @@ pub struct Put {
 pub struct Confirm {
     pub address: BlockAddress,
     pub nonce: Nonce,
-    /// Whether this ends a publish.
-    pub seal: bool,
+    pub sealing: Sealing,
+}
+
+/// Whether a call ends a publish, and when guards may then know of its blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sealing {
+    No,
+    Now,
+    At(Turn),
 }
 
 /// Asks whether a block is listed. It costs no disk work, and proves nothing.
@@ -57,10 +65,12 @@ pub struct Claim {
 pub enum Reason {
     /// The upload of a publish.
     Stage,
-    /// The end of a publish.
-    Seal,
+    /// The end of a publish that guards may see.
+    Place,
     /// Repair or write-back, which may use the room that publishes may not.
     Repair,
+    /// The end of a publish, which guards hear of at this handover.
+    Seal(Turn),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +97,18 @@ pub enum PutRefusal {
     BadBlock,
     #[error("the ring does not allow this holder for the block")]
     Misplaced,
+    #[error("the holder has no room until copies that it holds for the guards have gone to them")]
+    Lent,
+}
+
+impl Reason {
+    pub fn sealing(self) -> Sealing {
+        match self {
+            Self::Stage | Self::Repair => Sealing::No,
+            Self::Place => Sealing::Now,
+            Self::Seal(turn) => Sealing::At(turn),
+        }
+    }
 }
 
 impl Call for Get {

@@ -54,16 +54,15 @@ impl Holder {
             let address = write.block.address;
             let is_new = !self.store.contains(&address) && !added.contains(&address);
             if self.is_retiring() || is_new && self.room(write.reason) <= added.len() {
-                let _ = write.done.send(Err(PutRefusal::Full));
+                let may_wait = write.reason != Reason::Repair && self.has_loans();
+                let refusal = if may_wait { PutRefusal::Lent } else { PutRefusal::Full };
+                let _ = write.done.send(Err(refusal));
                 continue;
             }
             if is_new {
                 added.insert(address);
-                // Marked before repair can see the block. Sending a saved block again marks
-                // nothing, or anyone could keep repair away from it.
-                if write.reason == Reason::Stage {
-                    self.recent.lock().stage(&address);
-                }
+                // Before repair can see the block.
+                self.note_arrival(&address, write.reason);
             }
             accepted.push((write, is_new));
         }
@@ -83,7 +82,10 @@ impl Holder {
             let position = block.address.position();
             if outcome.is_ok() && is_new {
                 self.metrics.written(reason).inc();
-                self.notify(Notice::Kept { position, reason });
+                // A hidden block is announced when it is shown.
+                if !self.is_hidden(position) {
+                    self.notify(Notice::Kept { position, reason });
+                }
             }
             self.claims.lock().remove(&position);
             let _ = done.send(if outcome.is_ok() { Ok(()) } else { Err(PutRefusal::Full) });

@@ -10,10 +10,12 @@ use super::calls::Reason;
 #[derive(Default)]
 pub struct Metrics {
     pub served: Counter,
+    pub handed_over: Counter,
     pub commits: Counter,
     pub refused: Counter,
     pub damaged: Counter,
     pub blocks: Gauge,
+    pub hidden: Gauge,
     pub slots: Gauge,
     pub alarm: Gauge,
     published: Counter,
@@ -28,6 +30,11 @@ impl Metrics {
             ("served_blocks", "Blocks read for other servers", &metrics.served),
             ("published_blocks", "Blocks newly written for a publish", &metrics.published),
             ("repaired_blocks", "Blocks newly written by repair or write-back", &metrics.repaired),
+            (
+                "handed_over_stripes",
+                "New stripes, each counted by one holder",
+                &metrics.handed_over,
+            ),
             ("commits", "Groups of writes", &metrics.commits),
             ("refused_writes", "Writes refused for any reason", &metrics.refused),
             ("damaged_blocks", "Blocks found damaged or unreadable", &metrics.damaged),
@@ -36,6 +43,7 @@ impl Metrics {
         }
         for (name, help, gauge) in [
             ("blocks", "Blocks held", &metrics.blocks),
+            ("hidden_blocks", "Blocks that await a seal or a handover", &metrics.hidden),
             ("slots", "Blocks that fit", &metrics.slots),
             ("disk_alarm", "1 while the disk refuses writes or loses blocks", &metrics.alarm),
         ] {

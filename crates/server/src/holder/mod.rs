@@ -4,9 +4,11 @@ mod admission;
 pub mod calls;
 mod commit;
 mod expiring;
+mod fresh;
 mod health;
+mod hidden;
 mod metrics;
-mod recent;
+mod publishing;
 mod routes;
 
 use std::{
@@ -21,7 +23,7 @@ use std::{
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use shelf_format::{BlockAddress, CheckedBlock, StripeName};
-use shelf_net::host::Pool;
+use shelf_net::{host::Pool, identity::ServerId, roster::House};
 use shelf_store::Store;
 use tokio::{sync::mpsc, time::sleep};
 
@@ -31,7 +33,7 @@ use self::{
     expiring::Expiring,
     health::Health,
     metrics::Metrics,
-    recent::Recent,
+    publishing::Publishing,
 };
 use crate::Node;
 
@@ -49,15 +51,25 @@ const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 /// A change that repair may want to act on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Notice {
-    Kept { position: u64, reason: Reason },
-    Lost { position: u64 },
+    Kept {
+        position: u64,
+        reason: Reason,
+    },
+    Lost {
+        position: u64,
+    },
+    /// Its handover has come, or was hurried because a copy may be lost.
+    Shown {
+        address: BlockAddress,
+        is_hurried: bool,
+    },
 }
 
 pub struct Holder {
     node: Arc<Node>,
     store: Arc<Store>,
     writes: mpsc::Sender<commit::Write>,
-    recent: Mutex<Recent>,
+    publishing: Mutex<Publishing>,
     /// Positions that someone has leave to send.
     claims: Mutex<Expiring<u64, ()>>,
     /// Stripes of a retired pass that two houses were seen to have.
@@ -75,7 +87,7 @@ impl Holder {
             node,
             store,
             writes,
-            recent: Mutex::new(Recent::new()),
+            publishing: Mutex::new(Publishing::new()),
             claims: Mutex::new(Expiring::new(CLAIMS_MAX, CLAIM_FOR)),
             witnessed: Mutex::new(Expiring::new(WITNESSED_MAX, WITNESSED_FOR)),
             health: Mutex::default(),
@@ -107,9 +119,9 @@ impl Holder {
     }
 
     /// Decides whether the caller is the one to send a missing block here (R13).
-    pub fn claim(&self, address: &BlockAddress) -> Claimed {
+    fn claim(&self, peer: &ServerId, address: &BlockAddress) -> Claimed {
         let position = address.position();
-        if self.store.contains_at(position) && !self.is_retiring() {
+        if self.owns_up_to(peer, position) && !self.is_retiring() {
             return Claimed::Have;
         }
         if self.repair_room() == 0 || !self.is_placed_here(position) {
@@ -123,14 +135,14 @@ impl Holder {
         Claimed::Go
     }
 
-    /// Whether the stripe's publish is unfinished, so that guards must not get it yet.
-    pub fn is_staged(&self, stripe: &StripeName) -> bool {
-        self.recent.lock().is_staged(stripe)
+    /// Whether `peer` may be told that the block is here. A guard could poll for hidden ones.
+    pub fn owns_up_to(&self, peer: &ServerId, position: u64) -> bool {
+        self.store.contains_at(position) && !(self.is_hidden(position) && self.is_other_guard(peer))
     }
 
-    /// Like [`Self::is_staged`], for the block held at `position`.
-    pub fn is_staged_at(&self, position: u64) -> bool {
-        self.recent.lock().is_staged_at(position)
+    fn is_other_guard(&self, peer: &ServerId) -> bool {
+        let roster = self.node.directory.current();
+        *peer != self.node.id && roster.admitted(peer).is_some_and(|it| it.house == House::Guard)
     }
 
     /// How many more blocks repair may bring.
@@ -145,7 +157,7 @@ impl Holder {
         }
         let reserve = match reason {
             Reason::Repair => 0,
-            Reason::Stage | Reason::Seal => {
+            Reason::Stage | Reason::Place | Reason::Seal(_) => {
                 (self.store.slots() * REPAIR_RESERVE_PERCENT).div_ceil(100)
             }
         };
@@ -180,6 +192,7 @@ impl Holder {
             self.notify(Notice::Lost { position });
         }
         self.metrics.blocks.set(self.store.len() as i64);
+        self.metrics.hidden.set(self.hidden_blocks() as i64);
         self.metrics.slots.set(self.store.slots() as i64);
         self.metrics.alarm.set((self.disk_state() != DiskState::Good).into());
     }
@@ -192,7 +205,10 @@ impl Holder {
 }
 
 async fn watch(holder: Weak<Holder>) {
-    while holder.upgrade().map(|holder| holder.take_stock()).is_some() {
+    while let Some(holder) = holder.upgrade() {
+        holder.hand_over().await;
+        holder.take_stock();
+        drop(holder);
         sleep(WATCH_INTERVAL).await;
     }
 }

@@ -9,7 +9,6 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use rand::rngs::StdRng;
 use shelf_format::BLOCK_BYTES;
 use shelf_net::{
     circuit::{
@@ -23,10 +22,10 @@ use shelf_net::{
 };
 use tokio::{
     sync::mpsc,
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep},
 };
 
-use super::{Relay, hop::End, meter::Meter, seal_hold::SealHold};
+use super::{Relay, hop::End, meter::Meter};
 use crate::courier::Courier;
 
 /// Reads and the slower errands queue apart, so that a burst of seals delays no reader.
@@ -60,7 +59,6 @@ struct Worker {
     held_bytes: usize,
     reading_bytes: usize,
     starts: Meter,
-    seal_hold: SealHold,
 }
 
 #[derive(Clone, Copy)]
@@ -70,8 +68,6 @@ struct Ticket {
     queue: usize,
     held_bytes: usize,
     reading_bytes: usize,
-    /// Set for a seal.
-    not_before: Option<Instant>,
 }
 
 impl Answers for Courier {
@@ -91,8 +87,7 @@ impl Errands {
         }
         let (cells, _) = self.worker.get_or_insert_with(|| {
             let (cells, inbox) = mpsc::channel(2 * self.lane.ticks_in(WINDOW_MAX) as usize);
-            let (courier, rng) = (relay.courier.clone(), relay.node.host.rng());
-            let worker = Worker::new(self.lane, courier, self.answers.clone(), rng);
+            let worker = Worker::new(self.lane, relay.courier.clone(), self.answers.clone());
             (cells, relay.node.host.spawn_owned(Pool::Work, worker.run(inbox).map(drop)))
         });
         cells.try_send(fragments.to_vec()).map_err(|_| End::Broken)
@@ -107,12 +102,7 @@ impl Errands {
 }
 
 impl Worker {
-    fn new(
-        lane: Lane,
-        courier: Arc<dyn Answers>,
-        answers: Arc<Mutex<Sender>>,
-        rng: StdRng,
-    ) -> Self {
+    fn new(lane: Lane, courier: Arc<dyn Answers>, answers: Arc<Mutex<Sender>>) -> Self {
         Self {
             lane,
             courier,
@@ -124,7 +114,6 @@ impl Worker {
             held_bytes: 0,
             reading_bytes: 0,
             starts: Meter::new(Instant::now()),
-            seal_hold: SealHold::new(lane, rng, Instant::now()),
         }
     }
 
@@ -166,10 +155,7 @@ impl Worker {
             Ok(Errand::Read { len, .. }) => (0, (len as usize).min(BLOCK_BYTES)),
             _ => (1, 0),
         };
-        let not_before =
-            errand.as_ref().ok().and_then(|it| self.seal_hold.arrived(it, Instant::now()));
-        let ticket =
-            Ticket { flow, id, queue, held_bytes: message.len(), reading_bytes, not_before };
+        let ticket = Ticket { flow, id, queue, held_bytes: message.len(), reading_bytes };
         match errand {
             Ok(errand) => self.waiting[queue].push_back((ticket, errand)),
             // A newer client may know errands that this courier does not.
@@ -202,12 +188,7 @@ impl Worker {
                 self.running_count[queue] += 1;
                 self.reading_bytes += ticket.reading_bytes;
                 let courier = self.courier.clone();
-                let run = async move {
-                    if let Some(due) = ticket.not_before {
-                        sleep_until(due).await;
-                    }
-                    (ticket, courier.answer(errand).await)
-                };
+                let run = async move { (ticket, courier.answer(errand).await) };
                 self.running.push(run.boxed());
             }
         }
@@ -215,9 +196,6 @@ impl Worker {
 
     fn finish(&mut self, ticket: Ticket, answer: Answer) {
         self.running_count[ticket.queue] -= 1;
-        if ticket.not_before.is_some() {
-            self.seal_hold.seal_answered();
-        }
         self.reading_bytes -= ticket.reading_bytes;
         self.answer(ticket, answer);
     }
@@ -236,7 +214,6 @@ impl Worker {
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-    use rand::SeedableRng;
     use shelf_format::StripeName;
     use tokio::time::timeout;
 
@@ -272,8 +249,7 @@ mod tests {
                 sleep(LANE.tick()).await;
             }
         };
-        let rng = StdRng::seed_from_u64(1);
-        let worker = Worker::new(LANE, courier.clone(), Arc::default(), rng).run(inbox);
+        let worker = Worker::new(LANE, courier.clone(), Arc::default()).run(inbox);
         let (ended, ()) = tokio::join!(timeout(LANE.tick() * ticks as u32, worker), client);
         (courier.0.load(Relaxed), ended.is_ok())
     }

@@ -10,7 +10,6 @@ mod port;
 mod queue;
 mod relay_link;
 mod roster_feed;
-mod seal_hold;
 mod terminus;
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};

@@ -21,7 +21,7 @@ use super::{
 use crate::holder::{Notice, calls::Reason};
 
 /// Lets a write finish at the other holders, before a parked copy looks for its rightful one.
-const PARKED_DELAY: Duration = Duration::from_secs(3);
+pub const PARKED_DELAY: Duration = Duration::from_secs(3);
 /// How long co-holders get to offer a block that rotted here.
 const OFFER_WAIT: Duration = Duration::from_secs(3);
 /// The least time between two rounds that peers' refills cause.
@@ -99,7 +99,13 @@ impl Repair {
             self.blocking(|repair| {
                 let peers = std::mem::take(&mut *repair.refilling.lock());
                 let roster = repair.node.directory.current();
+                let grace = repair.node.directory.network().grace;
                 for member in peers.iter().filter_map(|peer| roster.member(peer)) {
+                    // No guard may choose the moment, and no other server again and again.
+                    let is_news = !repair.troubles.lock().has_lately_lost(member, grace);
+                    if is_news && member.house != House::Guard {
+                        repair.holder.hurry_handover(&roster.ring().arcs(&member.id(), REACH));
+                    }
                     repair.note_loss(&roster, member);
                 }
             })
@@ -146,6 +152,14 @@ impl Repair {
                         let delay =
                             if is_stand_in { self.back_off(u32::MAX) } else { PARKED_DELAY };
                         self.schedule([position..=position], delay);
+                    }
+                    Notice::Shown { address, is_hurried } => {
+                        // The stand-in goes first, since a move yields to repair and spares its room.
+                        let position = address.position();
+                        let behind = u32::from(is_ours(position) && !is_hurried);
+                        let delay = PARKED_DELAY + self.holder.grid().period() / 2 * behind;
+                        self.schedule([position..=position], delay);
+                        self.note_handover(address);
                     }
                     Notice::Lost { position } => {
                         lost.extend(is_ours(position).then_some(position));

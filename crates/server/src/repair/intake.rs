@@ -61,7 +61,7 @@ impl Repair {
     async fn pull(&self, mut order: Order) {
         let ordered = order.positions.len();
         order.positions.retain(|position| {
-            let came_meanwhile = self.store.contains_at(*position);
+            let came_meanwhile = self.holder.owns_up_to(&order.source, *position);
             if came_meanwhile {
                 self.wants.lock().forget(*position);
             }

@@ -158,7 +158,7 @@ impl Repair {
             Room::Crowded
         } else if self.holder.room(Reason::Repair) == 0 {
             Room::Closed
-        } else if self.holder.room(Reason::Seal) == 0 {
+        } else if self.holder.room(Reason::Place) == 0 {
             Room::Reserve
         } else if self.wants.lock().is_crowded() {
             Room::Crowded
@@ -170,8 +170,8 @@ impl Repair {
     fn free_slots(&self, need: Need) -> usize {
         // A disk whose last write failed is tried again with one move, on which nothing depends.
         match (need, self.refuses_writes()) {
-            (Need::Move, false) => self.holder.room(Reason::Seal),
-            (Need::Move, true) => self.holder.room(Reason::Seal).min(1),
+            (Need::Move, false) => self.holder.room(Reason::Place),
+            (Need::Move, true) => self.holder.room(Reason::Place).min(1),
             (_, false) => self.holder.room(Reason::Repair),
             (_, true) => 0,
         }
@@ -181,9 +181,9 @@ impl Repair {
         self.holder.disk_state() == DiskState::RefusingWrites
     }
 
-    /// Repair neither shows nor sends a block whose publish is still under way.
-    fn has_sealed(&self, position: u64) -> bool {
-        self.store.contains_at(position) && !self.holder.is_staged_at(position)
+    /// Repair neither shows nor sends a block before its handover.
+    fn shows(&self, position: u64) -> bool {
+        self.store.contains_at(position) && !self.holder.is_hidden(position)
     }
 
     fn is_retiring(&self) -> bool {

@@ -1,6 +1,8 @@
 //! The agenda of ring segments whose copies are in doubt, and the rounds that settle them.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap, iter::successors, ops::RangeInclusive, sync::Arc, time::Duration,
+};
 
 use rand::Rng;
 use shelf_net::ring::Ring;
@@ -66,7 +68,7 @@ impl Repair {
         let (roster, due) = (self.node.directory.current(), Instant::now() + delay);
         for range in ranges {
             let mut from = Some(*range.start());
-            while let Some(start) = from.and_then(|from| self.first_held(from..=*range.end())) {
+            while let Some(start) = from.and_then(|from| self.first_shown(from..=*range.end())) {
                 let end = *roster.ring().segment(start).end();
                 self.agenda.lock().add(end, Item { start, due, tries: 0 });
                 from = end.checked_add(1);
@@ -143,11 +145,13 @@ impl Repair {
         let mut blocks = 0;
         for (last, item) in due {
             let mut from = Some(item.start);
-            while let Some(start) = from.and_then(|from| self.first_held(from..=last)) {
+            while let Some(start) = from.and_then(|from| self.first_shown(from..=last)) {
                 let mut end = last.min(*ring.segment(start).end());
                 let mut positions = self.store.positions_after(start..=end, STRETCH_BLOCKS_MAX);
-                if let Some(cut) = positions.get(STRETCH_BLOCKS_MAX - 1) {
-                    end = *cut;
+                let is_cut = positions.len() == STRETCH_BLOCKS_MAX;
+                positions.retain(|position| !self.holder.is_hidden(*position));
+                if is_cut {
+                    end = positions.last().copied().unwrap_or(start);
                 }
                 // Items made under an older ring can overlap, and digests may not.
                 let before = chosen.range(..=end).next_back();
@@ -157,12 +161,6 @@ impl Repair {
                     break;
                 }
                 from = end.checked_add(1);
-                // A guard must not see blocks arrive while its client is still uploading them.
-                for staged in positions.extract_if(.., |it| self.holder.is_staged_at(*it)) {
-                    let (tries, due) =
-                        (item.tries + 1, Instant::now() + self.back_off(item.tries + 3));
-                    self.agenda.lock().add(staged, Item { start: staged, due, tries });
-                }
                 blocks += positions.len();
                 if !positions.is_empty() {
                     chosen.insert(start, (Stretch::new(ring, start..=end, positions), item.tries));
@@ -172,8 +170,12 @@ impl Repair {
         chosen.into_values().unzip()
     }
 
-    pub(super) fn first_held(&self, range: RangeInclusive<u64>) -> Option<u64> {
-        self.store.positions_after(range, 1).first().copied()
+    /// Passes over hidden blocks, or a range that a guard is asked about would start at one.
+    pub(super) fn first_shown(&self, range: RangeInclusive<u64>) -> Option<u64> {
+        let first_from =
+            |start| self.store.positions_after(start..=*range.end(), 1).first().copied();
+        let next = |at: &u64| first_from(at.checked_add(1).filter(|it| it <= range.end())?);
+        successors(first_from(*range.start()), next).find(|it| !self.holder.is_hidden(*it))
     }
 
     /// Doubles up to half the grace period, so that a peer that returns is not kept waiting.

@@ -35,9 +35,8 @@ impl Repair {
                     .extend(repair.store.positions_after(..from, STEP_BLOCKS - positions.len()));
                 // The store drops and reports what fails its check.
                 let intact = positions.iter().filter_map(|it| repair.store.get_at(*it).ok()?);
-                let sealed =
-                    intact.map(|it| it.address).filter(|it| repair.has_sealed(it.position()));
-                (sealed.map(next_column).collect::<Vec<_>>(), positions)
+                let shown = intact.map(|it| it.address).filter(|it| repair.shows(it.position()));
+                (shown.map(next_column).collect::<Vec<_>>(), positions)
             };
             let (next_columns, positions) = self.blocking(step).await;
             from = positions.last().map_or(from, |last| last.wrapping_add(1));

@@ -56,12 +56,12 @@ impl Repair {
     /// What this server owns up to. A retiring one wants nobody to count on it.
     pub(super) fn summary(&self, range: &RangeInclusive<u64>) -> Summary {
         let mut positions = self.store.positions(range.clone());
-        positions.retain(|position| !self.is_retiring() && !self.holder.is_staged_at(*position));
+        positions.retain(|position| !self.is_retiring() && !self.holder.is_hidden(*position));
         Summary::of(&positions, self.wants.lock().awaits(range.clone()))
     }
 
     pub(super) fn possession(&self, position: u64) -> Possession {
-        if !self.is_retiring() && self.has_sealed(position) {
+        if !self.is_retiring() && self.shows(position) {
             Possession::Holds
         } else if self.wants.lock().awaits(position..=position) {
             Possession::Awaits
@@ -83,7 +83,7 @@ impl Repair {
         let Some(me) = roster.member(&self.node.id) else { return Vec::new() };
         let decide = |&(position, need): &(u64, Need)| {
             let mut allowed = roster.ring().candidates(position, me.house).take(DEPTH);
-            if self.store.contains_at(position) {
+            if self.holder.owns_up_to(&peer, position) {
                 return !self.is_retiring();
             }
             let free_slots = self.free_slots(need);
@@ -99,7 +99,7 @@ impl Repair {
         let now = Instant::now();
         // Only blocks that we have count, or anyone could use up the allowance at no cost.
         let asked = pull.positions.iter().take(PULL_MAX);
-        let held: Vec<_> = asked.map(|it| self.has_sealed(*it).then_some(*it)).collect();
+        let held: Vec<_> = asked.map(|it| self.shows(*it).then_some(*it)).collect();
         let mut output = self.output.lock();
         let (pace, moves_wait_until) = &mut *output;
         if pull.need != Need::Move && held.iter().any(Option::is_some) {
@@ -126,6 +126,7 @@ impl Repair {
             if self.is_retiring() || self.leaving.lock().contains(&address.position()) {
                 return None;
             }
+            self.shows(address.position()).then_some(())?;
             Some(proof(&self.store.get(address).ok()??, &self.node.id, &call.nonce))
         };
         call.addresses.iter().take(PROVE_MAX).map(prove).collect()

@@ -4,7 +4,7 @@
 //! that survives, and whoever finds the first of them checks the whole stripe.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::RangeInclusive,
     sync::Arc,
     time::Duration,
@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{
     Repair,
     calls::{Nudge, Room},
+    events::PARKED_DELAY,
     plan::{COPIES, Plan, Stretch},
 };
 use crate::holder::calls::{Claim, Claimed, Put, Reason};
@@ -33,6 +34,7 @@ const STEP_BLOCKS: usize = 2048;
 const STEP_TIME: Duration = Duration::from_millis(200);
 /// Blocks whose fate is unknown, that are remembered and asked about at once.
 pub const DOUBTS_MAX: usize = 65_536;
+const HANDED_OVER_MAX: usize = DOUBTS_MAX / 2;
 const DOUBTS_AT_ONCE: usize = 1024;
 const DOUBT_TRIES: u32 = 10;
 const DECODES_AT_ONCE: usize = 8;
@@ -43,6 +45,8 @@ pub struct Troubles {
     losses: BTreeMap<ServerId, (Instant, House, Vec<RangeInclusive<u64>>)>,
     /// When a peer last said that it was full.
     full_at: Option<Instant>,
+    /// The latest blocks to be handed over. Their siblings' copies may still lie in two houses.
+    handed_over: VecDeque<(Instant, BlockAddress)>,
 }
 
 /// Ascending first and last positions of ranges that neither overlap nor touch.
@@ -62,6 +66,10 @@ impl Troubles {
         self.losses.insert(member.id(), (Instant::now(), member.house, arcs));
     }
 
+    pub fn has_lately_lost(&self, member: &Member, within: Duration) -> bool {
+        self.losses.get(&member.id()).is_some_and(|(at, ..)| at.elapsed() < within)
+    }
+
     pub fn note_room(&mut self, room: Room) {
         if room >= Room::Reserve {
             self.full_at = Some(Instant::now());
@@ -71,6 +79,19 @@ impl Troubles {
     /// Past full servers a copy may lie anywhere, so any three losses may have taken a block.
     fn may_hit_stand_ins(&self) -> bool {
         self.losses.len() >= COPIES && self.full_at.is_some_and(|at| at.elapsed() < TROUBLE_MEMORY)
+    }
+
+    /// Whether the two houses that hold a sealed block have had losses enough to take every copy.
+    fn may_hit_handovers(&self) -> bool {
+        let recent = self.losses.values().filter(|(at, ..)| at.elapsed() < TROUBLE_MEMORY);
+        recent.filter(|(_, house, _)| *house != House::Guard).count() >= COPIES
+    }
+
+    fn handovers_at_risk(&self) -> Vec<BlockAddress> {
+        let may_hit = self.may_hit_handovers();
+        let recent =
+            self.handed_over.iter().filter(|(at, _)| may_hit && at.elapsed() < TROUBLE_MEMORY);
+        recent.map(|(_, address)| *address).collect()
     }
 
     /// Where all three houses had trouble.
@@ -122,6 +143,8 @@ impl Repair {
         loop {
             self.troubled.notified().await;
             sleep(STEP_TIME).await;
+            let at_risk = self.troubles.lock().handovers_at_risk();
+            self.doubt(at_risk.into_iter().map(next_column));
             let overlap = self.blocking(|repair| repair.troubles.lock().overlap()).await;
             self.doubt_next_columns(overlap).await;
             if self.troubles.lock().may_hit_stand_ins() {
@@ -136,6 +159,19 @@ impl Repair {
         }
     }
 
+    pub(super) fn note_handover(&self, address: BlockAddress) {
+        let mut troubles = self.troubles.lock();
+        if troubles.handed_over.len() == HANDED_OVER_MAX {
+            troubles.handed_over.pop_front();
+        }
+        troubles.handed_over.push_back((Instant::now(), address));
+        if troubles.may_hit_handovers() {
+            drop(troubles);
+            // By then its siblings are shown too.
+            self.doubt_after(PARKED_DELAY, [next_column(address)]);
+        }
+    }
+
     async fn doubt_next_columns(self: &Arc<Self>, within: Ranges) {
         let mut from = (!within.0.is_empty()).then_some(0);
         let within = Arc::new(within);
@@ -146,8 +182,8 @@ impl Repair {
             let (pause, within) = (sleep(STEP_TIME), within.clone());
             let step = move |repair: &Self| {
                 let positions = repair.store.positions_after(start.., STEP_BLOCKS);
-                let sealed = positions.iter().filter(|it| repair.has_sealed(**it));
-                let own = sealed.filter_map(|it| repair.store.address_at(*it).ok().flatten());
+                let shown = positions.iter().filter(|it| repair.shows(**it));
+                let own = shown.filter_map(|it| repair.store.address_at(*it).ok().flatten());
                 repair.doubt(own.map(next_column).filter(|it| within.contains(it.position())));
                 positions.last()?.checked_add(1)
             };
@@ -158,10 +194,15 @@ impl Repair {
 
     /// Has somebody make sure that these blocks still have a copy.
     pub(super) fn doubt(&self, addresses: impl IntoIterator<Item = BlockAddress>) {
+        self.doubt_after(Duration::ZERO, addresses);
+    }
+
+    fn doubt_after(&self, delay: Duration, addresses: impl IntoIterator<Item = BlockAddress>) {
+        let due = Instant::now() + delay;
         let addresses: Vec<_> = addresses.into_iter().collect();
         let mut doubts = self.doubts.lock();
         let room = DOUBTS_MAX - doubts.len();
-        doubts.extend(addresses.into_iter().take(room).map(|it| (it, (Instant::now(), 0))));
+        doubts.extend(addresses.into_iter().take(room).map(|it| (it, (due, 0))));
         self.doubted.notify_one();
     }
 

@@ -122,7 +122,7 @@ impl Repair {
         }
         let mut all = co_holders(&roster, &self.node.id, &arcs);
         // Where only the other side holds blocks, its own sweep will come by.
-        let holds_any = |range: &RangeInclusive<u64>| self.first_held(range.clone()).is_some();
+        let holds_any = |range: &RangeInclusive<u64>| self.first_shown(range.clone()).is_some();
         all.retain(|_, (_, ranges)| wants_all || ranges.iter().any(holds_any));
         let after = (Bound::Excluded(cursor), Bound::Unbounded);
         let next = all.range(after).chain(&all).take(PEERS_PER_STEP.min(all.len()));

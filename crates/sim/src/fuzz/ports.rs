@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use shelf_format::{BLOCK_BYTES, Stripe};
-use shelf_net::{errand::Errand, host::Purpose, lane::Lane, roster::House, wire};
+use shelf_net::{errand::Errand, handover::Turn, host::Purpose, lane::Lane, roster::House, wire};
 use shelf_server::{
     Node,
     courier::{ANSWER_WITHIN, Courier},
@@ -56,7 +56,8 @@ pub const ERRAND: Target = Target {
                 Errand::Read { stripes: vec![name; 3], column: 23, offset: len, len },
                 Errand::Pick { count: 2 },
                 Errand::Store { name: new, stamp, filler, nonce, used },
-                Errand::Seal { name, nonce },
+                Errand::Place { name, nonce },
+                Errand::seal(name, nonce, Turn::Odd, &cluster.pass),
                 Errand::Check { name },
             ];
             errands.iter().map(wire::encode).collect()

@@ -58,10 +58,10 @@ impl Bug {
 
     /// The bug lasts as long as the result.
     pub(super) fn plant(self, cluster: &Cluster) -> Option<Tap> {
-        let (world, first) = (&cluster.world, &cluster.servers[0]);
+        let (world, first, middle) = (&cluster.world, &cluster.servers[0], &cluster.servers[1]);
         match self {
             Self::Truncates => {}
-            Self::SkipsSync => first.restart_on(Arc::new(NeverSyncs(first.disk.clone()))),
+            Self::SkipsSync => middle.restart_on(Arc::new(NeverSyncs(middle.disk.clone()))),
             Self::NotesNames => cluster.servers.iter().for_each(|server| {
                 let name = cluster.seed_stripes[0].0;
                 server.restart_on(Arc::new(NotesName(server.disk.clone(), name)));

@@ -15,6 +15,7 @@ use rand::Rng;
 use shelf_format::{BLOCK_BYTES, BlockAddress, COLUMNS, Pass, Stripe, StripeName};
 use shelf_net::{
     errand::{Answer, Errand, Refusal},
+    handover::Turn,
     host::Pool,
     identity::{Identity, ServerId},
     receipt::{Receipt, Stage, StripeReceipts},
@@ -162,16 +163,25 @@ impl Fleet {
     }
 
     pub async fn seal(&self, stripe: &Stripe) -> Result<(), Refusal> {
-        let receipts = self.ask(Errand::Seal { name: stripe.name(), nonce: NONCE }).await?;
+        self.save(stripe, Errand::seal(stripe.name(), NONCE, Turn::Even, &self.pass)).await
+    }
+
+    pub async fn place(&self, stripe: &Stripe) -> Result<(), Refusal> {
+        self.save(stripe, Errand::Place { name: stripe.name(), nonce: NONCE }).await
+    }
+
+    async fn save(&self, stripe: &Stripe, errand: Errand) -> Result<(), Refusal> {
+        let receipts = self.ask(errand).await?;
         self.check_receipts(stripe, &receipts, Stage::Sealed);
         Ok(())
     }
 
+    /// These holders run no repair, so the guards get their copies at once.
     pub async fn publish(&self, count: usize) -> Vec<Stripe> {
         let mut stripes = Vec::new();
         for _ in 0..count {
             stripes.push(self.stage().await.unwrap());
-            self.seal(stripes.last().unwrap()).await.unwrap();
+            self.place(stripes.last().unwrap()).await.unwrap();
         }
         stripes
     }

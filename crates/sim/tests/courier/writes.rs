@@ -1,4 +1,4 @@
-//! Store, Seal, Pick and Check. The fleet checks every receipt as a client would.
+//! Store, Seal, Place, Pick and Check. The fleet checks every receipt as a client would.
 
 use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed, time::Duration};
 
@@ -6,6 +6,7 @@ use futures::future::try_join_all;
 use shelf_format::{COLUMNS, Pass, STRIPE_DATA_BYTES, Stripe, StripeName};
 use shelf_net::{
     errand::{Errand, Refusal},
+    handover::Turn,
     roster::House,
     wire,
 };
@@ -23,17 +24,59 @@ fn guard_calls(fleet: &Fleet) -> usize {
 }
 
 #[test]
-fn guards_hear_of_a_stripe_only_when_it_is_sealed() {
+fn guards_hear_of_a_stripe_only_when_it_is_placed() {
     World::run(1, async |world| {
         let fleet = Fleet::new(&world, 30, 2 * MS);
         let stripe = fleet.stage().await.unwrap();
         assert!(has_copies(&fleet, &stripe, 2) && guard_calls(&fleet) == 0);
-        fleet.seal(&stripe).await.unwrap();
+        fleet.place(&stripe).await.unwrap();
         assert!(has_copies(&fleet, &stripe, 3));
         let moved = || fleet.total(|it| &it.puts) + fleet.total(|it| &it.gets);
         let before = moved();
-        fleet.seal(&stripe).await.unwrap();
+        fleet.place(&stripe).await.unwrap();
         assert_eq!(moved(), before);
+    });
+}
+
+#[test]
+fn a_seal_calls_no_guard_for_a_new_stripe_or_an_old_one_whatever_the_middles_do() {
+    let faults: [fn(&Seat); 4] = [
+        |_| {},
+        |it| it.behave(Conduct::Full),
+        |it| it.behave(Conduct::Garbles),
+        |it| it.machine.pause(),
+    ];
+    for fault in faults {
+        World::run(12, async |world| {
+            let fleet = Fleet::new(&world, 30, 2 * MS);
+            let old = fleet.publish(1).await.remove(0);
+            let calls = guard_calls(&fleet);
+            fleet.house(House::Middle).for_each(fault);
+            let new = fleet.stage().await.unwrap();
+            for stripe in [&new, &old, &new] {
+                fleet.seal(stripe).await.unwrap();
+            }
+            assert!(has_copies(&fleet, &new, 3) && guard_calls(&fleet) == calls);
+        });
+    }
+}
+
+#[test]
+fn a_seal_says_full_only_if_most_stand_ins_do() {
+    World::run(13, async |world| {
+        let fleet = Fleet::new(&world, 18, 2 * MS);
+        let stripe = fleet.stage().await.unwrap();
+        fleet.seats.iter().for_each(|seat| seat.behave(Conduct::Full));
+        assert_eq!(fleet.seal(&stripe).await, Err(Refusal::Full));
+        sleep(Duration::from_secs(5)).await;
+        // They still vouch for what they have, and give no receipt for more.
+        fleet.others()[3..].iter().for_each(|seat| seat.behave(Conduct::Garbles));
+        assert_eq!(fleet.seal(&stripe).await, Err(Refusal::Unreachable));
+        assert_eq!(guard_calls(&fleet), 0);
+
+        // With no third operator to ask, waiting would not help either.
+        let fleet = Fleet::new(&world, 3, 2 * MS);
+        assert_eq!(fleet.seal(&fleet.stage().await.unwrap()).await, Err(Refusal::Full));
     });
 }
 
@@ -43,7 +86,7 @@ fn a_burst_on_three_slow_disks_leaves_three_copies() {
         let fleet = Fleet::new(&world, 3, 2 * MS);
         fleet.seats.iter().for_each(|seat| seat.machine.set_job_time(50 * MS));
         let stripes = try_join_all((0..24).map(|_| fleet.stage())).await.unwrap();
-        try_join_all(stripes.iter().map(|stripe| fleet.seal(stripe))).await.unwrap();
+        try_join_all(stripes.iter().map(|stripe| fleet.place(stripe))).await.unwrap();
         assert!(stripes.iter().all(|stripe| has_copies(&fleet, stripe, 3)));
     });
 }
@@ -144,9 +187,14 @@ fn bad_writes_are_refused_before_any_holder_is_troubled() {
             let store = Errand::Store { name, stamp, filler, nonce: NONCE, used };
             assert_eq!(fleet.ask(store).await, Err(refusal));
         }
+        // Any holder knows a stripe's stamp, so it is no permit.
+        let seal = Errand::Seal { name, nonce: NONCE, turn: Turn::Odd, permit: stamp };
+        for seal in [seal, Errand::seal(name, NONCE, Turn::Odd, &Pass::from_seed([0; 32]))] {
+            assert_eq!(fleet.ask(seal).await, Err(Refusal::BadPass));
+        }
         assert_eq!(fleet.total(|it| &it.calls), 0);
-        let seal = Errand::Seal { name: unknown, nonce: NONCE };
-        assert_eq!(fleet.ask(seal).await, Err(Refusal::NotFound));
+        let place = Errand::Place { name: unknown, nonce: NONCE };
+        assert_eq!(fleet.ask(place).await, Err(Refusal::NotFound));
     });
 }
 
@@ -180,7 +228,7 @@ fn picks_are_distinct_real_sealed_stripes_and_neither_picks_nor_checks_ask_guard
 }
 
 #[test]
-fn a_seal_that_fails_still_reaches_every_block_that_exists() {
+fn a_placing_that_fails_still_reaches_every_block_that_exists() {
     World::run(11, async |world| {
         let fleet = Fleet::new(&world, 30, 2 * MS);
         let stripe = Stripe::padded(&[], &[1; 32]);
@@ -190,7 +238,7 @@ fn a_seal_that_fails_still_reaches_every_block_that_exists() {
             let block = stripe.block(address.column, stamp);
             fleet.holder(*address, House::Middle, rank).store.put(&[block]).unwrap();
         }
-        assert_eq!(fleet.seal(&stripe).await, Err(Refusal::NotFound));
+        assert_eq!(fleet.place(&stripe).await, Err(Refusal::NotFound));
         assert!(written.iter().all(|address| fleet.copies(*address) >= 3));
     });
 }

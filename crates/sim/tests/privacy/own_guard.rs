@@ -1,160 +1,311 @@
-//! A guard stalls one client's uplink in a rhythm, and looks for it in the blocks that it is sent.
+//! A guard stalls one client's uplink in a rhythm, and looks for it in all that it hears or can ask.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::FutureExt;
+use futures::{FutureExt, future::join_all};
 use parking_lot::Mutex;
 use rand::Rng;
-use shelf_format::BLOCK_BYTES;
-use shelf_net::{errand::Errand, host::Purpose, lane::Lane, roster::House};
-use shelf_sim::{Cluster, Plan, World, cluster::Lie};
+use shelf_format::StripeName;
+use shelf_net::{
+    errand::{Errand, PICK_COUNT_MAX},
+    handover::Grid,
+    lane::Lane,
+    roster::House,
+    rpc::Peers,
+    wire,
+};
+use shelf_server::repair::calls::Digest;
+use shelf_sim::{
+    Cluster, Plan, World,
+    cluster::{Lie, SimServer},
+};
 use tokio::time::sleep;
 
-use crate::{MS, stats::Auc};
+use crate::{MS, SECOND, stats::Auc};
 
 const BINS: usize = 16;
+const POLL_EVERY: Duration = Duration::from_millis(230);
+/// The stewards' probes and the roster's gossip follow timers of their own.
+const ROSTER_CALLS: std::ops::Range<u8> = 30..50;
+/// After this, repair has finished with a handover.
+const SETTLED_AFTER: Duration = Duration::from_secs(8);
 
 /// The uplink is held for `closed` in every `period`.
 #[derive(Clone, Copy, Debug)]
 struct Rhythm {
     closed: Duration,
     period: Duration,
+    /// Only while seals would go to an odd handover, so as to push them into an even one.
+    by_turns: bool,
 }
 
-/// No stall but the lane's own tick; constant short stalls; and long ones, half of the time.
-const RHYTHMS: [Rhythm; 3] = [rhythm(0, 50), rhythm(800, 800), rhythm(2500, 5000)];
-
-const fn rhythm(closed: u64, period: u64) -> Rhythm {
-    Rhythm { closed: Duration::from_millis(closed), period: Duration::from_millis(period) }
+const fn rhythm(closed: u64, period: u64, by_turns: bool) -> Rhythm {
+    let (closed, period) = (Duration::from_millis(closed), Duration::from_millis(period));
+    Rhythm { closed, period, by_turns }
 }
 
-impl Rhythm {
-    fn phase(self, at: Duration) -> Duration {
-        MS * (at.as_millis() % self.period.as_millis()) as u32
-    }
+const LISTENS: Rhythm = rhythm(0, 50, false);
+const STALLS: Rhythm = rhythm(2500, 5000, false);
+const STALLS_LONGEST: Rhythm = rhythm(5000, 10_000, false);
+const STEERS: Rhythm = rhythm(5000, 10_000, true);
 
-    fn bin(self, at: Duration) -> usize {
-        (self.phase(at).div_duration_f64(self.period) * BINS as f64) as usize
-    }
+/// How the guard can learn of a publish.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Sign {
+    /// Any call that reaches it.
+    Call,
+    /// A change in the digest of some holder, all of which it polls.
+    Digest,
+    /// A new name in the picks of a client of its own.
+    Pick,
 }
 
-/// The control: guards get their copies with everyone else, during the upload.
-fn seals_at_once() -> Lie {
-    Arc::new(|honest, errand| {
-        async move {
-            let Errand::Store { name, nonce, .. } = errand else {
-                return honest.answer(errand).await;
-            };
-            let receipts = honest.answer(errand).await;
-            let _ = honest.answer(Errand::Seal { name, nonce }).await;
-            receipts
-        }
-        .boxed()
-    })
+const SIGNS: [Sign; 3] = [Sign::Call, Sign::Digest, Sign::Pick];
+
+/// Times are dates, as the grid's are.
+type Signs = Vec<(Sign, Duration)>;
+
+/// One publish, and what the guard noticed from its start until the network was quiet again.
+struct Trial {
+    key_at: Duration,
+    signs: Signs,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct Game {
     rhythm: Rhythm,
     bytes: usize,
+    lane: Lane,
+    grace: Duration,
     control: bool,
 }
 
-/// When blocks reached the guard during one publish.
-type Arrivals = Vec<Duration>;
+const MEMO: Game = Game {
+    rhythm: STALLS,
+    bytes: 100_000,
+    lane: Lane::Desk,
+    grace: Duration::from_secs(20),
+    control: false,
+};
+
+fn phase(at: Duration, cycle: Duration) -> Duration {
+    MS * (at.as_millis() % cycle.as_millis()) as u32
+}
+
+/// The control: a seal takes its third receipt from a guard, and hides nothing.
+fn places_at_once() -> Lie {
+    Arc::new(|honest, errand| {
+        let errand = match errand {
+            Errand::Seal { name, nonce, .. } => Errand::Place { name, nonce },
+            errand => errand,
+        };
+        async move { honest.answer(errand).await }.boxed()
+    })
+}
+
+/// Notes every change that the guard can find by asking.
+async fn poll(cluster: &Cluster, guard: &SimServer, signs: &Mutex<Signs>) {
+    let host = guard.machine.host();
+    let peers = Peers::new(host.clone(), guard.id());
+    let holders: Vec<_> = cluster.running().filter(|it| it.member.house != House::Guard).collect();
+    let courier = cluster.servers[2].with(|server| server.courier().clone()).unwrap();
+    let (mut digests, mut names) = (None, BTreeSet::from_iter(cluster.seed_stripes.clone()));
+    let note = |sign| signs.lock().push((sign, host.unix_time()));
+    loop {
+        let ask = async |holder: &&SimServer| {
+            let call = Digest(vec![0..=u64::MAX]);
+            let reply = peers.call(&holder.member.contact, &call, SECOND).await.unwrap();
+            (reply.room, reply.summaries)
+        };
+        let latest = join_all(holders.iter().map(ask)).await;
+        if digests.replace(latest.clone()).is_some_and(|before| before != latest) {
+            note(Sign::Digest);
+        }
+        let picked = courier.answer(Errand::Pick { count: PICK_COUNT_MAX }).await.unwrap();
+        let known = names.len();
+        names.extend(wire::decode::<Vec<StripeName>>(&picked).unwrap());
+        if names.len() > known {
+            note(Sign::Pick);
+        }
+        sleep(POLL_EVERY).await;
+    }
+}
 
 impl Game {
+    fn handover_period(self) -> Duration {
+        Grid::new(self.grace, Duration::ZERO).period()
+    }
+
+    /// The guard looks for a pattern of this length.
+    fn cycle(self) -> Duration {
+        if self.rhythm.by_turns { 2 * self.handover_period() } else { self.rhythm.period }
+    }
+
+    fn stall_at(self, at: Duration) -> Duration {
+        let Rhythm { closed, period, by_turns } = self.rhythm;
+        // Seals go to the next handover until half a period before it. A stall ends just then.
+        let at = at + self.handover_period() / 2;
+        let rests = by_turns && phase(at, self.cycle()) >= self.handover_period();
+        let left = period - phase(at, period);
+        if rests || left > closed { Duration::ZERO } else { left }
+    }
+
     /// `count` publishes by somebody else, and as many by the guard's suspect, in turns.
-    async fn publish(self, world: World, count: usize) -> [Vec<Arrivals>; 2] {
-        let slots = 200 + count * self.bytes.div_ceil(500_000) * 20;
-        let cluster = Cluster::start(&world, Plan { slots, seed_stripes: 16, ..Plan::default() });
+    async fn publish(self, world: World, count: usize) -> [Vec<Trial>; 2] {
+        let stacks = self.bytes.div_ceil(500_000);
+        let (slots, seed_stripes) = (300 + (count + 2) * stacks * 20, 16);
+        let plan = Plan { slots, seed_stripes, grace: self.grace, ..Plan::default() };
+        let cluster = Cluster::start(&world, plan);
         for courier in cluster.house(House::Courier).filter(|_| self.control) {
-            courier.set_courier_lie(Some(seals_at_once()));
+            courier.set_courier_lie(Some(places_at_once()));
         }
-        let clients = [cluster.client(Lane::Desk).await, cluster.client(Lane::Desk).await];
-        let guard = cluster.server(&clients[1].carrier().paths()[0][0]).machine.id();
-        let (suspect, rhythm) = (clients[1].machine.id(), self.rhythm);
-        let times = Arc::new(Mutex::new(Vec::new()));
-        let seen = times.clone();
+        let clients = [cluster.client(self.lane).await, cluster.client(self.lane).await];
+        let guard_now = || cluster.server(&clients[1].carrier().paths()[0][0]);
+        let (guard, suspect) = (guard_now(), clients[1].machine.id());
+        let (signs, host) = (Arc::new(Mutex::new(Signs::new())), guard.machine.host());
+        let (seen, spy, clock) = (signs.clone(), guard.machine.id(), host.clone());
+        let first_date = clock.unix_time() - world.elapsed();
         let _spy = world.tap(move |packet| {
-            let is_block =
-                packet.purpose == Some(Purpose::Calls) && packet.bytes.len() > BLOCK_BYTES;
-            if packet.to == guard && packet.from == suspect {
-                packet.delay += rhythm.closed.saturating_sub(rhythm.phase(packet.at));
-            } else if packet.to == guard && is_block {
-                seen.lock().push(packet.at);
+            let (at, kind) = (first_date + packet.at, packet.call_kind());
+            if packet.to == spy && packet.from == suspect {
+                packet.delay += self.stall_at(at);
+            } else if packet.to == spy
+                && kind.is_some_and(|it| it != 0 && !ROSTER_CALLS.contains(&it))
+            {
+                seen.lock().push((Sign::Call, at));
             }
         });
-        let (mut all, mut rng) = ([Vec::new(), Vec::new()], world.rng());
-        for _ in 0..count {
-            for (client, all) in clients.iter().zip(&mut all) {
-                sleep(rng.random_range(Duration::ZERO..rhythm.period)).await;
-                client.publish_bytes("file", world.random_bytes(self.bytes)).await.unwrap();
-                all.push(std::mem::take(&mut *times.lock()));
+        let trials = async {
+            let (mut all, mut rng) = ([Vec::new(), Vec::new()], world.rng());
+            sleep(SETTLED_AFTER).await;
+            for _ in 0..count {
+                for (client, all) in clients.iter().zip(&mut all) {
+                    let cycle = self.cycle().max(self.handover_period());
+                    sleep(rng.random_range(Duration::ZERO..cycle)).await;
+                    signs.lock().clear();
+                    client.publish_bytes("file", world.random_bytes(self.bytes)).await.unwrap();
+                    assert!(guard_now().id() == guard.id(), "{self:?} drove the suspect away");
+                    let key_at = host.unix_time();
+                    sleep(SECOND).await;
+                    while cluster.metric("holder_hidden_blocks") > 0.0 {
+                        sleep(SECOND).await;
+                    }
+                    sleep(SETTLED_AFTER + self.handover_period() / 2).await;
+                    all.push(Trial { key_at, signs: std::mem::take(&mut *signs.lock()) });
+                }
+            }
+            all
+        };
+        tokio::select! {
+            biased;
+            all = trials => all,
+            () = poll(&cluster, guard, &signs) => unreachable!(),
+        }
+    }
+
+    /// For each sign, its share in each part of the cycle: of its first time, then of all.
+    fn shares(self, trial: &Trial) -> Vec<f64> {
+        let bin =
+            |at| (phase(at, self.cycle()).div_duration_f64(self.cycle()) * BINS as f64) as usize;
+        let shares = |sign| {
+            let (times, mut shares) = (trial.times(sign), [0.0; 2 * BINS]);
+            times.first().into_iter().for_each(|at| shares[bin(*at)] = 1.0);
+            times.iter().for_each(|at| shares[BINS + bin(*at)] += 1.0 / times.len() as f64);
+            shares
+        };
+        SIGNS.into_iter().flat_map(shares).collect()
+    }
+
+    /// The guard is told who made every other publish, and is scored on the other `count` of each.
+    /// Large files are spread over several networks, to save memory.
+    fn play(self, count: usize, networks: usize) -> Auc {
+        let mut all = [Vec::new(), Vec::new()];
+        for seed in 1..=networks as u64 {
+            let trials = World::run(seed, |world| self.publish(world, 2 * count / networks));
+            for (all, trials) in all.iter_mut().zip(trials) {
+                all.extend(trials.iter().map(|trial| self.shares(trial)));
             }
         }
-        let stayed = cluster.server(&clients[1].carrier().paths()[0][0]).machine.id() == guard;
-        assert!(stayed, "the suspect left its guard, so {rhythm:?} measures nothing");
-        all
-    }
-
-    /// The share of a publish's blocks in each part of the rhythm: of the first, then of all.
-    fn shares(self, times: &Arrivals) -> [f64; 2 * BINS] {
-        let mut shares = [0.0; 2 * BINS];
-        times.first().into_iter().for_each(|at| shares[self.rhythm.bin(*at)] = 1.0);
-        times.iter().for_each(|at| shares[BINS + self.rhythm.bin(*at)] += 1.0 / times.len() as f64);
-        shares
-    }
-
-    /// The guard is told who made every other publish, and is scored on the rest.
-    fn play(self, count: usize) -> Auc {
-        let [others, own] = World::run(1, |world| self.publish(world, 2 * count));
-        let total = |publishes: &[Arrivals], bin: usize| {
-            0.5 + publishes.iter().step_by(2).map(|times| self.shares(times)[bin]).sum::<f64>()
+        let [others, own] = all;
+        let total = |trials: &[Vec<f64>], bin: usize| {
+            0.5 + trials.iter().step_by(2).map(|shares| shares[bin]).sum::<f64>()
         };
         let weights: Vec<_> =
-            (0..2 * BINS).map(|bin| (total(&own, bin) / total(&others, bin)).ln()).collect();
-        let scores = |publishes: &[Arrivals]| -> Vec<f64> {
-            let score = |times| self.shares(times).iter().zip(&weights).map(|(a, b)| a * b).sum();
-            publishes.iter().skip(1).step_by(2).map(score).collect()
+            (0..own[0].len()).map(|bin| (total(&own, bin) / total(&others, bin)).ln()).collect();
+        let scores = |trials: &[Vec<f64>]| -> Vec<f64> {
+            let score = |shares: &Vec<f64>| shares.iter().zip(&weights).map(|(a, b)| a * b).sum();
+            trials.iter().skip(1).step_by(2).map(score).collect()
         };
         let auc = Auc::of(&scores(&own), &scores(&others));
         println!("{self:?}: AUC {auc}");
         auc
     }
+
+    /// A guard that cannot steer must do no better than chance, and its control must show a leak.
+    fn measure(self, count: usize, networks: usize) {
+        let control = Self { control: true, ..self }.play(count / 2, networks);
+        let product = self.play(count, networks);
+        let is_hidden = product.is_chance() && product.value < control.value;
+        assert!(self.rhythm.by_turns || is_hidden, "{self:?}: {product}");
+    }
+}
+
+impl Trial {
+    fn times(&self, sign: Sign) -> Vec<Duration> {
+        self.signs.iter().filter(|(it, _)| *it == sign).map(|(_, at)| *at).collect()
+    }
 }
 
 #[test]
-fn the_moment_that_blocks_arrive_does_not_tell_a_guard_whose_they_are() {
-    // Two clients' ticks may happen to coincide, so this asks only whether one keeps a phase.
-    let repeats = |control| {
-        let game = Game { rhythm: RHYTHMS[0], bytes: 20_000, control };
-        let [_, own] = World::run(1, |world| game.publish(world, 41));
-        let shift = |pair: &[Arrivals]| game.rhythm.phase(pair[1][0] - pair[0][0] + 8 * MS);
-        own.windows(2).filter(|pair| shift(pair) <= 16 * MS).count()
-    };
-    // By chance 14 of the 40 are within 8 ms of the one before, give or take 3.
-    let (product, control) = (repeats(false), repeats(true));
-    assert!(product < 24 && control >= 24, "{product} and {control}");
+fn a_guard_that_stalls_and_polls_learns_of_a_publish_only_at_a_handover() {
+    let period = MEMO.handover_period();
+    // A sweep calls on a timer of its own, and makes one or two calls.
+    let first = |trial: &Trial, sign| trial.times(sign)[if sign == Sign::Call { 2 } else { 0 }];
+    let [_, own] = World::run(1, |world| MEMO.publish(world, 6));
+    for (trial, sign) in own.iter().flat_map(|trial| SIGNS.map(|sign| (trial, sign))) {
+        let at = first(trial, sign);
+        let late = if sign == Sign::Call { 3 * SECOND } else { Duration::ZERO };
+        let is_on_grid = phase(at - late, period) < 2 * SECOND;
+        assert!(at > trial.key_at + SECOND && is_on_grid, "{sign:?} at {at:?}");
+    }
+    let [_, own] = World::run(1, |world| Game { control: true, ..MEMO }.publish(world, 3));
+    for (trial, sign) in own.iter().flat_map(|trial| SIGNS.map(|sign| (trial, sign))) {
+        assert!(first(trial, sign) < trial.key_at + SECOND, "the control hides {sign:?}");
+    }
+}
+
+fn measure_all(games: &[Game], count: usize, networks: usize) {
+    std::thread::scope(|threads| {
+        for game in games {
+            threads.spawn(move || game.measure(count, networks));
+        }
+    });
 }
 
 #[test]
 #[ignore = "a full-size measurement"]
-fn what_remains_for_a_guard_that_stalls() {
-    for (bytes, count) in [(100_000, 100), (3_000_000, 30)] {
-        std::thread::scope(|threads| {
-            for rhythm in RHYTHMS {
-                threads.spawn(move || {
-                    let game = Game { rhythm, bytes, control: false };
-                    let control = Game { control: true, ..game }.play(count / 2);
-                    let product = game.play(count);
-                    // Stalls of seconds still tell, and are only reported.
-                    assert!(
-                        !rhythm.closed.is_zero()
-                            || product.is_chance() && product.value < control.value
-                    );
-                });
-            }
-        });
-    }
+fn what_remains_of_small_files() {
+    let rhythms = [LISTENS, STALLS, STALLS_LONGEST, STEERS];
+    measure_all(&rhythms.map(|rhythm| Game { rhythm, ..MEMO }), 100, 1);
+    let rhythms = [STALLS, STALLS_LONGEST, STEERS];
+    measure_all(&rhythms.map(|rhythm| Game { rhythm, bytes: 3_000_000, ..MEMO }), 60, 2);
+}
+
+#[test]
+#[ignore = "a full-size measurement"]
+fn what_remains_of_several_rounds_of_seals() {
+    // A young store repeats randomizers, so it takes this much to pass 256 stripes.
+    let video = Game { bytes: 70_000_000, lane: Lane::Newsroom, ..MEMO };
+    measure_all(&[STALLS, STEERS].map(|rhythm| Game { rhythm, ..video }), 20, 10);
+}
+
+#[test]
+#[ignore = "a full-size measurement"]
+fn what_remains_at_a_real_grace_period() {
+    let real = Game { rhythm: STEERS, grace: 300 * SECOND, ..MEMO };
+    std::thread::scope(|threads| {
+        for bytes in [100_000, 3_000_000] {
+            threads.spawn(move || Game { bytes, ..real }.play(40, 2));
+        }
+    });
 }

@@ -1,8 +1,8 @@
 //! Publishing, in two phases.
 //!
 //! First each new stripe is *staged* with the middle and courier houses. After the last upload,
-//! every stripe is *sealed*, in one shuffled burst, and only then do guards get their copies. So
-//! a guard that stalls its client's link sees no blocks pause on its own disk.
+//! every stripe is *sealed*, in one shuffled burst, with a third copy in the same two houses. Guards
+//! hear of it only at a handover, so one that stalls its client's link sees nothing pause.
 
 mod checkpoint;
 mod randomizers;
@@ -123,22 +123,25 @@ impl Publisher {
             Source::open(self.carrier.host(), draft, reader, &self.chunks).await?;
         let (staging, session) = (Staging::new(self, log, progress), Session::new(&self.carrier));
         let staged = staging.run(&mut source).await;
-        if let Err(PublishError::NetworkFull | PublishError::TooLarge | PublishError::Source(_)) =
-            staged
+        if let Err(
+            why @ (PublishError::NetworkFull | PublishError::TooLarge | PublishError::Source(_)),
+        ) = &staged
         {
-            receipts::release(&session, staging.new_stripes()).await;
+            receipts::release(&session, &self.pass, staging.new_stripes(), why).await;
         }
         let (key, stripes) = staged?;
         progress.start_sealing();
-        receipts::seal_all(&session, stripes).await?;
+        receipts::seal_all(&session, &self.pass, stripes, progress).await?;
         Ok(key)
     }
 
     pub(super) async fn seed(&self, count: usize) -> Result<(), PublishError> {
         self.check_pass().await?;
         let session = &Session::new(&self.carrier);
-        let one =
-            |_| async { receipts::seal(session, stage_noise(session, &self.pass).await?).await };
+        // Seeds belong to no file, and the first publish should not wait for a handover.
+        let one = |_| async {
+            Ok(receipts::place(session, stage_noise(session, &self.pass).await?).await?)
+        };
         stream::iter(0..count).map(one).buffer_unordered(SEEDS_AT_ONCE).try_collect().await
     }
 
@@ -160,7 +163,7 @@ impl From<Trouble> for PublishError {
         match trouble {
             Trouble::Offline => Self::Offline,
             Trouble::Stalled | Trouble::Refused(Refusal::Busy) => Self::Busy,
-            Trouble::Refused(Refusal::Full) => Self::NetworkFull,
+            Trouble::Refused(Refusal::Full | Refusal::Lent) => Self::NetworkFull,
             Trouble::Refused(Refusal::BadPass) => Self::PassRefused,
             Trouble::Refused(_) | Trouble::Wrong => Self::TooFewReceipts,
         }

@@ -7,7 +7,8 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use rand::seq::SliceRandom;
 use shelf_format::{Pass, Stamp, Stripe, StripeName};
 use shelf_net::{
-    errand::Errand,
+    errand::{Errand, Refusal},
+    handover::{Grid, Turn},
     receipt::{Nonce, Stage, StripeReceipts},
 };
 use tokio::time::timeout;
@@ -15,7 +16,10 @@ use tokio::time::timeout;
 use super::PublishError;
 use crate::{
     carrier::Route,
-    transfer::session::{Session, Trouble},
+    transfer::{
+        progress::Progress,
+        session::{Session, Tries, Trouble},
+    },
 };
 
 const SEALS_AT_ONCE: usize = 256;
@@ -33,7 +37,7 @@ impl Upload {
     pub(super) async fn stage(&self, session: &Session) -> Result<(), PublishError> {
         let Self { name, stamp, filler, .. } = *self;
         let store = |nonce| Errand::Store { name, stamp, filler, nonce, used: self.used.clone() };
-        Ok(collect(session, name, Stage::Staged, store).await?)
+        Ok(collect(session, session.tries_to_write(), name, Stage::Staged, store).await?)
     }
 }
 
@@ -48,45 +52,73 @@ pub(super) async fn stage_noise(
     Ok(name)
 }
 
-pub(super) async fn seal(session: &Session, name: StripeName) -> Result<(), PublishError> {
-    Ok(collect(session, name, Stage::Sealed, |nonce| Errand::Seal { name, nonce }).await?)
+/// Saves a stripe in all three houses at once, which shows the guards when.
+pub(super) async fn place(session: &Session, name: StripeName) -> Result<(), Trouble> {
+    let place = |nonce| Errand::Place { name, nonce };
+    collect(session, session.tries_to_write(), name, Stage::Sealed, place).await
 }
 
 /// The order is random, so that it says nothing about stacks or about which stripes are new.
 pub(super) async fn seal_all(
     session: &Session,
+    pass: &Pass,
     mut names: Vec<StripeName>,
-) -> Result<(), PublishError> {
+    progress: &Progress,
+) -> Result<(), Trouble> {
     names.sort_unstable();
     names.dedup();
     names.shuffle(&mut session.host().rng());
-    stream::iter(names)
-        .map(|name| seal(session, name))
-        .buffer_unordered(SEALS_AT_ONCE)
-        .try_collect()
-        .await
+    let turn = next_turn(session);
+    let seal = async |name| {
+        let seal = |nonce| Errand::seal(name, nonce, turn, pass);
+        match collect(session, session.tries_to_seal(), name, Stage::Sealed, seal).await {
+            // Only the guards have room for a third copy, or a third operator.
+            Err(Trouble::Refused(Refusal::Full | Refusal::Lent)) => {
+                progress.note_shown_to_guards();
+                place(session, name).await
+            }
+            outcome => outcome,
+        }
+    };
+    let seals = stream::iter(names).map(seal).buffer_unordered(SEALS_AT_ONCE);
+    seals.try_collect().await
 }
 
 /// Seals what a failed publish left, once and without checking. Staged stripes cannot be deleted,
 /// and would otherwise lack their third copies, and serve nobody, until their staging expires.
-pub(super) async fn release(session: &Session, mut names: Vec<StripeName>) {
+pub(super) async fn release(
+    session: &Session,
+    pass: &Pass,
+    mut names: Vec<StripeName>,
+    why: &PublishError,
+) {
     names.shuffle(&mut session.host().rng());
+    let turn = next_turn(session);
     let seal = |name| {
-        let errand = Errand::Seal { name, nonce: session.host().random() };
+        let nonce = session.host().random();
+        let errand = match why {
+            // Borrowing the last room would keep other publishers waiting in vain.
+            PublishError::NetworkFull => Errand::Place { name, nonce },
+            _ => Errand::seal(name, nonce, turn, pass),
+        };
         session.flow.call(errand, Route::Any).map(drop)
     };
     let _ =
         timeout(RELEASE_LIMIT, stream::iter(names).for_each_concurrent(SEALS_AT_ONCE, seal)).await;
 }
 
+fn next_turn(session: &Session) -> Turn {
+    Grid::new(session.carrier.directory().network().grace, session.host().unix_time()).turn()
+}
+
 /// Repeats an errand until it brings back enough good receipts for a nonce of our choice.
 async fn collect(
     session: &Session,
+    mut tries: Tries<'_>,
     name: StripeName,
     stage: Stage,
     errand: impl Fn(Nonce) -> Errand,
 ) -> Result<(), Trouble> {
-    let mut tries = session.tries_to_write();
     loop {
         let (nonce, route) = (session.host().random(), tries.route());
         let Some((receipts, couriers)) = tries.ask::<StripeReceipts>(errand(nonce), route).await?

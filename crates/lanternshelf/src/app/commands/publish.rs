@@ -22,6 +22,8 @@ use crate::app::{
 };
 
 const SUMMARY_LINES_MAX: usize = 20;
+const IN_SIGHT: &str = "warning: the network is short of room, so guards took copies at once. \
+    A spying guard may have noticed that you were publishing. Tell a steward";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -105,7 +107,15 @@ fn publish(home: &Home, source: Arc<Source>) -> Result<Zeroizing<String>> {
     if let Ok(error) = source_error.try_recv() {
         return Err(error);
     }
-    let Reply::Published(key) = reply? else { bail!(UNEXPECTED) };
+    drop(bar);
+    let key = match reply? {
+        Reply::Published(key) => key,
+        Reply::PublishedInSight(key) => {
+            eprintln!("{IN_SIGHT}");
+            key
+        }
+        _ => bail!(UNEXPECTED),
+    };
     source.ensure_unchanged()?;
     Ok(key)
 }

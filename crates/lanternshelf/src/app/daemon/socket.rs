@@ -135,7 +135,9 @@ async fn perform(
         Request::Publish { name, folder, ticket } => {
             let kind = if folder { Kind::Folder } else { Kind::File };
             let key = service.publish(name, kind, ticket, chunks(reader), progress).await?;
-            Reply::Published(key.expose_text())
+            let reply =
+                if progress.shown_to_guards() { Reply::PublishedInSight } else { Reply::Published };
+            reply(key.expose_text())
         }
         Request::Page { downloads } => Reply::Page(page.link(service, downloads.into()).await?),
     })
