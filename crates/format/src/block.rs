@@ -64,6 +64,11 @@ impl fmt::Debug for Block {
 pub struct CheckedBlock(pub(crate) Block);
 
 impl CheckedBlock {
+    /// The same block in memory of its own, so that keeping it does not keep a whole stripe.
+    pub fn detached(self) -> Self {
+        Self(Block { data: Bytes::copy_from_slice(&self.0.data), ..self.0 })
+    }
+
     pub fn into_inner(self) -> Block {
         self.0
     }

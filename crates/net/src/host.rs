@@ -28,6 +28,11 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
     /// Hands the stream's wake-ups to the calling task's thread, after a move between pools.
     fn adopt(&mut self) -> io::Result<()>;
 
+    /// Bytes taken off the network so far, if some may be held back until more have come.
+    fn raw_bytes_read(&self) -> u64 {
+        0
+    }
+
     /// Has a real stream send batches of `from_bytes` or more at random moments after their tick,
     /// so that the machine's other work does not show in when they leave.
     fn hold_batches(&mut self, _from_bytes: usize) {}

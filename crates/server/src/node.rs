@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use prometheus_client::metrics::gauge::Gauge;
 use shelf_net::{
     host::Host,
     identity::{Identity, ServerId},
@@ -22,6 +23,8 @@ pub struct Node {
     pub directory: Directory,
     pub peers: Peers,
     pub limits: Limits,
+    /// Running and spare circuits through this server.
+    pub circuits: Gauge,
     /// Holds all calls, outgoing and answered, to [`Limits::call_budget`].
     pub(crate) throttle: Throttle,
 }
@@ -48,7 +51,16 @@ impl Node {
         let id = ServerId::of(&identity);
         let throttle = Throttle::new(limits.call_budget());
         let peers = Peers::new(throttle.host(&host), id);
-        Arc::new(Self { host, identity, id, directory, peers, limits, throttle })
+        Arc::new(Self {
+            host,
+            identity,
+            id,
+            directory,
+            peers,
+            limits,
+            circuits: Gauge::default(),
+            throttle,
+        })
     }
 
     /// Runs `work` until it ends, or until the roster no longer admits `peer`.

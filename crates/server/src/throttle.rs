@@ -151,6 +151,10 @@ impl Stream for Throttled {
     fn adopt(&mut self) -> io::Result<()> {
         self.stream.adopt()
     }
+
+    fn raw_bytes_read(&self) -> u64 {
+        self.stream.raw_bytes_read()
+    }
 }
 
 struct ThrottledPlatform {

@@ -42,6 +42,7 @@ pub(super) struct Socket {
     /// Set while the link's batches are held and large.
     intake: Option<Intake>,
     ahead: ReadAhead,
+    bytes_read: u64,
 }
 
 impl Socket {
@@ -51,7 +52,15 @@ impl Socket {
         // Without it a link still works on a clean path, and `server check` says what to do.
         let _ = super::congestion::use_bbr(&tcp);
         let (tcp, ahead) = (Some(tcp), ReadAhead::default());
-        Ok(Self { tcp, traffic, held_from_bytes: usize::MAX, gate: None, intake: None, ahead })
+        Ok(Self {
+            tcp,
+            traffic,
+            held_from_bytes: usize::MAX,
+            gate: None,
+            intake: None,
+            ahead,
+            bytes_read: 0,
+        })
     }
 
     fn hold(&mut self, tick: Instant, interval: Duration, bytes: usize) -> io::Result<()> {
@@ -80,7 +89,8 @@ impl AsyncRead for Socket {
         cx: &mut Context<'_>,
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let (before, Self { tcp, ahead, traffic, intake, .. }) = (buf.filled().len(), &mut *self);
+        let (before, Self { tcp, ahead, traffic, intake, bytes_read, .. }) =
+            (buf.filled().len(), &mut *self);
         let tcp = tcp.as_mut().ok_or(io::ErrorKind::NotConnected)?;
         if let Some(intake) = intake
             && ahead.is_empty()
@@ -88,7 +98,9 @@ impl AsyncRead for Socket {
             ready!(intake.poll_take(cx, tcp, ahead))?;
         }
         ahead.poll_read(Pin::new(tcp), cx, buf).map_ok(|()| {
-            traffic.received.inc_by((buf.filled().len() - before) as u64);
+            let count = (buf.filled().len() - before) as u64;
+            *bytes_read += count;
+            traffic.received.inc_by(count);
         })
     }
 }
@@ -145,6 +157,10 @@ impl Stream for Secured {
         let tcp = socket.tcp.take().ok_or(io::ErrorKind::NotConnected)?;
         socket.tcp = Some(TcpStream::from_std(tcp.into_std()?)?);
         Ok(())
+    }
+
+    fn raw_bytes_read(&self) -> u64 {
+        self.0.get_ref().0.bytes_read
     }
 
     fn hold_batches(&mut self, from_bytes: usize) {

@@ -11,6 +11,7 @@ use tokio::{
 
 use super::{
     CALLS_PER_CONNECTION_MAX, CallError, IDLE_MAX, STALL_MAX,
+    arrival::{Stopwatch, Timed},
     frame::{self, Frame, Outbox},
 };
 use crate::{
@@ -23,6 +24,9 @@ const DIAL_MAX: Duration = Duration::from_secs(5);
 const PING_AFTER: Duration = Duration::from_millis(300);
 /// Room for a block in every call.
 const UNSENT_BYTES_MAX: usize = CALLS_PER_CONNECTION_MAX * (48 << 10);
+
+/// A reply, and the time from its first byte to its last, if that is known.
+pub type Arrival = (Frame, Option<Duration>);
 
 pub struct Connection {
     pub contact: Contact,
@@ -39,7 +43,7 @@ struct State {
     pinged_at: Option<Instant>,
     last_number: u32,
     /// Abandoned calls stay until they are answered: their silence counts too.
-    unanswered: BTreeMap<u32, oneshot::Sender<Frame>>,
+    unanswered: BTreeMap<u32, oneshot::Sender<Arrival>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -88,7 +92,7 @@ impl Connection {
     pub async fn call(
         &self,
         request: impl FnOnce() -> Result<Frame, CallError>,
-    ) -> Result<Frame, CallError> {
+    ) -> Result<Arrival, CallError> {
         let _turn = self.turns.acquire().await;
         if self.outbox.bytes() >= UNSENT_BYTES_MAX {
             return Err(CallError::Busy);
@@ -108,8 +112,18 @@ impl Connection {
         }
     }
 
+    /// Counts as a use, and pings often enough that neither end finds the connection idle.
+    pub fn keep_open(&self) {
+        let mut state = self.state.lock();
+        if !state.health.proven || state.used_at.elapsed() >= IDLE_MAX * 3 / 4 {
+            state.used_at = Instant::now();
+            drop(state);
+            self.ping();
+        }
+    }
+
     /// The receiver fails if the connection ends first.
-    fn send(&self, request: Frame) -> Result<oneshot::Receiver<Frame>, CallError> {
+    fn send(&self, request: Frame) -> Result<oneshot::Receiver<Arrival>, CallError> {
         let mut state = self.state.lock();
         if state.health.ended_at.is_some() {
             return Err(CallError::Unreachable);
@@ -143,25 +157,31 @@ impl Connection {
 
     async fn carry(&self, host: &Host) -> io::Result<()> {
         let stream = timeout(DIAL_MAX, host.dial(&self.contact, Purpose::Calls)).await??;
-        let (replies, requests) = tokio::io::split(stream);
+        let stopwatch = &Stopwatch::default();
+        let (replies, requests) = tokio::io::split(Timed { stream, stopwatch });
         // Replies come first: after a pause of our own, they clear the peer before it is judged.
         tokio::select! {
             biased;
-            outcome = self.take_replies(replies) => outcome,
+            outcome = self.take_replies(replies, stopwatch) => outcome,
             outcome = self.outbox.drain(requests) => outcome,
             outcome = self.watch() => outcome,
         }
     }
 
-    async fn take_replies(&self, mut replies: impl AsyncRead + Unpin) -> io::Result<()> {
+    async fn take_replies(
+        &self,
+        mut replies: impl AsyncRead + Unpin,
+        stopwatch: &Stopwatch,
+    ) -> io::Result<()> {
         loop {
             let reply = Frame::read(&mut replies).await?;
+            let transfer = stopwatch.stop();
             let mut state = self.state.lock();
             if let Some(caller) = state.unanswered.remove(&reply.number()) {
                 let silent_since = (!state.unanswered.is_empty()).then(Instant::now);
                 state.health = Health { silent_since, proven: true, ..Health::default() };
                 state.pinged_at = None;
-                drop(caller.send(reply));
+                drop(caller.send((reply, transfer)));
             }
         }
     }

@@ -2,6 +2,7 @@
 //!
 //! [`Peers`] makes calls and [`Router`] answers them. `docs/calls.md` gives the bytes.
 
+mod arrival;
 mod connection;
 mod frame;
 mod peers;

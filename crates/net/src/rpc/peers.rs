@@ -14,7 +14,7 @@ use tokio::{
 
 use super::{
     CALLS_PER_CONNECTION_MAX, Call, CallError, Router,
-    connection::{Connection, Health},
+    connection::{Arrival, Connection, Health},
     frame::Frame,
 };
 use crate::{
@@ -80,9 +80,25 @@ impl Peers {
         call: &C,
         limit: Duration,
     ) -> Result<C::Reply, CallError> {
+        Ok(self.call_timed(to, call, limit).await?.0)
+    }
+
+    /// Like [`Self::call`], with the time from the reply's first byte to its last.
+    /// That is unknown for a reply that came on the heels of another, or from this server.
+    pub async fn call_timed<C: Call>(
+        &self,
+        to: &Contact,
+        call: &C,
+        limit: Duration,
+    ) -> Result<(C::Reply, Option<Duration>), CallError> {
         let reply = timeout(limit, self.exchange(to, call)).await;
-        let reply = reply.map_err(|_| CallError::TimedOut)??;
-        wire::decode(reply.outcome()?).map_err(|_| CallError::Malformed)
+        let (reply, transfer) = reply.map_err(|_| CallError::TimedOut)??;
+        Ok((wire::decode(reply.outcome()?).map_err(|_| CallError::Malformed)?, transfer))
+    }
+
+    /// Connects if need be. Repeated every few seconds, it keeps the connection from closing.
+    pub fn keep_open(&self, to: &Contact) {
+        self.connection(to).iter().for_each(|connection| connection.keep_open());
     }
 
     /// Whether the peer has lately been silent or unreachable.
@@ -122,14 +138,14 @@ impl Peers {
         self.shared.pools.iter().map(open).sum()
     }
 
-    async fn exchange<C: Call>(&self, to: &Contact, call: &C) -> Result<Frame, CallError> {
+    async fn exchange<C: Call>(&self, to: &Contact, call: &C) -> Result<Arrival, CallError> {
         let request = || Frame::new(C::KIND, call).ok_or(CallError::TooLarge);
         let Shared { host, me, local, local_turns, .. } = &*self.shared;
         if let Some(router) = local.get().filter(|_| to.id == *me).and_then(Weak::upgrade) {
             let _turn = local_turns[usize::from(self.background)].acquire().await;
             let (caller, reply) = oneshot::channel();
             router.dispatch(host, *me, &request()?, |reply, _| drop(caller.send(reply)));
-            return reply.await.map_err(|_| CallError::Unreachable);
+            return Ok((reply.await.map_err(|_| CallError::Unreachable)?, None));
         }
         let mut retried = false;
         loop {

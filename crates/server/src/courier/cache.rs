@@ -1,79 +1,120 @@
-//! A bounded cache whose callers share one load, and all learn how long that load took.
+//! The blocks that readers have lately asked for. It saves holders their bytes, never a call.
 
-use std::{hash::Hash, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::{FutureExt, future::Shared};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Shared},
+};
 use lru::LruCache;
 use parking_lot::Mutex;
-use shelf_net::host::{Host, Pool};
-use tokio::{sync::oneshot, time::Instant};
+use shelf_format::{BLOCK_BYTES, BlockAddress, CheckedBlock};
+use shelf_net::{
+    host::{Host, Pool},
+    identity::ServerId,
+};
+use tokio::time::Instant;
 
-pub struct Cache<K, V> {
+use super::gather::Lack;
+
+/// From its last use, so that whoever looks for an entry erases the date of the read before.
+const KEEP: Duration = Duration::from_secs(60);
+/// Even with no cache, the readers of a rebuilt stripe share it.
+const BLOCKS_MIN: usize = 32;
+const LOADS_MAX: usize = 8192;
+
+pub struct Cache {
     host: Host,
-    entries_max: usize,
-    entries: Mutex<LruCache<K, Shared<oneshot::Receiver<Loaded<V>>>>>,
+    blocks_max: usize,
+    state: Mutex<State>,
 }
 
-#[derive(Clone)]
-pub struct Loaded<V> {
-    pub value: V,
-    pub took: Duration,
-    expires: Instant,
+struct State {
+    blocks: LruCache<BlockAddress, (CheckedBlock, Instant)>,
+    /// By holder, so that nobody waits for one that it did not ask.
+    loading: BTreeMap<(BlockAddress, ServerId), Coming>,
 }
 
-impl<K: Hash + Eq, V: Clone + Send + Sync + 'static> Cache<K, V> {
-    pub fn new(host: Host, entries_max: usize) -> Self {
-        // Unbounded only so that it allocates nothing ahead: `get` keeps the bound.
-        Self { host, entries_max, entries: Mutex::new(LruCache::unbounded()) }
+pub type Loaded = Result<CheckedBlock, Lack>;
+type Coming = Shared<BoxFuture<'static, Loaded>>;
+
+#[expect(clippy::large_enum_variant, reason = "it is matched at once, and most are hits")]
+pub enum Lookup {
+    Hit(CheckedBlock),
+    /// Another reader has asked this holder, whose reply will come before any to a later call.
+    Shared(Coming),
+    /// The load has been started for this reader.
+    Miss(Coming),
+    Busy,
+}
+
+impl Cache {
+    pub fn new(host: Host, bytes_max: usize) -> Self {
+        // Unbounded only so that it allocates nothing ahead: `put` keeps the bound.
+        let state = State { blocks: LruCache::unbounded(), loading: BTreeMap::new() };
+        Self {
+            host,
+            blocks_max: (bytes_max / BLOCK_BYTES).max(BLOCKS_MIN),
+            state: Mutex::new(state),
+        }
     }
 
-    /// The value for `key`. On a miss, `start` may decline, or give a load that yields the value
-    /// and how long to keep it. A load runs to its end, whoever stops waiting.
-    pub async fn get<F>(&self, key: K, start: impl FnOnce() -> Option<F>) -> Option<Loaded<V>>
-    where
-        F: Future<Output = (V, Duration)> + Send + 'static,
-    {
-        let entry = {
-            let mut entries = self.entries.lock();
-            match entries.get(&key).filter(|entry| !is_stale(entry)) {
-                Some(entry) => entry.clone(),
-                None => {
-                    let entry = self.spawn(start()?);
-                    entries.put(key, entry.clone());
-                    if entries.len() > self.entries_max {
-                        entries.pop_lru();
-                    }
-                    entry
-                }
-            }
-        };
-        entry.await.ok()
+    pub fn get(&self, address: &BlockAddress) -> Option<CheckedBlock> {
+        self.state.lock().get(address)
     }
 
-    /// Forgets expired values, so that an idle courier holds nothing that was read.
-    pub fn sweep(&self) {
-        self.entries.lock().retain(|_, entry| !is_stale(entry));
-    }
-
-    fn spawn(
-        &self,
-        load: impl Future<Output = (V, Duration)> + Send + 'static,
-    ) -> Shared<oneshot::Receiver<Loaded<V>>> {
-        let started = Instant::now();
-        let (done, loaded) = oneshot::channel();
-        let entry = loaded.shared();
-        let own = entry.clone();
-        self.host.spawn(Pool::Work, async move {
-            let (value, keep) = load.await;
-            let now = Instant::now();
-            drop(done.send(Loaded { value, took: now - started, expires: now + keep }));
-            // A shared future shows its value to `peek` only once somebody has awaited it.
-            drop(own.await);
+    /// For a reader that is about to ask `holder`. A load runs to its end, whoever stops waiting.
+    pub fn look_up<F: Future<Output = Loaded> + Send + 'static>(
+        self: &Arc<Self>,
+        address: BlockAddress,
+        holder: ServerId,
+        load: impl FnOnce() -> F,
+    ) -> Lookup {
+        let (mut state, key) = (self.state.lock(), (address, holder));
+        if let Some(block) = state.get(&address) {
+            return Lookup::Hit(block);
+        }
+        if let Some(coming) = state.loading.get(&key) {
+            return Lookup::Shared(coming.clone());
+        }
+        if state.loading.len() >= LOADS_MAX {
+            return Lookup::Busy;
+        }
+        let (cache, load) = (Arc::downgrade(self), load());
+        let load = load.inspect(move |loaded| {
+            let Some(cache) = cache.upgrade() else { return };
+            loaded.iter().for_each(|block| cache.put(block.clone()));
+            cache.state.lock().loading.remove(&key);
         });
-        entry
+        // The reader polls it first, so that its call leaves just when a hit's would.
+        let coming = load.boxed().shared();
+        state.loading.insert(key, coming.clone());
+        drop(state);
+        self.host.spawn(Pool::Work, coming.clone().map(drop));
+        Lookup::Miss(coming)
+    }
+
+    pub fn put(&self, block: CheckedBlock) {
+        let blocks = &mut self.state.lock().blocks;
+        blocks.put(block.address, (block, Instant::now()));
+        if blocks.len() > self.blocks_max {
+            blocks.pop_lru();
+        }
+    }
+
+    /// Forgets unused blocks, so that an idle courier holds nothing that was read.
+    pub fn sweep(&self) {
+        let blocks = &mut self.state.lock().blocks;
+        while blocks.peek_lru().is_some_and(|(_, (_, used))| used.elapsed() >= KEEP) {
+            blocks.pop_lru();
+        }
     }
 }
 
-fn is_stale<V: Clone>(entry: &Shared<oneshot::Receiver<Loaded<V>>>) -> bool {
-    entry.peek().is_some_and(|done| !done.as_ref().is_ok_and(|it| it.expires > Instant::now()))
+impl State {
+    fn get(&mut self, address: &BlockAddress) -> Option<CheckedBlock> {
+        let (block, used) = self.blocks.get_mut(address)?;
+        *used = Instant::now();
+        Some(block.clone())
+    }
 }

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     OPEN_HOUSES,
-    gather::{Gatherer, Sighting},
+    gather::{Gatherer, Lack},
     read::Reader,
     search::Search,
 };
@@ -75,7 +75,7 @@ impl Decoys {
 
     async fn audit(&self, holder: Contact, address: BlockAddress) {
         self.gatherer.lore.metrics.decoys.inc();
-        if matches!(self.gatherer.get(&holder, address).await, Sighting::Absent) {
+        if matches!(self.gatherer.get(&holder, address).await, Err(Lack::Absent)) {
             self.gatherer.caught(holder.id);
         }
     }

@@ -18,12 +18,17 @@ use tokio::{
 };
 
 use super::{
+    cache::{Cache, Loaded, Lookup},
     holders::{Mark, Marks},
+    lag::{Lags, Work},
     metrics::Metrics,
     pace::{HedgeBudget, Pace},
     search::Search,
 };
-use crate::{holder::calls::Get, node::Node};
+use crate::{
+    holder::{Touch, calls::Get},
+    node::Node,
+};
 
 /// The longest wait for a call that only reads.
 pub(super) const READ_CALL_MAX: Duration = Duration::from_millis(2500);
@@ -39,19 +44,22 @@ pub struct Gatherer {
     pub(super) node: Arc<Node>,
     pub(super) peers: Peers,
     pub(super) lore: Arc<Lore>,
+    /// Only for clients' reads.
+    pub(super) cache: Option<Arc<Cache>>,
 }
 
 pub(super) struct Lore {
     pub reads: Pace,
+    pub lags: Lags,
     pub budget: HedgeBudget,
     pub marks: Marks,
     pub metrics: Metrics,
     rebuilds: Semaphore,
 }
 
-/// What one holder said about one block.
-pub(super) enum Sighting {
-    Found(Box<CheckedBlock>),
+/// Why one holder did not supply one block.
+#[derive(Clone, Copy)]
+pub(super) enum Lack {
     Absent,
     Busy,
     Failed,
@@ -68,6 +76,12 @@ pub struct Rebuilt {
 pub struct Shortage {
     pub refusal: Refusal,
     pub found: Vec<CheckedBlock>,
+}
+
+impl From<CallError> for Lack {
+    fn from(error: CallError) -> Self {
+        if error == CallError::Busy { Self::Busy } else { Self::Failed }
+    }
 }
 
 impl Rebuilt {
@@ -89,12 +103,13 @@ impl Gatherer {
     pub(super) fn counting(node: Arc<Node>, peers: Peers, metrics: Metrics) -> Self {
         let lore = Lore {
             reads: Pace::new(Duration::from_millis(10)),
+            lags: Lags::new(node.host.rng()),
             budget: HedgeBudget::default(),
             marks: Marks::default(),
             metrics,
             rebuilds: Semaphore::new(REBUILDS_MAX),
         };
-        Self { node, peers, lore: Arc::new(lore) }
+        Self { node, peers, lore: Arc::new(lore), cache: None }
     }
 
     /// A copy of the block from any server of `houses` that the ring allows. Its stamp is unchecked.
@@ -114,8 +129,18 @@ impl Gatherer {
         &self,
         stripe: StripeName,
         houses: &[House],
-        mut found: Vec<CheckedBlock>,
+        found: Vec<CheckedBlock>,
     ) -> Result<Arc<Rebuilt>, Shortage> {
+        self.decode(self.enough(stripe, houses, found).await?)
+    }
+
+    /// Adds to `found` until it has as many columns as a rebuild needs.
+    pub(super) async fn enough(
+        &self,
+        stripe: StripeName,
+        houses: &[House],
+        mut found: Vec<CheckedBlock>,
+    ) -> Result<Vec<CheckedBlock>, Shortage> {
         let Ok(_turn) = timeout(READ_CALL_MAX, self.lore.rebuilds.acquire()).await else {
             return Err(Shortage { refusal: Refusal::Busy, found });
         };
@@ -130,6 +155,10 @@ impl Gatherer {
             };
             return Err(Shortage { refusal, found });
         }
+        Ok(found)
+    }
+
+    pub(super) fn decode(&self, found: Vec<CheckedBlock>) -> Result<Arc<Rebuilt>, Shortage> {
         let Ok(stripe) = Stripe::rebuild(&found) else {
             return Err(Shortage { refusal: Refusal::NotFound, found });
         };
@@ -181,29 +210,74 @@ impl Gatherer {
     }
 
     /// Asks one holder for one block.
-    pub(super) async fn get(&self, holder: &Contact, address: BlockAddress) -> Sighting {
+    ///
+    /// A cached block changes only the size of the reply. So every search makes the same calls and
+    /// meets the same faults, and its time does not show what others have read (R10).
+    pub(super) async fn get(&self, holder: &Contact, address: BlockAddress) -> Loaded {
         self.lore.metrics.gets.inc();
         let (started, was_connected) = (Instant::now(), self.peers.is_connected(&holder.id));
-        let block = match self.ask(holder, &Get { address }).await {
-            Ok(Some(block)) => block,
-            Ok(None) => return Sighting::Absent,
-            Err(CallError::Busy) => return Sighting::Busy,
-            Err(_) => return Sighting::Failed,
+        let load = || {
+            self.lore.metrics.loads.inc();
+            // Without the cache, which holds this future.
+            let (gatherer, holder) = (Self { cache: None, ..self.clone() }, *holder);
+            async move { gatherer.load(&holder, address).await }
         };
-        let Some(block) = block.check().ok().filter(|block| block.address == address) else {
-            self.caught(holder.id);
-            return Sighting::Failed;
+        let block = match self.cache.as_ref().map(|it| it.look_up(address, holder.id, load)) {
+            None => self.load(holder, address).await?,
+            Some(Lookup::Miss(coming)) => coming.await?,
+            Some(Lookup::Hit(block)) => self.touch(holder, address).await.map(|()| block)?,
+            Some(Lookup::Shared(coming)) => {
+                self.touch(holder, address).await?;
+                coming.await?
+            }
+            Some(Lookup::Busy) => return Err(Lack::Busy),
         };
         self.lore.budget.earn();
         if holder.id != self.node.id {
             self.lore.reads.record(started.elapsed(), was_connected);
         }
-        Sighting::Found(Box::new(block))
+        Ok(block)
+    }
+
+    async fn load(&self, holder: &Contact, address: BlockAddress) -> Loaded {
+        let (block, transfer) = self.ask_timed(holder, &Get { address }).await?;
+        let block = block.ok_or(Lack::Absent)?.check().ok();
+        let Some(block) = block.filter(|block| block.address == address) else {
+            self.caught(holder.id);
+            return Err(Lack::Failed);
+        };
+        if holder.id != self.node.id {
+            self.lore.lags.record(Work::Transfer(holder.id), transfer).await;
+        }
+        Ok(block)
+    }
+
+    /// Ends as and when [`Self::load`] would, and moves no block.
+    async fn touch(&self, holder: &Contact, address: BlockAddress) -> Result<(), Lack> {
+        match self.ask(holder, &Touch { address }).await {
+            // An older holder does not know the call, and saying so takes the same round trip.
+            Ok(true) | Err(CallError::Unsupported) => {}
+            Ok(false) => return Err(Lack::Absent),
+            Err(error) => return Err(error.into()),
+        }
+        self.lore.metrics.hits.inc();
+        if holder.id != self.node.id {
+            self.lore.lags.mimic(Work::Transfer(holder.id)).await;
+        }
+        Ok(())
     }
 
     /// Makes a call that only reads.
     pub(super) async fn ask<C: Call>(&self, to: &Contact, call: &C) -> Result<C::Reply, CallError> {
-        let reply = self.peers.call(to, call, READ_CALL_MAX).await;
+        Ok(self.ask_timed(to, call).await?.0)
+    }
+
+    async fn ask_timed<C: Call>(
+        &self,
+        to: &Contact,
+        call: &C,
+    ) -> Result<(C::Reply, Option<Duration>), CallError> {
+        let reply = self.peers.call_timed(to, call, READ_CALL_MAX).await;
         if matches!(reply, Err(CallError::Malformed)) {
             self.caught(to.id);
         }

@@ -10,6 +10,7 @@ use shelf_net::errand::{Answer, Refusal};
 pub struct Metrics {
     errands: Family<[(&'static str, &'static str); 2], Counter>,
     pub loads: Counter,
+    pub hits: Counter,
     pub gets: Counter,
     pub hedges: Counter,
     pub rebuilds: Counter,
@@ -26,7 +27,8 @@ impl Metrics {
         registry.register("errands", "Errands answered", self.errands.clone());
         for (name, help, counter) in [
             ("loads", "Blocks that readers wanted and the cache lacked", &self.loads),
-            ("gets", "Requests for a block sent to holders", &self.gets),
+            ("hits", "Blocks that readers wanted and no holder had to send", &self.hits),
+            ("gets", "Requests about a block sent to holders, hits included", &self.gets),
             ("hedges", "Searches widened because a holder was slow", &self.hedges),
             ("rebuilds", "Stripes rebuilt from parity", &self.rebuilds),
             ("guard_reads", "Reads that had to turn to the guards' copies", &self.guard_reads),

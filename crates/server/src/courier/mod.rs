@@ -6,11 +6,13 @@ mod cache;
 mod decoy;
 mod gather;
 mod holders;
+mod lag;
 mod metrics;
 mod pace;
 mod read;
 mod search;
 mod survey;
+mod warm;
 mod write;
 
 use std::{sync::Arc, time::Duration};
@@ -55,15 +57,16 @@ pub struct Courier {
     chores: Semaphore,
     chores_running: Semaphore,
     _decoys: Task,
+    _warmth: Task,
 }
 
 impl Courier {
-    /// Starts the decoy reads too. They run only while the roster calls this server a courier.
+    /// Starts the decoy reads and keeps connections open, while the roster calls this a courier.
     pub fn new(node: Arc<Node>, registry: &mut Registry) -> Arc<Self> {
         let metrics = Metrics::default();
         metrics.register(registry);
         let gatherer = Gatherer::counting(node.clone(), node.peers.clone(), metrics.clone());
-        let reader = Reader::new(gatherer.clone());
+        let reader = Reader::new(&gatherer);
         let decoys = Decoys::new(gatherer.clone(), reader.clone());
         Arc::new(Self {
             writer: Writer::new(gatherer.clone(), decoys.promises()),
@@ -74,6 +77,7 @@ impl Courier {
             chores: Semaphore::new(CHORES_MAX),
             chores_running: Semaphore::new(CHORES_RUNNING_MAX),
             _decoys: node.host.spawn_owned(Pool::Work, decoys.run()),
+            _warmth: node.host.spawn_owned(Pool::Work, warm::keep_warm(node.clone())),
         })
     }
 
@@ -82,8 +86,8 @@ impl Courier {
         let asked_at = Instant::now();
         let kind = errand.kind();
         let run = timeout(ANSWER_WITHIN - 10 * REPLY_STEP, self.run(errand));
-        let (answer, mut took) =
-            run.await.unwrap_or_else(|_| (Err(Refusal::Unreachable), asked_at.elapsed()));
+        let answer = run.await.unwrap_or(Err(Refusal::Unreachable));
+        let mut took = asked_at.elapsed();
         if answer == Err(Refusal::NotFound) {
             took = took.max(NOT_FOUND_AFTER);
         }
@@ -93,12 +97,10 @@ impl Courier {
         answer
     }
 
-    /// The answer, and how long it would have taken with an empty cache.
-    async fn run(&self, errand: Errand) -> (Answer, Duration) {
-        let started = Instant::now();
-        let answer = match errand {
+    async fn run(&self, errand: Errand) -> Answer {
+        match errand {
             Errand::Read { stripes, column, offset, len } => match self.reads.try_acquire() {
-                Ok(_turn) => return self.reader.read(&stripes, column, offset, len).await,
+                Ok(_turn) => self.reader.read(&stripes, column, offset, len).await,
                 Err(_) => Err(Refusal::Busy),
             },
             Errand::Pick { count } => self.chore(survey::pick(&self.gatherer, count)).await,
@@ -110,8 +112,7 @@ impl Courier {
             Errand::Store { name, stamp, filler, nonce, used } => {
                 self.chore(self.writer.store(name, stamp, filler, nonce, used)).await
             }
-        };
-        (answer, started.elapsed())
+        }
     }
 
     async fn chore<T: Serialize>(&self, work: impl Future<Output = Result<T, Refusal>>) -> Answer {

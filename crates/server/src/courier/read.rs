@@ -1,6 +1,6 @@
 //! Reads for clients: the XOR of a stack's blocks, through the cache.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{
@@ -19,103 +19,61 @@ use shelf_net::{
 use tokio::{sync::Semaphore, time::Instant};
 
 use super::{
-    OPEN_HOUSES, REPLY_STEP,
+    OPEN_HOUSES,
     cache::Cache,
-    gather::{Gatherer, Rebuilt, Shortage},
+    gather::{Gatherer, Shortage},
+    lag::Work,
     search::Search,
     write::WRITE_CALL_MAX,
 };
 use crate::holder::calls::{Claim, Claimed, Put, Reason};
 
-/// How long a block is kept on average, and at most.
-const KEEP_MEAN: Duration = Duration::from_secs(45);
-const KEEP_MAX: Duration = Duration::from_secs(300);
-/// Every hit waits as long as the load did, so a slow load or a failure is soon tried afresh.
-const KEEP_SLOW: Duration = Duration::from_millis(500);
-/// Even with no cache, loads in flight need entries for readers to share them.
-const BLOCKS_MIN: usize = 32;
-const STRIPES_MAX: usize = 8;
-const LOADS_MAX: usize = 4096;
 const WRITE_BACKS_MAX: usize = 64;
 
 pub struct Reader {
     gatherer: Gatherer,
-    blocks: Cache<BlockAddress, Result<Bytes, Refusal>>,
-    stripes: Cache<StripeName, Result<Arc<Rebuilt>, Shortage>>,
-    loads: Arc<Semaphore>,
+    cache: Arc<Cache>,
     write_backs: Arc<Semaphore>,
 }
 
 impl Reader {
-    pub fn new(gatherer: Gatherer) -> Arc<Self> {
-        let node = &gatherer.node;
-        let blocks_max = (node.limits.cache_bytes / BLOCK_BYTES).max(BLOCKS_MIN);
+    pub fn new(gatherer: &Gatherer) -> Arc<Self> {
+        let cache =
+            Arc::new(Cache::new(gatherer.node.host.clone(), gatherer.node.limits.cache_bytes));
         Arc::new(Self {
-            blocks: Cache::new(node.host.clone(), blocks_max),
-            stripes: Cache::new(node.host.clone(), STRIPES_MAX),
-            loads: Arc::new(Semaphore::new(LOADS_MAX)),
+            gatherer: Gatherer { cache: Some(cache.clone()), ..gatherer.clone() },
+            cache,
             write_backs: Arc::new(Semaphore::new(WRITE_BACKS_MAX)),
-            gatherer,
         })
     }
 
-    /// The answer, and how long the slowest of its blocks took to load, now or earlier (R10).
-    pub async fn read(
-        self: &Arc<Self>,
-        stripes: &[StripeName],
-        column: u8,
-        offset: u32,
-        len: u32,
-    ) -> (Answer, Duration) {
+    pub async fn read(&self, stripes: &[StripeName], column: u8, offset: u32, len: u32) -> Answer {
         let range = offset as usize..offset.saturating_add(len) as usize;
         if !(1..=READ_STRIPES_MAX).contains(&stripes.len())
             || usize::from(column) >= COLUMNS
             || range.end > BLOCK_BYTES
         {
-            return (Err(Refusal::Malformed), Duration::ZERO);
+            return Err(Refusal::Malformed);
         }
         let blocks = stripes.iter().map(|&stripe| self.block(BlockAddress { stripe, column }));
-        let (blocks, times): (Vec<_>, Vec<_>) = join_all(blocks).await.into_iter().unzip();
-        let answer = blocks.into_iter().collect::<Result<Vec<_>, _>>().map(|blocks| {
-            let mut sum = blocks[0][range.clone()].to_vec();
-            blocks[1..].iter().for_each(|block| xor_into(&mut sum, &block[range.clone()]));
-            sum.into()
-        });
-        (answer, times.into_iter().max().unwrap_or_default())
+        let blocks = join_all(blocks).await.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let mut sum = blocks[0][range.clone()].to_vec();
+        blocks[1..].iter().for_each(|block| xor_into(&mut sum, &block[range.clone()]));
+        Ok(sum.into())
     }
 
     pub fn sweep(&self) {
-        self.blocks.sweep();
-        self.stripes.sweep();
+        self.cache.sweep();
     }
 
-    async fn block(self: &Arc<Self>, address: BlockAddress) -> (Result<Bytes, Refusal>, Duration) {
-        let start = || {
-            let turn = self.loads.clone().try_acquire_owned().ok()?;
-            let reader = self.clone();
-            Some(async move {
-                let (_turn, started) = (turn, Instant::now());
-                let Gatherer { node, lore, .. } = &reader.gatherer;
-                lore.metrics.loads.inc();
-                let usual = lore.reads.patience(true).max(REPLY_STEP);
-                let mut search = Search::new(&reader.gatherer, address, OPEN_HOUSES);
-                let found = search.first().await;
-                // Hits must be as slow as misses are, so hedged loads are kept. But a spy can
-                // have the connections open, and then the time to dial would give a hit away.
-                let is_usual = !search.dialled && started.elapsed() <= 3 * usual;
-                let (block, keep) = match found {
-                    Some(block) if is_usual => (Ok(block), keep_time(node.host.random())),
-                    Some(block) => (Ok(block), KEEP_SLOW),
-                    // Boxed, so that the usual load does not carry the state of the rare one.
-                    None => (reader.recover(address, search).boxed().await, KEEP_SLOW),
-                };
-                (block.map(|block| block.into_inner().data), keep)
-            })
+    async fn block(&self, address: BlockAddress) -> Result<Bytes, Refusal> {
+        let mut search = Search::new(&self.gatherer, address, OPEN_HOUSES);
+        let block = match search.first().await {
+            Some(block) => block,
+            // Boxed, so that the usual read does not carry the state of the rare one.
+            None => self.recover(address, search).boxed().await?,
         };
-        match self.blocks.get(address, start).await {
-            Some(loaded) => (loaded.value, loaded.took),
-            None => (Err(Refusal::Busy), Duration::ZERO),
-        }
+        Ok(block.into_inner().data)
     }
 
     /// Tries deeper holders, then parity, and only then the guards (R10).
@@ -127,14 +85,14 @@ impl Reader {
         if let Some(block) = search.near().await {
             return Ok(block);
         }
-        let race = select(search.settle().boxed(), self.rebuild(address.stripe).boxed());
+        let race = select(search.settle().boxed(), self.rebuild(address).boxed());
         let rebuilt = match race.await {
             Either::Left((Some(block), _)) => return Ok(block),
             Either::Left((None, rebuild)) => rebuild.await,
             Either::Right((rebuilt, _)) => rebuilt,
         };
         let block = match rebuilt {
-            Ok(stripe) => stripe.block(address.column),
+            Ok(block) => block,
             // The deepest ranks almost never hold a copy, so they wait until parity has failed.
             Err(shortage) => match search.far().await {
                 Some(block) => return Ok(block),
@@ -147,23 +105,23 @@ impl Reader {
         Ok(block)
     }
 
-    /// Readers of neighbouring columns share one rebuild.
-    async fn rebuild(&self, stripe: StripeName) -> Result<Arc<Rebuilt>, Shortage> {
-        let gatherer = self.gatherer.clone();
-        let start = || {
-            let turn = self.loads.clone().try_acquire_owned().ok()?;
-            Some(async move {
-                let _turn = turn;
-                (gatherer.rebuild(stripe, OPEN_HOUSES, Vec::new()).await, KEEP_SLOW)
-            })
-        };
+    /// Every reader asks for the siblings, but they share the decoding.
+    async fn rebuild(&self, address: BlockAddress) -> Result<CheckedBlock, Shortage> {
+        let found = self.gatherer.enough(address.stripe, OPEN_HOUSES, Vec::new()).await?;
+        let lags = &self.gatherer.lore.lags;
+        if let Some(block) = self.cache.get(&address) {
+            lags.mimic(Work::Decoding).await;
+            return Ok(block);
+        }
         let started = Instant::now();
-        let Some(loaded) = self.stripes.get(stripe, start).await else {
-            return Err(Shortage { refusal: Refusal::Busy, found: Vec::new() });
-        };
-        // A quick rebuild would show that somebody else has just read this stripe (R10).
-        tokio::time::sleep_until(started + loaded.took).await;
-        loaded.value
+        let stripe = self.gatherer.decode(found)?;
+        for column in 0..COLUMNS as u8 {
+            if self.cache.get(&BlockAddress { column, ..address }).is_none() {
+                self.cache.put(stripe.block(column).detached());
+            }
+        }
+        lags.record(Work::Decoding, Some(started.elapsed())).await;
+        Ok(stripe.block(address.column))
     }
 
     async fn ask_guards(
@@ -203,10 +161,4 @@ impl Reader {
             }
         });
     }
-}
-
-/// Exponential, so that the time a block has left says nothing of when it was loaded (R10).
-fn keep_time(random: [u8; 2]) -> Duration {
-    let draw = (f64::from(u16::from_le_bytes(random)) + 0.5) / 65_536.0;
-    KEEP_MEAN.mul_f64(-draw.ln()).min(KEEP_MAX)
 }

@@ -12,7 +12,8 @@ use shelf_net::{
 use tokio::time::{Instant, timeout_at};
 
 use super::{
-    gather::{Gatherer, Sighting},
+    cache::Loaded,
+    gather::{Gatherer, Lack},
     holders::Mark,
 };
 
@@ -35,13 +36,11 @@ pub struct Search<'a> {
     depth: usize,
     put_off: Vec<Holder>,
     awaited: Vec<Holder>,
-    replies: FuturesUnordered<BoxFuture<'a, (Holder, Sighting)>>,
+    replies: FuturesUnordered<BoxFuture<'a, (Holder, Loaded)>>,
     /// First-choice holders that say they lack the block.
     pub lacking: Vec<Contact>,
     /// Some holder was too busy to look.
     pub busy: bool,
-    /// Some holder had to be connected to first.
-    pub dialled: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -64,7 +63,6 @@ impl<'a> Search<'a> {
             replies: FuturesUnordered::new(),
             lacking: Vec::new(),
             busy: false,
-            dialled: false,
         }
     }
 
@@ -186,7 +184,6 @@ impl<'a> Search<'a> {
     }
 
     fn ask(&mut self, holder: Holder) {
-        self.dialled |= !self.gatherer.peers.is_connected(&holder.contact.id);
         let (gatherer, address) = (self.gatherer, self.address);
         self.awaited.push(holder);
         self.replies
@@ -197,13 +194,13 @@ impl<'a> Search<'a> {
     async fn wait(&mut self, holders: &[Holder], limit: Duration) -> Option<CheckedBlock> {
         let deadline = Instant::now() + limit;
         while holders.iter().any(|holder| self.awaited.contains(holder)) {
-            let (holder, sighting) = timeout_at(deadline, self.replies.next()).await.ok()??;
+            let (holder, loaded) = timeout_at(deadline, self.replies.next()).await.ok()??;
             self.awaited.retain(|other| *other != holder);
-            match sighting {
-                Sighting::Found(block) => return Some(*block),
-                Sighting::Absent if holder.rank == 0 => self.lacking.push(holder.contact),
-                Sighting::Busy => self.busy = true,
-                Sighting::Absent | Sighting::Failed => {}
+            match loaded {
+                Ok(block) => return Some(block),
+                Err(Lack::Absent) if holder.rank == 0 => self.lacking.push(holder.contact),
+                Err(Lack::Busy) => self.busy = true,
+                Err(Lack::Absent | Lack::Failed) => {}
             }
         }
         None

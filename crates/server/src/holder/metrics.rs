@@ -10,6 +10,7 @@ use super::calls::Reason;
 #[derive(Default)]
 pub struct Metrics {
     pub served: Counter,
+    pub touched: Counter,
     pub handed_over: Counter,
     pub commits: Counter,
     pub refused: Counter,
@@ -28,6 +29,7 @@ impl Metrics {
         let registry = registry.sub_registry_with_prefix("holder");
         for (name, help, counter) in [
             ("served_blocks", "Blocks read for other servers", &metrics.served),
+            ("touched_blocks", "Blocks vouched for to a courier that has them", &metrics.touched),
             ("published_blocks", "Blocks newly written for a publish", &metrics.published),
             ("repaired_blocks", "Blocks newly written by repair or write-back", &metrics.repaired),
             (

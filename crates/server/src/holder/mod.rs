@@ -10,6 +10,7 @@ mod hidden;
 mod metrics;
 mod publishing;
 mod routes;
+mod touch;
 
 use std::{
     io::ErrorKind,
@@ -27,7 +28,6 @@ use shelf_net::{host::Pool, identity::ServerId, roster::House};
 use shelf_store::Store;
 use tokio::{sync::mpsc, time::sleep};
 
-pub use self::health::DiskState;
 use self::{
     calls::{Claimed, PutRefusal, Reason},
     expiring::Expiring,
@@ -35,6 +35,7 @@ use self::{
     metrics::Metrics,
     publishing::Publishing,
 };
+pub use self::{health::DiskState, touch::Touch};
 use crate::Node;
 
 /// The share of the slots that only repair may fill (R6). Losing a tenth of the fleet adds a ninth

@@ -6,7 +6,7 @@ use shelf_format::{Block, BlockAddress, CheckedBlock, StripeName};
 use shelf_net::{identity::ServerId, receipt::Receipt, rpc::Router};
 
 use super::{
-    Holder,
+    Holder, Touch,
     calls::{Claim, Confirm, Get, Has, OFFER_MAX, Offer, Put, PutRefusal, Reason},
 };
 
@@ -20,6 +20,8 @@ impl Holder {
     pub fn routes(self: &Arc<Self>, router: &mut Router) {
         let holder = self.clone();
         router.route::<Get>(move |peer, call| holder.clone().get(peer, call));
+        let holder = self.clone();
+        router.route::<Touch>(move |peer, call| holder.clone().touch(peer, call));
         let holder = self.clone();
         router.route::<Put>(move |peer, call| holder.clone().put(peer, call));
         let holder = self.clone();

@@ -9,7 +9,7 @@ use prometheus_client::{
 };
 use shelf_net::{identity::ServerId, lane::Lane};
 
-use crate::Limits;
+use crate::Node;
 
 /// Every client keeps two warm links beside its active one; the rest is for those being refused.
 const LINKS_PER_CLIENT: u64 = 4;
@@ -40,23 +40,29 @@ pub struct Share {
 }
 
 impl Admission {
-    pub fn new(limits: &Limits, registry: &mut Registry) -> Self {
-        let clients = limits.clients_max as u64;
-        let mut quota = |name, help, limit| {
-            let quota = Quota::new(limit);
-            registry.register(name, help, quota.taken.clone());
-            quota
+    pub fn new(node: &Node, registry: &mut Registry) -> Self {
+        let clients = node.limits.clients_max as u64;
+        let mut quota = |name, help, limit, taken: Gauge| {
+            registry.register(name, help, taken.clone());
+            Quota { taken, limit }
         };
-        let rate = limits.lane_budget().unwrap_or(u64::MAX);
+        let rate = node.limits.lane_budget().unwrap_or(u64::MAX);
+        let (links, circuits) = (clients * LINKS_PER_CLIENT, clients * CIRCUITS_PER_CLIENT);
         let admission = Self {
-            client_links: quota("client_links", "Client links", clients * LINKS_PER_CLIENT),
-            clients: quota("clients", "Client links that are active", clients),
+            client_links: quota("client_links", "Client links", links, Gauge::default()),
+            clients: quota("clients", "Client links that are active", clients, Gauge::default()),
             circuits: quota(
                 "circuits",
                 "Running and spare circuits",
-                clients * CIRCUITS_PER_CLIENT,
+                circuits,
+                node.circuits.clone(),
             ),
-            rate: quota("lane_rate_bytes", "Bytes a second promised to lanes", rate),
+            rate: quota(
+                "lane_rate_bytes",
+                "Bytes a second promised to lanes",
+                rate,
+                Gauge::default(),
+            ),
             refusals: Counter::default(),
             neighbours: Mutex::default(),
         };

@@ -53,7 +53,7 @@ pub struct Relay {
 
 impl Relay {
     pub fn new(node: Arc<Node>, courier: Arc<dyn Answers>, registry: &mut Registry) -> Arc<Self> {
-        let admission = Admission::new(&node.limits, registry);
+        let admission = Admission::new(&node, registry);
         Arc::new(Self { node, courier, admission, onward: Mutex::default() })
     }
 

@@ -16,7 +16,10 @@ use shelf_net::{
 use shelf_server::{
     Node,
     courier::Courier,
-    holder::calls::{Claim, Claimed, Confirm, Get, Has, Offer, Put},
+    holder::{
+        Touch,
+        calls::{Claim, Claimed, Confirm, Get, Has, Offer, Put},
+    },
     repair::calls::{Digest, Possession, Prove, Pull, Pulled, Room, Supply, Which},
 };
 use tokio::time::sleep;
@@ -173,6 +176,7 @@ fn sign_and_drop(node: &Arc<Node>, router: &mut Router) {
         })
         .route::<Get>(|_, _| ready(None))
         .route::<Has>(|_, _| ready(true))
+        .route::<Touch>(|_, _| ready(true))
         .route::<Claim>(|_, _| ready(Claimed::Have))
         .route::<Offer>(move |_, it: Offer| ready((0..it.count).map(&made_up).collect()))
         .route::<Which>(|_, it: Which| ready((Room::Open, vec![Possession::Holds; it.0.len()])))
@@ -189,5 +193,6 @@ fn stall(router: &mut Router) {
     }
     let stalls = [never::<Get>, never::<Put>, never::<Confirm>, never::<Has>, never::<Offer>];
     let more = [never::<Claim>, never::<Digest>, never::<Which>, never::<Supply>, never::<Pull>];
+    never::<Touch>(router);
     stalls.into_iter().chain(more).for_each(|stall: fn(&mut Router)| stall(router));
 }

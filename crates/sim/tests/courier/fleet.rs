@@ -27,7 +27,7 @@ use shelf_server::{
     Limits, Node,
     courier::Courier,
     holder::{
-        Holder,
+        Holder, Touch,
         calls::{Claim, Confirm, Get, Has, Offer, Put, PutRefusal},
     },
 };
@@ -248,10 +248,11 @@ impl Seat {
         );
         self.pass_on::<Claim>(&mut front, |_, _| None, |_, _| ());
         self.pass_on::<Confirm>(&mut front, |_, _| None, |_, _| ());
-        let count_get = |watch: &Watch, _: &Get| {
+        fn count_get<C: Call>(watch: &Watch, _: &C) -> Option<C::Reply> {
             watch.gets.fetch_add(1, Relaxed);
             None
-        };
+        }
+        self.pass_on::<Touch>(&mut front, count_get, |_, _| ());
         self.pass_on::<Get>(&mut front, count_get, |conduct, reply| match (conduct, reply) {
             (Conduct::Garbles, Some(block)) => block.data = vec![0; BLOCK_BYTES].into(),
             (Conduct::Restamps, Some(block)) => block.stamp.pass = Pass::from_seed([0; 32]).key(),

@@ -1,15 +1,20 @@
 //! Reads: speed under faults, the order of resorts, and what reply times show.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, future::ready, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
-use shelf_format::{BLOCK_BYTES, BlockAddress, PARITY_COLUMNS, Stripe, StripeName, xor_into};
+use shelf_format::{
+    BLOCK_BYTES, BlockAddress, CheckedBlock, PARITY_COLUMNS, Stripe, StripeName, xor_into,
+};
 use shelf_net::{
     errand::{Errand, Refusal},
     roster::House,
 };
-use shelf_server::courier::{ANSWER_WITHIN, REPLY_STEP};
-use shelf_sim::World;
+use shelf_server::{
+    courier::{ANSWER_WITHIN, REPLY_STEP},
+    holder::calls::Get,
+};
+use shelf_sim::{Cluster, Plan, World};
 use tokio::time::{Instant, sleep};
 
 use crate::fleet::{Conduct, Fleet, MS, addresses};
@@ -182,42 +187,97 @@ fn a_holder_that_garbles_is_routed_around() {
 }
 
 #[test]
-fn a_cached_or_shared_block_takes_as_long_as_its_load_did() {
+fn a_crowd_shares_a_block_and_each_waits_its_own_round_trip() {
     World::run(10, async |world| {
         let fleet = Fleet::new(&world, 30, 70 * MS);
         let stripe = &fleet.publish(2).await[0];
-        let mut hits = 0;
+        let own = fleet.seats.last().unwrap().member;
         for address in addresses(stripe) {
             let loads = fleet.metric("loads");
-            let late = async {
-                sleep(45 * MS).await;
-                fleet.read(stripe, address.column).await
-            };
-            let (first, joined) = tokio::join!(biased; fleet.read(stripe, address.column), late);
-            assert_eq!((joined, fleet.metric("loads")), (first, loads + 1));
-            sleep(Duration::from_secs(1)).await;
-            let again = fleet.read(stripe, address.column).await;
-            // A block may expire at any moment: about 1 in 40 has by now.
-            if fleet.metric("loads") == loads + 1 {
-                assert_eq!(again, first);
-                hits += 1;
+            let crowd = (0..40).map(async |turn| {
+                sleep(turn * 5 * MS).await;
+                fleet.read(stripe, address.column).await.unwrap()
+            });
+            let times = join_all(crowd).await;
+            // One from each of its two holders at most.
+            assert!((1..=2).contains(&(fleet.metric("loads") - loads)));
+            if fleet.holder(address, House::Courier, 0).member != own {
+                assert_eq!(times, [4 * REPLY_STEP; 40]);
             }
-            assert_eq!(first.unwrap().as_millis() % REPLY_STEP.as_millis(), 0);
         }
-        assert!(hits >= 20);
     });
 }
 
 #[test]
-fn a_slow_load_is_soon_forgotten() {
+fn a_cached_block_hides_no_loss_and_a_slow_read_leaves_no_mark() {
     World::run(11, async |world| {
         let fleet = Fleet::new(&world, 30, 40 * MS);
         let stripe = &fleet.publish(2).await[0];
-        destroy(&fleet, addresses(stripe).next().unwrap(), &House::ALL);
+        let address = addresses(stripe).next().unwrap();
+        let usual = fleet.read(stripe, 0).await.unwrap();
+        destroy(&fleet, address, &House::ALL);
         let rebuilt = fleet.read(stripe, 0).await.unwrap();
-        assert_eq!(fleet.read(stripe, 0).await, Ok(rebuilt));
+        assert!(rebuilt > 2 * usual);
         sleep(Duration::from_secs(1)).await;
+        assert_eq!(fleet.copies(address), 2);
         assert!(fleet.read(stripe, 0).await.unwrap() < rebuilt / 2);
+    });
+}
+
+#[test]
+fn a_block_is_kept_while_it_is_read_and_no_longer() {
+    World::run(13, async |world| {
+        let fleet = Fleet::new(&world, 9, 2 * MS);
+        let stripe = &fleet.publish(1).await[0];
+        for (rest, loads) in [(0, 1), (55, 1), (55, 1), (70, 2)] {
+            sleep(Duration::from_secs(rest)).await;
+            fleet.read(stripe, 0).await.unwrap();
+            assert_eq!(fleet.metric("loads"), loads);
+        }
+    });
+}
+
+#[test]
+fn holders_of_the_first_release_still_serve_cached_blocks() {
+    World::run(14, async |world| {
+        let cluster = Cluster::start(&world, Plan { servers: 3, ..Plan::default() });
+        let (old, courier) = (&cluster.servers[1], &cluster.servers[2]);
+        old.restart_answering(|_, router| {
+            let store = old.store();
+            router.route::<Get>(move |_, call: Get| {
+                ready(store.get(&call.address).unwrap().map(CheckedBlock::into_inner))
+            });
+        });
+        let stripe = cluster.seed_stripes[0];
+        courier.store().remove(&BlockAddress { stripe, column: 0 }).unwrap();
+        let answers = courier.with(|server| server.courier().clone()).unwrap();
+        let read = Errand::Read { stripes: vec![stripe], column: 0, offset: 0, len: 100 };
+        let first = answers.answer(read.clone()).await.unwrap();
+        assert_eq!(answers.answer(read).await, Ok(first));
+        assert_eq!(
+            [courier.metric("courier_hits"), courier.metric("courier_rebuilds")],
+            [1.0, 0.0]
+        );
+    });
+}
+
+#[test]
+fn an_idle_reader_keeps_its_couriers_connected_to_the_holders() {
+    World::run(15, async |world| {
+        // With nothing stored, no decoy goes to a middle.
+        let cluster =
+            Cluster::start(&world, Plan { servers: 6, seed_stripes: 0, ..Plan::default() });
+        let reader = cluster.reader();
+        reader.carrier().ready().await;
+        sleep(Duration::from_secs(3)).await;
+        let courier = cluster.server(&reader.carrier().couriers()[0]);
+        let from = courier.machine.id();
+        let calls = world.record(move |it| it.from == from && it.call_kind() == Some(0));
+        sleep(Duration::from_secs(200)).await;
+        let pinged: BTreeSet<_> = calls.take().iter().map(|it| (it.to, it.connection)).collect();
+        for holder in cluster.house(House::Middle).map(|it| it.machine.id()) {
+            assert_eq!(pinged.iter().filter(|(to, _)| *to == holder).count(), 1);
+        }
     });
 }
 

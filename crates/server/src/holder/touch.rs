@@ -1,0 +1,32 @@
+//! The call that stands in for a `Get` when the courier already has the block (R10).
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shelf_format::BlockAddress;
+use shelf_net::{identity::ServerId, rpc::Call};
+
+use super::Holder;
+
+/// Asks whether a block is held. It waits for the disk as a `Get` does, and reads one page.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Touch {
+    pub address: BlockAddress,
+}
+
+impl Call for Touch {
+    const KIND: u8 = 19;
+    type Reply = bool;
+}
+
+impl Holder {
+    pub(super) async fn touch(self: Arc<Self>, peer: ServerId, Touch { address }: Touch) -> bool {
+        if !self.owns_up_to(&peer, address.position()) {
+            return false;
+        }
+        self.metrics.touched.inc();
+        let store = self.store.clone();
+        let found = self.node.host.blocking(move || store.address_at(address.position())).await;
+        found.is_ok_and(|found| found == Some(address))
+    }
+}
