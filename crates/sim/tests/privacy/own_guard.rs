@@ -1,6 +1,10 @@
 //! A guard stalls one client's uplink in a rhythm, and looks for it in all that it hears or can ask.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{FutureExt, future::join_all};
 use parking_lot::Mutex;
@@ -11,7 +15,7 @@ use shelf_net::{
     handover::Grid,
     lane::Lane,
     roster::House,
-    rpc::Peers,
+    rpc::{Call, Peers},
     wire,
 };
 use shelf_server::repair::calls::Digest;
@@ -27,6 +31,8 @@ const BINS: usize = 16;
 const POLL_EVERY: Duration = Duration::from_millis(230);
 /// The stewards' probes and the roster's gossip follow timers of their own.
 const ROSTER_CALLS: std::ops::Range<u8> = 30..50;
+/// A sweep begins with a digest, on a timer of its own, and is over by then.
+const SWEEP_TAKES: Duration = Duration::from_secs(2);
 /// After this, repair has finished with a handover.
 const SETTLED_AFTER: Duration = Duration::from_secs(8);
 
@@ -54,6 +60,8 @@ const STEERS: Rhythm = rhythm(5000, 10_000, true);
 enum Sign {
     /// Any call that reaches it.
     Call,
+    /// One that is no part of a sweep.
+    OtherCall,
     /// A change in the digest of some holder, all of which it polls.
     Digest,
     /// A new name in the picks of a client of its own.
@@ -165,6 +173,7 @@ impl Game {
         let (signs, host) = (Arc::new(Mutex::new(Signs::new())), guard.machine.host());
         let (seen, spy, clock) = (signs.clone(), guard.machine.id(), host.clone());
         let first_date = clock.unix_time() - world.elapsed();
+        let mut sweeps = BTreeMap::new();
         let _spy = world.tap(move |packet| {
             let (at, kind) = (first_date + packet.at, packet.call_kind());
             if packet.to == spy && packet.from == suspect {
@@ -173,6 +182,11 @@ impl Game {
                 && kind.is_some_and(|it| it != 0 && !ROSTER_CALLS.contains(&it))
             {
                 seen.lock().push((Sign::Call, at));
+                if kind == Some(Digest::KIND) {
+                    sweeps.insert(packet.from, at + SWEEP_TAKES);
+                } else if sweeps.get(&packet.from).is_none_or(|until| at > *until) {
+                    seen.lock().push((Sign::OtherCall, at));
+                }
             }
         });
         let trials = async {
@@ -259,8 +273,9 @@ impl Trial {
 #[test]
 fn a_guard_that_stalls_and_polls_learns_of_a_publish_only_at_a_handover() {
     let period = MEMO.handover_period();
-    // A sweep calls on a timer of its own, and makes one or two calls.
-    let first = |trial: &Trial, sign| trial.times(sign)[if sign == Sign::Call { 2 } else { 0 }];
+    let first = |trial: &Trial, sign| {
+        trial.times(if sign == Sign::Call { Sign::OtherCall } else { sign })[0]
+    };
     let [_, own] = World::run(1, |world| MEMO.publish(world, 6));
     for (trial, sign) in own.iter().flat_map(|trial| SIGNS.map(|sign| (trial, sign))) {
         let at = first(trial, sign);
