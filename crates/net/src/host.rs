@@ -68,6 +68,10 @@ pub trait Platform: Send + Sync + 'static {
     fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>);
     /// Runs disk work or a long computation away from both pools.
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
+    /// Whether no blocking job is known to run, so that a new one would start at once.
+    fn is_idle(&self) -> bool {
+        false
+    }
     /// Connects, and fails unless the other end proves that it is `to.id`. May wait for ever.
     fn dial(&self, to: &Contact) -> BoxFuture<'static, io::Result<Box<dyn Stream>>>;
     /// The next incoming connection that finished its handshake.
@@ -119,6 +123,13 @@ impl Host {
             Ok(value) => value,
             // Jobs are dropped only when the machine stops, which ends the caller too.
             Err(_) => std::future::pending().await,
+        }
+    }
+
+    /// Waits as long as a blocking job would for its turn. That wakes no thread if none runs.
+    pub async fn blocking_turn(&self) {
+        if !self.0.is_idle() {
+            self.blocking(|| ()).await;
         }
     }
 

@@ -41,6 +41,8 @@ struct RealPlatform {
     machine: Machine,
     reach: Arc<Reach>,
     home: Option<IpAddr>,
+    /// Each blocking job holds a clone.
+    jobs: Arc<()>,
     credentials: Option<Arc<CertifiedKey>>,
     incoming: Option<Arc<Mutex<mpsc::Receiver<Accepted>>>>,
 }
@@ -86,7 +88,14 @@ impl Machine {
 
     fn platform(&self, reach: Reach, credentials: Option<Arc<CertifiedKey>>) -> RealPlatform {
         let (machine, reach) = (self.clone(), Arc::new(reach));
-        RealPlatform { machine, reach, home: None, credentials, incoming: None }
+        RealPlatform {
+            machine,
+            reach,
+            home: None,
+            jobs: Arc::default(),
+            credentials,
+            incoming: None,
+        }
     }
 }
 
@@ -96,7 +105,15 @@ impl Platform for RealPlatform {
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
-        self.machine.runtime(Pool::Work).spawn_blocking(job);
+        let running = self.jobs.clone();
+        self.machine.runtime(Pool::Work).spawn_blocking(move || {
+            job();
+            drop(running);
+        });
+    }
+
+    fn is_idle(&self) -> bool {
+        Arc::strong_count(&self.jobs) == 1
     }
 
     fn dial(&self, to: &Contact) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {

@@ -8,7 +8,7 @@ use shelf_net::{identity::ServerId, rpc::Call};
 
 use super::Holder;
 
-/// Asks whether a block is held. It waits for the disk as a `Get` does, and reads one page.
+/// Asks whether a block is listed. It queues for the disk as a `Get` does, and reads nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Touch {
     pub address: BlockAddress,
@@ -25,8 +25,7 @@ impl Holder {
             return false;
         }
         self.metrics.touched.inc();
-        let store = self.store.clone();
-        let found = self.node.host.blocking(move || store.address_at(address.position())).await;
-        found.is_ok_and(|found| found == Some(address))
+        self.node.host.blocking_turn().await;
+        true
     }
 }
