@@ -1,6 +1,6 @@
 //! What becomes of a sealed block before and at its handover to the guards.
 
-use std::time::Duration;
+use std::{future::pending, time::Duration};
 
 use shelf_client::{Draft, Kind, Progress};
 use shelf_format::{BlockAddress, COLUMNS, FileKey, STRIPE_DATA_BYTES, Stripe};
@@ -144,6 +144,23 @@ fn no_call_shows_a_guard_a_block_before_its_handover() {
         let block = stripe.block(0, cluster.pass.stamp(&stripe.name())).into_inner();
         let put = Put { block, reason: Reason::Stage, nonce: [0; 16] };
         assert!(peers.call(to, &put, SECOND).await.unwrap().is_err());
+    });
+}
+
+#[test]
+fn a_seal_does_not_wait_twice_for_holders_that_stall() {
+    World::run(6, async |world| {
+        let cluster = Cluster::start(&world, Plan::default());
+        let client = cluster.client(Lane::Desk).await;
+        let paths = client.carrier().paths();
+        let idle =
+            cluster.house(House::Middle).filter(|it| !paths.as_flattened().contains(&it.id()));
+        for middle in idle.take(2) {
+            middle.restart_answering(|_, router| {
+                router.route::<Put>(|_, _| pending()).route::<Confirm>(|_, _| pending());
+            });
+        }
+        assert!(!publish(&world, &client, 1000).await.1);
     });
 }
 

@@ -17,6 +17,8 @@ pub enum Mark {
     Full,
     /// Full, but it expects room at a handover.
     Lent,
+    /// Sat on a write. It is the last to be asked to stand in, or one seal could wait for it twice.
+    Stalled,
 }
 
 #[derive(Default)]
@@ -26,6 +28,7 @@ impl Marks {
     pub fn set(&self, id: ServerId, mark: Mark) {
         let lasts = match mark {
             Mark::Cheat => Duration::from_secs(300),
+            Mark::Stalled => Duration::from_secs(60),
             Mark::Full | Mark::Lent => Duration::from_secs(3),
         };
         let now = Instant::now();

@@ -245,10 +245,10 @@ impl<'a> Job<'a> {
         });
         let mut stand_ins: Vec<_> =
             ranked.filter(|(_, it)| is_of_new_operator(it, signed)).collect();
-        stand_ins.sort_by_key(|(order, _)| *order);
+        let marks = &self.writer.gatherer.lore.marks;
+        stand_ins.sort_by_cached_key(|(order, it)| (marks.has(it.id(), Mark::Stalled), *order));
         let placed = self.place(column, stand_ins.iter().map(|(_, member)| *member)).await;
         // "Full" sends the publisher to the guards, so silencing servers must not bring it about.
-        let marks = &self.writer.gatherer.lore.marks;
         let full = stand_ins.iter().filter(|(_, it)| marks.has(it.id(), Mark::Full)).count();
         placed.map_err(|refusal| match refusal {
             Refusal::Full | Refusal::Unreachable if 2 * full >= stand_ins.len() => Refusal::Full,
@@ -278,10 +278,10 @@ impl<'a> Job<'a> {
         let mut newest: Option<(&Member, Instant)> = None;
         let mut refusal = Refusal::Unreachable;
         loop {
+            let stalled = newest.filter(|(_, since)| since.elapsed() > STALLED_AFTER);
+            stalled.inspect(|(holder, _)| lore.marks.set(holder.id(), Mark::Stalled));
             // A holder that is merely slow keeps its turn: another copy would only add to the load.
-            if newest
-                .is_none_or(|(holder, since)| is_silent(holder) || since.elapsed() > STALLED_AFTER)
-            {
+            if stalled.is_some() || newest.is_none_or(|(holder, _)| is_silent(holder)) {
                 let sound = holders.find(|holder| {
                     let doubtful = is_silent(holder) || lore.marks.has(holder.id(), Mark::Cheat);
                     put_off.extend(doubtful.then_some(*holder));

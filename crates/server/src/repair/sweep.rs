@@ -153,9 +153,10 @@ impl Repair {
             for (range, theirs) in call.0.into_iter().zip(theirs) {
                 let ours = repair.summary(&range);
                 if ours.digest != theirs.digest {
-                    lacks |= theirs.held > ours.held
-                        && was_ours(*range.start())
-                        && was_ours(*range.end());
+                    // Their handover may have come a moment before ours.
+                    let held = repair.store.positions(range.clone()).len() as u64;
+                    lacks |=
+                        theirs.held > held && was_ours(*range.start()) && was_ours(*range.end());
                     nudges.extend((theirs.held > 0).then_some(*range.start()));
                     repair.schedule([range], Duration::ZERO);
                 }

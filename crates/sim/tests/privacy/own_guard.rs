@@ -1,10 +1,6 @@
 //! A guard stalls one client's uplink in a rhythm, and looks for it in all that it hears or can ask.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::join_all};
 use parking_lot::Mutex;
@@ -15,7 +11,7 @@ use shelf_net::{
     handover::Grid,
     lane::Lane,
     roster::House,
-    rpc::{Call, Peers},
+    rpc::Peers,
     wire,
 };
 use shelf_server::repair::calls::Digest;
@@ -31,8 +27,8 @@ const BINS: usize = 16;
 const POLL_EVERY: Duration = Duration::from_millis(230);
 /// The stewards' probes and the roster's gossip follow timers of their own.
 const ROSTER_CALLS: std::ops::Range<u8> = 30..50;
-/// A sweep begins with a digest, on a timer of its own, and is over by then.
-const SWEEP_TAKES: Duration = Duration::from_secs(2);
+/// A sweep asks about all the segments that two servers share.
+const SWEEP_RANGES_MIN: usize = 50;
 /// After this, repair has finished with a handover.
 const SETTLED_AFTER: Duration = Duration::from_secs(8);
 
@@ -58,17 +54,17 @@ const STEERS: Rhythm = rhythm(5000, 10_000, true);
 /// How the guard can learn of a publish.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Sign {
-    /// Any call that reaches it.
+    /// A call of another server's sweep, which has a timer of its own.
+    Sweep,
+    /// Any other call that reaches it.
     Call,
-    /// One that is no part of a sweep.
-    OtherCall,
     /// A change in the digest of some holder, all of which it polls.
     Digest,
     /// A new name in the picks of a client of its own.
     Pick,
 }
 
-const SIGNS: [Sign; 3] = [Sign::Call, Sign::Digest, Sign::Pick];
+const SIGNS: [Sign; 4] = [Sign::Sweep, Sign::Call, Sign::Digest, Sign::Pick];
 
 /// Times are dates, as the grid's are.
 type Signs = Vec<(Sign, Duration)>;
@@ -173,7 +169,6 @@ impl Game {
         let (signs, host) = (Arc::new(Mutex::new(Signs::new())), guard.machine.host());
         let (seen, spy, clock) = (signs.clone(), guard.machine.id(), host.clone());
         let first_date = clock.unix_time() - world.elapsed();
-        let mut sweeps = BTreeMap::new();
         let _spy = world.tap(move |packet| {
             let (at, kind) = (first_date + packet.at, packet.call_kind());
             if packet.to == spy && packet.from == suspect {
@@ -181,12 +176,8 @@ impl Game {
             } else if packet.to == spy
                 && kind.is_some_and(|it| it != 0 && !ROSTER_CALLS.contains(&it))
             {
-                seen.lock().push((Sign::Call, at));
-                if kind == Some(Digest::KIND) {
-                    sweeps.insert(packet.from, at + SWEEP_TAKES);
-                } else if sweeps.get(&packet.from).is_none_or(|until| at > *until) {
-                    seen.lock().push((Sign::OtherCall, at));
-                }
+                let is_sweep = packet.calls::<Digest>().any(|it| it.0.len() >= SWEEP_RANGES_MIN);
+                seen.lock().push((if is_sweep { Sign::Sweep } else { Sign::Call }, at));
             }
         });
         let trials = async {
@@ -273,19 +264,17 @@ impl Trial {
 #[test]
 fn a_guard_that_stalls_and_polls_learns_of_a_publish_only_at_a_handover() {
     let period = MEMO.handover_period();
-    let first = |trial: &Trial, sign| {
-        trial.times(if sign == Sign::Call { Sign::OtherCall } else { sign })[0]
-    };
+    let signs = [Sign::Call, Sign::Digest, Sign::Pick];
     let [_, own] = World::run(1, |world| MEMO.publish(world, 6));
-    for (trial, sign) in own.iter().flat_map(|trial| SIGNS.map(|sign| (trial, sign))) {
-        let at = first(trial, sign);
-        let late = if sign == Sign::Call { 3 * SECOND } else { Duration::ZERO };
-        let is_on_grid = phase(at - late, period) < 2 * SECOND;
+    for (trial, sign) in own.iter().flat_map(|trial| signs.map(|sign| (trial, sign))) {
+        let at = trial.times(sign)[0];
+        // Repair waits 3 s for the other holders before it calls.
+        let is_on_grid = phase(at, period) < SECOND * if sign == Sign::Call { 5 } else { 2 };
         assert!(at > trial.key_at + SECOND && is_on_grid, "{sign:?} at {at:?}");
     }
     let [_, own] = World::run(1, |world| Game { control: true, ..MEMO }.publish(world, 3));
-    for (trial, sign) in own.iter().flat_map(|trial| SIGNS.map(|sign| (trial, sign))) {
-        assert!(first(trial, sign) < trial.key_at + SECOND, "the control hides {sign:?}");
+    for (trial, sign) in own.iter().flat_map(|trial| signs.map(|sign| (trial, sign))) {
+        assert!(trial.times(sign)[0] < trial.key_at + SECOND, "the control hides {sign:?}");
     }
 }
 
