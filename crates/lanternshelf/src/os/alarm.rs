@@ -9,7 +9,6 @@ use std::{
     time::Duration,
 };
 
-use rand::Rng;
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
     timerfd_settime,
@@ -54,11 +53,6 @@ impl Alarm {
         let once = Itimerspec { it_interval: Timespec::default(), it_value };
         Ok(timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once).map(drop)?)
     }
-}
-
-/// A random part of `span`. A sum of draws has no sharp edge, past which a delay would stand out.
-pub(super) fn draw(rng: &mut impl Rng, span: Duration) -> Duration {
-    span.mul_f64((rng.random::<f64>() + rng.random::<f64>()) / 2.0)
 }
 
 #[cfg(test)]

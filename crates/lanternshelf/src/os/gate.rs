@@ -1,25 +1,23 @@
-//! Lets a batch out at moments that were drawn in advance (R7).
+//! Lets a batch out in pieces, at random moments (R7).
 //!
 //! Equal sizes and ticks are not enough. Work that follows demand competes for processors and caches,
 //! which shows in when a batch is ready, and in the gaps between the packets of one large write.
 
 use std::{
-    collections::VecDeque,
     io::{self, IoSlice},
     task::{Context, Poll, ready},
     time::Duration,
 };
 
-use rand::{Rng, SeedableRng, rngs::StdRng};
 use shelf_net::host::FAST_BATCH_BYTES;
 use tokio::time::Instant;
 
-use super::alarm::{Alarm, draw};
+use super::{alarm::Alarm, wander::Wander};
 
 /// From a tick until its batch may leave. The runtime's timer may take 2 ms of it, and a handshake more.
 const HOLD: Duration = Duration::from_millis(5);
 /// For a reader's batch, which must not miss its guard's next tick.
-const SLOW_SPREAD: Duration = Duration::from_millis(1);
+const SLOW_SPREAD: Duration = Duration::from_millis(4);
 /// A fast lane's work can make its client or courier wait milliseconds for a processor.
 const FAST_SPREAD: Duration = Duration::from_millis(14);
 /// The system hands this much to the network card as one, and the card times its packets.
@@ -28,25 +26,41 @@ const PIECE_GAP_MAX: Duration = Duration::from_millis(4);
 
 pub(super) struct Gate {
     alarm: Alarm,
-    rng: StdRng,
-    pieces: VecDeque<Piece>,
+    starts: Wander,
+    gaps: Wander,
+    batch: Option<Batch>,
 }
 
-struct Piece {
+/// What is left of the batch that is leaving.
+struct Batch {
     moment: Instant,
-    bytes: usize,
+    /// A batch that is still here at the next tick would cost that tick its own.
+    deadline: Instant,
+    gap_max: Duration,
+    piece_bytes: usize,
+    due_bytes: usize,
+    later_pieces: usize,
 }
 
 impl Gate {
     pub(super) fn new() -> io::Result<Self> {
-        let rng = StdRng::from_seed(super::random());
-        Ok(Self { alarm: Alarm::new()?, rng, pieces: VecDeque::new() })
+        let [starts, gaps] = [(); 2].map(|()| Wander::new(super::random()));
+        Ok(Self { alarm: Alarm::new()?, starts, gaps, batch: None })
     }
 
-    /// Draws the moments for the next `bytes`, which are the batch of `tick`.
+    /// Says that the next `bytes` are the batch of `tick`.
     pub(super) fn plan(&mut self, tick: Instant, interval: Duration, bytes: usize) {
-        self.pieces.clear();
-        self.pieces.extend(pieces(&mut self.rng, tick, interval, bytes));
+        let (pieces, room) =
+            (bytes.div_ceil(PIECE_BYTES_MAX).max(1), interval.saturating_sub(HOLD));
+        let spread = if bytes < FAST_BATCH_BYTES { SLOW_SPREAD } else { FAST_SPREAD.min(room / 2) };
+        self.batch = Some(Batch {
+            moment: tick + HOLD + self.starts.draw(tick, spread),
+            deadline: tick + interval,
+            gap_max: PIECE_GAP_MAX.min(room / 2 / (pieces as u32 - 1).max(1)),
+            piece_bytes: bytes / pieces,
+            due_bytes: bytes / pieces,
+            later_pieces: pieces - 1,
+        });
     }
 
     /// Gives `write` as much of `bufs` as is due.
@@ -56,32 +70,23 @@ impl Gate {
         bufs: &[IoSlice<'_>],
         write: impl FnOnce(&mut Context<'_>, &[IoSlice<'_>]) -> Poll<io::Result<usize>>,
     ) -> Poll<io::Result<usize>> {
-        let Some(piece) = self.pieces.front_mut() else { return write(cx, bufs) };
-        ready!(self.alarm.poll_until(cx, piece.moment))?;
-        let written = ready!(write(cx, &first_bytes(bufs, piece.bytes)))?;
-        piece.bytes -= written;
-        self.pieces.pop_front_if(|piece| piece.bytes == 0);
+        let Some(batch) = &mut self.batch else { return write(cx, bufs) };
+        ready!(self.alarm.poll_until(cx, batch.moment))?;
+        // The last piece also takes whatever TLS has added.
+        if batch.later_pieces == 0 {
+            return write(cx, bufs);
+        }
+        let now = Instant::now();
+        let written = ready!(write(cx, &first_bytes(bufs, batch.due_bytes)))?;
+        batch.due_bytes -= written;
+        if batch.due_bytes == 0 {
+            // Counted from now, or a late piece would be given away by the next one's haste.
+            batch.moment = batch.deadline.min(now + self.gaps.draw(now, batch.gap_max));
+            batch.due_bytes = batch.piece_bytes;
+            batch.later_pieces -= 1;
+        }
         Poll::Ready(Ok(written))
     }
-}
-
-/// All come before the next tick, which would otherwise lose its own batch.
-fn pieces(
-    rng: &mut impl Rng,
-    tick: Instant,
-    interval: Duration,
-    bytes: usize,
-) -> impl Iterator<Item = Piece> {
-    let (count, room) = (bytes.div_ceil(PIECE_BYTES_MAX), interval.saturating_sub(HOLD));
-    let spread = if bytes < FAST_BATCH_BYTES { SLOW_SPREAD } else { FAST_SPREAD.min(room / 2) };
-    let gap_max = PIECE_GAP_MAX.min(room / 2 / count.saturating_sub(1).max(1) as u32);
-    let mut moment = tick + HOLD;
-    (1..=count).map(move |number| {
-        // Each follows the last one's plan, so a delay that they share leaves their gaps as drawn.
-        moment += draw(rng, if number == 1 { spread } else { gap_max });
-        // The last also takes whatever TLS has added.
-        Piece { moment, bytes: if number == count { usize::MAX } else { bytes / count } }
-    })
 }
 
 fn first_bytes<'a>(bufs: &'a [IoSlice<'_>], mut count: usize) -> Vec<IoSlice<'a>> {
@@ -101,16 +106,6 @@ mod tests {
 
     const MS: Duration = Duration::from_millis(1);
 
-    #[test]
-    fn pieces_leave_in_order_between_the_hold_and_the_next_tick() {
-        let (mut rng, tick) = (StdRng::seed_from_u64(1), Instant::now());
-        for _ in 0..2000 {
-            let (interval, bytes) = (MS * rng.random_range(20..400), rng.random_range(1..5 << 20));
-            let moments = pieces(&mut rng, tick, interval, bytes).map(|piece| piece.moment);
-            assert!([tick + HOLD].into_iter().chain(moments).chain([tick + interval]).is_sorted());
-        }
-    }
-
     #[tokio::test]
     async fn a_batch_leaves_whole_in_pieces_and_never_early() {
         let (mut gate, tick) = (Gate::new().unwrap(), Instant::now());
@@ -128,5 +123,16 @@ mod tests {
         }
         assert!(sent == batch);
         assert_eq!(sizes, [50_000, 50_000, 50_200]);
+    }
+
+    #[tokio::test]
+    async fn a_batch_whose_tick_is_over_waits_for_nothing() {
+        let (mut gate, batch) = (Gate::new().unwrap(), [0; 150_000]);
+        gate.plan(Instant::now() - 40 * MS, 40 * MS, batch.len());
+        let mut cx = Context::from_waker(std::task::Waker::noop());
+        for _ in 0..3 {
+            let write = |_: &mut Context<'_>, bufs: &[IoSlice<'_>]| Poll::Ready(Ok(bufs[0].len()));
+            assert!(gate.poll_write(&mut cx, &[IoSlice::new(&batch)], write).is_ready());
+        }
     }
 }

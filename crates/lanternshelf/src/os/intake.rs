@@ -9,29 +9,27 @@ use std::{
     time::Duration,
 };
 
-use rand::{SeedableRng, rngs::StdRng};
 use tokio::{net::TcpStream, time::Instant};
 
-use super::{
-    alarm::{Alarm, draw},
-    read_ahead::ReadAhead,
-    window,
-};
+use super::{alarm::Alarm, read_ahead::ReadAhead, wander::Wander, window};
 
 /// Well under the 40 ms after which Linux acknowledges by itself.
-const GAP_MAX: Duration = Duration::from_millis(12);
+const GAP_MAX: Duration = Duration::from_millis(14);
 
 pub(super) struct Intake {
     alarm: Alarm,
-    rng: StdRng,
+    gaps: Wander,
     moment: Instant,
 }
 
 impl Intake {
     pub(super) fn new(tcp: &TcpStream) -> io::Result<Self> {
         window::make_room(tcp);
-        let rng = StdRng::from_seed(super::random());
-        Ok(Self { alarm: Alarm::new()?, rng, moment: Instant::now() })
+        Ok(Self {
+            alarm: Alarm::new()?,
+            gaps: Wander::new(super::random()),
+            moment: Instant::now(),
+        })
     }
 
     /// Ready at the next moment that finds bytes, which go to `ahead`, or the stream's end.
@@ -47,7 +45,7 @@ impl Intake {
             // After a long pause there is no chain worth following.
             self.moment = self.moment.max(now - GAP_MAX);
             while self.moment <= now {
-                self.moment += draw(&mut self.rng, GAP_MAX);
+                self.moment += self.gaps.draw(now, GAP_MAX);
             }
             let taken = match rustix::io::ioctl_fionread(&*tcp)? as usize {
                 0 => ahead.take(tcp, 1),

@@ -16,6 +16,7 @@ mod reach;
 mod read_ahead;
 mod socket;
 mod tls;
+mod wander;
 mod window;
 
 pub use machine::{Machine, Threads, run};
