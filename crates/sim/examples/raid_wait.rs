@@ -1,76 +1,254 @@
-//! What one raid adds to a fetch that runs right through it, by which of the reader's hops it hit.
+//! The added wait of documents fetched near a raid, as `lanternshelf bench` measures it, split by
+//! what the raid did to each reader.
 //!
-//! `cargo run --release -p shelf-sim --example raid_wait -- SEEDS ONE_WAY_MS LOSS_PERCENT`
+//! `cargo run --release -p shelf-sim --example raid_wait -- --round-trip-ms 80 --loss-percent 0.5`
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, time::Duration};
 
+use clap::Parser;
 use futures::future::join_all;
-use shelf_net::lane::Lane;
-use shelf_sim::{Cluster, Conditions, Plan, World};
-use tokio::time::{Instant, sleep};
+use rand::{Rng, distr::weighted::WeightedIndex};
+use shelf_client::carrier::Carrier;
+use shelf_format::FileKey;
+use shelf_net::{identity::ServerId, lane::Lane};
+use shelf_sim::{Cluster, Conditions, Plan, World, world::Tap};
+use tokio::time::{Instant, sleep, sleep_until};
 
-const CLIENTS: usize = 60;
-const FILE_BYTES: usize = 400_000;
+const FILES: usize = 40;
+const WARM_UP: Duration = Duration::from_secs(10);
+/// Readers fetch for this long before the raid, which shows what they wait without one.
+const CALM: Duration = Duration::from_secs(40);
+const RAID_WINDOW: Duration = Duration::from_secs(10);
+/// A fetch that starts later than this after the raid counts as `later`, whatever was hit.
+const AFTERMATH: Duration = Duration::from_secs(2);
+const LOOK: Duration = Duration::from_millis(20);
+const SEGMENT_BYTES: usize = 1448;
+
+#[derive(Parser)]
+struct Args {
+    #[arg(long, default_value_t = 32)]
+    seeds: u64,
+    /// The first seed
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    #[arg(long, default_value_t = 8)]
+    jobs: usize,
+    #[arg(long, default_value_t = 60)]
+    servers: usize,
+    #[arg(long, default_value_t = 240)]
+    clients: usize,
+    /// Between any two machines
+    #[arg(long, default_value_t = 0)]
+    round_trip_ms: u64,
+    /// Of packets, each way
+    #[arg(long, default_value_t = 0.0)]
+    loss_percent: f64,
+    /// List the slowest fetches
+    #[arg(long, default_value_t = 0)]
+    slowest: usize,
+}
+
+struct Fetch {
+    seed: u64,
+    hit: &'static str,
+    size: usize,
+    /// Seconds after the raid.
+    began: f64,
+    added: f64,
+    /// Seconds after the raid until the reader ran two circuits, and none through a victim.
+    left: f64,
+}
+
+#[derive(Default)]
+struct Outcome {
+    fetches: Vec<Fetch>,
+    /// Before the raid, when nothing has failed. A timer replaces two circuits a minute.
+    guard_changes: usize,
+    circuit_changes: usize,
+}
+
+struct Raid {
+    at: Instant,
+    killed: Vec<ServerId>,
+    frozen: Vec<ServerId>,
+}
 
 fn main() {
-    let numbers: Vec<f64> = std::env::args().skip(1).filter_map(|it| it.parse().ok()).collect();
-    let &[seeds, delay_ms, loss_percent] = &numbers[..] else {
-        eprintln!("usage: raid_wait SEEDS ONE_WAY_MS LOSS_PERCENT");
-        std::process::exit(2);
-    };
-    let conditions = Conditions {
-        delay: Duration::from_secs_f64(delay_ms / 1000.0),
-        loss: loss_percent / 100.0,
-        ..Conditions::default()
-    };
-    let mut waits = BTreeMap::<&str, Vec<f64>>::new();
-    std::thread::scope(|scope| {
-        let runs: Vec<_> =
-            (0..seeds as u64).map(|seed| scope.spawn(move || raid(seed, conditions))).collect();
-        for (hit, wait) in runs.into_iter().flat_map(|run| run.join().expect("the run ends")) {
-            waits.entry(hit).or_default().push(wait);
-            waits.entry("all").or_default().push(wait);
-        }
+    let args = &Args::parse();
+    let outcomes: Vec<Outcome> = std::thread::scope(|scope| {
+        let seeds = |job| (args.first..args.first + args.seeds).skip(job).step_by(args.jobs);
+        let start = |job| scope.spawn(move || Vec::from_iter(seeds(job).map(|it| run(it, args))));
+        let jobs: Vec<_> = (0..args.jobs).map(start).collect();
+        jobs.into_iter().flat_map(|job| job.join().expect("the run ends")).collect()
     });
-    println!("{:<12}{:>6}{:>7}{:>7}{:>7}{:>7}", "hit", "count", "p50", "p90", "p99", "worst");
-    for (hit, mut waits) in waits {
-        waits.sort_by(f64::total_cmp);
+    report(&outcomes, args);
+}
+
+fn report(outcomes: &[Outcome], args: &Args) {
+    let mut fetches: Vec<_> = outcomes.iter().flat_map(|it| &it.fetches).collect();
+    fetches.sort_by(|a, b| a.added.total_cmp(&b.added));
+    let near: Vec<_> = fetches.iter().copied().filter(|it| it.hit != "(no raid)").collect();
+    let tail = &near[near.len() * 99 / 100..];
+    let mut rows = BTreeMap::from([("all", near.clone())]);
+    fetches.iter().for_each(|it| rows.entry(it.hit).or_default().push(it));
+    println!("hit              count    p50    p90    p99  worst  left p50  of the slowest 1%");
+    for (hit, row) in rows {
         let [p50, p90, p99, worst] =
-            [50, 90, 99, 100].map(|percent| waits[(waits.len() - 1) * percent / 100]);
-        println!("{hit:<12}{:>6}{p50:>7.2}{p90:>7.2}{p99:>7.2}{worst:>7.2}", waits.len());
+            [50, 90, 99, 100].map(|percent| row[(row.len() - 1) * percent / 100].added);
+        let mut left: Vec<_> = row.iter().map(|it| it.left).collect();
+        left.sort_by(f64::total_cmp);
+        let (count, left) = (row.len(), left[row.len() / 2]);
+        let share = tail.iter().filter(|it| hit == "all" || it.hit == hit).count() * 100;
+        print!("{hit:<15}{count:>7}{p50:>7.2}{p90:>7.2}{p99:>7.2}{worst:>7.2}");
+        println!("{left:>10.2}{:>6}%", share / tail.len());
+    }
+    let hours = (outcomes.len() * args.clients) as f64 * CALM.as_secs_f64() / 3600.0;
+    let rate =
+        |count: fn(&Outcome) -> usize| outcomes.iter().map(count).sum::<usize>() as f64 / hours;
+    let (guards, circuits) = (rate(|it| it.guard_changes), rate(|it| it.circuit_changes));
+    println!(
+        "with no raid, a reader changes {guards:.2} guards and {circuits:.1} circuits an hour"
+    );
+    for Fetch { seed, hit, size, began, added, left } in near.iter().rev().take(args.slowest) {
+        println!("{added:.2} s: seed {seed}, {hit}, {size} bytes at {began:.2}, left at {left:.2}");
     }
 }
 
-/// Each reader's added wait in seconds, when a tenth of 60 servers freeze.
-fn raid(seed: u64, conditions: Conditions) -> Vec<(&'static str, f64)> {
+fn run(seed: u64, args: &Args) -> Outcome {
     World::run(seed, async |world| {
-        world.set_conditions(conditions);
-        let cluster = Cluster::start(&world, Plan { servers: 60, ..Plan::default() });
-        let content = world.random_bytes(FILE_BYTES);
-        let key = cluster.publish(&content).await.expect("the file is saved");
-        let victims = cluster.pick(6);
-        let raided = |id| victims.iter().any(|victim| victim.id() == id);
-        let start = Instant::now() + Duration::from_secs(20);
-        let readers = (0..CLIENTS).map(async |index| {
-            let offset = Duration::from_millis(37 * index as u64);
-            sleep(offset).await;
-            let client = cluster.client(Lane::Reader).await;
-            tokio::time::sleep_until(start + offset / 2).await;
-            let (paths, began) = (client.carrier().paths(), Instant::now());
-            assert!(client.fetch_bytes(&key).await.expect("the file is fetched") == content);
-            let hit = match paths.iter().filter(|path| path.iter().copied().any(raided)).count() {
-                _ if paths.iter().any(|path| raided(path[0])) => "guard",
-                0 => "nothing",
-                1 => "1 circuit",
-                _ => "2 circuits",
-            };
-            let floor = FILE_BYTES as f64 / Lane::Reader.down_rate() as f64;
-            (hit, began.elapsed().as_secs_f64() - floor)
+        let round_trip = Duration::from_millis(args.round_trip_ms);
+        world.set_conditions(Conditions {
+            delay: round_trip / 2,
+            spread: Duration::ZERO,
+            // A batch leaves a few milliseconds after its tick.
+            jitter: Duration::from_millis(6),
+            ..Conditions::default()
         });
-        let freeze = async {
-            tokio::time::sleep_until(start + Duration::from_secs(3)).await;
-            victims.iter().for_each(|victim| victim.machine.pause());
+        let grace = Duration::from_secs(300);
+        let cluster =
+            Cluster::start(&world, Plan { servers: args.servers, grace, ..Plan::default() });
+        let files = publish(&cluster).await;
+        let _loss = lose_packets(&world, round_trip, args.loss_percent / 100.0);
+        let victims = cluster.pick(args.servers / 10);
+        let mut killed: Vec<_> = victims.iter().map(|it| it.id()).collect();
+        let frozen = killed.split_off(killed.len() / 2);
+        let raid = Raid { at: Instant::now() + WARM_UP + CALM, killed, frozen };
+        let strike = async {
+            sleep_until(raid.at).await;
+            raid.killed.iter().for_each(|id| cluster.server(id).kill());
+            raid.frozen.iter().for_each(|id| cluster.server(id).machine.pause());
         };
-        tokio::join!(join_all(readers), freeze).0
+        let outcome = RefCell::default();
+        let readers = (0..args.clients).map(|_| read(seed, &cluster, &files, &raid, &outcome));
+        tokio::join!(join_all(readers), strike);
+        outcome.into_inner()
     })
+}
+
+/// The benchmark's sizes, by rank.
+async fn publish(cluster: &Cluster) -> Vec<(FileKey, usize)> {
+    let publisher = cluster.client(Lane::Desk).await;
+    let mut files = Vec::new();
+    for rank in 0..FILES {
+        let place = (0.5 + rank as f64 * std::f64::consts::GOLDEN_RATIO).fract();
+        let size = (10_000.0 * 100f64.powf(place)) as usize;
+        let key = publisher.publish_bytes("file", cluster.world.random_bytes(size)).await;
+        files.push((key.expect("the file is saved"), size));
+    }
+    publisher.machine.kill();
+    files
+}
+
+/// Loses packets rather than writes. TCP sends one again a round trip and a quarter after a
+/// later packet has left, which for the last of a write means the next write, or a probe.
+fn lose_packets(world: &World, round_trip: Duration, loss: f64) -> Tap {
+    let (mut rng, mut last_write) = (world.rng(), BTreeMap::new());
+    world.tap(move |packet| {
+        let last = last_write.insert((packet.connection, packet.from_dialler), packet.at);
+        let probe = 2 * round_trip + Duration::from_millis(10);
+        let next_write = last.map_or(probe, |last| probe.min(packet.at - last));
+        for following in 0..packet.bytes.len().div_ceil(SEGMENT_BYTES) {
+            let (mut late, mut wait) = (Duration::ZERO, next_write * u32::from(following == 0));
+            while rng.random_bool(loss) {
+                late += wait + round_trip * 5 / 4;
+                wait = next_write;
+            }
+            packet.delay = packet.delay.max(late);
+        }
+    })
+}
+
+/// One reader, who rests a second on average and fetches the file of rank R with weight 1/R.
+async fn read(
+    seed: u64,
+    cluster: &Cluster,
+    files: &[(FileKey, usize)],
+    raid: &Raid,
+    outcome: &RefCell<Outcome>,
+) {
+    let mut rng = cluster.world.rng();
+    sleep(Duration::from_millis(rng.random_range(0..2000))).await;
+    let client = cluster.reader();
+    sleep_until(raid.at - CALM).await;
+    let popularity = WeightedIndex::new((1..=FILES).map(|rank| 1.0 / rank as f64)).expect("sound");
+    let fetch = async {
+        let mut times = Vec::new();
+        loop {
+            sleep(Duration::from_secs_f64(-(1.0 - rng.random::<f64>()).ln())).await;
+            let ((key, size), began) = (&files[rng.sample(&popularity)], Instant::now());
+            if began > raid.at + RAID_WINDOW {
+                return times;
+            }
+            assert_eq!(client.fetch_bytes(key).await.expect("it is fetched").len(), *size);
+            times.push((*size, began, Instant::now()));
+        }
+    };
+    let (times, (hit, left)) = tokio::join!(fetch, watch(client.carrier(), raid, outcome));
+    client.machine.kill();
+    for (size, began, ended) in times {
+        let (hit, left) = match () {
+            () if ended < raid.at => ("(no raid)", 0.0),
+            () if began > raid.at + AFTERMATH => ("later", 0.0),
+            () => (hit, left),
+        };
+        let added = (ended - began).as_secs_f64() - size as f64 / Lane::Reader.down_rate() as f64;
+        let began = (began - raid.at).as_secs_f64() - (raid.at - began).as_secs_f64();
+        outcome.borrow_mut().fetches.push(Fetch { seed, hit, size, began, added, left });
+    }
+}
+
+/// Counts needless changes of path. Returns what the raid hit, and when the reader had left it.
+async fn watch(carrier: &Carrier, raid: &Raid, outcome: &RefCell<Outcome>) -> (&'static str, f64) {
+    let mut paths = carrier.paths();
+    while Instant::now() + LOOK < raid.at {
+        sleep(LOOK).await;
+        let (now, mut outcome) = (carrier.paths(), outcome.borrow_mut());
+        if now.first().is_some_and(|new| paths.iter().any(|old| old[0] != new[0])) {
+            outcome.guard_changes += 1;
+        } else {
+            outcome.circuit_changes += now.iter().filter(|it| !paths.contains(it)).count();
+        }
+        paths = if now.is_empty() { paths } else { now };
+    }
+    let through =
+        |victims: &[ServerId], path: &[ServerId]| path.iter().any(|id| victims.contains(id));
+    let is_hit =
+        |path: &&[ServerId; 3]| through(&raid.killed, *path) || through(&raid.frozen, *path);
+    let hit = match paths.iter().filter(is_hit).count() {
+        0 => "nothing",
+        _ if raid.frozen.contains(&paths[0][0]) => "guard frozen",
+        _ if raid.killed.contains(&paths[0][0]) => "guard killed",
+        1 if paths.iter().any(|path| through(&raid.frozen, path)) => "1 frozen",
+        1 => "1 killed",
+        _ => "2 circuits",
+    };
+    let mut left = Duration::ZERO;
+    while raid.at.elapsed() < RAID_WINDOW {
+        sleep(LOOK).await;
+        let paths = carrier.paths();
+        if paths.len() < 2 || paths.iter().any(|path| is_hit(&path)) {
+            left = raid.at.elapsed();
+        }
+    }
+    (hit, left.as_secs_f64())
 }
