@@ -15,6 +15,7 @@ use shelf_sim::{Cluster, Conditions, Plan, World, world::Tap};
 use tokio::time::{Instant, sleep, sleep_until};
 
 const FILES: usize = 40;
+const LARGE_BYTES: usize = 400_000;
 const WARM_UP: Duration = Duration::from_secs(10);
 /// Readers fetch for this long before the raid, which shows what they wait without one.
 const CALM: Duration = Duration::from_secs(40);
@@ -87,11 +88,11 @@ fn main() {
 fn report(outcomes: &[Outcome], args: &Args) {
     let mut fetches: Vec<_> = outcomes.iter().flat_map(|it| &it.fetches).collect();
     fetches.sort_by(|a, b| a.added.total_cmp(&b.added));
-    let near: Vec<_> = fetches.iter().copied().filter(|it| it.hit != "(no raid)").collect();
+    let near: Vec<_> = fetches.iter().copied().filter(|it| !it.hit.starts_with("calm")).collect();
     let tail = &near[near.len() * 99 / 100..];
     let mut rows = BTreeMap::from([("all", near.clone())]);
     fetches.iter().for_each(|it| rows.entry(it.hit).or_default().push(it));
-    println!("hit              count    p50    p90    p99  worst  left p50  of the slowest 1%");
+    println!("hit              count   mean    p50    p90    p99  worst  left p50  of the slowest 1%");
     for (hit, row) in rows {
         let [p50, p90, p99, worst] =
             [50, 90, 99, 100].map(|percent| row[(row.len() - 1) * percent / 100].added);
@@ -99,7 +100,8 @@ fn report(outcomes: &[Outcome], args: &Args) {
         left.sort_by(f64::total_cmp);
         let (count, left) = (row.len(), left[row.len() / 2]);
         let share = tail.iter().filter(|it| hit == "all" || it.hit == hit).count() * 100;
-        print!("{hit:<15}{count:>7}{p50:>7.2}{p90:>7.2}{p99:>7.2}{worst:>7.2}");
+        let mean = row.iter().map(|it| it.added).sum::<f64>() / count as f64;
+        print!("{hit:<15}{count:>7}{mean:>7.2}{p50:>7.2}{p90:>7.2}{p99:>7.2}{worst:>7.2}");
         println!("{left:>10.2}{:>6}%", share / tail.len());
     }
     let hours = (outcomes.len() * args.clients) as f64 * CALM.as_secs_f64() / 3600.0;
@@ -207,7 +209,8 @@ async fn read(
     client.machine.kill();
     for (size, began, ended) in times {
         let (hit, left) = match () {
-            () if ended < raid.at => ("(no raid)", 0.0),
+            () if ended < raid.at && size < LARGE_BYTES => ("calm, small", 0.0),
+            () if ended < raid.at => ("calm, large", 0.0),
             () if began > raid.at + AFTERMATH => ("later", 0.0),
             () => (hit, left),
         };
