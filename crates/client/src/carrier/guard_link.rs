@@ -16,13 +16,13 @@ use tokio::time::Instant;
 use super::{
     Shared,
     circuit::Circuit,
-    paths::{self, Guard, Path},
+    paths::{self, Guard, PATHS_PER_GUARD, Path},
     seats::{Health, Role},
 };
 
-/// Running and spare together.
-const CIRCUITS_ACTIVE: usize = 4;
-const CIRCUITS_WARM: usize = 3;
+/// Every path has a circuit, so that no working one is found out only when it is needed. With
+/// this many that work, one that has failed is tried again at leisure.
+const CIRCUITS_ENOUGH: usize = 4;
 /// More at once would only delay the first of them on a slow uplink.
 const BUILDING_MAX: usize = 2;
 const DEAD_AFTER: Duration = Duration::from_secs(6);
@@ -32,6 +32,8 @@ const FIRST_TICK: Duration = Duration::from_millis(3);
 const HANDSHAKE_ROOM_MIN: usize = 128;
 const RETRY_STEP: Duration = Duration::from_secs(2);
 const RETRY_STEPS_MAX: u32 = 5;
+/// A handshake takes half of a reader's uplink for two seconds.
+const RETRY_AT_LEISURE: Duration = Duration::from_secs(30);
 const DISTRUST_FOR: Duration = Duration::from_secs(600);
 
 pub struct GuardLink {
@@ -152,8 +154,7 @@ impl GuardLink {
         let differs = |path: Path| path.courier != spare.path.courier;
         let has_choice = self.slots.iter().any(|slot| differs(slot.path) && slot.retry_at <= now);
         let all_alike = self.count(|circuit| differs(circuit.path)) == 0;
-        (has_choice && all_alike && self.count(Circuit::is_usable) >= CIRCUITS_ACTIVE)
-            .then_some(*id)
+        (has_choice && all_alike && self.circuits.len() >= PATHS_PER_GUARD).then_some(*id)
     }
 
     /// Puts spares to work until the link runs its share.
@@ -196,21 +197,23 @@ impl GuardLink {
     }
 
     fn build(&mut self, now: Instant) {
-        let wanted = if self.active_since.is_some() { CIRCUITS_ACTIVE } else { CIRCUITS_WARM };
         let building = self.count(|circuit| circuit.is_being_built(self.interval()));
-        let usable = self.count(Circuit::is_usable);
-        if self.outbox.bulk_bytes() > 0 || building >= BUILDING_MAX || usable + building >= wanted {
+        if self.outbox.bulk_bytes() > 0 || building >= BUILDING_MAX {
             return;
         }
+        let has_enough = self.count(Circuit::is_usable) + building >= CIRCUITS_ENOUGH;
+        let is_due = |slot: &&Slot| {
+            slot.retry_at + RETRY_AT_LEISURE * u32::from(has_enough && slot.failures > 0) <= now
+        };
         let free = self.slots.iter().filter(|slot| self.count(|used| used.path == slot.path) == 0);
-        let best = free.filter(|slot| slot.retry_at <= now).min_by_key(|slot| {
+        let best = free.filter(is_due).min_by_key(|slot| {
             let sharing = self.shared.pipes.sharing(&slot.path);
             (slot.distrusted_until.max(now), slot.retry_at, sharing)
         });
         let Some(path) = best.map(|slot| slot.path) else { return };
         let id = self.last_id.checked_add(1).unwrap_or(1);
         self.last_id = id;
-        if !self.circuits.contains_key(&id) && self.circuits.len() < paths::PATHS_PER_GUARD {
+        if !self.circuits.contains_key(&id) && self.circuits.len() < PATHS_PER_GUARD {
             self.circuits.insert(id, Circuit::create(path, self.shared.lane, id, &mut self.outbox));
         }
     }
@@ -295,7 +298,11 @@ impl Endpoint for GuardLink {
         let lane = self.shared.lane;
         let size = lane.link_batch_bytes(Direction::Up, self.active_since.is_some());
         let slack = size.saturating_sub(CIRCUITS_PER_LINK * lane.cell_bytes(Direction::Up, 2));
+        // A new circuit's first cells carry the errands that its forerunner took with it.
+        let is_starting = self.count(|it| it.is_running() && !it.has_served()) > 0
+            && self.count(Circuit::is_spare) > 0;
         let crowded = self.outbox.bulk_bytes() > 0
+            && !is_starting
             && slack < HANDSHAKE_ROOM_MIN
             && self.count(Circuit::is_running) == CIRCUITS_PER_LINK;
         self.batches += 1;

@@ -235,9 +235,13 @@ impl Seats {
 
     /// The ranks of an active link to give up, worst first, and of the warm one to take on.
     fn next_to_swap(&self, now: Instant) -> Option<(usize, usize)> {
+        // A link that was only just dialled may be heard first, and would take seconds to start.
+        let (_, best) = self.best_warm(|_, _| true)?;
         self.links(Role::Active).rev().find_map(|(active_rank, active)| {
-            let should_replace =
-                |rank, warm: &Link| active.yields_to(warm, rank < active_rank, now);
+            let should_replace = |rank, warm: &Link| {
+                warm.health.circuits == best.health.circuits
+                    && active.yields_to(warm, rank < active_rank, now)
+            };
             Some((active_rank, self.best_warm(should_replace)?.0))
         })
     }
