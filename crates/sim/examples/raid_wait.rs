@@ -92,7 +92,9 @@ fn report(outcomes: &[Outcome], args: &Args) {
     let tail = &near[near.len() * 99 / 100..];
     let mut rows = BTreeMap::from([("all", near.clone())]);
     fetches.iter().for_each(|it| rows.entry(it.hit).or_default().push(it));
-    println!("hit              count   mean    p50    p90    p99  worst  left p50  of the slowest 1%");
+    println!(
+        "hit              count   mean    p50    p90    p99  worst  left p50  of the slowest 1%"
+    );
     for (hit, row) in rows {
         let [p50, p90, p99, worst] =
             [50, 90, 99, 100].map(|percent| row[(row.len() - 1) * percent / 100].added);

@@ -43,6 +43,7 @@ pub struct GuardLink {
     /// When the link became active. `None` while it is warm.
     active_since: Option<Instant>,
     silence: Duration,
+    heard_at: Instant,
     circuits: BTreeMap<CircuitId, Circuit>,
     last_id: CircuitId,
     slots: Vec<Slot>,
@@ -70,6 +71,7 @@ impl GuardLink {
             outbox: Outbox::default(),
             active_since: None,
             silence: Duration::ZERO,
+            heard_at: Instant::now(),
             circuits: BTreeMap::new(),
             last_id: NO_CIRCUIT,
             slots: Vec::new(),
@@ -236,10 +238,17 @@ impl GuardLink {
     fn report(&self, now: Instant) {
         let mut seats = self.shared.seats.lock();
         // The guard keeps the warm beat until it has heard that the link is active.
-        let settled = self.active_since.is_some_and(|since| now - since > 3 * WARM_TICK);
-        let patience = seats.patience() + if settled { Duration::ZERO } else { WARM_TICK };
+        let settled = self.count(Circuit::has_served) > 0
+            || self.active_since.is_some_and(|since| now - since > 3 * WARM_TICK);
+        // Whole warm ticks can be nearly one short of the real silence.
+        let silent = match settled {
+            true => self.silence >= seats.patience(),
+            false => {
+                (now - self.heard_at).min(self.silence + WARM_TICK) >= seats.patience() + WARM_TICK
+            }
+        };
         let circuits = self.count(Circuit::is_usable).min(CIRCUITS_PER_LINK);
-        seats.report(&self.guard, Health { silent: self.silence >= patience, circuits }, now);
+        seats.report(&self.guard, Health { silent, circuits }, now);
     }
 }
 
@@ -339,6 +348,7 @@ impl Endpoint for GuardLink {
     }
 
     fn handle_bytes(&mut self, now: Instant, _count: usize) -> Result<(), LinkError> {
+        self.heard_at = now;
         self.shared.seats.lock().heard(&self.guard, now);
         Ok(())
     }

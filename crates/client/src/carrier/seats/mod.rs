@@ -154,6 +154,10 @@ impl Seats {
     pub fn heard(&mut self, guard: &Guard, now: Instant) {
         if let Some(SeatState::Linked(link)) = self.seat(guard).map(|seat| &mut seat.state) {
             link.heard = now;
+            // A silent active link may be waiting for just this.
+            if link.role == Role::Warm {
+                self.assign_roles(now);
+            }
         }
     }
 
