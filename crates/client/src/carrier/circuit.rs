@@ -7,6 +7,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use rand::Rng;
 use shelf_net::{
     circuit::{
+        DRAIN,
         onion::{Altered, Handshake, Layer},
         window::{WINDOW_MAX, Window},
     },
@@ -60,6 +61,8 @@ struct Running {
     deficit: Duration,
     retire_at: Instant,
     distrust_delay: Duration,
+    /// Once it is retired: how many more cells it may bring.
+    draining: Option<u32>,
     cell: Vec<u8>,
 }
 
@@ -88,7 +91,11 @@ impl Circuit {
     }
 
     pub fn is_running(&self) -> bool {
-        self.running.is_some()
+        self.running.as_ref().is_some_and(|running| running.draining.is_none())
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.running.is_some() && !self.is_running()
     }
 
     pub fn is_usable(&self) -> bool {
@@ -99,12 +106,13 @@ impl Circuit {
         self.running.as_ref().is_some_and(|running| running.has_served)
     }
 
-    pub fn is_distrusted(&self) -> bool {
-        self.running.as_ref().is_some_and(|running| running.pipe.is_distrusted())
+    /// Its courier, if that is distrusted.
+    pub fn liar(&self) -> Option<ServerId> {
+        self.running.as_ref()?.pipe.is_distrusted().then_some(self.path.courier)
     }
 
     pub fn is_anchor(&self) -> bool {
-        self.running.as_ref().is_some_and(|running| running.is_anchor)
+        self.is_running() && self.running.as_ref().is_some_and(|running| running.is_anchor)
     }
 
     pub fn run(&mut self, shared: &Arc<Shared>, guard: ServerId, is_anchor: bool, now: Instant) {
@@ -121,6 +129,7 @@ impl Circuit {
             deficit: Duration::ZERO,
             retire_at,
             distrust_delay: rng.random_range(DISTRUST_DELAY),
+            draining: None,
             cell: Vec::new(),
         });
     }
@@ -141,6 +150,8 @@ impl Circuit {
     pub fn has_failed(&self, patience: Duration, has_spare: bool) -> bool {
         let Some(running) = &self.running else { return self.silence > HANDSHAKE_TIMEOUT };
         let limit = match running.has_served {
+            _ if running.draining == Some(0) => return true,
+            _ if running.draining.is_some() => patience,
             _ if !has_spare => SILENCE_MAX,
             true => patience,
             false if self.stalled => Duration::ZERO,
@@ -155,6 +166,17 @@ impl Circuit {
             running.retire_at = running.retire_at.min(now + running.distrust_delay);
         }
         now >= running.retire_at
+    }
+
+    /// Stops the circuit from its far end. The cells that were on their way then fill the link
+    /// until the next circuit's begin.
+    pub fn drain(&mut self, id: CircuitId, outbox: &mut Outbox) {
+        let Some(running) = &mut self.running else { return };
+        // The courier sends one cell for each that it has yet to get, give or take one.
+        let cells = running.window.in_flight();
+        running.draining = Some(cells + 1);
+        running.pipe.drain(cells.saturating_sub(1));
+        outbox.push(Kind::Close, id, &[DRAIN]);
     }
 
     pub fn queue_cell(&mut self, id: CircuitId, outbox: &mut Outbox) {
@@ -189,6 +211,7 @@ impl Circuit {
                 let running = self.running.as_mut().ok_or(Altered)?;
                 let payload = unwrap(&mut self.layers, frame.body)?;
                 running.pipe.deliver(running.window.receive(payload).map_err(|_| Altered)?);
+                running.draining = running.draining.map(|cells| cells.saturating_sub(1));
                 running.deficit = running.deficit.saturating_sub(self.lane.tick() * 3 / 2);
                 let silence = std::mem::take(&mut self.silence);
                 if std::mem::replace(&mut running.has_served, true) {

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use shelf_net::{
+    identity::ServerId,
     lane::{CIRCUITS_PER_LINK, Direction, WARM_TICK},
     link::{
         Endpoint, LinkError, Outbox,
@@ -114,13 +115,14 @@ impl GuardLink {
         if circuit.has_served() {
             slot.failures = 0;
         }
-        slot.failures += u32::from(blame);
+        slot.failures += u32::from(blame && !circuit.is_draining());
         slot.retry_at = now + RETRY_STEP * slot.failures.min(RETRY_STEPS_MAX);
-        if circuit.is_distrusted() {
-            let same_courier = |slot: &&mut Slot| slot.path.courier == circuit.path.courier;
-            for slot in self.slots.iter_mut().filter(same_courier) {
-                slot.distrusted_until = now + DISTRUST_FOR;
-            }
+        self.remember_distrust(circuit.liar(), now);
+    }
+
+    fn remember_distrust(&mut self, liar: Option<ServerId>, now: Instant) {
+        for slot in self.slots.iter_mut().filter(|slot| Some(slot.path.courier) == liar) {
+            slot.distrusted_until = now + DISTRUST_FOR;
         }
     }
 
@@ -137,14 +139,12 @@ impl GuardLink {
         let retiring = newest_first.find_map(|(id, circuit)| {
             let is_due = circuit.should_retire(now) || are_twins;
             let has_other = spares.iter().any(|spare| *spare != circuit.path.courier);
-            (is_due && has_other).then_some(*id)
+            (is_due && has_other).then_some((*id, circuit))
         });
-        if let Some(id) = retiring {
-            let liar = self.circuits.get(&id).filter(|it| it.is_distrusted());
-            let liar = liar.map(|it| it.path.courier);
-            self.close(id, now, false);
-            // One would be run at once, if the other spare shares the remaining circuit's courier.
-            self.close_where(now, false, |it| it.is_spare() && Some(it.path.courier) == liar);
+        if let Some((id, circuit)) = retiring {
+            circuit.drain(id, &mut self.outbox);
+            let liar = circuit.liar();
+            self.remember_distrust(liar, now);
         } else if are_twins && let Some(id) = self.spare_in_the_way(now) {
             self.close(id, now, false);
         }
@@ -267,7 +267,7 @@ impl Endpoint for GuardLink {
             return None;
         }
         self.active_since = active.then_some(now);
-        self.close_where(now, false, |circuit| circuit.is_running());
+        self.close_where(now, false, |it| it.is_running() || it.is_draining());
         self.outbox.push(Kind::Mode, NO_CIRCUIT, &[&[active.into()]]);
         self.run_spares(now);
         active.then_some(FIRST_TICK)

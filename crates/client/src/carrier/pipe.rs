@@ -49,6 +49,8 @@ pub enum Event {
         fragments: Vec<u8>,
         after_gap: bool,
     },
+    /// The circuit takes no more errands. About this many cells will still come.
+    Draining(Serial, u32),
     Closed(Serial),
     /// Bounded by the callers, each of which is waiting for its answer.
     Ask(Job),
@@ -90,6 +92,11 @@ impl PipeEnd {
 
     pub fn is_distrusted(&self) -> bool {
         self.pipe.is_distrusted()
+    }
+
+    pub fn drain(&self, cells: u32) {
+        self.shared.pipes.change(|pipes| drop(pipes.remove(&self.pipe.serial)));
+        self.shared.post.send(Event::Draining(self.pipe.serial, cells));
     }
 
     pub fn fill(&self, cell: &mut Vec<u8>, size: usize) {

@@ -57,7 +57,8 @@ impl Window {
         Ok(fragments)
     }
 
-    fn in_flight(&self) -> u32 {
+    /// Cells that are not acknowledged yet: the round trip now, in ticks.
+    pub fn in_flight(&self) -> u32 {
         self.sent.wrapping_sub(self.acked).into()
     }
 }

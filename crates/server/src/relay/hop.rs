@@ -4,7 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use shelf_net::{
-    circuit::onion::{self, HANDSHAKE_BYTES_MAX, Layer, REPLY_BYTES, SHARE_BYTES, TAG_BYTES},
+    circuit::{
+        DRAIN,
+        onion::{self, HANDSHAKE_BYTES_MAX, Layer, REPLY_BYTES, SHARE_BYTES, TAG_BYTES},
+    },
     lane::Direction,
     link::frame::{CircuitId, Frame, Kind},
     wire,
@@ -48,8 +51,9 @@ struct State {
 }
 
 struct Running {
-    _rate: Share,
-    _berths: [Berth; 2],
+    room: Option<(Share, [Berth; 2])>,
+    /// No more cells may go up.
+    draining: bool,
     /// By direction.
     cells: [Meter; 2],
 }
@@ -161,7 +165,15 @@ impl Hop {
         let state = &mut *self.state.lock();
         let lane = self.back.port.lane;
         match frame.kind {
-            Kind::Cell => {
+            Kind::Close if frame.body == DRAIN => {
+                let running = state.running.as_mut().ok_or(End::Broken)?;
+                // A guard only set aside room for cells that go up. The next circuit needs it now.
+                running.room.take_if(|_| state.layer.is_none());
+                if !std::mem::replace(&mut running.draining, true) {
+                    state.onward()?.send(Kind::Close, &[DRAIN]);
+                }
+            }
+            Kind::Cell if state.running.as_ref().is_some_and(|it| !it.draining) => {
                 let due = self.check_cell(state, now, Direction::Up, frame.body.len(), 2)?;
                 let cell = state.unwrap(frame.body)?;
                 state.onward()?.send_cell(now, due, &[cell]);
@@ -191,7 +203,8 @@ impl Hop {
                 onward.send(Kind::Run, &[]);
                 let berths = [self.back.port.berth(), onward.port.berth()];
                 let cells = [Meter::new(now); 2];
-                state.running = Some(Running { _rate: rate, _berths: berths, cells });
+                state.running =
+                    Some(Running { room: Some((rate, berths)), draining: false, cells });
             }
             _ => return Err(End::Broken),
         }

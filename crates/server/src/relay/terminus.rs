@@ -8,6 +8,7 @@ use std::{
 
 use shelf_net::{
     circuit::{
+        DRAIN,
         onion::{self, Layer},
         window::Window,
     },
@@ -87,6 +88,8 @@ impl CourierLink {
                 let fragments = running.window.receive(payload).map_err(|_| End::Broken)?;
                 running.errands.receive(relay, fragments)?;
             }
+            // The answering `Close` follows the last cell down.
+            (Kind::Close, Some(_)) if frame.body == DRAIN => return Err(End::Broken),
             (Kind::Close, _) => self.remove(frame.circuit),
             (_, Some(_)) => return Err(End::Broken),
             // It crossed a `Close` on the way.

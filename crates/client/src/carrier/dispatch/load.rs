@@ -23,6 +23,8 @@ const STORE_TIME: Duration = Duration::from_millis(500);
 const READS_ROOM_BYTES: usize = 16 * 1024;
 /// Every errand but an upload is shorter.
 const SMALL_BYTES_MAX: usize = 128;
+/// What a courier usually takes to have a read's answer ready.
+const READ_TIME: Duration = Duration::from_millis(300);
 
 pub struct Load {
     pub pipe: Arc<Pipe>,
@@ -34,6 +36,8 @@ pub struct Load {
     reading: BTreeMap<Serial, usize>,
     /// Reads that were asked again elsewhere, and that this courier still owes.
     overdue: usize,
+    /// The cells that have arrived, as time.
+    age: Duration,
     /// Cover that arrived where answers could have been.
     cover: Duration,
     /// The order of the oldest errand, and for how long it has been that.
@@ -46,6 +50,10 @@ pub struct Load {
 pub struct Sent {
     /// `None` once the answer is no longer wanted.
     pub part: Option<Part>,
+    /// Bytes at the end of the answer that another circuit has been asked for.
+    pub surplus: usize,
+    /// The circuit's age when this was sent.
+    sent_at: Duration,
     order: u64,
     flow: Serial,
     is_idle: bool,
@@ -54,6 +62,7 @@ pub struct Sent {
     /// The cover at which a read is asked again elsewhere.
     overdue_at: Option<Duration>,
     overdue: bool,
+    has_begun: bool,
 }
 
 impl Load {
@@ -66,6 +75,7 @@ impl Load {
             message_bytes: 0,
             reading: BTreeMap::new(),
             overdue: 0,
+            age: Duration::ZERO,
             cover: Duration::ZERO,
             oldest: 0,
             oldest_for: Duration::ZERO,
@@ -124,12 +134,15 @@ impl Load {
         let sent = Sent {
             overdue_at: may_move.then_some(self.cover + part.patience),
             part: Some(part),
+            surplus: 0,
+            sent_at: self.age,
             order: self.sent_count,
             flow,
             is_idle: tag == IDLE_FLOW,
             message_bytes,
             reading,
             overdue: false,
+            has_begun: false,
         };
         self.sent.insert(id, sent);
         self.pipe.outgoing.lock().push(tag, id, message);
@@ -138,6 +151,7 @@ impl Load {
     /// Counts `bytes` of an answer, and returns what it answers.
     pub fn receive(&mut self, id: MessageId, bytes: usize) -> Option<&mut Sent> {
         let sent = self.sent.get_mut(&id)?;
+        sent.has_begun = true;
         sent.release(bytes, &mut self.reading);
         Some(sent)
     }
@@ -158,6 +172,7 @@ impl Load {
     /// Counts a cell. Returns the errands that should now be asked elsewhere.
     pub fn count_cell(&mut self, is_cover: bool) -> Vec<Part> {
         let is_cover = is_cover && self.queued_bytes == 0;
+        self.age += self.lane.tick();
         self.cover += self.lane.tick() * u32::from(is_cover);
         let held_back = self.hold_back(is_cover);
         let is_stalling = held_back > STALLING_AFTER;
@@ -205,6 +220,30 @@ impl Load {
         let ahead = cells(self.reading.values().sum(), Direction::Down)
             + cells(self.sent.len() * SMALL_BYTES_MAX, Direction::Up);
         self.oldest_for.saturating_sub(self.lane.tick() * ahead * 2)
+    }
+
+    /// Returns all that is wanted but the start of each flow's reads, which `cells` will bring.
+    pub fn hand_over(&mut self, cells: u32) -> Vec<Part> {
+        let coming = self.lane.circuit_bytes_in(Direction::Down, self.lane.tick() * cells);
+        let share = coming / self.flows().max(1);
+        let mut in_turn: Vec<_> = self.sent.values_mut().collect();
+        in_turn.sort_by_key(|sent| (!sent.has_begun, sent.order));
+        let (mut rooms, mut moved) = (BTreeMap::new(), Vec::new());
+        for sent in in_turn {
+            let Some(part) = &mut sent.part else { continue };
+            let room = rooms.entry(sent.flow).or_insert(share);
+            let is_ready = !sent.is_idle && sent.sent_at + READ_TIME <= self.age;
+            let kept = if is_ready { part.range.len().min(*room) } else { 0 };
+            *room -= kept;
+            if kept == 0 {
+                moved.extend(sent.part.take());
+            } else if kept < part.range.len() {
+                let cut = part.range.start + kept as u32;
+                moved.push(Part { range: cut..part.range.end, ..part.clone() });
+                (sent.surplus, part.range.end) = (part.range.len() - kept, cut);
+            }
+        }
+        moved
     }
 
     /// Forgets everything, and returns what is still wanted.

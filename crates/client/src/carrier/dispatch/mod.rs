@@ -38,6 +38,8 @@ pub struct Dispatcher {
     lane: Lane,
     post: Arc<Post>,
     circuits: BTreeMap<Serial, Load>,
+    /// Retired circuits, whose last answers are still on their way.
+    draining: BTreeMap<Serial, Load>,
     queues: BTreeMap<Serial, Queue>,
     jobs: BTreeMap<Serial, Pending>,
     /// The flow that was last given room for an errand, so that flows take turns.
@@ -77,6 +79,7 @@ impl Dispatcher {
             lane,
             post,
             circuits: BTreeMap::new(),
+            draining: BTreeMap::new(),
             queues: BTreeMap::new(),
             jobs: BTreeMap::new(),
             last_served: 0,
@@ -99,19 +102,26 @@ impl Dispatcher {
             Event::Opened(pipe) => {
                 self.circuits.insert(pipe.serial, Load::new(pipe, self.lane));
             }
+            Event::Draining(serial, cells) => {
+                if let Some(mut load) = self.circuits.remove(&serial) {
+                    self.requeue(load.hand_over(cells));
+                    self.draining.insert(serial, load);
+                }
+            }
             Event::Closed(serial) => {
-                let lost = self.circuits.remove(&serial).map(|mut load| load.take_all());
-                self.requeue(lost.unwrap_or_default());
+                let load = self.circuits.remove(&serial).or_else(|| self.draining.remove(&serial));
+                self.requeue(load.map(|mut load| load.take_all()).unwrap_or_default());
             }
             Event::Ask(job) => self.accept(job),
             Event::Cell { serial, fragments, after_gap } => {
                 self.post.taken(&fragments);
                 if let Some(mut load) = self.circuits.remove(&serial) {
-                    if after_gap {
-                        self.requeue(load.take_all());
-                    }
-                    self.handle_cell(now, &mut load, &fragments);
+                    let is_cover = self.handle_cell(now, &mut load, &fragments, after_gap);
+                    self.requeue(load.count_cell(is_cover));
                     self.circuits.insert(serial, load);
+                } else if let Some(mut load) = self.draining.remove(&serial) {
+                    self.handle_cell(now, &mut load, &fragments, after_gap);
+                    self.draining.insert(serial, load);
                 }
             }
         }
@@ -141,7 +151,17 @@ impl Dispatcher {
         }
     }
 
-    fn handle_cell(&mut self, now: Instant, load: &mut Load, mut fragments: &[u8]) {
+    /// Returns whether the cell was mostly cover.
+    fn handle_cell(
+        &mut self,
+        now: Instant,
+        load: &mut Load,
+        mut fragments: &[u8],
+        after_gap: bool,
+    ) -> bool {
+        if after_gap {
+            self.requeue(load.take_all());
+        }
         let (cell_bytes, mut wanted_bytes) = (fragments.len(), 0);
         while let Ok(Some(fragment)) = mux::next_fragment(&mut fragments) {
             let (id, courier) = (fragment.id & !REFUSED, load.pipe.courier());
@@ -164,7 +184,7 @@ impl Dispatcher {
                 .filter(|job| matches!(job.question, Question::Whole { is_upload: true, .. }));
             uploads.for_each(|job| job.flow.progressed(now));
         }
-        self.requeue(load.count_cell(wanted_bytes < cell_bytes / 2));
+        wanted_bytes < cell_bytes / 2
     }
 
     /// Adds a fragment to its job, and finishes the job if that was all.
@@ -183,12 +203,14 @@ impl Dispatcher {
         let count = fragment.bytes.len();
         let complete = match &pending.job.question {
             Question::Read { range, .. } => {
-                if count > part.range.len() || fragment.last != (count == part.range.len()) {
+                let owed = part.range.len() + sent.surplus;
+                if count > owed || fragment.last != (count == owed) {
                     return Err(Refusal::Malformed);
                 }
+                let count = count.min(part.range.len());
                 pending.bytes.resize(range.len(), 0);
                 let at = (part.range.start - range.start) as usize;
-                pending.bytes[at..at + count].copy_from_slice(fragment.bytes);
+                pending.bytes[at..at + count].copy_from_slice(&fragment.bytes[..count]);
                 part.range.start += count as u32;
                 pending.missing -= count;
                 pending.missing == 0
@@ -210,6 +232,7 @@ impl Dispatcher {
         if complete {
             self.finish(part.job, None);
         }
+        sent.part.take_if(|part| sent.surplus > 0 && part.range.is_empty());
         Ok(())
     }
 
