@@ -5,8 +5,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use shelf_client::carrier::{Carrier, Route, Settings};
 use shelf_format::{BLOCK_BYTES, DATA_COLUMNS, Stripe};
-use shelf_net::lane::Lane;
-use shelf_sim::{Cluster, Plan, World};
+use shelf_net::{
+    circuit::DRAIN,
+    host::Purpose,
+    lane::Lane,
+    link::frame::{HEADER_BYTES, Kind},
+};
+use shelf_sim::{Cluster, Conditions, Plan, World};
 use tokio::time::{Instant, sleep};
 
 async fn start(world: &World, lane: Lane) -> (Cluster, Carrier, Stripe) {
@@ -95,4 +100,34 @@ fn a_distrusted_courier_is_not_replaced_by_itself() {
             assert!(couriers.len() == 2 && !couriers.contains(&liar), "seed {seed}");
         });
     }
+}
+
+/// The added wait of two minutes of reading on a long path, over which a timer retires about four
+/// circuits. Links of the kind `old` behave as at a hop that does not know how to drain one.
+fn wait_across_retirements(old: Option<Purpose>) -> Duration {
+    World::run(3, async |world| {
+        world.set_conditions(Conditions {
+            delay: Duration::from_millis(40),
+            ..Conditions::default()
+        });
+        let _tap = world.tap(move |packet| {
+            let is_drain = |it: &[u8]| it[0] == Kind::Close as u8 && it[3..] == [1, 0, 0, DRAIN[0]];
+            if packet.purpose == old
+                && let Some(at) = packet.bytes.windows(HEADER_BYTES + 1).position(is_drain)
+            {
+                packet.bytes[at + HEADER_BYTES] = 0;
+            }
+        });
+        let (_cluster, carrier, stripe) = start(&world, Lane::Reader).await;
+        read(&carrier, &stripe, 4_000_000).await
+    })
+}
+
+#[test]
+fn a_retired_circuit_delivers_what_was_on_its_way_and_older_hops_just_close_it() {
+    let [drained, old_middle, old_guard] =
+        [None, Some(Purpose::RelayLink), Some(Purpose::ClientLink)].map(wait_across_retirements);
+    println!("{drained:?} {old_middle:?} {old_guard:?}");
+    assert!(drained + Duration::from_millis(400) < old_guard && drained < old_middle);
+    assert!(old_guard.max(old_middle) < Duration::from_secs(3));
 }

@@ -6,13 +6,13 @@ use parking_lot::Mutex;
 use rand::{Rng, rngs::StdRng};
 use shelf_client::{
     Client,
-    carrier::paths::{PATHS_PER_GUARD, guards},
+    carrier::paths::{PATHS_PER_GUARD, day, guards, paths},
 };
 use shelf_net::{host::Purpose, identity::ServerId, lane::Lane, roster::House};
-use shelf_sim::{Cluster, Machine, Plan, World};
+use shelf_sim::{Cluster, Conditions, Machine, Plan, World};
 use tokio::time::sleep;
 
-use crate::{SECOND, client};
+use crate::{MS, SECOND, client};
 
 /// A tenth of each house.
 const SPIES: usize = 2;
@@ -122,4 +122,50 @@ fn failures_and_restarts_do_not_walk_a_client_off_its_eight_guards() {
     let (product, control) = (guards_dialled(false), guards_dialled(true));
     println!("{product} guards dialled, and {control} by the control");
     assert!(product == 8 && control > 12);
+}
+
+/// Whether a reader's links change when the couriers of its running circuits fail at once, with
+/// those of all its other paths but the ones that `spared` numbers, from 0 to 3.
+fn links_change(seed: u64, spared: &[usize]) -> bool {
+    World::run(seed, async |world| {
+        world.set_conditions(Conditions { delay: 40 * MS, ..Conditions::default() });
+        let (cluster, secret) = (fleet(&world), world.rng().random());
+        let (machine, reader) = client(&cluster, Lane::Reader, secret, None);
+        sleep(SECOND * (20 + 3 * seed as u32)).await;
+        let roster = cluster.servers[0].directory().current();
+        let guard = guards(&secret, &roster, Lane::Reader)[0];
+        let all = paths(&secret, &roster, &guard, day(&secret, machine.host().unix_time()));
+        let (running, others): (Vec<_>, Vec<_>) = all
+            .iter()
+            .map(|path| path.courier)
+            .partition(|it| reader.carrier().couriers().contains(it));
+        assert_eq!((running.len(), others.len()), (2, 4));
+
+        let links = world.record(|packet| packet.purpose == Some(Purpose::ClientLink));
+        let shapes = || -> BTreeSet<_> {
+            links.take().iter().map(|it| (it.connection, it.from_dialler, it.bytes.len())).collect()
+        };
+        sleep(SECOND).await;
+        let before = shapes();
+        let others = others.iter().enumerate().filter(|(index, _)| !spared.contains(index));
+        for courier in running.iter().chain(others.map(|(_, courier)| courier)) {
+            match seed % 2 {
+                0 => cluster.server(courier).kill(),
+                _ => cluster.server(courier).machine.pause(),
+            }
+        }
+        sleep(45 * SECOND).await;
+        assert_eq!(reader.carrier().status().circuits, 2);
+        shapes() != before
+    })
+}
+
+#[test]
+fn any_four_of_six_couriers_can_fail_at_once_and_leave_the_links_as_they_were() {
+    let pairs = (0..4).flat_map(|one| (0..one).map(move |other| [one, other]));
+    for (seed, spared) in (0..12).zip(pairs.flat_map(|pair| [pair, pair])) {
+        assert!(!links_change(seed, &spared), "seed {seed}");
+    }
+    // The control, and the limit: a guard that lets only a spy's path work must be left (R9).
+    assert!(links_change(0, &[0]) && links_change(1, &[3]));
 }

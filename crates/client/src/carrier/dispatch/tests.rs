@@ -171,3 +171,26 @@ fn a_read_that_its_caller_gave_up_is_not_asked_again() {
     rig.handle(Event::Closed(rig.pipes[0].serial));
     assert!(rig.asked(1).is_empty() && rig.dispatcher.jobs.is_empty());
 }
+
+#[test]
+fn a_retired_circuit_keeps_only_what_its_last_cells_can_bring() {
+    for cells_that_come in [0, 1, 2, 4] {
+        let mut rig = Rig::new();
+        let mut outcome = rig.read(0..20_000, Route::Any);
+        let [(id, ref first)] = rig.asked(0)[..] else { panic!("one slice") };
+        rig.answer_all(1);
+        (0..5).for_each(|_| rig.cell(0, Vec::new()));
+        rig.handle(Event::Draining(rig.pipes[0].serial, 2));
+        let kept = LANE.circuit_bytes_in(Direction::Down, 2 * LANE.tick()) as u32;
+        let [(moved, ref rest)] = rig.asked(1)[..] else { panic!("one slice") };
+        assert_eq!(*rest, kept..first.end);
+
+        rig.answer(0, id, content(first.clone()), cells_that_come);
+        rig.answer(1, moved, content(rest.clone()), 99);
+        assert_eq!(rig.dispatcher.jobs.is_empty(), cells_that_come >= 2);
+        rig.handle(Event::Closed(rig.pipes[0].serial));
+        rig.answer_all(1);
+        assert_eq!(outcome.try_recv().unwrap().unwrap().bytes, content(0..20_000));
+        assert!(rig.dispatcher.draining.is_empty());
+    }
+}

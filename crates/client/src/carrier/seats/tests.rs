@@ -157,3 +157,20 @@ fn a_warm_link_without_circuits_is_replaced_early_only_in_need() {
         assert_eq!(seats.dial(now + limit), [3, 4].map(guard));
     }
 }
+
+#[test]
+fn a_silent_guard_is_not_left_for_a_link_without_circuits_while_a_better_one_may_answer() {
+    let (mut seats, now) = settled();
+    seats.report(&guard(0), SILENT, now + SECOND);
+    seats.linked(&guard(3), Arc::default(), now + SECOND);
+    assert_eq!(active(&mut seats), [0]);
+    seats.heard(&guard(2), now + SECOND);
+    assert_eq!(active(&mut seats), [2]);
+
+    let later = now + 2 * SECOND;
+    seats.heard(&guard(3), later);
+    seats.report(&guard(2), SILENT, later);
+    assert_eq!(active(&mut seats), [2]);
+    seats.report(&guard(1), SILENT, later);
+    assert_eq!(active(&mut seats), [3]);
+}
