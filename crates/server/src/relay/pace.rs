@@ -21,6 +21,8 @@ const PERIOD: Duration = Duration::from_secs(1);
 /// Rates have this many significant bits, so on a busy link one circuit more or less rarely shows.
 const STEP_BITS: u32 = 5;
 const SLACK_PERCENT: usize = 2;
+/// Room in each batch for a `Run` and a `Close`, which would push a small cell's end into the next.
+const SLACK_BYTES: usize = 2 * frame::HEADER_BYTES + 1;
 /// Handshakes come on top of the rate, in whole units of this size.
 const HANDSHAKE_UNIT_BYTES: usize = 1280;
 const HANDSHAKE_UNITS_MAX: usize = 32;
@@ -112,7 +114,7 @@ impl Pace {
         let keep_alive =
             self.direction == Direction::Down || self.batches.is_multiple_of(IDLE_UP_EVERY);
         let idle_room = outbox.queued_bytes().max(keep_alive.into());
-        let room = if self.is_idle() { idle_room } else { self.cell_room() };
+        let room = if self.is_idle() { idle_room } else { self.cell_room() + SLACK_BYTES };
         let units = match outbox.bulk_bytes() {
             0 => 0,
             bytes => (bytes + frame::HEADER_BYTES).div_ceil(HANDSHAKE_UNIT_BYTES),
