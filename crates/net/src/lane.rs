@@ -22,6 +22,9 @@ pub const WARM_BATCH_BYTES: usize = 320;
 const READ_REQUEST_BYTES: usize = 106;
 /// Room on a client link beyond its cells, without which one stall would delay it for ever.
 const SLACK_PERCENT: usize = 3;
+/// The frames that wake a warm link and run its circuits. Without room for them, the first cell
+/// of a new circuit would end a tick late.
+const SLACK_BYTES_MIN: usize = 20;
 const KIB: u64 = 1024;
 const MIB: u64 = 1024 * KIB;
 
@@ -112,7 +115,8 @@ impl Lane {
     /// The size of every batch on an active client link.
     pub const fn batch_bytes(self, direction: Direction) -> usize {
         let cells = CIRCUITS_PER_LINK * (frame::HEADER_BYTES + self.cell_bytes(direction, 2));
-        cells + cells * SLACK_PERCENT / 100
+        let slack = cells * SLACK_PERCENT / 100;
+        cells + if slack < SLACK_BYTES_MIN { SLACK_BYTES_MIN } else { slack }
     }
 
     /// The size of every batch on a client link, active or warm.

@@ -21,8 +21,9 @@ const PERIOD: Duration = Duration::from_secs(1);
 /// Rates have this many significant bits, so on a busy link one circuit more or less rarely shows.
 const STEP_BITS: u32 = 5;
 const SLACK_PERCENT: usize = 2;
-/// Room in each batch for a `Run` and a `Close`, which would push a small cell's end into the next.
-const SLACK_BYTES: usize = 2 * frame::HEADER_BYTES + 1;
+/// One more reader's cell in each batch going up. Where a link has few circuits, 2% is less than a
+/// `Run` frame, and cells that arrive together would queue for most of a tick.
+const UP_SLACK_BYTES: usize = 160;
 /// Handshakes come on top of the rate, in whole units of this size.
 const HANDSHAKE_UNIT_BYTES: usize = 1280;
 const HANDSHAKE_UNITS_MAX: usize = 32;
@@ -104,7 +105,8 @@ impl Pace {
     pub fn cell_room(&self) -> usize {
         let per_lane_tick = self.level() * self.frame_bytes * (100 + SLACK_PERCENT) / 100;
         let share = per_lane_tick as u128 * self.interval().as_micros();
-        share.div_ceil(self.lane.tick().as_micros()) as usize
+        let extra = if self.direction == Direction::Up { UP_SLACK_BYTES } else { 0 };
+        share.div_ceil(self.lane.tick().as_micros()) as usize + extra
     }
 
     pub fn fill(&mut self, outbox: &mut Outbox, batch: &mut Vec<u8>) {
@@ -114,7 +116,7 @@ impl Pace {
         let keep_alive =
             self.direction == Direction::Down || self.batches.is_multiple_of(IDLE_UP_EVERY);
         let idle_room = outbox.queued_bytes().max(keep_alive.into());
-        let room = if self.is_idle() { idle_room } else { self.cell_room() + SLACK_BYTES };
+        let room = if self.is_idle() { idle_room } else { self.cell_room() };
         let units = match outbox.bulk_bytes() {
             0 => 0,
             bytes => (bytes + frame::HEADER_BYTES).div_ceil(HANDSHAKE_UNIT_BYTES),
