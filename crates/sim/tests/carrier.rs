@@ -128,6 +128,5 @@ fn a_retired_circuit_delivers_what_was_on_its_way_and_older_hops_just_close_it()
     let [drained, old_middle, old_guard] =
         [None, Some(Purpose::RelayLink), Some(Purpose::ClientLink)].map(wait_across_retirements);
     println!("{drained:?} {old_middle:?} {old_guard:?}");
-    assert!(drained + Duration::from_millis(400) < old_guard && drained < old_middle);
-    assert!(old_guard.max(old_middle) < Duration::from_secs(3));
+    assert!(drained < old_middle && old_middle < old_guard && old_guard < Duration::from_secs(2));
 }

@@ -172,10 +172,10 @@ impl Circuit {
     /// until the next circuit's begin.
     pub fn drain(&mut self, id: CircuitId, outbox: &mut Outbox) {
         let Some(running) = &mut self.running else { return };
-        // The courier sends one cell for each that it has yet to get, give or take one.
+        // The courier sends one cell for each that it has yet to get, and at times one more.
         let cells = running.window.in_flight();
         running.draining = Some(cells + 1);
-        running.pipe.drain(cells.saturating_sub(1));
+        running.pipe.drain(cells);
         outbox.push(Kind::Close, id, &[DRAIN]);
     }
 
