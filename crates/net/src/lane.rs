@@ -24,7 +24,7 @@ const READ_REQUEST_BYTES: usize = 106;
 const SLACK_PERCENT: usize = 3;
 /// The frames that wake a warm link and run its circuits. Without room for them, the first cell
 /// of a new circuit would end a tick late.
-const SLACK_BYTES_MIN: usize = 20;
+const SLACK_BYTES_MIN: usize = (1 + CIRCUITS_PER_LINK) * frame::HEADER_BYTES + 1;
 const KIB: u64 = 1024;
 const MIB: u64 = 1024 * KIB;
 

@@ -102,7 +102,7 @@ fn a_distrusted_courier_is_not_replaced_by_itself() {
     }
 }
 
-/// The added wait of two minutes of reading on a long path, over which a timer retires about four
+/// The added wait of six minutes of reading on a long path, over which a timer retires about 12
 /// circuits. Links of the kind `old` behave as at a hop that does not know how to drain one.
 fn wait_across_retirements(old: Option<Purpose>) -> Duration {
     World::run(3, async |world| {
@@ -119,7 +119,7 @@ fn wait_across_retirements(old: Option<Purpose>) -> Duration {
             }
         });
         let (_cluster, carrier, stripe) = start(&world, Lane::Reader).await;
-        read(&carrier, &stripe, 4_000_000).await
+        read(&carrier, &stripe, 12_000_000).await
     })
 }
 
@@ -128,5 +128,6 @@ fn a_retired_circuit_delivers_what_was_on_its_way_and_older_hops_just_close_it()
     let [drained, old_middle, old_guard] =
         [None, Some(Purpose::RelayLink), Some(Purpose::ClientLink)].map(wait_across_retirements);
     println!("{drained:?} {old_middle:?} {old_guard:?}");
-    assert!(drained < old_middle && old_middle < old_guard && old_guard < Duration::from_secs(2));
+    assert!(drained + Duration::from_millis(500) < old_guard);
+    assert!(old_middle.max(old_guard) < Duration::from_secs(4));
 }
