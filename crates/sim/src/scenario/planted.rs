@@ -67,7 +67,7 @@ impl Bug {
                 server.restart_on(Arc::new(NotesName(server.disk.clone(), name)));
             }),
             Self::Evicts => {
-                drop(first.machine.spawn(evict(first.clone(), cluster.seed_stripes[0])))
+                drop(first.machine.spawn(evict(cluster.servers.clone(), cluster.seed_stripes[0])))
             }
             Self::SlowReads => {
                 return Some(world.tap(|packet| {
@@ -104,13 +104,18 @@ fn is_call<C: Call>(packet: &Packet) -> bool {
     packet.call_kind() == Some(C::KIND)
 }
 
-async fn evict(server: SimServer, oldest: shelf_format::StripeName) {
-    let store = server.store();
-    while 2 * store.len() < store.slots() {
+/// The first server drops one block. One with a fourth copy would be no eviction.
+async fn evict(servers: Vec<SimServer>, oldest: shelf_format::StripeName) {
+    let store = servers[0].store();
+    let copies = |at: &_| servers.iter().filter(|it| it.store().contains(at)).count();
+    loop {
+        let victim = addresses(oldest).find(|at| store.contains(at) && copies(at) == 3);
+        if let Some(victim) = victim.filter(|_| 2 * store.len() >= store.slots()) {
+            store.remove(&victim).expect("the disk is sound");
+            return;
+        }
         sleep(Duration::from_secs(1)).await;
     }
-    let victim = addresses(oldest).find(|address| store.contains(address));
-    store.remove(&victim.expect("it holds some of each stripe")).expect("the disk is sound");
 }
 
 impl Disk for NeverSyncs {
