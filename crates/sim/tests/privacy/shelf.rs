@@ -19,6 +19,7 @@ use tokio::time::sleep;
 use crate::{stats::Auc, stripes};
 
 const PUBLISHERS: usize = 4;
+const QUICK_FILES: usize = 200;
 /// A publisher that quits takes its unused randomizers with it.
 const FILES_PER_SITTING: usize = 25;
 
@@ -126,7 +127,9 @@ impl History {
             guess == (0..3).max_by_key(|at| self.rank(&stack[*at]))
         };
         let count = stacks.len() as f64;
-        let limit = 1.0 / 3.0 + 3.3 * (2.0 / 9.0 / count).sqrt();
+        // The quick run makes 15 guesses on every commit, and at 3.3 would fail one commit in 80.
+        let deviations = if count <= QUICK_FILES as f64 { 4.0 } else { 3.3 };
+        let limit = 1.0 / 3.0 + deviations * (2.0 / 9.0 / count).sqrt();
         (stacks.iter().filter(is_right).count() as f64 / count, limit)
     }
 
@@ -187,7 +190,7 @@ fn popular_control(files: usize) -> (f64, usize) {
 #[test]
 fn stripes_are_shared_evenly_and_nothing_says_which_was_new() {
     World::run(1, async |world| {
-        let (cluster, history) = fill(&world, 100, 2e4, false).await;
+        let (cluster, history) = fill(&world, QUICK_FILES, 2e4, false).await;
         history.assert_past_is_hidden(&cluster);
         // The last few stripes have had no time to be used again, and the very last no offer.
         let (shared, busiest) = history.reuse_of(|name| history.handed_over.contains(name));
