@@ -1,7 +1,6 @@
-//! Reads and acknowledges a fast link only at random moments that ignore what arrives (R7).
+//! Reads and acknowledges a link only at random moments (R7).
 //!
-//! The time that a machine takes to answer a packet shows whether it was idle and what its caches
-//! held. A chain of moments that is tied to nothing looks the same however late all of them come.
+//! The time that a machine takes to answer a packet shows whether it was idle, and what its caches held.
 
 use std::{
     io,
@@ -13,26 +12,27 @@ use tokio::{net::TcpStream, time::Instant};
 
 use super::{alarm::Alarm, read_ahead::ReadAhead, wander::Wander, window};
 
-/// Well under the 40 ms after which Linux acknowledges by itself.
-const GAP_MAX: Duration = Duration::from_millis(14);
+/// A fast link's moments form a chain that ignores what arrives, and so looks the same however late
+/// all of them come. They are well under the 40 ms after which Linux acknowledges by itself.
+const FAST_GAP_MAX: Duration = Duration::from_millis(14);
+/// A chain would wake a reader's machine too often, so a slow link waits after each arrival.
+const SLOW_WAIT_MAX: Duration = Duration::from_millis(4);
 
 pub(super) struct Intake {
+    pub(super) is_fast: bool,
     alarm: Alarm,
-    gaps: Wander,
-    moment: Instant,
+    waits: Wander,
+    moment: Option<Instant>,
 }
 
 impl Intake {
     pub(super) fn new(tcp: &TcpStream) -> io::Result<Self> {
         window::make_room(tcp);
-        Ok(Self {
-            alarm: Alarm::new()?,
-            gaps: Wander::new(super::random()),
-            moment: Instant::now(),
-        })
+        let waits = Wander::new(super::random());
+        Ok(Self { is_fast: false, alarm: Alarm::new()?, waits, moment: None })
     }
 
-    /// Ready at the next moment that finds bytes, which go to `ahead`, or the stream's end.
+    /// Ready at the next moment that finds bytes, which go to `ahead`, or at the stream's end.
     pub(super) fn poll_take(
         &mut self,
         cx: &mut Context<'_>,
@@ -40,21 +40,33 @@ impl Intake {
         ahead: &mut ReadAhead,
     ) -> Poll<io::Result<()>> {
         loop {
-            ready!(self.alarm.poll_until(cx, self.moment))?;
-            let now = Instant::now();
-            // After a long pause there is no chain worth following.
-            self.moment = self.moment.max(now - GAP_MAX);
-            while self.moment <= now {
-                self.moment += self.gaps.draw(now, GAP_MAX);
+            match self.moment {
+                Some(moment) => ready!(self.alarm.poll_until(cx, moment))?,
+                None => ready!(tcp.poll_read_ready(cx))?,
             }
-            let taken = match rustix::io::ioctl_fionread(&*tcp)? as usize {
+            let (now, waiting) = (Instant::now(), rustix::io::ioctl_fionread(&*tcp)? as usize);
+            if self.moment.is_none() && waiting > 0 {
+                self.moment = Some(now + self.waits.draw(now, SLOW_WAIT_MAX));
+                continue;
+            }
+            self.moment = self.is_fast.then(|| self.next_in_chain(now));
+            let taken = match waiting {
                 0 => ahead.take(tcp, 1),
-                bytes => window::while_open(tcp, |tcp| ahead.take(tcp, bytes)),
+                _ => window::while_open(tcp, self.is_fast, |tcp| ahead.take(tcp, waiting)),
             };
             match taken {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 taken => return Poll::Ready(taken.map(drop)),
             }
         }
+    }
+
+    fn next_in_chain(&mut self, now: Instant) -> Instant {
+        // After a long pause there is no chain worth following.
+        let mut moment = self.moment.filter(|it| now - *it < FAST_GAP_MAX).unwrap_or(now);
+        while moment <= now {
+            moment += self.waits.draw(now, FAST_GAP_MAX);
+        }
+        moment
     }
 }

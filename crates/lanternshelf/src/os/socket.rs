@@ -38,11 +38,14 @@ pub(super) struct Socket {
     traffic: Traffic,
     /// Batches of this size or more are held. That costs wake-ups, so most links hold none.
     held_from_bytes: usize,
-    gate: Option<Gate>,
-    /// Set while the link's batches are held and large.
-    intake: Option<Intake>,
+    held: Option<Box<Held>>,
     ahead: ReadAhead,
     bytes_read: u64,
+}
+
+struct Held {
+    gate: Gate,
+    intake: Intake,
 }
 
 impl Socket {
@@ -52,29 +55,23 @@ impl Socket {
         // Without it a link still works on a clean path, and `server check` says what to do.
         let _ = super::congestion::use_bbr(&tcp);
         let (tcp, ahead) = (Some(tcp), ReadAhead::default());
-        Ok(Self {
-            tcp,
-            traffic,
-            held_from_bytes: usize::MAX,
-            gate: None,
-            intake: None,
-            ahead,
-            bytes_read: 0,
-        })
+        Ok(Self { tcp, traffic, held_from_bytes: usize::MAX, held: None, ahead, bytes_read: 0 })
     }
 
     fn hold(&mut self, tick: Instant, interval: Duration, bytes: usize) -> io::Result<()> {
         let tcp = self.tcp.as_ref().ok_or(io::ErrorKind::NotConnected)?;
-        let is_held = bytes >= self.held_from_bytes;
-        match (self.intake.take(), is_held && bytes >= FAST_BATCH_BYTES) {
-            (None, true) => self.intake = Some(Intake::new(tcp)?),
-            (Some(_), false) => window::open(tcp),
-            (intake, _) => self.intake = intake,
+        if bytes < self.held_from_bytes {
+            if self.held.take().is_some() {
+                window::open(tcp);
+            }
+            return Ok(());
         }
-        if is_held {
-            let gate = self.gate.take().map_or_else(Gate::new, Ok)?;
-            self.gate.insert(gate).plan(tick, interval, bytes);
-        }
+        let held = match &mut self.held {
+            Some(held) => held,
+            none => none.insert(Box::new(Held { gate: Gate::new()?, intake: Intake::new(tcp)? })),
+        };
+        held.intake.is_fast = bytes >= FAST_BATCH_BYTES;
+        held.gate.plan(tick, interval, bytes);
         Ok(())
     }
 
@@ -89,13 +86,13 @@ impl AsyncRead for Socket {
         cx: &mut Context<'_>,
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let (before, Self { tcp, ahead, traffic, intake, bytes_read, .. }) =
+        let (before, Self { tcp, ahead, traffic, held, bytes_read, .. }) =
             (buf.filled().len(), &mut *self);
         let tcp = tcp.as_mut().ok_or(io::ErrorKind::NotConnected)?;
-        if let Some(intake) = intake
+        if let Some(held) = held
             && ahead.is_empty()
         {
-            ready!(intake.poll_take(cx, tcp, ahead))?;
+            ready!(held.intake.poll_take(cx, tcp, ahead))?;
         }
         ahead.poll_read(Pin::new(tcp), cx, buf).map_ok(|()| {
             let count = (buf.filled().len() - before) as u64;
@@ -119,15 +116,14 @@ impl AsyncWrite for Socket {
         cx: &mut Context<'_>,
         bufs: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let Self { tcp, traffic, gate, intake, .. } = &mut *self;
+        let Self { tcp, traffic, held, .. } = &mut *self;
         let tcp = tcp.as_mut().ok_or(io::ErrorKind::NotConnected)?;
-        let mut write = |cx: &mut Context<'_>, bufs: &[IoSlice<'_>]| {
-            let mut write = |tcp: &mut TcpStream| Pin::new(tcp).poll_write_vectored(cx, bufs);
-            if intake.is_some() { window::while_open(tcp, write) } else { write(tcp) }
-        };
-        let written = match gate {
-            Some(gate) => gate.poll_write(cx, bufs, write),
-            None => write(cx, bufs),
+        let written = match held.as_deref_mut() {
+            None => Pin::new(tcp).poll_write_vectored(cx, bufs),
+            Some(Held { gate, intake }) => gate.poll_write(cx, bufs, |cx, piece| {
+                let write = |tcp: &mut TcpStream| Pin::new(tcp).poll_write_vectored(cx, piece);
+                window::while_open(tcp, intake.is_fast, write)
+            }),
         };
         written.map_ok(|written| {
             traffic.sent.inc_by(written as u64);

@@ -11,8 +11,10 @@ use tokio::net::TcpStream;
 
 /// Several of the largest batches, so that a sender never waits for our reads.
 const WINDOW_BYTES: c_int = 3 << 20;
-/// A loss makes Linux offer the lowered window, which grows back only while it is not hushed.
-const HUSHED_BYTES_MIN: c_int = WINDOW_BYTES * 3 / 4;
+/// A loss makes Linux offer the lowered window, which grows back only while it is not lowered.
+/// So that waits until the window has room for a slow link, or for a fast one.
+const SLOW_BYTES_MIN: c_int = 96 << 10;
+const FAST_BYTES_MIN: c_int = WINDOW_BYTES * 3 / 4;
 /// The coarsest step in which TCP can state a window.
 const STEP_BYTES: c_int = 1 << 14;
 
@@ -23,23 +25,25 @@ pub(super) fn make_room(tcp: &TcpStream) {
     set_option(tcp, libc::SOL_SOCKET, libc::SO_RCVLOWAT, 1);
 }
 
-/// Runs a read or a write, either of which acknowledges all that has come.
-pub(super) fn while_open<T>(tcp: &mut TcpStream, call: impl FnOnce(&mut TcpStream) -> T) -> T {
+/// Runs a read or a write, and acknowledges all that has come.
+pub(super) fn while_open<T>(
+    tcp: &mut TcpStream,
+    is_fast: bool,
+    call: impl FnOnce(&mut TcpStream) -> T,
+) -> T {
     open(tcp);
     let result = call(tcp);
-    hush(tcp);
+    // Small packets go by another rule. On sends what is owed for them, and off delays the next.
+    let _ = tcp.set_quickack(true).and(tcp.set_quickack(false));
+    let window = info(tcp).tcpi_rcv_ssthresh as c_int;
+    if window >= if is_fast { FAST_BYTES_MIN } else { SLOW_BYTES_MIN } {
+        set_option(tcp, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, window - STEP_BYTES);
+    }
     result
 }
 
 pub(super) fn open(tcp: &TcpStream) {
     set_option(tcp, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, WINDOW_BYTES);
-}
-
-fn hush(tcp: &TcpStream) {
-    let window = info(tcp).tcpi_rcv_ssthresh as c_int;
-    if window >= HUSHED_BYTES_MIN {
-        set_option(tcp, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, window - STEP_BYTES);
-    }
 }
 
 #[allow(unsafe_code, reason = "no crate that we use wraps these options")]
