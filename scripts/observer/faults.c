@@ -1,5 +1,5 @@
 /* Preloaded into the real program by record.py, which flips one byte of switches for each process.
- * LATE_SEND is the deliberate leak that the classifier must catch. */
+ * LATE_SEND and FAINTLY_LATE_SEND are the deliberate leaks that the classifier must catch. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -11,7 +11,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { SLOW_WRITES = 1, STALL_READS = 2, STALL_WORK = 4, LATE_SEND = 8 };
+enum { SLOW_WRITES = 1, STALL_READS = 2, STALL_WORK = 4, LATE_SEND = 8, FAINTLY_LATE_SEND = 16 };
 
 static const unsigned char none;
 static const volatile unsigned char *switches = &none;
@@ -62,6 +62,7 @@ int epoll_wait(int poller, struct epoll_event *events, int count, int timeout) {
 
 ssize_t writev(int socket, const struct iovec *parts, int count) {
     NEXT(writev);
-    if (*switches & LATE_SEND) usleep(500);
+    if (*switches & LATE_SEND) usleep(4000);
+    if (*switches & FAINTLY_LATE_SEND) usleep(500);
     return next(socket, parts, count);
 }

@@ -25,7 +25,8 @@ from typing import Any
 import features
 
 SERVERS = 12
-SLOW_WRITES, STALL_READS, STALL_WORK, LATE_SEND = 1, 2, 4, 8
+SLOW_WRITES, STALL_READS, STALL_WORK = 1, 2, 4
+LEAKS = {"leaky": 8, "faint": 16}
 FILE_BYTES = 48 << 20
 WINDOW_SECONDS, WINDOWS_PER_SPELL, LEAD_SECONDS = 2, 2, 0.4
 # Until what an activity set going has left the circuits, so that idle windows are really idle.
@@ -38,7 +39,8 @@ SETTINGS = {
     "disk": "each of a client's writes takes 100 ms, and each flush 500 ms",
     "stall": "couriers and holders sit on their answers for seconds, while cover flows",
     "freeze": "clients stay idle, and the activity is that two of the four couriers are frozen",
-    "leaky": "the control: every process sends 0.5 ms late while the clients are busy",
+    "leaky": "the control: every process sends 4 ms late while the clients are busy",
+    "faint": "the same with 0.5 ms, which is well inside the program's own random delays",
 }
 
 
@@ -188,8 +190,8 @@ class Run:
             elif activity != "idle":
                 for client in clients:
                     undo.enter_context(self.transfer(client, activity))
-                if self.args.setting == "leaky":
-                    self.switches[:] = bytes([LATE_SEND]) * 256
+                if self.args.setting in LEAKS:
+                    self.switches[:] = bytes([LEAKS[self.args.setting]]) * 256
                     undo.callback(self.switches.__setitem__, slice(None), bytes(256))
             yield
 
@@ -254,7 +256,7 @@ class Run:
         for client in clients:
             self.join(self.net, client)
         self.end = time.time() + self.args.seconds
-        together = self.args.setting in ("freeze", "leaky")
+        together = self.args.setting in ("freeze", *LEAKS)
         with ThreadPoolExecutor(len(clients) + 1) as pool:
             groups = [clients] if together else [[client] for client in clients]
             jobs = [pool.submit(self.drive, group) for group in groups]

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Trains classifiers on the windows of record.py to tell idle from busy, and scores each run with
 models that never saw it. Fails if a link scores over 0.55, if the whole interval of a part of its
-windows is over 0.55, or if the control scores 0.9 or under."""
+windows is over 0.55, if the control scores 0.9 or under, or if the faint control would pass."""
 
 import argparse
 import json
@@ -52,6 +52,8 @@ class Score:
     def passes(self, case: str) -> bool:
         if case == "control":
             return self.auc > CONTROL_AUC_MIN
+        if case == "faint control":
+            return self.low > PRODUCT_AUC_MAX
         # Of dozens of small parts, some exceed the limit by chance, but seldom by a whole interval.
         return (self.auc if case == "all" else self.low) <= PRODUCT_AUC_MAX
 
@@ -135,9 +137,10 @@ def judge(windows: Windows, names: list[str]) -> tuple[Score, str]:
 
 
 def cases(view: str, windows: Windows, detail: bool) -> Iterator[tuple[str, Windows]]:
-    product = windows.where(~np.isin(windows.setting, ["leaky", "freeze"]))
+    product = windows.where(~np.isin(windows.setting, ["leaky", "faint", "freeze"]))
     yield "all", product
     yield "control", windows.where(windows.setting == "leaky")
+    yield "faint control", windows.where(windows.setting == "faint")
     # A relay's neighbours do see it freeze. Only the client's link must hide that.
     if view.startswith("client link"):
         yield "frozen couriers", windows.where(windows.setting == "freeze")
@@ -180,7 +183,7 @@ def main() -> None:
     for title, name, score in scores:
         if not score.passes(name):
             print(f"FAILED: {title}: {score}")
-        elif name != "control" and score.auc > PRODUCT_AUC_MAX:
+        elif "control" not in name and score.auc > PRODUCT_AUC_MAX:
             print(f"Over the limit, but not by its whole interval: {title}: {score}")
     if not scores:
         sys.exit("nothing was scored: each case needs two runs or more")
