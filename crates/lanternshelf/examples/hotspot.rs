@@ -31,8 +31,8 @@ use tokio::time::sleep;
 
 const FILE_BYTES: usize = 10_000;
 const PUBLISHES_AT_ONCE: usize = 16;
-/// Until no courier has the block in its cache, which would hide the loss.
-const CACHES_EMPTY_AFTER: Duration = Duration::from_secs(61);
+/// Until no courier has the block in its cache, so that it must be rebuilt.
+const CACHES_EMPTY_AFTER: Duration = Duration::from_secs(70);
 const REPAIR_PATIENCE: Duration = Duration::from_secs(120);
 
 /// The default sizes need 10 GB in the temporary folder (TMPDIR).
@@ -81,6 +81,8 @@ async fn run(machine: Machine, args: Args) -> Result<()> {
     let busiest = *served.iter().max().context("no holders")? as f64;
     println!("busiest holder: {busiest} blocks, {:.2} times the mean of {mean:.0}", busiest / mean);
     ensure!(busiest < 3.0 * mean, "the busiest holder served 3 times the mean or more");
+    let touched = growth(&before, &after, "holder_touched_blocks_total")?.into_iter().max();
+    println!("most calls about cached blocks at one holder: {}", touched.unwrap_or(0));
 
     sleep(CACHES_EMPTY_AFTER).await;
     let holders = destroy(&net, hot)?;

@@ -151,7 +151,7 @@ impl Run {
         self.outcome.busiest_over_mean = busiest / mean;
     }
 
-    /// Every file needs column 0. The couriers restart, or their caches would hide the loss.
+    /// Every file needs column 0. The couriers restart, so that none has it cached.
     fn destroy_a_block(&self) -> BlockAddress {
         let address = BlockAddress { stripe: self.hot.name(), column: 0 };
         self.remove([address].into_iter());

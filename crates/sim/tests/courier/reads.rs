@@ -209,6 +209,23 @@ fn a_crowd_shares_a_block_and_each_waits_its_own_round_trip() {
 }
 
 #[test]
+fn a_cached_block_takes_as_long_as_its_holder_would_to_send_it() {
+    World::run(16, async |world| {
+        let fleet = Fleet::new(&world, 30, 30 * MS);
+        let _narrow = world.tap(|it| it.drip = 20 * MS * u32::from(it.bytes.len() > BLOCK_BYTES));
+        let stripe = &fleet.publish(1).await[0];
+        let own = fleet.seats.last().unwrap().member;
+        let address =
+            addresses(stripe).find(|it| fleet.holder(*it, House::Courier, 0).member != own);
+        let column = address.unwrap().column;
+        for hits in 0..4 {
+            assert_eq!(fleet.read(stripe, column).await, Ok(3 * REPLY_STEP));
+            assert_eq!((fleet.metric("loads"), fleet.metric("hits")), (1, hits));
+        }
+    });
+}
+
+#[test]
 fn a_cached_block_hides_no_loss_and_a_slow_read_leaves_no_mark() {
     World::run(11, async |world| {
         let fleet = Fleet::new(&world, 30, 40 * MS);
