@@ -1,50 +1,77 @@
 # A cache that cannot be timed
 
 **Problem.** Couriers must cache, or a popular randomizer swamps its two holders. But a guard that knows a file's key could
-run a client of its own, read the file through each courier, and take a quick reply to mean that someone has just read it (R10).
+run a client of its own, read the file through each courier, and take the reply times to mean that someone has just read it (R10).
 
 | Option | Cost | What is left |
 |---|---|---|
-| Answer hits at once | none | Everything. With 70 ms round trips a hit came back in 20 to 25 ms, before a holder could have answered. |
-| Give every reply one fixed delay | The delay must cover a rebuild, 520 ms at 80 ms round trips, on every read | Loads that are slower still |
-| Delay hits by a time drawn from recent loads | one usual load | Some blocks' holders are always far, and a near time gives the hit away |
-| **Delay each hit by the time that its own load took** | one usual load | see below |
+| Answer hits at once | none | Everything |
+| Give every reply one fixed delay | It must cover a rebuild, 520 ms at 80 ms round trips, on every read | Loads that are slower still |
+| Delay each hit by the time that its own load took (until 2823ae2) | one usual load | Any change in the network since that load |
+| Cache only blocks that are read often | A small cache cost busy readers 240 KB a second ([cost-per-reader.md](cost-per-reader.md)) | A spy can read a block up to the threshold, and see whether another reader tips it over |
+| **Ask the holder on a hit too, for a reply without the block** | a small call for each hit ([read-cost.md](read-cost.md)) | The block's transfer must be mimicked |
 
-The first and last were measured, by `a_cached_or_shared_block_takes_as_long_as_its_load_did` in
-`crates/sim/tests/courier/reads.rs`: a first reader, one who joins its load and one who comes later all wait exactly the
-same. With the replayed time set to zero, the test fails. The middle two were rejected on reasoning alone.
+The first, third and last were measured. The others were rejected on reasoning.
 
-A cache built so saves no time, only the holders' work, and that is all that a hotspot needs.
+## The measurement
 
-**Details that mattered.**
+`cargo test --release -p shelf-sim --test privacy cache:: -- --ignored --nocapture`. A spy reads 48 blocks that someone did or did not
+just read, and then polls them, on links of 10 to 50 ms with 15 ms of jitter. It has seven scores, and a logistic regression over them that
+is scored on seeds it was not fitted to. Each setting has 8 seeds of 400 trials, so an AUC is good to ±0.02. Under 0.5 means that hits
+were slower. I worked with seeds 1 to 18, and the last column is from 101 to 108 (`FIRST_SEED=101`). A plain cache scores over 0.9.
 
-- Reply times are rounded up to 20 ms, or the exact repeat of a time would itself mark a hit. The rounding is applied to the
-  recorded duration. Sleeping first and rounding the clock would push some hits, and only hits, into the next step.
-- A rebuilt stripe is shared between its columns, so it is a second cache, and replays its time too.
-- Replaying a 500 ms rebuild for a minute would punish every reader long after the block was written back. Slow loads and
-  failures are kept for 0.5 s.
-- A fixed lifetime would date the first read by when the reply time changes. So did a random 30 to 60 s: see below.
-- The cache is an LRU of shared futures, not moka, which keeps a clock of its own that the simulator cannot drive.
+| Setting | Replay (92fc3a9): the single score furthest from 0.5 / trained | Ask anyway |
+|---|---|---|
+| 1 to 25 s later | 0.45 / **0.55** | 0.47 / 0.51 |
+| The same with 1% loss | **0.44** / **0.61** | 0.48 / 0.50 |
+| 0 to 1 s later | 0.49 / 0.52 | 0.51 / 0.47 |
+| At the same time | 0.53 / 0.51 | 0.48 / 0.51 |
+| The spy freezes a holder | **0.98** / **0.99** | 0.47 / 0.51 |
+| It freezes two, which forces rebuilds | **1.00** / **1.00** | 0.52 / 0.48 |
+| It slows a holder's disk | **0.97** / **0.98** | 0.52 / 0.51 |
+| An idle courier among 30 servers; 6 blocks | **0.60** / **0.75** | 0.49 / 0.48 |
+| Connections of 100 Mbit/s | **0.36** / **0.66** | 0.47 / 0.50 |
+| 20 Mbit/s | not run | 0.52 / 0.50 |
+| 20 Mbit/s, and one block in 20 stalls for 200 ms | **0.41** / **0.65** | 0.45 / **0.62** |
 
-**A wrong guess.** I expected expiry to give the memory back. A minute after one 300 MiB fetch, couriers of a test network still
-held up to 104 MiB, because the allocator kept it. The default cache is now at most 1/32 of the server's capacity.
+The narrow links of the replay column ran before their delays were rounded to the simulator's whole milliseconds.
 
-**What an attack on it found.** `crates/sim/tests/privacy/cache.rs` has a spy read 48 blocks that someone did or did not read 1 to 25 s
-before, and then poll them, on links of 10 to 50 ms with 15 ms of jitter. AUCs are good to ±0.05 or ±0.06; under 0.5 means that hits were slower.
+## The causes
 
-| Design | Mean time | Slowest time | Times that change while polled |
-|---|---|---|---|
-| Kept 30 to 60 s, if no slower than the hedge | 0.50 | 0.46 | **0.88** |
-| The same with 1% loss | **0.59** | 0.54 | **0.78** |
-| Exponential lifetime, kept if within three hedges (0a98b0c) | **0.27** | **0.19** | 0.59 |
-| And not kept if it had to dial (466ff4d) | 0.52 | 0.42 | 0.52 |
-| The same with 1% loss | 0.54 | 0.45 | 0.48 |
+- **A replayed time is an old draw of the network's state.** The slowest reply leaned only when some blocks had expired (0.45 after 1 to 25 s,
+  0.49 within a second), which fits the larger of two draws being larger. A spy who changes that state does not need statistics.
+  So the cache now sits below the search, in the call to one holder. Hedges, rebuilds and write-backs run as they would for a miss.
+- **The table of connections is a cache too.** A read opened connections, and the next reader saved their handshakes. With the new
+  cache alone, the idle courier scored 0.86 / 0.90. On a large fleet nearly every connection is idle, so this would have been the main leak.
+  A courier now keeps 4 holders connected for each of its circuits, busy or idle. Keeping all of them always is simpler, but by
+  calculation 1,000 servers with no readers would hold 222,000 connections.
 
-A block that expired within 30 s of the spy's own read had been read before, and only an exponential lifetime has no such tell. Dropping slow
-loads made hits quicker than misses. My first fix for that made things worse: it kept loads that had waited for a handshake, which a spy
-with warm connections never sees. The slowest time still leans, in all of five settings. My guess is that old and new loads are two draws of the
-network's state, and the larger of two is larger; I did not confirm it.
+## Mimicking a transfer
 
-**What remains.** A hit replays the conditions of up to five minutes ago. Someone who can make a block's holders slow at will can see that
-a reply did not slow down, and so can a holder who sees no request arrive. Both hold the block, so neither is a guard. Someone who
-can slow a chosen holder from outside, by flooding it, gains the same; that was not measured.
+A courier times each block from its first byte to its last, below TLS, and a hit waits for one of its holder's last 16 such times.
+Without a limit on bandwidth every version looked perfect, so the narrow settings decided this part.
+
+| Trained AUC, seeds 1 to 8 | 100 Mbit/s | 20 Mbit/s with stalls |
+|---|---|---|
+| Each hit waits for one sample | 0.72 | 1.00 |
+| Hits queue, as blocks would on the connection | 0.56 | 0.84 |
+| Hedged loads run to their end, or stalls are never sampled; replies that piled up behind another are not samples | 0.52 | 0.71 |
+| The connection decides what piled up, since tasks see replies out of order | 0.55 | 0.74 |
+| **Only a holder's least time keeps the queue busy; stalls overlap** | 0.53 | 0.62 |
+
+These were steps towards 2823ae2 and have no commits of their own. The delays were rounded between the second row and the third; before
+that, the third scored 0.57 at 100 Mbit/s.
+
+A block stays for 60 s from its last use. The exponential lifetime is gone: a spy's poll now renews the entry, and so erases the date that
+it was looking for.
+
+## What remains
+
+- **Lossy, narrow links**, at 0.62. My guess is that a few samples for each holder make stalls come in clumps. Drawing on other
+  holders' samples should help here, where all links are alike, and harm where they are not, so I left it.
+- **A courier with fewer circuits than a quarter of the holders** leaves some connections to be opened by reads. For 3,000 servers that is 500 circuits.
+- **A holder's page cache.** A second read of a block spares it a seek, whatever the courier does. That is nothing on an SSD beside
+  the 20 ms step, and may show on a spinning disk. The simulator has no page cache: its slow disk stands for one whose queue is full.
+- **A holder that is already frozen** is found out by the first read that meets it, and skipped by the next. That shows that some block of that holder was wanted.
+- **A holder** sees whether it was asked for the block or only about it, and it now hears of every read. It never sees a client.
+- The courier's own port is not modelled, and nothing here was measured on real sockets.
