@@ -15,6 +15,7 @@ use shelf_sim::{Cluster, Conditions, Plan, World, world::Tap};
 use tokio::time::{Instant, sleep, sleep_until};
 
 const FILES: usize = 40;
+const FLEET_SLOTS: usize = 12_000;
 const LARGE_BYTES: usize = 400_000;
 const WARM_UP: Duration = Duration::from_secs(10);
 /// Readers fetch for this long before the raid, which shows what they wait without one.
@@ -128,9 +129,9 @@ fn run(seed: u64, args: &Args) -> Outcome {
             jitter: Duration::from_millis(6),
             ..Conditions::default()
         });
-        let grace = Duration::from_secs(300);
+        let (grace, slots) = (Duration::from_secs(300), (FLEET_SLOTS / args.servers).max(400));
         let cluster =
-            Cluster::start(&world, Plan { servers: args.servers, grace, ..Plan::default() });
+            Cluster::start(&world, Plan { servers: args.servers, grace, slots, ..Plan::default() });
         let files = publish(&cluster).await;
         let _loss = lose_packets(&world, round_trip, args.loss_percent / 100.0);
         let victims = cluster.pick(args.servers / 10);
