@@ -14,7 +14,8 @@ alternating runs on a quiet 8-core machine.
 Asking twice loses everywhere. The lane is fixed, so two copies each come at half the rate. And the tail is readers who lost
 their guard, where both circuits are gone anyway.
 
-**What sets the tail.** `cargo run --release -p shelf-sim --example raid_wait -- 16 0.5 0` follows 960 fetches through a raid:
+**What sets the tail.** At `8220ccf`, `cargo run --release -p shelf-sim --example raid_wait -- 16 0.5 0` followed 960 fetches through a raid
+([tail.md](tail.md) goes further):
 
 | The raid hit | Share | Added wait p50 / p99, s |
 |---|---|---|
