@@ -14,8 +14,8 @@ const PERIOD_MAX: Duration = Duration::from_secs(300);
 
 /// Names a handover: the next one whose number is even, or odd.
 ///
-/// The publisher chooses it, so no stall can split a file between two. A date would show the
-/// courier how wrong the publisher's clock is, and a wrong date could lie years ahead.
+/// The publisher chooses it, so a stall just before one cannot split a file between two. A date
+/// would show the courier how wrong the publisher's clock is, and could lie years ahead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Turn {
     Even,

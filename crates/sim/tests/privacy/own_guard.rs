@@ -24,6 +24,7 @@ use tokio::time::sleep;
 use crate::{MS, SECOND, stats::Auc};
 
 const BINS: usize = 16;
+const NETWORKS_AT_ONCE: usize = 3;
 const POLL_EVERY: Duration = Duration::from_millis(230);
 /// The stewards' probes and the roster's gossip follow timers of their own.
 const ROSTER_CALLS: std::ops::Range<u8> = 30..50;
@@ -225,10 +226,16 @@ impl Game {
     /// Large files are spread over several networks, to save memory.
     fn play(self, count: usize, networks: usize) -> Auc {
         let mut all = [Vec::new(), Vec::new()];
-        for seed in 1..=networks as u64 {
-            let trials = World::run(seed, |world| self.publish(world, 2 * count / networks));
-            for (all, trials) in all.iter_mut().zip(trials) {
-                all.extend(trials.iter().map(|trial| self.shares(trial)));
+        for seeds in Vec::from_iter(1..=networks as u64).chunks(NETWORKS_AT_ONCE) {
+            let run =
+                |seed| World::run(seed, |world| self.publish(world, 1 + 2 * count / networks));
+            let runs: Vec<_> = std::thread::scope(|threads| {
+                let runs: Vec<_> = seeds.iter().map(|it| threads.spawn(move || run(*it))).collect();
+                runs.into_iter().map(|run| run.join().unwrap()).collect()
+            });
+            for (index, trials) in runs.iter().flat_map(|run| run.iter().enumerate()) {
+                // The first find only seeds to stack on, and so differ for a reason other than stalls.
+                all[index].extend(trials.iter().skip(1).map(|trial| self.shares(trial)));
             }
         }
         let [others, own] = all;
@@ -298,9 +305,8 @@ fn what_remains_of_small_files() {
 #[test]
 #[ignore = "a full-size measurement"]
 fn what_remains_of_several_rounds_of_seals() {
-    // A young store repeats randomizers, so it takes this much to pass 256 stripes.
-    let video = Game { bytes: 70_000_000, lane: Lane::Newsroom, ..MEMO };
-    measure_all(&[STALLS, STEERS].map(|rhythm| Game { rhythm, ..video }), 20, 10);
+    // 400 stripes, of which a client seals 256 at once.
+    assert!(Game { bytes: 70_000_000, lane: Lane::Newsroom, ..MEMO }.play(24, 12).is_chance());
 }
 
 #[test]
@@ -309,7 +315,7 @@ fn what_remains_at_a_real_grace_period() {
     let real = Game { rhythm: STEERS, grace: 300 * SECOND, ..MEMO };
     std::thread::scope(|threads| {
         for bytes in [100_000, 3_000_000] {
-            threads.spawn(move || Game { bytes, ..real }.play(40, 2));
+            threads.spawn(move || assert!(Game { bytes, ..real }.play(40, 2).is_chance()));
         }
     });
 }
