@@ -3,6 +3,8 @@
 **Problem.** A guard knows who its clients are, and holds a third of the fleet's blocks. If the arrival of new blocks on its disk
 follows something that it does to one client's link, it learns who published them.
 
+## First defence: two phases and a short wait
+
 **The game** (`crates/sim/tests/privacy/own_guard.rs`). Two `desk` clients publish 100 KB files in turns. The guard of one holds that
 client's uplink in a rhythm, and notes where in the rhythm blocks arrive. It is told who made every other publish, which no real guard is,
 and scored on the rest: 100 of each (50 for the first row), so an AUC is good to about ±0.08 (±0.11).
@@ -29,6 +31,53 @@ ticks happened to coincide, so it now asks whether one client's publishes keep a
 guard that stalls for seconds, which is the one that a spy would be. The wait grows with the upload, to 5 s after 100 s of it. Even two ticks
 missed the limit by 0.04 s, until the stock's adopted download was queued ahead of the publish's own (6.79 s with the wait).
 
-**What would close it.** Only a wait much longer than any stall that a client tolerates, so minutes. A key cannot wait that long. The way
-out is to take the third receipt from another operator in the two other houses, and let repair move that copy to the guards much later.
-That costs a third more writes, and changes what a receipt check and repair both mean by "placed". It was not built.
+## Second defence: the handover (ba05f24)
+
+Only a wait much longer than any stall closes the rest, and a key cannot wait that long. So the third receipt now comes from a stand-in
+outside the guards' house, and repair moves that copy later ([repair](../docs/repair.md#handover)). The short wait is gone.
+
+The game got harder too. The guard now scores every call that reaches it, polls every holder's digest and picks through a client of its own,
+about three times a second. The control is the first defence without its wait. The grace period is 20 s, so handovers are 10 s apart.
+
+| The guard | 100 KB (± 0.08) | Control (± 0.11) | 3 MB (± 0.10) | Control (± 0.15) |
+|---|---|---|---|---|
+| Only listens | 0.57 (0.45, 0.51) | 0.88 | | |
+| Holds for 2.5 s in every 5 | 0.53 (0.50, 0.50) | 0.87 | 0.50 (0.49) | 0.74 |
+| Holds for 5 s in every 10; a link ends after 6 s of silence | 0.60 (0.57, 0.59) | 0.84 | 0.54 (0.61) | 0.78 |
+| The same, but only before odd handovers | **0.68** (0.66, 0.69) | 0.68 | **0.60** (0.63) | 0.68 |
+| That, with a real network's 5 minutes of grace (± 0.13) | 0.53 | | 0.62 | |
+
+Brackets give earlier runs of the same seeds, while the code and the game were still changing. The third row was high three times on seed 1, so I
+looked at each sign there and found no difference. Seeds 11 to 13 gave 0.47, 0.47 and 0.54.
+
+The fourth row is real. A stall pushes a publish into the next handover, so the guard gains about the stall's share of two periods: a quarter here,
+and 1.7% on a real network, which is less than the last row can resolve. A guard can also halve a long upload's speed before every other
+handover, and a longer period does not help against that. It was not measured.
+
+Files of 70 MB on `newsroom`, which take two rounds of seals, first scored **0.72** (± 0.18) at 2.5 s in every 5, and 0.68 for the steering guard.
+No file was split between handovers in the 18 publishes that I traced. But each network's first publish found only seeds to stack on, made
+half the calls, and was always the other client's. The game now leaves the first two out. ROUNDS The control is weak at this size: 0.65 and 0.71.
+
+**Choices**
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| Who names the moment | The client, once for a file, as one bit | Each holder or courier by its clock: a stall at the edge would split a file. A date: it would show the courier a wrong clock |
+| Period | Half the grace period | All of it: a loss just after a publish could not heal within 15 s of the grace period |
+| No room for the third copy | Place with the guards, and warn | Waiting: a handover can be further off than a publish's 60 s. On six seeds and six sizes up to the brim, exactly the same files fitted as with `Place` alone |
+| Seals during the upload | No | They would be faster, but the count at each handover would follow the speed that the guard allows |
+
+**What went wrong**
+
+- Offering a stripe only from its handover took the share of 5,685 stripes that serve two files from 99.3% to 98.4%. I blamed the 10 s wait, but most
+  unshared stripes were old: clients had stopped with them in stock, under a lease of 3 minutes. With a first lease of 15 s, 24 to 32 were left
+  over on four seeds instead of 64 to 76, and the share is 99.6%. The busiest serves 15.
+- A seal of a saved stripe now writes 24 blocks, and needed no pass. Any reader could have filled the disks, and so forced publishers to the guards. Hence the permit.
+- Two stalling middles could each cost one seal 2.5 s twice, as holder and as stand-in, so that no try ended in time (simulator seed 1675; 61fb330).
+- In the `full` case, publishers waited up to 92 s for room that others kept borrowing. The wait is now bounded, and the slowest refusal took 42 s, against 7 s before.
+- A wiped disk's hidden blocks waited for their handover: 13.5 s in the `disks` case, of 15 allowed. A middle's or courier's loss now brings it forward.
+
+**Cost.** On a shared 32-core machine at a load of about 30, old and new ran side by side. A cold 1 MB on `desk` took 6.5 to 6.8 s with either: the
+stand-in's round trips use up what the wait had cost. 200 MB on `newsroom`, with no repeated randomizer, took 52.1 s before and 52.6 s after. One after the other,
+400 MB took 105 s and 116 s, the latter on a network short of room. Couriers move three times the bytes in the seal, which real ports will show more than loopback.
+Copying randomizers to their stand-ins during the upload would hide that, but such copies hold room that the file itself may need. It was not built.

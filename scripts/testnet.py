@@ -152,7 +152,9 @@ class Network:
         while quiet < 2:
             time.sleep(1)
             totals = self.totals()
-            is_busy = totals["holder_hidden_blocks"] + totals["repair_unsettled_segments"]
+            is_busy = (
+                totals["holder_hidden_blocks"] + totals["repair_unsettled_segments"]
+            )
             quiet = 0 if is_busy else quiet + 1
 
     def restart_all(self, *options: object) -> None:
