@@ -43,9 +43,10 @@ about three times a second. The control is the first defence without its wait. T
 |---|---|---|---|---|
 | Only listens | 0.57 (0.45, 0.51) | 0.88 | | |
 | Holds for 2.5 s in every 5 | 0.53 (0.50, 0.50) | 0.87 | 0.50 (0.49) | 0.74 |
-| Holds for 5 s in every 10; a link ends after 6 s of silence | 0.60 (0.57, 0.59) | 0.84 | 0.54 (0.61) | 0.78 |
+| Holds for 5 s in every 10 | 0.60 (0.57, 0.59) | 0.84 | 0.54 (0.61) | 0.78 |
 | The same, but only before odd handovers | **0.68** (0.66, 0.69) | 0.68 | **0.60** (0.63) | 0.68 |
-| That, with a real network's 5 minutes of grace (± 0.13) | 0.53 | | 0.62 | |
+| The same with 9 s. A client left its guard at 12 s | **0.68** (± 0.10) | 0.75 (± 0.15) | | |
+| The 5 s one, with a real network's 5 minutes of grace (± 0.13) | 0.53 | | 0.62 | |
 
 Brackets give earlier runs of the same seeds, while the code and the game were still changing. The third row was high three times on seed 1, so I
 looked at each sign there and found no difference. Seeds 11 to 13 gave 0.47, 0.47 and 0.54.
@@ -56,7 +57,7 @@ handover, and a longer period does not help against that. It was not measured.
 
 Files of 70 MB on `newsroom`, which take two rounds of seals, first scored **0.72** (± 0.18) at 2.5 s in every 5, and 0.68 for the steering guard.
 No file was split between handovers in the 18 publishes that I traced. But each network's first publish found only seeds to stack on, made
-half the calls, and was always the other client's. The game now leaves the first two out. ROUNDS The control is weak at this size: 0.65 and 0.71.
+half the calls, and was always the other client's. The game now leaves the first two out. It then scored 0.51 (± 0.17), though I did not prove that to be the cause. The control is weak at this size: 0.65 and 0.71.
 
 **Choices**
 

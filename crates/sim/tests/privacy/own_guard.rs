@@ -49,7 +49,7 @@ const fn rhythm(closed: u64, period: u64, by_turns: bool) -> Rhythm {
 
 const LISTENS: Rhythm = rhythm(0, 50, false);
 const STALLS: Rhythm = rhythm(2500, 5000, false);
-const STALLS_LONGEST: Rhythm = rhythm(5000, 10_000, false);
+const STALLS_LONGER: Rhythm = rhythm(5000, 10_000, false);
 const STEERS: Rhythm = rhythm(5000, 10_000, true);
 
 /// How the guard can learn of a publish.
@@ -296,9 +296,9 @@ fn measure_all(games: &[Game], count: usize, networks: usize) {
 #[test]
 #[ignore = "a full-size measurement"]
 fn what_remains_of_small_files() {
-    let rhythms = [LISTENS, STALLS, STALLS_LONGEST, STEERS];
+    let rhythms = [LISTENS, STALLS, STALLS_LONGER, STEERS];
     measure_all(&rhythms.map(|rhythm| Game { rhythm, ..MEMO }), 100, 1);
-    let rhythms = [STALLS, STALLS_LONGEST, STEERS];
+    let rhythms = [STALLS, STALLS_LONGER, STEERS];
     measure_all(&rhythms.map(|rhythm| Game { rhythm, bytes: 3_000_000, ..MEMO }), 60, 2);
 }
 
@@ -318,4 +318,11 @@ fn what_remains_at_a_real_grace_period() {
             threads.spawn(move || assert!(Game { bytes, ..real }.play(40, 2).is_chance()));
         }
     });
+}
+
+/// A guard ends a link after 10 s of silence, and the client then moves on.
+#[test]
+#[ignore = "a full-size measurement"]
+fn what_remains_of_stalls_as_long_as_a_period() {
+    measure_all(&[Game { rhythm: rhythm(9000, 10_000, true), ..MEMO }], 60, 3);
 }
