@@ -91,8 +91,11 @@ impl Peers {
         call: &C,
         limit: Duration,
     ) -> Result<(C::Reply, Option<Duration>), CallError> {
+        let started = Instant::now();
         let reply = timeout(limit, self.exchange(to, call)).await;
         let (reply, transfer) = reply.map_err(|_| CallError::TimedOut)??;
+        // A peer can start the stopwatch with a byte sent long before it was called.
+        let transfer = transfer.filter(|it| *it <= started.elapsed());
         Ok((wire::decode(reply.outcome()?).map_err(|_| CallError::Malformed)?, transfer))
     }
 

@@ -18,7 +18,7 @@ const TIMER_LATE: Duration = Duration::from_micros(500);
 pub enum Work {
     /// A block's way from this holder, from its first byte to its last.
     Transfer(ServerId),
-    /// The same from anyone, for a holder that has sent none yet.
+    /// The latest such from each of several holders, for one that has sent none yet.
     AnyTransfer,
     Decoding,
 }
@@ -29,7 +29,7 @@ pub struct Lags(Mutex<(LruCache<Work, Line>, StdRng)>);
 /// Work of one kind is done in turn, so skipped work waits its turn too.
 #[derive(Default)]
 struct Line {
-    samples: VecDeque<Duration>,
+    samples: VecDeque<(Work, Duration)>,
     next_turn: Option<Instant>,
     last_end: Option<Instant>,
 }
@@ -43,10 +43,14 @@ impl Lags {
     pub async fn record(&self, work: Work, took: Option<Duration>) {
         let end = {
             let (lines, _) = &mut *self.0.lock();
-            for (work, took) in work.and_fallback().filter_map(|work| Some((work, took?))) {
-                let samples = &mut line(lines, work).samples;
-                samples.truncate(SAMPLES_MAX - 1);
-                samples.push_front(took);
+            if let Some(took) = took {
+                if let Some(fallback) = work.fallback() {
+                    // One holder must not decide how long reads from the others wait.
+                    let shared = line(lines, fallback);
+                    shared.samples.retain(|(source, _)| *source != work);
+                    shared.note(work, took.min(BACKLOG_MAX));
+                }
+                line(lines, work).note(work, took);
             }
             line(lines, work).last_end
         };
@@ -57,11 +61,12 @@ impl Lags {
     pub async fn mimic(&self, work: Work) {
         let end = {
             let (lines, rng) = &mut *self.0.lock();
-            let known = work.and_fallback().filter_map(|work| lines.peek(&work));
+            let known =
+                std::iter::once(work).chain(work.fallback()).filter_map(|it| lines.peek(&it));
             let samples = known.map(|line| &line.samples).find(|samples| !samples.is_empty());
             let Some(samples) = samples else { return };
-            let took = samples[rng.random_range(0..samples.len())];
-            let least = samples.iter().fold(took, |least, it| least.min(*it));
+            let (_, took) = samples[rng.random_range(0..samples.len())];
+            let least = samples.iter().fold(took, |least, (_, it)| least.min(*it));
             line(lines, work).take_turn(least, took)
         };
         wait_for(end).await;
@@ -69,12 +74,17 @@ impl Lags {
 }
 
 impl Work {
-    fn and_fallback(self) -> impl Iterator<Item = Self> {
-        std::iter::once(self).chain(matches!(self, Self::Transfer(_)).then_some(Self::AnyTransfer))
+    fn fallback(self) -> Option<Self> {
+        matches!(self, Self::Transfer(_)).then_some(Self::AnyTransfer)
     }
 }
 
 impl Line {
+    fn note(&mut self, source: Work, took: Duration) {
+        self.samples.truncate(SAMPLES_MAX - 1);
+        self.samples.push_front((source, took));
+    }
+
     /// Only `least` keeps the line busy. The rest is a stall, which overlaps those of others.
     fn take_turn(&mut self, least: Duration, took: Duration) -> Instant {
         let now = Instant::now();
@@ -94,5 +104,34 @@ fn line(lines: &mut LruCache<Work, Line>, work: Work) -> &mut Line {
 async fn wait_for(end: Instant) {
     if let Some(wait) = end.saturating_duration_since(Instant::now()).checked_sub(TIMER_LATE) {
         sleep(wait).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use shelf_format::signing::PublicKey;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn one_slow_holder_does_not_set_the_wait_for_others() {
+        let lags = Lags::new(StdRng::seed_from_u64(1));
+        let (from, ms) =
+            (|id| Work::Transfer(ServerId(PublicKey([id; 32]))), Duration::from_millis);
+        for honest in 1..=15 {
+            lags.record(from(honest), Some(ms(2))).await;
+        }
+        for _ in 0..100 {
+            lags.record(from(0), Some(ms(2400))).await;
+        }
+        let mut waits = Vec::new();
+        for unheard in 100..200 {
+            let started = Instant::now();
+            lags.mimic(from(unheard)).await;
+            waits.push(started.elapsed());
+        }
+        waits.sort();
+        assert!(waits[80] == ms(2) && waits[99] <= BACKLOG_MAX, "{waits:?}");
     }
 }

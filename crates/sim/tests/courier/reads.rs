@@ -226,6 +226,34 @@ fn a_cached_block_takes_as_long_as_its_holder_would_to_send_it() {
 }
 
 #[test]
+fn a_reply_that_began_before_its_call_is_no_sample_of_a_transfer() {
+    World::run(17, async |world| {
+        let fleet = Fleet::new(&world, 9, 2 * MS);
+        let (caller, holder) = (&fleet.seats[0], &fleet.seats[1]);
+        let (to, mut replies) = (caller.machine.id(), 0);
+        // The replies are alike, so the first byte of the second can stand for that of the third.
+        let _early = world.tap(move |it| {
+            if it.to == to && !it.from_dialler {
+                replies += 1;
+                match replies {
+                    2 => it.bytes.truncate(1),
+                    3 => drop(it.bytes.remove(0)),
+                    _ => {}
+                }
+            }
+        });
+        let get = Get { address: BlockAddress { stripe: StripeName([0; 32]), column: 0 } };
+        let mut transfers = Vec::new();
+        for _ in 0..3 {
+            let call = caller.node.peers.call_timed(&holder.member.contact, &get, 50 * MS);
+            transfers.push(call.await.ok().map(|(_, transfer)| transfer));
+            sleep(50 * MS).await;
+        }
+        assert_eq!(transfers, [Some(Some(Duration::ZERO)), None, Some(None)]);
+    });
+}
+
+#[test]
 fn a_cached_block_hides_no_loss_and_a_slow_read_leaves_no_mark() {
     World::run(11, async |world| {
         let fleet = Fleet::new(&world, 30, 40 * MS);
