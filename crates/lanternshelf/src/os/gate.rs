@@ -126,6 +126,24 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn every_batch_is_planned_after_the_hold_and_to_end_within_its_tick() {
+        let (mut gate, tick) = (Gate::new().unwrap(), Instant::now());
+        for (interval, bytes, spread) in [
+            (100 * MS, 320, SLOW_SPREAD),
+            (50 * MS, 27_117, FAST_SPREAD),
+            (40 * MS, 519_012, FAST_SPREAD),
+            (20 * MS, 2_000_000, FAST_SPREAD),
+        ] {
+            for tick in (0..1000).map(|count| tick + count * interval) {
+                gate.plan(tick, interval, bytes);
+                let Batch { moment, gap_max, later_pieces, .. } = gate.batch.take().unwrap();
+                assert!((HOLD..HOLD + spread).contains(&(moment - tick)));
+                assert!(moment + gap_max * later_pieces as u32 <= tick + interval);
+            }
+        }
+    }
+
+    #[tokio::test]
     async fn a_batch_whose_tick_is_over_waits_for_nothing() {
         let (mut gate, batch) = (Gate::new().unwrap(), [0; 150_000]);
         gate.plan(Instant::now() - 40 * MS, 40 * MS, batch.len());

@@ -87,6 +87,7 @@ mod tests {
     #[test]
     fn only_a_crowded_thread_naps() {
         assert_eq!(napping(Duration::from_millis(2)), 0.0);
+        assert!(napping(Duration::from_millis(1)) > 0.4);
         assert!(napping(Duration::from_micros(100)) > 0.9);
     }
 }
