@@ -34,6 +34,8 @@ TICK_NS = {"reader": 100_000_000, "desk": 50_000_000, "newsroom": 40_000_000}
 # Bytes a second that one circuit brings down, which tells the lanes' relay links apart.
 CIRCUIT_RATE = {"reader": 17_000, "desk": 270_000, "newsroom": 4_300_000}
 BLUR_NS = 20_000
+# Packets that are closer than this came from one write.
+PIECE_GAP_NS = 200_000
 QUANTILES = [0, 10, 25, 50, 75, 90, 100]
 # One byte in a TLS record: the lane, or an idle link's beat. Calls are never this short.
 ONE_BYTE_RECORD = 23
@@ -122,15 +124,30 @@ def lateness(at: Array, size: Array, tick: int) -> Array:
     return np.asarray(at - at[before] - tick)
 
 
+def bursts(at: Array, gap: int) -> tuple[Array, Array]:
+    """The first and the last packet of each run that has no pause longer than `gap`."""
+    return (
+        np.flatnonzero(np.diff(at, prepend=0) > gap),
+        np.flatnonzero(np.diff(at, append=2**62) > gap),
+    )
+
+
+def delay_after(at: Array, causes: Array) -> tuple[Array, Array]:
+    """The times that follow one of `causes`, and how long after the latest each comes."""
+    cause = np.searchsorted(causes, at) - 1
+    return at[cause >= 0], at[cause >= 0] - causes[cause[cause >= 0]]
+
+
 def series(link: Link, up: bool, tick: int) -> dict[str, tuple[Array, Array]]:
     """What one end sends, as named (times, values). Relay links may beat twice in a tick."""
     mine = link.up == up
     data, acks = mine & (link.size > 0), mine & (link.size == 0)
     at, theirs = link.at[data], link.at[~mine & (link.size > 0)]
-    first = np.flatnonzero(np.diff(at, prepend=0) > tick // 5)
-    last = np.flatnonzero(np.diff(at, append=2**62) > tick // 5)
-    starts = at[first]
-    acked = np.searchsorted(theirs, link.at[acks]) - 1
+    first, last = bursts(at, tick // 5)
+    head, tail = bursts(at, PIECE_GAP_NS)
+    starts, pieces, ack_at = at[first], at[head], link.at[acks]
+    pauses = pieces[1:] - at[tail[:-1]]
+    within = pauses <= tick // 5
     gaps = np.diff(starts, prepend=starts[:1])
     return {
         "size": (at, link.size[data]),
@@ -143,10 +160,13 @@ def series(link: Link, up: bool, tick: int) -> dict[str, tuple[Array, Array]]:
         "packet phase in 1 ms": (at, phase(at, 1_000_000)),
         "lateness": (at, lateness(at, link.size[data], tick)),
         "batch span": (starts, at[last] - starts),
-        "ack delay": (
-            link.at[acks][acked >= 0],
-            (link.at[acks] - theirs[acked])[acked >= 0],
-        ),
+        "piece size": (pieces, np.diff(np.cumsum(link.size[data])[tail], prepend=0)),
+        "piece span": (pieces, at[tail] - pieces),
+        "piece gap": (pieces[1:][within], pauses[within]),
+        "piece delay": delay_after(pieces, link.at[~mine]),
+        "ack delay": delay_after(ack_at, theirs),
+        "ack gap": (ack_at[1:], np.diff(ack_at)),
+        "ack after own data": delay_after(ack_at, at),
         "window": (link.at[mine], link.window[mine]),
         "window step": (link.at[mine][1:], np.abs(np.diff(link.window[mine]))),
     }
