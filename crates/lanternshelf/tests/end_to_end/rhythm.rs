@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    f64::consts::TAU,
     thread::sleep,
     time::{Duration, Instant},
 };
@@ -24,7 +25,7 @@ struct Rhythm {
     sizes: BTreeMap<usize, usize>,
     /// Between records of the commonest size: the 5th, 50th and 95th percentile.
     gaps_ms: [f64; 3],
-    /// Where in the tick most of those records come. A steady delay moves this, and no gap.
+    /// Where in the tick those records come on average. A steady delay moves this, and no gap.
     phase_ms: f64,
 }
 
@@ -41,9 +42,10 @@ impl Rhythm {
         let mut gaps: Vec<_> = times.windows(2).map(|pair| pair[1] - pair[0]).collect();
         gaps.sort_by(f64::total_cmp);
         let gaps_ms = [5, 50, 95].map(|rank| gaps[gaps.len() * rank / 100]);
-        let company =
-            |time: &&f64| times.iter().filter(|it| apart(**it, **time, lane) < 1.0).count();
-        let phase_ms = times.iter().max_by_key(company).unwrap() % milliseconds(lane.tick());
+        // A mean on the circle, since the commonest time wanders with the link's random delays.
+        let radians_per_ms = TAU / milliseconds(lane.tick());
+        let sum = |part: fn(f64) -> f64| times.iter().map(|it| part(it * radians_per_ms)).sum();
+        let phase_ms = f64::atan2(sum(f64::sin), sum(f64::cos)).rem_euclid(TAU) / radians_per_ms;
         let bytes: usize = records.map(|record| record.bytes).sum();
         Self { bytes_per_second: bytes as f64 / SPAN.as_secs_f64(), sizes, gaps_ms, phase_ms }
     }
@@ -67,9 +69,11 @@ fn apart(first_ms: f64, second_ms: f64, lane: Lane) -> f64 {
 #[ignore = "measures timing, so it needs a quiet machine"]
 fn a_link_looks_the_same_idle_fetching_and_publishing() {
     let [net, other] = [(); 2].map(|()| Net::up("--servers 30 --capacity 32MiB"));
-    for (lane, fetched, published) in
-        [(Lane::Reader, 750_000, 10_000), (Lane::Desk, 12_000_000, 6_500_000)]
-    {
+    // A reader's random delays are narrower, so its phase is held closer.
+    for (lane, fetched, published, drift_ms) in [
+        (Lane::Reader, 750_000, 10_000, TOLERANCE_MS / 2.0),
+        (Lane::Desk, 12_000_000, 6_500_000, TOLERANCE_MS),
+    ] {
         let file = net.file(fetched);
         let key = net.publisher("--lane newsroom").publish(&file);
         let (proxy, control) = (Proxy::start(), Proxy::start());
@@ -102,7 +106,7 @@ fn a_link_looks_the_same_idle_fetching_and_publishing() {
                 let mut gaps = seen.gaps_ms.iter().zip(idle.gaps_ms);
                 assert!(gaps.all(|(seen, idle)| (seen - idle).abs() < TOLERANCE_MS), "gaps");
                 let idle_phase = *idle_phases.entry(way).or_insert(seen.phase_ms);
-                assert!(apart(seen.phase_ms, idle_phase, lane) < TOLERANCE_MS, "phase");
+                assert!(apart(seen.phase_ms, idle_phase, lane) < drift_ms, "phase");
             }
         }
     }
