@@ -239,7 +239,7 @@ fn report(setting: &Setting, aucs: &[Auc]) {
 
 #[test]
 fn reply_times_do_not_show_what_was_just_read() {
-    for setting in &settings()[..2] {
+    for setting in &settings()[..3] {
         let aucs = measure(setting, 1..3, 20, false);
         report(setting, &aucs);
         assert!(aucs.iter().all(Auc::is_chance));
@@ -263,8 +263,15 @@ fn reply_times_over_many_trials() {
         let aucs = measure(setting, first..first + 8, 400, false);
         report(setting, &aucs);
         // Stalls inside a block are mimicked from few samples, a limit that the threat model names.
-        let limit = if setting.rate.is_some() && setting.loss > 0.0 { 0.15 } else { 0.05 };
-        leaks.extend(aucs.iter().any(|it| (it.value - 0.5).abs() > limit).then_some(setting.name));
+        let stalls = setting.rate.is_some() && setting.loss > 0.0;
+        for (score, auc) in SCORES.into_iter().zip(aucs) {
+            let limit = match (stalls, score) {
+                (true, "trained") => 0.15,
+                (true, "slowest") => 0.1,
+                _ => 0.05,
+            };
+            leaks.extend(((auc.value - 0.5).abs() > limit).then_some((setting.name, score)));
+        }
     }
     assert!(leaks.is_empty(), "{leaks:?}");
 }
