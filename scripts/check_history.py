@@ -23,6 +23,7 @@ from history.record import Recorder
 from testnet import PROGRAM, run
 
 LANES = ["reader"] * 6 + ["desk"] * 3 + ["newsroom"]
+CASES = ("raids", "handover", "crowd")
 BREACHES_SHOWN = 8
 SEED_STRIPES = 16
 
@@ -42,6 +43,8 @@ def parse() -> argparse.Namespace:
     it.add_argument("--faults", nargs="+", choices=VERBS, default=list(VERBS))
     it.add_argument("--raids", type=int, default=5)
     it.add_argument("--lanes", nargs="+", default=LANES, help="one for each reader")
+    it = command("handover", "record and judge faults between a key and its handover")
+    it.add_argument("--servers", type=int, default=60)
     it = command("crowd", "record and judge ten times more clients than fit")
     it.add_argument("--clients-max", type=int, default=5)
     it = command("judge", "judge one record, or several machines' together")
@@ -105,12 +108,14 @@ def main() -> None:
     if args.command == "start":
         return start_nodes(args.network)
     recorder = Recorder(args.record)
-    if args.command in ("raids", "crowd") and args.record.exists():
+    if args.command in CASES and args.record.exists():
         sys.exit(f"{args.record} exists. Name a new file for the record")
     match args.command:
         case "raids":
             faults = args.faults, args.raids
             cases.raids(recorder, args.servers, args.capacity, *faults, args.lanes)
+        case "handover":
+            cases.handover(recorder, args.servers, LANES)
         case "crowd":
             cases.crowd(recorder, args.clients_max)
         case "load":
@@ -122,7 +127,7 @@ def main() -> None:
             evidence.read_disks(recorder, args.network, args.round)
             if args.seize:
                 evidence.seize(recorder, args.network)
-    if args.command in ("raids", "crowd", "judge"):
+    if args.command in (*CASES, "judge"):
         sys.exit(not report([args.record, *vars(args).get("more", [])]))
 
 

@@ -12,7 +12,8 @@ from contextlib import contextmanager
 from testnet import Network, in_parallel, network
 
 from history import evidence
-from history.judge import HEALING_SECONDS_MAX, PROMISES, repaired
+from history.ambush import AMBUSHES, Ambusher
+from history.judge import HEALING_SECONDS_MAX, PROMISES, housed, repaired
 from history.load import Load, running
 from history.nemesis import STEWARDS, Nemesis
 from history.record import Recorder, read
@@ -74,8 +75,22 @@ def await_repair(record: Recorder, net: Network) -> None:
     while (waited := time.monotonic() - lost) < HEALING_SECONDS_MAX:
         time.sleep(max(CALM_SECONDS, waited / 10))
         evidence.read_disks(record, net.dir, f"{waited:.0f} s after the loss")
-        if not repaired(Timeline(read([record.path]))).breaches:
+        run = Timeline(read([record.path]))
+        if not repaired(run).breaches and not housed(run).breaches:
             return
+
+
+def handover(record: Recorder, servers: int, lanes: list[str]) -> None:
+    """Faults under load, each aimed at a new file's holders between its key and its handover."""
+    with stage(record, list(PROMISES), servers, "--capacity", "64MiB") as (net, load):
+        jobs = load.mixed(lanes, rest_seconds=3)
+        ambusher = Ambusher(record, net, load)
+        with running(*jobs):
+            for ambush in AMBUSHES:
+                ambusher.spring(ambush)
+        load.dismiss()
+        evidence.note_stripes(record, net.dir, load.documents)
+        await_repair(record, net)
 
 
 def crowd(record: Recorder, clients_max: int) -> None:

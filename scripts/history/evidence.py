@@ -50,12 +50,14 @@ def read_disks(record: Recorder, network: Path, name: str) -> Event:
     return record.note("reading", start, round=name, disks=disks)
 
 
-def note_stripes(record: Recorder, network: Path, documents: list[Document]) -> None:
-    keys = [document.key for document in documents]
+def stripes(network: Path, documents: list[Document]) -> list[list[str] | None]:
     files = network / "network.toml", network / "publish.pass"
-    answers = witness("stripes", *files, stdin="\n".join(keys))
-    for key, stripes in zip(keys, answers, strict=True):
-        record.note("stripes", key=key, stripes=stripes)
+    return witness("stripes", *files, stdin="\n".join(it.key for it in documents))
+
+
+def note_stripes(record: Recorder, network: Path, documents: list[Document]) -> None:
+    for document, names in zip(documents, stripes(network, documents), strict=True):
+        record.note("stripes", key=document.key, stripes=names)
 
 
 def seize(record: Recorder, network: Path) -> None:

@@ -11,7 +11,7 @@ from itertools import pairwise
 from statistics import fmean, median, mode, pvariance
 
 from history.record import MARKER, Event
-from history.timeline import Timeline
+from history.timeline import GUARDS, HOUSES, Timeline
 
 COPIES = 3
 FETCH_SECONDS_MAX = 60
@@ -146,8 +146,7 @@ def timely(run: Timeline) -> Verdict:
 
 def repaired(run: Timeline) -> Verdict:
     """P4: in time after the last loss, a reading finds 3 copies on the servers that are left."""
-    verdict = Verdict()
-    lost = {server: start for server, start, end in run.outages if end == math.inf}
+    verdict, lost = Verdict(), run.lost
     if not lost:
         return verdict
     loss, seconds = max(lost.values()), math.inf
@@ -160,6 +159,42 @@ def repaired(run: Timeline) -> Verdict:
     verdict.require(seconds <= HEALING_SECONDS_MAX, "copies were not restored in time")
     verdict.figures.append(f"{len(lost)} servers lost, 3 copies within {seconds:.0f} s")
     return verdict
+
+
+def housed(run: Timeline) -> Verdict:
+    """Handover: each saved block reaches all three houses in time, and is there at the end."""
+    verdict, waits = Verdict(), []
+    for ambush in run.events["ambush"]:
+        reading = next(it for it in run.readings if it.start >= ambush["end"])
+        blocks = run.blocks(ambush["key"])
+        early = sum(GUARDS not in reading.houses(block) for block in blocks)
+        verdict.require(early, f"'{ambush['name']}' came after the handover")
+        wait = seconds_to_houses(run, ambush["key"])
+        verdict.figures.append(f"{ambush['name']}: {early} blocks early, {wait:.0f} s")
+    for key, publish in run.saved.items():
+        waits.append(seconds_to_houses(run, key))
+        # A copy stays on its stand-in while its own house has no room.
+        is_fine = run.is_full or waits[-1] <= HEALING_SECONDS_MAX
+        verdict.require(is_fine, f"not in three houses in time: {describe(publish)}")
+    blocks_saved = run.saved_blocks(math.inf)
+    for last in run.readings[-1:]:
+        short = sum(last.houses(block, run.lost) != HOUSES for block in blocks_saved)
+        figure = f"{short} of {len(blocks_saved)} blocks lack a house at the end"
+        verdict.require(run.is_full or not short, figure)
+        verdict.figures.append(figure + " (the network is full)" * run.is_full)
+    if waits:
+        verdict.figures.append(f"each file seen in three within {max(waits):.0f} s")
+    return verdict
+
+
+def seconds_to_houses(run: Timeline, key: str) -> float:
+    """From the key to the first reading with every block on sound servers of all three houses."""
+    since = run.saved[key]["end"]
+    for reading in (it for it in run.readings if it.start >= since):
+        down = run.down_at(reading.end)
+        if all(reading.houses(block, down) == HOUSES for block in run.blocks(key)):
+            return float(reading.end - since)
+    return math.inf
 
 
 def noise(run: Timeline) -> Verdict:
@@ -346,6 +381,7 @@ PROMISES: dict[str, Callable[[Timeline], Verdict]] = {
     "P5": noise,
     "P6": steady,
     "P7": kept,
+    "Handover": housed,
 }
 
 

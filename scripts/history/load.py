@@ -108,7 +108,7 @@ class Load:
         clients, self.clients = self.clients, []
         in_parallel(lambda it: run("client", "stop", "--home", it.home), clients)
 
-    def publish(self, client: Client, size: int | None = None) -> bool:
+    def publish(self, client: Client, size: int | None = None) -> Document | None:
         exponent = random.uniform(math.log(SIZE_MIN), math.log(SIZE_MAX[client.lane]))
         data = new_content(size or round(math.exp(exponent)))
         path = self.folder / f"{MARKER}-{os.urandom(8).hex()}"
@@ -121,9 +121,11 @@ class Load:
             "publish", start, client=client.home.name, error=error, **fields
         )
         path.unlink()
-        if key:
-            self.documents.append(Document(key, len(data), sha256))
-        return key is not None
+        if key is None:
+            return None
+        document = Document(key, len(data), sha256)
+        self.documents.append(document)
+        return document
 
     def fetch(self, client: Client, document: Document) -> None:
         with tempfile.TemporaryDirectory(dir=self.folder) as folder:

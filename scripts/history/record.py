@@ -8,6 +8,7 @@ fetch     client, lane, key, error, sha256: of the output, or null if there is n
 links     client, lane, links: bytes sent and received on each of its connections
 fault     what, servers, stewards: they are at fault from `start`
 mend      servers, stewards: they are sound from `end`
+ambush    name, key: a fault aimed at this file's handover is in force from `end`
 erased    disks: what servers held just before a wipe or a rollback
 reading   round, disks: each server's mask of columns for each stripe
 stripes   key, stripes

@@ -79,6 +79,21 @@ def one_column_short() -> Record:
     return record
 
 
+def ambushed(early_holders: str) -> Record:
+    return sound() | {
+        "ambush": event("ambush", 2, 2, name="kill", key=KEY),
+        "first": reading("first", 3, early_holders),
+        "second": reading("second", 20, "012"),
+    }
+
+
+def never_handed_over() -> Record:
+    return sound() | {
+        "first": reading("first", 3, "124"),
+        "healed": reading("healed", 300, "124"),
+    }
+
+
 def one_more_link_when_busy() -> Record:
     record = sound()
     for at in range(20, 41):
@@ -165,6 +180,12 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "memory grows": changed("memory after", servers={"0": [7, 99 << 20]}),
         "a server restarts": changed("memory after", servers={"0": [8, 20 << 20]}),
     },
+    "Handover": {
+        "the stand-in keeps its copy for ever": never_handed_over(),
+        "too late": never_handed_over() | {"last": reading("last", 1900, "123")},
+        "only a lost guard has it": sound() | {"last": reading("last", 350, "0124")},
+        "the fault misses its moment": ambushed("012"),
+    },
 }
 
 
@@ -185,6 +206,13 @@ class JudgeTest(unittest.TestCase):
 
     def test_links_that_open_near_faults_whatever_the_demand_are_excused(self) -> None:
         self.assertEqual(broken(extra_link(lambda at: at % 4 == 0, faults=True)), [])
+
+    def test_a_copy_may_start_on_a_stand_in(self) -> None:
+        self.assertEqual(broken(ambushed("124")), [])
+
+    def test_a_full_network_may_leave_a_copy_on_a_stand_in(self) -> None:
+        refusal = event("publish", 5, 6, client="p", key=None, error="it is full")
+        self.assertEqual(broken(never_handed_over() | {"refused": refusal}), [])
 
     def test_a_wipe_excuses_only_the_copies_that_it_erased(self) -> None:
         for wiped, expected in [("2", []), ("3", ["P1"])]:

@@ -12,6 +12,8 @@ from itertools import pairwise
 from history.record import LANE_RATES, Event
 
 COLUMNS = 24
+# Server I is in house I mod 3.
+HOUSES, GUARDS = {0, 1, 2}, 0
 # For this long before and after a fault's or a mend's note, it may move a client's links.
 UNSETTLED_SECONDS = 60
 
@@ -28,6 +30,13 @@ class Reading:
     end: float
     servers: set[str]
     holders: Holders
+
+    def houses(self, block: Block, without: Iterable[str] = ()) -> set[int]:
+        return set(map(house_of, self.holders[block].difference(without)))
+
+
+def house_of(server: str) -> int:
+    return int(server) % len(HOUSES)
 
 
 def holders_in(events: Iterable[Event]) -> Holders:
@@ -74,6 +83,14 @@ class Timeline:
             for fault in self.events["fault"]
             for server in fault["servers"]
         ]
+
+    @cached_property
+    def lost(self) -> dict[str, float]:
+        return {server: start for server, start, end in self.outages if end == math.inf}
+
+    @cached_property
+    def is_full(self) -> bool:
+        return any("full" in (it["error"] or "") for it in self.events["publish"])
 
     def mended(self, server: str, after: float) -> float:
         mends = (it for it in self.events["mend"] if it["end"] > after)

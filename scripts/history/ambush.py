@@ -1,0 +1,109 @@
+"""Faults that land after a file's key, while its third copies are still on stand-ins."""
+
+from __future__ import annotations
+
+import random
+import time
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from testnet import Document, Network
+
+from history import evidence
+from history.judge import HEALING_SECONDS_MAX
+from history.load import Load
+from history.nemesis import Nemesis
+from history.record import Recorder
+from history.timeline import COLUMNS, GUARDS, HOUSES, holders_in, house_of
+
+FILE_BYTES = 2_000_000
+POLL_SECONDS = 3
+
+# Gets the holders of each block that no guard has yet, and the fleet's size.
+Aim = Callable[[list[set[str]], int], list[str]]
+
+
+def stand_ins(waiting: list[set[str]], size: int) -> list[str]:
+    """The tenth that most often share a block with a server of their own house."""
+    counts = Counter(
+        server
+        for holders in waiting
+        for server in holders
+        if house_of(server) in map(house_of, holders - {server})
+    )
+    return [server for server, _ in counts.most_common(size // 10)]
+
+
+def whole_blocks(waiting: list[set[str]], size: int) -> list[str]:
+    """Every holder of some blocks, so that only parity is left of them."""
+    servers = (it for holders in random.sample(waiting, len(waiting)) for it in holders)
+    return list(dict.fromkeys(servers))[: size // 10]
+
+
+def guards(_: list[set[str]], size: int) -> list[str]:
+    return list(map(str, random.sample(range(GUARDS, size, len(HOUSES)), size // 10)))
+
+
+def everyone(_: list[set[str]], size: int) -> list[str]:
+    return list(map(str, range(size)))
+
+
+@dataclass(frozen=True)
+class Ambush:
+    kind: str
+    aim: Aim
+    # None is for good. A handover comes within 15 s, and the grace period is 20.
+    seconds: float | None
+
+
+AMBUSHES = [
+    Ambush("kill", stand_ins, 16),
+    Ambush("freeze", stand_ins, 16),
+    Ambush("wipe", stand_ins, 0),
+    Ambush("wipe", whole_blocks, 0),
+    Ambush("kill", guards, 16),
+    Ambush("kill", everyone, 0),
+    Ambush("kill", whole_blocks, None),
+]
+
+
+class Ambusher:
+    def __init__(self, record: Recorder, net: Network, load: Load) -> None:
+        self.record, self.net, self.load = record, net, load
+        self.nemesis = Nemesis(record, net)
+        self.author = load.must_join("newsroom", publishes=True)
+        self.reader = load.must_join("newsroom")
+
+    def spring(self, ambush: Ambush) -> None:
+        name = f"{ambush.kind} {ambush.aim.__name__}"
+        document = self.load.publish(self.author, FILE_BYTES)
+        if document is None:
+            return  # The judge finds the failure in the record.
+        reading = evidence.read_disks(self.record, self.net.dir, f"{name}: before")
+        holders = holders_in([reading]).values()
+        waiting = [it for it in holders if GUARDS not in map(house_of, it)]
+        victims = list(map(int, ambush.aim(waiting, self.net.size)))
+        self.nemesis.start(ambush.kind, "servers", victims)
+        began = self.record.note("ambush", name=name, key=document.key)["end"]
+        evidence.read_disks(self.record, self.net.dir, f"{name}: after")
+        if ambush.aim is not everyone:
+            self.load.fetch(self.reader, document)
+        if ambush.seconds is not None:
+            time.sleep(max(0, began + ambush.seconds - time.time()))
+            self.nemesis.end(ambush.kind, "servers", victims)
+        self.await_houses(name, document, victims * (ambush.seconds is None))
+
+    def await_houses(self, name: str, document: Document, lost: list[int]) -> None:
+        """Polls, so that the record shows when this file recovered, before the next fault."""
+        start, gone = time.monotonic(), set(map(str, lost))
+        (stripes,) = evidence.stripes(self.net.dir, [document])
+        blocks = [(it, column) for it in stripes or [] for column in range(COLUMNS)]
+        while (waited := time.monotonic() - start) < HEALING_SECONDS_MAX:
+            round_name = f"{name}: {waited:.1f} s"
+            holders = holders_in(
+                [evidence.read_disks(self.record, self.net.dir, round_name)]
+            )
+            if all(set(map(house_of, holders[it] - gone)) == HOUSES for it in blocks):
+                return
+            time.sleep(max(POLL_SECONDS, waited / 10))
