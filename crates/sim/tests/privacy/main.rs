@@ -7,6 +7,7 @@ mod cells;
 mod own_guard;
 mod passes;
 mod paths;
+mod seizure;
 mod shelf;
 mod stats;
 mod views;
