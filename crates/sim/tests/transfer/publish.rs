@@ -152,6 +152,19 @@ fn replayed_receipts_give_no_key() {
 }
 
 #[test]
+fn couriers_that_do_not_know_a_seal_are_called_old() {
+    World::run(4, async |world| {
+        let rig = Rig::new(&world, 4, 400);
+        rig.meddle(|_, errand, answer| match errand {
+            Errand::Seal { .. } => Err(Refusal::Malformed),
+            _ => answer,
+        });
+        let outcome = rig.publisher(Lane::Desk).await.publish_bytes("file", "memo".into()).await;
+        assert!(matches!(outcome, Err(PublishError::OldServers)));
+    });
+}
+
+#[test]
 fn refusals_that_waiting_cannot_mend_come_quickly() {
     World::run(5, async |world| {
         let rig = Rig::new(&world, 4, 60);

@@ -70,6 +70,8 @@ pub enum PublishError {
     NoRandomizers,
     #[error("too few servers gave receipts, so the file is not saved. Try again later")]
     TooFewReceipts,
+    #[error("the servers are too old for this client, so the file is not saved. Tell a steward")]
+    OldServers,
     #[error("a client can publish 32 GiB at once. Publish smaller parts, one after another")]
     TooLarge,
     #[error("the name is longer than {NAME_BYTES_MAX} bytes. Rename it")]
@@ -165,6 +167,7 @@ impl From<Trouble> for PublishError {
             Trouble::Stalled | Trouble::Refused(Refusal::Busy) => Self::Busy,
             Trouble::Refused(Refusal::Full | Refusal::Lent) => Self::NetworkFull,
             Trouble::Refused(Refusal::BadPass) => Self::PassRefused,
+            Trouble::Refused(Refusal::Malformed) => Self::OldServers,
             Trouble::Refused(_) | Trouble::Wrong => Self::TooFewReceipts,
         }
     }
