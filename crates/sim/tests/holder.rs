@@ -6,6 +6,7 @@ use futures::future::join_all;
 use rand::Rng;
 use shelf_format::{BlockAddress, COLUMNS, CheckedBlock, Pass, Stripe};
 use shelf_net::{
+    handover::Turn,
     identity::{Identity, ServerId},
     receipt::{Nonce, Receipt, Shortfall, Stage, StripeReceipts},
     ring::DEPTH,
@@ -101,7 +102,10 @@ fn publishes_leave_room_for_repair_and_writes_share_flushes() {
     World::run(1, async |world| {
         let caller = Caller::new(&world, Plan { slots: 50, ..Plan::default() });
         caller.holder.machine.set_job_time(Duration::from_millis(20));
-        for (reason, room) in [(Reason::Stage, 40), (Reason::Place, 0), (Reason::Repair, 10)] {
+        let seal = Reason::Seal(Turn::Odd);
+        for (reason, room) in
+            [(Reason::Stage, 40), (Reason::Place, 0), (seal, 0), (Reason::Repair, 10)]
+        {
             let blocks: Vec<_> = (0..60).map(|_| caller.block()).collect();
             let outcomes = join_all(blocks.iter().map(|block| caller.put(block, reason))).await;
             assert_eq!(outcomes.iter().flatten().count(), room);
@@ -122,7 +126,7 @@ fn no_write_gets_in_without_a_pass() {
         let stripe = caller.stripe();
         let own_pass = column(&stripe, 0, &Pass::from_seed([1; 32]));
         let borrowed_stamp = stripe.block(0, caller.block().stamp);
-        for reason in [Reason::Stage, Reason::Place, Reason::Repair] {
+        for reason in [Reason::Stage, Reason::Place, Reason::Seal(Turn::Odd), Reason::Repair] {
             assert_eq!(caller.put(&own_pass, reason).await, Err(PutRefusal::BadPass));
             assert_eq!(caller.put(&borrowed_stamp, reason).await, Err(PutRefusal::BadPass));
             let block = shelf_format::Block {

@@ -12,7 +12,7 @@ use shelf_format::{STRIPE_DATA_BYTES, StripeName};
 use shelf_net::{errand::Errand, lane::Lane, roster::House, wire};
 use shelf_sim::{
     Cluster, Plan, World,
-    cluster::{Census, Lie, SimServer},
+    cluster::{Lie, SimServer},
 };
 use tokio::time::sleep;
 
@@ -30,8 +30,6 @@ struct History {
     arrival: BTreeMap<StripeName, usize>,
     /// The stacks of each file.
     files: Vec<Vec<[StripeName; 3]>>,
-    /// The stripes that guards had when the last key came.
-    handed_over: BTreeSet<StripeName>,
 }
 
 /// A block on a seized disk, and where it lies.
@@ -41,7 +39,7 @@ type Placed = (StripeName, f64);
 fn recorder(courier: &SimServer, history: Arc<Mutex<History>>, by_popularity: bool) -> Lie {
     let host = courier.machine.host();
     Arc::new(move |honest, errand| {
-        let History { arrival, files, .. } = &mut *history.lock();
+        let History { arrival, files } = &mut *history.lock();
         match errand {
             Errand::Store { name, .. } => {
                 let next = arrival.len() + 1;
@@ -89,8 +87,7 @@ async fn fill(
         }
     };
     join_all((0..PUBLISHERS).map(publish_share)).await;
-    history.lock().handed_over = Census::of(cluster.house(House::Guard)).stripes();
-    // Until its handover, a stripe is known to be new by its absence from the guards' disks.
+    // What a disk shows before the handover is measured in `seizure`.
     sleep(2 * cluster.plan.grace).await;
     let history = std::mem::take(&mut *history.lock());
     (cluster, history)
@@ -102,18 +99,13 @@ impl History {
         self.arrival.get(stripe).copied().unwrap_or(0)
     }
 
+    /// The share of stored stripes that serve two files or more, and the most that any serves.
     fn reuse(&self) -> (f64, usize) {
-        self.reuse_of(|_| true)
-    }
-
-    /// The share of such stripes that serve two files or more, and the most that any serves.
-    fn reuse_of(&self, counts: impl Fn(&StripeName) -> bool) -> (f64, usize) {
         let mut uses: BTreeMap<_, usize> = self.arrival.keys().map(|name| (*name, 0)).collect();
         for file in &self.files {
             let distinct: BTreeSet<_> = file.concat().into_iter().collect();
             distinct.into_iter().for_each(|name| *uses.entry(name).or_default() += 1);
         }
-        uses.retain(|name, _| counts(name));
         let shared = uses.values().filter(|files| **files >= 2).count();
         (shared as f64 / uses.len() as f64, *uses.values().max().unwrap())
     }
@@ -192,11 +184,11 @@ fn stripes_are_shared_evenly_and_nothing_says_which_was_new() {
     World::run(1, async |world| {
         let (cluster, history) = fill(&world, QUICK_FILES, 2e4, false).await;
         history.assert_past_is_hidden(&cluster);
-        // The last few stripes have had no time to be used again, and the very last no offer.
-        let (shared, busiest) = history.reuse_of(|name| history.handed_over.contains(name));
+        // The last few stripes have had no time to be used again.
+        let (shared, busiest) = history.reuse();
         assert!(shared > 0.75 && busiest < 15, "{shared}, {busiest}");
     });
-    let (shared, busiest) = popular_control(60);
+    let (shared, busiest) = popular_control(QUICK_FILES);
     assert!(shared < 0.6, "the control has {shared}, {busiest}");
 }
 
