@@ -11,7 +11,7 @@ use shelf_net::{
     lane::Lane,
     link::frame::{HEADER_BYTES, Kind},
 };
-use shelf_sim::{Cluster, Conditions, Plan, World};
+use shelf_sim::{Cluster, Conditions, Plan, World, world::Tap};
 use tokio::time::{Instant, sleep};
 
 async fn start(world: &World, lane: Lane) -> (Cluster, Carrier, Stripe) {
@@ -102,6 +102,18 @@ fn a_distrusted_courier_is_not_replaced_by_itself() {
     }
 }
 
+/// Changes each frame that asks for a drain on links of that kind.
+fn alter_drains(world: &World, links: Option<Purpose>, alter: fn(&mut [u8])) -> Tap {
+    world.tap(move |packet| {
+        let is_drain = |it: &[u8]| it[0] == Kind::Close as u8 && it[3..] == [1, 0, 0, DRAIN[0]];
+        if packet.purpose == links
+            && let Some(at) = packet.bytes.windows(HEADER_BYTES + 1).position(is_drain)
+        {
+            alter(&mut packet.bytes[at..=at + HEADER_BYTES]);
+        }
+    })
+}
+
 /// The added wait of six minutes of reading on a long path, over which a timer retires about 12
 /// circuits. Links of the kind `old` behave as at a hop that does not know how to drain one.
 fn wait_across_retirements(old: Option<Purpose>) -> Duration {
@@ -110,14 +122,7 @@ fn wait_across_retirements(old: Option<Purpose>) -> Duration {
             delay: Duration::from_millis(40),
             ..Conditions::default()
         });
-        let _tap = world.tap(move |packet| {
-            let is_drain = |it: &[u8]| it[0] == Kind::Close as u8 && it[3..] == [1, 0, 0, DRAIN[0]];
-            if packet.purpose == old
-                && let Some(at) = packet.bytes.windows(HEADER_BYTES + 1).position(is_drain)
-            {
-                packet.bytes[at + HEADER_BYTES] = 0;
-            }
-        });
+        let _tap = alter_drains(&world, old, |frame| frame[HEADER_BYTES] = 0);
         let (_cluster, carrier, stripe) = start(&world, Lane::Reader).await;
         read(&carrier, &stripe, 12_000_000).await
     })
@@ -130,4 +135,16 @@ fn a_retired_circuit_delivers_what_was_on_its_way_and_older_hops_just_close_it()
     println!("{drained:?} {old_middle:?} {old_guard:?}");
     assert!(drained + Duration::from_millis(500) < old_guard);
     assert!(old_middle.max(old_guard) < Duration::from_secs(4));
+}
+
+#[test]
+fn a_middle_that_ignores_drains_holds_up_no_read_and_keeps_no_place() {
+    World::run(3, async |world| {
+        // No circuit has this number.
+        let _tap = alter_drains(&world, Some(Purpose::RelayLink), |frame| frame[1..3].fill(0xff));
+        let (cluster, carrier, stripe) = start(&world, Lane::Reader).await;
+        assert!(read(&carrier, &stripe, 12_000_000).await < Duration::from_secs(4));
+        // Three links with six circuits each, at three hops.
+        assert!((6.0..=54.0).contains(&cluster.metric("circuits")));
+    });
 }
