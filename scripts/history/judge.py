@@ -182,7 +182,7 @@ def housed(run: Timeline) -> Verdict:
         figure = f"{short} of {len(blocks_saved)} blocks lack a house at the end"
         verdict.require(run.is_full or not short, figure)
         verdict.figures.append(figure + " (the network is full)" * run.is_full)
-    if waits:
+    if waits and not run.is_full:
         verdict.figures.append(f"each file seen in three within {max(waits):.0f} s")
     return verdict
 
