@@ -341,7 +341,9 @@ impl<'a> Job<'a> {
         let marks = &self.writer.gatherer.lore.marks;
         let (reason, sealing) = (self.reason, self.reason.sealing());
         // A full holder can still vouch for a block that it has.
-        let is_full = marks.has(holder.id(), Mark::Full);
+        // Lent room may be back by now, and passing over a first choice would misplace the block.
+        let is_full = marks.has(holder.id(), Mark::Full)
+            && !(marks.has(holder.id(), Mark::Lent) && self.is_first_choice(column, holder));
         if (sealing != Sealing::No || is_full)
             && let Some(receipt) = self.call(holder, &Confirm { address, nonce, sealing }).await?
         {
