@@ -15,7 +15,7 @@ use super::{
     read::Reader,
     search::Search,
 };
-use crate::holder::calls::Offer;
+use crate::holder::{Touch, calls::Offer};
 
 const GAP_MEAN: Duration = Duration::from_secs(4);
 const NAMES_AT_ONCE: u8 = 8;
@@ -46,13 +46,21 @@ pub struct Decoys {
     reader: Arc<Reader>,
     promises: Promises,
     names: Vec<StripeName>,
+    last_read: Option<BlockAddress>,
     rng: StdRng,
 }
 
 impl Decoys {
     pub fn new(gatherer: Gatherer, reader: Arc<Reader>) -> Self {
         let rng = gatherer.node.host.rng();
-        Self { gatherer, reader, promises: Promises::default(), names: Vec::new(), rng }
+        Self {
+            gatherer,
+            reader,
+            promises: Promises::default(),
+            names: Vec::new(),
+            last_read: None,
+            rng,
+        }
     }
 
     pub fn promises(&self) -> Promises {
@@ -65,6 +73,11 @@ impl Decoys {
             self.reader.sweep();
             if self.gatherer.node.house() != Some(House::Courier) {
                 continue;
+            }
+            if let Some(address) = self.last_read.take()
+                && self.rng.random_bool(0.5)
+            {
+                self.touch(address).await;
             }
             match self.rng.random_bool(0.5).then(|| self.promises.take()).flatten() {
                 Some((holder, address)) => self.audit(holder, address).await,
@@ -89,6 +102,17 @@ impl Decoys {
         self.gatherer.lore.metrics.decoys.inc();
         let address = BlockAddress { stripe, column: self.rng.random_range(0..COLUMNS as u8) };
         Search::new(&self.gatherer, address, OPEN_HOUSES).first().await;
+        self.last_read = Some(address);
+    }
+
+    /// As a second reader would. If only readers sent this call, it would prove that there was one.
+    async fn touch(&mut self, address: BlockAddress) {
+        let house = OPEN_HOUSES[self.rng.random_range(0..OPEN_HOUSES.len())];
+        let roster = self.gatherer.node.directory.current();
+        let Some(holder) = roster.ring().candidates(address.position(), house).next() else {
+            return;
+        };
+        let _ = self.gatherer.ask(&holder.contact, &Touch { address }).await;
     }
 
     /// The holder that gives the names rarely holds the column that is then read.

@@ -9,10 +9,11 @@ use shelf_format::{
 use shelf_net::{
     errand::{Errand, Refusal},
     roster::House,
+    rpc::Call,
 };
 use shelf_server::{
     courier::{ANSWER_WITHIN, REPLY_STEP},
-    holder::calls::Get,
+    holder::{Touch, calls::Get},
 };
 use shelf_sim::{Cluster, Plan, World};
 use tokio::time::{Instant, sleep};
@@ -332,7 +333,10 @@ fn decoys_are_steady_and_spare_the_guards() {
         let fleet = Fleet::new(&world, 9, 2 * MS);
         fleet.publish(4).await;
         let gets = fleet.metric("gets");
+        let touches = world.record(|it| it.call_kind() == Some(Touch::KIND));
         sleep(Duration::from_secs(400)).await;
+        // Or a holder would know that each of these came from a reader.
+        assert!((20..60).contains(&touches.take().len()));
         assert!((75..125).contains(&(fleet.metric("gets") - gets)));
         assert_eq!((fleet.guard_gets(), fleet.metric("cheats")), (0, 0));
     });
