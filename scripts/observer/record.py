@@ -323,7 +323,7 @@ def main() -> None:
         help="lanes; + also publishes",
     )
     parser.add_argument("--seconds", type=int, default=300)
-    parser.add_argument("--capacity", default="128MiB")
+    parser.add_argument("--capacity", default="256MiB")
     args = parser.parse_args()
     if len(os.sched_getaffinity(0)) < 4 or os.geteuid():
         sys.exit("this needs root, and at least 4 cores")

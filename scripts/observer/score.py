@@ -147,7 +147,11 @@ def cases(view: str, windows: Windows, detail: bool) -> Iterator[tuple[str, Wind
     for setting in sorted(set(product.setting)) * detail:
         yield setting, product.where(product.setting == setting)
     for activity in sorted(set(product.activity) - {"idle"}) * detail:
-        yield activity, product.where(np.isin(product.activity, [activity, "idle"]))
+        # Idle windows of runs without the activity would let a model score by telling runs apart.
+        runs = product.where(
+            np.isin(product.run, product.run[product.activity == activity])
+        )
+        yield activity, runs.where(np.isin(runs.activity, [activity, "idle"]))
 
 
 def main() -> None:
@@ -185,8 +189,8 @@ def main() -> None:
             print(f"FAILED: {title}: {score}")
         elif "control" not in name and score.auc > PRODUCT_AUC_MAX:
             print(f"Over the limit, but not by its whole interval: {title}: {score}")
-    if not scores:
-        sys.exit("nothing was scored: each case needs two runs or more")
+    if not {"all", "control", "faint control"} <= {name for _, name, _ in scores}:
+        sys.exit("a verdict needs two runs or more of the product, and of each control")
     sys.exit(not all(score.passes(name) for _, name, score in scores))
 
 
