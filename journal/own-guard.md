@@ -59,6 +59,13 @@ Files of 70 MB on `newsroom`, which take two rounds of seals, first scored **0.7
 No file was split between handovers in the 18 publishes that I traced. But each network's first publish found only seeds to stack on, made
 half the calls, and was always the other client's. The game now leaves the first two out. It then scored 0.51 (± 0.17), though I did not prove that to be the cause. The control is weak at this size: 0.65 and 0.71.
 
+The first publishes were not the cause: they were only ever trained on, never scored. On 21 new networks (seeds from 101, 201 and 301) the game
+scored 0.41 with them and 0.52 without (± 0.12), so the 0.72 looks like chance. The steering guard was not run again at this size.
+
+**A guard's disk now shows the new stripe until the handover**, which falls short of R2: it has both randomizers, and lacks the third. Seized as
+the key comes, it names the new stripe 99.7% of the time among 12 servers and 64% among 120, against 33.3% before this defence and after the
+handover (`privacy/seizure.rs`). Holding the key back would not help, since a disk can be read with a key that comes later.
+
 **Choices**
 
 | Question | Chosen | Instead of |
