@@ -89,3 +89,17 @@ handover (`privacy/seizure.rs`). Holding the key back would not help, since a di
 stand-in's round trips use up what the wait had cost. 200 MB on `newsroom`, with no repeated randomizer, took 52.1 s before and 52.6 s after. One after the other,
 400 MB took 105 s and 116 s, the latter on a network short of room. Couriers move three times the bytes in the seal, which real ports will show more than loopback.
 Copying randomizers to their stand-ins during the upload would hide that, but such copies hold room that the file itself may need. It was not built.
+
+## At the brim
+
+Seeds 2,000 to 4,999 of the simulator failed twice at 31da89f, both in `Flood` with 60 servers of 14 slots and 5 minutes of grace.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 4147: a saved block kept two copies | Each handover frees a few scattered slots. Waiting uploads took them, one copy of a block at a time, and were refused. Repair tripled what they left, and decoded a stripe that had reached 16 columns: about 20 slots became 72. The fleet ended with 253 blocks where publishes may bring 220, so the reserve no longer covered a tenth | A courier that has found the network full asks all candidates for their room (`Spare`), and writes nothing that would not fit |
+| 4565: "too few receipts" from a full network | A seal asked its 20 full candidates in turn, two round trips each, and ran out of time. "Unreachable" then kept resetting the client's count of refusals | After two full holders the rest are asked at once. The errand also remembers who was full, since the courier's marks last only 3 s |
+
+Of the first 20,000 seeds, 135 are floods of 60 servers. Three of them failed before (9670 like 4147), and none after.
+
+Two other ways were not built. Leaving a refused upload's blocks unrepaired would need a mark on the disk (R2), and a larger reserve would only
+move the size of fleet at which this happens. Asking before every upload would also stop the first refused one, at a round trip for every stripe.

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use shelf_net::{
     errand::{Errand, Refusal},
-    handover::HANDOVER_TIME,
+    handover::{Grid, HANDOVER_TIME},
     host::Host,
     identity::ServerId,
     wire,
@@ -72,7 +72,7 @@ pub(super) struct Tries<'a> {
     started: Instant,
     failures: u32,
     failures_max: u32,
-    /// Final refusals in a row.
+    /// Refusals in a row for lack of room or of a good pass.
     verdicts: u32,
     /// Set for a step that adds data. Room that is still lent after this was lent again.
     wait_for_room: Option<Duration>,
@@ -146,7 +146,8 @@ impl Session {
 
     /// For a step that adds data, which the network may refuse for good.
     pub(super) fn tries_to_write(&self) -> Tries<'_> {
-        let wait = self.carrier.directory().network().grace + HANDOVER_TIME;
+        let grid = Grid::new(self.carrier.directory().network().grace, self.host().unix_time());
+        let wait = grid.period() * 3 / 2 + HANDOVER_TIME;
         Tries { wait_for_room: Some(wait), ..self.tries() }
     }
 
@@ -246,13 +247,12 @@ impl Tries<'_> {
         let since = self.started.max(*self.session.last_success.lock());
         let hopeless = self.failures >= TRIES_MIN && since.elapsed() >= PATIENCE;
         // Waiting does not mend these, but one courier's word is not enough.
-        let verdict = self.wait_for_room.is_some_and(|wait| match trouble {
-            Trouble::Refused(Refusal::BadPass | Refusal::Full) => true,
-            Trouble::Refused(Refusal::Lent) => self.started.elapsed() >= wait,
-            _ => false,
-        });
-        self.verdicts = if verdict { self.verdicts + 1 } else { 0 };
-        if hopeless || self.verdicts >= TRIES_MIN || self.failures >= self.failures_max {
+        let is_lent = trouble == Trouble::Refused(Refusal::Lent);
+        let is_final = matches!(trouble, Trouble::Refused(Refusal::BadPass | Refusal::Full));
+        self.verdicts = if is_lent || is_final { self.verdicts + 1 } else { 0 };
+        let has_waited = |wait| is_final || self.started.elapsed() >= wait;
+        let is_settled = self.verdicts >= TRIES_MIN && self.wait_for_room.is_some_and(has_waited);
+        if hopeless || is_settled || self.failures >= self.failures_max {
             return Err(trouble);
         }
         // The first retry goes to another courier, so it need not wait.

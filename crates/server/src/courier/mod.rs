@@ -10,6 +10,7 @@ mod lag;
 mod metrics;
 mod pace;
 mod read;
+mod room;
 mod search;
 mod survey;
 mod warm;

@@ -1,6 +1,7 @@
 //! Store, Seal and Place: put each block of a stripe with enough operators, and bring back receipts.
 
 use std::{
+    collections::BTreeSet,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -17,6 +18,7 @@ use shelf_format::{
 use shelf_net::{
     errand::{Refusal, permit_subject},
     handover::Turn,
+    identity::ServerId,
     receipt::{Nonce, Receipt, Stage, StripeReceipts},
     ring::DEPTH,
     roster::{House, Member, PassState, Roster},
@@ -32,6 +34,7 @@ use super::{
     decoy::Promises,
     gather::{Gatherer, Rebuilt, Shortage},
     holders::Mark,
+    room::Rooms,
     search::Search,
 };
 use crate::{
@@ -46,10 +49,15 @@ const WRITE_SLACK: Duration = Duration::from_millis(80);
 const STALLED_AFTER: Duration = Duration::from_millis(2500);
 
 const BUSY_RETRY: Duration = Duration::from_millis(250);
+/// After this many full holders in a row, all the rest are asked at once.
+const FULL_IN_A_ROW: usize = 2;
+/// How long after a refusal for lack of room an upload first asks whether it would fit.
+const SHORT_FOR: Duration = Duration::from_secs(3600);
 
 pub struct Writer {
     gatherer: Gatherer,
     promises: Promises,
+    found_full_at: Mutex<Option<Instant>>,
 }
 
 /// One errand under way.
@@ -63,13 +71,15 @@ struct Job<'a> {
     whole: OnceCell<Result<Arc<Rebuilt>, Shortage>>,
     blocks: [OnceCell<Result<CheckedBlock, Refusal>>; COLUMNS],
     valid_stamp: Mutex<Option<Stamp>>,
-    met_full: AtomicBool,
+    rooms: OnceCell<Rooms<'a>>,
+    /// The holders that had no room. Their marks may run out before the errand does.
+    full: Mutex<BTreeSet<ServerId>>,
     met_lent: AtomicBool,
 }
 
 impl Writer {
     pub fn new(gatherer: Gatherer, promises: Promises) -> Self {
-        Self { gatherer, promises }
+        Self { gatherer, promises, found_full_at: Mutex::new(None) }
     }
 
     pub async fn store(
@@ -123,7 +133,8 @@ impl Writer {
             whole: OnceCell::new(),
             blocks: Default::default(),
             valid_stamp: Mutex::new(None),
-            met_full: AtomicBool::new(false),
+            rooms: OnceCell::new(),
+            full: Mutex::default(),
             met_lent: AtomicBool::new(false),
         }
     }
@@ -136,10 +147,29 @@ fn check_pass(roster: &Roster, stamp: &Stamp, subject: &StripeName) -> Result<()
 
 impl<'a> Job<'a> {
     async fn run(&self) -> Result<StripeReceipts, Refusal> {
-        self.all_columns().await.map_err(|refusal| match refusal {
-            Refusal::Full if self.met_lent.load(Relaxed) => Refusal::Lent,
-            refusal => refusal,
-        })
+        let was_full = self.writer.found_full_at.lock().is_some_and(|at| at.elapsed() < SHORT_FOR);
+        // What a refused upload leaves is never removed, and repair triples it in its reserve (R6).
+        let outcome =
+            if was_full && self.reason == Reason::Stage && !self.rooms().await.fit_an_upload() {
+                Err(Refusal::Full)
+            } else {
+                self.all_columns().await
+            };
+        if outcome != Err(Refusal::Full) {
+            return outcome;
+        }
+        *self.writer.found_full_at.lock() = Some(Instant::now());
+        let is_lent = self.met_lent.load(Relaxed) || self.rooms.get().is_some_and(Rooms::has_loans);
+        Err(if is_lent { Refusal::Lent } else { Refusal::Full })
+    }
+
+    async fn rooms(&self) -> &Rooms<'a> {
+        let ask = || Rooms::ask(&self.writer.gatherer.peers, self.roster, self.name, self.houses());
+        self.rooms.get_or_init(|| Box::pin(ask())).await
+    }
+
+    fn met_full(&self) -> bool {
+        !self.full.lock().is_empty()
     }
 
     async fn all_columns(&self) -> Result<StripeReceipts, Refusal> {
@@ -147,7 +177,7 @@ impl<'a> Job<'a> {
         let audited = gatherer.node.host.random::<1>()[0] % COLUMNS as u8;
         let column = async |column| {
             let signed = self.column(column).await;
-            if signed.is_err() && self.reason == Reason::Place && self.met_full.load(Relaxed) {
+            if signed.is_err() && self.reason == Reason::Place && self.met_full() {
                 self.leave_to_repair(column).await;
             }
             (column, signed)
@@ -175,11 +205,7 @@ impl<'a> Job<'a> {
         }
         // The client would reject these receipts, and could not tell why they fall short.
         if well_placed < DATA_COLUMNS {
-            return Err(if self.met_full.load(Relaxed) {
-                Refusal::Full
-            } else {
-                Refusal::Unreachable
-            });
+            return Err(if self.met_full() { Refusal::Full } else { Refusal::Unreachable });
         }
         Ok(receipts)
     }
@@ -249,7 +275,7 @@ impl<'a> Job<'a> {
         stand_ins.sort_by_cached_key(|(order, it)| (marks.has(it.id(), Mark::Stalled), *order));
         let placed = self.place(column, stand_ins.iter().map(|(_, member)| *member)).await;
         // "Full" sends the publisher to the guards, so silencing servers must not bring it about.
-        let full = stand_ins.iter().filter(|(_, it)| marks.has(it.id(), Mark::Full)).count();
+        let full = stand_ins.iter().filter(|(_, it)| self.full.lock().contains(&it.id())).count();
         placed.map_err(|refusal| match refusal {
             Refusal::Full | Refusal::Unreachable if 2 * full >= stand_ins.len() => Refusal::Full,
             Refusal::Full => Refusal::Unreachable,
@@ -276,8 +302,12 @@ impl<'a> Job<'a> {
         let mut attempts = FuturesUnordered::new();
         let mut awaited: Vec<&Member> = Vec::new();
         let mut newest: Option<(&Member, Instant)> = None;
-        let mut refusal = Refusal::Unreachable;
+        let (mut refusal, mut fulls) = (Refusal::Unreachable, 0);
         loop {
+            // Asking distant holders one by one would outlast the errand.
+            if fulls >= FULL_IN_A_ROW && attempts.is_empty() {
+                self.rooms().await;
+            }
             let stalled = newest.filter(|(_, since)| since.elapsed() > STALLED_AFTER);
             stalled.inspect(|(holder, _)| lore.marks.set(holder.id(), Mark::Stalled));
             // A holder that is merely slow keeps its turn: another copy would only add to the load.
@@ -295,7 +325,10 @@ impl<'a> Job<'a> {
                 Ok(Some((holder, Ok(receipt)))) => return Ok((holder, receipt)),
                 Ok(Some((_, Err(Failure::Ours(refusal))))) => return Err(refusal),
                 Ok(Some((holder, Err(Failure::Theirs(theirs))))) => {
-                    self.met_full.fetch_or(theirs == Refusal::Full, Relaxed);
+                    if theirs == Refusal::Full {
+                        self.full.lock().insert(holder.id());
+                        fulls += 1;
+                    }
                     refusal = if theirs == Refusal::Unreachable { refusal } else { theirs };
                     newest = newest.filter(|(newest, _)| *newest != holder);
                     awaited.retain(|other| *other != holder);
@@ -340,6 +373,9 @@ impl<'a> Job<'a> {
         let (address, nonce) = (self.address(column), self.nonce);
         let marks = &self.writer.gatherer.lore.marks;
         let (reason, sealing) = (self.reason, self.reason.sealing());
+        if self.rooms.get().is_some_and(|rooms| rooms.rules_out(holder, column)) {
+            return Err(Failure::Theirs(Refusal::Full));
+        }
         // A full holder can still vouch for a block that it has.
         // Lent room may be back by now, and passing over a first choice would misplace the block.
         let is_full = marks.has(holder.id(), Mark::Full)

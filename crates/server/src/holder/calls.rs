@@ -61,6 +61,19 @@ pub struct Claim {
     pub address: BlockAddress,
 }
 
+/// Asks what room there is for the blocks of one stripe, named by their positions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Spare(pub Vec<u64>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spared {
+    /// Free for publishes. Counted only up to one stripe, or it would show every write.
+    pub slots: u8,
+    /// Whether it is that short of room, and expects more at a handover.
+    pub has_loans: bool,
+    pub held: Vec<bool>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reason {
     /// The upload of a publish.
@@ -139,4 +152,9 @@ impl Call for Offer {
 impl Call for Claim {
     const KIND: u8 = 15;
     type Reply = Claimed;
+}
+
+impl Call for Spare {
+    const KIND: u8 = 16;
+    type Reply = Spared;
 }

@@ -2,12 +2,12 @@
 
 use std::{future::ready, sync::Arc};
 
-use shelf_format::{Block, BlockAddress, CheckedBlock, StripeName};
+use shelf_format::{Block, BlockAddress, COLUMNS, CheckedBlock, StripeName};
 use shelf_net::{identity::ServerId, receipt::Receipt, rpc::Router};
 
 use super::{
     Holder, Touch,
-    calls::{Claim, Confirm, Get, Has, OFFER_MAX, Offer, Put, PutRefusal, Reason},
+    calls::{Claim, Confirm, Get, Has, OFFER_MAX, Offer, Put, PutRefusal, Reason, Spare, Spared},
 };
 
 /// Draws for each stripe wanted. Some fall on a hidden block or on one already drawn.
@@ -32,6 +32,18 @@ impl Holder {
         router.route::<Offer>(move |peer, call| holder.clone().offer(peer, call));
         let holder = self.clone();
         router.route::<Claim>(move |peer, call: Claim| ready(holder.claim(&peer, &call.address)));
+        let holder = self.clone();
+        router.route::<Spare>(move |peer, call| ready(holder.spare(&peer, &call)));
+    }
+
+    fn spare(&self, peer: &ServerId, Spare(positions): &Spare) -> Spared {
+        let room = if self.is_other_guard(peer) { COLUMNS } else { self.room(Reason::Stage) };
+        let held = positions.iter().take(COLUMNS).map(|it| self.owns_up_to(peer, *it));
+        Spared {
+            slots: room.min(COLUMNS) as u8,
+            has_loans: room < COLUMNS && self.has_loans(),
+            held: held.collect(),
+        }
     }
 
     fn has(&self, peer: &ServerId, address: &BlockAddress) -> bool {
