@@ -20,7 +20,7 @@ use super::{
     shelf::Choice,
 };
 use crate::{
-    app::{saving::Destination, source::Source},
+    app::{IN_SIGHT, saving::Destination, source::Source},
     printable::{printable, printable_path},
 };
 
@@ -43,6 +43,8 @@ struct Transfer {
     progress: Progress,
     /// How far earlier runs got. A resumed run counts from zero again, quickly.
     reached: u64,
+    /// Whether an earlier run called on the guards.
+    was_in_sight: bool,
     phase: Phase,
 }
 
@@ -96,7 +98,8 @@ impl Transfers {
                     );
                 }
                 let (id, progress) = (random_id(), Progress::default());
-                list.push(Transfer { id, job, size, progress, reached: 0, phase: Phase::Paused });
+                let (reached, was_in_sight, phase) = (0, false, Phase::Paused);
+                list.push(Transfer { id, job, size, progress, reached, was_in_sight, phase });
                 list.len() - 1
             }
         };
@@ -127,10 +130,15 @@ impl Transfer {
         self.progress.done().max(self.reached).min(self.size)
     }
 
+    fn is_in_sight(&self) -> bool {
+        self.was_in_sight || self.progress.shown_to_guards()
+    }
+
     fn resume(&mut self, site: &Arc<Site>) {
         if !matches!(self.phase, Phase::Paused | Phase::Failed(_)) {
             return;
         }
+        self.was_in_sight = self.is_in_sight();
         (self.reached, self.progress) = (self.done(), Progress::default());
         let (id, job, progress) = (self.id.clone(), self.job.clone(), self.progress.clone());
         let (host, site) = (site.service.host(), site.clone());
@@ -162,6 +170,7 @@ impl Transfer {
         json!({
             "id": self.id, "kind": kind, "name": name, "folder": folder,
             "size": self.size, "done": self.done(), "phase": phase, "error": error,
+            "warning": self.is_in_sight().then_some(IN_SIGHT),
         })
     }
 }

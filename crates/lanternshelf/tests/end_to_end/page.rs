@@ -16,6 +16,18 @@ struct Site {
 }
 
 impl Site {
+    /// Its token is still the link's ticket.
+    fn at(link: &str) -> Self {
+        let link = link.trim().strip_prefix("http://").unwrap();
+        let (address, ticket) = link.split_once("/#").unwrap();
+        Self { address: address.into(), token: ticket.into() }
+    }
+
+    fn enter(&mut self) {
+        let entry = self.call("enter", json!({ "ticket": self.token }));
+        self.token = entry["token"].as_str().unwrap().into();
+    }
+
     /// The status, the head in lower case, and the body.
     fn request(&self, line: &str, headers: &str, body: &str) -> (u16, String, Vec<u8>) {
         let host = format!("Host: {}\r\n", self.address);
@@ -50,15 +62,15 @@ fn the_page_lets_in_only_its_own_tab_and_serves_files_as_inert_ranges() {
     let (home, downloads) = (net.publisher("--lane newsroom"), net.fresh_path());
     fs::create_dir(&downloads).unwrap();
     let link = home.run("open --no-browser").flag("--downloads", &downloads).ok();
-    let (address, ticket) = link.trim().strip_prefix("http://").unwrap().split_once("/#").unwrap();
-    assert!(address.starts_with("127.0.0.1:"));
-    let mut site = Site { address: address.into(), token: ticket.into() };
+    let mut site = Site::at(&link);
+    assert!(site.address.starts_with("127.0.0.1:"));
+    let ticket = site.token.clone();
     for name in
         "state stop open close files save steer browse save-in review publish key".split(' ')
     {
         assert_eq!(site.request(&format!("POST /api/{name}"), &site.bearer(), "{}").0, 401);
     }
-    site.token = site.call("enter", json!({ "ticket": ticket }))["token"].as_str().unwrap().into();
+    site.enter();
     assert!(site.call("enter", json!({ "ticket": ticket }))["token"].is_null());
     for (header, status) in
         [("X: y", 200), ("Host: site.test", 403), ("Origin: http://site.test", 403)]
@@ -93,4 +105,25 @@ fn the_page_lets_in_only_its_own_tab_and_serves_files_as_inert_ranges() {
     assert!(fs::read(downloads.join("_.a__b.html")).unwrap() == content);
     site.call("close", json!({ "item": item }));
     assert_eq!(site.request(&get, "", "").0, 404);
+}
+
+#[test]
+fn a_publish_that_guards_saw_carries_a_warning() {
+    let net = Net::small();
+    let home = net.publisher("--lane newsroom");
+    let mut site = Site::at(&home.run("open --no-browser").flag("--downloads", net.dir()).ok());
+    site.enter();
+    let publish = |index: usize, size| {
+        let place = net.file(size).into_os_string().into_encoded_bytes();
+        let review = site.call("review", json!({ "place": place, "hidden": false }));
+        site.call("publish", json!({ "id": review["id"] }));
+        let transfer = || site.call("state", json!({}))["transfers"][index].take();
+        eventually("it is published", || transfer()["phase"] == "done");
+        transfer()["warning"].take()
+    };
+    assert!(publish(0, 1000).is_null());
+    // It fits three houses, but its third copies do not fit two.
+    assert!(publish(1, 18_000_000).as_str().unwrap().contains("guards took copies at once"));
+    let too_large = home.run("publish --yes").arg(net.file(30_000_000));
+    too_large.fails_with(&["the network is full", "guards took copies at once"]);
 }

@@ -129,7 +129,7 @@ impl Publisher {
             why @ (PublishError::NetworkFull | PublishError::TooLarge | PublishError::Source(_)),
         ) = &staged
         {
-            receipts::release(&session, &self.pass, staging.new_stripes(), why).await;
+            receipts::release(&session, &self.pass, staging.new_stripes(), why, progress).await;
         }
         let (key, stripes) = staged?;
         progress.start_sealing();

@@ -91,6 +91,7 @@ pub(super) async fn release(
     pass: &Pass,
     mut names: Vec<StripeName>,
     why: &PublishError,
+    progress: &Progress,
 ) {
     names.shuffle(&mut session.host().rng());
     let turn = next_turn(session);
@@ -98,7 +99,10 @@ pub(super) async fn release(
         let nonce = session.host().random();
         let errand = match why {
             // Borrowing the last room would keep other publishers waiting in vain.
-            PublishError::NetworkFull => Errand::Place { name, nonce },
+            PublishError::NetworkFull => {
+                progress.note_shown_to_guards();
+                Errand::Place { name, nonce }
+            }
             _ => Errand::seal(name, nonce, turn, pass),
         };
         session.flow.call(errand, Route::Any).map(drop)

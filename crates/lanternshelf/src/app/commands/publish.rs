@@ -16,14 +16,13 @@ use zeroize::Zeroizing;
 
 use super::{bar::Bar, terminal};
 use crate::app::{
+    IN_SIGHT,
     control::{self, Connection, Reply, Request, UNEXPECTED},
     home::{Home, HomeArg},
     source::Source,
 };
 
 const SUMMARY_LINES_MAX: usize = 20;
-const IN_SIGHT: &str = "warning: the network is short of room, so guards took copies at once. \
-    A spying guard may have noticed that you were publishing. Tell a steward";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -111,7 +110,7 @@ fn publish(home: &Home, source: Arc<Source>) -> Result<Zeroizing<String>> {
     let key = match reply? {
         Reply::Published(key) => key,
         Reply::PublishedInSight(key) => {
-            eprintln!("{IN_SIGHT}");
+            eprintln!("warning: {IN_SIGHT}");
             key
         }
         _ => bail!(UNEXPECTED),

@@ -25,6 +25,7 @@ use zeroize::Zeroizing;
 
 use super::Service;
 use crate::app::{
+    IN_SIGHT,
     control::{self, REQUEST_BYTES_MAX, Reply, Request, Step},
     home::Home,
     saving::{Destination, Unfinished},
@@ -82,7 +83,7 @@ async fn answer(socket: UnixStream, service: Arc<Service>, page: Arc<Page>) -> i
     let (finish, mut finished) = oneshot::channel();
     let work = async {
         let result = perform(reader, &service, &page, &progress).await;
-        let _ = finish.send(result.unwrap_or_else(|error| failure(&service, &error)));
+        let _ = finish.send(result.unwrap_or_else(|error| failure(&service, &error, &progress)));
         Ok(())
     };
     let report = async {
@@ -143,12 +144,15 @@ async fn perform(
     })
 }
 
-fn failure(service: &Service, error: &anyhow::Error) -> Reply {
+fn failure(service: &Service, error: &anyhow::Error, progress: &Progress) -> Reply {
     let mut reason = service.explain(error);
     if let Some(Unfinished { kept: Some(kept), .. }) = error.downcast_ref() {
         let kept = printable_path(kept);
         reason +=
             &format!("\nWhat arrived is in {kept}. Repeat the command to resume, or delete that");
+    }
+    if progress.shown_to_guards() {
+        reason += &format!(". Warning: {IN_SIGHT}");
     }
     Reply::Failed(reason)
 }

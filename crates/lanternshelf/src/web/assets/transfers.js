@@ -42,8 +42,9 @@ class Row {
     this.remove = make("button", { onclick: () => this.mayRemove() && this.steer("remove") });
     this.bar = make("progress", { max: Math.max(transfer.size, 1), ariaLabel: transfer.name });
     this.detail = make("p");
+    this.warning = make("p", { className: "notice", role: "alert", hidden: true });
     const name = make("bdi", { className: "name" }, transfer.name);
-    this.element = make("li", {}, name, this.toggle, this.remove, this.bar, this.detail);
+    this.element = make("li", {}, name, this.toggle, this.remove, this.bar, this.detail, this.warning);
   }
 
   isMoving() {
@@ -68,6 +69,8 @@ class Row {
     const { kind, name, phase } = transfer;
     this.bar.value = transfer.done;
     setText(this.detail, this.describe());
+    this.warning.hidden = !transfer.warning;
+    setText(this.warning, transfer.warning ? sentence(transfer.warning) : "");
     const before = this.element.dataset.phase;
     if (phase === before) return;
     this.element.dataset.phase = phase;
