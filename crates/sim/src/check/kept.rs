@@ -56,9 +56,14 @@ impl Watch {
         for (position, held) in &mut self.holders {
             let holders = stores.iter().filter(|(_, store)| store.contains_at(*position));
             let before = std::mem::replace(held, holders.map(|(id, _)| *id).collect());
+            // A new copy may have come after the drop, unless it was asked for a proof.
+            let was_asked = |id: &MachineId| {
+                stores.keys().any(|by| self.proofs.contains_key(&(*position, *by, *id)))
+            };
+            let kept = held.iter().filter(|id| before.contains(id) || was_asked(id)).count();
             for dropper in before.difference(held).filter(|id| !harmed.contains(id)) {
                 let proved = |id: &&_| self.proofs.contains_key(&(*position, *dropper, **id));
-                let copies = held.len() + harmed.difference(held).filter(proved).count();
+                let copies = kept + harmed.difference(held).filter(proved).count();
                 if copies < 3 {
                     let index = dropper.0;
                     verdict =
