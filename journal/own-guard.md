@@ -103,3 +103,5 @@ Of the first 20,000 seeds, 135 are floods of 60 servers. Three of them failed be
 
 Two other ways were not built. Leaving a refused upload's blocks unrepaired would need a mark on the disk (R2), and a larger reserve would only
 move the size of fleet at which this happens. Asking before every upload would also stop the first refused one, at a round trip for every stripe.
+
+In the `full` case the slowest refusal now takes 28.9 s (two runs), down from 42 s. A loan can last 25 s there, and a shorter wait would refuse files that fit.

@@ -114,3 +114,9 @@ So the 12 seeds in `cargo test` are a smoke test. A change to the protocol needs
 Their own stripes would take 53 GB. Smaller blocks would have meant testing other code, and storing
 only each file's first column would have set repair hunting for the rest. So 200 files at a time are
 put on the disks, read and removed, while the shared stripe and the couriers' caches stay.
+
+## A planted eviction that P7 missed
+
+The checker looks once a second. A seal added a stand-in's copy in the same second as the planted eviction, so it still counted three. A copy that is new
+since the last look now counts only if some server asked it for a proof. Requiring that the dropper itself had asked failed 7 of 738 seeds, and that any
+dropper had asked, 1 of 1,774. In the three that I traced, two surplus copies had rightly gone one after the other within one second.
