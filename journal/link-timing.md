@@ -39,8 +39,8 @@ batches of 64 KiB or more, so a reader costs them nothing more.
 
 ## On quiet machines
 
-The last row above passed on an overloaded machine, so I repeated it with an idle 8-core virtual machine for each run. It did not hold. The
-[threat model](../docs/threat-model.md#watching-a-link) has the full figures. These are the scores as runs came in:
+The last row above passed on an overloaded machine, so I repeated it with an idle 8-core virtual machine for each run. It did not hold, and
+[random-moments.md](random-moments.md) tells what replaced it. These are the scores as runs came in:
 
 | Build | Runs | Client link: `reader`, `desk`, `newsroom` | `newsroom`: guard to middle, middle to courier |
 |---|---|---|---|
