@@ -1,6 +1,6 @@
 //! Transfers that are killed part of the way.
 
-use std::{fs, os::unix::fs::FileExt, process::Child};
+use std::{fs, os::unix::fs::FileExt, process::Child, thread::sleep, time::Duration};
 
 use crate::support::{Net, contents, eventually, noise};
 use shelf_format::{COLUMNS, STRIPE_DATA_BYTES};
@@ -91,6 +91,12 @@ fn a_killed_publish_keeps_the_stacks_that_it_had_stored() {
     }
     kill(publish);
     client.run("client stop").ok();
+    // A courier may still be writing an upload that had just reached it.
+    eventually("the first try's writes end", || {
+        let seen = stripes();
+        sleep(Duration::from_secs(1));
+        stripes() == seen
+    });
     let first_try = stripes() - before;
 
     client.start("--lane newsroom").ok();
