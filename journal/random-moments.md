@@ -60,7 +60,7 @@ over time should cure it, at the cost of a slower publish; it was not built.
 - **Two controls.** Wandering absorbs a 0.5 ms leak, which scored only 0.69 on `desk`'s client link. That control must now fail the product's limit by its whole interval, and
   a new one of 4 ms must pass 0.9. That asks less of the small one than before.
 - **An activity is scored only against runs that have it.** The final runs first failed: publishing on `reader` scored 0.75 to 0.92. Only 20 of the 60 readers published, and their runs have
-  fewer windows, so coarser ranks. The forest was telling the runs apart: with no publishing window at all, and idle ones relabelled at random, it scored 0.74. Against the same runs, it is 0.52 to 0.53.
+  fewer windows, so coarser ranks. The forest was telling the runs apart: with no publishing window at all, and idle ones relabelled at random, it scored 0.74. Against the same runs, it is 0.51 to 0.53.
 
 ## Cost
 
