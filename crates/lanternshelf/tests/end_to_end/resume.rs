@@ -5,6 +5,9 @@ use std::{fs, os::unix::fs::FileExt, process::Child, thread::sleep, time::Durati
 use crate::support::{Net, contents, eventually, noise};
 use shelf_format::{COLUMNS, STRIPE_DATA_BYTES};
 
+/// A record of a publish's notes, with the length, nonce and tag that the home adds.
+const NOTE_BYTES: usize = 141 + 32;
+
 fn kill(mut command: Child) {
     command.kill().unwrap();
     assert!(!command.wait().unwrap().success(), "the transfer ended before the kill");
@@ -91,7 +94,10 @@ fn a_killed_publish_keeps_the_stacks_that_it_had_stored() {
     }
     kill(publish);
     client.run("client stop").ok();
-    // A courier may still be writing an upload that had just reached it.
+    // The first record is a header.
+    let noted = notes() / NOTE_BYTES - 1;
+    assert!(noted >= 2 && notes() % NOTE_BYTES == 0);
+    // Holders may still be writing an upload that had just reached its courier.
     eventually("the first try's writes end", || {
         let seen = stripes();
         sleep(Duration::from_secs(1));
@@ -102,7 +108,7 @@ fn a_killed_publish_keeps_the_stacks_that_it_had_stored() {
     client.start("--lane newsroom").ok();
     let key = client.publish("video");
     let second_try = stripes() - before - first_try;
-    assert!(second_try <= 9 - 2, "{first_try} stacks, then {second_try}");
+    assert!(second_try <= 9 - noted, "{first_try} stacks, {noted} noted, then {second_try}");
     client.fetch(key, "copy").ok();
     assert!(!client.path.join("saved-progress").exists());
     assert!(client.read("copy") == bytes);
