@@ -25,7 +25,8 @@ The last design was scored once, on new runs, with features that a reviewer had 
 | 4 cores, 15 runs of `70328bd` | 0.51, 0.54, 0.53 | **0.56** (0.64) |
 | 4 cores, 15 runs of `8220ccf` | 0.54, 0.52, **0.58** | **0.56** (0.63) |
 
-So the causes that lay in microseconds are gone, and on crowded cores one that lies in milliseconds has taken their place. There is no 8-core sample of the old design with these features.
+So on held links the causes that lay in microseconds no longer show, and on crowded cores one that lies in milliseconds has taken their place. `desk` is not held between relays: on 4 cores its
+calm runs scored **0.58** (0.55 to 0.62) from guard to middle, most of all by the delay of acknowledgements, against 0.51 for `8220ccf`. That was not followed up. There is no 8-core sample of the old design with these features.
 
 ## The causes
 
@@ -60,7 +61,8 @@ over time should cure it, at the cost of a slower publish; it was not built.
 - **Two controls.** Wandering absorbs a 0.5 ms leak, which scored only 0.69 on `desk`'s client link. That control must now fail the product's limit by its whole interval, and
   a new one of 4 ms must pass 0.9. That asks less of the small one than before.
 - **An activity is scored only against runs that have it.** The final runs first failed: publishing on `reader` scored 0.75 to 0.92. Only 20 of the 60 readers published, and their runs have
-  fewer windows, so coarser ranks. The forest was telling the runs apart: with no publishing window at all, and idle ones relabelled at random, it scored 0.74. Against the same runs, it is 0.51 to 0.53.
+  fewer windows, so coarser ranks. The forest was telling the runs apart: with no publishing window at all, and idle ones relabelled at random, it scored 0.74. Against the same runs, it is 0.51 to 0.53, and at most 0.55 with blurred timestamps.
+  A second relabelling scored 0.77 on the client's link and 0.94 from guard to middle, and 0.53 and 0.52 against the same runs. With a sixth of the idle windows, the interval is now ± 0.04.
 
 ## Cost
 
