@@ -6,9 +6,8 @@ use shelf_format::{Pass, Stripe, StripeName};
 use shelf_net::{
     errand::{Errand, Refusal},
     handover::Turn,
-    roster::House,
 };
-use shelf_server::{Node, courier::Courier};
+use shelf_server::courier::Courier;
 use shelf_sim::{
     Cluster, Conditions, Plan, World,
     cluster::{SimServer, addresses},
@@ -35,10 +34,8 @@ fn full_fleet(world: &World) -> (Cluster, Arc<Courier>, Vec<StripeName>) {
         ballast.name()
     };
     let ballast = cluster.servers.iter().zip(0..).map(fill).collect();
-    let server = cluster.house(House::Courier).next().unwrap();
-    let (host, identity) = (server.machine.host(), server.identity.clone());
-    let node = Node::new(host, identity, server.directory(), plan.limits);
-    (cluster, Courier::new(node, &mut Default::default()), ballast)
+    let courier = cluster.courier();
+    (cluster, courier, ballast)
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::{future::pending, time::Duration};
 
 use shelf_client::{Draft, Kind, Progress};
 use shelf_format::{BlockAddress, COLUMNS, FileKey, STRIPE_DATA_BYTES, Stripe};
-use shelf_net::{lane::Lane, roster::House, rpc::Peers};
+use shelf_net::{errand::Errand, handover::Turn, lane::Lane, roster::House, rpc::Peers};
 use shelf_server::{
     holder::calls::{Claim, Claimed, Confirm, Get, Has, Offer, Put, Reason, Sealing},
     repair::calls::{Need, Possession, Prove, Pull, Supply, Which},
@@ -162,6 +162,50 @@ fn a_seal_does_not_wait_twice_for_holders_that_stall() {
         }
         assert!(!publish(&world, &client, 1000).await.1);
     });
+}
+
+/// A sealed stripe, and a block of it whose first middle was cut off between the upload and the seal.
+async fn with_missed_seal(world: &World) -> (Cluster, BlockAddress) {
+    let cluster = Cluster::start(world, Plan { servers: 30, slots: 80, ..Plan::default() });
+    let (filler, nonce) = ([1; 32], [2; 16]);
+    let name = Stripe::padded(&[], &filler).name();
+    let (stamp, address) = (cluster.pass.stamp(&name), BlockAddress { stripe: name, column: 0 });
+    let store = Errand::Store { name, stamp, filler, nonce, used: "".into() };
+    cluster.courier().answer(store).await.unwrap();
+    let staged = holders(&cluster, &address);
+    let absent = staged.iter().find(|it| it.member.house == House::Middle).unwrap();
+    absent.machine.isolate();
+    // A new courier has no connection on which a call could arrive late.
+    cluster.courier().answer(Errand::seal(name, nonce, Turn::Even, &cluster.pass)).await.unwrap();
+    absent.machine.heal();
+    assert_eq!(holders(&cluster, &address).len(), 4);
+    (cluster, address)
+}
+
+#[test]
+fn a_copy_that_missed_its_seal_joins_the_others_at_their_handover() {
+    for seed in 0..4 {
+        World::run(seed, async |world| {
+            let (cluster, _) = with_missed_seal(&world).await;
+            sleep(cluster.plan.grace + 2 * PROMPT).await;
+            assert_settled(&cluster);
+        });
+    }
+}
+
+#[test]
+fn a_copy_that_missed_its_seal_is_repaired_from_when_it_is_the_last() {
+    for seed in 0..4 {
+        World::run(seed, async |world| {
+            let (cluster, address) = with_missed_seal(&world).await;
+            let roster = cluster.servers[0].directory().current();
+            let absent = roster.ring().candidates(address.position(), House::Middle).next();
+            let others = holders(&cluster, &address).into_iter();
+            others.filter(|it| it.id() != absent.unwrap().id()).for_each(SimServer::wipe);
+            sleep(cluster.plan.grace + 2 * PROMPT).await;
+            assert_eq!(cluster.census().under_replicated(), 0, "seed {seed}");
+        });
+    }
 }
 
 /// Each house has room for 40 stripes, 4 of them seeds.

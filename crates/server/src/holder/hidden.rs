@@ -69,6 +69,15 @@ impl Hidden {
         self.show(stripe)
     }
 
+    /// Shows one block of a staged stripe, and says whether it was hidden.
+    pub fn unstage_block(&mut self, address: &BlockAddress) -> bool {
+        let staged = self.stripes.get_mut(&address.stripe).filter(|entry| !entry.is_sealed);
+        staged.is_some_and(|entry| {
+            entry.columns.retain(|column| *column != address.column);
+            self.positions.remove(&address.position())
+        })
+    }
+
     /// Makes the sealed stripes due that have a block at such a position.
     pub fn hurry(&mut self, is_at_risk: impl Fn(u64) -> bool) {
         let now = Instant::now();

@@ -5,6 +5,7 @@ use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
 use shelf_format::{BlockAddress, StripeName};
 use shelf_net::{
     handover::{Grid, HANDOVER_TIME, Turn},
+    identity::ServerId,
     roster::House,
 };
 use tokio::time::Instant;
@@ -49,6 +50,18 @@ impl Holder {
             let next = ranges.partition_point(|range| *range.end() < position);
             ranges.get(next).is_some_and(|range| range.contains(&position))
         });
+    }
+
+    /// A block that another holder offers is a secret no longer, so its seal passed us by. Its
+    /// siblings stay hidden, or one holder's restart would bring a whole upload to light.
+    pub fn note_offer(&self, peer: &ServerId, position: u64) {
+        if self.is_hidden(position)
+            && !self.is_other_guard(peer)
+            && let Ok(Some(address)) = self.store.address_at(position)
+            && self.publishing.lock().hidden.unstage_block(&address)
+        {
+            self.notify(Notice::Kept { position, reason: Reason::Place });
+        }
     }
 
     pub(super) fn hidden_blocks(&self) -> usize {

@@ -83,6 +83,7 @@ impl Repair {
         let Some(me) = roster.member(&self.node.id) else { return Vec::new() };
         let decide = |&(position, need): &(u64, Need)| {
             let mut allowed = roster.ring().candidates(position, me.house).take(DEPTH);
+            self.holder.note_offer(&peer, position);
             if self.holder.owns_up_to(&peer, position) {
                 return !self.is_retiring();
             }

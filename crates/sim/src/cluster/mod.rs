@@ -14,7 +14,7 @@ use shelf_net::{
     identity::{Identity, ServerId},
     roster::{self, House, Member, Network, NetworkFile},
 };
-use shelf_server::{Limits, steward::Order};
+use shelf_server::{Limits, Node, courier::Courier, steward::Order};
 
 pub use self::{
     census::{Census, addresses},
@@ -136,6 +136,14 @@ impl Cluster {
 
     pub fn house(&self, house: House) -> impl Iterator<Item = &SimServer> {
         self.servers.iter().filter(move |server| server.member.house == house)
+    }
+
+    /// A new courier beside the first one, for errands that come through no circuit.
+    pub fn courier(&self) -> Arc<Courier> {
+        let server = self.house(House::Courier).next().expect("every house has a server");
+        let (host, identity) = (server.machine.host(), server.identity.clone());
+        let node = Node::new(host, identity, server.directory(), self.plan.limits);
+        Courier::new(node, &mut Default::default())
     }
 
     /// The servers whose program is running, even if paused or cut off.

@@ -1,13 +1,10 @@
 //! Whole running servers, fed through their ports. This reaches every call's parser and handler.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use shelf_format::{BLOCK_BYTES, Stripe};
-use shelf_net::{errand::Errand, handover::Turn, host::Purpose, lane::Lane, roster::House, wire};
-use shelf_server::{
-    Node,
-    courier::{ANSWER_WITHIN, Courier},
-};
+use shelf_net::{errand::Errand, handover::Turn, host::Purpose, lane::Lane, wire};
+use shelf_server::courier::ANSWER_WITHIN;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, copy, sink},
     time::{sleep, timeout},
@@ -67,10 +64,7 @@ pub const ERRAND: Target = Target {
         let Ok(errand) = wire::decode::<Errand>(input) else { return false };
         World::run(0, async |world| {
             let cluster = small_cluster(&world, 1);
-            let server = &cluster.servers[House::Courier.index()];
-            let (host, identity) = (server.machine.host(), Arc::clone(&server.identity));
-            let node = Node::new(host, identity, server.directory(), cluster.plan.limits);
-            let courier = Courier::new(node, &mut Default::default());
+            let courier = cluster.courier();
             timeout(ANSWER_WITHIN, courier.answer(errand)).await.expect("it is in time").is_ok()
         })
     },
