@@ -28,7 +28,8 @@ def stage(
     record: Recorder, promises: list[str], servers: int, *options: object
 ) -> Iterator[tuple[Network, Load]]:
     with network(servers, *options) as net:
-        record.note("plan", servers=servers, promises=promises, load=os.getloadavg())
+        shape = {"servers": servers, "slots": net.metrics([0])[0]["holder_slots"]}
+        record.note("plan", **shape, promises=promises, load=os.getloadavg())
         load = Load(record, net.dir, net.folder)
         net.cleanup.callback(load.dismiss)
         yield net, load

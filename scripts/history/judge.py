@@ -173,26 +173,28 @@ def housed(run: Timeline) -> Verdict:
         verdict.figures.append(f"{ambush['name']}: {early} blocks early, {wait:.0f} s")
     for key, publish in run.saved.items():
         waits.append(seconds_to_houses(run, key))
-        # A copy stays on its stand-in while its own house has no room.
-        is_fine = run.is_full or waits[-1] <= HEALING_SECONDS_MAX
+        is_fine = waits[-1] <= HEALING_SECONDS_MAX
         verdict.require(is_fine, f"not in three houses in time: {describe(publish)}")
     blocks_saved = run.saved_blocks(math.inf)
     for last in run.readings[-1:]:
-        short = sum(last.houses(block, run.lost) != HOUSES for block in blocks_saved)
-        figure = f"{short} of {len(blocks_saved)} blocks lack a house at the end"
-        verdict.require(run.is_full or not short, figure)
-        verdict.figures.append(figure + " (the network is full)" * run.is_full)
-    if waits and not run.is_full:
-        verdict.figures.append(f"each file seen in three within {max(waits):.0f} s")
+        lacking = [HOUSES - last.houses(block, run.lost) for block in blocks_saved]
+        # A copy stays on its stand-in while its own house has no room.
+        roomy = run.houses_with_room(last, run.lost)
+        figure = f"{sum(map(bool, lacking))} of {len(lacking)} blocks lack a house at the end"
+        verdict.require(not roomy & set().union(*lacking), figure)
+        verdict.figures.append(f"{figure}; {len(HOUSES - roomy)} houses are full")
+    if waits:
+        verdict.figures.append(f"each file housed within {max(waits):.0f} s")
     return verdict
 
 
 def seconds_to_houses(run: Timeline, key: str) -> float:
-    """From the key to the first reading with every block on sound servers of all three houses."""
+    """From the key to the first reading with every block in each house that has room."""
     since = run.saved[key]["end"]
     for reading in (it for it in run.readings if it.start >= since):
         down = run.down_at(reading.end)
-        if all(reading.houses(block, down) == HOUSES for block in run.blocks(key)):
+        roomy = run.houses_with_room(reading, down)
+        if all(reading.houses(block, down) >= roomy for block in run.blocks(key)):
             return float(reading.end - since)
     return math.inf
 

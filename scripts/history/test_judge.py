@@ -46,7 +46,7 @@ def sound() -> Record:
     disk = {"server": "0", "files": {"blocks": 90}, "capacity": 100, "store": store}
     refusal = {"client": "r", "has_room": False, "error": "network busy"}
     return links(lambda _: (3000, 35000)) | {
-        "plan": event("plan", 0, 0, servers=10, promises=list(PROMISES)),
+        "plan": event("plan", 0, 0, servers=10, slots=30, promises=list(PROMISES)),
         "memory before": event("memory", 0, 0, servers={"0": [7, 10 << 20]}),
         "publish": event("publish", 1, 2, **file),
         "first": reading("first", 3, "012"),
@@ -92,6 +92,15 @@ def never_handed_over() -> Record:
         "first": reading("first", 3, "124"),
         "healed": reading("healed", 300, "124"),
     }
+
+
+def filled(servers: str) -> Record:
+    """No guard gets the file, and these servers have only their repair reserve left."""
+    record = never_handed_over()
+    record["refused"] = event("publish", 5, 6, client="p", key=None, error="it is full")
+    for server in servers:
+        record["healed"]["disks"][server]["another stripe"] = ALL
+    return record
 
 
 def one_more_link_when_busy() -> Record:
@@ -184,6 +193,9 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "the stand-in keeps its copy for ever": never_handed_over(),
         "too late": never_handed_over() | {"last": reading("last", 1900, "123")},
         "only a lost guard has it": sound() | {"last": reading("last", 350, "0124")},
+        "a publish was refused, but guards have room": filled(""),
+        "one guard has room": filled("36"),
+        "only the other houses are full": filled("124578"),
         "the fault misses its moment": ambushed("012"),
     },
 }
@@ -210,9 +222,8 @@ class JudgeTest(unittest.TestCase):
     def test_a_copy_may_start_on_a_stand_in(self) -> None:
         self.assertEqual(broken(ambushed("124")), [])
 
-    def test_a_full_network_may_leave_a_copy_on_a_stand_in(self) -> None:
-        refusal = event("publish", 5, 6, client="p", key=None, error="it is full")
-        self.assertEqual(broken(never_handed_over() | {"refused": refusal}), [])
+    def test_a_full_house_may_leave_a_copy_on_a_stand_in(self) -> None:
+        self.assertEqual(broken(filled("369")), [])
 
     def test_a_wipe_excuses_only_the_copies_that_it_erased(self) -> None:
         for wiped, expected in [("2", []), ("3", ["P1"])]:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
@@ -14,6 +14,8 @@ from history.record import LANE_RATES, Event
 COLUMNS = 24
 # Server I is in house I mod 3.
 HOUSES, GUARDS = {0, 1, 2}, 0
+# A copy moves to one of a house's first 10 candidates, if that has under 80% of its slots filled.
+CANDIDATES, MOVES_FILL = 10, 0.8
 # For this long before and after a fault's or a mend's note, it may move a client's links.
 UNSETTLED_SECONDS = 60
 
@@ -30,6 +32,10 @@ class Reading:
     end: float
     servers: set[str]
     holders: Holders
+
+    @cached_property
+    def counts(self) -> Counter[str]:
+        return Counter(server for it in self.holders.values() for server in it)
 
     def houses(self, block: Block, without: Iterable[str] = ()) -> set[int]:
         return set(map(house_of, self.holders[block].difference(without)))
@@ -88,9 +94,15 @@ class Timeline:
     def lost(self) -> dict[str, float]:
         return {server: start for server, start, end in self.outages if end == math.inf}
 
-    @cached_property
-    def is_full(self) -> bool:
-        return any("full" in (it["error"] or "") for it in self.events["publish"])
+    def houses_with_room(self, reading: Reading, down: Iterable[str]) -> set[int]:
+        """Those in which every block must have a candidate that would take a move."""
+        if "slots" not in self.plan:
+            return HOUSES
+        most = math.floor(self.plan["slots"] * MOVES_FILL)
+        sound = reading.servers.difference(down)
+        sizes = Counter(map(house_of, sound))
+        full = Counter(house_of(it) for it in sound if reading.counts[it] >= most)
+        return {it for it in HOUSES if full[it] < min(CANDIDATES, sizes[it] or 1)}
 
     def mended(self, server: str, after: float) -> float:
         mends = (it for it in self.events["mend"] if it["end"] > after)
