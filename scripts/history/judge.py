@@ -5,17 +5,20 @@ from __future__ import annotations
 import math
 import re
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import pairwise
 from statistics import fmean, median, mode, pvariance
 
 from history.record import MARKER, Event
-from history.timeline import GUARDS, HOUSES, Timeline
+from history.timeline import GUARDS, HOUSES, Block, Reading, Timeline
 
 COPIES = 3
 FETCH_SECONDS_MAX = 60
 HEALING_SECONDS_MAX = 30 * 60
+# A copy stays on its stand-in while its candidates are full. Neighbours on the ring share theirs,
+# so the count of such copies strays far from its mean.
+BLOCKED_FACTOR, BLOCKED_EXTRA = 10, 3
 SERVER_FILES = {
     "blocks",
     "identity.key",
@@ -177,26 +180,35 @@ def housed(run: Timeline) -> Verdict:
         verdict.require(is_fine, f"not in three houses in time: {describe(publish)}")
     blocks_saved = run.saved_blocks(math.inf)
     for last in run.readings[-1:]:
-        lacking = [HOUSES - last.houses(block, run.lost) for block in blocks_saved]
-        # A copy stays on its stand-in while its own house has no room.
-        roomy = run.houses_with_room(last, run.lost)
-        figure = f"{sum(map(bool, lacking))} of {len(lacking)} blocks lack a house at the end"
-        verdict.require(not roomy & set().union(*lacking), figure)
-        verdict.figures.append(f"{figure}; {len(HOUSES - roomy)} houses are full")
+        short = sum(last.houses(block, run.lost) != HOUSES for block in blocks_saved)
+        figure = f"{short} of {len(blocks_saved)} blocks lack a house at the end"
+        is_fine = are_housed(run, last, run.lost, blocks_saved)
+        verdict.require(is_fine, figure)
+        verdict.figures.append(figure + ", for want of room" * (is_fine and short > 0))
     if waits:
         verdict.figures.append(f"each file housed within {max(waits):.0f} s")
     return verdict
 
 
 def seconds_to_houses(run: Timeline, key: str) -> float:
-    """From the key to the first reading with every block in each house that has room."""
+    """From the key to the first reading with its blocks in each house that has room for them."""
     since = run.saved[key]["end"]
     for reading in (it for it in run.readings if it.start >= since):
-        down = run.down_at(reading.end)
-        roomy = run.houses_with_room(reading, down)
-        if all(reading.houses(block, down) >= roomy for block in run.blocks(key)):
+        if are_housed(run, reading, run.down_at(reading.end), set(run.blocks(key))):
             return float(reading.end - since)
     return math.inf
+
+
+def are_housed(
+    run: Timeline, reading: Reading, down: Collection[str], blocks: set[Block]
+) -> bool:
+    """Whether no house lacks more of these blocks than its full servers explain."""
+    for house in HOUSES:
+        lacking = sum(house not in reading.houses(block, down) for block in blocks)
+        expected = run.blocked_share(reading, down, house) * len(blocks)
+        if lacking > (BLOCKED_FACTOR * expected + BLOCKED_EXTRA if expected else 0):
+            return False
+    return True
 
 
 def noise(run: Timeline) -> Verdict:

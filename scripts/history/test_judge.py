@@ -103,6 +103,16 @@ def filled(servers: str) -> Record:
     return record
 
 
+def crowded(guards: int, full: int, handed_over: int) -> Record:
+    """Some guards of a larger house are full, and another has this mask of the file's columns."""
+    record = never_handed_over()
+    disks = record["healed"]["disks"]
+    for guard in range(1, guards + 1):
+        disks[str(3 * guard)] = {"another stripe": ALL} if guard <= full else {}
+    disks[str(3 * guards)][STRIPE] = handed_over
+    return record
+
+
 def one_more_link_when_busy() -> Record:
     record = sound()
     for at in range(20, 41):
@@ -195,6 +205,9 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "only a lost guard has it": sound() | {"last": reading("last", 350, "0124")},
         "a publish was refused, but guards have room": filled(""),
         "one guard has room": filled("36"),
+        "a tenth of the guards are full": crowded(100, 10, handed_over=0),
+        "half of the guards are full": crowded(20, 10, handed_over=0),
+        "one block, and nine full guards": crowded(20, 9, handed_over=ALL >> 1),
         "only the other houses are full": filled("124578"),
         "the fault misses its moment": ambushed("012"),
     },
@@ -224,6 +237,7 @@ class JudgeTest(unittest.TestCase):
 
     def test_a_full_house_may_leave_a_copy_on_a_stand_in(self) -> None:
         self.assertEqual(broken(filled("369")), [])
+        self.assertEqual(broken(crowded(20, 10, handed_over=ALL >> 1)), [])
 
     def test_a_wipe_excuses_only_the_copies_that_it_erased(self) -> None:
         for wiped, expected in [("2", []), ("3", ["P1"])]:

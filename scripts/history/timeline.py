@@ -94,15 +94,15 @@ class Timeline:
     def lost(self) -> dict[str, float]:
         return {server: start for server, start, end in self.outages if end == math.inf}
 
-    def houses_with_room(self, reading: Reading, down: Iterable[str]) -> set[int]:
-        """Those in which every block must have a candidate that would take a move."""
-        if "slots" not in self.plan:
-            return HOUSES
+    def blocked_share(self, reading: Reading, down: Iterable[str], house: int) -> float:
+        """The chance that none of a block's candidates in this house would take a move."""
+        sound = [it for it in reading.servers.difference(down) if house_of(it) == house]
+        if "slots" not in self.plan or not sound:
+            return 0
         most = math.floor(self.plan["slots"] * MOVES_FILL)
-        sound = reading.servers.difference(down)
-        sizes = Counter(map(house_of, sound))
-        full = Counter(house_of(it) for it in sound if reading.counts[it] >= most)
-        return {it for it in HOUSES if full[it] < min(CANDIDATES, sizes[it] or 1)}
+        full = sum(reading.counts[it] >= most for it in sound)
+        depth = min(CANDIDATES, len(sound))
+        return math.comb(full, depth) / math.comb(len(sound), depth)
 
     def mended(self, server: str, after: float) -> float:
         mends = (it for it in self.events["mend"] if it["end"] > after)
