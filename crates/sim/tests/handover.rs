@@ -3,7 +3,7 @@
 use std::{future::pending, time::Duration};
 
 use shelf_client::{Draft, Kind, Progress};
-use shelf_format::{BlockAddress, COLUMNS, FileKey, STRIPE_DATA_BYTES, Stripe};
+use shelf_format::{BlockAddress, COLUMNS, FileKey, STRIPE_DATA_BYTES, Stripe, StripeName};
 use shelf_net::{errand::Errand, handover::Turn, lane::Lane, roster::House, rpc::Peers};
 use shelf_server::{
     holder::calls::{Claim, Claimed, Confirm, Get, Has, Offer, Put, Reason, Sealing},
@@ -164,19 +164,31 @@ fn a_seal_does_not_wait_twice_for_holders_that_stall() {
     });
 }
 
-/// A sealed stripe, and a block of it whose first middle was cut off between the upload and the seal.
-async fn with_missed_seal(world: &World) -> (Cluster, BlockAddress) {
+/// A cluster with one stripe that is uploaded and not sealed.
+async fn with_upload(world: &World) -> (Cluster, StripeName) {
     let cluster = Cluster::start(world, Plan { servers: 30, slots: 80, ..Plan::default() });
     let (filler, nonce) = ([1; 32], [2; 16]);
     let name = Stripe::padded(&[], &filler).name();
-    let (stamp, address) = (cluster.pass.stamp(&name), BlockAddress { stripe: name, column: 0 });
+    let stamp = cluster.pass.stamp(&name);
     let store = Errand::Store { name, stamp, filler, nonce, used: "".into() };
     cluster.courier().answer(store).await.unwrap();
+    (cluster, name)
+}
+
+/// A new courier has no connection on which a call could arrive late.
+async fn seal(cluster: &Cluster, name: StripeName) {
+    let seal = Errand::seal(name, [2; 16], Turn::Even, &cluster.pass);
+    cluster.courier().answer(seal).await.unwrap();
+}
+
+/// A sealed stripe, and a block of it whose first middle was cut off between the upload and the seal.
+async fn with_missed_seal(world: &World) -> (Cluster, BlockAddress) {
+    let (cluster, name) = with_upload(world).await;
+    let address = BlockAddress { stripe: name, column: 0 };
     let staged = holders(&cluster, &address);
     let absent = staged.iter().find(|it| it.member.house == House::Middle).unwrap();
     absent.machine.isolate();
-    // A new courier has no connection on which a call could arrive late.
-    cluster.courier().answer(Errand::seal(name, nonce, Turn::Even, &cluster.pass)).await.unwrap();
+    seal(&cluster, name).await;
     absent.machine.heal();
     assert_eq!(holders(&cluster, &address).len(), 4);
     (cluster, address)
@@ -206,6 +218,37 @@ fn a_copy_that_missed_its_seal_is_repaired_from_when_it_is_the_last() {
             assert_eq!(cluster.census().under_replicated(), 0, "seed {seed}");
         });
     }
+}
+
+#[test]
+fn an_offer_shows_one_staged_block_and_only_if_no_guard_made_it() {
+    World::run(1, async |world| {
+        let (cluster, name) = with_upload(&world).await;
+        let held = |server: &SimServer| -> Vec<_> {
+            addresses(name)
+                .filter(|it| server.store().contains(it))
+                .map(|it| it.position())
+                .collect()
+        };
+        let holder = cluster.house(House::Middle).max_by_key(|it| held(it).len()).unwrap();
+        let (to, positions) = (&holder.member.contact, held(holder));
+        assert!(positions.len() >= 2);
+        let peers = |house| {
+            let server = cluster.house(house).next().unwrap();
+            Peers::new(server.machine.host(), server.id())
+        };
+        let shown_after_offer = async |house, position| {
+            let offer = Supply(vec![(position, Need::ThirdCopy)]);
+            peers(house).call(to, &offer, SECOND).await.unwrap();
+            let which = Which(positions.clone());
+            let (_, states) = peers(House::Guard).call(to, &which, SECOND).await.unwrap();
+            states.into_iter().filter(|it| *it == Possession::Holds).count()
+        };
+        assert_eq!(shown_after_offer(House::Guard, positions[0]).await, 0);
+        assert_eq!(shown_after_offer(House::Courier, positions[0]).await, 1);
+        seal(&cluster, name).await;
+        assert_eq!(shown_after_offer(House::Courier, positions[1]).await, 1);
+    });
 }
 
 /// Each house has room for 40 stripes, 4 of them seeds.
