@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Uses the local page in headless Chromium, on a throwaway network.
+"""Uses the local page in headless Chromium, on throwaway networks.
 
-page.py check        every feature and guard; three minutes, two of them a network outage
+page.py check        every feature and guard; four minutes, two of them a network outage
 page.py time         waits through the page, beside the same work by command
 page.py shoot FOLDER screenshots, of which docs/page.png is one
 """
@@ -304,6 +304,22 @@ def an_outage_shows_as_failed_and_can_be_resumed(desk: Desk) -> None:
     assert filecmp.cmp(original, desk.downloads / "video.bin", shallow=False)
 
 
+def a_publish_that_guards_saw_carries_a_warning(desk: Desk) -> None:
+    notice = f"{NEWEST} [role=alert]"
+    desk.review(desk.write("small.bin", os.urandom(1000)))
+    desk.confirm()
+    assert not desk.tab.value(f"{query(notice)}.checkVisibility()")
+    # The first fits three houses, but its third copies do not fit two.
+    for size, outcome in [(18, "shelf1"), (30, "network is full")]:
+        desk.review(desk.write(f"{size}.bin", os.urandom(size * MEGABYTE)))
+        desk.start("#confirm")
+        desk.tab.shows(NEWEST, outcome)
+        desk.tab.shows(notice, "guards took copies at once")
+    desk.tab.send("Page.reload")
+    desk.tab.shows(notice, "guards took copies at once")
+    assert not desk.browser.seen("Runtime.exceptionThrown")
+
+
 def stopping_locks_the_page_and_leaves_no_trace(desk: Desk) -> None:
     desk.tab.click("#stop")
     desk.tab.shows("#locked", "has stopped")
@@ -340,7 +356,16 @@ def check(net: Network, browser: Browser) -> None:
         an_outage_shows_as_failed_and_can_be_resumed,
         stopping_locks_the_page_and_leaves_no_trace,
     ):
-        print(f"ok {timed(case, desk):5.1f} s  {case.__name__}", flush=True)
+        run_case(case, desk)
+
+
+def check_when_full(net: Network, browser: Browser) -> None:
+    desk = Desk(net, browser, "newsroom")
+    run_case(a_publish_that_guards_saw_carries_a_warning, desk)
+
+
+def run_case(case: Callable[[Desk], None], desk: Desk) -> None:
+    print(f"ok {timed(case, desk):5.1f} s  {case.__name__}", flush=True)
 
 
 def timed(work: Callable[..., object], *arguments: object) -> float:
@@ -432,11 +457,19 @@ def shoot(net: Network, browser: Browser) -> None:
 
 
 def main() -> None:
-    tasks = {("check", 2): check, ("time", 2): time_paths, ("shoot", 3): shoot}
-    task = tasks.get(("".join(sys.argv[1:2]), len(sys.argv)))
-    if task is None:
+    tasks = {
+        ("check", 2): [(check, "48MiB"), (check_when_full, "16MiB")],
+        ("time", 2): [(time_paths, "128MiB")],
+        ("shoot", 3): [(shoot, "48MiB")],
+    }
+    chosen = tasks.get(("".join(sys.argv[1:2]), len(sys.argv)))
+    if chosen is None:
         raise SystemExit(__doc__)
-    capacity = "128MiB" if task is time_paths else "48MiB"
+    for task, capacity in chosen:
+        on_new_network(task, capacity)
+
+
+def on_new_network(task: Callable[[Network, Browser], None], capacity: str) -> None:
     with (
         network(12, "--capacity", capacity) as net,
         chromium(net.folder / "profile") as browser,
