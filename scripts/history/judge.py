@@ -30,7 +30,7 @@ SERVER_FILES = {
 }
 # A log with a line for each request would have thousands.
 LOG_LINES_MAX = 100
-WINDOWS_MIN = 10
+WINDOWS_MIN = STEPS_MIN = 10
 # One link might meet a transfer by chance.
 CALM_OPENINGS_MAX = 1
 DEVIATIONS_MAX = 4
@@ -248,6 +248,7 @@ def steady(run: Timeline) -> Verdict:
     for transfer in run.events["fetch"] + run.events["publish"]:
         transfers[transfer["client"]].append(transfer)
     gaps = []
+    all_steps: dict[str, list[int]] = defaultdict(list)
     for client, series in samples.items():
         watched = list(windows(series, transfers[client]))
         # Guards' faults change the count of links too, but not whenever a transfer starts or ends.
@@ -258,13 +259,15 @@ def steady(run: Timeline) -> Verdict:
         ]
         if not steps:
             continue
+        all_steps[f"the {series[0]['lane']} lane"] += steps
+        # One fault can meet most of a few steps by chance.
+        if len(steps) >= STEPS_MIN or all(run.is_calm(it["start"]) for it in series):
+            all_steps[client] = steps
         usual = mode(it.links for it in watched)
         sides = [
             [it for it in watched if (it.links, it.is_busy) == (usual, is_busy)]
             for is_busy in [True, False]
         ]
-        if abs(median(steps)) >= 1:
-            verdict.require(False, f"{client} has links that follow demand")
         if min(map(len, sides)) < WINDOWS_MIN:
             continue
         for way, name in enumerate(["sends", "receives"]):
@@ -272,6 +275,9 @@ def steady(run: Timeline) -> Verdict:
             gaps.append(abs(one - other) / max(one, other))
             breach = f"{client} {name} {one:.0f} B/s busy and {other:.0f} idle"
             verdict.require(gaps[-1] <= RATE_TOLERANCE, breach)
+    for name, steps in all_steps.items():
+        if abs(median(steps)) >= 1:
+            verdict.require(False, f"{name} has links that follow demand")
     if gaps:
         verdict.figures += [
             f"{len(gaps) // 2} clients",

@@ -29,12 +29,16 @@ def fetch(start: float, end: float, **fields: Any) -> Event:
     return event("fetch", start, end, **sound | fields)
 
 
+def look(client: str, at: int, counts: dict[str, list[int]]) -> Event:
+    return event("links", at, at, client=client, lane="reader", links=counts)
+
+
 def links(rates: Callable[[int], tuple[int, int]]) -> Record:
     """Idle for 20 s, and then fetching."""
     record, sent, received = {}, 0, 0
     for at in range(41):
         counts = {LINK: [sent, received]}
-        record[f"links {at}"] = event("links", at, at, client="c", links=counts)
+        record[f"links {at}"] = look("c", at, counts)
         sent, received = sent + rates(at)[0], received + rates(at)[1]
     return record
 
@@ -130,8 +134,7 @@ def extra_link(is_open: Callable[[int], bool], *, faults: bool = False) -> Recor
             counts = {LINK: [at * 3000, at * 35000]}
             if at >= 500 + turn and is_open((at - turn) % 20):
                 counts["192.0.2.1:50001 198.51.100.2:7400"] = [at * 3000, at * 35000]
-            look = event("links", at, at, client=client, links=counts)
-            record[f"links {client} {at}"] = look
+            record[f"links {client} {at}"] = look(client, at, counts)
     if faults:
         record["raid"] = event("fault", 550, 550, servers=[])
     return record
