@@ -1,12 +1,12 @@
 //! The calling end of one connection, and what it shows of the peer's health.
 
-use std::{collections::BTreeMap, io, time::Duration};
+use std::{collections::BTreeMap, io, ops::Range, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::{
     io::AsyncRead,
-    sync::{Notify, Semaphore, oneshot},
-    time::{Instant, sleep, timeout, timeout_at},
+    sync::{Notify, Semaphore, SetOnce, oneshot},
+    time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 
 use super::{
@@ -22,6 +22,8 @@ use crate::{
 const DIAL_MAX: Duration = Duration::from_secs(5);
 /// A peer that is quiet for this long gets a ping, which tells a slow call from a frozen server.
 const PING_AFTER: Duration = Duration::from_millis(300);
+/// How long one [`Connection::keep_open`] counts.
+const KEPT_FOR: Duration = Duration::from_secs(10);
 /// Room for a block in every call.
 const UNSENT_BYTES_MAX: usize = CALLS_PER_CONNECTION_MAX * (48 << 10);
 
@@ -34,11 +36,15 @@ pub struct Connection {
     outbox: Outbox<()>,
     owed: Notify,
     turns: Semaphore,
+    /// How long dialling took, once it has ended either way.
+    dial_time: SetOnce<Duration>,
 }
 
 struct State {
     health: Health,
     used_at: Instant,
+    /// The latest spell in which it was kept open on purpose.
+    kept: Range<Instant>,
     /// The ping on this connection that nothing has followed yet.
     pinged_at: Option<Instant>,
     last_number: u32,
@@ -65,6 +71,7 @@ impl Connection {
         let state = State {
             health: Health { proven: false, ended_at: None, ..earlier },
             used_at: Instant::now(),
+            kept: Instant::now()..Instant::now(),
             pinged_at: None,
             last_number: 0,
             unanswered: BTreeMap::new(),
@@ -75,6 +82,7 @@ impl Connection {
             outbox: Outbox::new(),
             owed: Notify::new(),
             turns: Semaphore::new(CALLS_PER_CONNECTION_MAX),
+            dial_time: SetOnce::new(),
         }
     }
 
@@ -114,11 +122,28 @@ impl Connection {
 
     /// Counts as a use, and pings often enough that neither end finds the connection idle.
     pub fn keep_open(&self) {
+        let since = self.kept_since().unwrap_or_else(Instant::now);
         let mut state = self.state.lock();
+        state.kept = since..Instant::now() + KEPT_FOR;
         if !state.health.proven || state.used_at.elapsed() >= IDLE_MAX * 3 / 4 {
             state.used_at = Instant::now();
             drop(state);
             self.ping();
+        }
+    }
+
+    pub fn kept_since(&self) -> Option<Instant> {
+        let kept = &self.state.lock().kept;
+        kept.contains(&Instant::now()).then_some(kept.start)
+    }
+
+    /// Ends when the dialling would have, had no earlier call needed this connection.
+    pub async fn mimic_dial(&self) {
+        let start = self.kept_since().unwrap_or_else(Instant::now);
+        let end = start + *self.dial_time.wait().await;
+        // Even a timer that is due can take a millisecond.
+        if end > Instant::now() {
+            sleep_until(end).await;
         }
     }
 
@@ -156,7 +181,10 @@ impl Connection {
     }
 
     async fn carry(&self, host: &Host) -> io::Result<()> {
-        let stream = timeout(DIAL_MAX, host.dial(&self.contact, Purpose::Calls)).await??;
+        let started = Instant::now();
+        let dialled = timeout(DIAL_MAX, host.dial(&self.contact, Purpose::Calls)).await;
+        let _ = self.dial_time.set(started.elapsed());
+        let stream = dialled??;
         let stopwatch = &Stopwatch::default();
         let (replies, requests) = tokio::io::split(Timed { stream, stopwatch });
         // Replies come first: after a pause of our own, they clear the peer before it is judged.

@@ -104,6 +104,20 @@ impl Peers {
         self.connection(to).iter().for_each(|connection| connection.keep_open());
     }
 
+    /// Takes the time of the handshake that an earlier call has spared the next one. A connection
+    /// that is kept open would be there anyway, and a missing one needs a real handshake.
+    pub async fn mimic_dial(&self, id: &ServerId) {
+        if let Some(connection) = self.open(id) {
+            connection.mimic_dial().await;
+        }
+    }
+
+    /// Whether a call would go out at once, even after [`Self::mimic_dial`].
+    pub fn is_warm(&self, id: &ServerId) -> bool {
+        let is_warm = |it: Arc<Connection>| it.health().proven && it.kept_since().is_some();
+        *id == self.shared.me || self.open(id).is_some_and(is_warm)
+    }
+
     /// Whether the peer has lately been silent or unreachable.
     ///
     /// Asking also probes it now and then, so a peer that everyone avoids can still clear its name.
@@ -129,8 +143,7 @@ impl Peers {
 
     /// Whether a call would go out at once, with no handshake first.
     pub fn is_connected(&self, id: &ServerId) -> bool {
-        let health = self.pool().lock().get(id).map(|(connection, _)| connection.health());
-        *id == self.shared.me || health.is_some_and(|it| it.proven && it.ended_at.is_none())
+        *id == self.shared.me || self.open(id).is_some_and(|it| it.health().proven)
     }
 
     /// Outgoing connections in both pools, counting those that are being dialled.
@@ -172,6 +185,12 @@ impl Peers {
             self.connection(&contact).iter().for_each(|it| it.ping());
         }
         health
+    }
+
+    /// The connection to a peer, even if it is still being dialled.
+    fn open(&self, id: &ServerId) -> Option<Arc<Connection>> {
+        let found = self.pool().lock().get(id).map(|(connection, _)| connection.clone());
+        found.filter(|it| it.health().ended_at.is_none())
     }
 
     fn pool(&self) -> &Mutex<Connections> {

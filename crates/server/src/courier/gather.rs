@@ -215,6 +215,11 @@ impl Gatherer {
     /// meets the same faults, and its time does not show what others have read (R10).
     pub(super) async fn get(&self, holder: &Contact, address: BlockAddress) -> Loaded {
         self.lore.metrics.gets.inc();
+        if self.cache.is_some() {
+            // One slow handshake must not spoil a connection for life. A search moves on by then.
+            let longest = self.lore.reads.patience(false);
+            let _ = timeout(longest, self.peers.mimic_dial(&holder.id)).await;
+        }
         let (started, was_connected) = (Instant::now(), self.peers.is_connected(&holder.id));
         let load = || {
             self.lore.metrics.loads.inc();
@@ -237,6 +242,15 @@ impl Gatherer {
             self.lore.reads.record(started.elapsed(), was_connected);
         }
         Ok(block)
+    }
+
+    /// Whether [`Self::get`] would ask at once. A client gains nothing from a connection that
+    /// another's read has opened.
+    pub(super) fn is_ready(&self, holder: &ServerId) -> bool {
+        match self.cache {
+            Some(_) => self.peers.is_warm(holder),
+            None => self.peers.is_connected(holder),
+        }
     }
 
     async fn load(&self, holder: &Contact, address: BlockAddress) -> Loaded {

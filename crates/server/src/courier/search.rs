@@ -175,8 +175,8 @@ impl<'a> Search<'a> {
     }
 
     fn patience(&self, holders: &[Holder]) -> Duration {
-        let Gatherer { peers, lore, .. } = self.gatherer;
-        lore.reads.patience(holders.iter().all(|it| peers.is_connected(&it.contact.id)))
+        let are_ready = holders.iter().all(|it| self.gatherer.is_ready(&it.contact.id));
+        self.gatherer.lore.reads.patience(are_ready)
     }
 
     fn is_deaf(&self, holder: &Holder) -> bool {

@@ -16,7 +16,7 @@ use shelf_server::{
     holder::{Touch, calls::Get},
 };
 use shelf_sim::{Cluster, Plan, World};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::fleet::{Conduct, Fleet, MS, addresses};
 
@@ -79,6 +79,24 @@ fn a_tenth_just_frozen_costs_a_short_hedge_and_few_calls() {
             assert_eq!(fleet.guard_gets(), 0);
         });
     }
+}
+
+/// Most of this fleet's holders are not kept connected, so reads from them mimic a handshake.
+#[test]
+fn a_handshake_that_took_seconds_does_not_slow_later_reads_as_much() {
+    World::run(18, async |world| {
+        let fleet = Fleet::new(&world, 300, 20 * MS);
+        let stripe = &fleet.stage().await.unwrap();
+        sleep(Duration::from_secs(90)).await;
+        let read_all = || join_all(addresses(stripe).map(|it| fleet.read(stripe, it.column)));
+        let own = &fleet.seats.last().unwrap().machine;
+        own.isolate();
+        let _ = timeout(Duration::from_secs(2), read_all()).await;
+        own.heal();
+        sleep(Duration::from_secs(5)).await;
+        let slowest = read_all().await.into_iter().map(Result::unwrap).max().unwrap();
+        assert!((3 * REPLY_STEP..=600 * MS).contains(&slowest), "{slowest:?}");
+    });
 }
 
 #[test]
@@ -214,7 +232,8 @@ fn a_cached_block_takes_as_long_as_its_holder_would_to_send_it() {
     World::run(16, async |world| {
         let fleet = Fleet::new(&world, 30, 30 * MS);
         let _narrow = world.tap(|it| it.drip = 20 * MS * u32::from(it.bytes.len() > BLOCK_BYTES));
-        let stripe = &fleet.publish(1).await[0];
+        // Placing would load blocks too, and two that share a packet take half the time each.
+        let stripe = &fleet.stage().await.unwrap();
         let own = fleet.seats.last().unwrap().member;
         let address =
             addresses(stripe).find(|it| fleet.holder(*it, House::Courier, 0).member != own);

@@ -29,8 +29,6 @@ use crate::{
 };
 
 const COURIER: usize = 2;
-/// What a few idle readers keep through a courier.
-const CIRCUITS: i64 = 8;
 const POLLS: usize = 4;
 const JITTER: Duration = Duration::from_millis(15);
 const SCORES: [&str; 8] =
@@ -40,6 +38,8 @@ const SCORES: [&str; 8] =
 struct Setting {
     name: &'static str,
     servers: usize,
+    /// Each keeps a few of the courier's connections open.
+    circuits: i64,
     columns: usize,
     loss: f64,
     /// Each connection's bytes a second. Without it, a block travels as fast as a ping.
@@ -65,6 +65,7 @@ fn settings() -> Vec<Setting> {
     let later = Setting {
         name: "1 to 25 s later",
         servers: 12,
+        circuits: 8,
         columns: DATA_COLUMNS,
         loss: 0.0,
         rate: None,
@@ -76,13 +77,25 @@ fn settings() -> Vec<Setting> {
     let soon = Setting { name: "0 to 1 s later", gap: Duration::ZERO..SECOND, ..later.clone() };
     let meddles = |name, meddling| Setting { name, meddling, ..soon.clone() };
     let wide = Setting { servers: 30, ..soon.clone() };
+    let idle = Setting { name: "idle courier", busy: false, columns: 2, ..wide.clone() };
+    let lone = Setting { name: "one circuit", servers: 300, circuits: 1, ..idle.clone() };
+    let (at_once, freeze) = (Duration::ZERO..100 * MS, Meddling::Freezes(&[House::Middle]));
     vec![
         Setting { name: "1% loss", loss: 0.01, ..later.clone() },
-        meddles("freezes a holder", Meddling::Freezes(&[House::Middle])),
+        meddles("freezes a holder", freeze),
         meddles("freezes two", Meddling::Freezes(&[House::Middle, House::Courier])),
+        lone.clone(),
+        Setting { name: "one circuit, later", gap: later.gap.clone(), loss: 0.01, ..lone.clone() },
+        Setting {
+            name: "one circuit, at once",
+            overlaps: true,
+            gap: at_once.clone(),
+            ..lone.clone()
+        },
+        Setting { name: "one circuit, frozen", meddling: freeze, columns: DATA_COLUMNS, ..lone },
         meddles("slows a disk", Meddling::SlowsDisk),
-        Setting { name: "at once", overlaps: true, gap: Duration::ZERO..100 * MS, ..soon.clone() },
-        Setting { name: "idle courier", busy: false, columns: 2, ..wide.clone() },
+        Setting { name: "at once", overlaps: true, gap: at_once, ..soon.clone() },
+        idle,
         Setting { name: "100 Mbit/s", rate: Some(12.5e6), ..wide.clone() },
         Setting { name: "20 Mbit/s", rate: Some(2.5e6), ..wide.clone() },
         Setting { name: "20 Mbit/s, lossy", rate: Some(2.5e6), loss: 0.001, ..wide },
@@ -101,11 +114,11 @@ struct Target {
 
 impl Target {
     /// A courier that remembers nothing of earlier trials.
-    fn start(server: &SimServer, columns: usize, plain_cache: bool) -> Self {
-        let mut target = None;
+    fn start(server: &SimServer, setting: &Setting, plain_cache: bool) -> Self {
+        let (columns, mut target) = (setting.columns, None);
         server.restart_as(server.disk.clone(), |host, config| {
             let node = Node::new(host, config.identity, config.directory, config.limits);
-            node.circuits.set(CIRCUITS);
+            node.circuits.set(setting.circuits);
             let (mut router, registry) = (Router::new(), &mut Registry::default());
             Holder::new(node.clone(), config.store, registry).routes(&mut router);
             let router = Arc::new(router);
@@ -173,7 +186,8 @@ fn trials(setting: &Setting, seed: u64, count: usize, plain_cache: bool) -> Vec<
         world.set_conditions(Conditions { jitter, loss: setting.loss, ..far });
         let _tap = setting.rate.map(|rate| narrow(&world, rate));
         let servers = setting.servers;
-        let plan = Plan { servers, slots: 100, seed_stripes: 9, stewards: 1, ..Plan::default() };
+        let slots = 10 + 1080 / servers;
+        let plan = Plan { servers, slots, seed_stripes: 9, stewards: 1, ..Plan::default() };
         let cluster = Cluster::start(&world, plan);
         // It would drop the courier, which does not listen.
         cluster.stewards[0].machine.kill();
@@ -181,7 +195,7 @@ fn trials(setting: &Setting, seed: u64, count: usize, plain_cache: bool) -> Vec<
         let (own, mut rng) = (&cluster.servers[COURIER], world.rng());
         let mut samples = Vec::new();
         for _ in 0..count {
-            let target = Target::start(own, setting.columns, plain_cache);
+            let target = Target::start(own, setting, plain_cache);
             sleep(3 * SECOND).await;
             if setting.busy {
                 target.read(warmers).await;
@@ -239,7 +253,7 @@ fn report(setting: &Setting, aucs: &[Auc]) {
 
 #[test]
 fn reply_times_do_not_show_what_was_just_read() {
-    for setting in &settings()[..3] {
+    for setting in &settings()[..4] {
         let aucs = measure(setting, 1..3, 20, false);
         report(setting, &aucs);
         assert!(aucs.iter().all(Auc::is_chance));
@@ -268,6 +282,8 @@ fn reply_times_over_many_trials() {
             let limit = match (stalls, score) {
                 (true, "trained") => 0.15,
                 (true, "slowest") => 0.1,
+                // Nothing mimics the packet that may hold up a new connection's first call.
+                _ if setting.name == "one circuit, frozen" => 0.075,
                 _ => 0.05,
             };
             leaks.extend(((auc.value - 0.5).abs() > limit).then_some((setting.name, score)));
