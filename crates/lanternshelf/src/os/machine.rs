@@ -74,6 +74,7 @@ where
         .max_blocking_threads(BLOCKING_THREADS_MAX)
         .thread_keep_alive(BLOCKING_THREAD_IDLE)
         .thread_name("work")
+        .on_thread_unpark(rank::begin_turn)
         .enable_all()
         .build()
         .context("cannot start threads")?;

@@ -2,6 +2,7 @@
 
 use std::{
     collections::VecDeque,
+    future::poll_fn,
     io,
     net::{IpAddr, SocketAddr},
     sync::Arc,
@@ -24,7 +25,7 @@ use tokio::{
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::{
-    Machine, Reach, Traffic,
+    Machine, Reach, Traffic, rank,
     socket::{Secured, Socket},
     tls,
 };
@@ -100,8 +101,14 @@ impl Machine {
 }
 
 impl Platform for RealPlatform {
-    fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>) {
-        self.machine.runtime(pool).spawn(task);
+    fn spawn(&self, pool: Pool, mut task: BoxFuture<'static, ()>) {
+        self.machine.runtime(pool).spawn(poll_fn(move |cx| {
+            let step = task.poll_unpin(cx);
+            if pool == Pool::Work {
+                rank::give_way();
+            }
+            step
+        }));
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
@@ -109,6 +116,7 @@ impl Platform for RealPlatform {
         self.machine.runtime(Pool::Work).spawn_blocking(move || {
             job();
             drop(running);
+            rank::give_way();
         });
     }
 
