@@ -11,7 +11,7 @@ use shelf_net::{
     handover::{Grid, Turn},
     receipt::{Nonce, Stage, StripeReceipts},
 };
-use tokio::time::timeout;
+use tokio::{sync::Mutex, task::yield_now, time::timeout};
 
 use super::PublishError;
 use crate::{
@@ -37,7 +37,8 @@ impl Upload {
     pub(super) async fn stage(&self, session: &Session) -> Result<(), PublishError> {
         let Self { name, stamp, filler, .. } = *self;
         let store = |nonce| Errand::Store { name, stamp, filler, nonce, used: self.used.clone() };
-        Ok(collect(session, session.tries_to_write(), name, Stage::Staged, store).await?)
+        Ok(collect(session, session.tries_to_write(), &Mutex::new(()), name, Stage::Staged, store)
+            .await?)
     }
 }
 
@@ -55,7 +56,7 @@ pub(super) async fn stage_noise(
 /// Saves a stripe in all three houses at once, which shows the guards when.
 pub(super) async fn place(session: &Session, name: StripeName) -> Result<(), Trouble> {
     let place = |nonce| Errand::Place { name, nonce };
-    collect(session, session.tries_to_write(), name, Stage::Sealed, place).await
+    collect(session, session.tries_to_write(), &Mutex::new(()), name, Stage::Sealed, place).await
 }
 
 /// The order is random, so that it says nothing about stacks or about which stripes are new.
@@ -68,10 +69,11 @@ pub(super) async fn seal_all(
     names.sort_unstable();
     names.dedup();
     names.shuffle(&mut session.host().rng());
-    let turn = next_turn(session);
+    let (turn, checking) = (next_turn(session), Mutex::new(()));
     let seal = async |name| {
         let seal = |nonce| Errand::seal(name, nonce, turn, pass);
-        match collect(session, session.tries_to_seal(), name, Stage::Sealed, seal).await {
+        match collect(session, session.tries_to_seal(), &checking, name, Stage::Sealed, seal).await
+        {
             // Only the guards have room for a third copy, or a third operator.
             Err(Trouble::Refused(Refusal::Full | Refusal::Lent)) => {
                 progress.note_shown_to_guards();
@@ -119,6 +121,7 @@ fn next_turn(session: &Session) -> Turn {
 async fn collect(
     session: &Session,
     mut tries: Tries<'_>,
+    checking: &Mutex<()>,
     name: StripeName,
     stage: Stage,
     errand: impl Fn(Nonce) -> Errand,
@@ -130,11 +133,18 @@ async fn collect(
             continue;
         };
         let roster = session.carrier.directory().current();
-        let check = move || receipts.check(&name, &nonce, &roster, stage);
-        if session.host().blocking(check).await.is_ok() {
+        if in_turn(checking, || receipts.check(&name, &nonce, &roster, stage)).await.is_ok() {
             session.succeeded();
             return Ok(());
         }
         tries.failed(Trouble::Wrong, couriers).await?;
     }
+}
+
+/// Runs a millisecond of work on this thread, as a step of its own. Receipts come by the hundred,
+/// and with several threads checking them the beat of the link would wait for a processor (R7).
+async fn in_turn<T>(queue: &Mutex<()>, work: impl FnOnce() -> T) -> T {
+    let _turn = queue.lock().await;
+    yield_now().await;
+    work()
 }
