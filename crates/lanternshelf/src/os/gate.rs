@@ -81,7 +81,8 @@ impl Gate {
         batch.due_bytes -= written;
         if batch.due_bytes == 0 {
             // Counted from now, or a late piece would be given away by the next one's haste.
-            batch.moment = batch.deadline.min(now + self.gaps.draw(now, batch.gap_max));
+            let gap = self.gaps.draw_with_stalls(now, batch.gap_max);
+            batch.moment = batch.deadline.min(now + gap);
             batch.due_bytes = batch.piece_bytes;
             batch.later_pieces -= 1;
         }

@@ -11,17 +11,25 @@ use tokio::time::Instant;
 const LASTS: Range<Duration> = Duration::from_millis(500)..Duration::from_millis(3500);
 /// As a share of the whole span.
 const WIDTH: Range<f64> = 0.4..0.8;
+const STALL_CHANCE: Range<f64> = 0.0..0.1;
 
 pub(super) struct Wander {
     rng: StdRng,
     start: f64,
     width: f64,
+    stall_chance: f64,
     until: Option<Instant>,
 }
 
 impl Wander {
     pub(super) fn new(seed: [u8; 32]) -> Self {
-        Self { rng: StdRng::from_seed(seed), start: 0.0, width: 0.0, until: None }
+        Self {
+            rng: StdRng::from_seed(seed),
+            start: 0.0,
+            width: 0.0,
+            stall_chance: 0.0,
+            until: None,
+        }
     }
 
     /// A delay of less than `span`.
@@ -30,10 +38,19 @@ impl Wander {
             self.until = Some(now + self.rng.random_range(LASTS));
             self.width = self.rng.random_range(WIDTH);
             self.start = self.rng.random_range(0.0..1.0 - self.width);
+            self.stall_chance = self.rng.random_range(STALL_CHANCE);
         }
         // A sum of draws has no sharp edge, past which a late packet would stand out.
         let bell = (self.rng.random::<f64>() + self.rng.random::<f64>()) / 2.0;
         span.mul_f64(self.start + self.width * bell)
+    }
+
+    /// As [`Self::draw`], but now and then longer by up to another `span`. Otherwise the longest
+    /// of many delays is so regular that one wait for a processor stands out.
+    pub(super) fn draw_with_stalls(&mut self, now: Instant, span: Duration) -> Duration {
+        let delay = self.draw(now, span);
+        let stalls = self.rng.random_bool(self.stall_chance);
+        delay + if stalls { span.mul_f64(self.rng.random()) } else { Duration::ZERO }
     }
 }
 
@@ -49,5 +66,16 @@ mod tests {
         let means = delays.chunks(1000).map(|second| second.iter().sum::<Duration>() / 1000);
         // Plain jitter would keep these within 0.4 ms of each other.
         assert!(means.clone().max().unwrap() - means.min().unwrap() > ms(3));
+    }
+
+    #[test]
+    fn stalls_are_rare_and_scatter_the_longest_delay_of_each_second() {
+        let (mut wander, start, ms) = (Wander::new([1; 32]), Instant::now(), Duration::from_millis);
+        let draw = |at| wander.draw_with_stalls(start + ms(10) * at, ms(10));
+        let delays: Vec<_> = (0..10_000).map(draw).collect();
+        assert!(delays.iter().filter(|delay| **delay > ms(10)).count() < delays.len() / 20);
+        let longest = delays.chunks(100).map(|second| *second.iter().max().unwrap());
+        assert!(longest.clone().min().unwrap() < ms(8));
+        assert!((ms(15)..ms(20)).contains(&longest.max().unwrap()));
     }
 }
