@@ -26,7 +26,7 @@ The last design was scored once, on new runs, with features that a reviewer had 
 | 4 cores, 15 runs of `8220ccf` | 0.54, 0.52, **0.58** | **0.56** (0.63) |
 
 So on held links the causes that lay in microseconds no longer show, and on crowded cores one that lies in milliseconds has taken their place. `desk` is not held between relays: on 4 cores its
-calm runs scored **0.58** (0.55 to 0.62) from guard to middle, most of all by the delay of acknowledgements, against 0.51 for `8220ccf`. That was not followed up. There is no 8-core sample of the old design with these features.
+calm runs scored **0.58** (0.55 to 0.62) from guard to middle, most of all by the delay of acknowledgements, against 0.51 for `8220ccf`. In 12 later calm runs each, `fc8305e` scored 0.51 there and `17a9901` 0.53. There is no 8-core sample of the old design with these features.
 
 ## The causes
 
@@ -47,8 +47,55 @@ calm runs scored **0.58** (0.55 to 0.62) from guard to middle, most of all by th
 | As built, with `sched_autogroup_enabled=0` | 0 or 1 |
 
 Linux schedules each session as a group, so the beat waits while its process pays back what its work took from the other three. Priorities inside the process cannot help. Real time
-needs a privilege, and lets a flood of links starve everything else. Turning groups off in the test would only hide it, since systemd makes such groups too. Spreading the seals
-over time should cure it, at the cost of a slower publish; it was not built.
+needs a privilege, and lets a flood of links starve everything else. Turning groups off in the test would only hide it, since systemd makes such groups too. I expected that only spreading the seals
+over time would cure it.
+
+## Work that ends its own turns
+
+A 48 MiB publish seals about 200 stripes in a second or two. Each costs the couriers' core 4 ms and the client 1 ms. I logged how late the beat's alarms rang, by phase, which ranks designs in
+a minute. A toy with four sessions on one core then showed the cause. Linux lets a thread run until its 4 ms tick, however short a turn it asked for, so debts
+come in steps of 4 ms. The toy's sleeper woke 20 ms late (p99), 15 ms with 200 µs turns, and 0.6 ms when the workers yielded every 100 µs.
+
+| During seals, wake-ups over 1 ms late (idle: under 0.7%) | Courier | Client | Client beside a busy loop |
+|---|---|---|---|
+| `fc8305e` | 35 to 39% | 3 to 4%, p99 6 to 10 ms | 9 to 11%, p99 18 to 28 ms |
+| Shorter turns alone* | 20% | 3% | |
+| Seals paced at 100 a second, receipts checked one at a time* | 18% | 0.7% | |
+| Short turns, and a call that makes Linux look at the clock, not a yield* | 17% | 1.7% | |
+| Short turns and yields* | 1.3% | 5% | |
+| The same, receipts checked one at a time | 2 to 4% | 0.7 to 1.3% | 9 to 12% |
+| **The same, checked on the publish's own thread** | 2 to 3% | 0.2% | 10%, p99 4 ms |
+| Checked on another thread, with a yield every three columns (not landed) | 2% | 0% | 2 to 3% |
+
+Starred rows are single runs on a shared machine. Pacing does little, because a tick's seals still reach the courier together, and by calculation it would add 50 s to a gigabyte.
+Yields inside socket calls, or after each of a courier's calls, added little to those after each task step and blocking job.
+
+My reading of the seventh row: Linux interrupts work only if the waking thread is the best of all that wait, and a second waiting work thread can be better. The last row needs a way to yield from inside
+`StripeReceipts::check`, and is the next thing to do for a client on a crowded core.
+
+**A yield forfeits the rest of the turn.** Beside a busy loop in the same group, the toy's worker got 4% of the core with turns of the usual length, 40% with 150 µs, and 50% without yields. In a group of its own it
+kept 50%. So work gives way only if the kernel confirms the short turn.
+
+**The longest gap was too regular.** Of 250 gaps between pieces in a window, the longest stayed under about 3.5 ms, so one wait behind a busy loop stood out (z = 6.7 in 7 runs). Now up to a
+tenth of the gaps are stretched, by up to their whole span (z = 2.9). In those 14 runs a side the classifier showed no gain from it (0.52 without, 0.55 with, ± 0.03), so I kept it on the z-score alone.
+
+The design was then scored once, on new runs. Each of 48 machines with 4 cores recorded both commits for 390 s, half of them in each order. `17a9901` also has a few unrelated changes.
+
+| `newsroom` | `fc8305e` | `17a9901` |
+|---|---|---|
+| Middle to courier | **0.568** (0.556 to 0.583) | 0.509 (0.494 to 0.522) |
+| Publishing alone, and runs told | **0.625**, 47 of 48 | 0.509, 26 of 48 |
+| Fetching alone | **0.570**, 41 of 48 | 0.509, 27 of 48 |
+| Client link | 0.530 (0.515 to 0.545) | 0.510 (0.497 to 0.523) |
+| Publishing alone | 0.544, 38 of 48 | 0.497, 23 of 48 |
+| Fetching alone | 0.509, 25 of 48 | 0.528, 34 of 48 |
+| Beside a busy loop | 0.508, 8 of 12 | 0.538, 11 of 12 |
+| `desk`: guard to middle, middle to courier | 0.517, 0.514 | 0.525, 0.527 |
+
+The last three rows got worse, though their intervals overlap. The old build leaked in fetching too, which pacing seals would have left.
+
+On six 8-core machines with 30 servers each, a 200 MB publish took 30.4 s against 29.8, and 10 KB 0.62 s against 0.60. Fetching the 200 MB on `archive` took 2.70 s with both, though an earlier
+two pairs of 100 MB gave 1.72 to 1.73 s against 1.61 to 1.67. With 2,000 readers, two pairs cost 0.71 to 0.72 ms a reader-second against 0.73 to 0.77.
 
 ## Wrong guesses
 
