@@ -65,11 +65,32 @@ that, the third scored 0.57 at 100 Mbit/s.
 A block stays for 60 s from its last use. The exponential lifetime is gone: a spy's poll now renews the entry, and so erases the date that
 it was looking for.
 
+## The other connections
+
+A courier with fewer circuits than a quarter of the holders left most connections to be opened by reads. I had listed that as a remainder, at the 0.90 of
+an idle courier among 30 servers. But it is how a young network runs, and among 300 servers it was worse.
+
+| Trained AUC, one circuit among 300 servers | 6 blocks, within 1 s | Within 25 s, 1% loss | At once | 48 blocks, a holder frozen |
+|---|---|---|---|---|
+| 64 holders kept connected, and nothing else | 0.97 | 0.96 | 0.94 | 1.00 |
+| **A read also waits as long as its connection took to open (b7fec49)** | 0.52 | 0.51 | 0.49 | 0.55 |
+
+Replaying an old time failed for blocks, and works here, because the first reader and every later one get the same draw. The 0.55 comes from the packet that
+goes ahead of a connection's first call, and sometimes holds it up: with that packet's jitter taken out of the simulator it is 0.51. TLS sends such a packet
+whatever we do, so I left it.
+
+It costs two round trips, on sparse networks only. With 60 readers among 300 servers, 80 ms and 0.5% loss (`raid_wait`, 12 seeds), the added wait near a raid went from
+0.87 to 0.99 s at the median and from 2.31 to 2.48 s at p99. Closing each connection after its read would cost as much, and a real handshake too.
+
+- My first version replayed any handshake in full. One that had taken seconds, during a cut, would then have failed every read until the connection closed.
+  The wait now ends when the search would ask someone else.
+- It also slowed three of the courier's tests, whose couriers have no circuits. Rather than change them I kept 64 holders connected at the least, which spares every
+  fleet of under 100 servers the wait.
+
 ## What remains
 
 - **Lossy, narrow links**, at 0.62. My guess is that a few samples for each holder make stalls come in clumps. Drawing on other
   holders' samples should help here, where all links are alike, and harm where they are not, so I left it.
-- **A courier with fewer circuits than a quarter of the holders** leaves some connections to be opened by reads. For 3,000 servers that is 500 circuits.
 - **A holder's page cache.** A second read of a block spares it a seek, whatever the courier does. That is nothing on an SSD beside
   the 20 ms step, and may show on a spinning disk. The simulator has no page cache: its slow disk stands for one whose queue is full.
 - **A holder that is already frozen** is found out by the first read that meets it, and skipped by the next. That shows that some block of that holder was wanted.
