@@ -56,3 +56,25 @@ The later commit pays for safety with a circuit that moves every half minute ([s
 batches held a few ms ([link-timing.md](link-timing.md)). These runs do not show how much of the losses those cause.
 Nor do they show how much of the gains is the product's: each commit ran its own benchmark, and the later one
 gives its readers no pass.
+
+## Version 0.2 against 0.1
+
+Three alternating runs of each, twice, on an otherwise idle 32-core AMD EPYC virtual machine. The setups are those of [performance.md](../docs/performance.md). No fetch failed.
+
+| | `8220ccf` | `b7fec49` | `8220ccf` | `008cdaf`, where work gives way |
+|---|---|---|---|---|
+| A: added wait p99, s | 1.04, 0.97, 1.01 | 0.95, 0.93, 0.89 | 0.95, 0.99, 0.96 | 0.85, 0.83, 0.88 |
+| A: p50, s | 0.26 to 0.27 | 0.23 to 0.24 | 0.26 to 0.27 | 0.23 to 0.24 |
+| A: worst, s | 1.9, 2.7, 2.3 | 1.1, 3.0, 2.4 | 3.5, 3.8, 2.9 | 1.9, 1.2, 1.1 |
+| A: CPU, ms | 5.0 to 5.4 | 4.2 to 4.9 | 4.5 to 4.7 | 3.9 to 4.8 |
+| A: sent, KB | 134 to 139 | 126 to 128 | 130 to 133 | 123 to 126 |
+| K: CPU, ms | 0.96 to 1.08 | 0.94 to 0.99 | 0.92 to 0.97 | **0.98 to 1.08** |
+| K: sent, KB | 113.4 to 113.5 | **115.5 to 115.6** | 113.4 to 113.5 | **115.8 to 116.1** |
+| L: added wait p50, s | 0.48 to 0.49 | **0.63 to 0.65** | 0.47 to 0.49 | **0.63 to 0.67** |
+| L: CPU, cores | 1.4 to 1.7 | **2.2 to 2.5** | 1.5 to 1.6 | **2.2 to 2.5** |
+| 8 `desk` clients: added wait p50, s | 0.17 to 0.18 | **0.18 to 0.20** | | |
+| Their CPU, ms | 77 to 90 | **96 to 99** | | |
+| 1 MB publishes beside them, p50, s | 5.05 to 5.10 | 4.85 to 5.34 | | |
+
+Bold figures are losses. Readers gain, from [the work on the tail](tail.md). The fast lanes pay, probably for sending each batch in timed pieces; that was not profiled.
+An earlier set, of `4018970`, had one worse p99: 1.10, 0.83 and 0.90 s against 1.03, 1.01 and 0.97. In setup B, one run each gave 2.67 s for `8220ccf` and 2.12 s for that commit.
