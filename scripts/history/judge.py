@@ -31,6 +31,7 @@ SERVER_FILES = {
 # A log with a line for each request would have thousands.
 LOG_LINES_MAX = 100
 WINDOWS_MIN = STEPS_MIN = 10
+AGREEING_MIN, AGREEING_SHARE = 3, 2 / 3
 # One link might meet a transfer by chance.
 CALM_OPENINGS_MAX = 1
 DEVIATIONS_MAX = 4
@@ -260,8 +261,8 @@ def steady(run: Timeline) -> Verdict:
         if not steps:
             continue
         all_steps[f"the {series[0]['lane']} lane"] += steps
-        # One fault can meet most of a few steps by chance.
-        if len(steps) >= STEPS_MIN or all(run.is_calm(it["start"]) for it in series):
+        is_calm = all(run.is_calm(it["start"]) for it in series)
+        if is_calm or is_beyond_chance(steps):
             all_steps[client] = steps
         usual = mode(it.links for it in watched)
         sides = [
@@ -286,6 +287,13 @@ def steady(run: Timeline) -> Verdict:
         ]
     judge_openings(run, samples, transfers, verdict)
     return verdict
+
+
+def is_beyond_chance(steps: list[int]) -> bool:
+    """Faults can meet half of a few steps, but hardly move nearly all of them one way."""
+    agreeing = max(sum(it > 0 for it in steps), sum(it < 0 for it in steps))
+    is_lopsided = agreeing >= max(AGREEING_MIN, AGREEING_SHARE * len(steps))
+    return is_lopsided or len(steps) >= STEPS_MIN
 
 
 def windows(samples: list[Event], transfers: list[Event]) -> Iterator[Window]:

@@ -140,6 +140,20 @@ def extra_link(is_open: Callable[[int], bool], *, faults: bool = False) -> Recor
     return record
 
 
+def one_client_with_extra_link(*seconds: range) -> Record:
+    """Three fetch twice near a fault, which is four moments each. Only one has the link."""
+    record = sound() | {"raid": event("fault", 520, 520, servers=[])}
+    for client in "def":
+        for start in [505, 525]:
+            record[f"fetch {client} {start}"] = fetch(start, start + 6, client=client)
+        for at in range(500, 541):
+            counts = {LINK: [at * 3000, at * 35000]}
+            if client == "d" and any(at in it for it in seconds):
+                counts["192.0.2.1:50001 198.51.100.2:7400"] = [at, at]
+            record[f"links {client} {at}"] = look(client, at, counts)
+    return record
+
+
 def with_store(**fields: int) -> Record:
     return changed("seizure", store=sound()["seizure"]["store"] | fields)
 
@@ -190,6 +204,9 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "it opens one late": extra_link(lambda at: 3 <= at < 10),
         "it opens one briefly": extra_link(lambda at: at == 1),
         "it opens one near faults": extra_link(lambda at: 3 <= at < 10, faults=True),
+        "only one client opens one": one_client_with_extra_link(
+            range(505, 512), range(525, 532)
+        ),
         "it was not watched": without("links"),
     },
     "P7": {
@@ -234,6 +251,9 @@ class JudgeTest(unittest.TestCase):
 
     def test_links_that_open_near_faults_whatever_the_demand_are_excused(self) -> None:
         self.assertEqual(broken(extra_link(lambda at: at % 4 == 0, faults=True)), [])
+
+    def test_a_fault_may_meet_half_of_a_few_moments(self) -> None:
+        self.assertEqual(broken(one_client_with_extra_link(range(525, 532))), [])
 
     def test_a_copy_may_start_on_a_stand_in(self) -> None:
         self.assertEqual(broken(ambushed("124")), [])
