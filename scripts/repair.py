@@ -82,7 +82,9 @@ def tenth(net: Network) -> list[int]:
 def capped(loss: str) -> None:
     """Loses servers with repair slowed to the pace of the full fleet."""
     with network(60, "--grace", "5m") as net:
-        net.fill([2 * MB] * 200)
+        # Seals borrow room until a handover, and all 200 at once would need more than there is.
+        for files in (100, 60, 40):
+            net.fill([2 * MB] * files)
         rate = net.census()["copies"] * BLOCK_BYTES // net.size // SECONDS_FOR_ONE_DISK
         net.restart_all("--repair-rate", rate)
         houses = [range(house, net.size, 3) for house in range(3)]
