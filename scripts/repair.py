@@ -2,7 +2,8 @@
 """Damages a network of real processes, and measures its repair. docs/repair.md lists the cases.
 
 Prints each figure with "ok" or "MISS", and exits with 1 after any miss. The network lives under
-TMPDIR. Set LANTERNSHELF to use a program other than target/release/lanternshelf.
+TMPDIR. Needs `cargo build --release --bins --example witness`. LANTERNSHELF and WITNESS name
+other builds.
 """
 
 from __future__ import annotations
@@ -22,6 +23,8 @@ from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 
+from history import evidence
+from history.timeline import holders_in
 from testnet import (
     BLOCK_BYTES,
     PROGRAM,
@@ -252,6 +255,17 @@ def disks() -> None:
         report_all_read(net)
 
 
+def is_healed(net: Network, files: list[list[str] | None]) -> bool:
+    """A refused upload may leave hidden blocks, which repair passes over for an hour."""
+    disks = evidence.of_each(list(map(net.server_dir, net.running())), "blocks")
+    holders = holders_in([{"disks": disks}])
+    stripes = {name for names in files for name in names or []}
+    copies = (len(holders[it, column]) for it in stripes for column in range(COLUMNS))
+    if not all(files) or min(copies) < 3:
+        return False
+    return blocks_short(net) <= net.totals()["holder_hidden_blocks"]
+
+
 def full() -> None:
     """Offers three times what the fleet can hold, then loses a tenth of the servers."""
     capacity = 16 << 20
@@ -271,12 +285,17 @@ def full() -> None:
         outcomes, slowest = Counter(it[0] for it in offers), max(it[1] for it in offers)
         clear = all(outcome == "saved" or "full" in outcome for outcome in outcomes)
         report(f"publishes {dict(outcomes)}, slowest refusal {slowest:.1f} s", ok=clear)
-        net.has_fragments = True
+        files = evidence.stripes(net.dir, net.documents)
         print(f"before the loss: {net.census()}")
         with load(net, 3) as record:
             start = time.monotonic()
             net.fault("kill", tenth(net))
-            report_healing(net, "a tenth lost", start, GRACE_SECONDS + PROMPT_SECONDS)
+            limit = GRACE_SECONDS + PROMPT_SECONDS
+            while not is_healed(net, files) and time.monotonic() < start + limit + 120:
+                time.sleep(1)
+            seconds = time.monotonic() - start
+            figure = f"3 copies of every saved block after {seconds:.1f} s"
+            report(f"a tenth lost: {figure} (limit {limit})", ok=seconds <= limit)
         report_load(record, may_be_full=True)
         folders = map(net.server_dir, range(net.size))
         used = max(
