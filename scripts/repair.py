@@ -263,7 +263,7 @@ def is_healed(net: Network, files: list[list[str] | None]) -> bool:
     copies = (len(holders[it, column]) for it in stripes for column in range(COLUMNS))
     if not all(files) or min(copies) < 3:
         return False
-    return blocks_short(net) <= net.totals()["holder_hidden_blocks"]
+    return net.census()["under_replicated"] <= net.totals()["holder_hidden_blocks"]
 
 
 def full() -> None:
