@@ -24,6 +24,10 @@ blocks belong to a saved file. I wanted a verdict that rests on what clients, di
   would let an attacker walk them off their list (R9), so stewards now revoke a server after 30 days (`d20bc5c`). A review of
   that found that the tally did not count a revocation as a silent vote. With one steward of three down, the first to revoke a dead
   server made it present again. It now counts.
+- On `38117a9` all three capped cases stopped while filling, with "the network is full". Their files need about 60% of the room for publishes, and
+  fitted before there was a handover. With 5 minutes of grace a loan lasts up to 225 s, but a publish gives up after 60 s without progress, and then
+  reports `Lent` as "full". The simulator's test of that wait has 20 s of grace. On 12 servers the 16th file of 2 MB was refused after 63 s, and 4 more
+  fitted after the handover. The product is unchanged, and the limit is in the docs. The cases now fill in three rounds, with the same data and disks.
 
 No run showed a wrong byte, a lost block or a failed fetch.
 
@@ -48,6 +52,30 @@ No run showed a wrong byte, a lost block or a failed fetch.
   Two of the five runs on `bc10e16` were about 2 above chance, and the five together 1.8. A guard's fault both opens links and lengthens
   that client's fetch, which pushes the count that way, but nobody has shown that it explains all of it. On `6d632b3` every run was within 1.
   A link that lives for under a second can still fall between two looks.
+- **P6, a fourth time.** Two of 24 full-network runs failed because one client's count of links "followed demand": one on 3 moments, the other on 7.
+  Over those 24 the count was lower when busy at 252 moments and higher at 205; over all 30 records, 297 and 240. That is over 2 standard deviations,
+  so it needed a control. Pairing each client's links with the transfers of *another* client of its run gives the same tilt, 3,088 to 2,618, and
+  fails as many clients: 24 of 3,960, against 2 of 360. Of the 537 changes, 531 came within 15 s of a fault or a mend, and `crowd`, which has none,
+  shows no change at 70 moments. So the test was wrong.
+
+  `4259394` judged clients with under 10 moments only by lane, but those are 221 of 360. I planted a link that follows demand in the 24 records:
+
+  | Rule | Caught in one client, of 288 | In a lane or all, of 96 | False alarms in the control, of 3,960 |
+  |---|---|---|---|
+  | Each client's median | 284 | 96 | 24 |
+  | `4259394` | 109 | 96 | 0 |
+  | Now: also if at least 3 moments, and two thirds, agree | 277 | 96 | 2 |
+
+- **Handover in a full network.** The verdict excused a missing house only after a refused publish. So 2 of 6 full-network runs at `828855e` never
+  ended, although every block had 3 copies in 30 s: the loss had filled a house. `f96971e` then excused too much, a whole house once 10 of its servers
+  were full, and `622b468` tightened that. Another 24 runs at `f96971e` all healed in 24 to 31 s. Looking for the cause found the bug fixed in `116cc4a`.
+
+  I took the guards' copies out of those 24 records. With all of them gone, the three rules in turn caught 2, 24 and 24. With one file's gone, they caught
+  2, 3 and 5; one of the first rule's 2 fails the sound record too. The guards there are nearly all full, so the excuse covers almost anything. Only a judge that knew the ring could do better.
+- **`repair.py full` counted blocks that nobody saved.** On `38117a9` its first run never healed, with 5 blocks short, and so did 4 of 18 more that I ran to find
+  the cause. In those 4 every saved block had 3 copies. The short ones were 5 to 24 blocks of one refused upload, still staged, which repair passes over for an hour.
+  The case now counts saved blocks, and allows no more short ones than are hidden. It passed 20 runs, 10 of them with a draft that also counted unwritten columns.
+  With the stewards killed, so that nothing is repaired, it fails.
 - **A swapped program.** In one 60-server run six publishes failed with "the client does not answer". I had replaced the program under
   running clients, across a change to their status message.
 
@@ -68,3 +96,18 @@ Added wait with servers down, in seconds. The first of each kind used the compre
 | 60 servers, all faults | 3.7; 3.9 | 6.2; 7.4 | Random files |
 | 60 servers, filled | 5.2; 2.2; 3.9; 1.3 | 5.4; 6.8; 5.3; 1.7 | Random files |
 | Ten machines | 3.5; 3.3; 2.1; 2.7; 1.8 | 4.6; 4.5; 2.4; 4.1; 3.3 | Beyond a tenth down, the worst added wait was 21 s and the slowest publish 40 s |
+
+On `38117a9` each case ran once, and kept every promise.
+
+| Run | p99 | Worst | Note |
+|---|---|---|---|
+| 300 servers | 1.24 | 1.7 | 32 cores, at a load of up to 41 |
+| 300 servers, on 4 cores with 4 busy loops | 1.46 | 2.7 | To see whether work that gives way is starved. Repair took 33 s against 31, and `refill` reached 584 Mbit/s there |
+| 1,000 servers | 2.90 | 6.2 | 32 cores, beside the three capped cases |
+| 60 servers, filled | 2.36 | 5.8 | |
+| `handover` | 2.61 | 2.8 | |
+| Ten machines | 2.85 | 3.4 | One or two publishes were running at each power cut |
+
+`crowd`, `thrice`, `disks`, `outage` and `storm` passed once each. In `disks`, rot took 7.2 s to heal after a restart and 18.5 s in a running guard, against
+at most 3.3 s and 7.9 s on `6d632b3`. The machine was busy and the limits are 15 s and 80 s; I did not look for the cause. The capped cases, on their second start,
+took 20.3, 24.5 and 15.7 minutes, against 20.4, 25.5 and 15.0 before.
