@@ -116,8 +116,6 @@ class Network:
     cleanup: ExitStack
     down: set[int] = field(default_factory=set)
     documents: list[Document] = field(default_factory=list)
-    # Refused publishes leave stripes that never had enough columns.
-    has_fragments: bool = False
     # Held by a publish, whose blocks have two copies until it ends, and by a census.
     publishing: threading.Lock = field(default_factory=threading.Lock)
 
@@ -199,7 +197,7 @@ class Network:
         """From `since` to the end of the first census with 3 copies of every block, or infinity."""
         while time.monotonic() - since < limit:
             census = self.census()
-            is_whole = self.has_fragments or census["unreadable_stripes"] == 0
+            is_whole = census["unreadable_stripes"] == 0
             if is_whole and census["under_replicated"] + census["missing"] == 0:
                 return round(time.monotonic() - since, 1)
             time.sleep(poll)

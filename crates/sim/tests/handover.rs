@@ -6,7 +6,10 @@ use shelf_client::{Draft, Kind, Progress};
 use shelf_format::{BlockAddress, COLUMNS, FileKey, STRIPE_DATA_BYTES, Stripe, StripeName};
 use shelf_net::{errand::Errand, handover::Turn, lane::Lane, roster::House, rpc::Peers};
 use shelf_server::{
-    holder::calls::{Claim, Claimed, Confirm, Get, Has, Offer, Put, Reason, Sealing},
+    holder::{
+        Touch,
+        calls::{Claim, Claimed, Confirm, Get, Has, Offer, Put, Reason, Sealing, Spare},
+    },
     repair::calls::{Need, Possession, Prove, Pull, Supply, Which},
 };
 use shelf_sim::{
@@ -120,6 +123,8 @@ fn no_call_shows_a_guard_a_block_before_its_handover() {
             let state = async || peers.call(to, &Which(vec![position]), SECOND).await.unwrap().1[0];
             let mut signs = vec![
                 peers.call(to, &Has { address }, SECOND).await.unwrap(),
+                peers.call(to, &Touch { address }, SECOND).await.unwrap(),
+                peers.call(to, &Spare(vec![position]), SECOND).await.unwrap().held[0],
                 peers.call(to, &Get { address }, SECOND).await.unwrap().is_some(),
                 peers.call(to, &Claim { address }, SECOND).await.unwrap() == Claimed::Have,
                 peers.call(to, &pull, SECOND).await.unwrap().blocks[0].is_some(),
@@ -133,9 +138,9 @@ fn no_call_shows_a_guard_a_block_before_its_handover() {
             signs.push(pulls.take().is_empty());
             signs
         };
-        assert_eq!(signs().await, [false; 7]);
+        assert_eq!(signs().await, [false; 9]);
         sleep(plan.grace + PROMPT).await;
-        assert_eq!(signs().await, [true; 7]);
+        assert_eq!(signs().await, [true; 9]);
 
         let confirm = Confirm { address, nonce: [0; 16], sealing: Sealing::No };
         assert!(peers.call(to, &confirm, SECOND).await.unwrap().is_none());

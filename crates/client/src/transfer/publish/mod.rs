@@ -60,7 +60,10 @@ pub enum PublishError {
     NoPass,
     #[error("the network refused the pass: it is retired or unknown. Ask a steward for a new one")]
     PassRefused,
-    #[error("the network is full: its servers have no room for new files. Tell a steward")]
+    #[error(
+        "the network is full: its servers have no room for new files. Recent publishes may only \
+         have borrowed it, so try again in five minutes. If that fails too, tell a steward"
+    )]
     NetworkFull,
     #[error("offline: no server has answered for 60 s. Check your connection and try again")]
     Offline,
