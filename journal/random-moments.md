@@ -97,6 +97,16 @@ The last three rows got worse, though their intervals overlap. The old build lea
 On six 8-core machines with 30 servers each, a 200 MB publish took 30.4 s against 29.8, and 10 KB 0.62 s against 0.60. Fetching the 200 MB on `archive` took 2.70 s with both, though an earlier
 two pairs of 100 MB gave 1.72 to 1.73 s against 1.61 to 1.67. With 2,000 readers, two pairs cost 0.71 to 0.72 ms a reader-second against 0.73 to 0.77.
 
+Those runs had no frozen couriers and no publishing `reader`, so two more sets were recorded. The second was made because the first had three parts over the limit.
+
+| | First set | Second set | Pooled |
+|---|---|---|---|
+| Frozen couriers, `desk`'s client link; 16 runs each | **0.557**, 14 told | 0.539, 10 told | 0.550, 26 of 32 |
+| Publishing, `reader`'s client link; 16 and 20 runs | **0.569**, 14 told | 0.497, 9 told | 0.523 |
+| The same, guard to middle | **0.561** | 0.518 | 0.501 |
+
+The last two look like chance. The first half repeated, and no feature stood out (|z| under 4, among 383). It was 0.48 on 8 cores at `70328bd`. It was not followed up.
+
 ## Wrong guesses
 
 - I expected pieces alone to do it. They made more acknowledgements, each as telling as before.
