@@ -24,7 +24,7 @@ from functools import partial
 from pathlib import Path
 
 from history import evidence
-from history.timeline import holders_in
+from history.timeline import COLUMNS, holders_in
 from testnet import (
     BLOCK_BYTES,
     PROGRAM,
@@ -37,7 +37,6 @@ from testnet import (
 )
 
 MB = 1_000_000
-COLUMNS = 24
 # 270 GB at 300 Mbit/s.
 SECONDS_FOR_ONE_DISK = 7200
 P4_SECONDS = 30 * 60
