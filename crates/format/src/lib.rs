@@ -11,6 +11,7 @@ pub mod layout;
 mod merkle;
 pub mod pass;
 mod pasted;
+pub mod printable;
 pub mod signing;
 pub mod stack;
 pub mod stripe;

@@ -13,12 +13,8 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::Parser;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use lanternshelf::{
-    os::{self, Machine, Threads},
-    testnet::{Entrance, Options, Scratch, Testnet, until_interrupted},
-    volunteer::{Folder, Report},
-};
 use rand::RngCore;
+use shelf_admin::volunteer::{Folder, Report};
 use shelf_client::{Client, carrier::Route};
 use shelf_format::{
     BlockAddress, FileKey, Pass, Stack, Stripe,
@@ -26,7 +22,9 @@ use shelf_format::{
     xor_into,
 };
 use shelf_net::{errand::Errand, lane::Lane, roster::House};
+use shelf_runtime::{Machine, Threads};
 use shelf_store::{FileDisk, Store, StoreKey};
+use shelf_testnet::{Options, Scratch, Testnet, until_interrupted};
 use tokio::time::sleep;
 
 const FILE_BYTES: usize = 10_000;
@@ -52,7 +50,9 @@ fn main() -> Result<ExitCode> {
         return Ok(lanternshelf::cli::main());
     }
     let args = Args::parse();
-    os::run(Threads { paced: 1, work: 2 }, |machine| until_interrupted(run(machine, args)))?;
+    shelf_runtime::run(Threads { paced: 1, work: 2 }, |machine| {
+        until_interrupted(run(machine, args))
+    })?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -62,8 +62,8 @@ async fn run(machine: Machine, args: Args) -> Result<()> {
     let options =
         Options { servers: Some(args.servers), capacity: Some(capacity), ..Options::default() };
     let net = scratch.up(&machine, &options).await?;
-    let entrance = Entrance::of(&net)?;
-    let pass = Pass::parse(&os::files::read_text(&net.pass_path())?)?;
+    let entrance = net.entrance()?;
+    let pass = Pass::parse(&shelf_runtime::files::read_text(&net.pass_path())?)?;
     let (hot, files) =
         publish(&entrance.join(&machine, Lane::Newsroom).await?, &pass, args.files).await?;
     // A client with a pass also reads randomizers ahead, which would raise the mean load.
@@ -122,7 +122,7 @@ async fn publish(
         for _ in (first..count).step_by(PUBLISHES_AT_ONCE) {
             let mut content = vec![0; FILE_BYTES];
             client.carrier().host().rng().fill_bytes(&mut content);
-            let mut writer = Writer::new(os::random(), "memo".into(), Kind::File);
+            let mut writer = Writer::new(shelf_runtime::random(), "memo".into(), Kind::File);
             ensure!(writer.push(&content).is_empty() && writer.end_level().is_empty());
             let root = writer.climb(&[]).context("a memo fits in its root stack")?;
             let mut used = root.load.to_vec();
@@ -141,7 +141,8 @@ async fn publish(
 }
 
 async fn save(client: &Client, pass: &Pass, used: Vec<u8>) -> Result<Stripe> {
-    let (filler, nonce, flow) = (os::random(), os::random(), client.carrier().flow());
+    let (filler, nonce, flow) =
+        (shelf_runtime::random(), shelf_runtime::random(), client.carrier().flow());
     let stripe = Stripe::padded(&used, &filler);
     let (name, stamp) = (stripe.name(), pass.stamp(&stripe.name()));
     flow.call(Errand::Store { name, stamp, filler, nonce, used: used.into() }, Route::Any).await?;
@@ -181,7 +182,7 @@ fn destroy(net: &Testnet, address: BlockAddress) -> Result<Vec<Folder>> {
     for (_, folder) in &holders {
         let disk = FileDisk::open(&folder.path().join(folder.settings()?.blocks))?;
         let key = StoreKey::derive(&folder.identity()?);
-        Store::open(Arc::new(disk), &key, os::random())?.remove(&address)?;
+        Store::open(Arc::new(disk), &key, shelf_runtime::random())?.remove(&address)?;
     }
     Ok(holders.into_iter().map(|(_, folder)| folder).collect())
 }

@@ -14,16 +14,14 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use lanternshelf::{
-    os::{self, Threads},
-    volunteer::{Folder, Settings},
-};
 use rustix::fs::{Advice, fadvise};
+use shelf_admin::volunteer::{Folder, Settings};
 use shelf_format::{COLUMNS, Pass, Stripe};
 use shelf_net::{
     identity::{Contact, Identity, ServerId},
     roster::{Network, NetworkFile},
 };
+use shelf_runtime::Threads;
 use shelf_store::{Disk, FileDisk, SLOT_BYTES, Store, StoreKey, disk_bytes_for};
 
 const PAGE_BYTES: usize = 4096;
@@ -69,12 +67,12 @@ fn main() -> Result<()> {
 }
 
 fn measure(args: &Args) -> Result<()> {
-    let (folder, identity) = (Folder::new(&args.dir), Identity::from_seed(os::random()));
+    let (folder, identity) = (Folder::new(&args.dir), Identity::from_seed(shelf_runtime::random()));
     let mut settings = Settings::new(TcpListener::bind("127.0.0.1:0")?.local_addr()?, 1 << 20);
     folder.create(&settings, &identity)?;
     // The network's one steward never answers.
     let steward = TcpListener::bind("127.0.0.1:0")?;
-    let id = ServerId::of(&Identity::from_seed(os::random()));
+    let id = ServerId::of(&Identity::from_seed(shelf_runtime::random()));
     let network = Network::new(
         vec![Contact { id, address: steward.local_addr()? }],
         Duration::from_secs(300),
@@ -98,7 +96,7 @@ fn measure(args: &Args) -> Result<()> {
         let start = Instant::now();
         let mut server =
             Command::new(&program).args(["server", "run", "--dir"]).arg(&args.dir).spawn()?;
-        let report = os::run(Threads::ONE, async |machine| {
+        let report = shelf_runtime::run(Threads::ONE, async |machine| {
             loop {
                 match folder.status(&machine).await {
                     Err(_) if start.elapsed().as_secs() < 60 => {
@@ -123,13 +121,13 @@ fn measure(args: &Args) -> Result<()> {
 
 fn fill(disk: Arc<dyn Disk>, identity: &Identity, blocks: usize) -> Result<()> {
     let start = Instant::now();
-    let store = Store::create(disk, &StoreKey::derive(identity), os::random())?;
+    let store = Store::create(disk, &StoreKey::derive(identity), shelf_runtime::random())?;
     println!("made {} slots of {SLOT_BYTES} bytes in {:.1?}", store.slots(), start.elapsed());
-    let pass = Pass::from_seed(os::random());
+    let pass = Pass::from_seed(shelf_runtime::random());
     let mut putting = Duration::ZERO;
     while store.len() < blocks {
         let mut group = Vec::new();
-        for stripe in (0..STRIPES_PER_PUT).map(|_| Stripe::padded(&[], &os::random())) {
+        for stripe in (0..STRIPES_PER_PUT).map(|_| Stripe::padded(&[], &shelf_runtime::random())) {
             let stamp = pass.stamp(&stripe.name());
             group.extend((0..COLUMNS as u8).map(|column| stripe.block(column, stamp)));
         }

@@ -13,19 +13,19 @@ use bytesize::ByteSize;
 use clap::Parser;
 use data_encoding::HEXLOWER;
 use futures::{StreamExt, TryStreamExt, stream};
-use lanternshelf::{
-    os::{self, Machine, Threads, files},
-    stewarding,
-    testnet::Entrance,
+use serde_json::json;
+use shelf_admin::{
+    steward,
     volunteer::{self, Folder},
 };
-use serde_json::json;
 use shelf_format::{FileKey, Pass, StripeName};
 use shelf_net::{
     identity::{Contact, Identity, ServerId},
     lane::Lane,
     roster::{self, House, Member, Network},
 };
+use shelf_runtime::{Machine, Threads, files};
+use shelf_sdk::Entrance;
 
 /// Enough of a stripe's name to tell it from the others, and to know it on a disk.
 type Tag = [u8; 8];
@@ -76,7 +76,7 @@ fn main() -> Result<()> {
         }
         Command::Stripes { network, pass } => {
             let entrance = Entrance::read(&network, &pass)?.for_readers();
-            os::run(Threads::ONE, |machine| stripes(machine, entrance))
+            shelf_runtime::run(Threads::ONE, |machine| stripes(machine, entrance))
         }
         Command::Found(founding) => founding.write(),
     }
@@ -185,9 +185,9 @@ impl Founding {
             Folder::new(self.dir.join(format!("servers/{index}"))).create(&settings, key)?;
         }
         for (index, (_, contact, key)) in stewards.iter().enumerate().filter(is_here) {
-            let mut settings = stewarding::Settings::new(contact.address);
+            let mut settings = steward::Settings::new(contact.address);
             settings.network = "../../network.toml".into();
-            stewarding::Folder::new(self.dir.join(format!("stewards/{index}")))
+            steward::Folder::new(self.dir.join(format!("stewards/{index}")))
                 .create(&settings, key)?;
         }
         Ok(())

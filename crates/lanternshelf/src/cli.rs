@@ -5,8 +5,6 @@ use std::{fs, io, path::PathBuf, process::ExitCode};
 use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser, Subcommand};
 
-use crate::os;
-
 /// Publish and fetch files on an anonymous network
 #[derive(Parser)]
 #[command(name = "lanternshelf", version)]
@@ -18,20 +16,20 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// Start the client if needed, and open its page in a browser
-    Open(crate::web::open::Args),
+    Open(crate::commands::open::Args),
     #[command(flatten)]
-    App(crate::app::commands::Command),
+    App(crate::commands::Command),
     /// Set up and run a volunteer's server
-    Server(crate::volunteer::Args),
+    Server(shelf_admin::volunteer::Args),
     /// Found a network, and admit and watch its servers
-    Steward(crate::stewarding::Args),
+    Steward(shelf_admin::steward::Args),
     /// Run a whole network on this machine
     #[command(subcommand)]
-    Testnet(crate::testnet::command::Command),
+    Testnet(shelf_testnet::command::Command),
     /// Publish and fetch a file on a throwaway network while a tenth of its servers die
-    Demo(crate::demo::Args),
+    Demo(shelf_testnet::demo::Args),
     /// Measure what readers wait for, and what they cost the servers
-    Bench(Box<crate::bench::Args>),
+    Bench(Box<shelf_testnet::bench::Args>),
     /// Print a shell's completion script
     Completions { shell: clap_complete::Shell },
     /// Write the manual pages into a folder
@@ -41,9 +39,9 @@ enum Command {
 /// Runs the command that the program's arguments name.
 pub fn main() -> ExitCode {
     let cli = Cli::parse();
-    os::process::prepare();
-    os::process::end_on_closed_output();
-    os::logging::start();
+    shelf_runtime::process::prepare();
+    shelf_runtime::process::end_on_closed_output();
+    shelf_runtime::logging::start();
     match run(cli.command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
@@ -55,13 +53,13 @@ pub fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<()> {
     match command {
-        Command::Open(args) => crate::web::open::run(args),
-        Command::App(command) => crate::app::commands::run(command),
-        Command::Server(args) => crate::volunteer::run(args),
-        Command::Steward(args) => crate::stewarding::run(args),
-        Command::Testnet(command) => crate::testnet::command::run(command),
-        Command::Demo(args) => crate::demo::run(args),
-        Command::Bench(args) => crate::bench::run(*args),
+        Command::Open(args) => crate::commands::open::run(args),
+        Command::App(command) => crate::commands::run(command),
+        Command::Server(args) => shelf_admin::volunteer::run(args),
+        Command::Steward(args) => shelf_admin::steward::run(args),
+        Command::Testnet(command) => shelf_testnet::command::run(command),
+        Command::Demo(args) => shelf_testnet::demo::run(args),
+        Command::Bench(args) => shelf_testnet::bench::run(*args),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "lanternshelf", &mut script);

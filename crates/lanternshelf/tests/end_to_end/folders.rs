@@ -9,9 +9,9 @@ use std::{
 
 use crate::support::{Home, Net, contents, noise, program};
 use bytes::Bytes;
-use lanternshelf::app::{
+use lanternshelf::{
+    commands::HomeArg,
     control::{self, Connection, Reply, Request},
-    home::HomeArg,
 };
 
 #[test]

@@ -7,7 +7,6 @@ use std::{
 };
 
 use crate::support::{Run, eventually, program};
-use lanternshelf::os;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -108,7 +107,8 @@ impl Drop for Coalition {
 #[test]
 fn stewards_found_a_network_replace_its_pass_and_revoke_a_server() {
     let root = tempfile::tempdir().unwrap();
-    let mut net = Coalition { root, subnet: os::random(), machines: 0, running: Vec::new() };
+    let mut net =
+        Coalition { root, subnet: shelf_runtime::random(), machines: 0, running: Vec::new() };
     net.found();
 
     let requests: Vec<_> = (0..12).map(|index| net.volunteer(&format!("s{index}"))).collect();

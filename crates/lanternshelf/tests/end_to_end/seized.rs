@@ -10,8 +10,8 @@ use std::{
 };
 
 use data_encoding::HEXLOWER;
-use lanternshelf::volunteer::Folder;
 use memchr::memmem;
+use shelf_admin::volunteer::Folder;
 use shelf_format::{FileKey, looks_random};
 
 use crate::support::{Net, eventually, is_alive};

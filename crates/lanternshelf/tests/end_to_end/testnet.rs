@@ -8,7 +8,8 @@ use std::{
     time::Duration,
 };
 
-use lanternshelf::testnet::{Node, Testnet};
+use shelf_testnet::{Node, Testnet};
+
 use shelf_format::COLUMNS;
 
 use crate::support::{Net, eventually, is_alive, kill, process_status, program};

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use lanternshelf::volunteer::{Folder, Report};
+use shelf_admin::volunteer::{Folder, Report};
 use shelf_format::{Pass, STRIPE_DATA_BYTES, Stripe};
 use shelf_net::{
     identity::{Contact, Identity, ServerId},

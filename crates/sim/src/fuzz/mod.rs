@@ -1,6 +1,6 @@
 //! One entry point for each parser of untrusted bytes.
 //!
-//! `tests/fuzz.rs` feeds them seeded mutations under a memory limit, and `fuzz/` hands the same
+//! `tests/fuzz.rs` feeds them seeded mutations under a memory limit, and `.fuzz/` hands the same
 //! entry points to libFuzzer.
 
 mod files;

@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use lanternshelf::{os, volunteer::Folder};
+use shelf_admin::volunteer::Folder;
 use shelf_format::{BlockAddress, Pass};
 use shelf_net::roster::House;
 use shelf_store::{Disk, FileDisk, SLOT_BYTES, Store, StoreKey};
@@ -60,7 +60,7 @@ fn a_network_is_stored_in_the_target_folder() {
 
 /// Gives the stewards and the servers newer lists to save than the founding ones.
 fn retire_a_pass(net: &Net) {
-    let id = shelf_net::identity::ServerId(Pass::from_seed(os::random()).key().0);
+    let id = shelf_net::identity::ServerId(Pass::from_seed(shelf_runtime::random()).key().0);
     for steward in 0..3 {
         for verb in ["accept", "retire"] {
             let folder = net.dir().join(format!("stewards/{steward}"));
@@ -81,7 +81,7 @@ fn thin(net: &Net, server: usize) {
     let folder = Folder::new(net.server(server));
     let disk = Arc::new(FileDisk::open(&net.server(server).join("blocks")).unwrap());
     let key = StoreKey::derive(&folder.identity().unwrap());
-    let store = Store::open(disk.clone(), &key, os::random()).unwrap();
+    let store = Store::open(disk.clone(), &key, shelf_runtime::random()).unwrap();
     let mut kept = BTreeSet::new();
     let survey = folder.scan(|slot, block| match is_kept(&block.address) {
         true => _ = kept.insert(u64::from(slot)),

@@ -11,11 +11,10 @@ use std::{
     time::SystemTime,
 };
 
-use lanternshelf::{
-    os::files,
-    testnet::{Node, Plan, Testnet},
-    volunteer::Folder,
-};
+use shelf_admin::volunteer::Folder;
+use shelf_runtime::files;
+use shelf_testnet::{Node, Plan, Testnet};
+
 use shelf_net::{
     identity::{Contact, ServerId},
     roster::{Member, NetworkFile},

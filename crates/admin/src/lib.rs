@@ -1,0 +1,4 @@
+//! The commands of the people who run a network: volunteers and stewards.
+
+pub mod steward;
+pub mod volunteer;

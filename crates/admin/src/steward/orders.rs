@@ -1,0 +1,152 @@
+//! The commands that change this steward's list: servers and passes.
+
+use std::{fs, path::PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use clap::{Args, Subcommand};
+use shelf_format::pass::{Pass, PassKey};
+use shelf_net::{
+    identity::{Contact, ServerId},
+    roster::{Directory, House, Member, Operator, PassState, SignedList},
+};
+use shelf_runtime::files;
+use shelf_server::steward::Order;
+
+use super::remote::Remote;
+
+/// With fewer ring points, a share is often off by a fifth or more.
+const POINTS_FEW: u16 = 25;
+
+#[derive(Args)]
+pub struct Admit {
+    /// The server's card, ID@ADDRESS:PORT, as `server init` printed it
+    card: Contact,
+    /// guard, middle or courier. All of an operator's servers go in one house
+    #[arg(long)]
+    house: House,
+    /// A label for whoever runs it. Its hash is public, so do not use a real name
+    #[arg(long)]
+    operator: String,
+    /// The server's disk allowance, such as 250GiB, which sets its share of the blocks
+    #[arg(long)]
+    capacity: ByteSize,
+}
+
+#[derive(Subcommand)]
+pub enum PassCommand {
+    /// Make a new pass, accept it here, and print its id for the other stewards
+    Issue {
+        /// Where to write the pass. It is a secret
+        #[arg(long)]
+        output: PathBuf,
+        /// Also retire every other pass
+        #[arg(long)]
+        replace: bool,
+    },
+    /// Accept a pass that another steward issued
+    Accept {
+        #[arg(value_parser = parse_pass_id)]
+        id: PassKey,
+        /// Also retire every other pass
+        #[arg(long)]
+        replace: bool,
+    },
+    /// Stop a pass from adding data, for good. What it has stored is still repaired
+    Retire {
+        #[arg(value_parser = parse_pass_id)]
+        id: PassKey,
+    },
+}
+
+pub fn admit(remote: &Remote, admit: &Admit) -> Result<()> {
+    let Admit { card, house, operator, capacity } = admit;
+    ensure!(!operator.trim().is_empty(), "--operator needs a label");
+    ensure!(
+        !card.address.ip().is_unspecified() && card.address.port() != 0,
+        "nobody can dial {}. Put the server's own address after the @",
+        card.address
+    );
+    ensure!(*capacity >= ByteSize::mib(1), "--capacity needs a unit, as in 250GiB");
+    let usual = ByteSize(remote.directory()?.network().usual_capacity);
+    let points = Member::points_for(capacity.as_u64(), usual.as_u64());
+    if points < POINTS_FEW {
+        eprintln!(
+            "note: {capacity} is far under this network's usual {usual}, so its share of the blocks is \
+             rough. If most servers are this small, found the network with --usual-capacity."
+        );
+    }
+    remote.order(Order::Admit(Member {
+        contact: *card,
+        house: *house,
+        points,
+        operator: Operator::named(operator),
+        salt: shelf_runtime::random(),
+    }))?;
+    let directory = remote.directory()?;
+    let own = directory.list_of(&remote.id());
+    let ours = own.as_ref().and_then(|list| list.member(&card.id));
+    let differs = |list: &SignedList| list.member(&card.id).is_some_and(|it| Some(it) != ours);
+    if directory.lists().iter().any(differs) {
+        eprintln!("note: another steward lists this server with other details. Compare commands.");
+    }
+    show_votes(&directory, "Admitted", |list| list.member(&card.id) == ours);
+    Ok(())
+}
+
+pub fn revoke(remote: &Remote, id: ServerId) -> Result<()> {
+    remote.order(Order::Revoke(id))?;
+    let directory = remote.directory()?;
+    let backers = directory.lists().iter().filter(|list| list.member(&id).is_some()).count();
+    match backers.checked_sub(directory.network().majority()) {
+        Some(spare) => eprintln!("Revoked here. {} more stewards must revoke it.", spare + 1),
+        None => eprintln!("Revoked. The server is out of the roster."),
+    }
+    Ok(())
+}
+
+pub fn pass(remote: &Remote, command: PassCommand) -> Result<()> {
+    let (key, wanted, verb) = match command {
+        PassCommand::Issue { output, replace } => {
+            ensure!(!output.exists(), "{} exists. Choose another --output", output.display());
+            let pass = Pass::from_seed(shelf_runtime::random());
+            let mut text = pass.expose_text();
+            text.push('\n');
+            files::write_secret(&output, text.as_bytes())?;
+            if let Err(error) = remote.order(Order::AcceptPass { key: pass.key(), replace }) {
+                fs::remove_file(&output).context("cannot remove the unused pass")?;
+                return Err(error);
+            }
+            println!("{}", pass_id(&pass.key()));
+            (pass.key(), PassState::Current, "Accepted")
+        }
+        PassCommand::Accept { id, replace } => {
+            remote.order(Order::AcceptPass { key: id, replace })?;
+            (id, PassState::Current, "Accepted")
+        }
+        PassCommand::Retire { id } => {
+            remote.order(Order::RetirePass(id))?;
+            (id, PassState::Retired, "Retired")
+        }
+    };
+    show_votes(&remote.directory()?, verb, |list| list.passes().contains(&(key, wanted)));
+    Ok(())
+}
+
+/// A pass's public half, written like a server's id.
+pub fn pass_id(key: &PassKey) -> String {
+    ServerId(key.0).to_string()
+}
+
+fn parse_pass_id(text: &str) -> Result<PassKey, &'static str> {
+    text.parse().map(|ServerId(key)| PassKey(key)).map_err(|_| PASS_ID_HINT)
+}
+
+const PASS_ID_HINT: &str = "a pass's id is the 64 hexadecimal digits that `steward status` shows";
+
+fn show_votes(directory: &Directory, verb: &str, agrees: impl Fn(&SignedList) -> bool) {
+    let votes = directory.lists().into_iter().filter(agrees).count();
+    let (all, needed) = (directory.network().stewards.len(), directory.network().majority());
+    let outcome = if votes >= needed { "It is in force" } else { "It is not in force yet" };
+    eprintln!("{verb} by {votes} of {all} stewards; it takes {needed}. {outcome}.");
+}

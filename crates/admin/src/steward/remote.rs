@@ -1,0 +1,88 @@
+//! Reaches the steward that runs on this machine, proving with its own key that we may.
+
+use std::{
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use shelf_net::{
+    identity::{Contact, Identity, ServerId},
+    roster::Directory,
+    rpc::Peers,
+};
+use shelf_runtime::{Reach, Threads, process};
+use shelf_server::{
+    gossip,
+    steward::{Inquiry, Order, OrderError, Report},
+};
+use tokio::time::{Instant, sleep};
+
+use super::Folder;
+
+const PATIENCE: Duration = Duration::from_secs(20);
+const RETRY: Duration = Duration::from_millis(200);
+const UNANSWERED: &str = "the steward does not answer. Check its log";
+
+pub struct Remote {
+    identity: Identity,
+    contact: Contact,
+    directory: Directory,
+}
+
+impl Remote {
+    pub fn of(folder: &Folder) -> Result<Self> {
+        let mut address = folder.settings()?.listen;
+        ensure!(
+            process::running(folder.path()).is_some(),
+            "the steward is not running. Start it with `lanternshelf steward run --dir {}`",
+            folder.path().display()
+        );
+        match address {
+            _ if !address.ip().is_unspecified() => {}
+            SocketAddr::V4(_) => address.set_ip(Ipv4Addr::LOCALHOST.into()),
+            SocketAddr::V6(_) => address.set_ip(Ipv6Addr::LOCALHOST.into()),
+        }
+        let identity = folder.identity()?;
+        let contact = Contact { id: ServerId::of(&identity), address };
+        Ok(Self { identity, contact, directory: folder.directory()? })
+    }
+
+    pub fn id(&self) -> ServerId {
+        self.contact.id
+    }
+
+    /// The lists as the steward has them now.
+    pub fn directory(&self) -> Result<Directory> {
+        self.connect(async |peers| {
+            gossip::swap(&self.directory, &peers, &self.contact).await.context(UNANSWERED)?;
+            Ok(self.directory.clone())
+        })
+    }
+
+    pub fn report(&self) -> Result<Report> {
+        self.connect(async |peers| {
+            Ok(peers.call(&self.contact, &Inquiry, PATIENCE).await.context(UNANSWERED)??)
+        })
+    }
+
+    /// Waits a while for a steward that has only just started.
+    pub fn order(&self, order: Order) -> Result<()> {
+        self.connect(async |peers| {
+            let deadline = Instant::now() + PATIENCE;
+            loop {
+                match peers.call(&self.contact, &order, PATIENCE).await.context(UNANSWERED)? {
+                    Err(OrderError::CatchingUp) if Instant::now() < deadline => sleep(RETRY).await,
+                    outcome => return Ok(outcome?),
+                }
+            }
+        })
+    }
+
+    fn connect<T>(&self, talk: impl AsyncFnOnce(Peers) -> Result<T>) -> Result<T> {
+        shelf_runtime::run(Threads::ONE, |machine| {
+            let host = machine.dialling_host(&self.identity, Reach { private: true, socks5: None });
+            talk(Peers::new(host, self.contact.id))
+        })
+    }
+}

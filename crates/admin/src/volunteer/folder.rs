@@ -1,0 +1,207 @@
+//! The handful of files that are one server.
+
+use std::{
+    fs,
+    io::ErrorKind,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytesize::ByteSize;
+use shelf_format::CheckedBlock;
+use shelf_net::{
+    identity::Identity,
+    roster::{Directory, NetworkFile},
+};
+use shelf_runtime::{files, logging::LOG_BYTES_MAX};
+use shelf_store::{FileDisk, Store, StoreError, StoreKey, Survey};
+
+use super::Settings;
+
+pub const SETTINGS: &str = "server.toml";
+pub const IDENTITY: &str = "identity.key";
+pub const ROSTER: &str = "roster.toml";
+pub const LOG: &str = "server.log";
+pub const RETIRING: &str = "retiring";
+const IN_USE: &str = "another process is using it. Stop the server first";
+
+#[derive(Clone, Debug)]
+pub struct Folder(PathBuf);
+
+impl Folder {
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        Self(path.into())
+    }
+
+    /// Makes a new server with an empty store. The settings go last, and mark it as complete.
+    pub fn create(&self, settings: &Settings, identity: &Identity) -> Result<()> {
+        settings.check()?;
+        self.ensure_unused()?;
+        files::create_private_dir(&self.0)?;
+        self.create_store(settings, identity)?;
+        files::write_identity(&self.file(IDENTITY), identity)?;
+        self.save_settings(settings)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn log_path(&self) -> PathBuf {
+        self.file(LOG)
+    }
+
+    /// Where a new server looks for its network.
+    pub fn network_path(&self) -> PathBuf {
+        self.file("network.toml")
+    }
+
+    pub fn settings(&self) -> Result<Settings> {
+        let path = self.file(SETTINGS);
+        ensure!(
+            !matches!(path.try_exists(), Ok(false)),
+            "there is no server in {}. Check --dir and that its disk is mounted, or make one with \
+             `lanternshelf server init`",
+            self.0.display()
+        );
+        let settings: Settings = files::read_toml(&path)?;
+        settings.check().with_context(|| format!("{} has a mistake", path.display()))?;
+        Ok(settings)
+    }
+
+    pub fn save_settings(&self, settings: &Settings) -> Result<()> {
+        files::write_secret(&self.file(SETTINGS), settings.to_toml())
+    }
+
+    pub fn identity(&self) -> Result<Identity> {
+        files::read_identity(&self.file(IDENTITY))
+    }
+
+    /// Replaces the block store with an empty one, and keeps the identity.
+    pub fn wipe(&self) -> Result<()> {
+        let (settings, identity) = (self.settings()?, self.identity()?);
+        let path = self.file(&settings.blocks);
+        match FileDisk::open(&path).and_then(|_locked| fs::remove_file(&path)) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(explain(&path, error.into())),
+            _ => self.create_store(&settings, &identity),
+        }
+    }
+
+    /// Reads every block without changing anything. The server may be running.
+    pub fn scan(&self, visit: impl FnMut(u32, CheckedBlock)) -> Result<Survey> {
+        let (path, key) = (self.file(self.settings()?.blocks), StoreKey::derive(&self.identity()?));
+        let scan = || shelf_store::scan(&FileDisk::inspect(&path)?, &key, visit);
+        scan().map_err(|error| explain(&path, error))
+    }
+
+    pub(super) fn file(&self, name: impl AsRef<Path>) -> PathBuf {
+        self.0.join(name)
+    }
+
+    pub(super) fn ensure_unused(&self) -> Result<()> {
+        ensure!(
+            !self.file(SETTINGS).exists() && !self.file(IDENTITY).exists(),
+            "{} already holds a server. Choose another folder with --dir",
+            self.0.display()
+        );
+        Ok(())
+    }
+
+    /// Never makes a store: a disk that is not mounted must not pass for an empty one.
+    pub(super) fn open_store(&self, settings: &Settings, identity: &Identity) -> Result<Store> {
+        let path = self.file(&settings.blocks);
+        let open = || {
+            Store::open(
+                Arc::new(FileDisk::open(&path)?),
+                &StoreKey::derive(identity),
+                shelf_runtime::random(),
+            )
+        };
+        let store = open().map_err(|error| explain(&path, error))?;
+        let size = shelf_store::disk_bytes_for(store.slots());
+        ensure!(
+            size <= settings.store_bytes(),
+            "the block store was made for a larger capacity than {SETTINGS} now gives. Put the old \
+             one back. To shrink it, use `lanternshelf server retire`, then `server reset`"
+        );
+        if size < settings.store_bytes() {
+            log::warn!("the larger capacity is unused until `lanternshelf server reset`");
+        }
+        Ok(store)
+    }
+
+    /// The network, with the newest lists among its snapshot and those saved here.
+    pub(super) fn directory(&self, settings: &Settings) -> Result<Directory> {
+        let NetworkFile { network, mut lists } =
+            files::read_network(&self.file(&settings.network))?;
+        if self.file(ROSTER).exists() {
+            match files::read_network(&self.file(ROSTER)) {
+                Ok(saved) => lists.extend(saved.lists),
+                Err(_) => log::warn!("the saved roster is damaged. It will be fetched again"),
+            }
+        }
+        Ok(Directory::new(network, lists))
+    }
+
+    pub(super) fn save_roster(&self, settings: &Settings, directory: &Directory) -> Result<()> {
+        let text = directory.to_file().to_toml();
+        // The old roster counts too, since it stays until the new one is whole.
+        let mut needed = text.len() as u64 + LOG_BYTES_MAX;
+        for path in self.files(settings)?.into_iter().filter(|path| *path != self.log_path()) {
+            needed += path.metadata().map_or(0, |metadata| metadata.len());
+        }
+        ensure!(needed <= settings.capacity, "it would pass the disk limit");
+        files::write_public(&self.file(ROSTER), text)
+    }
+
+    /// Everything in the folder, and the block store wherever it is.
+    pub(super) fn files(&self, settings: &Settings) -> Result<Vec<PathBuf>> {
+        let entries =
+            fs::read_dir(&self.0).with_context(|| format!("cannot list {}", self.0.display()))?;
+        let mut paths: Vec<_> = entries.flatten().map(|entry| entry.path()).collect();
+        paths.push(self.file(&settings.blocks));
+        paths.sort();
+        paths.dedup();
+        Ok(paths)
+    }
+
+    fn create_store(&self, settings: &Settings, identity: &Identity) -> Result<()> {
+        let (path, size) = (self.file(&settings.blocks), settings.store_bytes());
+        let failed = || format!("cannot make the block store {}", path.display());
+        let parent = path.parent().unwrap_or(&self.0);
+        let space = rustix::fs::statvfs(parent).with_context(failed)?;
+        let free = space.f_bavail.saturating_mul(space.f_frsize);
+        if free < size {
+            let (size, free) = (ByteSize(size), ByteSize(free));
+            bail!("{}: it needs {size} and the disk has {free} free. Lower the capacity", failed());
+        }
+        let disk = match FileDisk::create(&path, size) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                bail!("{}: the file exists. If an interrupted `init` left it, delete it", failed())
+            }
+            disk => disk.with_context(failed)?,
+        };
+        if let Err(error) =
+            Store::create(Arc::new(disk), &StoreKey::derive(identity), shelf_runtime::random())
+        {
+            let _ = fs::remove_file(&path);
+            return Err(anyhow!("{}: {error}", failed()));
+        }
+        fs::File::open(parent).and_then(|parent| parent.sync_all()).with_context(failed)
+    }
+}
+
+fn explain(path: &Path, error: StoreError) -> anyhow::Error {
+    const IF_LOST: &str = "If the blocks are lost for good, `lanternshelf server reset` makes an \
+                           empty store, and the network refills it";
+    let reason = match &error {
+        StoreError::Io(error) if error.kind() == ErrorKind::ResourceBusy => IN_USE.into(),
+        StoreError::Io(error) if error.kind() == ErrorKind::NotFound => {
+            format!("it is missing. Is its disk mounted? {IF_LOST}")
+        }
+        StoreError::Version(_) => format!("{error}. Upgrade the program"),
+        _ => format!("{error}. Is the right disk mounted? {IF_LOST}"),
+    };
+    anyhow!("cannot open the block store {}: {reason}", path.display())
+}

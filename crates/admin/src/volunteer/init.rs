@@ -1,0 +1,95 @@
+//! `server init`.
+
+use std::{
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
+    path::{self, PathBuf},
+};
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use shelf_net::identity::Identity;
+use shelf_runtime::{Reach, Threads, files};
+
+use super::{
+    Folder, Settings,
+    amounts::{parse_rate, parse_size},
+    check,
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The network file that the stewards gave you
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    /// The IP address and TCP port at which others reach this machine
+    #[arg(long, value_name = "IP:PORT")]
+    address: SocketAddr,
+    /// All the disk space that the server may use, such as 270GB. It is taken at once
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    capacity: u64,
+    /// The most that the server may send, such as 500Mbit/s. Clients that do not fit are refused
+    #[arg(long, value_name = "RATE", value_parser = parse_rate, default_value = "1Gbit/s")]
+    bandwidth: u64,
+    /// A further limit on what it sends for repair
+    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
+    repair_rate: Option<u64>,
+    /// Where to listen [default: the port of --address, on every interface]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Keep the block store in this new file, such as one on another disk
+    #[arg(long, value_name = "FILE")]
+    blocks: Option<PathBuf>,
+    /// Serve Prometheus metrics on this loopback address
+    #[arg(long, value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
+}
+
+pub fn run(folder: &Folder, args: Args) -> Result<()> {
+    let network = files::read_network(&args.network)?;
+    let address = args.address;
+    ensure!(
+        network.network.may_dial(address) && !address.ip().is_unspecified() && address.port() != 0,
+        "other servers cannot reach {address}. Give this machine's public address and a port"
+    );
+    let mut settings = Settings::new(args.listen.unwrap_or(listen_for(address)), args.capacity);
+    settings.address = (address != settings.listen).then_some(address);
+    settings.bandwidth = Some(args.bandwidth);
+    settings.repair_rate = args.repair_rate;
+    settings.metrics = args.metrics;
+    if let Some(blocks) = args.blocks {
+        settings.blocks = path::absolute(blocks)?;
+    }
+    settings.check()?;
+    folder.ensure_unused()?;
+
+    shelf_runtime::run(Threads::ONE, |machine| async move {
+        let identity = Identity::from_seed(shelf_runtime::random());
+        // Find a port in use before the disk is filled, which can take many minutes.
+        drop(machine.server_host(&identity, settings.listen, Reach::default())?);
+        files::create_private_dir(folder.path())?;
+        files::write_public(&folder.network_path(), network.to_toml())?;
+        eprintln!("Filling {} with noise...", ByteSize(settings.store_bytes()));
+        let create = {
+            let folder = folder.clone();
+            move || folder.create(&settings, &identity)
+        };
+        tokio::task::spawn_blocking(create).await??;
+
+        check::reachability(folder, &machine)
+            .await?
+            .iter()
+            .for_each(|finding| eprintln!("{finding}"));
+        eprintln!("Start it with `lanternshelf server run`, and send the stewards this line:");
+        println!("{}", check::request(folder)?);
+        Ok(())
+    })
+}
+
+/// Behind a router, the public address is not one of the machine's own.
+fn listen_for(address: SocketAddr) -> SocketAddr {
+    match address {
+        _ if address.ip().is_loopback() => address,
+        SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, address.port()).into(),
+        SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, address.port()).into(),
+    }
+}

@@ -1,0 +1,131 @@
+//! `lanternshelf server`: everything that a volunteer does.
+
+mod amounts;
+mod audit;
+mod check;
+mod folder;
+mod init;
+mod metrics;
+mod serve;
+mod settings;
+mod status;
+mod unit;
+
+use std::{
+    env, fs,
+    io::{self, ErrorKind},
+    path::{self, PathBuf},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use shelf_runtime::{Threads, process};
+
+pub use self::{
+    amounts::{parse_rate, parse_size},
+    folder::Folder,
+    settings::Settings,
+    status::Report,
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The server's folder [default: ~/lanternshelf-server]
+    #[arg(long, global = true)]
+    dir: Option<PathBuf>,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Make a new server, and print the line that the stewards need to admit it
+    Init(init::Args),
+    /// Run the server in the foreground
+    Run,
+    /// Show how the running server is doing. Fails if it is down or has a disk alarm
+    Status {
+        /// Print JSON, with every counter. A disk alarm is then a field, and not an error
+        #[arg(long)]
+        json: bool,
+    },
+    /// Check that the network can reach the server, and that it is admitted
+    Check,
+    /// Show everything that the server's disk and log would give up
+    Audit,
+    /// Hand every block to other servers, and say when it is safe to switch off
+    Retire {
+        /// Take blocks again from the next start
+        #[arg(long)]
+        cancel: bool,
+    },
+    /// Make a new, empty block store and keep the identity: for a new disk or a new capacity
+    Reset {
+        /// Do it even if that destroys blocks
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Print a systemd user unit that keeps the server running
+    Unit,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let dir = args.dir.or_else(|| Some(env::home_dir()?.join("lanternshelf-server")));
+    let folder = &Folder::new(path::absolute(dir.context("give the server's folder with --dir")?)?);
+    match args.command {
+        Command::Init(args) => init::run(folder, args),
+        Command::Run => serve::run(folder),
+        Command::Status { json } => status(folder, json),
+        Command::Check => {
+            shelf_runtime::run(Threads::ONE, async |machine| check::run(folder, &machine).await)
+        }
+        Command::Audit => audit::run(folder, &mut io::stdout()),
+        Command::Retire { cancel: false } => {
+            shelf_runtime::run(Threads::ONE, async |machine| folder.retire(&machine).await)
+        }
+        Command::Retire { cancel: true } => cancel_retirement(folder),
+        Command::Reset { yes } => reset(folder, yes),
+        Command::Unit => unit::text(folder).map(|text| print!("{text}")),
+    }
+}
+
+fn status(folder: &Folder, json: bool) -> Result<()> {
+    let report = shelf_runtime::run(Threads::ONE, async |machine| folder.status(&machine).await)?;
+    if json {
+        println!("{}", serde_json::to_string(&report)?);
+    } else {
+        println!("{report}");
+        ensure!(
+            report.status.disk == shelf_server::holder::DiskState::Good,
+            "the disk needs attention"
+        );
+    }
+    Ok(())
+}
+
+fn cancel_retirement(folder: &Folder) -> Result<()> {
+    folder.settings()?;
+    match fs::remove_file(folder.file(folder::RETIRING)) {
+        Ok(()) => println!("The server will take blocks again once you restart it."),
+        Err(error) if error.kind() == ErrorKind::NotFound => println!("It was not retiring."),
+        Err(error) => bail!("cannot write in {}: {error}", folder.path().display()),
+    }
+    Ok(())
+}
+
+fn reset(folder: &Folder, confirmed: bool) -> Result<()> {
+    let settings = folder.settings()?;
+    let _claim = process::PidFile::claim(folder.path())?;
+    if !confirmed && folder.file(&settings.blocks).exists() {
+        let survey = folder.scan(|_, _| {}).context("add --yes to destroy what the file holds")?;
+        ensure!(
+            survey.intact == 0,
+            "this would destroy {} blocks. Hand them over with `lanternshelf server retire`, or \
+             add --yes",
+            survey.intact
+        );
+    }
+    folder.wipe()?;
+    let _ = fs::remove_file(folder.file(folder::RETIRING));
+    println!("The block store is empty. Once the server runs, the network refills it.");
+    Ok(())
+}

@@ -1,0 +1,117 @@
+//! `server run`.
+
+use std::{
+    io::{self, ErrorKind},
+    os::unix::fs::MetadataExt,
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Result, bail};
+use prometheus_client::registry::Registry;
+use shelf_net::{host::Host, roster::Directory};
+use shelf_runtime::{Reach, files, logging, process};
+use shelf_server::{Config, Server};
+use tokio::time::sleep;
+
+use super::{Folder, Settings, folder::RETIRING, metrics};
+
+/// The stewards' lists of one change arrive close together, and are saved together.
+const ROSTER_SAVE_DELAY: Duration = Duration::from_secs(10);
+const STORE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Serves until told to stop.
+pub fn run(folder: &Folder) -> Result<()> {
+    let settings = folder.settings()?;
+    let _claim = unless_unwritable(process::PidFile::claim(folder.path()))?;
+    unless_unwritable(logging::use_file(&folder.log_path(), settings.log_level))?;
+    files::remove_drafts(folder.path());
+    shelf_format::forgo_large_tables();
+    let identity = Arc::new(folder.identity()?);
+    let directory = folder.directory(&settings)?;
+    let store = Arc::new(folder.open_store(&settings, &identity)?);
+
+    shelf_runtime::run(settings.threads(), |machine| async move {
+        let metrics_listener = metrics::listen(settings.metrics).await?;
+        let reach = Reach { private: directory.network().private, socks5: None };
+        let host = machine.server_host(&identity, settings.listen, reach)?;
+        let mut registry = Registry::with_prefix(metrics::PREFIX);
+        machine.traffic().register(&mut registry);
+        let limits = settings.limits();
+        let config = Config { identity, directory: directory.clone(), store, limits };
+        let server = Arc::new(Server::start_with(host.clone(), config, registry));
+        if folder.file(RETIRING).exists() {
+            server.retire();
+        }
+        log::info!("started, version {}", env!("CARGO_PKG_VERSION"));
+        if io::IsTerminal::is_terminal(&io::stderr()) {
+            eprintln!("Serving on {}. The log is {}", settings.listen, folder.log_path().display());
+        }
+        let blocks = folder.file(&settings.blocks);
+        tokio::select! {
+            biased;
+            stopped = process::stop_requested() => stopped.inspect(|()| log::info!("stopped")),
+            lost = watch_store(&host, &blocks) => lost,
+            failed = metrics::serve(metrics_listener, server.clone()) => failed,
+            never = keep_roster_saved(&host, folder, &settings, &directory) => never,
+        }
+    })
+}
+
+/// A file system that is full or has turned read-only still holds blocks that others need.
+fn unless_unwritable<T>(outcome: Result<T>) -> Result<Option<T>> {
+    use ErrorKind::{PermissionDenied, QuotaExceeded, ReadOnlyFilesystem, StorageFull};
+    const UNWRITABLE: [ErrorKind; 4] =
+        [ReadOnlyFilesystem, PermissionDenied, StorageFull, QuotaExceeded];
+    let kind = |error: &anyhow::Error| error.downcast_ref::<io::Error>().map(io::Error::kind);
+    match outcome {
+        Err(error) if kind(&error).is_some_and(|kind| UNWRITABLE.contains(&kind)) => {
+            log::warn!("{error:#}. Carrying on");
+            Ok(None)
+        }
+        outcome => outcome.map(Some),
+    }
+}
+
+/// Fails once `path` is no longer the file that was opened, whose blocks would go with this process.
+async fn watch_store(host: &Host, path: &Path) -> Result<()> {
+    let look = || {
+        let path = path.to_owned();
+        host.blocking(move || path.metadata().map(|file| (file.dev(), file.ino(), file.len())))
+    };
+    let opened = look().await?;
+    loop {
+        sleep(STORE_CHECK_INTERVAL).await;
+        match look().await {
+            Ok(file) if file == opened => {}
+            // A failing disk has an alarm of its own, and may still serve.
+            Err(error) if error.kind() != ErrorKind::NotFound => {}
+            _ => {
+                log::error!("ALARM: the block store has gone. Stopping");
+                bail!("{} was removed, replaced or unmounted. Check its disk", path.display());
+            }
+        }
+    }
+}
+
+async fn keep_roster_saved(
+    host: &Host,
+    folder: &Folder,
+    settings: &Settings,
+    directory: &Directory,
+) -> Result<()> {
+    let mut saved = 0;
+    let mut failing = false;
+    loop {
+        directory.changed(saved).await;
+        sleep(ROSTER_SAVE_DELAY).await;
+        saved = directory.generation();
+        let (folder, settings, directory) = (folder.clone(), settings.clone(), directory.clone());
+        let outcome = host.blocking(move || folder.save_roster(&settings, &directory)).await;
+        if let (Err(error), false) = (&outcome, failing) {
+            log::warn!("the roster is not saved, so a restart will fetch it again: {error:#}");
+        }
+        failing = outcome.is_err();
+    }
+}

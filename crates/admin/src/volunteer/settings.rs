@@ -1,0 +1,170 @@
+//! `server.toml`.
+
+use std::{
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Result, ensure};
+use log::LevelFilter;
+use serde::Deserialize;
+use shelf_runtime::Threads;
+use shelf_server::Limits;
+
+use super::amounts::{self, exact_rate, exact_size};
+
+const VERSION: u32 = 1;
+const CAPACITY_MIN: u64 = 1 << 20;
+/// Below this a server could not even answer the stewards and hand out blocks in time.
+const BANDWIDTH_MIN: u64 = 125_000;
+const CAPACITY_PER_CACHE_BYTE: u64 = 32;
+const THREADS_MAX: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    version: u32,
+    pub listen: SocketAddr,
+    /// Where others reach the server, if not at `listen`.
+    pub address: Option<SocketAddr>,
+    /// Bytes for everything that the server writes.
+    #[serde(deserialize_with = "amounts::size")]
+    pub capacity: u64,
+    /// Bytes sent each second.
+    #[serde(default, deserialize_with = "amounts::rate")]
+    pub bandwidth: Option<u64>,
+    #[serde(default, deserialize_with = "amounts::rate")]
+    pub repair_rate: Option<u64>,
+    pub clients_max: usize,
+    #[serde(rename = "cache", deserialize_with = "amounts::size")]
+    pub cache_bytes: usize,
+    /// Relative to the server's folder, as is `blocks`.
+    pub network: PathBuf,
+    pub blocks: PathBuf,
+    pub metrics: Option<SocketAddr>,
+    pub log_level: LevelFilter,
+    pub paced_threads: Option<usize>,
+    pub work_threads: Option<usize>,
+}
+
+impl Settings {
+    pub fn new(listen: SocketAddr, capacity: u64) -> Self {
+        let Limits { bandwidth, repair_rate, clients_max, cache_bytes } = Limits::default();
+        Self {
+            version: VERSION,
+            listen,
+            address: None,
+            capacity,
+            bandwidth,
+            repair_rate,
+            clients_max,
+            // Memory is not returned once used, and small servers run by the hundred on one machine.
+            cache_bytes: cache_bytes
+                .min((capacity / CAPACITY_PER_CACHE_BYTE).next_multiple_of(1 << 20) as usize),
+            network: "network.toml".into(),
+            blocks: "blocks".into(),
+            metrics: None,
+            log_level: LevelFilter::Info,
+            paced_threads: None,
+            work_threads: None,
+        }
+    }
+
+    pub fn check(&self) -> Result<()> {
+        ensure!(self.version == VERSION, "this program reads only version {VERSION}. Upgrade it");
+        ensure!(self.capacity >= CAPACITY_MIN, "the capacity must be at least 1 MiB");
+        ensure!(self.listen.port() != 0, "the address to listen on needs a port");
+        ensure!(
+            self.bandwidth.is_none_or(|rate| rate >= BANDWIDTH_MIN),
+            "the bandwidth must be at least 1 Mbit/s"
+        );
+        ensure!(self.repair_rate != Some(0), "the repair rate must be more than 0");
+        ensure!(
+            self.metrics.is_none_or(|address| address.ip().is_loopback()),
+            "metrics must listen on a loopback address, since they show when the server is busy"
+        );
+        ensure!(
+            self.paced_threads.max(self.work_threads) <= Some(THREADS_MAX),
+            "a pool may have at most {THREADS_MAX} threads"
+        );
+        Ok(())
+    }
+
+    pub fn limits(&self) -> Limits {
+        let Self { bandwidth, repair_rate, clients_max, cache_bytes, .. } = *self;
+        Limits { bandwidth, repair_rate, clients_max, cache_bytes }
+    }
+
+    pub fn threads(&self) -> Threads {
+        let Threads { paced, work } = Threads::server();
+        Threads {
+            paced: self.paced_threads.unwrap_or(paced),
+            work: self.work_threads.unwrap_or(work),
+        }
+    }
+
+    pub fn public_address(&self) -> SocketAddr {
+        self.address.unwrap_or(self.listen)
+    }
+
+    /// The size of the block store. The rest is for the log, the roster and the small files.
+    pub fn store_bytes(&self) -> u64 {
+        let rest = (self.capacity / 20).clamp(512 << 10, 64 << 20);
+        shelf_store::disk_bytes_for(shelf_store::slots_in(self.capacity.saturating_sub(rest)))
+    }
+
+    /// The file, with a comment on every setting.
+    pub fn to_toml(&self) -> String {
+        let quoted = |text: &dyn ToString| toml::Value::from(text.to_string()).to_string();
+        let path = |path: &Path| quoted(&path.display());
+        let optional = |name: &str, value: Option<String>, example: &str| match value {
+            Some(value) => format!("{name} = {value}"),
+            None => format!("# {name} = {example}"),
+        };
+        let address = |address: Option<SocketAddr>| address.map(|address| quoted(&address));
+        let rate = |rate: Option<u64>| rate.map(|rate| quoted(&exact_rate(rate)));
+        let count = |count: Option<usize>| count.map(|count| count.to_string());
+        format!(
+            include_str!("server.toml.in"),
+            version = self.version,
+            listen = quoted(&self.listen),
+            address = optional("address", address(self.address), "\"203.0.113.7:7400\""),
+            capacity = quoted(&exact_size(self.capacity)),
+            bandwidth = optional("bandwidth", rate(self.bandwidth), "\"500 Mbit/s\""),
+            repair_rate = optional("repair_rate", rate(self.repair_rate), "\"300 Mbit/s\""),
+            clients_max = self.clients_max,
+            cache = quoted(&exact_size(self.cache_bytes as u64)),
+            network = path(&self.network),
+            blocks = path(&self.blocks),
+            metrics = optional("metrics", address(self.metrics), "\"127.0.0.1:9740\""),
+            log_level = quoted(&self.log_level.as_str().to_lowercase()),
+            paced_threads = optional("paced_threads", count(self.paced_threads), "4"),
+            work_threads = optional("work_threads", count(self.work_threads), "4"),
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_written_file_reads_back_the_same() {
+        let plain = Settings::new("127.0.0.1:7400".parse().unwrap(), 64 << 20);
+        let full = Settings {
+            address: Some("[::1]:7401".parse().unwrap()),
+            bandwidth: Some(12_500_000),
+            repair_rate: Some(9321),
+            blocks: "/mnt/a \"disk\"/b\\locks".into(),
+            metrics: Some("127.0.0.1:9740".parse().unwrap()),
+            log_level: LevelFilter::Trace,
+            paced_threads: Some(2),
+            work_threads: Some(3),
+            ..plain.clone()
+        };
+        for settings in [plain, full] {
+            settings.check().unwrap();
+            assert_eq!(toml::from_str::<Settings>(&settings.to_toml()).unwrap(), settings);
+        }
+    }
+}

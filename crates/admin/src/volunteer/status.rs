@@ -1,0 +1,161 @@
+//! `server status` and `server retire`: asking a server that is running.
+
+use std::{
+    collections::BTreeMap,
+    fmt,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    time::Duration,
+};
+
+use anyhow::{Result, bail};
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+use shelf_format::signing::PublicKey;
+use shelf_net::{
+    identity::{Contact, ServerId},
+    rpc::{Call, Peers},
+};
+use shelf_runtime::{Machine, Reach, files, process};
+use shelf_server::{
+    Status,
+    control::{Inspect, Retire},
+    holder::DiskState,
+};
+use shelf_store::SLOT_BYTES;
+use tokio::time::{Instant, sleep};
+
+use super::{Folder, folder::RETIRING, metrics};
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+const RETIRE_POLL: Duration = Duration::from_secs(1);
+const RETIRE_REPORT_INTERVAL: Duration = Duration::from_secs(10);
+
+/// What `server status --json` prints.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub id: String,
+    pub pid: Option<u32>,
+    #[serde(flatten)]
+    pub status: Status,
+    /// Since the server started, with TLS framing.
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+    pub metrics: BTreeMap<String, serde_json::Number>,
+}
+
+impl Folder {
+    pub async fn status(&self, machine: &Machine) -> Result<Report> {
+        let (status, text) = self.ask(machine, &Inspect).await?;
+        let metrics = metrics::samples(&text);
+        let total = |name: &str| metrics.get(name).and_then(|total| total.as_u64()).unwrap_or(0);
+        Ok(Report {
+            id: ServerId::of(&self.identity()?).to_string(),
+            pid: process::running(self.path()),
+            status,
+            bytes_sent: total("sent_bytes_total"),
+            bytes_received: total("received_bytes_total"),
+            metrics,
+        })
+    }
+
+    /// Returns once the server has handed over every block.
+    pub(super) async fn retire(&self, machine: &Machine) -> Result<()> {
+        self.ask(machine, &Retire).await?;
+        if let Err(error) = files::write_secret(&self.file(RETIRING), "") {
+            eprintln!("If the server restarts it will need this command again: {error:#}");
+        }
+        eprintln!("Handing blocks over. The server carries on if you press Ctrl-C.");
+        let mut next_report = Instant::now();
+        let mut was_empty = false;
+        loop {
+            sleep(RETIRE_POLL).await;
+            let (status, _) = self.ask(machine, &Inspect).await?;
+            if !status.retiring {
+                bail!("the server is no longer retiring. Run this command again");
+            }
+            // Twice, in case a write was already on its way to the disk.
+            if std::mem::replace(&mut was_empty, status.blocks == 0) && was_empty {
+                return finish_retiring(status.disk);
+            }
+            if status.blocks > 0 && next_report <= Instant::now() {
+                eprintln!("{} blocks still wait for three other holders", status.blocks);
+                next_report = Instant::now() + RETIRE_REPORT_INTERVAL;
+            }
+        }
+    }
+
+    async fn ask<C: Call>(&self, machine: &Machine, call: &C) -> Result<C::Reply> {
+        let (settings, identity) = (self.settings()?, self.identity()?);
+        let server = Contact { id: ServerId::of(&identity), address: from_here(settings.listen) };
+        let host = machine.dialling_host(&identity, Reach { private: true, socks5: None });
+        // Under the server's own id, the call would never leave this process.
+        let peers = Peers::new(host, ServerId(PublicKey([0; 32])));
+        let log = self.log_path();
+        match (peers.call(&server, call, ANSWER_TIMEOUT).await, process::running(self.path())) {
+            (Ok(reply), _) => Ok(reply),
+            (Err(error), Some(pid)) => {
+                bail!("process {pid} is running, but {error}. See {}", log.display())
+            }
+            (Err(_), None) => {
+                bail!("the server is not running. Start it with `lanternshelf server run`")
+            }
+        }
+    }
+}
+
+fn finish_retiring(disk: DiskState) -> Result<()> {
+    if disk == DiskState::LosingBlocks {
+        println!(
+            "Every readable block has three other holders, but this disk lost some first. Only \
+             repair can replace those, and the server has nothing more to give."
+        );
+    } else {
+        println!("Every block has three other holders: safe to switch off.");
+    }
+    Ok(())
+}
+
+/// How this machine reaches a port of its own.
+fn from_here(listen: SocketAddr) -> SocketAddr {
+    match listen.ip() {
+        IpAddr::V4(Ipv4Addr::UNSPECIFIED) => (Ipv4Addr::LOCALHOST, listen.port()).into(),
+        IpAddr::V6(Ipv6Addr::UNSPECIFIED) => (Ipv6Addr::LOCALHOST, listen.port()).into(),
+        _ => listen,
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Status { house, roster_servers, blocks, slots, publish_room, disk, retiring } =
+            self.status;
+        let size = |blocks: usize| ByteSize(blocks as u64 * SLOT_BYTES as u64);
+        writeln!(f, "Server   {}", self.id)?;
+        match house {
+            Some(house) => writeln!(f, "Roster   a {house} among {roster_servers} servers")?,
+            None => writeln!(f, "Roster   not listed. `lanternshelf server check` says why")?,
+        }
+        write!(f, "Blocks   {blocks} of {slots} ({} of {})", size(blocks), size(slots))?;
+        writeln!(
+            f,
+            "{}",
+            match (retiring, publish_room) {
+                (true, _) => ", retiring",
+                (false, 0) => ", taking no new publishes",
+                (false, _) => "",
+            }
+        )?;
+        let (sent, received) = (ByteSize(self.bytes_sent), ByteSize(self.bytes_received));
+        writeln!(f, "Traffic  {sent} sent and {received} received since it started")?;
+        let disk = match disk {
+            DiskState::Good => "good",
+            DiskState::LosingBlocks => {
+                "ALARM: damaged blocks in the last day. Repair replaces them. If this goes on, \
+                 replace the disk"
+            }
+            DiskState::RefusingWrites => {
+                "ALARM: it refuses writes. Blocks are still served. Check the disk, then restart"
+            }
+        };
+        write!(f, "Disk     {disk}")
+    }
+}

@@ -1,0 +1,49 @@
+//! Other people's text, made safe for a terminal.
+
+use std::{fmt::Write, path::Path};
+
+/// `bytes` with every control code, change of direction and invalid byte spelled out.
+///
+/// Joiners stay, because Persian and Indic names need them.
+pub fn printable(bytes: impl AsRef<[u8]>) -> String {
+    let mut text = String::new();
+    for chunk in bytes.as_ref().utf8_chunks() {
+        for character in chunk.valid().chars() {
+            if is_unprintable(character) || character == '\\' {
+                text.extend(character.escape_default());
+            } else {
+                text.push(character);
+            }
+        }
+        for byte in chunk.invalid() {
+            let _ = write!(text, "\\x{byte:02x}");
+        }
+    }
+    text
+}
+
+/// A control code, or a character that changes the direction of writing or breaks the line.
+pub fn is_unprintable(character: char) -> bool {
+    character.is_control()
+        || matches!(
+            character,
+            '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}'
+        )
+}
+
+/// A path as [`printable`] shows it.
+pub fn printable_path(path: &Path) -> String {
+    printable(path.as_os_str().as_encoded_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scripts_stay_and_controls_are_spelled_out() {
+        assert_eq!(printable("گزارش\u{200c}ها 報告.pdf"), "گزارش\u{200c}ها 報告.pdf");
+        assert_eq!(printable("\x1b[2J\n\u{9b}\u{202e}\\"), r"\u{1b}[2J\n\u{9b}\u{202e}\\");
+        assert_eq!(printable(b"a\xff"), r"a\xff");
+    }
+}

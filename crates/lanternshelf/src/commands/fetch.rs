@@ -1,0 +1,96 @@
+//! `fetch` and `list`.
+
+use std::{
+    ffi::OsString,
+    io::{self, BufWriter, IsTerminal, Write},
+    path::PathBuf,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use shelf_format::{
+    FileKey,
+    folder::Manifest,
+    printable::{printable, printable_path},
+};
+use shelf_sdk::home::Home;
+
+use super::{bar::Bar, keys};
+use crate::{
+    commands::HomeArg,
+    control::{self, Connection, Reply, Request, UNEXPECTED},
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    home: HomeArg,
+    /// The file or folder to create, once all of it is verified
+    #[arg(long, short, value_name = "PATH")]
+    output: PathBuf,
+    /// Fetch just this file of a folder, named as `list` shows it
+    #[arg(long, value_name = "NAME", allow_hyphen_values = true)]
+    only: Option<OsString>,
+    /// Replace the file at PATH, if there is one
+    #[arg(long)]
+    force: bool,
+}
+
+#[derive(clap::Args)]
+pub struct ListArgs {
+    #[command(flatten)]
+    home: HomeArg,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let home = args.home.locate()?;
+    let key = read_key(&home)?.expose_text();
+    // Without its trailing slash, which a file could not be renamed to.
+    let output: PathBuf =
+        std::path::absolute(&args.output).context("--output needs a path")?.components().collect();
+    ensure!(
+        args.force || !output.symlink_metadata().is_ok_and(|found| found.is_file()),
+        "{} already exists. Choose another --output, or add --force to replace it",
+        printable_path(&output)
+    );
+    let request =
+        Request::Fetch { key, output: output.into(), only: args.only, replace: args.force };
+    let bar = Bar::new("Fetching", None);
+    match Connection::open(&home, &request)?.finish(|step| bar.show(step))? {
+        Reply::Fetched => Ok(()),
+        _ => bail!(UNEXPECTED),
+    }
+}
+
+/// One line for each file: its size in bytes, a tab, and its path. Subfolders end in `/`.
+pub fn list(args: ListArgs) -> Result<()> {
+    let home = args.home.locate()?;
+    let request = Request::List { key: read_key(&home)?.expose_text() };
+    let Reply::Listed { name, size, manifest } = Connection::open(&home, &request)?.finish(drop)?
+    else {
+        bail!(UNEXPECTED)
+    };
+    let manifest = manifest.map(|encoded| Manifest::decode(&encoded, size)).transpose()?;
+    let mut out = BufWriter::new(io::stdout().lock());
+    let written = match manifest {
+        None => writeln!(out, "{size}\t{}", printable(name)),
+        Some(manifest) => manifest.entries().iter().try_for_each(|entry| {
+            let path = printable(manifest.path(entry));
+            match entry.size() {
+                Some(size) => writeln!(out, "{size}\t{path}"),
+                None => writeln!(out, "-\t{path}/"),
+            }
+        }),
+    };
+    match written.and_then(|()| out.flush()) {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+fn read_key(home: &Home) -> Result<FileKey> {
+    if io::stdin().is_terminal() {
+        // Spare the user from pasting a key for nothing.
+        control::status(home)?;
+    }
+    keys::read_one()
+}

@@ -1,0 +1,51 @@
+//! Keys come in on standard input, never as arguments, which the shell and other users can see.
+
+use std::io::{self, IsTerminal, Read};
+
+use anyhow::{Context, Result, ensure};
+use shelf_format::FileKey;
+use shelf_runtime::files;
+use zeroize::Zeroizing;
+
+const INPUT_BYTES_MAX: u64 = 16 << 20;
+/// Enough for a whole message.
+const PASTED_LINES_MAX: usize = 1000;
+
+pub fn read_one() -> Result<FileKey> {
+    if !io::stdin().is_terminal() {
+        return Ok(FileKey::find(&read_all()?)?);
+    }
+    eprint!("Paste the file key, and press Enter: ");
+    let mut text = Zeroizing::new(String::with_capacity(4096));
+    // Read every pasted line: what is left would go to the shell, and into its history.
+    for line in 1.. {
+        let ended = io::stdin().read_line(&mut text).context("cannot read the key")? == 0;
+        let more = more_typed();
+        let blank = text.lines().last().is_none_or(|last| last.trim().is_empty());
+        if ended || line == PASTED_LINES_MAX || !more && (blank || FileKey::find(&text).is_ok()) {
+            break;
+        }
+        if !more {
+            eprint!("The key is damaged or not all here. Paste the rest, or press Enter: ");
+        }
+    }
+    Ok(FileKey::find(&text)?)
+}
+
+pub fn read_all() -> Result<Zeroizing<String>> {
+    let mut bytes = Zeroizing::new(Vec::with_capacity(4096));
+    io::stdin().take(INPUT_BYTES_MAX + 1).read_to_end(&mut bytes).context("cannot read the key")?;
+    ensure!(
+        bytes.len() as u64 <= INPUT_BYTES_MAX,
+        "standard input is over 16 MiB. Give only the key, or the message that holds it"
+    );
+    Ok(files::decode_text(&bytes))
+}
+
+fn more_typed() -> bool {
+    let waiting = || rustix::io::ioctl_fionread(io::stdin()).is_ok_and(|bytes| bytes > 0);
+    waiting() || {
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        waiting()
+    }
+}

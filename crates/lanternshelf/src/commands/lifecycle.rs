@@ -1,0 +1,94 @@
+//! The `client` commands.
+
+use std::io::{self, IsTerminal, Write};
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use shelf_runtime::process;
+use shelf_sdk::{Status, home::Home, monthly_bytes};
+
+use super::{
+    start::{StartArgs, start, warn},
+    terminal,
+};
+use crate::{commands::HomeArg, control, daemon};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start the client in the background, and wait until it can fetch. Settings are remembered
+    Start(StartArgs),
+    /// Say whether the client is ready
+    Status {
+        #[command(flatten)]
+        home: HomeArg,
+        /// Print one JSON object
+        #[arg(long)]
+        json: bool,
+    },
+    /// Stop the client. Its transfers end, and can be resumed later
+    Stop(HomeArg),
+    /// Stop the client and erase its home: settings, pass, guards and unfinished publishes
+    Erase {
+        #[command(flatten)]
+        home: HomeArg,
+        /// Do not ask first
+        #[arg(long, short)]
+        yes: bool,
+    },
+    /// Run the client in the foreground with its remembered settings, for a service manager
+    Run(HomeArg),
+}
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Start(args) => {
+            let status = start(&args)?;
+            eprintln!(
+                "The client is ready on the {} lane. It uses over {} a month until you stop it.",
+                status.lane,
+                ByteSize(monthly_bytes(status.lane)).display().si()
+            );
+            Ok(())
+        }
+        Command::Status { home, json } => show(&control::status(&home.locate()?)?, json),
+        Command::Stop(home) => stop(&home.locate()?),
+        Command::Erase { home, yes } => erase(&home.locate()?, yes),
+        Command::Run(home) => daemon::run(home.locate()?),
+    }
+}
+
+fn show(status: &Status, json: bool) -> Result<()> {
+    let mut out = io::stdout();
+    if json {
+        return Ok(writeln!(out, "{}", serde_json::to_string(status)?)?);
+    }
+    let yes_or_no = |yes| if yes { "yes" } else { "no" };
+    writeln!(out, "Ready:       {}", yes_or_no(status.ready))?;
+    writeln!(out, "Lane:        {}", status.lane)?;
+    writeln!(out, "Proxy:       {}", status.socks5.as_deref().unwrap_or("none"))?;
+    writeln!(out, "Servers:     {}", status.servers)?;
+    writeln!(out, "Can publish: {}", yes_or_no(status.can_publish))?;
+    writeln!(out, "Process:     {}", status.pid)?;
+    warn(status);
+    Ok(())
+}
+
+fn stop(home: &Home) -> Result<()> {
+    if home.running().is_none() {
+        eprintln!("No client is running in {}.", home.path().display());
+        return Ok(());
+    }
+    process::stop(&[home.path()])
+}
+
+fn erase(home: &Home, yes: bool) -> Result<()> {
+    let path = home.path().display();
+    ensure!(home.exists(), "{path} is not a client's home, so nothing was erased. Check --home");
+    if !yes && io::stdin().is_terminal() {
+        ensure!(terminal::confirm(&format!("Erase the client in {path}?"))?, "nothing was erased");
+    }
+    process::kill(&[home.path()])?;
+    home.erase()?;
+    eprintln!("Erased. Fetched files stay, and only disk encryption hides deleted data for sure.");
+    Ok(())
+}

@@ -1,0 +1,43 @@
+//! The commands of readers and reporters.
+
+mod bar;
+mod check;
+mod fetch;
+mod home;
+mod keys;
+mod lifecycle;
+pub mod open;
+mod publish;
+pub mod start;
+mod terminal;
+
+use anyhow::Result;
+pub use home::HomeArg;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start, stop or erase the background client, which every transfer goes through
+    #[command(subcommand)]
+    Client(lifecycle::Command),
+    /// Publish a file, a folder or a pipe, and print its key
+    Publish(publish::Args),
+    /// Fetch a file or folder. The key is read from standard input
+    Fetch(fetch::Args),
+    /// Show a key's name and size, or a folder's files. The key is read from standard input
+    List(fetch::ListArgs),
+    /// Report how well the network holds each file. The keys are read from standard input
+    Check(check::Args),
+    /// Show a key as a QR code. The key is read from standard input
+    Qr,
+}
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Client(command) => lifecycle::run(command),
+        Command::Publish(args) => publish::run(args),
+        Command::Fetch(args) => fetch::run(args),
+        Command::List(args) => fetch::list(args),
+        Command::Check(args) => check::run(args),
+        Command::Qr => terminal::write_qr(&keys::read_one()?.expose_text(), &mut std::io::stdout()),
+    }
+}

@@ -1,0 +1,166 @@
+//! Starting the background client, for `client start` and `open`.
+
+use std::{
+    fs::File,
+    path::PathBuf,
+    process::Child,
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use shelf_format::Pass;
+use shelf_net::{
+    lane::Lane,
+    roster::{Directory, NetworkFile},
+};
+use shelf_runtime::{files, process};
+use shelf_sdk::{
+    Status,
+    home::{self, Home, Settings},
+};
+
+use crate::{commands::HomeArg, control};
+
+const START_PATIENCE: Duration = Duration::from_secs(60);
+/// Long enough after a first refusal for every other guard to be asked.
+const BUSY_PATIENCE: Duration = Duration::from_secs(10);
+const OPTIONS: &str = "--lane sets the lane, and --socks5 a proxy";
+const POLL: Duration = Duration::from_millis(25);
+
+#[derive(Default, clap::Args)]
+pub struct StartArgs {
+    #[command(flatten)]
+    pub home: HomeArg,
+    /// The network's network.toml; needed the first time
+    #[arg(long, value_name = "FILE")]
+    network: Option<PathBuf>,
+    /// The fixed rate of the link: reader, desk, newsroom or archive [default: reader]
+    #[arg(long)]
+    lane: Option<Lane>,
+    /// The pass that lets this client publish
+    #[arg(long, value_name = "FILE")]
+    pass: Option<PathBuf>,
+    /// Forget the remembered pass
+    #[arg(long, conflicts_with = "pass")]
+    no_pass: bool,
+    /// Make every connection through this proxy, such as Tor or a bridge
+    #[arg(long, value_name = "HOST:PORT", value_parser = proxy_address)]
+    socks5: Option<String>,
+    /// Forget the remembered proxy
+    #[arg(long, conflicts_with = "socks5")]
+    no_socks5: bool,
+}
+
+/// Starts the client unless it runs with these settings already, and waits until it is ready.
+pub fn start(args: &StartArgs) -> Result<Status> {
+    let home = args.home.locate()?;
+    let given_network = args.network.as_deref().map(files::read_network).transpose()?;
+    let given_pass = args.pass.as_deref().map(home::read_pass).transpose()?;
+    const FIRST_TIME: &str = "this home knows no network yet. Add --network with its network.toml";
+    ensure!(home.exists() || given_network.is_some(), FIRST_TIME);
+
+    // Starts take turns, so that two cannot mix their settings.
+    files::create_private_dir(home.path())?;
+    let turn = File::open(home.path())
+        .with_context(|| format!("cannot open {}", home.path().display()))?;
+    let _ = turn.lock();
+    home.create()?;
+
+    let old = home.settings()?;
+    let mut settings = old.clone();
+    settings.lane = args.lane.unwrap_or(old.lane);
+    settings.socks5 = args.socks5.clone().or(old.socks5.clone()).filter(|_| !args.no_socks5);
+    // What is given replaces what is remembered, even if that is damaged.
+    let old_network =
+        home.network().or_else(|error| given_network.as_ref().map(|_| None).ok_or(error))?;
+    let replaces_pass = given_pass.is_some() || args.no_pass;
+    let old_pass = home.pass().or_else(|error| replaces_pass.then_some(None).ok_or(error))?;
+    let (network, same_network) = merge(old_network, given_network).context(FIRST_TIME)?;
+    let pass = given_pass.or(old_pass.clone().filter(|_| same_network && !args.no_pass));
+
+    let mut child = None;
+    if home.running().is_some() {
+        let same_pass = pass.as_ref().map(Pass::key) == old_pass.as_ref().map(Pass::key);
+        ensure!(
+            settings == old && same_network && same_pass,
+            "the client is already running with other settings. Run `lanternshelf client stop` first"
+        );
+    } else {
+        child = Some(launch(&home, &settings, &network, pass.as_ref())?);
+    }
+    let status = wait_until_ready(&home, child.as_mut()).inspect_err(|_| {
+        // A command that failed must not leave the computer talking to the network.
+        child.map(|mut child| child.kill().and_then(|()| child.wait()));
+    })?;
+    warn(&status);
+    Ok(status)
+}
+
+/// The newest lists of both files, and whether the network is the remembered one.
+fn merge(old: Option<NetworkFile>, given: Option<NetworkFile>) -> Option<(NetworkFile, bool)> {
+    match (old, given) {
+        (Some(old), Some(given)) if old.network.id == given.network.id => {
+            let lists = old.lists.into_iter().chain(given.lists);
+            Some((Directory::new(given.network, lists).to_file(), true))
+        }
+        (_, Some(given)) => Some((given, false)),
+        (old, None) => Some((old?, true)),
+    }
+}
+
+fn launch(
+    home: &Home,
+    settings: &Settings,
+    network: &NetworkFile,
+    pass: Option<&Pass>,
+) -> Result<Child> {
+    home.save_settings(settings)?;
+    home.save_pass(pass)?;
+    home.save_network(network)?;
+    // An old log would be a record of when the client ran.
+    files::write_secret(&home.log_path(), "")?;
+    let mut command = process::myself()?;
+    process::spawn_daemon(
+        command.args(["client", "run", "--home"]).arg(home.path()),
+        &home.log_path(),
+    )
+}
+
+fn wait_until_ready(home: &Home, mut child: Option<&mut Child>) -> Result<Status> {
+    let deadline = Instant::now() + START_PATIENCE;
+    let mut first_refused = None;
+    loop {
+        match control::status(home) {
+            Ok(status) if status.ready && status.settled => return Ok(status),
+            Ok(status) if Instant::now() > deadline => bail!("{}\n{OPTIONS}", status.trouble()),
+            Ok(status) if status.state == shelf_sdk::State::Busy => {
+                let since = first_refused.get_or_insert_with(Instant::now);
+                ensure!(since.elapsed() < BUSY_PATIENCE, "{}\n{OPTIONS}", status.trouble());
+            }
+            Err(error) if Instant::now() > deadline => return Err(error),
+            _ => {}
+        }
+        let ended = match &mut child {
+            Some(child) => child.try_wait()?.is_some(),
+            None => home.running().is_none(),
+        };
+        ensure!(!ended, "the client could not start: {}", process::last_words(&home.log_path()));
+        sleep(POLL);
+    }
+}
+
+pub(super) fn warn(status: &Status) {
+    status.warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
+}
+
+fn proxy_address(text: &str) -> Result<String, &'static str> {
+    match text.rsplit_once(':') {
+        Some((host, port))
+            if !host.is_empty() && !host.contains(['/', '@']) && port.parse::<u16>().is_ok() =>
+        {
+            Ok(text.to_owned())
+        }
+        _ => Err("write it as HOST:PORT, such as 127.0.0.1:9050"),
+    }
+}

@@ -1,0 +1,37 @@
+//! The background process: a [`Service`], with the control socket as its way in.
+//!
+//! A transfer never starts or stops the process, so nothing that a user does shows on its link.
+
+mod socket;
+
+use std::{
+    fs::{self, Permissions},
+    os::unix::fs::PermissionsExt,
+};
+
+use anyhow::{Context, Result};
+use futures::future::join3;
+use shelf_runtime::{Threads, logging, process};
+use shelf_sdk::{Service, home::Home};
+
+/// Runs the client in this process until it is told to stop.
+pub fn run(home: Home) -> Result<()> {
+    home.network()?.context("this home has no network. Use `client start`")?;
+    let _claim = process::PidFile::claim(home.path())?;
+    fs::set_permissions(home.path().join("pid"), Permissions::from_mode(0o600))?;
+    logging::use_file(&home.log_path(), log::LevelFilter::Warn)?;
+    // A second worker keeps a small fetch moving while a fast lane keeps the first one busy.
+    let is_fast = home.settings()?.lane.down_rate() > 1 << 20;
+    let work = if is_fast { Threads::cores().min(4) } else { 1 };
+    shelf_runtime::run(Threads { paced: 1, work }, async |machine| {
+        let listener = socket::bind(&home)?;
+        let service = Service::start(&machine, home)?;
+        let commands = socket::serve(listener, service.clone());
+        tokio::select! {
+            biased;
+            stopped = process::stop_requested() => stopped?,
+            _ = join3(service.ready(), commands, service.maintain()) => {}
+        }
+        service.save_roster()
+    })
+}

@@ -1,0 +1,176 @@
+//! The running client's end of the control socket.
+
+use std::{
+    fs::{self, Permissions},
+    io,
+    os::unix::fs::PermissionsExt,
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use shelf_client::{Kind, Progress};
+use shelf_format::FileKey;
+use shelf_net::host::Pool;
+use shelf_sdk::{
+    IN_SIGHT,
+    home::Home,
+    saving::{Destination, Unfinished},
+};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
+    net::{UnixListener, UnixStream, unix::OwnedReadHalf},
+    sync::{Semaphore, oneshot},
+    time::{sleep, timeout},
+};
+use tokio_util::io::StreamReader;
+use zeroize::Zeroizing;
+
+use crate::control::{self, REQUEST_BYTES_MAX, Reply, Request, Step};
+use shelf_format::printable::printable_path;
+use shelf_sdk::Service;
+use shelf_web::Page;
+
+const COMMANDS_MAX: usize = 1024;
+const REQUEST_PATIENCE: Duration = Duration::from_secs(60);
+/// Also how soon a killed command is noticed.
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+
+pub fn bind(home: &Home) -> Result<UnixListener> {
+    control::at_socket(home, |path| {
+        // We hold the home's lock, so a socket that is there is a dead client's.
+        let _ = fs::remove_file(path);
+        let listener = UnixListener::bind(path)?;
+        fs::set_permissions(path, Permissions::from_mode(0o600))?;
+        Ok(listener)
+    })
+    .with_context(|| {
+        format!("cannot make a socket in {}. Use another --home", home.path().display())
+    })
+}
+
+pub async fn serve(listener: UnixListener, service: Arc<Service>) {
+    let room = Arc::new(Semaphore::new(COMMANDS_MAX));
+    let page = Arc::new(Page::default());
+    let me = rustix::process::geteuid().as_raw();
+    loop {
+        let Ok((socket, _)) = listener.accept().await else {
+            sleep(REPORT_INTERVAL).await;
+            continue;
+        };
+        if !socket.peer_cred().is_ok_and(|peer| [me, 0].contains(&peer.uid())) {
+            continue;
+        }
+        let Ok(place) = room.clone().try_acquire_owned() else {
+            let refusal = "the client is serving too many commands. Wait for some to finish";
+            let _ = socket.writable().await;
+            let _ = socket.try_write(&control::frame(&Reply::Failed(refusal.into())));
+            continue;
+        };
+        let answering = answer(socket, service.clone(), page.clone());
+        service.host().spawn(Pool::Work, async move {
+            let _ = answering.await;
+            drop(place);
+        });
+    }
+}
+
+/// Fails, and so drops the work, as soon as the command is gone.
+async fn answer(socket: UnixStream, service: Arc<Service>, page: Arc<Page>) -> io::Result<()> {
+    let (reader, mut writer) = socket.into_split();
+    let progress = Progress::default();
+    let (finish, mut finished) = oneshot::channel();
+    let work = async {
+        let result = perform(reader, &service, &page, &progress).await;
+        let _ = finish.send(result.unwrap_or_else(|error| failure(&service, &error, &progress)));
+        Ok(())
+    };
+    let report = async {
+        loop {
+            if let Ok(Ok(reply)) = timeout(REPORT_INTERVAL, &mut finished).await {
+                return writer.write_all(&control::frame(&reply)).await;
+            }
+            let step = Step {
+                done: progress.done(),
+                total: progress.total(),
+                sealing: progress.sealing(),
+            };
+            writer.write_all(&control::frame(&Reply::Progress(step))).await?;
+        }
+    };
+    futures::future::try_join(work, report).await.map(drop)
+}
+
+async fn perform(
+    mut reader: OwnedReadHalf,
+    service: &Arc<Service>,
+    page: &Page,
+    progress: &Progress,
+) -> Result<Reply> {
+    let body = timeout(REQUEST_PATIENCE, receive(&mut reader)).await??;
+    let Some((&control::VERSION, request)) = body.split_first() else {
+        bail!("the running client is another version of Lanternshelf. Stop it and start it again");
+    };
+    Ok(match control::decode(request)? {
+        Request::Status => Reply::Status(service.status()),
+        Request::Fetch { key, output, only, replace } => {
+            let to = Destination { path: output.into(), only, replace };
+            service.save(&FileKey::find(&key)?, to, progress).await?;
+            Reply::Fetched
+        }
+        Request::List { key } => {
+            let publication = service.client().open(&FileKey::find(&key)?).await?;
+            let about = publication.about();
+            let manifest = match about.kind {
+                Kind::Folder => {
+                    Some(service.manifest(&publication).await?.encoded().to_vec().into())
+                }
+                Kind::File => None,
+            };
+            Reply::Listed { name: about.name.clone(), size: about.size, manifest }
+        }
+        Request::Check { key } => {
+            Reply::Checked(service.client().check(&FileKey::find(&key)?).await?)
+        }
+        Request::Publish { name, folder, ticket } => {
+            let kind = if folder { Kind::Folder } else { Kind::File };
+            let key = service.publish(name, kind, ticket, chunks(reader), progress).await?;
+            let reply =
+                if progress.shown_to_guards() { Reply::PublishedInSight } else { Reply::Published };
+            reply(key.expose_text())
+        }
+        Request::Page { downloads } => Reply::Page(page.link(service, downloads.into()).await?),
+    })
+}
+
+fn failure(service: &Service, error: &anyhow::Error, progress: &Progress) -> Reply {
+    let mut reason = service.explain(error);
+    if let Some(Unfinished { kept: Some(kept), .. }) = error.downcast_ref() {
+        let kept = printable_path(kept);
+        reason +=
+            &format!("\nWhat arrived is in {kept}. Repeat the command to resume, or delete that");
+    }
+    if progress.shown_to_guards() {
+        reason += &format!(". Warning: {IN_SIGHT}");
+    }
+    Reply::Failed(reason)
+}
+
+/// The source of a publish. Only an empty chunk ends it, so a killed command publishes nothing.
+fn chunks(reader: OwnedReadHalf) -> impl AsyncRead + Unpin + Send {
+    let chunks = stream::try_unfold(reader, |mut reader| async move {
+        let chunk: Bytes = control::decode(&receive(&mut reader).await?)?;
+        io::Result::Ok((!chunk.is_empty()).then_some((chunk, reader)))
+    });
+    StreamReader::new(chunks.fuse().boxed())
+}
+
+async fn receive(reader: &mut OwnedReadHalf) -> io::Result<Zeroizing<Vec<u8>>> {
+    let mut header = [0; 4];
+    reader.read_exact(&mut header).await?;
+    let mut body = control::body_buffer(header, REQUEST_BYTES_MAX)?;
+    reader.read_exact(&mut body).await?;
+    Ok(body)
+}

@@ -1,0 +1,29 @@
+//! The real world behind [`shelf_net::host::Host`]: threads, sockets, files and processes.
+
+pub mod congestion;
+pub mod files;
+pub mod logging;
+mod machine;
+mod memory;
+mod platform;
+pub mod process;
+mod reach;
+mod read_ahead;
+mod socket;
+mod timing;
+mod tls;
+
+pub use machine::{Machine, Threads, run};
+pub use reach::Reach;
+pub use socket::Traffic;
+
+/// Bytes from the system's generator.
+pub fn random<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    fill_random(&mut bytes);
+    bytes
+}
+
+fn fill_random(bytes: &mut [u8]) {
+    aws_lc_rs::rand::fill(bytes).expect("the system has a random generator");
+}

@@ -1,0 +1,130 @@
+//! The threads of one process, shared by all its hosts.
+
+use std::{
+    future::Future,
+    num::NonZeroUsize,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering},
+    },
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use shelf_net::host::Pool;
+use tokio::{
+    runtime::{Builder, Handle},
+    sync::watch,
+};
+
+use super::{
+    Traffic,
+    timing::{naps, rank},
+};
+
+const SERVER_THREADS_MAX: usize = 4;
+const BLOCKING_THREADS_MAX: usize = 8;
+const BLOCKING_THREAD_IDLE: Duration = Duration::from_secs(5);
+
+/// How many threads each [`Pool`] gets. Zero counts as one.
+#[derive(Clone, Copy, Debug)]
+pub struct Threads {
+    pub paced: usize,
+    pub work: usize,
+}
+
+impl Threads {
+    /// For clients, stewards and the servers of a test network.
+    pub const ONE: Self = Self { paced: 1, work: 1 };
+
+    /// A server's default: a thread for each core in each pool, up to four.
+    pub fn server() -> Self {
+        let count = Self::cores().min(SERVER_THREADS_MAX);
+        Self { paced: count, work: count }
+    }
+
+    pub fn cores() -> usize {
+        thread::available_parallelism().map_or(1, NonZeroUsize::get)
+    }
+}
+
+/// A cheap handle to the process's runtimes. It makes any number of hosts.
+#[derive(Clone)]
+pub struct Machine(Arc<Runtimes>);
+
+struct Runtimes {
+    work: Handle,
+    /// Separate single-threaded runtimes: work stealing costs half as much again for each tick.
+    paced: Vec<OnceLock<Handle>>,
+    next_paced: AtomicUsize,
+    /// Closes when [`run`] returns.
+    running: watch::Receiver<()>,
+    traffic: Traffic,
+}
+
+/// Runs `main` on the work pool, and ends every task when it returns.
+pub fn run<T, F>(threads: Threads, main: impl FnOnce(Machine) -> F) -> Result<T>
+where
+    F: Future<Output = Result<T>>,
+{
+    // Threads inherit their rank.
+    rank::rank_thread(Pool::Work);
+    let mut builder =
+        if threads.work > 1 { Builder::new_multi_thread() } else { Builder::new_current_thread() };
+    let runtime = builder
+        .worker_threads(threads.work.max(1))
+        .max_blocking_threads(BLOCKING_THREADS_MAX)
+        .thread_keep_alive(BLOCKING_THREAD_IDLE)
+        .thread_name("work")
+        .on_thread_unpark(rank::begin_turn)
+        .enable_all()
+        .build()
+        .context("cannot start threads")?;
+    let (alive, running) = watch::channel(());
+    let machine = Machine(Arc::new(Runtimes {
+        work: runtime.handle().clone(),
+        paced: (0..threads.paced.max(1)).map(|_| OnceLock::new()).collect(),
+        next_paced: AtomicUsize::new(0),
+        running,
+        traffic: Traffic::default(),
+    }));
+    let result = runtime.block_on(async { main(machine).await });
+    drop(alive);
+    // A blocking read of standard input may never return, so do not wait for it.
+    runtime.shutdown_background();
+    result
+}
+
+impl Machine {
+    /// What all hosts of this process have sent and received.
+    pub fn traffic(&self) -> &Traffic {
+        &self.0.traffic
+    }
+
+    /// The runtime for the next task of `pool`.
+    pub(super) fn runtime(&self, pool: Pool) -> &Handle {
+        match pool {
+            Pool::Work => &self.0.work,
+            Pool::Paced => {
+                let turn = self.0.next_paced.fetch_add(1, Ordering::Relaxed);
+                self.0.paced[turn % self.0.paced.len()].get_or_init(|| self.start_paced())
+            }
+        }
+    }
+
+    fn start_paced(&self) -> Handle {
+        let runtime = naps::enable(Builder::new_current_thread().enable_all()).build();
+        let runtime = runtime.expect("the system has descriptors for a runtime");
+        let handle = runtime.handle().clone();
+        let mut running = self.0.running.clone();
+        thread::Builder::new()
+            .name("paced".into())
+            .spawn(move || {
+                rank::rank_thread(Pool::Paced);
+                runtime.block_on(running.changed())
+            })
+            .expect("the system has room for a thread");
+        handle
+    }
+}

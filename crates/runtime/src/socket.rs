@@ -1,0 +1,217 @@
+//! A counted TCP socket that can move between runtimes, and TLS on top of it.
+
+use std::{
+    io::{self, IoSlice},
+    pin::Pin,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use prometheus_client::{metrics::counter::Counter, registry::Registry};
+use shelf_net::host::{FAST_BATCH_BYTES, Stream};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
+    time::Instant,
+};
+use tokio_rustls::TlsStream;
+
+use super::{
+    read_ahead::ReadAhead,
+    timing::{gate::Gate, intake::Intake, window},
+};
+
+/// Bytes on a process's connections, with TLS framing and without TCP and IP headers.
+#[derive(Clone, Default)]
+pub struct Traffic {
+    pub sent: Counter,
+    pub received: Counter,
+}
+
+impl Traffic {
+    pub fn register(&self, registry: &mut Registry) {
+        registry.register("sent_bytes", "Bytes sent on all connections", self.sent.clone());
+        registry.register("received_bytes", "Bytes received", self.received.clone());
+    }
+}
+
+pub(super) struct Socket {
+    /// Empty only after a failed move.
+    tcp: Option<TcpStream>,
+    traffic: Traffic,
+    /// Batches of this size or more are held. That costs wake-ups, so most links hold none.
+    held_from_bytes: usize,
+    held: Option<Box<Held>>,
+    ahead: ReadAhead,
+    bytes_read: u64,
+}
+
+struct Held {
+    gate: Gate,
+    intake: Intake,
+}
+
+impl Socket {
+    pub(super) fn new(tcp: TcpStream, traffic: Traffic) -> io::Result<Self> {
+        // A batch must leave on its tick, not when the last one is acknowledged.
+        tcp.set_nodelay(true)?;
+        // Without it a link still works on a clean path, and `server check` says what to do.
+        let _ = super::congestion::use_bbr(&tcp);
+        let (tcp, ahead) = (Some(tcp), ReadAhead::default());
+        Ok(Self { tcp, traffic, held_from_bytes: usize::MAX, held: None, ahead, bytes_read: 0 })
+    }
+
+    fn hold(&mut self, tick: Instant, interval: Duration, bytes: usize) -> io::Result<()> {
+        let tcp = self.tcp.as_ref().ok_or(io::ErrorKind::NotConnected)?;
+        if bytes < self.held_from_bytes {
+            if self.held.take().is_some() {
+                window::open(tcp);
+            }
+            return Ok(());
+        }
+        let held = match &mut self.held {
+            Some(held) => held,
+            none => none.insert(Box::new(Held { gate: Gate::new()?, intake: Intake::new(tcp)? })),
+        };
+        held.intake.is_fast = bytes >= FAST_BATCH_BYTES;
+        held.gate.plan(tick, interval, bytes);
+        Ok(())
+    }
+
+    fn tcp(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+        self.tcp.as_mut().map(Pin::new).ok_or(io::ErrorKind::NotConnected.into())
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buf: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let (before, Self { tcp, ahead, traffic, held, bytes_read, .. }) =
+            (buf.filled().len(), &mut *self);
+        let tcp = tcp.as_mut().ok_or(io::ErrorKind::NotConnected)?;
+        if let Some(held) = held
+            && ahead.is_empty()
+        {
+            ready!(held.intake.poll_take(cx, tcp, ahead))?;
+        }
+        ahead.poll_read(Pin::new(tcp), cx, buf).map_ok(|()| {
+            let count = (buf.filled().len() - before) as u64;
+            *bytes_read += count;
+            traffic.received.inc_by(count);
+        })
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buf: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(buf)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bufs: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let Self { tcp, traffic, held, .. } = &mut *self;
+        let tcp = tcp.as_mut().ok_or(io::ErrorKind::NotConnected)?;
+        let written = match held.as_deref_mut() {
+            None => Pin::new(tcp).poll_write_vectored(cx, bufs),
+            Some(Held { gate, intake }) => gate.poll_write(cx, bufs, |cx, piece| {
+                let write = |tcp: &mut TcpStream| Pin::new(tcp).poll_write_vectored(cx, piece);
+                window::while_open(tcp, intake.is_fast, write)
+            }),
+        };
+        written.map_ok(|written| {
+            traffic.sent.inc_by(written as u64);
+            written
+        })
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.tcp()?.poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.tcp()?.poll_shutdown(cx)
+    }
+}
+
+/// A finished TLS connection. Each write becomes records at once, so their sizes follow from its.
+pub(super) struct Secured(pub(super) TlsStream<Socket>);
+
+impl Stream for Secured {
+    fn adopt(&mut self) -> io::Result<()> {
+        let socket = self.0.get_mut().0;
+        let tcp = socket.tcp.take().ok_or(io::ErrorKind::NotConnected)?;
+        socket.tcp = Some(TcpStream::from_std(tcp.into_std()?)?);
+        Ok(())
+    }
+
+    fn raw_bytes_read(&self) -> u64 {
+        self.0.get_ref().0.bytes_read
+    }
+
+    fn hold_batches(&mut self, from_bytes: usize) {
+        self.0.get_mut().0.held_from_bytes = from_bytes;
+        // A batch is encrypted whole while it is held.
+        match &mut self.0 {
+            TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(None),
+            TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(None),
+        }
+    }
+
+    fn begin_batch(&mut self, tick: Instant, interval: Duration, bytes: usize) -> io::Result<()> {
+        self.0.get_mut().0.hold(tick, interval, bytes)
+    }
+}
+
+impl AsyncRead for Secured {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buf: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_read(cx, buf)
+    }
+}
+
+impl AsyncWrite for Secured {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buf: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write(cx, buf)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bufs: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write_vectored(cx, bufs)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(cx)
+    }
+}

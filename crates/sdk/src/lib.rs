@@ -1,0 +1,28 @@
+//! The client as people use it: a background process on its lane, and commands that talk to it.
+//!
+//! A transfer never starts or stops the process, so nothing that a user does shows on its link.
+
+mod checkpoint;
+mod entrance;
+pub mod home;
+pub mod saving;
+mod service;
+pub mod source;
+mod status;
+
+pub use entrance::Entrance;
+pub use service::Service;
+pub use status::{State, Status};
+
+use shelf_net::lane::{Direction, Lane, WARM_BATCH_BYTES, WARM_LINKS, WARM_TICK};
+
+/// The warning for a publish that had to call on the guards.
+pub const IN_SIGHT: &str = "the network is short of room, so guards took copies at once. \
+    A spying guard may have noticed that you were publishing. Tell a steward";
+
+/// What a client sends and receives in 30 days, before TCP and IP add their headers.
+pub fn monthly_bytes(lane: Lane) -> u64 {
+    let link = lane.link_rate(Direction::Up) + lane.link_rate(Direction::Down);
+    let warm = 2 * (WARM_LINKS * WARM_BATCH_BYTES) as u64 * 1000 / WARM_TICK.as_millis() as u64;
+    (lane.links() as u64 * link + warm) * 30 * 24 * 3600
+}

@@ -1,0 +1,153 @@
+//! What a running client says about itself.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use shelf_client::carrier::{self, Carrier};
+use shelf_net::{lane::Lane, roster::PassState};
+use shelf_runtime::congestion;
+
+use crate::home::Settings;
+
+/// Below these, a few spies or one observer can cover most paths.
+const CROWD_SERVERS_MIN: usize = 100;
+const CROWD_OPERATORS_MIN: usize = 30;
+/// Stewards' clocks and ours may differ by this much without anyone being wrong.
+const CLOCK_SLACK: Duration = Duration::from_secs(3600);
+/// Stewards sign hourly, so a connected client's newest lists are never this old.
+const LISTS_AGE_MAX: Duration = Duration::from_secs(24 * 3600);
+/// How long a client must have been running before old lists mean anything.
+const CATCH_UP: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum State {
+    Connecting,
+    Online,
+    Offline,
+    Busy,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub pid: u32,
+    pub lane: Lane,
+    /// Whether a fetch can start now.
+    pub ready: bool,
+    /// Whether the lane has had its time to come up in full since the start.
+    pub settled: bool,
+    pub state: State,
+    pub circuits: usize,
+    pub servers: usize,
+    pub socks5: Option<String>,
+    pub has_pass: bool,
+    /// Whether the roster names the client's pass as current.
+    pub can_publish: bool,
+    pub too_small_to_hide_in: bool,
+    pub clock_wrong: bool,
+    /// Whether the lane sends more than this system's TCP can over a distant, lossy path.
+    pub needs_bbr: bool,
+}
+
+impl Status {
+    pub(super) fn of(
+        carrier: &Carrier,
+        settings: &Settings,
+        pass: Option<&shelf_format::PassKey>,
+        settled_for: Option<Duration>,
+    ) -> Self {
+        let (link, directory) = (carrier.status(), carrier.directory());
+        let roster = directory.current();
+        let operators: BTreeSet<_> = roster.members().map(|member| member.operator).collect();
+        let caught_up = link.ready && settled_for > Some(CATCH_UP);
+        Self {
+            pid: std::process::id(),
+            lane: settings.lane,
+            ready: link.ready,
+            settled: settled_for.is_some(),
+            state: match link.state {
+                carrier::State::Connecting => State::Connecting,
+                carrier::State::Online => State::Online,
+                carrier::State::Offline => State::Offline,
+                carrier::State::Busy => State::Busy,
+            },
+            circuits: link.circuits,
+            servers: roster.len(),
+            socks5: settings.socks5.clone(),
+            has_pass: pass.is_some(),
+            can_publish: pass.is_some_and(|pass| roster.pass(pass) == PassState::Current),
+            too_small_to_hide_in: directory.network().private
+                || roster.len() < CROWD_SERVERS_MIN
+                || operators.len() < CROWD_OPERATORS_MIN,
+            clock_wrong: clock_wrong(carrier.host().unix_time(), directory.signed_at(), caught_up),
+            needs_bbr: settings.lane != Lane::Reader
+                && !directory.network().private
+                && !congestion::is_bbr_allowed(),
+        }
+    }
+
+    /// What the user should know, each with a next step. The page shows them too, so no flags.
+    pub fn warnings(&self) -> Vec<String> {
+        let small = format!(
+            "this network of {} servers is too small or too private to hide in. Do not rely on it \
+             for anonymity",
+            self.servers
+        );
+        let stale_pass = "the network does not accept this pass. Ask a steward for the current one";
+        let trouble = self.trouble();
+        [
+            (!self.ready && self.state != State::Connecting, trouble.as_str()),
+            (self.too_small_to_hide_in, small.as_str()),
+            (self.clock_wrong, CLOCK_WRONG),
+            (self.needs_bbr, congestion::NO_BBR),
+            (self.has_pass && !self.can_publish, stale_pass),
+        ]
+        .into_iter()
+        .filter(|(applies, _)| *applies)
+        .map(|(_, warning)| warning.to_owned())
+        .collect()
+    }
+
+    /// Why a client that is not ready is not, with a next step.
+    pub fn trouble(&self) -> String {
+        let trouble = match (self.state, &self.socks5) {
+            (State::Busy, _) => {
+                "network busy: no guard has room on this lane. Try later, or use a slower lane"
+            }
+            (_, Some(_)) => {
+                "offline: no guard answers through the proxy. Check that the proxy works"
+            }
+            (_, None) => {
+                "offline: no guard answers. Check your connection; if the network is blocked here, \
+                 go through a proxy such as Tor"
+            }
+        };
+        self.explain(trouble)
+    }
+
+    /// Adds a wrong clock to a failure to connect. Lanternshelf does not mind one, but Tor does.
+    pub(super) fn explain(&self, trouble: &str) -> String {
+        if self.clock_wrong { format!("{trouble}\n{CLOCK_WRONG}") } else { trouble.to_owned() }
+    }
+}
+
+const CLOCK_WRONG: &str = "clock wrong: this computer's date disagrees with the stewards'. Set the \
+    date and time; if they are right, your server list is old, so get a new network file";
+
+fn clock_wrong(now: Duration, signed_at: Duration, caught_up: bool) -> bool {
+    now + CLOCK_SLACK < signed_at || (caught_up && now.saturating_sub(signed_at) > LISTS_AGE_MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn old_lists_blame_the_clock_only_once_the_client_has_caught_up() {
+        let hours = |count: u64| Duration::from_secs(count * 3600);
+        assert!(clock_wrong(hours(98), hours(100), false));
+        assert!(!clock_wrong(hours(99), hours(100), true));
+        assert!(!clock_wrong(hours(900), hours(100), false));
+        assert!(clock_wrong(hours(900), hours(100), true));
+    }
+}

@@ -1,0 +1,167 @@
+//! One run, from publishing its files to its report.
+
+use std::{
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use shelf_client::Client;
+use shelf_net::lane::Lane;
+use shelf_runtime::{Machine, files};
+use shelf_sdk::Entrance;
+use shelf_server::Limits;
+use tokio::time::sleep;
+
+use super::{
+    Args, Mode,
+    crowd::Crowd,
+    document::Document,
+    meter::{Meter, Usage},
+    raid,
+    report::{Cost, Report, Waits},
+};
+use crate::{Options, Scratch, Testnet};
+
+const SERVERS_USUAL: usize = 60;
+/// A real network's. Reads must not depend on the roster noticing a raid.
+const GRACE_USUAL: Duration = Duration::from_secs(300);
+const PUBLISHES_AT_ONCE: usize = 8;
+const JOINS_AT_ONCE: usize = 256;
+/// A client is promised its spare circuits this long after it starts.
+const WARM_UP: Duration = Duration::from_secs(5);
+/// A new network has room for this many files from each background publisher.
+const PUBLISHES_EXPECTED: usize = 60;
+
+pub async fn bench(machine: Machine, args: &Args) -> Result<Report> {
+    let sizes = sizes(args);
+    let scratch = Scratch::new()?;
+    if let (Some(network), Some(pass)) = (&args.network, &args.pass) {
+        return measure(&machine, args, &sizes, &Entrance::read(network, pass)?, None).await;
+    }
+    let net = match &args.dir {
+        Some(dir) => Testnet::open(dir)?,
+        None => scratch.up(&machine, &options(args, &sizes)).await?,
+    };
+    measure(&machine, args, &sizes, &net.entrance()?, Some(&net)).await
+}
+
+/// Sizes by rank. Steps of the golden ratio cover the log scale evenly at every length, so the
+/// mix is the same in each run and no size is tied to popularity.
+fn sizes(args: &Args) -> Vec<u64> {
+    let (min, max) = (args.size_min.0.max(1) as f64, args.size_max.0 as f64);
+    let size = |rank: usize| {
+        let place = (0.5 + rank as f64 * std::f64::consts::GOLDEN_RATIO).fract();
+        (min * (max / min).powf(place)).round() as u64
+    };
+    match args.mode {
+        Mode::Idle => Vec::new(),
+        Mode::Flash => vec![args.size_max.0],
+        Mode::Raids | Mode::Steady => (0..args.files).map(size).collect(),
+    }
+}
+
+fn options(args: &Args, sizes: &[u64]) -> Options {
+    let mut options = args.options.clone();
+    let servers = *options.servers.get_or_insert(SERVERS_USUAL);
+    let later = std::iter::repeat_n(args.publish_size.0, args.publishers * PUBLISHES_EXPECTED);
+    options
+        .capacity
+        .get_or_insert(Options::capacity_for(servers, sizes.iter().copied().chain(later)));
+    options.grace.get_or_insert(GRACE_USUAL);
+    options.cache_bytes = Some(Limits::default().cache_bytes);
+    options
+}
+
+async fn measure(
+    machine: &Machine,
+    args: &Args,
+    sizes: &[u64],
+    entrance: &Entrance,
+    net: Option<&Testnet>,
+) -> Result<Report> {
+    let documents = publish(machine, entrance, sizes).await?;
+    eprintln!("starting {} clients", args.clients + args.publishers);
+    let readers = join(machine, &entrance.for_readers(), args.lane, args.clients).await?;
+    let publishers = join(machine, entrance, Lane::Desk, args.publishers).await?;
+    sleep(WARM_UP).await;
+
+    eprintln!("measuring");
+    let own_cpu = || Usage::of(std::process::id()).unwrap_or_default().cpu;
+    let (clock, own_cpu_before) = (Instant::now(), own_cpu());
+    let mut meter = net.map(Meter::start);
+    let mut crowd = Crowd::new();
+    crowd.keep_publishing(publishers, args.publish_size.0);
+    match args.mode {
+        Mode::Idle => {}
+        Mode::Flash => crowd.fetch_at_once(&readers, &documents),
+        Mode::Raids | Mode::Steady => crowd.keep_fetching(&readers, &documents, args.rest)?,
+    }
+    let mut raids = Vec::new();
+    match (args.mode, net.zip(meter.as_mut())) {
+        (Mode::Raids, Some((net, meter))) => {
+            raids = raid::repeat(net, args.raid, args.fetches, &mut crowd, meter).await?;
+        }
+        (Mode::Flash, _) => {}
+        _ => sleep(args.duration).await,
+    }
+    let record = crowd.finish().await?;
+    let seconds = clock.elapsed().as_secs_f64();
+    let cost = meter.map(|mut meter| Cost::of(meter.read(), seconds * args.clients as f64));
+
+    let all = record.fetches.lock().clone();
+    if let Some(path) = &args.samples {
+        let line = |sample| serde_json::to_string(sample).map(|line| line + "\n");
+        files::write_public(path, all.iter().map(line).collect::<Result<String, _>>()?)?;
+    }
+    if let Some(path) = &args.raid_log {
+        raids.extend(read_times(path)?);
+    }
+    let failures = all.iter().filter(|sample| sample.failure.is_some()).count();
+    let counted = if raids.is_empty() { all } else { record.near(&raids) };
+    let rate = args.lane.down_rate() as f64;
+    Ok(Report {
+        mode: args.mode,
+        lane: args.lane,
+        servers: entrance.file.directory().current().len(),
+        clients: args.clients,
+        seconds: (seconds * 10.0).round() / 10.0,
+        raids: raids.len(),
+        bench_cores: ((own_cpu() - own_cpu_before).as_secs_f64() / seconds * 100.0).round() / 100.0,
+        publishes: Waits::of(&record.publishes.lock(), Lane::Desk.up_rate() as f64),
+        fetches: Waits::of(&counted, rate),
+        by_size: Waits::by_size(counted, rate),
+        failures,
+        cost,
+    })
+}
+
+/// The publisher leaves afterwards, so that its fast lane is not counted as a reader's cost.
+async fn publish(machine: &Machine, entrance: &Entrance, sizes: &[u64]) -> Result<Arc<[Document]>> {
+    if sizes.is_empty() {
+        return Ok(Arc::default());
+    }
+    eprintln!("publishing {} files", sizes.len());
+    let client = entrance.join(machine, Lane::Newsroom).await?;
+    let publishes = stream::iter(sizes).map(|size| Document::publish(&client, *size));
+    let documents: Result<Vec<_>> = publishes.buffered(PUBLISHES_AT_ONCE).try_collect().await;
+    Ok(documents.context("cannot publish the benchmark's files")?.into())
+}
+
+async fn join(
+    machine: &Machine,
+    entrance: &Entrance,
+    lane: Lane,
+    count: usize,
+) -> Result<Vec<Client>> {
+    let joins = stream::iter(0..count).map(|_| entrance.join(machine, lane));
+    joins.buffer_unordered(JOINS_AT_ONCE).try_collect().await
+}
+
+fn read_times(path: &Path) -> Result<Vec<f64>> {
+    let text = files::read_text(path)?;
+    let times: Result<_, _> = text.split_whitespace().map(str::parse).collect();
+    times.with_context(|| format!("{} must hold one Unix time a line", path.display()))
+}

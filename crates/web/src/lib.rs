@@ -1,0 +1,120 @@
+//! The local page: a second way into the running client, for people who do not use a terminal.
+//!
+//! It listens on loopback only, and not before the first `lanternshelf open`.
+
+mod api;
+mod assets;
+mod gate;
+mod names;
+mod overview;
+mod peer;
+mod picker;
+mod publishing;
+mod shelf;
+mod stream;
+mod transfers;
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use axum::{Extension, Router};
+use data_encoding::HEXLOWER;
+use hyper::server::conn::http1;
+use hyper_util::{
+    rt::{TokioIo, TokioTimer},
+    service::TowerToHyperService,
+};
+use parking_lot::Mutex;
+use shelf_net::host::Pool;
+use shelf_sdk::Service;
+use tokio::{
+    net::TcpListener,
+    sync::{OnceCell, Semaphore},
+    time::sleep,
+};
+use zeroize::Zeroizing;
+
+use self::{gate::Gate, peer::Caller, publishing::Reviewed, shelf::Shelf, transfers::Transfers};
+
+/// Other users can connect too, and must not use up the client's descriptors.
+const CONNECTIONS_MAX: usize = 128;
+const REQUEST_PATIENCE: Duration = Duration::from_secs(30);
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+/// The client's page, started on first use.
+#[derive(Default)]
+pub struct Page(OnceCell<Arc<Site>>);
+
+/// All that the page remembers. It is in memory only, and ends with the client.
+struct Site {
+    service: Arc<Service>,
+    gate: Gate,
+    shelf: Shelf,
+    transfers: Transfers,
+    /// What the user was last shown a summary of, and so may publish.
+    reviewed: Mutex<Option<Reviewed>>,
+    /// Where saved files go.
+    downloads: Mutex<PathBuf>,
+}
+
+impl Page {
+    /// A link that lets one browser tab in, once.
+    pub async fn link(
+        &self,
+        service: &Arc<Service>,
+        downloads: PathBuf,
+    ) -> Result<Zeroizing<String>> {
+        let site = self.0.get_or_try_init(|| Site::start(service.clone())).await?;
+        *site.downloads.lock() = downloads;
+        Ok(site.gate.link())
+    }
+}
+
+impl Site {
+    async fn start(service: Arc<Service>) -> Result<Arc<Self>> {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await;
+        let listener = listener.context("cannot listen on 127.0.0.1. Check that loopback is up")?;
+        let address = listener.local_addr()?;
+        let site = Arc::new(Self {
+            service,
+            gate: Gate::new(address),
+            shelf: Shelf::default(),
+            transfers: Transfers::default(),
+            reviewed: Mutex::default(),
+            downloads: Mutex::default(),
+        });
+        site.service.host().spawn(Pool::Work, site.clone().serve(listener, address));
+        Ok(site)
+    }
+
+    async fn serve(self: Arc<Self>, listener: TcpListener, local: SocketAddr) {
+        let (routes, places) = (api::routes(&self), Arc::new(Semaphore::new(CONNECTIONS_MAX)));
+        loop {
+            let Ok((socket, remote)) = listener.accept().await else {
+                sleep(ACCEPT_RETRY).await;
+                continue;
+            };
+            let Ok(place) = places.clone().try_acquire_owned() else { continue };
+            let _ = socket.set_nodelay(true);
+            let routes: Router = routes.clone().layer(Extension(Caller { remote, local }));
+            let connection = http1::Builder::new()
+                .timer(TokioTimer::new())
+                .header_read_timeout(REQUEST_PATIENCE)
+                .serve_connection(TokioIo::new(socket), TowerToHyperService::new(routes));
+            self.service.host().spawn(Pool::Work, async move {
+                let _ = connection.await;
+                drop(place);
+            });
+        }
+    }
+}
+
+/// 128 random bits, for anything that the page names in a URL or a request.
+fn random_id() -> String {
+    HEXLOWER.encode(&shelf_runtime::random::<16>())
+}

@@ -1,0 +1,116 @@
+//! What to call a fetched file, and how to show it. The publisher's name for it is hostile input.
+
+use std::path::{Path, PathBuf};
+
+use serde::Serialize;
+use shelf_format::printable::{is_unprintable, printable_path};
+
+/// Leaves room for a number within the usual 255.
+const STEM_BYTES_MAX: usize = 200;
+const ENDING_BYTES_MAX: usize = 16;
+
+/// How the page may show a file. None of these can run a script.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Viewer {
+    Video,
+    Audio,
+    Image,
+    /// As characters, markup included.
+    Text,
+}
+
+/// A plain, visible name that is safe in any folder, on a memory stick too.
+pub fn save_name(published: &[u8]) -> String {
+    let published = String::from_utf8_lossy(published);
+    let name = published.replace(|c| is_unprintable(c) || r#"/\:*?"<>|"#.contains(c), "_");
+    let name = name.trim_start_matches(|c: char| c.is_whitespace() || ".-".contains(c));
+    let (stem, ending) = split(name.trim_end_matches(|c: char| c.is_whitespace() || c == '.'));
+    let stem = &stem[..stem.floor_char_boundary(STEM_BYTES_MAX)];
+    let first = stem.split('.').next().unwrap_or_default().trim_end().to_ascii_uppercase();
+    let is_device = matches!(
+        first.as_bytes(),
+        b"CON"
+            | b"PRN"
+            | b"AUX"
+            | b"NUL"
+            | [b'C', b'O', b'M', b'0'..=b'9']
+            | [b'L', b'P', b'T', b'0'..=b'9']
+    );
+    match stem {
+        "" => "untitled".into(),
+        _ if is_device => format!("_{stem}{ending}"),
+        _ => format!("{stem}{ending}"),
+    }
+}
+
+/// `name` in `folder`, then `name (2)` and so on.
+pub fn numbered(folder: &Path, name: &str) -> impl Iterator<Item = PathBuf> {
+    let (stem, ending) = split(name);
+    let later = (2..10_000).map(move |number| folder.join(format!("{stem} ({number}){ending}")));
+    std::iter::once(folder.join(name)).chain(later)
+}
+
+/// The viewer for a name, and the only content type that the file is ever served as.
+pub fn presentation(name: &str) -> (Option<Viewer>, &'static str) {
+    let (viewer, content_type) = match split(name).1.to_ascii_lowercase().as_str() {
+        ".mp4" | ".m4v" | ".mov" => (Viewer::Video, "video/mp4"),
+        ".webm" | ".mkv" => (Viewer::Video, "video/webm"),
+        ".mp3" => (Viewer::Audio, "audio/mpeg"),
+        ".m4a" => (Viewer::Audio, "audio/mp4"),
+        ".ogg" | ".opus" => (Viewer::Audio, "audio/ogg"),
+        ".flac" => (Viewer::Audio, "audio/flac"),
+        ".wav" => (Viewer::Audio, "audio/wav"),
+        ".jpg" | ".jpeg" => (Viewer::Image, "image/jpeg"),
+        ".png" => (Viewer::Image, "image/png"),
+        ".gif" => (Viewer::Image, "image/gif"),
+        ".webp" => (Viewer::Image, "image/webp"),
+        ".txt" | ".md" | ".csv" | ".tsv" | ".log" | ".json" | ".xml" | ".eml" | ".html"
+        | ".htm" | ".svg" => (Viewer::Text, "application/octet-stream"),
+        _ => return (None, "application/octet-stream"),
+    };
+    (Some(viewer), content_type)
+}
+
+/// A folder as people know it, with their home as `~`.
+pub fn familiar(folder: &Path) -> String {
+    match std::env::home_dir().and_then(|home| folder.strip_prefix(home).ok()) {
+        Some(inside) => printable_path(&Path::new("~").join(inside)),
+        None => printable_path(folder),
+    }
+}
+
+fn split(name: &str) -> (&str, &str) {
+    let dot = name.rfind('.').filter(|dot| name.len() - dot <= ENDING_BYTES_MAX);
+    name.split_at(dot.unwrap_or(name.len()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hostile_names_become_plain_ones_and_honest_ones_stay() {
+        for (published, saved) in [
+            ("گزارش\u{200c}ها 報告.pdf", "گزارش\u{200c}ها 報告.pdf"),
+            ("../../.bashrc", "_.._.bashrc"),
+            (".bashrc", "bashrc"),
+            (" -rf", "rf"),
+            ("..", "untitled"),
+            ("", "untitled"),
+            ("con.tar.gz", "_con.tar.gz"),
+            ("memo\u{202e}fdp.exe", "memo_fdp.exe"),
+            ("a\r\nb\0\"c\". ", "a__b__c_"),
+        ] {
+            assert_eq!(save_name(published.as_bytes()), saved);
+        }
+        let long = save_name(format!("{}.pdf", "報".repeat(300)).as_bytes());
+        assert!(long.len() <= 204 && long.ends_with("報.pdf"));
+    }
+
+    #[test]
+    fn numbers_go_before_the_ending() {
+        let second = numbered(Path::new("/d"), "memo.pdf").nth(1);
+        assert_eq!(second, Some("/d/memo (2).pdf".into()));
+    }
+}
