@@ -7,6 +7,7 @@ pub mod host;
 pub mod identity;
 pub mod lane;
 pub mod link;
+pub mod placement;
 pub mod receipt;
 pub mod ring;
 pub mod roster;

@@ -63,26 +63,41 @@ impl Ring {
         &self.0[house.index()].seats
     }
 
-    /// The house's present servers in ring order from `position`, each once. The first is the
-    /// block's rightful holder, and the first [`DEPTH`] are allowed to hold it.
+    /// The house's present servers in ring order from `position`, each once.
     pub fn candidates(&self, position: u64, house: House) -> impl Iterator<Item = &Member> {
+        self.walk(position, house).map(|(_, member)| member)
+    }
+
+    /// Like [`Self::candidates`], with how far past `position` each one's first point lies.
+    pub(crate) fn walk(&self, position: u64, house: House) -> impl Iterator<Item = (u64, &Member)> {
         let circle = &self.0[house.index()];
+        let points = circle.seats.points();
+        let first = points.first_from(position);
         let mut seen = Vec::with_capacity(DEPTH);
-        circle
-            .owners_from(position)
-            .filter(move |owner| {
-                let new = !seen.contains(owner);
-                seen.extend(new.then_some(*owner));
+        (first..points.packed.len())
+            .chain(0..first)
+            .filter(move |index| {
+                let owner = points.owner(*index);
+                let new = circle.present[owner] && !seen.contains(&owner);
+                seen.extend(new.then_some(owner));
                 new
             })
             .take(circle.present_count)
-            .map(|owner| &circle.seats.members[owner])
+            .map(move |index| {
+                let distance = points.end_of(index).wrapping_sub(position);
+                (distance, &circle.seats.members[points.owner(index)])
+            })
     }
 
     /// The run of positions around `position` that have the same candidates in all three houses.
     pub fn segment(&self, position: u64) -> RangeInclusive<u64> {
+        self.segment_in(&House::ALL, position)
+    }
+
+    /// The run of positions around `position` that have the same candidates in these houses.
+    pub(crate) fn segment_in(&self, houses: &[House], position: u64) -> RangeInclusive<u64> {
         let (mut start, mut end) = (0, u64::MAX);
-        for circle in &self.0 {
+        for circle in houses.iter().map(|house| &self.0[house.index()]) {
             let points = circle.seats.points();
             let first = points.first_from(position);
             let is_present = |index: &usize| circle.present[points.owner(*index)];
@@ -124,14 +139,6 @@ impl Ring {
 }
 
 impl Circle {
-    /// The owners of present servers' points, once round from `position`.
-    fn owners_from(&self, position: u64) -> impl Iterator<Item = usize> {
-        let points = self.seats.points();
-        let first = points.first_from(position);
-        let owners = (first..points.packed.len()).chain(0..first).map(|index| points.owner(index));
-        owners.filter(|owner| self.present[*owner])
-    }
-
     /// From each of `me`'s points back to its previous one, or past `depth - 1` other servers.
     fn arcs(&self, me: usize, depth: usize) -> Vec<RangeInclusive<u64>> {
         let points = self.seats.points();

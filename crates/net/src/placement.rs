@@ -1,0 +1,251 @@
+//! Where a block's three copies belong (R16). Writing, reading, repair and receipts all ask here.
+//!
+//! Walk the middles' and couriers' points in ring order from the block's position. Take each server
+//! unless its operator already has a copy or its house already has two. The holders are therefore
+//! the first middle, the first courier and the nearest other operator, and never a guard. When a
+//! server leaves or joins, no other server's copy moves.
+
+use std::{iter::from_fn, ops::RangeInclusive};
+
+use crate::{
+    identity::ServerId,
+    ring::{DEPTH, Ring},
+    roster::{House, Member},
+};
+
+/// How many copies of a block the network keeps, each with another operator.
+pub const COPIES: usize = 3;
+/// The houses whose servers store blocks.
+pub const HOLDER_HOUSES: [House; 2] = [House::Middle, House::Courier];
+/// How much deeper than [`DEPTH`] a copy is accepted, since rosters can differ for a moment.
+const DEPTH_SLACK: usize = 4;
+
+/// Every server that may hold one block, in the order to try them.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Placement<'ring> {
+    order: Vec<&'ring Member>,
+    holders: usize,
+}
+
+impl<'ring> Placement<'ring> {
+    /// The placement of the block at `position`.
+    pub fn of(ring: &'ring Ring, position: u64) -> Self {
+        let mut order = holders(ring, position);
+        let holders = order.len();
+        for member in merged(ring, position, DEPTH) {
+            if !order[..holders].contains(&member) {
+                order.push(member);
+            }
+        }
+        Self { order, holders }
+    }
+
+    /// The rightful holders. There are [`COPIES`], unless the network has fewer operators.
+    pub fn holders(&self) -> &[&'ring Member] {
+        &self.order[..self.holders]
+    }
+
+    /// The holders, and then the fallbacks: the first [`DEPTH`] of each house, in ring order.
+    pub fn candidates(&self) -> &[&'ring Member] {
+        &self.order
+    }
+
+    /// Where the copies go when only `usable` servers can take or have one: the first such
+    /// candidates, up to [`COPIES`], with no operator twice.
+    pub fn choose(&self, mut usable: impl FnMut(&'ring Member) -> bool) -> Vec<&'ring Member> {
+        let mut chosen = Vec::with_capacity(COPIES);
+        for &member in &self.order {
+            if chosen.len() < COPIES && is_new_operator(&chosen, member) && usable(member) {
+                chosen.push(member);
+            }
+        }
+        chosen
+    }
+}
+
+/// [`Placement::holders`], without the work of listing the fallbacks.
+pub fn holders(ring: &Ring, position: u64) -> Vec<&Member> {
+    // With one house empty, the other takes all three copies.
+    let has_both = HOLDER_HOUSES.iter().all(|house| ring.walk(position, *house).next().is_some());
+    let per_house = if has_both { COPIES - 1 } else { COPIES };
+    let mut walks = HOLDER_HOUSES.map(|house| (ring.walk(position, house).peekable(), per_house));
+    let mut holders = Vec::with_capacity(2 * DEPTH);
+    while holders.len() < COPIES {
+        let open = walks.iter_mut().filter(|(_, left)| *left > 0);
+        let heads = open.filter_map(|walk| Some((*walk.0.peek()?, walk)));
+        let Some(((_, member), (walk, left))) = heads.min_by_key(|((distance, _), _)| *distance)
+        else {
+            break;
+        };
+        walk.next();
+        if is_new_operator(&holders, member) {
+            holders.push(member);
+            *left -= 1;
+        }
+    }
+    holders
+}
+
+/// Whether a copy on `id` is acceptable: it is a candidate in this roster or in one much like it.
+pub fn allows(ring: &Ring, position: u64, id: &ServerId) -> bool {
+    merged(ring, position, DEPTH + DEPTH_SLACK).any(|member| member.id() == *id)
+        || is_holder(ring, position, id)
+}
+
+/// Whether `id` is one of the rightful holders.
+pub fn is_holder(ring: &Ring, position: u64, id: &ServerId) -> bool {
+    holders(ring, position).iter().any(|member| member.id() == *id)
+}
+
+/// The run of positions around `position` that have the same placement.
+pub fn segment(ring: &Ring, position: u64) -> RangeInclusive<u64> {
+    ring.segment_in(&HOLDER_HOUSES, position)
+}
+
+/// The segments of which `id` is a rightful holder, in ring order.
+pub fn segments_of(ring: &Ring, id: &ServerId) -> Vec<RangeInclusive<u64>> {
+    let mut segments = Vec::new();
+    let leads = ring.arcs(id, 1);
+    // Going back from one of its points only puts servers ahead of it, so the first miss ends it.
+    for lead in &leads {
+        let mut position = *lead.end();
+        while is_holder(ring, position, id) {
+            let segment = segment(ring, position);
+            position = segment.start().wrapping_sub(1);
+            segments.push(segment);
+            if leads.binary_search_by_key(&position, |lead| *lead.end()).is_ok() {
+                break;
+            }
+        }
+    }
+    segments.sort_unstable_by_key(|segment| *segment.start());
+    segments
+}
+
+/// The first `depth` servers of each house, in ring order.
+fn merged(ring: &Ring, position: u64, depth: usize) -> impl Iterator<Item = &Member> {
+    let mut walks = HOLDER_HOUSES.map(|house| ring.walk(position, house).take(depth).peekable());
+    from_fn(move || {
+        let heads = walks.iter_mut().filter_map(|walk| Some((walk.peek()?.0, walk)));
+        let (_, nearest) = heads.min_by_key(|(distance, _)| *distance)?;
+        nearest.next().map(|(_, member)| member)
+    })
+}
+
+fn is_new_operator(chosen: &[&Member], member: &Member) -> bool {
+    chosen.iter().all(|other| other.operator != member.operator)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{collections::BTreeSet, net::SocketAddr, sync::Arc};
+
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+    use shelf_format::signing::PublicKey;
+
+    use super::*;
+    use crate::{identity::Contact, ring::Seats, roster::Operator};
+
+    /// Servers in turn of each house. Every `per_operator` of a house share an operator.
+    fn fleet(servers: usize, per_operator: usize) -> Vec<Member> {
+        let member = |index: usize| {
+            let id = ServerId(PublicKey(*blake3::hash(&index.to_le_bytes()).as_bytes()));
+            let contact = Contact { id, address: SocketAddr::from(([127, 0, 0, 1], 1)) };
+            let operator = Operator::named(&format!("{} {}", index % 3, index / 3 / per_operator));
+            Member { operator, points: 64, ..Member::new(contact, House::ALL[index % 3], [7; 8]) }
+        };
+        (0..servers).map(member).collect()
+    }
+
+    fn ring(fleet: &[Member], is_present: impl Fn(&Member) -> bool) -> Ring {
+        let seats = House::ALL.map(|house| {
+            let mut members: Vec<_> =
+                fleet.iter().filter(|it| it.house == house).copied().collect();
+            members.sort_by_key(Member::id);
+            Arc::new(Seats::new([1; 32], members))
+        });
+        Ring::new(seats, is_present)
+    }
+
+    fn positions() -> impl Iterator<Item = u64> {
+        StdRng::seed_from_u64(1).random_iter().take(2000).chain([0, u64::MAX])
+    }
+
+    fn ids(members: &[&Member]) -> BTreeSet<ServerId> {
+        members.iter().map(|member| member.id()).collect()
+    }
+
+    #[test]
+    fn three_operators_hold_a_block_with_the_first_of_each_house_and_no_guard() {
+        for (servers, per_operator) in [(6, 1), (60, 1), (60, 4), (72, 12)] {
+            let ring = ring(&fleet(servers, per_operator), |_| true);
+            for position in positions() {
+                let placement = Placement::of(&ring, position);
+                let (holders, candidates) = (placement.holders(), placement.candidates());
+                assert_eq!(BTreeSet::from_iter(holders.iter().map(|it| it.operator)).len(), COPIES);
+                assert_eq!(placement.choose(|_| true), holders);
+                assert_eq!(ids(candidates).len(), candidates.len());
+                assert!(candidates.iter().all(|it| allows(&ring, position, &it.id())));
+                assert!(candidates.iter().all(|it| it.house != House::Guard));
+                for house in HOLDER_HOUSES {
+                    assert!(holders.contains(&ring.candidates(position, house).next().unwrap()));
+                    assert!(
+                        ring.candidates(position, house)
+                            .take(DEPTH)
+                            .all(|it| candidates.contains(&it))
+                    );
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn losing_a_server_moves_only_its_own_copies() {
+        for (servers, per_operator) in [(6, 1), (30, 1), (30, 3)] {
+            let fleet = fleet(servers, per_operator);
+            let whole = ring(&fleet, |_| true);
+            for lost in &fleet[..6] {
+                let rest = ring(&fleet, |member| member != lost);
+                for position in positions() {
+                    let mut kept = ids(&holders(&whole, position));
+                    kept.remove(&lost.id());
+                    let after = ids(&holders(&rest, position));
+                    assert!(after.is_superset(&kept) && after.len() == COPIES);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn one_house_takes_all_copies_when_the_other_is_empty() {
+        let ring = ring(&fleet(12, 1), |member| member.house != House::Middle);
+        assert!(positions().all(|position| holders(&ring, position).len() == COPIES));
+    }
+
+    #[test]
+    fn a_holder_that_cannot_be_used_is_replaced_by_another_operator() {
+        let ring = ring(&fleet(30, 2), |_| true);
+        for position in positions() {
+            let placement = Placement::of(&ring, position);
+            let chosen = placement.choose(|member| member != placement.holders()[0]);
+            assert_eq!(chosen[..2], placement.holders()[1..]);
+            assert!(is_new_operator(&chosen[..2], chosen[2]));
+        }
+    }
+
+    #[test]
+    fn a_servers_segments_are_exactly_where_it_is_a_holder() {
+        for (servers, per_operator) in [(3, 1), (6, 1), (30, 1), (30, 3)] {
+            let fleet = fleet(servers, per_operator);
+            let ring = ring(&fleet, |member| Some(member) != fleet.get(7));
+            for id in fleet.iter().take(9).map(Member::id) {
+                let segments = segments_of(&ring, &id);
+                assert!(segments.is_sorted_by(|a, b| a.end() < b.start()));
+                for position in positions() {
+                    let listed = segments.iter().any(|segment| segment.contains(&position));
+                    assert_eq!(listed, is_holder(&ring, position, &id));
+                }
+            }
+        }
+    }
+}
