@@ -12,6 +12,12 @@ pub(crate) enum Label {
     PieceKey,
     Head,
     HeadKey,
+    FeedId,
+    FeedReadKey,
+    FeedFingerprint,
+    Notice,
+    NoticeSalt,
+    NoticeKey,
 }
 
 impl Label {
@@ -25,6 +31,12 @@ impl Label {
             Self::PieceKey => "lanternshelf 1 piece key",
             Self::Head => "lanternshelf 1 head",
             Self::HeadKey => "lanternshelf 1 head key",
+            Self::FeedId => "lanternshelf 1 feed id",
+            Self::FeedReadKey => "lanternshelf 1 feed read key",
+            Self::FeedFingerprint => "lanternshelf 1 feed fingerprint",
+            Self::Notice => "lanternshelf 1 notice",
+            Self::NoticeSalt => "lanternshelf 1 notice salt",
+            Self::NoticeKey => "lanternshelf 1 notice key",
         });
         for part in parts {
             hasher.update(part);

@@ -41,6 +41,8 @@ pub enum KeyError {
 }
 
 impl FileKey {
+    pub(crate) const BODY_BYTES: usize = BODY_BYTES;
+
     /// Finds the one key in `text`, as mail and chat deliver it: in a sentence, wrapped and
     /// quoted, in upper case, percent-encoded, or with invisible characters.
     pub fn find(text: &str) -> Result<Self, KeyError> {
@@ -67,12 +69,16 @@ impl FileKey {
     }
 
     pub fn expose_text(&self) -> Zeroizing<String> {
+        pasted::encode(PREFIX, VERSION, &self.body())
+    }
+
+    pub(crate) fn body(&self) -> Zeroizing<Vec<u8>> {
         let mut body = Zeroizing::new(Vec::with_capacity(BODY_BYTES));
         body.extend(*self.secret);
         body.extend(self.root.to_bytes());
         body.extend(self.head_bytes.to_be_bytes());
         body.extend(&self.used_bytes.to_be_bytes()[1..]);
-        pasted::encode(PREFIX, VERSION, &body)
+        body
     }
 
     /// Where the encrypted head lies.
@@ -93,7 +99,7 @@ impl FileKey {
         })
     }
 
-    fn from_body(body: &[u8]) -> Option<Self> {
+    pub(crate) fn from_body(body: &[u8]) -> Option<Self> {
         let (secret, rest) = body.split_first_chunk()?;
         let (root, &[h1, h0, u2, u1, u0]) = rest.split_first_chunk()? else {
             return None;

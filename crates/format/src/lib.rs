@@ -4,6 +4,7 @@
 
 pub mod block;
 mod erasure;
+pub mod feed;
 pub mod folder;
 mod hashing;
 pub mod key;

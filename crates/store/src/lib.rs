@@ -6,6 +6,7 @@ mod disk;
 mod index;
 mod layout;
 mod page;
+mod records;
 mod scan;
 mod slot;
 mod store;
@@ -14,6 +15,7 @@ mod table;
 pub use disk::{Disk, FileDisk};
 pub use layout::{SLOT_BYTES, disk_bytes_for, slots_in};
 pub use page::StoreKey;
+pub use records::{RECORD_BYTES_MAX, RecordId, Records};
 pub use scan::{Survey, scan};
 pub use store::Store;
 

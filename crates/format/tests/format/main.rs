@@ -1,5 +1,6 @@
 //! The format, from outside the crate.
 
+mod feeds;
 mod keys;
 mod layout;
 mod shelf;

@@ -1,0 +1,182 @@
+//! The notice, which leads from an address to a feed's newest page, and the claim before it.
+
+use std::{cmp::Reverse, fmt};
+
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use super::{Address, FeedId, FeedSecret, Link, address::half, decode, encode};
+use crate::{
+    hashing::Label,
+    layout::OpenError,
+    signing::{PublicKey, Signature},
+};
+
+/// The longest encoded notice. One whose page has a single copy takes under 300 bytes.
+pub const NOTICE_BYTES_MAX: usize = 3584;
+
+const SEALED_BYTES_MAX: usize = NOTICE_BYTES_MAX - 160;
+const NOTICE_LABEL: &str = "lanternshelf 1 feed notice";
+const CLAIM_LABEL: &str = "lanternshelf 1 feed claim";
+
+/// Orders the attempts to post to one feed, as in Paxos.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ballot {
+    pub round: u64,
+    /// Random, so that two machines never use one ballot.
+    pub draw: [u8; 8],
+}
+
+/// Asks servers to take no notice of a lower ballot.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    pub key: PublicKey,
+    pub ballot: Ballot,
+    signature: Signature,
+}
+
+/// A feed's state. Anyone can check its signature, and only the address decrypts it.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notice {
+    pub key: PublicKey,
+    pub ballot: Ballot,
+    /// When servers may show it, in seconds since 1970.
+    pub edition: u64,
+    /// Set if the feed is closed: the number of the last entry that its owner stands by.
+    pub closed: Option<u64>,
+    salt: [u8; 16],
+    sealed: Bytes,
+    signature: Signature,
+}
+
+/// What a notice holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pointer {
+    /// `None` for a feed that was closed before its first entry.
+    pub newest: Option<Link>,
+    /// The latest page that has several copies, unless that is `newest`.
+    pub mirrored: Option<Link>,
+}
+
+impl FeedSecret {
+    /// Signs a claim to `ballot`.
+    pub fn claim(&self, ballot: Ballot) -> Claim {
+        let signature = self.key.sign(CLAIM_LABEL, &encode(&ballot));
+        Claim { key: self.key.public(), ballot, signature }
+    }
+
+    /// Encrypts and signs a notice.
+    pub fn notice(
+        &self,
+        ballot: Ballot,
+        edition: u64,
+        closed: Option<u64>,
+        pointer: &Pointer,
+    ) -> Notice {
+        // Two texts never share a salt, and so never a cipher key.
+        let salt = half(Label::NoticeSalt, &encode(&(self.key.expose_seed(), ballot, pointer)));
+        let mut sealed = encode(pointer).to_vec();
+        let (cipher, nonce) = cipher(&self.address(), &salt);
+        cipher.seal_in_place_append_tag(nonce, Aad::empty(), &mut sealed).expect("it is short");
+        let mut notice = Notice {
+            key: self.key.public(),
+            ballot,
+            edition,
+            closed,
+            salt,
+            sealed: sealed.into(),
+            signature: Signature([[0; 32]; 2]),
+        };
+        notice.signature = self.key.sign(NOTICE_LABEL, &notice.statement());
+        notice
+    }
+}
+
+impl Claim {
+    /// The feed that it is for.
+    pub fn feed(&self) -> FeedId {
+        FeedId::of(&self.key)
+    }
+
+    /// Whether the feed's owner made it.
+    pub fn is_signed(&self) -> bool {
+        self.key.signed(CLAIM_LABEL, &encode(&self.ballot), &self.signature)
+    }
+}
+
+impl Notice {
+    /// The feed that it is for.
+    pub fn feed(&self) -> FeedId {
+        FeedId::of(&self.key)
+    }
+
+    /// Whether the feed's owner made it, and it is no longer than a notice may be.
+    pub fn is_signed(&self) -> bool {
+        self.sealed.len() <= SEALED_BYTES_MAX
+            && self.key.signed(NOTICE_LABEL, &self.statement(), &self.signature)
+    }
+
+    /// Names the notice. It covers everything but the signature.
+    pub fn digest(&self) -> [u8; 32] {
+        Label::Notice.hash(&[&self.statement()])
+    }
+
+    /// The notice of the highest rank is the feed's state. A closing one outranks every other,
+    /// and the one that stands by the fewest entries wins, so a thief cannot undo either.
+    pub fn rank(&self) -> impl Ord + use<> {
+        (self.closed.map(Reverse), self.ballot, self.edition, self.salt)
+    }
+
+    /// Checks the notice against `address`, and decrypts it.
+    pub fn open(&self, address: &Address) -> Result<Pointer, OpenError> {
+        if self.feed() != address.id() || !self.is_signed() {
+            return Err(OpenError::Wrong);
+        }
+        let mut text = Zeroizing::new(self.sealed.to_vec());
+        let (cipher, nonce) = cipher(address, &self.salt);
+        let plain = cipher.open_in_place(nonce, Aad::empty(), &mut text);
+        decode(plain.map_err(|_| OpenError::Malformed)?)
+    }
+
+    fn statement(&self) -> Zeroizing<Vec<u8>> {
+        encode(&(self.key, self.ballot, self.edition, self.closed, self.salt, &self.sealed))
+    }
+}
+
+impl Pointer {
+    /// The number of the newest entry.
+    pub fn last(&self) -> u64 {
+        self.newest.as_ref().map_or(0, |link| link.number)
+    }
+
+    /// The latest page that has several copies.
+    pub fn latest_mirrored(&self) -> Option<&Link> {
+        self.newest.as_ref().filter(|link| link.keys.len() > 1).or(self.mirrored.as_ref())
+    }
+
+    /// The pointer after `page` is added.
+    pub fn advanced(&self, page: Link) -> Self {
+        let mirrored = self.latest_mirrored().filter(|_| page.keys.len() == 1).cloned();
+        Self { newest: Some(page), mirrored }
+    }
+}
+
+impl fmt::Debug for Claim {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Claim")
+    }
+}
+
+impl fmt::Debug for Notice {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Notice")
+    }
+}
+
+fn cipher(address: &Address, salt: &[u8; 16]) -> (LessSafeKey, Nonce) {
+    let key = Zeroizing::new(Label::NoticeKey.hash(&[&address.to_bytes(), salt]));
+    let key = UnboundKey::new(&AES_256_GCM, &*key).expect("the key is 32 bytes");
+    (LessSafeKey::new(key), Nonce::assume_unique_for_key([0; 12]))
+}

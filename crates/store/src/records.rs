@@ -1,0 +1,212 @@
+//! A set of small records in sealed pages, for the notices of feeds.
+//!
+//! A write only ever goes to a page that holds nothing needed, so a torn one loses nothing. Free
+//! pages are drawn at random and carry no sequence number, so the disk shows no order (R14).
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use rand::{RngCore, SeedableRng, rngs::StdRng, seq::SliceRandom};
+
+use crate::{
+    Disk, StoreError, StoreKey,
+    page::{CONTENT_BYTES, PAGE_BYTES},
+};
+
+/// The longest record.
+pub const RECORD_BYTES_MAX: usize = ROOM_BYTES - LENGTH_BYTES;
+
+/// The first byte of a page's content. Records follow, each after its length.
+const VERSION: u8 = 1;
+const ROOM_BYTES: usize = CONTENT_BYTES - 1;
+const LENGTH_BYTES: usize = 2;
+/// Added to a page's offset when it is sealed, so that it cannot pass for a block store's page.
+const PLACE_BASE: u64 = 1 << 63;
+
+/// A hash of a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RecordId([u8; 16]);
+
+/// The records on one disk. A forgotten record may return when the disk is opened again, so the
+/// caller must be able to tell that it is outdated.
+pub struct Records {
+    disk: Arc<dyn Disk>,
+    key: StoreKey,
+    rng: StdRng,
+    /// The records that are still needed, by page.
+    pages: Vec<Vec<(RecordId, Bytes)>>,
+    page_of: BTreeMap<RecordId, usize>,
+}
+
+impl RecordId {
+    /// The id of `record`.
+    pub fn of(record: &[u8]) -> Self {
+        Self(*blake3::hash(record).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+impl Records {
+    /// Fills `disk` with noise, which is an empty set.
+    pub fn format(disk: &dyn Disk, seed: [u8; 32]) -> Result<(), StoreError> {
+        let (mut rng, mut noise) = (StdRng::from_seed(seed), vec![0; 64 * PAGE_BYTES]);
+        for offset in (0..disk.len()).step_by(noise.len()) {
+            noise.truncate(noise.len().min((disk.len() - offset) as usize));
+            rng.fill_bytes(&mut noise);
+            disk.write_at(offset, &noise)?;
+        }
+        Ok(disk.sync()?)
+    }
+
+    /// Reads every record. A page that is damaged or cannot be read counts as free.
+    pub fn open(disk: Arc<dyn Disk>, key: &StoreKey, seed: [u8; 32]) -> Result<Self, StoreError> {
+        let pages = vec![Vec::new(); disk.len() as usize / PAGE_BYTES];
+        let (key, rng) = (key.clone(), StdRng::from_seed(seed));
+        let mut this = Self { disk, key, rng, pages, page_of: BTreeMap::new() };
+        for page in 0..this.pages.len() {
+            for record in this.read_page(page)? {
+                this.assign(page, (RecordId::of(&record), record));
+            }
+        }
+        Ok(this)
+    }
+
+    /// Every record, in no order.
+    pub fn iter(&self) -> impl Iterator<Item = &Bytes> {
+        self.pages.iter().flatten().map(|(_, record)| record)
+    }
+
+    /// How many bytes of records are sure to fit, however their sizes fall.
+    pub fn capacity_bytes(&self) -> usize {
+        self.pages.len().saturating_sub(2) * ROOM_BYTES * 45 / 100
+    }
+
+    /// Adds `records`, and returns once they are durable. Each has 1 to [`RECORD_BYTES_MAX`] bytes.
+    pub fn put(&mut self, records: Vec<Bytes>) -> Result<(), StoreError> {
+        let mut new: Vec<_> = records.into_iter().map(|it| (RecordId::of(&it), it)).collect();
+        assert!(new.iter().all(|(_, record)| (1..=RECORD_BYTES_MAX).contains(&record.len())));
+        new.retain(|(id, _)| !self.page_of.contains_key(id));
+        while !new.is_empty() {
+            self.put_some(&mut new)?;
+        }
+        Ok(())
+    }
+
+    /// Lets a record's room be used again.
+    pub fn forget(&mut self, id: &RecordId) {
+        if let Some(page) = self.page_of.remove(id) {
+            self.pages[page].retain(|(other, _)| other != id);
+        }
+    }
+
+    /// Writes as many of `new` as the free pages take, with one sync. Each page is topped up with
+    /// the records of the emptiest ones, which frees those.
+    fn put_some(&mut self, new: &mut Vec<(RecordId, Bytes)>) -> Result<(), StoreError> {
+        let (mut free, mut used): (Vec<_>, Vec<_>) =
+            (0..self.pages.len()).partition(|page| self.pages[*page].is_empty());
+        free.shuffle(&mut self.rng);
+        used.sort_by_cached_key(|page| std::cmp::Reverse(size(&self.pages[*page])));
+        let mut written = Vec::new();
+        while !new.is_empty()
+            && let Some(page) = free.pop()
+        {
+            let mut content = Vec::new();
+            while let Some(record) = new.pop_if(|it| fits(&content, std::slice::from_ref(it))) {
+                content.push(record);
+            }
+            while let Some(old) = used.pop_if(|old| fits(&content, &self.pages[*old])) {
+                content.extend(self.pages[old].iter().cloned());
+            }
+            content.sort_by_key(|(id, _)| *id);
+            self.write_page(page, &content)?;
+            written.push((page, content));
+        }
+        if written.is_empty() {
+            return Err(StoreError::Full);
+        }
+        self.disk.sync()?;
+        for (page, content) in written {
+            content.into_iter().for_each(|record| self.assign(page, record));
+        }
+        Ok(())
+    }
+
+    fn assign(&mut self, page: usize, record: (RecordId, Bytes)) {
+        self.forget(&record.0);
+        self.page_of.insert(record.0, page);
+        self.pages[page].push(record);
+    }
+
+    fn write_page(&mut self, page: usize, records: &[(RecordId, Bytes)]) -> std::io::Result<()> {
+        let mut content = vec![VERSION];
+        for (_, record) in records {
+            content.extend((record.len() as u16).to_le_bytes());
+            content.extend_from_slice(record);
+        }
+        let offset = (page * PAGE_BYTES) as u64;
+        self.disk.write_at(offset, &self.key.seal(PLACE_BASE + offset, &content, &mut self.rng))
+    }
+
+    fn read_page(&self, page: usize) -> Result<Vec<Bytes>, StoreError> {
+        let (offset, mut sealed) = ((page * PAGE_BYTES) as u64, [0; PAGE_BYTES]);
+        let is_read = self.disk.read_at(offset, &mut sealed).is_ok();
+        let content = self.key.open(PLACE_BASE + offset, &mut sealed).filter(|_| is_read);
+        let mut rest = match content {
+            Some([VERSION, rest @ ..]) => rest,
+            Some([version, ..]) => return Err(StoreError::Version((*version).into())),
+            _ => return Ok(Vec::new()),
+        };
+        let mut next = || {
+            let (length, after) = rest.split_first_chunk()?;
+            let (record, after) = after.split_at_checked(u16::from_le_bytes(*length).into())?;
+            rest = after;
+            (!record.is_empty()).then(|| Bytes::copy_from_slice(record))
+        };
+        Ok(std::iter::from_fn(&mut next).collect())
+    }
+}
+
+fn size(records: &[(RecordId, Bytes)]) -> usize {
+    records.iter().map(|(_, record)| LENGTH_BYTES + record.len()).sum()
+}
+
+fn fits(content: &[(RecordId, Bytes)], more: &[(RecordId, Bytes)]) -> bool {
+    size(content) + size(more) <= ROOM_BYTES
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::Rng;
+    use shelf_format::signing::SigningKey;
+
+    use super::*;
+    use crate::FileDisk;
+
+    fn open(disk: &Arc<dyn Disk>) -> Records {
+        let key = StoreKey::derive(&SigningKey::from_seed([1; 32]));
+        Records::open(disk.clone(), &key, [2; 32]).unwrap()
+    }
+
+    #[test]
+    fn records_of_any_sizes_fit_up_to_the_capacity_and_outlive_the_process() {
+        let (folder, mut rng) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(1));
+        for (name, sizes) in [("small", 100..400), ("half", 2030..2050), ("any", 8..3700)] {
+            let disk = FileDisk::create(&folder.path().join(name), 32 * PAGE_BYTES as u64).unwrap();
+            let disk: Arc<dyn Disk> = Arc::new(disk);
+            Records::format(&*disk, [3; 32]).unwrap();
+            let (mut records, mut needed) = (open(&disk), Vec::<Bytes>::new());
+            assert_eq!(records.iter().count(), 0);
+            for _ in 0..600 {
+                let new: Bytes =
+                    (0..rng.random_range(sizes.clone())).map(|_| rng.random::<u8>()).collect();
+                records.put(vec![new.clone()]).unwrap();
+                needed.push(new);
+                while needed.iter().map(Bytes::len).sum::<usize>() > records.capacity_bytes() {
+                    let old = needed.swap_remove(rng.random_range(0..needed.len()));
+                    records.forget(&RecordId::of(&old));
+                }
+            }
+            let reopened = open(&disk);
+            assert!(needed.iter().all(|it| reopened.iter().any(|found| found == it)), "{name}");
+        }
+    }
+}
