@@ -23,10 +23,10 @@ use tokio::time::Instant;
 use super::{Shared, paths::Path, pipe::PipeEnd};
 
 /// One circuit of a link lasts long enough for an upload on the slowest lane.
-const ANCHOR_LIFETIME: Range<Duration> = Duration::from_secs(30 * 60)..Duration::from_secs(45 * 60);
+const LONG_LIFETIME: Range<Duration> = Duration::from_secs(30 * 60)..Duration::from_secs(45 * 60);
 /// The other goes round the link's paths, busy or idle. A client whose two couriers both withhold
 /// a file cannot react without showing its guard that it wants one, so the timer does it.
-const ROVER_LIFETIME: Range<Duration> = Duration::from_secs(25)..Duration::from_secs(35);
+const SHORT_LIFETIME: Range<Duration> = Duration::from_secs(25)..Duration::from_secs(35);
 const DISTRUST_DELAY: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(10);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
 /// In link ticks. After this long a handshake no longer holds up the building of other circuits.
@@ -56,7 +56,7 @@ pub struct Circuit {
 struct Running {
     window: Window,
     pipe: PipeEnd,
-    is_anchor: bool,
+    is_long_lived: bool,
     has_served: bool,
     deficit: Duration,
     retire_at: Instant,
@@ -111,20 +111,26 @@ impl Circuit {
         self.running.as_ref()?.pipe.is_distrusted().then_some(self.path.courier)
     }
 
-    pub fn is_anchor(&self) -> bool {
-        self.is_running() && self.running.as_ref().is_some_and(|running| running.is_anchor)
+    pub fn is_long_lived(&self) -> bool {
+        self.is_running() && self.running.as_ref().is_some_and(|running| running.is_long_lived)
     }
 
-    pub fn run(&mut self, shared: &Arc<Shared>, guard: ServerId, is_anchor: bool, now: Instant) {
+    pub fn run(
+        &mut self,
+        shared: &Arc<Shared>,
+        guard: ServerId,
+        is_long_lived: bool,
+        now: Instant,
+    ) {
         let mut rng = shared.host.rng();
         let retire_at =
-            now + rng.random_range(if is_anchor { ANCHOR_LIFETIME } else { ROVER_LIFETIME });
+            now + rng.random_range(if is_long_lived { LONG_LIFETIME } else { SHORT_LIFETIME });
         let hops = [guard, self.path.middle, self.path.courier];
         self.silence = Duration::ZERO;
         self.running = Some(Running {
             window: Window::new(self.lane),
-            pipe: PipeEnd::open(shared.clone(), hops, retire_at),
-            is_anchor,
+            pipe: PipeEnd::open(shared.clone(), hops, retire_at, is_long_lived),
+            is_long_lived,
             has_served: false,
             deficit: Duration::ZERO,
             retire_at,

@@ -14,7 +14,7 @@ use tokio::{sync::oneshot, time::Instant};
 
 use super::{
     Carrier,
-    pipe::{Event, Serial},
+    pipe::{Event, Pipe, Serial},
 };
 
 /// Tags 1 to this are for small errands. Uploads take the rest, so that no read waits behind one.
@@ -25,15 +25,25 @@ const SMALL_TAGS: u8 = 127;
 #[derive(Clone)]
 pub struct Flow {
     carrier: Carrier,
-    tally: Arc<Tally>,
+    state: Arc<FlowState>,
 }
 
+/// A running circuit that a timer will soon replace, busy or idle.
+#[derive(Clone)]
+pub struct ShortLived {
+    pub(super) carrier: Carrier,
+    pub(super) pipe: Arc<Pipe>,
+}
+
+/// Which courier an errand should go to.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Route {
+    /// Whichever has room.
     #[default]
     Any,
     /// Any other courier, if there is one.
     Avoid(Vec<ServerId>),
+    /// Only this courier.
     Via(ServerId),
 }
 
@@ -45,6 +55,7 @@ pub struct Delivered {
     pub couriers: Vec<ServerId>,
 }
 
+/// Why an errand brought no answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
     #[error("{refusal}")]
@@ -54,14 +65,16 @@ pub enum Failure {
 }
 
 /// What a flow and the dispatcher share.
-pub struct Tally {
+pub struct FlowState {
     pub serial: Serial,
     pub idle: bool,
+    /// The one circuit that the flow may use, whatever an errand's route says.
+    pub pinned_to: Option<Serial>,
     last_progress: Mutex<Instant>,
 }
 
-pub struct Job {
-    pub flow: Arc<Tally>,
+pub struct Request {
+    pub flow: Arc<FlowState>,
     pub question: Question,
     pub route: Route,
     pub reply: oneshot::Sender<Result<Delivered, Failure>>,
@@ -74,15 +87,47 @@ pub enum Question {
     Whole { message: Bytes, is_upload: bool },
 }
 
+impl ShortLived {
+    /// A number that no other circuit of this carrier has had.
+    pub fn serial(&self) -> u64 {
+        self.pipe.serial
+    }
+
+    /// The server at its far end.
+    pub fn courier(&self) -> ServerId {
+        self.pipe.courier()
+    }
+
+    /// When it is due to be replaced. It runs on until a spare is ready, and may fail sooner.
+    pub fn retire_at(&self) -> Instant {
+        self.pipe.retire_at
+    }
+
+    /// Whether it still takes errands.
+    pub fn is_running(&self) -> bool {
+        self.carrier.shared.pipes.contains(self.pipe.serial) && self.pipe.owner.get().is_none()
+    }
+}
+
 impl Flow {
-    pub(super) fn new(carrier: Carrier, idle: bool) -> Self {
-        let tally = Tally::new(carrier.shared.post.serial(), idle);
-        Self { carrier, tally }
+    pub(super) fn new(carrier: Carrier, idle: bool, pinned_to: Option<Serial>) -> Self {
+        let state = FlowState::new(carrier.shared.mailbox.serial(), idle, pinned_to);
+        Self { carrier, state }
+    }
+
+    /// Waits for the next short-lived circuit, and returns the only flow that it will carry.
+    pub(super) async fn private(carrier: Carrier) -> Self {
+        let mailbox = &carrier.shared.mailbox;
+        let (serial, (reply, circuit)) = (mailbox.serial(), oneshot::channel());
+        mailbox.send(Event::Reserve(serial, reply));
+        // The dispatcher is gone only when the machine stops, which ends the caller too.
+        let Ok(circuit) = circuit.await else { return std::future::pending().await };
+        Self { state: FlowState::new(serial, false, Some(circuit)), carrier }
     }
 
     /// When a byte of an answer last came in, or an upload that this flow waits on last moved.
     pub fn last_progress(&self) -> Instant {
-        self.tally.last_progress()
+        self.state.last_progress()
     }
 
     /// The XOR of `range` of one column of each stripe.
@@ -102,22 +147,23 @@ impl Flow {
     /// Has one courier run `errand`.
     pub async fn call(&self, errand: Errand, route: Route) -> Result<Delivered, Failure> {
         let is_upload = matches!(errand, Errand::Store { .. });
-        let message = self.tally.encode(&errand, is_upload);
+        let message = self.state.encode(&errand, is_upload);
         drop(errand);
         self.ask(Question::Whole { message, is_upload }, route).await
     }
 
     async fn ask(&self, question: Question, route: Route) -> Result<Delivered, Failure> {
+        let route = if self.state.pinned_to.is_some() { Route::Any } else { route };
         let (reply, answer) = oneshot::channel();
-        let job = Job { flow: self.tally.clone(), question, route, reply };
-        self.carrier.shared.post.send(Event::Ask(job));
+        let job = Request { flow: self.state.clone(), question, route, reply };
+        self.carrier.shared.mailbox.send(Event::Ask(job));
         answer.await.unwrap_or(Err(Failure::CourierGone))
     }
 }
 
-impl Tally {
-    pub fn new(serial: Serial, idle: bool) -> Arc<Self> {
-        Arc::new(Self { serial, idle, last_progress: Mutex::new(Instant::now()) })
+impl FlowState {
+    pub fn new(serial: Serial, idle: bool, pinned_to: Option<Serial>) -> Arc<Self> {
+        Arc::new(Self { serial, idle, pinned_to, last_progress: Mutex::new(Instant::now()) })
     }
 
     pub fn last_progress(&self) -> Instant {

@@ -17,8 +17,8 @@ use tokio::time::Instant;
 use super::{
     Shared,
     circuit::Circuit,
+    guard_set::{LinkHealth, Role},
     paths::{self, Guard, PATHS_PER_GUARD, Path},
-    seats::{Health, Role},
 };
 
 /// Every path has a circuit, so that no working one is found out only when it is needed. With
@@ -162,12 +162,12 @@ impl GuardLink {
     /// Puts spares to work until the link runs its share.
     fn run_spares(&mut self, now: Instant) {
         while self.active_since.is_some() && self.count(Circuit::is_running) < CIRCUITS_PER_LINK {
-            let is_anchor = self.count(Circuit::is_anchor) == 0;
+            let is_long_lived = self.count(Circuit::is_long_lived) == 0;
             let spares = self.circuits.iter().filter(|(_, circuit)| circuit.is_spare());
             let best = spares.min_by_key(|(_, spare)| self.objections(&spare.path, now));
             let Some((&id, _)) = best else { return };
             let circuit = self.circuits.get_mut(&id).expect("it was just found");
-            circuit.run(&self.shared, self.guard.contact.id, is_anchor, now);
+            circuit.run(&self.shared, self.guard.contact.id, is_long_lived, now);
             self.outbox.push(Kind::Run, id, &[]);
         }
     }
@@ -236,19 +236,19 @@ impl GuardLink {
     }
 
     fn report(&self, now: Instant) {
-        let mut seats = self.shared.seats.lock();
+        let mut guards = self.shared.guards.lock();
         // The guard keeps the warm beat until it has heard that the link is active.
         let settled = self.count(Circuit::has_served) > 0
             || self.active_since.is_some_and(|since| now - since > 3 * WARM_TICK);
         // Whole warm ticks can be nearly one short of the real silence.
         let silent = match settled {
-            true => self.silence >= seats.patience(),
+            true => self.silence >= guards.patience(),
             false => {
-                (now - self.heard_at).min(self.silence + WARM_TICK) >= seats.patience() + WARM_TICK
+                (now - self.heard_at).min(self.silence + WARM_TICK) >= guards.patience() + WARM_TICK
             }
         };
         let circuits = self.count(Circuit::is_usable).min(CIRCUITS_PER_LINK);
-        seats.report(&self.guard, Health { silent, circuits }, now);
+        guards.report(&self.guard, LinkHealth { silent, circuits }, now);
     }
 }
 
@@ -262,7 +262,7 @@ impl Endpoint for GuardLink {
     }
 
     fn rephase(&mut self, now: Instant) -> Option<Duration> {
-        let active = self.shared.seats.lock().role(&self.guard) == Role::Active;
+        let active = self.shared.guards.lock().role(&self.guard) == Role::Active;
         if active == self.active_since.is_some() {
             return None;
         }
@@ -274,7 +274,7 @@ impl Endpoint for GuardLink {
     }
 
     fn handle_tick(&mut self, now: Instant, silence: Duration) -> Result<(), LinkError> {
-        if self.shared.seats.lock().role(&self.guard) == Role::Unneeded {
+        if self.shared.guards.lock().role(&self.guard) == Role::Unneeded {
             return Err(LinkError::Unused);
         }
         if silence >= DEAD_AFTER {
@@ -288,9 +288,9 @@ impl Endpoint for GuardLink {
             let link_gap = if self.active_since.is_some() { last_silence } else { Duration::ZERO };
             let gap = gaps.fold(link_gap, Duration::max);
             let patience = {
-                let mut seats = self.shared.seats.lock();
-                seats.survived(gap, now);
-                seats.patience()
+                let mut guards = self.shared.guards.lock();
+                guards.survived(gap, now);
+                guards.patience()
             };
             let has_spare = self.count(Circuit::is_spare) > 0;
             self.close_where(now, true, |circuit| circuit.has_failed(patience, has_spare));
@@ -328,7 +328,7 @@ impl Endpoint for GuardLink {
     fn handle_frame(&mut self, now: Instant, frame: Frame<'_>) -> Result<(), LinkError> {
         let id = frame.circuit;
         if frame.kind == Kind::Close && frame.flag() {
-            self.shared.seats.lock().refused(now);
+            self.shared.guards.lock().refused(now);
         }
         match (frame.kind, self.circuits.get_mut(&id)) {
             (Kind::Close, _) if id == NO_CIRCUIT => return Err(LinkError::Refused),
@@ -349,7 +349,7 @@ impl Endpoint for GuardLink {
 
     fn handle_bytes(&mut self, now: Instant, _count: usize) -> Result<(), LinkError> {
         self.heard_at = now;
-        self.shared.seats.lock().heard(&self.guard, now);
+        self.shared.guards.lock().heard(&self.guard, now);
         Ok(())
     }
 }

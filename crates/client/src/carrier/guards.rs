@@ -1,4 +1,4 @@
-//! Dials the guards that [`Seats`](super::seats::Seats) asks for, and runs their links.
+//! Dials the guards that [`GuardSet`](super::guard_set::GuardSet) asks for, and runs their links.
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -33,9 +33,9 @@ pub async fn supervise(shared: Arc<Shared>) {
             generation = current;
             guards =
                 paths::renewed(&guards, &shared.secret, &shared.directory.current(), shared.lane);
-            shared.seats.lock().set_guards(guards.clone(), now);
+            shared.guards.lock().set_guards(guards.clone(), now);
         }
-        let dials = shared.seats.lock().dial(now);
+        let dials = shared.guards.lock().dial(now);
         links.extend(dials.into_iter().map(|guard| keep(&shared, guard)));
         tokio::select! {
             biased;
@@ -48,7 +48,7 @@ pub async fn supervise(shared: Arc<Shared>) {
 async fn keep(shared: &Arc<Shared>, guard: Guard) {
     let Err(end) = dial_and_run(shared, guard).await;
     let refused = matches!(end, LinkError::Refused);
-    shared.seats.lock().lost(&guard, refused, shared.host.rng().random(), Instant::now());
+    shared.guards.lock().lost(&guard, refused, shared.host.rng().random(), Instant::now());
 }
 
 async fn dial_and_run(
@@ -60,6 +60,6 @@ async fn dial_and_run(
     stream.write_u8(shared.lane as u8).await?;
     stream.hold_batches(0);
     let waker = Arc::new(AtomicWaker::new());
-    shared.seats.lock().linked(&guard, waker.clone(), Instant::now());
+    shared.guards.lock().linked(&guard, waker.clone(), Instant::now());
     Err(link::run(stream, &mut GuardLink::new(shared.clone(), guard), &waker).await)
 }

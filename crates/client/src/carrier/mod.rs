@@ -8,10 +8,10 @@ mod circuit;
 mod dispatch;
 mod flow;
 mod guard_link;
+mod guard_set;
 mod guards;
 pub mod paths;
 mod pipe;
-mod seats;
 
 use std::{sync::Arc, time::Duration};
 
@@ -25,11 +25,11 @@ use shelf_net::{
 use tokio::time::{Instant, sleep};
 use zeroize::Zeroizing;
 
-pub use self::flow::{Delivered, Failure, Flow, Route};
+pub use self::flow::{Delivered, Failure, Flow, Route, ShortLived};
 use self::{
     dispatch::Dispatcher,
-    pipe::{Pipes, Post},
-    seats::Seats,
+    guard_set::GuardSet,
+    pipe::{Mailbox, Pipes},
 };
 
 /// How long `ready` waits for the whole lane once part of it works.
@@ -75,27 +75,27 @@ struct Shared {
     lane: Lane,
     directory: Directory,
     secret: Zeroizing<[u8; 32]>,
-    seats: Mutex<Seats>,
-    post: Arc<Post>,
+    guards: Mutex<GuardSet>,
+    mailbox: Arc<Mailbox>,
     pipes: Pipes,
 }
 
 impl Carrier {
     pub fn start(host: Host, settings: Settings) -> Self {
         let Settings { lane, directory, secret } = settings;
-        let (post, inbox) = Post::new();
+        let (mailbox, inbox) = Mailbox::new();
         let shared = Arc::new(Shared {
             host: host.clone(),
             lane,
             directory,
             secret: Zeroizing::new(secret),
-            seats: Mutex::new(Seats::new(lane.links(), Instant::now())),
-            post: post.clone(),
+            guards: Mutex::new(GuardSet::new(lane.links(), Instant::now())),
+            mailbox: mailbox.clone(),
             pipes: Pipes::new(),
         });
         let tasks = [
             host.spawn_owned(Pool::Paced, guards::supervise(shared.clone())),
-            host.spawn_owned(Pool::Work, Dispatcher::new(lane, post).run(inbox)),
+            host.spawn_owned(Pool::Work, Dispatcher::new(lane, mailbox).run(inbox)),
         ];
         Self { shared, _tasks: Arc::new(tasks) }
     }
@@ -120,7 +120,7 @@ impl Carrier {
         let (circuits, changed_at) = self.shared.pipes.count();
         let state = match circuits {
             1.. => State::Online,
-            0 if self.shared.seats.lock().refused_lately(now) => State::Busy,
+            0 if self.shared.guards.lock().refused_lately(now) => State::Busy,
             0 if now - changed_at < OFFLINE_AFTER => State::Connecting,
             0 => State::Offline,
         };
@@ -139,9 +139,12 @@ impl Carrier {
         &self.shared.host
     }
 
-    /// The distinct couriers of the circuits that are running now.
+    /// The distinct couriers of the circuits that are running now, private ones aside.
     pub fn couriers(&self) -> Vec<ServerId> {
-        let mut couriers: Vec<_> = self.paths().iter().map(|[_, _, courier]| *courier).collect();
+        let mut couriers: Vec<_> = {
+            let pipes = self.shared.pipes.all().into_iter();
+            pipes.filter(|pipe| pipe.owner.get().is_none()).map(|pipe| pipe.courier()).collect()
+        };
         couriers.sort();
         couriers.dedup();
         couriers
@@ -154,12 +157,31 @@ impl Carrier {
 
     /// One transfer's share of the lane.
     pub fn flow(&self) -> Flow {
-        Flow::new(self.clone(), false)
+        Flow::new(self.clone(), false, None)
     }
 
     /// A flow that only takes the place of cover.
     pub fn idle_flow(&self) -> Flow {
-        Flow::new(self.clone(), true)
+        Flow::new(self.clone(), true, None)
+    }
+
+    /// The running circuits that a timer will soon replace: one on each active link.
+    pub fn short_lived(&self) -> Vec<ShortLived> {
+        let pipes = self.shared.pipes.all().into_iter();
+        let open = pipes.filter(|pipe| !pipe.is_long_lived && pipe.owner.get().is_none());
+        open.map(|pipe| ShortLived { carrier: self.clone(), pipe }).collect()
+    }
+
+    /// A flow that only takes the place of cover on `circuit`. Its errands ignore their route, are
+    /// never asked elsewhere, and fail with [`Failure::CourierGone`] once the circuit is replaced.
+    pub fn flow_on(&self, circuit: &ShortLived) -> Flow {
+        Flow::new(self.clone(), true, Some(circuit.serial()))
+    }
+
+    /// Waits for the next short-lived circuit, and keeps every other flow off it for its whole life.
+    /// That takes half of a link from them. Errands fail as those of [`Self::flow_on`] do.
+    pub async fn private_flow(&self) -> Flow {
+        Flow::private(self.clone()).await
     }
 
     /// Stops using a courier that gave a wrong answer where another gave the right one.

@@ -6,16 +6,19 @@
 use std::{
     collections::BTreeMap,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
 };
 
 use parking_lot::Mutex;
 use shelf_net::{circuit::mux::Sender, identity::ServerId};
-use tokio::{sync::mpsc, time::Instant};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::Instant,
+};
 
-use super::{Shared, flow::Job, paths::Path};
+use super::{Shared, flow::Request, paths::Path};
 
 /// Cells that the dispatcher has not looked at yet. Past this they are dropped, and asked again.
 const BACKLOG_BYTES_MAX: usize = 48 << 20;
@@ -28,6 +31,9 @@ pub struct Pipe {
     pub hops: [ServerId; 3],
     /// When the circuit is due to be replaced, if it does not fail first.
     pub retire_at: Instant,
+    pub is_long_lived: bool,
+    /// The one flow that may use the circuit, if it is private.
+    pub owner: OnceLock<Serial>,
     pub outgoing: Mutex<Sender>,
     distrusted: AtomicBool,
 }
@@ -53,20 +59,27 @@ pub enum Event {
     Draining(Serial, u32),
     Closed(Serial),
     /// Bounded by the callers, each of which is waiting for its answer.
-    Ask(Job),
+    Ask(Request),
+    /// Keeps the next short-lived circuit for this flow alone, and replies with its serial.
+    Reserve(Serial, oneshot::Sender<Serial>),
 }
 
 /// The way into the dispatcher.
-pub struct Post {
+pub struct Mailbox {
     events: mpsc::UnboundedSender<Event>,
     backlog_bytes: AtomicUsize,
     serials: AtomicU64,
 }
 
 impl Pipe {
-    pub fn new(serial: Serial, hops: [ServerId; 3], retire_at: Instant) -> Arc<Self> {
-        let (outgoing, distrusted) = (Mutex::default(), AtomicBool::new(false));
-        Arc::new(Self { serial, hops, retire_at, outgoing, distrusted })
+    pub fn new(
+        serial: Serial,
+        hops: [ServerId; 3],
+        retire_at: Instant,
+        is_long_lived: bool,
+    ) -> Arc<Self> {
+        let (owner, outgoing, distrusted) = Default::default();
+        Arc::new(Self { serial, hops, retire_at, is_long_lived, owner, outgoing, distrusted })
     }
 
     pub fn courier(&self) -> ServerId {
@@ -83,9 +96,14 @@ impl Pipe {
 }
 
 impl PipeEnd {
-    pub fn open(shared: Arc<Shared>, hops: [ServerId; 3], retire_at: Instant) -> Self {
-        let pipe = Pipe::new(shared.post.serial(), hops, retire_at);
-        shared.post.send(Event::Opened(pipe.clone()));
+    pub fn open(
+        shared: Arc<Shared>,
+        hops: [ServerId; 3],
+        retire_at: Instant,
+        is_long_lived: bool,
+    ) -> Self {
+        let pipe = Pipe::new(shared.mailbox.serial(), hops, retire_at, is_long_lived);
+        shared.mailbox.send(Event::Opened(pipe.clone()));
         shared.pipes.change(|pipes| drop(pipes.insert(pipe.serial, pipe.clone())));
         Self { shared, pipe, dropped_cells: false }
     }
@@ -96,7 +114,7 @@ impl PipeEnd {
 
     pub fn drain(&self, cells: u32) {
         self.shared.pipes.change(|pipes| drop(pipes.remove(&self.pipe.serial)));
-        self.shared.post.send(Event::Draining(self.pipe.serial, cells));
+        self.shared.mailbox.send(Event::Draining(self.pipe.serial, cells));
     }
 
     pub fn fill(&self, cell: &mut Vec<u8>, size: usize) {
@@ -106,13 +124,13 @@ impl PipeEnd {
     }
 
     pub fn deliver(&mut self, fragments: &[u8]) {
-        let post = &self.shared.post;
-        let full = post.backlog_bytes.load(Relaxed) > BACKLOG_BYTES_MAX;
+        let mailbox = &self.shared.mailbox;
+        let full = mailbox.backlog_bytes.load(Relaxed) > BACKLOG_BYTES_MAX;
         let after_gap = std::mem::replace(&mut self.dropped_cells, full);
         if !full {
-            post.backlog_bytes.fetch_add(fragments.len(), Relaxed);
+            mailbox.backlog_bytes.fetch_add(fragments.len(), Relaxed);
             let (serial, fragments) = (self.pipe.serial, fragments.to_vec());
-            post.send(Event::Cell { serial, fragments, after_gap });
+            mailbox.send(Event::Cell { serial, fragments, after_gap });
         }
     }
 }
@@ -120,7 +138,7 @@ impl PipeEnd {
 impl Drop for PipeEnd {
     fn drop(&mut self) {
         self.shared.pipes.change(|pipes| drop(pipes.remove(&self.pipe.serial)));
-        self.shared.post.send(Event::Closed(self.pipe.serial));
+        self.shared.mailbox.send(Event::Closed(self.pipe.serial));
     }
 }
 
@@ -132,6 +150,10 @@ impl Pipes {
     pub fn count(&self) -> (usize, Instant) {
         let (pipes, changed_at) = &*self.0.lock();
         (pipes.len(), *changed_at)
+    }
+
+    pub fn contains(&self, serial: Serial) -> bool {
+        self.0.lock().0.contains_key(&serial)
     }
 
     pub fn all(&self) -> Vec<Arc<Pipe>> {
@@ -152,11 +174,12 @@ impl Pipes {
     }
 }
 
-impl Post {
+impl Mailbox {
     pub fn new() -> (Arc<Self>, mpsc::UnboundedReceiver<Event>) {
         let (events, inbox) = mpsc::unbounded_channel();
-        let post = Self { events, backlog_bytes: AtomicUsize::new(0), serials: AtomicU64::new(0) };
-        (Arc::new(post), inbox)
+        let mailbox =
+            Self { events, backlog_bytes: AtomicUsize::new(0), serials: AtomicU64::new(0) };
+        (Arc::new(mailbox), inbox)
     }
 
     pub fn send(&self, event: Event) {

@@ -47,6 +47,11 @@ impl Sender {
         self.queued_bytes
     }
 
+    /// The part of [`Self::queued_bytes`] that is in [`IDLE_FLOW`].
+    pub fn idle_bytes(&self) -> usize {
+        self.flows.get(&IDLE_FLOW).into_iter().flatten().map(|(_, message)| message.len()).sum()
+    }
+
     pub fn queued_messages(&self) -> usize {
         self.flows.values().map(VecDeque::len).sum()
     }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use shelf_format::BLOCK_BYTES;
 use shelf_net::{
     circuit::{
-        mux::{self, FlowTag, MessageId, REFUSED, Sender},
+        mux::{self, FlowTag, IDLE_FLOW, MessageId, REFUSED, Sender},
         window::WINDOW_MAX,
     },
     errand::{Answer, Errand, Refusal},
@@ -28,8 +28,11 @@ use tokio::{
 use super::{Relay, hop::End, meter::Meter};
 use crate::courier::Courier;
 
-/// Reads and the slower errands queue apart, so that a burst of seals delays no reader.
-const RUNNING_MAX: [usize; 2] = [64, 32];
+/// Errands queue by class, so that neither a burst of seals nor fetching ahead delays a reader.
+const RUNNING_MAX: [usize; 3] = [64, 32, 32];
+const READS: usize = 0;
+const SLOWER: usize = 1;
+const IDLE: usize = 2;
 /// No errand starts while this much of the lane's time is already answered or being read.
 const ANSWERS_AHEAD: Duration = Duration::from_secs(4);
 /// A read of one byte loads three blocks, so errands have a rate of their own, and this burst.
@@ -52,12 +55,13 @@ struct Worker {
     courier: Arc<dyn Answers>,
     answers: Arc<Mutex<Sender>>,
     partial: BTreeMap<MessageId, Vec<u8>>,
-    waiting: [VecDeque<(Ticket, Errand)>; 2],
+    waiting: [VecDeque<(Ticket, Errand)>; 3],
     running: FuturesUnordered<BoxFuture<'static, (Ticket, Answer)>>,
-    running_count: [usize; 2],
+    running_count: [usize; 3],
     /// Of errands that are not answered yet, whole or not.
     held_bytes: usize,
-    reading_bytes: usize,
+    /// What the running errands of each queue will answer.
+    reading_bytes: [usize; 3],
     starts: Meter,
 }
 
@@ -108,11 +112,11 @@ impl Worker {
             courier,
             answers,
             partial: BTreeMap::new(),
-            waiting: [VecDeque::new(), VecDeque::new()],
+            waiting: Default::default(),
             running: FuturesUnordered::new(),
-            running_count: [0; 2],
+            running_count: [0; 3],
             held_bytes: 0,
-            reading_bytes: 0,
+            reading_bytes: [0; 3],
             starts: Meter::new(Instant::now()),
         }
     }
@@ -152,14 +156,15 @@ impl Worker {
         let (&flow, errand) = message.split_first().ok_or(Malformed)?;
         let errand = wire::decode(errand);
         let (queue, reading_bytes) = match errand {
-            Ok(Errand::Read { len, .. }) => (0, (len as usize).min(BLOCK_BYTES)),
-            _ => (1, 0),
+            Ok(Errand::Read { len, .. }) => (READS, (len as usize).min(BLOCK_BYTES)),
+            _ => (SLOWER, 0),
         };
+        let queue = if flow == IDLE_FLOW { IDLE } else { queue };
         let ticket = Ticket { flow, id, queue, held_bytes: message.len(), reading_bytes };
         match errand {
             Ok(errand) => self.waiting[queue].push_back((ticket, errand)),
             // A newer client may know errands that this courier does not.
-            Err(Malformed) if self.has_room() => self.answer(ticket, Err(Refusal::Malformed)),
+            Err(Malformed) if self.has_room(queue) => self.answer(ticket, Err(Refusal::Malformed)),
             Err(Malformed) => return Err(Malformed),
         }
         Ok(())
@@ -171,22 +176,29 @@ impl Worker {
         self.partial.len() + waiting + self.running.len() + self.answers.lock().queued_messages()
     }
 
-    fn has_room(&self) -> bool {
-        let ahead = self.answers.lock().queued_bytes() + self.reading_bytes;
+    /// Idle answers leave last, so they hold up only other idle errands.
+    fn has_room(&self, queue: usize) -> bool {
+        let answers = self.answers.lock();
+        let ahead = match queue {
+            IDLE => answers.idle_bytes() + self.reading_bytes[IDLE],
+            _ => answers.queued_bytes() - answers.idle_bytes() + self.reading_bytes[READS],
+        };
         ahead < self.lane.circuit_bytes_in(Direction::Down, ANSWERS_AHEAD)
     }
 
     fn start_some(&mut self) {
         let now = Instant::now();
         for (queue, running_max) in RUNNING_MAX.into_iter().enumerate() {
-            while self.running_count[queue] < running_max
-                && self.starts.lead(now) < STARTS_AHEAD
-                && self.has_room()
+            let burst = if queue == IDLE { STARTS_AHEAD / 2 } else { STARTS_AHEAD };
+            while !self.waiting[queue].is_empty()
+                && self.running_count[queue] < running_max
+                && self.starts.lead(now) < burst
+                && self.has_room(queue)
             {
                 let Some((ticket, errand)) = self.waiting[queue].pop_front() else { break };
                 self.starts.charge(now, self.lane.tick() / self.lane.errands_per_tick());
                 self.running_count[queue] += 1;
-                self.reading_bytes += ticket.reading_bytes;
+                self.reading_bytes[queue] += ticket.reading_bytes;
                 let courier = self.courier.clone();
                 let run = async move { (ticket, courier.answer(errand).await) };
                 self.running.push(run.boxed());
@@ -196,7 +208,7 @@ impl Worker {
 
     fn finish(&mut self, ticket: Ticket, answer: Answer) {
         self.running_count[ticket.queue] -= 1;
-        self.reading_bytes -= ticket.reading_bytes;
+        self.reading_bytes[ticket.queue] -= ticket.reading_bytes;
         self.answer(ticket, answer);
     }
 

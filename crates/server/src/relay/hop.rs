@@ -19,7 +19,7 @@ use super::{
     admission::Share,
     meter::Meter,
     pace::STALLED_AFTER,
-    port::{Berth, Port},
+    port::{Port, RunningSlot},
 };
 
 /// How far ahead of its rate a circuit may get: a full window, and the trickle of a long stall.
@@ -51,7 +51,7 @@ struct State {
 }
 
 struct Running {
-    room: Option<(Share, [Berth; 2])>,
+    room: Option<(Share, [RunningSlot; 2])>,
     /// No more cells may go up.
     draining: bool,
     /// By direction.
@@ -201,10 +201,9 @@ impl Hop {
                 };
                 let onward = state.onward()?;
                 onward.send(Kind::Run, &[]);
-                let berths = [self.back.port.berth(), onward.port.berth()];
+                let slots = [self.back.port.add_running(), onward.port.add_running()];
                 let cells = [Meter::new(now); 2];
-                state.running =
-                    Some(Running { room: Some((rate, berths)), draining: false, cells });
+                state.running = Some(Running { room: Some((rate, slots)), draining: false, cells });
             }
             _ => return Err(End::Broken),
         }

@@ -2,6 +2,7 @@
 
 mod admission;
 mod client_link;
+mod courier_link;
 mod errands;
 mod hop;
 mod meter;
@@ -10,7 +11,6 @@ mod port;
 mod queue;
 mod relay_link;
 mod roster_feed;
-mod terminus;
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
@@ -31,8 +31,8 @@ use tokio::{
 
 pub use self::errands::Answers;
 use self::{
-    admission::Admission, client_link::ClientLink, port::Port, relay_link::RelayLink,
-    terminus::CourierLink,
+    admission::Admission, client_link::ClientLink, courier_link::CourierLink, port::Port,
+    relay_link::RelayLink,
 };
 use crate::Node;
 

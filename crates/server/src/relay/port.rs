@@ -35,7 +35,7 @@ struct Table {
 }
 
 /// Room for one running circuit on a link, until it is dropped.
-pub struct Berth(Arc<Port>);
+pub struct RunningSlot(Arc<Port>);
 
 impl Port {
     pub fn new(lane: Lane) -> Arc<Self> {
@@ -87,10 +87,10 @@ impl Port {
         self.table.lock().hops.remove(&circuit);
     }
 
-    pub fn berth(self: &Arc<Self>) -> Berth {
+    pub fn add_running(self: &Arc<Self>) -> RunningSlot {
         self.running.fetch_add(1, Relaxed);
         self.waker.wake();
-        Berth(self.clone())
+        RunningSlot(self.clone())
     }
 
     /// Ends every circuit, once the link has ended.
@@ -102,7 +102,7 @@ impl Port {
     }
 }
 
-impl Drop for Berth {
+impl Drop for RunningSlot {
     fn drop(&mut self) {
         self.0.running.fetch_sub(1, Relaxed);
     }

@@ -9,7 +9,11 @@ use shelf_net::{errand::Errand, lane::Direction};
 use tokio::time::Instant;
 
 use super::{Dispatcher, Part, Pending, Queue, load::Load};
-use crate::carrier::{Failure, Route, flow::Question, pipe::Serial};
+use crate::carrier::{
+    Failure, Route,
+    flow::{FlowState, Question},
+    pipe::Serial,
+};
 
 /// How far ahead one flow asks: a round trip over three hops and a slow holder.
 const FLOW_AHEAD: Duration = Duration::from_millis(1500);
@@ -28,7 +32,8 @@ impl Dispatcher {
         let first = turns.partition_point(|flow| *flow <= self.last_served);
         turns.rotate_left(first);
         let reading = self.circuits.values().map(Load::flows).max().unwrap_or(0);
-        let flows = turns.len().max(reading) as u32;
+        let waiting = self.queues.values().filter(|queue| !queue.flow.idle).count();
+        let flows = waiting.max(reading).max(1) as u32;
         for flow in turns {
             let Some(mut queue) = self.queues.remove(&flow) else { continue };
             let ahead =
@@ -51,12 +56,12 @@ impl Dispatcher {
             let Question::Whole { message, is_upload } = &pending.job.question else { return };
             let route = &pending.job.route;
             let cut_short = |load: &Load| *is_upload && !load.outlasts(message.len(), now);
-            let best = eligible(&mut self.circuits, route, part, cut_short)
+            let best = eligible(&mut self.circuits, &queue.flow, route, part, cut_short)
                 .filter(|load| load.has_room_for_call(message.len()))
                 .min_by_key(|load| load.message_bytes());
             match best {
                 Some(load) => {
-                    load.send(queue.flow.serial, part.clone(), message.clone(), false);
+                    load.send(&queue.flow, part.clone(), message.clone(), false);
                     queue.calls.remove(index);
                     self.last_served = queue.flow.serial;
                 }
@@ -67,11 +72,12 @@ impl Dispatcher {
     }
 
     fn assign_reads(&mut self, queue: &mut Queue, ahead: Duration) {
-        let (lane, flow) = (self.lane, queue.flow.serial);
+        let (lane, flow) = (self.lane, &*queue.flow);
         let allowance = lane.circuit_bytes_in(Direction::Down, ahead).max(AHEAD_BYTES_MIN);
         // Less than this is not worth a slice of its own.
         let sliver = lane.payload_bytes(Direction::Down) / 4;
-        let willing = || self.circuits.values().filter(|load| !load.is_shunned());
+        let willing =
+            || self.circuits.values().filter(|load| load.serves(flow) && !load.is_avoided());
         let asked: usize = willing().map(|load| load.reading(flow)).sum();
         let waiting: usize = queue.reads.iter().map(|part| part.range.len()).sum();
         let even = (asked + waiting).div_ceil(willing().count().max(1));
@@ -88,7 +94,7 @@ impl Dispatcher {
             let level = if is_free { even.min(allowance) } else { allowance };
             let slice_min =
                 if level == allowance { part.range.len().min(allowance / 3) } else { 1 };
-            let best = eligible(&mut self.circuits, route, part, |_| false)
+            let best = eligible(&mut self.circuits, flow, route, part, |_| false)
                 .filter(|load| load.has_room_for_read() && load.reading(flow) + slice_min <= level)
                 .min_by_key(|load| load.reading(flow));
             let Some(load) = best else {
@@ -101,18 +107,16 @@ impl Dispatcher {
             let room = (level - load.reading(flow)).max(sliver);
             // Two couriers would each fetch the blocks of a cut read, so cut only near the end.
             let far_from_end = load.reading(flow) + part.range.len() + allowance / 2 <= even;
-            let whole = part.range.len() < room + sliver || far_from_end && ahead == FLOW_AHEAD;
+            let whole = part.range.len() < room + sliver
+                || far_from_end && ahead == FLOW_AHEAD
+                || flow.pinned_to.is_some();
             let len = if whole { part.range.len() } else { room } as u32;
             let offset = part.range.start;
             let read = Errand::Read { stripes: stripes.clone(), column: *column, offset, len };
             let slice = Part { range: offset..offset + len, ..part.clone() };
-            load.send(
-                flow,
-                slice,
-                queue.flow.encode(&read, false),
-                !matches!(route, Route::Via(_)),
-            );
-            self.last_served = flow;
+            let may_move = flow.pinned_to.is_none() && !matches!(route, Route::Via(_));
+            load.send(flow, slice, flow.encode(&read, false), may_move);
+            self.last_served = flow.serial;
             part.range.start += len;
             if part.range.is_empty() {
                 queue.reads.remove(index);
@@ -121,15 +125,18 @@ impl Dispatcher {
     }
 }
 
-/// The job of `part`, unless it has ended, been given up, or lost the courier that it needs.
+/// The job of `part`, unless it has ended, been given up, or lost the circuit that it needs.
 fn live<'a>(
     jobs: &'a mut BTreeMap<Serial, Pending>,
     circuits: &BTreeMap<Serial, Load>,
     part: &Part,
 ) -> Option<&'a Pending> {
     let job = &jobs.get(&part.job)?.job;
-    let stranded = matches!(job.route, Route::Via(courier)
-        if circuits.values().all(|load| load.pipe.courier() != courier));
+    let mut allowed = circuits.values().filter(|load| load.serves(&job.flow));
+    let stranded = match job.route {
+        Route::Via(courier) => allowed.all(|load| load.pipe.courier() != courier),
+        _ => job.flow.pinned_to.is_some() && allowed.next().is_none(),
+    };
     if stranded || job.reply.is_closed() {
         jobs.remove(&part.job)?.finish(Some(Failure::CourierGone));
     }
@@ -139,6 +146,7 @@ fn live<'a>(
 /// The circuits that suit `part` best, whether or not they have room.
 fn eligible<'a, F: Fn(&Load) -> bool + 'a>(
     circuits: &'a mut BTreeMap<Serial, Load>,
+    flow: &'a FlowState,
     route: &'a Route,
     part: &Part,
     cut_short: F,
@@ -151,8 +159,8 @@ fn eligible<'a, F: Fn(&Load) -> bool + 'a>(
             Route::Avoid(couriers) => couriers.contains(&courier),
             Route::Via(wanted) => *wanted != courier,
         };
-        (unwanted, slow == Some(courier), load.is_shunned(), cut_short(load))
+        (unwanted, slow == Some(courier), load.is_avoided(), cut_short(load))
     };
-    let fewest = circuits.values().map(&objections).min();
-    circuits.values_mut().filter(move |load| Some(objections(load)) == fewest)
+    let fewest = circuits.values().filter(|load| load.serves(flow)).map(&objections).min();
+    circuits.values_mut().filter(move |load| load.serves(flow) && Some(objections(load)) == fewest)
 }

@@ -7,13 +7,16 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use shelf_net::{
-    circuit::mux::{IDLE_FLOW, MessageId, REFUSED},
+    circuit::mux::{MessageId, REFUSED},
     lane::{Direction, Lane},
 };
 use tokio::time::Instant;
 
 use super::Part;
-use crate::carrier::pipe::{Pipe, Serial};
+use crate::carrier::{
+    flow::FlowState,
+    pipe::{Pipe, Serial},
+};
 
 /// An honest courier answers within 8 s of starting an errand, if only with a refusal.
 const STALLING_AFTER: Duration = Duration::from_secs(14);
@@ -32,14 +35,14 @@ pub struct Load {
     sent: BTreeMap<MessageId, Sent>,
     sent_count: u64,
     message_bytes: usize,
-    /// Bytes of reads that are still to come, for each flow.
-    reading: BTreeMap<Serial, usize>,
+    /// Bytes of reads that are still to come, for each flow: ordinary ones, then idle ones.
+    reading: [BTreeMap<Serial, usize>; 2],
     /// Reads that were asked again elsewhere, and that this courier still owes.
     overdue: usize,
     /// The cells that have arrived, as time.
     age: Duration,
-    /// Cover that arrived where answers could have been.
-    cover: Duration,
+    /// Cover that arrived where answers could have been: for ordinary flows, then idle ones.
+    cover: [Duration; 2],
     /// The order of the oldest errand, and for how long it has been that.
     oldest: u64,
     oldest_for: Duration,
@@ -47,6 +50,16 @@ pub struct Load {
     queued_bytes: usize,
 }
 
+/// What most of a cell held.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Filling {
+    Answers,
+    /// To an ordinary flow this is cover, since the courier must serve that flow first.
+    IdleAnswers,
+    Cover,
+}
+
+/// An errand that the courier has yet to answer.
 pub struct Sent {
     /// `None` once the answer is no longer wanted.
     pub part: Option<Part>,
@@ -56,7 +69,7 @@ pub struct Sent {
     sent_at: Duration,
     order: u64,
     flow: Serial,
-    is_idle: bool,
+    pub is_idle: bool,
     message_bytes: usize,
     reading: usize,
     /// The cover at which a read is asked again elsewhere.
@@ -73,10 +86,10 @@ impl Load {
             sent: BTreeMap::new(),
             sent_count: 0,
             message_bytes: 0,
-            reading: BTreeMap::new(),
+            reading: Default::default(),
             overdue: 0,
             age: Duration::ZERO,
-            cover: Duration::ZERO,
+            cover: Default::default(),
             oldest: 0,
             oldest_for: Duration::ZERO,
             queued_bytes: 0,
@@ -84,16 +97,24 @@ impl Load {
     }
 
     /// Whether new errands should go elsewhere if they can.
-    pub fn is_shunned(&self) -> bool {
+    pub fn is_avoided(&self) -> bool {
         self.overdue > 0 || self.pipe.is_distrusted()
     }
 
-    pub fn reading(&self, flow: Serial) -> usize {
-        self.reading.get(&flow).copied().unwrap_or(0)
+    /// Whether `flow` may use this circuit at all.
+    pub fn serves(&self, flow: &FlowState) -> bool {
+        flow.pinned_to.is_none_or(|circuit| circuit == self.pipe.serial)
+            && self.pipe.owner.get().is_none_or(|owner| *owner == flow.serial)
     }
 
+    /// Bytes of `flow`'s reads that are still to come.
+    pub fn reading(&self, flow: &FlowState) -> usize {
+        self.reading[usize::from(flow.idle)].get(&flow.serial).copied().unwrap_or(0)
+    }
+
+    /// How many ordinary flows are reading.
     pub fn flows(&self) -> usize {
-        self.reading.len()
+        self.reading[0].len()
     }
 
     pub fn message_bytes(&self) -> usize {
@@ -117,7 +138,7 @@ impl Load {
     }
 
     /// `may_move` is for a read that another courier could answer.
-    pub fn send(&mut self, flow: Serial, part: Part, message: Bytes, may_move: bool) {
+    pub fn send(&mut self, flow: &FlowState, part: Part, message: Bytes, may_move: bool) {
         let id = loop {
             self.sent_count += 1;
             let id = (self.sent_count % u64::from(REFUSED)) as MessageId;
@@ -126,19 +147,20 @@ impl Load {
             }
         };
         let (tag, message_bytes, reading) = (message[0], message.len(), part.range.len());
+        let (class, is_idle, flow) = (usize::from(flow.idle), flow.idle, flow.serial);
         self.message_bytes += message_bytes;
         self.queued_bytes += message_bytes;
         if reading > 0 {
-            *self.reading.entry(flow).or_default() += reading;
+            *self.reading[class].entry(flow).or_default() += reading;
         }
         let sent = Sent {
-            overdue_at: may_move.then_some(self.cover + part.patience),
+            overdue_at: may_move.then_some(self.cover[class] + part.patience),
             part: Some(part),
             surplus: 0,
             sent_at: self.age,
             order: self.sent_count,
             flow,
-            is_idle: tag == IDLE_FLOW,
+            is_idle,
             message_bytes,
             reading,
             overdue: false,
@@ -170,10 +192,13 @@ impl Load {
     }
 
     /// Counts a cell. Returns the errands that should now be asked elsewhere.
-    pub fn count_cell(&mut self, is_cover: bool) -> Vec<Part> {
-        let is_cover = is_cover && self.queued_bytes == 0;
+    pub fn count_cell(&mut self, filling: Filling) -> Vec<Part> {
+        let is_cover = [filling != Filling::Answers, filling == Filling::Cover]
+            .map(|is_cover| is_cover && self.queued_bytes == 0);
         self.age += self.lane.tick();
-        self.cover += self.lane.tick() * u32::from(is_cover);
+        for (cover, is_cover) in self.cover.iter_mut().zip(is_cover) {
+            *cover += self.lane.tick() * u32::from(is_cover);
+        }
         let held_back = self.hold_back(is_cover);
         let is_stalling = held_back > STALLING_AFTER;
         if is_stalling {
@@ -184,7 +209,8 @@ impl Load {
         for sent in self.sent.values_mut() {
             let Some(part) = &sent.part else { continue };
             let is_stuck = sent.order == self.oldest && held_back > part.patience;
-            let is_overdue = sent.overdue_at.is_some_and(|at| at <= self.cover || is_stuck);
+            let cover = self.cover[usize::from(sent.is_idle)];
+            let is_overdue = sent.overdue_at.is_some_and(|at| at <= cover || is_stuck);
             if is_overdue || is_stalling {
                 let slow = Some(self.pipe.courier());
                 moved.push(Part {
@@ -202,7 +228,7 @@ impl Load {
 
     /// Ages the oldest errand, and returns how much longer it has waited than the traffic
     /// explains. Cover alone would miss a courier that drops one errand and serves the rest.
-    fn hold_back(&mut self, is_cover: bool) -> Duration {
+    fn hold_back(&mut self, is_cover: [bool; 2]) -> Duration {
         let waiting = self.sent.values().filter(|sent| !sent.is_idle);
         let oldest = waiting.min_by_key(|sent| sent.order);
         let Some(oldest) = oldest.or_else(|| self.sent.values().min_by_key(|sent| sent.order))
@@ -213,12 +239,14 @@ impl Load {
             (self.oldest, self.oldest_for) = (oldest.order, Duration::ZERO);
         }
         let is_leaving = oldest.message_bytes > SMALL_BYTES_MAX && self.queued_bytes > 0;
-        if is_cover || !is_leaving && !oldest.is_idle {
+        let class = usize::from(oldest.is_idle);
+        if is_cover[class] || !is_leaving && !oldest.is_idle {
             self.oldest_for += self.lane.tick();
         }
         let cells = |bytes: usize, direction| (bytes / self.lane.payload_bytes(direction)) as u32;
-        let ahead = cells(self.reading.values().sum(), Direction::Down)
-            + cells(self.sent.len() * SMALL_BYTES_MAX, Direction::Up);
+        let ahead =
+            cells(self.reading[..=class].iter().flat_map(BTreeMap::values).sum(), Direction::Down)
+                + cells(self.sent.len() * SMALL_BYTES_MAX, Direction::Up);
         self.oldest_for.saturating_sub(self.lane.tick() * ahead * 2)
     }
 
@@ -249,13 +277,14 @@ impl Load {
     /// Forgets everything, and returns what is still wanted.
     pub fn take_all(&mut self) -> Vec<Part> {
         (self.message_bytes, self.overdue) = (0, 0);
-        self.reading.clear();
+        self.reading = Default::default();
         std::mem::take(&mut self.sent).into_values().filter_map(|sent| sent.part).collect()
     }
 }
 
 impl Sent {
-    fn release(&mut self, bytes: usize, reading: &mut BTreeMap<Serial, usize>) {
+    fn release(&mut self, bytes: usize, reading: &mut [BTreeMap<Serial, usize>; 2]) {
+        let reading = &mut reading[usize::from(self.is_idle)];
         let bytes = bytes.min(self.reading);
         self.reading -= bytes;
         if let Some(total) = reading.get_mut(&self.flow) {

@@ -19,13 +19,16 @@ use shelf_net::{
     lane::Lane,
     wire,
 };
-use tokio::{sync::mpsc, time::Instant};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::Instant,
+};
 
-use self::load::{Load, Sent};
+use self::load::{Filling, Load, Sent};
 use super::{
     Delivered, Failure,
-    flow::{Job, Question, Tally},
-    pipe::{Event, Post, Serial},
+    flow::{FlowState, Question, Request},
+    pipe::{Event, Mailbox, Serial},
 };
 
 /// Far above the largest honest answer, which is one stripe's receipts.
@@ -36,7 +39,7 @@ const EVENTS_PER_ROUND: usize = 256;
 
 pub struct Dispatcher {
     lane: Lane,
-    post: Arc<Post>,
+    mailbox: Arc<Mailbox>,
     circuits: BTreeMap<Serial, Load>,
     /// Retired circuits, whose last answers are still on their way.
     draining: BTreeMap<Serial, Load>,
@@ -44,11 +47,13 @@ pub struct Dispatcher {
     jobs: BTreeMap<Serial, Pending>,
     /// The flow that was last given room for an errand, so that flows take turns.
     last_served: Serial,
+    /// Flows that wait for a private circuit.
+    reserving: VecDeque<(Serial, oneshot::Sender<Serial>)>,
 }
 
 /// A job, and what has come of it so far.
 struct Pending {
-    job: Job,
+    job: Request,
     bytes: Vec<u8>,
     /// Of a read.
     missing: usize,
@@ -57,7 +62,7 @@ struct Pending {
 
 /// What one flow has not sent yet.
 struct Queue {
-    flow: Arc<Tally>,
+    flow: Arc<FlowState>,
     reads: VecDeque<Part>,
     calls: VecDeque<Part>,
 }
@@ -74,15 +79,16 @@ struct Part {
 }
 
 impl Dispatcher {
-    pub fn new(lane: Lane, post: Arc<Post>) -> Self {
+    pub fn new(lane: Lane, mailbox: Arc<Mailbox>) -> Self {
         Self {
             lane,
-            post,
+            mailbox,
             circuits: BTreeMap::new(),
             draining: BTreeMap::new(),
             queues: BTreeMap::new(),
             jobs: BTreeMap::new(),
             last_served: 0,
+            reserving: VecDeque::new(),
         }
     }
 
@@ -100,6 +106,11 @@ impl Dispatcher {
     fn handle(&mut self, now: Instant, event: Event) {
         match event {
             Event::Opened(pipe) => {
+                self.reserving.retain(|(_, reply)| !reply.is_closed());
+                if let Some((flow, reply)) = self.reserving.pop_front_if(|_| !pipe.is_long_lived) {
+                    pipe.owner.get_or_init(|| flow);
+                    let _ = reply.send(pipe.serial);
+                }
                 self.circuits.insert(pipe.serial, Load::new(pipe, self.lane));
             }
             Event::Draining(serial, cells) => {
@@ -113,11 +124,12 @@ impl Dispatcher {
                 self.requeue(load.map(|mut load| load.take_all()).unwrap_or_default());
             }
             Event::Ask(job) => self.accept(job),
+            Event::Reserve(flow, reply) => self.reserving.push_back((flow, reply)),
             Event::Cell { serial, fragments, after_gap } => {
-                self.post.taken(&fragments);
+                self.mailbox.taken(&fragments);
                 if let Some(mut load) = self.circuits.remove(&serial) {
-                    let is_cover = self.handle_cell(now, &mut load, &fragments, after_gap);
-                    self.requeue(load.count_cell(is_cover));
+                    let filling = self.handle_cell(now, &mut load, &fragments, after_gap);
+                    self.requeue(load.count_cell(filling));
                     self.circuits.insert(serial, load);
                 } else if let Some(mut load) = self.draining.remove(&serial) {
                     self.handle_cell(now, &mut load, &fragments, after_gap);
@@ -127,12 +139,12 @@ impl Dispatcher {
         }
     }
 
-    fn accept(&mut self, job: Job) {
+    fn accept(&mut self, job: Request) {
         let range = match &job.question {
             Question::Read { range, .. } => range.clone(),
             Question::Whole { .. } => 0..0,
         };
-        let (serial, missing) = (self.post.serial(), range.len());
+        let (serial, missing) = (self.mailbox.serial(), range.len());
         let part = Part { job: serial, range, patience: READ_PATIENCE, slow: None };
         queue_of(&mut self.queues, &job.flow, &part).push_back(part);
         self.jobs.insert(serial, Pending { job, bytes: Vec::new(), missing, couriers: Vec::new() });
@@ -151,23 +163,24 @@ impl Dispatcher {
         }
     }
 
-    /// Returns whether the cell was mostly cover.
+    /// Passes on the answers in a cell, and returns what filled most of it.
     fn handle_cell(
         &mut self,
         now: Instant,
         load: &mut Load,
         mut fragments: &[u8],
         after_gap: bool,
-    ) -> bool {
+    ) -> Filling {
         if after_gap {
             self.requeue(load.take_all());
         }
-        let (cell_bytes, mut wanted_bytes) = (fragments.len(), 0);
+        let (cell_bytes, mut wanted_bytes, mut idle_bytes) = (fragments.len(), 0, 0);
         while let Ok(Some(fragment)) = mux::next_fragment(&mut fragments) {
             let (id, courier) = (fragment.id & !REFUSED, load.pipe.courier());
             let Some(sent) = load.receive(id, fragment.bytes.len()) else { continue };
             // Or a courier could pass off a run of empty fragments as a busy circuit.
-            wanted_bytes += fragment.bytes.len() + usize::from(fragment.last) * mux::HEADER_BYTES;
+            let bytes = fragment.bytes.len() + usize::from(fragment.last) * mux::HEADER_BYTES;
+            *if sent.is_idle { &mut idle_bytes } else { &mut wanted_bytes } += bytes;
             let outcome = self.collect(now, sent, courier, &fragment);
             if let Err(refusal) = outcome
                 && let Some(part) = sent.part.take()
@@ -184,7 +197,11 @@ impl Dispatcher {
                 .filter(|job| matches!(job.question, Question::Whole { is_upload: true, .. }));
             uploads.for_each(|job| job.flow.progressed(now));
         }
-        wanted_bytes < cell_bytes / 2
+        match cell_bytes / 2 {
+            half if wanted_bytes >= half => Filling::Answers,
+            half if wanted_bytes + idle_bytes >= half => Filling::IdleAnswers,
+            _ => Filling::Cover,
+        }
     }
 
     /// Adds a fragment to its job, and finishes the job if that was all.
@@ -253,7 +270,7 @@ impl Pending {
 
 fn queue_of<'a>(
     queues: &'a mut BTreeMap<Serial, Queue>,
-    flow: &Arc<Tally>,
+    flow: &Arc<FlowState>,
     part: &Part,
 ) -> &'a mut VecDeque<Part> {
     let empty = || Queue { flow: flow.clone(), reads: VecDeque::new(), calls: VecDeque::new() };

@@ -18,16 +18,18 @@ type Outcome = oneshot::Receiver<Result<Delivered, Failure>>;
 struct Rig {
     dispatcher: Dispatcher,
     pipes: [Arc<Pipe>; 2],
-    flow: Arc<Tally>,
+    flow: Arc<FlowState>,
 }
 
 impl Rig {
     fn new() -> Self {
-        let (post, _) = Post::new();
+        let (mailbox, _) = Mailbox::new();
         let retire_at = Instant::now() + Duration::from_secs(3600);
-        let pipes = [0, 1].map(|side| Pipe::new(post.serial(), [courier(side); 3], retire_at));
-        let flow = Tally::new(post.serial(), false);
-        let mut rig = Self { dispatcher: Dispatcher::new(LANE, post), pipes: pipes.clone(), flow };
+        let pipes = [0, 1]
+            .map(|side| Pipe::new(mailbox.serial(), [courier(side); 3], retire_at, side == 0));
+        let flow = FlowState::new(mailbox.serial(), false, None);
+        let mut rig =
+            Self { dispatcher: Dispatcher::new(LANE, mailbox), pipes: pipes.clone(), flow };
         pipes.into_iter().for_each(|pipe| rig.handle(Event::Opened(pipe)));
         rig
     }
@@ -40,7 +42,7 @@ impl Rig {
     fn read(&mut self, range: Range<u32>, route: Route) -> Outcome {
         let question = Question::Read { stripes: vec![StripeName([0; 32])], column: 0, range };
         let (reply, outcome) = oneshot::channel();
-        self.handle(Event::Ask(Job { flow: self.flow.clone(), question, route, reply }));
+        self.handle(Event::Ask(Request { flow: self.flow.clone(), question, route, reply }));
         outcome
     }
 
@@ -193,4 +195,56 @@ fn a_retired_circuit_keeps_only_what_its_last_cells_can_bring() {
         assert_eq!(outcome.try_recv().unwrap().unwrap().bytes, content(0..20_000));
         assert!(rig.dispatcher.draining.is_empty());
     }
+}
+
+#[test]
+fn a_pinned_flow_uses_only_its_circuit_and_fails_with_it() {
+    let mut rig = Rig::new();
+    rig.flow = FlowState::new(rig.dispatcher.mailbox.serial(), true, Some(rig.pipes[1].serial));
+    let mut outcome = rig.read(0..30_000, Route::Any);
+    assert!(matches!(rig.asked(1)[..], [(_, Range { start: 0, end: 30_000 })]));
+    (0..500).for_each(|_| rig.cell(1, Vec::new()));
+    rig.handle(Event::Draining(rig.pipes[1].serial, 2));
+    assert_eq!(outcome.try_recv().unwrap().unwrap_err(), Failure::CourierGone);
+    assert!(rig.asked(0).is_empty());
+}
+
+#[test]
+fn a_private_circuit_is_new_and_short_lived_and_carries_only_its_own_flow() {
+    let mut rig = Rig::new();
+    let (owner, (reply, mut reserved)) = (rig.dispatcher.mailbox.serial(), oneshot::channel());
+    rig.handle(Event::Reserve(owner, reply));
+    for side in [0, 1] {
+        assert!(reserved.try_recv().is_err());
+        let Pipe { serial, hops, retire_at, .. } = *rig.pipes[side];
+        rig.handle(Event::Closed(serial));
+        rig.pipes[side] = Pipe::new(rig.dispatcher.mailbox.serial(), hops, retire_at, side == 0);
+        rig.handle(Event::Opened(rig.pipes[side].clone()));
+    }
+    let circuit = reserved.try_recv().unwrap();
+    assert_eq!(circuit, rig.pipes[1].serial);
+
+    let routes = [Route::Any, Route::Avoid(vec![courier(0)]), Route::Via(courier(1))];
+    let _outcomes = routes.map(|route| rig.read(0..5000, route));
+    rig.flow = FlowState::new(rig.dispatcher.mailbox.serial(), true, Some(circuit));
+    assert_eq!(rig.read(0..1, Route::Any).try_recv().unwrap().unwrap_err(), Failure::CourierGone);
+    assert_eq!((rig.asked(0).len(), rig.asked(1).len()), (2, 0));
+
+    rig.flow = FlowState::new(owner, false, Some(circuit));
+    let _outcome = rig.read(0..5000, Route::Any);
+    assert_eq!((rig.asked(0).len(), rig.asked(1).len()), (0, 1));
+}
+
+#[test]
+fn idle_answers_do_not_excuse_a_courier_that_withholds_an_ordinary_read() {
+    let mut rig = Rig::new();
+    let ordinary = rig.flow.clone();
+    rig.flow = FlowState::new(rig.dispatcher.mailbox.serial(), true, Some(rig.pipes[0].serial));
+    let _ahead = rig.read(0..100_000, Route::Any);
+    let idle = rig.asked(0)[0].0;
+    rig.flow = ordinary;
+    let _outcome = rig.read(0..100, Route::Any);
+    assert_eq!(rig.asked(0).len(), 1);
+    rig.answer(0, idle, content(0..100_000), LANE.ticks_in(READ_PATIENCE) as usize);
+    assert_eq!(rig.asked(1).len(), 1);
 }

@@ -33,30 +33,30 @@ const PATIENCE_MIN: Duration = Duration::from_millis(400);
 const PATIENCE_MAX: Duration = Duration::from_secs(2);
 const PATIENCE_MEMORY: Duration = Duration::from_secs(30);
 
-pub struct Seats {
+pub struct GuardSet {
     active_wanted: usize,
     /// In the order of the guard list.
-    seats: Vec<Seat>,
+    entries: Vec<Entry>,
     refused_at: Option<Instant>,
     /// The longest recent silence that turned out to be no failure, and when.
     worst_gap: (Duration, Instant),
 }
 
-struct Seat {
+struct Entry {
     guard: Guard,
-    state: SeatState,
+    state: Connection,
     failures: u32,
 }
 
-enum SeatState {
-    Vacant { retry_at: Instant },
+enum Connection {
+    Down { retry_at: Instant },
     Dialling { since: Instant },
     Linked(Link),
 }
 
 struct Link {
     role: Role,
-    health: Health,
+    health: LinkHealth,
     /// When the role, or the health as far as it matters, last changed.
     since: Instant,
     /// When the link was last silent, or last took part in a failover.
@@ -73,28 +73,28 @@ pub enum Role {
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Health {
+pub struct LinkHealth {
     pub silent: bool,
     /// Circuits that run or could, up to as many as a link runs.
     pub circuits: usize,
 }
 
-impl Seats {
+impl GuardSet {
     pub fn new(active_wanted: usize, now: Instant) -> Self {
         Self {
             active_wanted,
-            seats: Vec::new(),
+            entries: Vec::new(),
             refused_at: None,
             worst_gap: (Duration::ZERO, now),
         }
     }
 
     pub fn set_guards(&mut self, guards: Vec<Guard>, now: Instant) {
-        let mut old = std::mem::take(&mut self.seats);
-        self.seats.extend(guards.into_iter().map(|guard| {
-            match old.iter().position(|seat| seat.guard == guard) {
+        let mut old = std::mem::take(&mut self.entries);
+        self.entries.extend(guards.into_iter().map(|guard| {
+            match old.iter().position(|entry| entry.guard == guard) {
                 Some(index) => old.swap_remove(index),
-                None => Seat { guard, state: SeatState::Vacant { retry_at: now }, failures: 0 },
+                None => Entry { guard, state: Connection::Down { retry_at: now }, failures: 0 },
             }
         }));
     }
@@ -106,19 +106,19 @@ impl Seats {
         let working = self.links(Role::Active).filter(|(_, link)| link.is_sound()).count();
         let barren_after =
             if working < self.active_wanted { BARREN_AFTER } else { BARREN_AT_LEISURE };
-        for seat in &mut self.seats {
-            match &mut seat.state {
-                SeatState::Vacant { retry_at } if promising < wanted && *retry_at <= now => {
-                    seat.state = SeatState::Dialling { since: now };
-                    dials.push(seat.guard);
+        for entry in &mut self.entries {
+            match &mut entry.state {
+                Connection::Down { retry_at } if promising < wanted && *retry_at <= now => {
+                    entry.state = Connection::Dialling { since: now };
+                    dials.push(entry.guard);
                     promising += 1;
                 }
-                SeatState::Vacant { .. } => {}
-                SeatState::Dialling { .. } => promising += usize::from(seat.has_head_start(now)),
-                SeatState::Linked(link) if link.role == Role::Warm && sound >= wanted => {
+                Connection::Down { .. } => {}
+                Connection::Dialling { .. } => promising += usize::from(entry.has_head_start(now)),
+                Connection::Linked(link) if link.role == Role::Warm && sound >= wanted => {
                     link.set_role(Role::Unneeded, now);
                 }
-                SeatState::Linked(link) => {
+                Connection::Linked(link) => {
                     let barren = link.health.circuits == 0 && now - link.since >= barren_after;
                     promising += usize::from(!link.health.silent && !barren);
                     sound += usize::from(link.is_sound());
@@ -130,10 +130,10 @@ impl Seats {
     }
 
     pub fn linked(&mut self, guard: &Guard, waker: Arc<AtomicWaker>, now: Instant) {
-        if let Some(seat) = self.seat(guard) {
-            let (role, health) = (Role::Warm, Health::default());
+        if let Some(entry) = self.entry(guard) {
+            let (role, health) = (Role::Warm, LinkHealth::default());
             let link = Link { role, health, since: now, calm_since: now, heard: now, waker };
-            seat.state = SeatState::Linked(link);
+            entry.state = Connection::Linked(link);
         }
         self.assign_roles(now);
     }
@@ -143,16 +143,16 @@ impl Seats {
         if refused {
             self.refused(now);
         }
-        if let Some(seat) = self.seat(guard) {
-            let delay = Duration::from_secs(1 << seat.failures.min(3)).mul_f64(1.0 + spread);
-            seat.state = SeatState::Vacant { retry_at: now + delay };
-            seat.failures += 1;
+        if let Some(entry) = self.entry(guard) {
+            let delay = Duration::from_secs(1 << entry.failures.min(3)).mul_f64(1.0 + spread);
+            entry.state = Connection::Down { retry_at: now + delay };
+            entry.failures += 1;
         }
         self.assign_roles(now);
     }
 
     pub fn heard(&mut self, guard: &Guard, now: Instant) {
-        if let Some(SeatState::Linked(link)) = self.seat(guard).map(|seat| &mut seat.state) {
+        if let Some(Connection::Linked(link)) = self.entry(guard).map(|entry| &mut entry.state) {
             link.heard = now;
             // A silent active link may be waiting for just this.
             if link.role == Role::Warm {
@@ -161,8 +161,8 @@ impl Seats {
         }
     }
 
-    pub fn report(&mut self, guard: &Guard, health: Health, now: Instant) {
-        if let Some(Seat { state: SeatState::Linked(link), failures, .. }) = self.seat(guard) {
+    pub fn report(&mut self, guard: &Guard, health: LinkHealth, now: Instant) {
+        if let Some(Entry { state: Connection::Linked(link), failures, .. }) = self.entry(guard) {
             if link.health.silent {
                 link.calm_since = now;
             }
@@ -176,7 +176,7 @@ impl Seats {
     }
 
     pub fn role(&mut self, guard: &Guard) -> Role {
-        self.seat(guard).and_then(|seat| seat.link()).map_or(Role::Unneeded, |link| link.role)
+        self.entry(guard).and_then(|entry| entry.link()).map_or(Role::Unneeded, |link| link.role)
     }
 
     pub fn refused(&mut self, now: Instant) {
@@ -199,13 +199,13 @@ impl Seats {
         (self.worst_gap.0 * 2).clamp(PATIENCE_MIN, PATIENCE_MAX)
     }
 
-    fn seat(&mut self, guard: &Guard) -> Option<&mut Seat> {
-        self.seats.iter_mut().find(|seat| seat.guard == *guard)
+    fn entry(&mut self, guard: &Guard) -> Option<&mut Entry> {
+        self.entries.iter_mut().find(|entry| entry.guard == *guard)
     }
 
     fn links(&self, role: Role) -> impl DoubleEndedIterator<Item = (usize, &Link)> {
         let links =
-            self.seats.iter().enumerate().filter_map(|(rank, seat)| Some((rank, seat.link()?)));
+            self.entries.iter().enumerate().filter_map(|(rank, entry)| Some((rank, entry.link()?)));
         links.filter(move |(_, link)| link.role == role)
     }
 
@@ -215,14 +215,14 @@ impl Seats {
             self.set_role(rank, Role::Active, true, now);
         }
         while let Some((active, warm)) = self.next_to_swap(now) {
-            let is_failover = !self.seats[active].link().is_some_and(Link::is_sound);
+            let is_failover = !self.entries[active].link().is_some_and(Link::is_sound);
             self.set_role(active, Role::Warm, is_failover, now);
             self.set_role(warm, Role::Active, is_failover, now);
         }
     }
 
     fn set_role(&mut self, rank: usize, role: Role, is_failover: bool, now: Instant) {
-        if let SeatState::Linked(link) = &mut self.seats[rank].state {
+        if let Connection::Linked(link) = &mut self.entries[rank].state {
             link.set_role(role, now);
             if is_failover {
                 link.calm_since = now;
@@ -233,7 +233,7 @@ impl Seats {
     /// The warm link to take a free place, unless it is worth waiting for a better guard's dial.
     fn next_to_promote(&self, now: Instant) -> Option<usize> {
         let (rank, link) = self.best_warm(|_, _| true)?;
-        let awaited = self.seats[..rank].iter().any(|seat| seat.has_head_start(now));
+        let awaited = self.entries[..rank].iter().any(|entry| entry.has_head_start(now));
         (link.health.circuits > 0 || !awaited).then_some(rank)
     }
 
@@ -257,14 +257,14 @@ impl Seats {
     }
 }
 
-impl Seat {
+impl Entry {
     fn has_head_start(&self, now: Instant) -> bool {
-        matches!(self.state, SeatState::Dialling { since } if now - since < DIAL_HEAD_START)
+        matches!(self.state, Connection::Dialling { since } if now - since < DIAL_HEAD_START)
     }
 
     fn link(&self) -> Option<&Link> {
         match &self.state {
-            SeatState::Linked(link) => Some(link),
+            Connection::Linked(link) => Some(link),
             _ => None,
         }
     }
@@ -285,7 +285,7 @@ impl Link {
     }
 
     fn is_sound(&self) -> bool {
-        self.health == Health { silent: false, circuits: CIRCUITS_PER_LINK }
+        self.health == LinkHealth { silent: false, circuits: CIRCUITS_PER_LINK }
     }
 
     fn set_role(&mut self, role: Role, now: Instant) {

@@ -27,13 +27,13 @@ pub struct CourierLink {
     lane: Lane,
     pace: Pace,
     outbox: Outbox,
-    circuits: BTreeMap<CircuitId, Terminus>,
+    circuits: BTreeMap<CircuitId, CircuitEnd>,
     /// The running circuits, in the order that their next cells are due.
-    rota: VecDeque<(Instant, CircuitId)>,
+    due_order: VecDeque<(Instant, CircuitId)>,
     cell: Vec<u8>,
 }
 
-struct Terminus {
+struct CircuitEnd {
     layer: Layer,
     running: Option<Running>,
     _place: Share,
@@ -53,7 +53,7 @@ impl CourierLink {
             pace: Pace::new(lane, Direction::Down, 1),
             outbox: Outbox::default(),
             circuits: BTreeMap::new(),
-            rota: VecDeque::new(),
+            due_order: VecDeque::new(),
             cell: Vec::new(),
         }
     }
@@ -71,10 +71,10 @@ impl CourierLink {
                 let (layer, reply) = onion::answer(&relay.node.identity, lane, frame.body)
                     .map_err(|_| End::Broken)?;
                 self.circuits
-                    .insert(frame.circuit, Terminus { layer, running: None, _place: place });
+                    .insert(frame.circuit, CircuitEnd { layer, running: None, _place: place });
                 self.outbox.push_by_kind(Kind::Created, frame.circuit, &[&reply]);
             }
-            (Kind::Run, Some(Terminus { running: running @ None, .. })) => {
+            (Kind::Run, Some(CircuitEnd { running: running @ None, .. })) => {
                 let rate = relay.admission.rate(lane, lane.relay_rate(Direction::Down));
                 *running = Some(Running {
                     _rate: rate.ok_or(End::NoRoom)?,
@@ -83,7 +83,7 @@ impl CourierLink {
                 });
                 self.schedule(frame.circuit, first_due);
             }
-            (Kind::Cell, Some(Terminus { layer, running: Some(running), .. })) => {
+            (Kind::Cell, Some(CircuitEnd { layer, running: Some(running), .. })) => {
                 let payload = layer.up.open(frame.body).map_err(|_| End::Broken)?;
                 let fragments = running.window.receive(payload).map_err(|_| End::Broken)?;
                 running.errands.receive(relay, fragments)?;
@@ -99,18 +99,19 @@ impl CourierLink {
     }
 
     fn schedule(&mut self, circuit: CircuitId, due: Instant) {
-        let at = self.rota.partition_point(|(other, _)| *other <= due);
-        self.rota.insert(at, (due, circuit));
+        let at = self.due_order.partition_point(|(other, _)| *other <= due);
+        self.due_order.insert(at, (due, circuit));
     }
 
     fn remove(&mut self, circuit: CircuitId) {
-        if self.circuits.remove(&circuit).is_some_and(|terminus| terminus.running.is_some()) {
-            self.rota.retain(|(_, running)| *running != circuit);
+        if self.circuits.remove(&circuit).is_some_and(|end| end.running.is_some()) {
+            self.due_order.retain(|(_, running)| *running != circuit);
         }
     }
 
     fn queue_cell(&mut self, circuit: CircuitId) {
-        let Some(Terminus { layer, running: Some(running), .. }) = self.circuits.get_mut(&circuit)
+        let Some(CircuitEnd { layer, running: Some(running), .. }) =
+            self.circuits.get_mut(&circuit)
         else {
             return;
         };
@@ -135,21 +136,21 @@ impl Endpoint for CourierLink {
     }
 
     fn rephase(&mut self, _now: Instant) -> Option<Duration> {
-        if self.pace.reserve(self.rota.len()) {
+        if self.pace.reserve(self.due_order.len()) {
             return Some(self.phase());
         }
         self.pace.hurry(|| self.outbox.is_empty())
     }
 
     fn handle_tick(&mut self, now: Instant, silence: Duration) -> Result<(), LinkError> {
-        self.pace.handle_tick(now, silence, self.rota.len(), &self.outbox)
+        self.pace.handle_tick(now, silence, self.due_order.len(), &self.outbox)
     }
 
     /// Cells are made only when the batch has room for them, so they carry the newest answers.
     fn fill(&mut self, now: Instant, batch: &mut Vec<u8>) {
         let (room, tick) = (self.pace.cell_room(), self.lane.tick());
         while self.outbox.queued_bytes() < room {
-            let Some((due, circuit)) = self.rota.pop_front_if(|(due, _)| *due <= now) else {
+            let Some((due, circuit)) = self.due_order.pop_front_if(|(due, _)| *due <= now) else {
                 break;
             };
             self.queue_cell(circuit);

@@ -1,0 +1,176 @@
+use std::net::SocketAddr;
+
+use shelf_format::signing::PublicKey;
+use shelf_net::identity::{Contact, ServerId};
+
+use super::*;
+
+const SOUND: LinkHealth = LinkHealth { silent: false, circuits: CIRCUITS_PER_LINK };
+const SILENT: LinkHealth = LinkHealth { silent: true, ..SOUND };
+const SECOND: Duration = Duration::from_secs(1);
+
+fn guard(rank: u8) -> Guard {
+    let address = SocketAddr::from(([127, 0, 0, 1], 1));
+    Guard { contact: Contact { id: ServerId(PublicKey([rank; 32])), address }, repeat: 0 }
+}
+
+/// Five guards, of which the first three are being dialled.
+fn dialling() -> (GuardSet, Instant) {
+    let now = Instant::now();
+    let mut guards = GuardSet::new(1, now);
+    guards.set_guards((0..5).map(guard).collect(), now);
+    assert_eq!(guards.dial(now), [0, 1, 2].map(guard));
+    (guards, now)
+}
+
+fn settled() -> (GuardSet, Instant) {
+    let (mut guards, now) = dialling();
+    (0..3).for_each(|rank| link(&mut guards, rank, now));
+    assert_eq!(active(&mut guards), [0]);
+    (guards, now)
+}
+
+fn link(guards: &mut GuardSet, rank: u8, now: Instant) {
+    guards.linked(&guard(rank), Arc::default(), now);
+    guards.report(&guard(rank), SOUND, now);
+}
+
+fn active(guards: &mut GuardSet) -> Vec<u8> {
+    (0..5).filter(|rank| guards.role(&guard(*rank)) == Role::Active).collect()
+}
+
+#[test]
+fn a_slow_dial_holds_up_worse_guards_only_briefly() {
+    let (mut guards, now) = dialling();
+    guards.linked(&guard(1), Arc::default(), now);
+    assert!(guards.dial(now + SECOND).is_empty() && active(&mut guards).is_empty());
+    assert_eq!(guards.dial(now + DIAL_HEAD_START), [3, 4].map(guard));
+    assert_eq!(active(&mut guards), [1]);
+}
+
+#[test]
+fn a_silent_guard_is_left_only_once_another_is_heard() {
+    let (mut guards, now) = settled();
+    guards.heard(&guard(2), now + SAME_MOMENT);
+    guards.report(&guard(0), SILENT, now + SECOND);
+    assert_eq!(active(&mut guards), [0]);
+    guards.heard(&guard(2), now + SECOND);
+    guards.report(&guard(0), SILENT, now + SECOND);
+    assert_eq!(active(&mut guards), [2]);
+}
+
+#[test]
+fn a_starved_link_gives_way_sooner_the_fewer_circuits_it_has() {
+    for (circuits, limit) in STARVED_AFTER.into_iter().enumerate() {
+        let (mut guards, now) = settled();
+        guards.report(&guard(0), LinkHealth { circuits, ..SOUND }, now);
+        guards.dial(now + limit * 9 / 10);
+        assert_eq!(active(&mut guards), [0]);
+        guards.dial(now + limit);
+        assert_eq!(active(&mut guards), [1]);
+    }
+}
+
+#[test]
+fn a_better_guard_returns_after_a_sound_minute_and_its_stand_in_is_dropped() {
+    let (mut guards, now) = settled();
+    guards.lost(&guard(0), false, 0.0, now);
+    assert_eq!((active(&mut guards), guards.dial(now)), (vec![1], vec![guard(3)]));
+    link(&mut guards, 3, now);
+
+    let back = now + SECOND;
+    assert_eq!(guards.dial(back), [guard(0)]);
+    link(&mut guards, 0, back);
+    guards.dial(back + RETURN_AFTER - SECOND);
+    assert_eq!((active(&mut guards), guards.role(&guard(3))), (vec![1], Role::Unneeded));
+    guards.dial(back + RETURN_AFTER);
+    assert_eq!(active(&mut guards), [0]);
+}
+
+#[test]
+fn endless_refusals_lead_only_round_the_list_and_ever_more_slowly() {
+    let (mut guards, start) = dialling();
+    let (mut dialled, mut dials) = ([0, 1, 2].map(guard).to_vec(), [0; 5]);
+    for now in (0..100).map(|second| start + second * SECOND) {
+        for guard in dialled {
+            dials[usize::from(guard.contact.id.as_bytes()[0])] += 1;
+            guards.lost(&guard, true, 0.0, now);
+        }
+        dialled = guards.dial(now);
+        assert!(guards.refused_lately(now));
+    }
+    assert!(dials.iter().all(|count| (10..16).contains(count)), "{dials:?}");
+}
+
+#[test]
+fn patience_grows_with_harmless_silences_and_forgets_them() {
+    let (mut guards, now) = settled();
+    guards.survived(SECOND / 2, now);
+    guards.survived(Duration::ZERO, now + PATIENCE_MEMORY);
+    assert_eq!(guards.patience(), SECOND);
+    guards.survived(Duration::ZERO, now + PATIENCE_MEMORY + SECOND);
+    assert_eq!(guards.patience(), PATIENCE_MIN);
+    guards.survived(9 * SECOND, now + PATIENCE_MEMORY + SECOND);
+    assert_eq!(guards.patience(), PATIENCE_MAX);
+}
+
+#[test]
+fn neither_a_middles_crash_nor_a_step_on_the_way_puts_off_the_return() {
+    let (mut guards, now) = settled();
+    guards.report(&guard(1), LinkHealth { circuits: 1, ..SOUND }, now);
+    guards.lost(&guard(0), false, 0.0, now);
+    assert_eq!(active(&mut guards), [2]);
+    guards.report(&guard(1), SOUND, now + SECOND);
+    link(&mut guards, 0, now + 3 * SECOND);
+    guards.report(&guard(0), LinkHealth { circuits: 0, ..SOUND }, now + 20 * SECOND);
+    guards.report(&guard(0), SOUND, now + 30 * SECOND);
+    for (second, rank) in [(59, 2), (60, 1), (62, 1), (63, 0)] {
+        guards.dial(now + second * SECOND);
+        assert_eq!(active(&mut guards), [rank]);
+    }
+}
+
+#[test]
+fn a_guard_that_fell_silent_or_starved_waits_its_minute_again() {
+    for trouble in [SILENT, LinkHealth { circuits: 0, ..SOUND }] {
+        let (mut guards, start) = settled();
+        let now = start + RETURN_AFTER;
+        guards.heard(&guard(1), now);
+        guards.report(&guard(0), trouble, now);
+        let back = now + 2 * SECOND;
+        guards.dial(back);
+        guards.report(&guard(0), SOUND, back);
+        guards.dial(back + RETURN_AFTER - SECOND);
+        assert_eq!(active(&mut guards), [1]);
+        guards.dial(back + RETURN_AFTER);
+        assert_eq!(active(&mut guards), [0]);
+    }
+}
+
+#[test]
+fn a_warm_link_without_circuits_is_replaced_early_only_in_need() {
+    for (circuits, limit) in [(CIRCUITS_PER_LINK, BARREN_AT_LEISURE), (1, BARREN_AFTER)] {
+        let (mut guards, now) = settled();
+        guards.report(&guard(0), LinkHealth { circuits, ..SOUND }, now);
+        (1..3).for_each(|rank| guards.report(&guard(rank), LinkHealth::default(), now));
+        assert!(guards.dial(now + limit - SECOND).is_empty());
+        assert_eq!(guards.dial(now + limit), [3, 4].map(guard));
+    }
+}
+
+#[test]
+fn a_silent_guard_is_not_left_for_a_link_without_circuits_while_a_better_one_may_answer() {
+    let (mut guards, now) = settled();
+    guards.report(&guard(0), SILENT, now + SECOND);
+    guards.linked(&guard(3), Arc::default(), now + SECOND);
+    assert_eq!(active(&mut guards), [0]);
+    guards.heard(&guard(2), now + SECOND);
+    assert_eq!(active(&mut guards), [2]);
+
+    let later = now + 2 * SECOND;
+    guards.heard(&guard(3), later);
+    guards.report(&guard(2), SILENT, later);
+    assert_eq!(active(&mut guards), [2]);
+    guards.report(&guard(1), SILENT, later);
+    assert_eq!(active(&mut guards), [3]);
+}
