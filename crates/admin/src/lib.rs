@@ -1,4 +1,5 @@
 //! The commands of the people who run a network: volunteers and stewards.
 
+mod roster;
 pub mod steward;
 pub mod volunteer;

@@ -60,7 +60,7 @@ fn main() {
     }
     println!("steady churn, always online: {:.1} bytes/s", upkeep as f64 / 86_400.0);
     fleet.report("steady churn, snapshot 30 days old", &sleeper);
-    fleet.report("no snapshot", &Directory::new(reader.network().clone(), []));
+    fleet.report("no snapshot", &Directory::new(reader.to_file().network, []));
 }
 
 fn timed<T>(what: &str, job: impl FnOnce() -> T) -> T {
@@ -94,7 +94,7 @@ impl Fleet {
         for (list, steward) in self.directory.lists().iter().zip(&self.stewards) {
             let mut draft = list.amend(self.now);
             edit(&mut draft);
-            let list = draft.sign(self.directory.network(), steward).expect("it is a steward");
+            let list = draft.sign(&self.directory.network(), steward).expect("it is a steward");
             self.directory.adopt(list).expect("just signed");
         }
     }

@@ -114,14 +114,7 @@ impl Folder {
             "{} is missing. Run `lanternshelf steward found`, or copy the network's file there",
             path.display()
         );
-        let NetworkFile { network, mut lists } = files::read_network(&path)?;
-        let saved = self.0.join(LISTS);
-        match files::read_network(&saved) {
-            Ok(file) => lists.extend(file.lists),
-            Err(error) if saved.exists() => log::warn!("fetching the lists again: {error:#}"),
-            Err(_) => {}
-        }
-        Ok(Directory::new(network, lists))
+        crate::roster::load(&path, &self.0.join(LISTS))
     }
 
     pub fn save(&self, file: &NetworkFile) -> Result<()> {

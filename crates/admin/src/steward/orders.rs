@@ -14,6 +14,7 @@ use shelf_runtime::files;
 use shelf_server::steward::Order;
 
 use super::remote::Remote;
+use crate::volunteer::parse_rate;
 
 /// With fewer ring points, a share is often off by a fifth or more.
 const POINTS_FEW: u16 = 25;
@@ -31,6 +32,9 @@ pub struct Admit {
     /// The server's disk allowance, such as 250GiB, which sets its share of the blocks
     #[arg(long)]
     capacity: ByteSize,
+    /// What the server can send, which sets its share of the clients and circuits
+    #[arg(long, value_name = "RATE", value_parser = parse_rate, default_value = "1Gbit/s")]
+    bandwidth: u64,
 }
 
 #[derive(Subcommand)]
@@ -60,7 +64,7 @@ pub enum PassCommand {
 }
 
 pub fn admit(remote: &Remote, admit: &Admit) -> Result<()> {
-    let Admit { card, house, operator, capacity } = admit;
+    let Admit { card, house, operator, capacity, bandwidth } = admit;
     ensure!(!operator.trim().is_empty(), "--operator needs a label");
     ensure!(
         !card.address.ip().is_unspecified() && card.address.port() != 0,
@@ -82,6 +86,7 @@ pub fn admit(remote: &Remote, admit: &Admit) -> Result<()> {
         points,
         operator: Operator::named(operator),
         salt: shelf_runtime::random(),
+        bandwidth: *bandwidth,
     }))?;
     let directory = remote.directory()?;
     let own = directory.list_of(&remote.id());

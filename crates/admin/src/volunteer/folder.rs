@@ -10,10 +10,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use shelf_format::CheckedBlock;
-use shelf_net::{
-    identity::Identity,
-    roster::{Directory, NetworkFile},
-};
+use shelf_net::{identity::Identity, roster::Directory};
 use shelf_runtime::{files, logging::LOG_BYTES_MAX};
 use shelf_store::{FileDisk, Store, StoreError, StoreKey, Survey};
 
@@ -133,15 +130,7 @@ impl Folder {
 
     /// The network, with the newest lists among its snapshot and those saved here.
     pub(super) fn directory(&self, settings: &Settings) -> Result<Directory> {
-        let NetworkFile { network, mut lists } =
-            files::read_network(&self.file(&settings.network))?;
-        if self.file(ROSTER).exists() {
-            match files::read_network(&self.file(ROSTER)) {
-                Ok(saved) => lists.extend(saved.lists),
-                Err(_) => log::warn!("the saved roster is damaged. It will be fetched again"),
-            }
-        }
-        Ok(Directory::new(network, lists))
+        crate::roster::load(&self.file(&settings.network), &self.file(ROSTER))
     }
 
     pub(super) fn save_roster(&self, settings: &Settings, directory: &Directory) -> Result<()> {

@@ -10,10 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use shelf_format::Pass;
-use shelf_net::{
-    lane::Lane,
-    roster::{Directory, NetworkFile},
-};
+use shelf_net::{lane::Lane, roster::NetworkFile};
 use shelf_runtime::{files, process};
 use shelf_sdk::{
     Status,
@@ -101,8 +98,7 @@ pub fn start(args: &StartArgs) -> Result<Status> {
 fn merge(old: Option<NetworkFile>, given: Option<NetworkFile>) -> Option<(NetworkFile, bool)> {
     match (old, given) {
         (Some(old), Some(given)) if old.network.id == given.network.id => {
-            let lists = old.lists.into_iter().chain(given.lists);
-            Some((Directory::new(given.network, lists).to_file(), true))
+            Some((given.merged_with(old), true))
         }
         (_, Some(given)) => Some((given, false)),
         (old, None) => Some((old?, true)),

@@ -13,25 +13,32 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use super::{BadList, Network, NetworkFile, Roster, SignedList, Update};
-use crate::identity::ServerId;
+use super::{
+    Amendment, BadList, Draft, Network, NetworkFile, Poll, Roster, SignedList, Update,
+    tally::awaited,
+    update::{Delta, News},
+};
+use crate::{identity::ServerId, wire};
 
 /// Updates kept ready for each list. Nearly everyone asks from one of its last few versions.
 const READY_MAX: usize = 4;
 
-/// The version that a node holds of each steward's list, by index; 0 for none.
+/// How much of the chain a node holds, and which version of each steward's list.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Versions(Vec<u64>);
+pub struct Versions {
+    amendments: usize,
+    /// By slot; 0 for no list.
+    lists: Vec<u64>,
+}
 
 /// A shared handle.
 #[derive(Clone)]
 pub struct Directory(Arc<Shared>);
 
 struct Shared {
-    network: Network,
     /// Never held during hashing or counting, since paced threads take it.
-    shelves: Mutex<Vec<Shelf>>,
-    /// Held while a list is taken in, so that rosters appear in order.
+    state: Mutex<State>,
+    /// Held while news is taken in, so that rosters appear in order.
     intake: Mutex<()>,
     roster: RwLock<Arc<Roster>>,
     generation: AtomicU64,
@@ -39,44 +46,51 @@ struct Shared {
     news: Notify,
 }
 
+#[derive(Clone)]
+struct State {
+    network: Arc<Network>,
+    /// By slot. A former steward's is empty.
+    slots: Vec<Slot>,
+}
+
 /// All that is kept for one steward.
 #[derive(Clone, Default)]
-struct Shelf {
+struct Slot {
     list: Option<SignedList>,
     /// An update did not fit our list, which happens if the steward lost its disk and went on from
     /// an earlier version. We then ask for the whole list.
     diverged: bool,
-    ready: BTreeMap<u64, Update>,
+    ready: BTreeMap<u64, Delta>,
 }
 
 impl Versions {
-    fn of(&self, steward: usize) -> u64 {
-        self.0.get(steward).copied().unwrap_or(0)
+    fn of(&self, slot: usize) -> u64 {
+        self.lists.get(slot).copied().unwrap_or(0)
     }
 
-    /// Whether `other` holds a newer version of any list.
+    /// Whether `other` holds more of the chain, or a newer version of any list.
     pub fn is_behind(&self, other: &Self) -> bool {
-        other.0.iter().enumerate().any(|(steward, version)| self.of(steward) < *version)
+        self.amendments < other.amendments
+            || other.lists.iter().enumerate().any(|(slot, version)| self.of(slot) < *version)
     }
 }
 
 impl Directory {
-    /// Keeps each steward's newest genuine list among `lists`, so pass both the snapshot and any
-    /// saved ones.
+    /// Keeps each present steward's newest genuine list among `lists`.
     pub fn new(network: Network, lists: impl IntoIterator<Item = SignedList>) -> Self {
-        let mut shelves = vec![Shelf::default(); network.stewards.len()];
+        let mut slots = vec![Slot::default(); network.slots()];
         for list in lists {
-            if let Some(shelf) = shelves.get_mut(list.steward())
-                && list.version() > shelf.version()
+            if let Some(slot) = slots.get_mut(list.steward())
+                && list.version() > slot.version()
                 && list.check(&network).is_ok()
             {
-                shelf.list = Some(list);
+                slot.list = Some(list);
             }
         }
-        let roster = Roster::tally(&network, &lists_on(&shelves), None);
+        let mut state = State { network: Arc::new(network), slots };
+        let roster = state.settle(None);
         Self(Arc::new(Shared {
-            network,
-            shelves: Mutex::new(shelves),
+            state: Mutex::new(state),
             intake: Mutex::new(()),
             roster: RwLock::new(Arc::new(roster)),
             generation: AtomicU64::new(0),
@@ -85,15 +99,16 @@ impl Directory {
         }))
     }
 
-    pub fn network(&self) -> &Network {
-        &self.0.network
+    /// The network with its present stewards. They can change, so do not keep it.
+    pub fn network(&self) -> Arc<Network> {
+        self.0.state.lock().network.clone()
     }
 
     pub fn current(&self) -> Arc<Roster> {
         self.0.roster.read().clone()
     }
 
-    /// Counts changes of the roster. One steward alone cannot raise it.
+    /// Counts changes of the roster. One steward alone raises it only with new token keys.
     pub fn generation(&self) -> u64 {
         self.0.generation.load(Ordering::Acquire)
     }
@@ -115,55 +130,118 @@ impl Directory {
 
     /// What to ask for updates with.
     pub fn versions(&self) -> Versions {
-        let shelves = self.0.shelves.lock();
-        Versions(shelves.iter().map(|s| if s.diverged { 0 } else { s.version() }).collect())
+        let state = self.0.state.lock();
+        let lists = state.slots.iter().map(|it| if it.diverged { 0 } else { it.version() });
+        Versions { amendments: state.network.amendments(), lists: lists.collect() }
     }
 
-    /// What a node with `theirs` lacks. The smallest comes first, so that one steward's bloated
-    /// list cannot hold up the others on a slow link.
+    /// What a node with `theirs` lacks. The chain comes first, and then the smallest list, so that
+    /// one steward's bloated list cannot hold up the others on a slow link.
     pub fn updates_since(&self, theirs: &Versions) -> Vec<Update> {
-        let stewards = 0..self.0.network.stewards.len();
-        let mut updates: Vec<_> = stewards.filter_map(|s| self.update(s, theirs.of(s))).collect();
+        let network = self.network();
+        let deltas = (0..network.slots()).filter_map(|slot| self.delta(slot, theirs.of(slot)));
+        let mut updates: Vec<_> = deltas.map(|delta| Update(News::List(delta))).collect();
         updates.sort_by_key(Update::size);
+        if let Some(lacking @ [_, ..]) = network.chain.amendments.get(theirs.amendments..) {
+            updates.insert(0, Update::chain(theirs.amendments, lacking));
+        }
         updates
     }
 
     /// Takes in an update, and says whether it was news. After an error, ask again with
     /// [`Self::versions`].
     pub fn apply(&self, update: Update) -> Result<bool, BadList> {
-        let steward = usize::from(update.steward);
-        let old = {
-            let mut shelves = self.0.shelves.lock();
-            let shelf = shelves.get_mut(steward).ok_or(BadList::Forged)?;
-            shelf.diverged &= update.base != 0;
-            if update.version <= shelf.version() {
-                return Ok(false);
+        match update.0 {
+            News::List(delta) => self.apply_delta(&delta),
+            News::Chain { after, amendments } => {
+                let amendments = wire::decode(&amendments).map_err(|_| BadList::Malformed)?;
+                self.extend_chain(after, amendments)
             }
-            shelf.list.clone()
-        };
-        let outcome = update.applied_to(old.as_ref()).and_then(|list| self.adopt(list));
-        if update.base != 0 && outcome.is_err_and(|error| error != BadList::Gap) {
-            self.0.shelves.lock()[steward].diverged = true;
         }
-        outcome
     }
 
     /// Takes in a whole list, and says whether it was news.
     pub fn adopt(&self, list: SignedList) -> Result<bool, BadList> {
-        let shared = &*self.0;
-        list.check(&shared.network)?;
-        let _in_order = shared.intake.lock();
-        let lists = {
-            let mut shelves = shared.shelves.lock();
-            let shelf = &mut shelves[list.steward()];
-            if list.version() <= shelf.version() {
+        list.check(&self.network())?;
+        self.change(|state| {
+            let is_steward = state.network.steward_in(list.steward()).is_some();
+            let slot = &mut state.slots[list.steward()];
+            let is_news = is_steward && list.version() > slot.version();
+            *slot = Slot { list: Some(list), ..Slot::default() };
+            Ok(is_news)
+        })
+    }
+
+    /// The present stewards' lists, by slot.
+    pub fn lists(&self) -> Vec<SignedList> {
+        self.0.state.lock().lists()
+    }
+
+    /// The list of the steward with this id.
+    pub fn list_of(&self, steward: &ServerId) -> Option<SignedList> {
+        let state = self.0.state.lock();
+        state.slots[state.network.steward(steward)?].list.clone()
+    }
+
+    /// The network with today's lists, ready to save.
+    pub fn to_file(&self) -> NetworkFile {
+        let state = self.0.state.lock();
+        NetworkFile { network: Network::clone(&state.network), lists: state.lists() }
+    }
+
+    /// A time since 1970 that has passed, by the clocks of a majority of the stewards. They sign
+    /// at least hourly, so a clock well before it is wrong.
+    pub fn signed_at(&self) -> Duration {
+        let mut times: Vec<_> = self.lists().iter().map(SignedList::signed_at).collect();
+        times.sort_unstable();
+        times.into_iter().nth_back(self.network().majority() - 1).unwrap_or_default()
+    }
+
+    fn apply_delta(&self, delta: &Delta) -> Result<bool, BadList> {
+        let index = usize::from(delta.steward);
+        let old = {
+            let mut state = self.0.state.lock();
+            // A peer that has not heard of a steward's removal still passes its lists on.
+            let is_former = state.network.steward_in(index).is_none();
+            let slot = state.slots.get_mut(index).ok_or(BadList::Forged)?;
+            slot.diverged &= delta.base != 0;
+            if is_former || delta.version <= slot.version() {
                 return Ok(false);
             }
-            *shelf = Shelf { list: Some(list), ..Shelf::default() };
-            lists_on(&shelves)
+            slot.list.clone()
         };
+        let outcome = delta.applied_to(old.as_ref()).and_then(|list| self.adopt(list));
+        if delta.base != 0 && outcome.is_err_and(|error| error != BadList::Gap) {
+            self.0.state.lock().slots[index].diverged = true;
+        }
+        outcome
+    }
+
+    /// Amendments that we already hold are final, so any others in their place are passed over.
+    fn extend_chain(&self, after: usize, amendments: Vec<Amendment>) -> Result<bool, BadList> {
+        self.change(|state| {
+            let known = state.network.amendments().checked_sub(after).ok_or(BadList::Gap)?;
+            let (is_news, roster) = (amendments.len() > known, self.current());
+            let mut new = amendments.into_iter().skip(known);
+            new.try_for_each(|amendment| state.amend(amendment, &roster))?;
+            Ok(is_news)
+        })
+    }
+
+    /// Runs `edit` on a copy of the state, and keeps the copy if `edit` says that it is news.
+    fn change(
+        &self,
+        edit: impl FnOnce(&mut State) -> Result<bool, BadList>,
+    ) -> Result<bool, BadList> {
+        let shared = &*self.0;
+        let _in_order = shared.intake.lock();
+        let mut state = shared.state.lock().clone();
+        if !edit(&mut state)? {
+            return Ok(false);
+        }
         let last = self.current();
-        let roster = Roster::tally(&shared.network, &lists, Some(&last));
+        let roster = state.settle(Some(&last));
+        *shared.state.lock() = state;
         if roster != *last {
             *shared.roster.write() = Arc::new(roster);
             shared.generation.fetch_add(1, Ordering::AcqRel);
@@ -173,46 +251,23 @@ impl Directory {
         Ok(true)
     }
 
-    pub fn lists(&self) -> Vec<SignedList> {
-        lists_on(&self.0.shelves.lock())
-    }
-
-    /// The list of the steward with this id.
-    pub fn list_of(&self, steward: &ServerId) -> Option<SignedList> {
-        self.0.shelves.lock()[self.0.network.steward(steward)?].list.clone()
-    }
-
-    /// The network with today's lists, ready to save.
-    pub fn to_file(&self) -> NetworkFile {
-        NetworkFile { network: self.0.network.clone(), lists: self.lists() }
-    }
-
-    /// A time since 1970 that has passed, by the clocks of a majority of the stewards. They sign
-    /// at least hourly, so a clock well before it is wrong.
-    pub fn signed_at(&self) -> Duration {
-        let mut times: Vec<_> = self.lists().iter().map(SignedList::signed_at).collect();
-        times.sort_unstable();
-        times.into_iter().nth_back(self.0.network.majority() - 1).unwrap_or_default()
-    }
-
-    fn update(&self, steward: usize, base: u64) -> Option<Update> {
+    fn delta(&self, index: usize, base: u64) -> Option<Delta> {
         let list = {
-            let shelves = self.0.shelves.lock();
-            let shelf = &shelves[steward];
-            if let Some(update) = shelf.ready.get(&base) {
-                return Some(update.clone());
+            let slot = &self.0.state.lock().slots[index];
+            if let Some(delta) = slot.ready.get(&base) {
+                return Some(delta.clone());
             }
-            shelf.list.as_ref().filter(|list| list.version() > base)?.clone()
+            slot.list.as_ref().filter(|list| list.version() > base)?.clone()
         };
-        let update = Update::between(base, &list);
-        let shelf = &mut self.0.shelves.lock()[steward];
-        if shelf.version() == list.version() {
-            if shelf.ready.len() >= READY_MAX {
-                shelf.ready.pop_first();
+        let delta = Delta::between(base, &list);
+        let slot = &mut self.0.state.lock().slots[index];
+        if slot.version() == list.version() {
+            if slot.ready.len() >= READY_MAX {
+                slot.ready.pop_first();
             }
-            shelf.ready.insert(base, update.clone());
+            slot.ready.insert(base, delta.clone());
         }
-        Some(update)
+        Some(delta)
     }
 
     async fn wait_past(&self, counter: &AtomicU64, seen: u64) -> u64 {
@@ -226,12 +281,41 @@ impl Directory {
     }
 }
 
-impl Shelf {
-    fn version(&self) -> u64 {
-        self.list.as_ref().map_or(0, SignedList::version)
+impl State {
+    fn lists(&self) -> Vec<SignedList> {
+        self.slots.iter().filter_map(|slot| slot.list.clone()).collect()
+    }
+
+    /// Counts the lists, and makes any amendment that a majority have signed in them.
+    fn settle(&mut self, last: Option<&Roster>) -> Roster {
+        let lists = self.lists();
+        let roster = Roster::tally(&self.network, &lists, last);
+        if let Some(amendment) = Poll::new(&self.network, &lists).outcome()
+            && self.amend(amendment, &roster).is_ok()
+        {
+            return self.settle(Some(&roster));
+        }
+        if self.network.chain.inherited.is_some() && awaited(&self.network, &lists).count() == 0 {
+            Arc::make_mut(&mut self.network).chain.inherited = None;
+        }
+        roster
+    }
+
+    fn amend(&mut self, amendment: Amendment, roster: &Roster) -> Result<(), BadList> {
+        let network = Arc::make_mut(&mut self.network);
+        network.amend(amendment).map_err(|_| BadList::Forged)?;
+        network.chain.inherited = Some(Arc::new(Draft::copying(roster, Duration::ZERO).list));
+        self.slots.resize_with(network.slots(), Slot::default);
+        let slots = self.slots.iter_mut().enumerate();
+        for (_, former) in slots.filter(|(index, _)| network.steward_in(*index).is_none()) {
+            *former = Slot::default();
+        }
+        Ok(())
     }
 }
 
-fn lists_on(shelves: &[Shelf]) -> Vec<SignedList> {
-    shelves.iter().filter_map(|shelf| shelf.list.clone()).collect()
+impl Slot {
+    fn version(&self) -> u64 {
+        self.list.as_ref().map_or(0, SignedList::version)
+    }
 }

@@ -9,6 +9,10 @@ use crate::identity::{Contact, ServerId};
 /// Ring points of a server with its network's usual capacity.
 pub const POINTS_USUAL: u16 = 512;
 pub const POINTS_MAX: u16 = 4096;
+/// 1 Gbit/s in bytes a second. A server admitted under format version 1 has this bandwidth.
+pub const BANDWIDTH_USUAL: u64 = 125_000_000;
+/// The most that a server can be admitted with: 100 Gbit/s.
+pub const BANDWIDTH_MAX: u64 = 100 * BANDWIDTH_USUAL;
 
 /// A server's one place in every circuit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -23,7 +27,7 @@ pub enum House {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Operator(pub [u8; 4]);
 
-/// An admitted server. Stewards must agree on every field.
+/// An admitted server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub contact: Contact,
@@ -33,6 +37,8 @@ pub struct Member {
     pub operator: Operator,
     /// Drawn by a steward after the server chose its key, so trying many keys gains it nothing.
     pub salt: [u8; 8],
+    /// The bytes a second that the stewards count on it to send, from 1 to [`BANDWIDTH_MAX`].
+    pub bandwidth: u64,
 }
 
 /// What one list, or the roster, says about a server.
@@ -94,11 +100,17 @@ impl Member {
     /// A server of the usual size that is its operator's only one.
     pub fn new(contact: Contact, house: House, salt: [u8; 8]) -> Self {
         let operator = Operator::named(&contact.id.to_string());
-        Self { contact, house, points: POINTS_USUAL, operator, salt }
+        Self { contact, house, points: POINTS_USUAL, operator, salt, bandwidth: BANDWIDTH_USUAL }
     }
 
     pub fn id(&self) -> ServerId {
         self.contact.id
+    }
+
+    /// Whether the two differ at most in what can change in place: address, points and bandwidth.
+    pub fn is_same_admission(&self, other: &Self) -> bool {
+        let fixed = |it: &Self| (it.id(), it.house, it.operator, it.salt);
+        fixed(self) == fixed(other)
     }
 
     /// Ring points for a disk allowance, in a network whose usual one is `usual_bytes`.

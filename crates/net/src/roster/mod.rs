@@ -3,7 +3,11 @@
 //! `docs/roster.md` gives the exact formats.
 
 mod address;
+mod chain;
 mod directory;
+mod draft;
+mod file;
+mod legacy;
 mod list;
 mod member;
 mod network;
@@ -11,11 +15,19 @@ mod tally;
 #[cfg(test)]
 mod tests;
 mod update;
+mod vote;
 
 pub use address::is_public;
+pub use chain::{Amendment, Chain};
 pub use directory::{Directory, Versions};
-pub use list::{BadList, Draft, DraftError, SERVERS_MAX, SignedList};
-pub use member::{House, Member, Operator, POINTS_MAX, POINTS_USUAL, PassState, Standing};
-pub use network::{BadNetwork, Network, NetworkFile, STEWARDS_MAX, found};
+pub use draft::{ALTERNATE_LIFETIME, Draft, DraftError};
+pub use file::{NetworkFile, found};
+pub use list::{BadList, SERVERS_MAX, SignedList};
+pub use member::{
+    BANDWIDTH_MAX, BANDWIDTH_USUAL, House, Member, Operator, POINTS_MAX, POINTS_USUAL, PassState,
+    Standing,
+};
+pub use network::{BadNetwork, Network, STEWARDS_MAX};
 pub use tally::{NEIGHBOURS, Roster};
 pub use update::{UPDATE_BYTES_MAX, Update};
+pub use vote::{Bound, Poll, Vote};

@@ -2,11 +2,15 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use bytes::Bytes;
 use shelf_format::pass::PassKey;
 
-use super::{House, Member, Network, PassState, SignedList, Standing};
+use super::{
+    House, Member, Network, PassState, SignedList, Standing,
+    list::{Entry, List},
+};
 use crate::{
-    identity::ServerId,
+    identity::{Contact, ServerId},
     ring::{Ring, Seats},
 };
 
@@ -23,32 +27,30 @@ pub struct Roster {
     /// By house, sorted by id.
     present: [Vec<Member>; 3],
     passes: BTreeMap<PassKey, PassState>,
+    front_page: Option<Bytes>,
+    issuers: Vec<(Contact, Bytes)>,
     ring: Ring,
 }
 
 impl Roster {
-    /// `lists` are checked, and from different stewards.
-    pub(super) fn tally(network: &Network, lists: &[SignedList], last: Option<&Self>) -> Self {
+    /// `signed` are checked, and from different stewards.
+    pub(super) fn tally(network: &Network, signed: &[SignedList], last: Option<&Self>) -> Self {
         let majority = network.majority();
-        let mut votes: Vec<_> = lists.iter().flat_map(SignedList::members).collect();
-        votes.sort_unstable_by_key(|(member, _)| member.id());
-        // A steward no longer watches a server that it revoked, so that counts as its silent vote.
-        let mut revocations = BTreeMap::<_, usize>::new();
-        for id in lists.iter().flat_map(SignedList::revoked) {
-            *revocations.entry(id).or_default() += 1;
-        }
+        let inherited = awaited(network, signed).filter_map(|_| network.chain.inherited.as_deref());
+        let lists: Vec<_> = signed.iter().map(|it| &*it.list).chain(inherited).collect();
+        let mut votes: Vec<_> = lists.iter().flat_map(|list| &list.entries).collect();
+        votes.sort_by_key(|entry| entry.member.id());
         let mut admitted = [const { Vec::new() }; 3];
         let mut present = [const { Vec::new() }; 3];
-        for votes in votes.chunk_by(|a, b| a.0.id() == b.0.id()) {
-            let backers = |member| votes.iter().filter(|vote| vote.0 == member).count();
-            let agreed = votes.iter().map(|vote| vote.0).find(|m| backers(*m) >= majority);
-            let Some(member) = agreed.filter(|m| network.may_dial(m.contact.address)) else {
+        for votes in votes.chunk_by(|a, b| a.member.id() == b.member.id()) {
+            let agreed = agreed_member(votes, majority);
+            let Some(member) = agreed.filter(|it| network.may_dial(it.contact.address)) else {
                 continue;
             };
-            admitted[member.house.index()].push(*member);
-            let silent = votes.iter().filter(|vote| vote.1 == Standing::Silent).count();
-            if silent + revocations.get(&member.id()).unwrap_or(&0) < majority {
-                present[member.house.index()].push(*member);
+            admitted[member.house.index()].push(member);
+            // A steward no longer watches a server that it revoked, so that is its silent vote.
+            if votes.iter().filter(|vote| vote.standing != Standing::Present).count() < majority {
+                present[member.house.index()].push(member);
             }
         }
         let seats = House::ALL.map(|house| {
@@ -60,7 +62,18 @@ impl Roster {
         });
         let ring =
             Ring::new(seats, |member| find(&present[member.house.index()], &member.id()).is_some());
-        Self { present, passes: tally_passes(lists, majority), ring }
+        let front_pages = lists.iter().filter_map(|list| list.notes.front_page.as_ref());
+        let issuers = network.stewards.iter().map(|steward| {
+            let list = signed.iter().find(|it| Some(it.steward()) == network.steward(&steward.id));
+            (*steward, list.map(|list| list.issuer().clone()).unwrap_or_default())
+        });
+        Self {
+            present,
+            passes: tally_passes(&lists, majority),
+            front_page: most_common(front_pages, majority).cloned(),
+            issuers: issuers.collect(),
+            ring,
+        }
     }
 
     /// A present server.
@@ -115,6 +128,16 @@ impl Roster {
         self.passes.iter()
     }
 
+    /// The address of the feed that clients follow unless told not to.
+    pub fn front_page(&self) -> Option<&[u8]> {
+        self.front_page.as_deref()
+    }
+
+    /// Every present steward, with the keys that it says it signs tokens with; empty if none.
+    pub fn issuers(&self) -> &[(Contact, Bytes)] {
+        &self.issuers
+    }
+
     pub fn ring(&self) -> &Ring {
         &self.ring
     }
@@ -137,6 +160,45 @@ impl Roster {
     }
 }
 
+/// The stewards who joined after the founding, and whose lists are not among `lists`.
+pub(super) fn awaited(network: &Network, lists: &[SignedList]) -> impl Iterator<Item = usize> {
+    let joined = network.founders().len()..network.slots();
+    let is_missing = |slot: &usize| lists.iter().all(|list| list.steward() != *slot);
+    joined.filter(|slot| network.steward_in(*slot).is_some()).filter(is_missing)
+}
+
+/// What a majority admit, given each list's entry for one server.
+fn agreed_member(votes: &[&Entry], majority: usize) -> Option<Member> {
+    let votes = votes.iter().filter(|vote| vote.standing != Standing::Stranger);
+    let backers_of =
+        |member: Member| votes.clone().filter(move |vote| vote.member.is_same_admission(&member));
+    let member =
+        votes.clone().map(|it| it.member).find(|it| backers_of(*it).count() >= majority)?;
+    let backers = backers_of(member);
+    let either = backers.clone().flat_map(|vote| vote.addresses());
+    let is_backed = |address: &_| {
+        backers.clone().filter(|vote| vote.addresses().any(|it| it == *address)).count() >= majority
+    };
+    let address = most_common(backers.clone().map(|vote| vote.member.contact.address), majority)
+        .or_else(|| either.filter(is_backed).min())?;
+    Some(Member {
+        contact: Contact { id: member.id(), address },
+        points: most_granted(backers.clone().map(|vote| vote.member.points), majority)?,
+        bandwidth: most_granted(backers.map(|vote| vote.member.bandwidth), majority)?,
+        ..member
+    })
+}
+
+/// The value that comes at least `majority` times.
+fn most_common<T: PartialEq>(votes: impl Iterator<Item = T> + Clone, majority: usize) -> Option<T> {
+    votes.clone().find(|vote| votes.clone().filter(|other| other == vote).count() >= majority)
+}
+
+/// The largest amount that a majority grant at least.
+fn most_granted<T: Ord>(votes: impl Iterator<Item = T> + Clone, majority: usize) -> Option<T> {
+    votes.clone().filter(|vote| votes.clone().filter(|it| it >= vote).count() >= majority).max()
+}
+
 fn find<'a>(sorted: &'a [Member], id: &ServerId) -> Option<&'a Member> {
     sorted.binary_search_by(|member| member.contact.id.cmp(id)).ok().map(|index| &sorted[index])
 }
@@ -151,9 +213,9 @@ fn distance(from: &Member, to: &Member) -> [u8; 32] {
     blake3::keyed_hash(from_id.as_bytes(), &input).into()
 }
 
-fn tally_passes(lists: &[SignedList], majority: usize) -> BTreeMap<PassKey, PassState> {
+fn tally_passes(lists: &[&List], majority: usize) -> BTreeMap<PassKey, PassState> {
     let mut votes = BTreeMap::<PassKey, (usize, usize)>::new();
-    for (key, state) in lists.iter().flat_map(SignedList::passes) {
+    for (key, state) in lists.iter().flat_map(|list| &list.notes.passes) {
         let (known, current) = votes.entry(*key).or_default();
         *known += usize::from(*state != PassState::Unknown);
         *current += usize::from(*state == PassState::Current);

@@ -3,24 +3,38 @@
 //! The steward signs only whole lists. The receiver rebuilds the whole and checks that, so anyone
 //! can make an update and nobody can alter one.
 
-use std::sync::Arc;
+use std::{net::SocketAddr, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shelf_format::{pass::PassKey, signing::Signature};
+use shelf_format::signing::Signature;
 
 use super::{
-    BadList, Member, PassState, SERVERS_MAX, SignedList, Standing,
-    list::{Entry, List},
+    Amendment, BadList, Member, SERVERS_MAX, SignedList, Standing,
+    list::{Entry, List, Notes},
 };
 use crate::wire;
 
 /// No encoded [`Update`] is longer, even one that holds a whole list of the largest size.
 pub const UPDATE_BYTES_MAX: usize = 1 << 20;
 
-/// Brings one steward's list up to date. Cheap to clone.
+/// A piece of news for a [`super::Directory`]. Cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Update {
+pub struct Update(pub(super) News);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum News {
+    List(Delta),
+    /// The encoded amendments that follow the first `after`.
+    Chain {
+        after: usize,
+        amendments: Bytes,
+    },
+}
+
+/// Brings one steward's list up to date.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Delta {
     pub(super) steward: u8,
     /// The oldest version that it applies to; 0 when it holds the whole list.
     pub(super) base: u64,
@@ -33,7 +47,7 @@ pub struct Update {
 struct Body {
     signed_at: u64,
     changes: Vec<Change>,
-    passes: Option<(u64, Vec<(PassKey, PassState)>)>,
+    notes: Option<(u64, Notes)>,
     signature: Signature,
 }
 
@@ -44,15 +58,24 @@ struct Change {
     age: u64,
     standing: Standing,
     /// Boxed so that a hostile run of tiny changes decodes into little memory.
-    member: Option<Box<(u64, Member)>>,
+    member: Option<Box<(u64, Member, Option<SocketAddr>)>>,
 }
 
 impl Update {
     /// About how many bytes it takes to send.
     pub fn size(&self) -> usize {
-        self.body.len()
+        match &self.0 {
+            News::List(delta) => delta.body.len(),
+            News::Chain { amendments, .. } => amendments.len(),
+        }
     }
 
+    pub(super) fn chain(after: usize, amendments: &[Amendment]) -> Self {
+        Self(News::Chain { after, amendments: wire::encode(amendments).into() })
+    }
+}
+
+impl Delta {
     pub(super) fn between(base: u64, signed: &SignedList) -> Self {
         let list = &signed.list;
         let age = |version| list.version - version;
@@ -63,13 +86,13 @@ impl Update {
             age: age(entry.changed),
             standing: entry.standing,
             member: (entry.described > base)
-                .then(|| Box::new((age(entry.described), entry.member))),
+                .then(|| Box::new((age(entry.described), entry.member, entry.alternate))),
         });
         let body = Body {
             signed_at: list.signed_at,
             changes: changes.collect(),
-            passes: (base == 0 || list.passes_changed > base)
-                .then(|| (age(list.passes_changed), list.passes.clone())),
+            notes: (base == 0 || list.notes_changed > base)
+                .then(|| (age(list.notes_changed), list.notes.clone())),
             signature: signed.signature,
         };
         let body = wire::encode(&body).into();
@@ -83,7 +106,7 @@ impl Update {
             Some(old) if old.version() >= self.base => List::clone(&old.list),
             _ => return Err(BadList::Gap),
         };
-        if self.size() > UPDATE_BYTES_MAX {
+        if self.body.len() > UPDATE_BYTES_MAX {
             return Err(BadList::Malformed);
         }
         let body: Body = wire::decode(&self.body).map_err(|_| BadList::Malformed)?;
@@ -91,13 +114,13 @@ impl Update {
         let mut index = 0;
         for change in body.changes {
             index += usize::from(change.skipped);
-            let (described, member) = match (change.member, list.entries.get(index)) {
-                (Some(new), _) => (version_at(new.0)?, new.1),
-                (None, Some(old)) => (old.described, old.member),
+            let (described, member, alternate) = match (change.member, list.entries.get(index)) {
+                (Some(new), _) => (version_at(new.0)?, new.1, new.2),
+                (None, Some(old)) => (old.described, old.member, old.alternate),
                 (None, None) => return Err(BadList::Malformed),
             };
             let changed = version_at(change.age)?;
-            let entry = Entry { member, described, standing: change.standing, changed };
+            let entry = Entry { member, alternate, described, standing: change.standing, changed };
             match list.entries.len() {
                 len if index < len => list.entries[index] = entry,
                 len if index == len && len < SERVERS_MAX => list.entries.push(entry),
@@ -105,8 +128,8 @@ impl Update {
             }
             index += 1;
         }
-        if let Some((age, passes)) = body.passes {
-            (list.passes_changed, list.passes) = (version_at(age)?, passes);
+        if let Some((age, notes)) = body.notes {
+            (list.notes_changed, list.notes) = (version_at(age)?, notes);
         }
         (list.version, list.signed_at) = (self.version, body.signed_at);
         list.entries.shrink_to_fit();

@@ -30,7 +30,7 @@ impl Shared {
         let mut draft = self.draft(own.as_ref());
         order.carry_out(&mut draft, own.as_ref(), &self.directory)?;
         if draft.is_amended() {
-            let list = draft.sign(self.directory.network(), &self.identity)?;
+            let list = draft.sign(&self.directory.network(), &self.identity)?;
             let mut file = self.directory.to_file();
             file.lists.retain(|other| other.steward() != list.steward());
             file.lists.push(list.clone());
@@ -73,7 +73,7 @@ impl Shared {
         let mut draft = self.draft(Some(&own));
         draft.judge(|id, old| verdicts.get(id).copied().unwrap_or(old));
         self.revoke_the_long_silent(&own, &mut draft);
-        let Ok(list) = draft.sign(self.directory.network(), &self.identity) else { return false };
+        let Ok(list) = draft.sign(&self.directory.network(), &self.identity) else { return false };
         self.announce(list);
         if !verdicts.is_empty() {
             let silent = verdicts.values().filter(|verdict| **verdict == Standing::Silent).count();

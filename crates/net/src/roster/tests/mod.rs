@@ -1,3 +1,5 @@
+mod succession;
+
 use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -73,12 +75,15 @@ impl World {
 #[test]
 fn a_minority_changes_nothing_and_a_majority_does() {
     let moved = Contact { address: member(99).contact.address, ..member(0).contact };
-    let edits: [&dyn Fn(&mut Draft); 8] = [
+    let edits: [&dyn Fn(&mut Draft); 11] = [
         &|draft| draft.admit(member(50)).unwrap(),
         &|draft| draft.set_standing(&member(0).id(), Standing::Silent),
         &|draft| draft.set_standing(&member(0).id(), Standing::Stranger),
         &|draft| draft.admit(Member { contact: moved, ..member(0) }).unwrap(),
         &|draft| draft.admit(Member { points: 9, ..member(0) }).unwrap(),
+        &|draft| draft.admit(Member { points: 900, ..member(0) }).unwrap(),
+        &|draft| draft.admit(Member { bandwidth: BANDWIDTH_MAX, ..member(0) }).unwrap(),
+        &|draft| draft.set_front_page(Some("feed".into())).unwrap(),
         &|draft| draft.admit(Member { salt: [1; 8], ..member(0) }).unwrap(),
         &|draft| draft.set_pass(pass(2), PassState::Current).unwrap(),
         &|draft| draft.set_pass(pass(1), PassState::Retired).unwrap(),
@@ -90,6 +95,43 @@ fn a_minority_changes_nothing_and_a_majority_does() {
         world.amend(&[2], edit);
         assert_eq!(world.directory.generation(), 1);
     }
+}
+
+#[test]
+fn a_server_changes_in_place_on_a_bare_majority() {
+    let world = World::new(12);
+    world.set(&[2], 0, Standing::Stranger);
+    let contact = Contact { address: member(99).contact.address, ..member(0).contact };
+    let changed = Member { contact, points: 900, bandwidth: 2 * BANDWIDTH_USUAL, ..member(0) };
+    let listed = || world.directory.current().member(&contact.id).copied();
+    world.amend(&[0], |draft| draft.admit(changed).unwrap());
+    assert_eq!(listed(), Some(member(0)));
+    world.amend(&[1], |draft| draft.admit(changed).unwrap());
+    assert_eq!(listed(), Some(changed));
+    let list = world.directory.lists().remove(0).amend(NOW + 2 * ALTERNATE_LIFETIME);
+    let list = list.sign(&world.file.network, &world.stewards[0]).unwrap();
+    assert_eq!((list.alternates().count(), list.member(&contact.id)), (0, Some(&changed)));
+}
+
+/// Version 0.2 wrote the file, and printed the fingerprint and the holders.
+#[test]
+fn a_version_1_file_verifies_and_keeps_its_fingerprint_and_ring() {
+    let old = NetworkFile::parse(include_str!("version_1.toml")).unwrap();
+    let migrated = NetworkFile::parse(&old.to_toml()).unwrap();
+    assert_eq!((old.lists.len(), &old), (3, &migrated));
+    let roster = migrated.directory().current();
+    assert!(roster.members().all(|member| member.bandwidth == BANDWIDTH_USUAL));
+    let holder = |(step, house): (u64, House)| {
+        let first = roster.ring().candidates(step << 59, house).next().unwrap();
+        format!(" {:?}", first.id())
+    };
+    let holders: String = (0..32).zip(House::ALL.into_iter().cycle()).map(holder).collect();
+    assert_eq!(old.network.fingerprint() + &holders, include_str!("version_1.txt").trim());
+    let reader = Directory::new(old.network.clone(), []);
+    for update in old.directory().updates_since(&reader.versions()) {
+        assert_eq!(reader.apply(update), Ok(true));
+    }
+    assert_eq!(reader.lists(), old.lists);
 }
 
 #[test]
@@ -282,7 +324,7 @@ fn arcs_and_segments_agree_with_candidates() {
 
 #[test]
 fn a_fleet_of_small_disks_gets_as_many_points_as_one_of_large_disks() {
-    let mut network = World::new(3).directory.network().clone();
+    let mut network = World::new(3).file.network;
     let large = Member::points_for(128 << 30, network.usual_capacity);
     network.usual_capacity = 1 << 30;
     let text = NetworkFile { network, lists: Vec::new() }.to_toml();

@@ -1,0 +1,210 @@
+//! How a steward changes its own list.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shelf_format::pass::PassKey;
+
+use super::{
+    BANDWIDTH_MAX, House, Member, Network, POINTS_MAX, PassState, Roster, SERVERS_MAX, SignedList,
+    Standing, Vote,
+    list::{Entry, FRONT_PAGE_BYTES_MAX, ISSUER_BYTES_MAX, List, Notes, PASSES_MAX},
+};
+use crate::identity::{Identity, ServerId};
+
+/// How long a steward backs a server's second address.
+pub const ALTERNATE_LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
+
+/// The next version of a steward's own list.
+#[derive(Clone)]
+pub struct Draft {
+    pub(super) list: List,
+    amended: bool,
+}
+
+/// Why a list cannot be changed as asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum DraftError {
+    #[error("the list is full")]
+    Full,
+    #[error("this operator's servers are in the {0} house, and all must be in one")]
+    OtherHouse(House),
+    #[error("a server has between 1 and {POINTS_MAX} ring points")]
+    Points,
+    #[error("a server's bandwidth is more than 0 and at most 100 Gbit/s")]
+    Bandwidth,
+    #[error("this key is not a steward of the network")]
+    NotSteward,
+}
+
+impl SignedList {
+    /// Starts the next version. `now` is the time since 1970.
+    pub fn amend(&self, now: Duration) -> Draft {
+        Draft::after(List::clone(&self.list), now)
+    }
+}
+
+impl Draft {
+    /// An empty first list.
+    pub fn first(now: Duration) -> Self {
+        Self::after(List::default(), now)
+    }
+
+    /// A first list that votes for `roster` as it is.
+    pub fn copying(roster: &Roster, now: Duration) -> Self {
+        let mut draft = Self::first(now);
+        let admitted = House::ALL.into_iter().flat_map(|house| roster.admitted_in(house));
+        let entries = admitted.take(SERVERS_MAX).map(|member| Entry {
+            standing: roster.standing(&member.id()),
+            ..Entry::new(*member, draft.list.version)
+        });
+        draft.list.entries = entries.collect();
+        draft.edit_notes(|notes| {
+            notes.passes = roster.passes().take(PASSES_MAX).map(|it| (*it.0, *it.1)).collect();
+            notes.front_page = roster.front_page().map(Bytes::copy_from_slice);
+        });
+        draft
+    }
+
+    fn after(mut list: List, now: Duration) -> Self {
+        list.signed_at = now.as_secs();
+        // Following the clock keeps a steward that lost its last list from reusing a number.
+        list.version = list.version.saturating_add(1).max(list.signed_at);
+        let expired = now.saturating_sub(ALTERNATE_LIFETIME).as_secs();
+        for entry in list.entries.iter_mut().filter(|entry| entry.described < expired) {
+            if entry.alternate.is_some() && entry.standing != Standing::Stranger {
+                *entry =
+                    Entry { standing: entry.standing, ..Entry::new(entry.member, list.version) };
+            }
+        }
+        Self { list, amended: false }
+    }
+
+    /// Whether anything differs from the list that this draft started from.
+    pub fn is_amended(&self) -> bool {
+        self.amended
+    }
+
+    /// The servers that the draft admits.
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.list.admitted().map(|entry| &entry.member)
+    }
+
+    /// Adds a server, or replaces what the list says about it. An old address stays as its alternate.
+    pub fn admit(&mut self, member: Member) -> Result<(), DraftError> {
+        if !(1..=POINTS_MAX).contains(&member.points) {
+            return Err(DraftError::Points);
+        }
+        if !(1..=BANDWIDTH_MAX).contains(&member.bandwidth) {
+            return Err(DraftError::Bandwidth);
+        }
+        let is_rival = |other: &&Member| {
+            other.operator == member.operator
+                && other.house != member.house
+                && other.id() != member.id()
+        };
+        if let Some(rival) = self.members().find(is_rival) {
+            return Err(DraftError::OtherHouse(rival.house));
+        }
+        let entries = &mut self.list.entries;
+        let entry = Entry::new(member, self.list.version);
+        let own = entries.iter().position(|entry| entry.member.id() == member.id());
+        let vacant = || entries.iter().position(|entry| entry.standing == Standing::Stranger);
+        let has_room = entries.len() < SERVERS_MAX;
+        match own.or_else(vacant).map(|index| &mut entries[index]) {
+            Some(old) if old.standing == Standing::Stranger => *old = entry,
+            Some(old) if old.member == member => return Ok(()),
+            Some(old) if old.member.contact == member.contact => {
+                *old = Entry { alternate: old.alternate, standing: old.standing, ..entry };
+            }
+            Some(old) => *old = Entry { alternate: Some(old.member.contact.address), ..entry },
+            None if has_room => entries.push(entry),
+            None => return Err(DraftError::Full),
+        }
+        self.amended = true;
+        Ok(())
+    }
+
+    /// Backs a second address for an admitted server, which it is about to move to.
+    pub fn allow_move(&mut self, id: &ServerId, to: SocketAddr) {
+        let version = self.list.version;
+        let is_new = |entry: &&mut Entry| {
+            entry.member.id() == *id
+                && entry.standing != Standing::Stranger
+                && !entry.addresses().any(|address| address == to)
+        };
+        if let Some(entry) = self.list.entries.iter_mut().find(is_new) {
+            (entry.alternate, entry.described, entry.changed) = (Some(to), version, version);
+            self.amended = true;
+        }
+    }
+
+    /// Gives each admitted server the standing that `judge` returns. `Stranger` revokes it.
+    pub fn judge(&mut self, mut judge: impl FnMut(&ServerId, Standing) -> Standing) {
+        for entry in &mut self.list.entries {
+            if entry.standing == Standing::Stranger {
+                continue;
+            }
+            let standing = judge(&entry.member.contact.id, entry.standing);
+            if standing != entry.standing {
+                (entry.standing, entry.changed) = (standing, self.list.version);
+                self.amended = true;
+            }
+        }
+    }
+
+    /// Changes one admitted server's standing.
+    pub fn set_standing(&mut self, id: &ServerId, standing: Standing) {
+        self.judge(|other, old| if other == id { standing } else { old });
+    }
+
+    /// Adds a pass, or changes its state.
+    pub fn set_pass(&mut self, key: PassKey, state: PassState) -> Result<(), DraftError> {
+        let passes = &self.list.notes.passes;
+        match passes.iter().position(|(other, _)| *other == key) {
+            Some(index) => self.edit_notes(|notes| notes.passes[index].1 = state),
+            None if passes.len() < PASSES_MAX => self.edit_notes(|it| it.passes.push((key, state))),
+            None => return Err(DraftError::Full),
+        }
+        Ok(())
+    }
+
+    /// Names the feed that clients follow by default, or none.
+    pub fn set_front_page(&mut self, address: Option<Bytes>) -> Result<(), DraftError> {
+        if address.as_ref().is_some_and(|address| address.len() > FRONT_PAGE_BYTES_MAX) {
+            return Err(DraftError::Full);
+        }
+        self.edit_notes(|notes| notes.front_page = address);
+        Ok(())
+    }
+
+    /// Publishes the keys with which this steward signs tokens.
+    pub fn set_issuer(&mut self, keys: Vec<u8>) -> Result<(), DraftError> {
+        if keys.len() > ISSUER_BYTES_MAX {
+            return Err(DraftError::Full);
+        }
+        self.edit_notes(|notes| notes.issuer = keys.into());
+        Ok(())
+    }
+
+    /// Casts a vote that came from a [`super::Poll`].
+    pub fn set_vote(&mut self, vote: Vote) {
+        self.edit_notes(|notes| notes.vote = Some(vote));
+    }
+
+    /// Signs it as one of the network's present stewards.
+    pub fn sign(self, network: &Network, identity: &Identity) -> Result<SignedList, DraftError> {
+        let steward = network.steward(&ServerId::of(identity)).ok_or(DraftError::NotSteward)?;
+        let signature = self.list.sign(network, identity);
+        Ok(SignedList { steward: steward as u8, list: Arc::new(self.list), signature })
+    }
+
+    fn edit_notes(&mut self, edit: impl FnOnce(&mut Notes)) {
+        let old = self.list.notes.clone();
+        edit(&mut self.list.notes);
+        if self.list.notes != old {
+            (self.list.notes_changed, self.amended) = (self.list.version, true);
+        }
+    }
+}
