@@ -22,6 +22,11 @@ pub struct BlockAddress {
 }
 
 impl BlockAddress {
+    /// The block after this one in its stripe. The last column is followed by the first.
+    pub fn next_column(self) -> Self {
+        Self { column: self.column.wrapping_add(1) % crate::COLUMNS as u8, ..self }
+    }
+
     /// The block's place on the ring.
     pub fn position(&self) -> u64 {
         let hash = Label::Position.hash(&[&self.stripe.0, &[self.column]]);

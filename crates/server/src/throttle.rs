@@ -19,6 +19,8 @@ use tokio::{
     time::{Instant, Sleep, sleep_until},
 };
 
+use crate::bucket::TokenBucket;
+
 /// Connections take turns of this size, so that a bulk transfer delays a small reply little.
 const TURN_BYTES: usize = 16 * 1024;
 /// What TLS adds to each write, and its handshake to each connection.
@@ -27,20 +29,14 @@ const HANDSHAKE_BYTES: usize = 2048;
 /// Unused allowance is kept for this long.
 const BURST: Duration = Duration::from_millis(100);
 
+/// One allowance, shared by every stream that it wraps.
 #[derive(Clone)]
-pub struct Throttle(Option<Arc<Schedule>>);
-
-struct Schedule {
-    bytes_per_second: u64,
-    /// When everything booked so far is paid for.
-    paid_at: Mutex<Instant>,
-}
+pub struct Throttle(Option<Arc<Mutex<TokenBucket>>>);
 
 impl Throttle {
     pub fn new(bytes_per_second: Option<u64>) -> Self {
-        Self(bytes_per_second.map(|rate| {
-            Arc::new(Schedule { bytes_per_second: rate.max(1), paid_at: Instant::now().into() })
-        }))
+        let bucket = |rate| TokenBucket::new(rate, BURST, Instant::now());
+        Self(bytes_per_second.map(|rate| Arc::new(Mutex::new(bucket(rate)))))
     }
 
     pub fn stream(&self, stream: Box<dyn Stream>) -> Box<dyn Stream> {
@@ -58,12 +54,12 @@ impl Throttle {
     }
 
     fn wrap(&self, stream: Box<dyn Stream>, waits: bool) -> Box<dyn Stream> {
-        let Some(schedule) = self.0.clone() else { return stream };
+        let Some(bucket) = self.0.clone() else { return stream };
         Box::new(Throttled {
             stream,
-            schedule,
+            bucket,
             turn: Box::pin(sleep_until(Instant::now())),
-            turn_cost: Duration::ZERO,
+            turn_cost: 0,
             booked: 0,
             unpaid: HANDSHAKE_BYTES,
             waits,
@@ -71,27 +67,13 @@ impl Throttle {
     }
 }
 
-impl Schedule {
-    fn cost(&self, bytes: usize) -> Duration {
-        Duration::from_nanos(bytes as u64 * 1_000_000_000 / self.bytes_per_second)
-    }
-
-    /// When bytes of this cost may go.
-    fn book(&self, cost: Duration) -> Instant {
-        let now = Instant::now();
-        let mut paid_at = self.paid_at.lock();
-        *paid_at = (*paid_at).max(now.checked_sub(BURST).unwrap_or(now)) + cost;
-        *paid_at
-    }
-}
-
 struct Throttled {
     stream: Box<dyn Stream>,
-    schedule: Arc<Schedule>,
+    bucket: Arc<Mutex<TokenBucket>>,
     turn: Pin<Box<Sleep>>,
     /// Bytes that may be written once `turn` has come.
     booked: usize,
-    turn_cost: Duration,
+    turn_cost: usize,
     /// The handshake, which is paid for with the first turn.
     unpaid: usize,
     waits: bool,
@@ -101,7 +83,7 @@ impl Drop for Throttled {
     /// Gives back a turn that never came, or callers that hang up could run up any debt.
     fn drop(&mut self) {
         if self.waits && self.turn.deadline() > Instant::now() {
-            *self.schedule.paid_at.lock() -= self.turn_cost;
+            self.bucket.lock().refund(self.turn_cost);
         }
     }
 }
@@ -115,8 +97,8 @@ impl AsyncWrite for Throttled {
         if self.booked == 0 {
             self.booked = bytes.len().min(TURN_BYTES);
             let overhead = RECORD_BYTES + std::mem::take(&mut self.unpaid);
-            self.turn_cost = self.schedule.cost(self.booked + overhead);
-            let at = self.schedule.book(self.turn_cost);
+            self.turn_cost = self.booked + overhead;
+            let at = self.bucket.lock().take(Instant::now(), self.turn_cost);
             self.turn.as_mut().reset(at);
         }
         if self.waits && self.turn.deadline() > Instant::now() {

@@ -5,7 +5,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -266,4 +266,49 @@ fn a_disk_that_drops_out_during_a_start_is_not_taken_for_empty() {
     let store = reopen(&disk);
     assert!(blocks.iter().all(|block| holds(&store, block)));
     assert!(matches!(opened, Err(StoreError::Io(_))));
+}
+
+#[test]
+fn a_search_by_next_column_reads_each_label_once_and_then_only_those_that_match() {
+    struct Counting(Arc<SimDisk>, AtomicUsize);
+    impl Disk for Counting {
+        fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+            self.1.fetch_add(1, Relaxed);
+            self.0.read_at(offset, bytes)
+        }
+        fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+            self.0.write_at(offset, bytes)
+        }
+        fn sync(&self) -> io::Result<()> {
+            self.0.sync()
+        }
+        fn len(&self) -> u64 {
+            self.0.len()
+        }
+    }
+
+    let ((disk, store), blocks) = (new_store(700, 1), blocks(600));
+    store.put(&blocks[..590]).unwrap();
+    let disk = Arc::new(Counting(disk, AtomicUsize::new(0)));
+    let store = Store::open(disk.clone(), &key(), [2; 32]).unwrap();
+    store.put(&blocks[590..]).unwrap();
+    let removed: Vec<_> = blocks[..100].iter().map(|block| block.address).collect();
+    store.remove_all(&removed).unwrap();
+
+    let wanted = |position: u64| position >> 60 == 3;
+    let addresses = blocks[100..].iter().map(|block| block.address);
+    let expected = BTreeSet::from_iter(addresses.filter(|it| wanted(it.next_column().position())));
+    let reads_of_a_search = || {
+        let (mut found, mut from) = (BTreeSet::new(), Some(0));
+        disk.1.store(0, Relaxed);
+        while let Some(slot) = from {
+            let step;
+            (step, from) = store.search_next_columns(slot, wanted);
+            found.extend(step);
+        }
+        assert_eq!(found, expected);
+        disk.1.load(Relaxed)
+    };
+    assert!((490..500).contains(&reads_of_a_search()));
+    assert_eq!(reads_of_a_search(), expected.len());
 }

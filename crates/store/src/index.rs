@@ -1,11 +1,41 @@
 //! Which slot holds which position, in 12 to 16 bytes of memory a slot.
 
-use std::ops::{Bound, RangeBounds};
+use std::ops::{Bound, RangeBounds, RangeInclusive};
+
+use serde::{Deserialize, Serialize};
 
 use crate::table::FREE;
 
 /// Runs this short are cheap to insert into, and few enough to search.
 const RUN_MAX: usize = 1024;
+
+/// A set of positions in a few bytes, for two servers to compare. Positions are hashes, so sets that
+/// differ almost never have the same sum.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// How many positions there are.
+    pub count: u64,
+    /// Their sum, modulo 2^64.
+    #[serde(with = "postcard::fixint::le")]
+    pub sum: u64,
+}
+
+impl Summary {
+    /// Summarises `positions`, in any order.
+    pub fn of(positions: impl IntoIterator<Item = u64>) -> Self {
+        let one = |sum| Self { count: 1, sum };
+        positions.into_iter().map(one).fold(Self::default(), Self::with)
+    }
+
+    /// The summary of this set without a part of it.
+    pub fn without(self, part: Self) -> Self {
+        Self { count: self.count.saturating_sub(part.count), sum: self.sum.wrapping_sub(part.sum) }
+    }
+
+    fn with(self, more: Self) -> Self {
+        Self { count: self.count + more.count, sum: self.sum.wrapping_add(more.sum) }
+    }
+}
 
 /// Two blocks may share a position: a fleet holds enough blocks for 64 bits to collide.
 pub struct Index {
@@ -13,6 +43,8 @@ pub struct Index {
     entries: Vec<u64>,
     /// The slots that can be read, sorted by position and then slot. No run is empty.
     runs: Vec<Vec<u32>>,
+    /// One for each run, so that summarising a range walks only the runs at its ends.
+    summaries: Vec<Summary>,
     len: usize,
     free: usize,
 }
@@ -23,7 +55,9 @@ impl Index {
             entries.iter().copied().zip(0..).filter(|(position, _)| *position != FREE).collect();
         used.sort_unstable();
         let runs = used.chunks(RUN_MAX / 2).map(|run| run.iter().map(|(_, slot)| *slot).collect());
-        Self { runs: runs.collect(), len: used.len(), free: entries.len() - used.len(), entries }
+        let summaries = used.chunks(RUN_MAX / 2).map(|run| Summary::of(run.iter().map(|it| it.0)));
+        let (len, free) = (used.len(), entries.len() - used.len());
+        Self { runs: runs.collect(), summaries: summaries.collect(), len, free, entries }
     }
 
     pub fn len(&self) -> usize {
@@ -47,10 +81,13 @@ impl Index {
     /// Makes a slot findable by its entry.
     pub fn list(&mut self, slot: u32) {
         self.len += 1;
+        let added = self.summarise(&[slot]);
         if self.runs.is_empty() {
+            self.summaries.push(added);
             return self.runs.push(vec![slot]);
         }
         let (number, at) = self.seek(self.sort_key(slot));
+        self.summaries[number] = self.summaries[number].with(added);
         let run = &mut self.runs[number];
         if run.len() == run.capacity() {
             // Doubling would waste a third of the memory.
@@ -60,6 +97,9 @@ impl Index {
         if run.len() >= RUN_MAX {
             let upper = run.split_off(RUN_MAX / 2);
             run.shrink_to_fit();
+            let moved = self.summarise(&upper);
+            self.summaries[number] = self.summaries[number].without(moved);
+            self.summaries.insert(number + 1, moved);
             self.runs.insert(number + 1, upper);
         }
     }
@@ -67,12 +107,15 @@ impl Index {
     /// Undoes [`Self::list`], and says whether the slot was listed.
     pub fn unlist(&mut self, slot: u32) -> bool {
         let (number, at) = self.seek(self.sort_key(slot));
+        let removed = self.summarise(&[slot]);
         let Some(run) = self.runs.get_mut(number).filter(|run| run.get(at) == Some(&slot)) else {
             return false;
         };
         run.remove(at);
+        self.summaries[number] = self.summaries[number].without(removed);
         if run.is_empty() {
             self.runs.remove(number);
+            self.summaries.remove(number);
         } else if run.len() < run.capacity() / 2 {
             run.shrink_to_fit();
         }
@@ -92,6 +135,20 @@ impl Index {
         slots.map(|slot| self.sort_key(*slot)).take_while(move |(at, _)| range.contains(at))
     }
 
+    /// Summarises the positions in `range`, without visiting most of them.
+    pub fn summary(&self, range: &RangeInclusive<u64>) -> Summary {
+        if range.is_empty() || self.runs.is_empty() {
+            return Summary::default();
+        }
+        let (first, from) = self.seek((*range.start(), 0));
+        let (last, to) = self.seek((*range.end(), u32::MAX));
+        if first == last {
+            return self.summarise(&self.runs[first][from..to]);
+        }
+        let ends = [&self.runs[first][from..], &self.runs[last][..to]].map(|it| self.summarise(it));
+        self.summaries[first + 1..last].iter().copied().fold(ends[0].with(ends[1]), Summary::with)
+    }
+
     /// The position that has `rank` others before it.
     pub fn nth(&self, mut rank: usize) -> Option<u64> {
         for run in &self.runs {
@@ -101,6 +158,10 @@ impl Index {
             }
         }
         None
+    }
+
+    fn summarise(&self, slots: &[u32]) -> Summary {
+        Summary::of(slots.iter().map(|slot| self.entries[*slot as usize]))
     }
 
     fn sort_key(&self, slot: u32) -> (u64, u32) {
@@ -148,6 +209,10 @@ mod tests {
                 assert!(index.range(after).eq(model.range((start + 1, 0)..).copied()));
                 assert!(Index::new(index.entries.clone()).range(..).eq(model.iter().copied()));
                 assert_eq!(index.len(), model.len());
+                for range in [start..=end, start..=start + 3, 0..=u64::MAX] {
+                    let within = model.iter().map(|it| it.0).filter(|it| range.contains(it));
+                    assert_eq!(index.summary(&range), Summary::of(within));
+                }
                 assert_eq!(index.nth(700), model.iter().nth(700).map(|(position, _)| *position));
             }
         }

@@ -13,6 +13,7 @@ mod store;
 mod table;
 
 pub use disk::{Disk, FileDisk};
+pub use index::Summary;
 pub use layout::{SLOT_BYTES, disk_bytes_for, slots_in};
 pub use page::StoreKey;
 pub use records::{RECORD_BYTES_MAX, RecordId, Records};

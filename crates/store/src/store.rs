@@ -1,6 +1,14 @@
 //! Puts blocks in random slots, durably, and finds them again.
 
-use std::{collections::BTreeSet, io, ops::RangeBounds, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    io,
+    ops::{RangeBounds, RangeInclusive},
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+};
 
 use parking_lot::{Mutex, RwLock};
 use rand::{Rng, RngCore, SeedableRng, rngs::StdRng};
@@ -8,7 +16,7 @@ use shelf_format::{BlockAddress, CheckedBlock};
 
 use crate::{
     Disk, StoreError, StoreKey,
-    index::Index,
+    index::{Index, Summary},
     layout::{Layout, slots_in},
     slot::Volume,
     table::{FREE, page_of},
@@ -17,7 +25,11 @@ use crate::{
 const FILL_BYTES: u64 = 1 << 20;
 /// Past this, damage goes unreported; the blocks still show as missing to their co-holders.
 const DAMAGE_REPORTS_MAX: usize = 4096;
+/// Slots that one call of [`Store::search_next_columns`] looks at, and labels that it reads.
+const SEARCH_SLOTS_MAX: usize = 65_536;
+const SEARCH_READS_MAX: usize = 256;
 
+/// One server's blocks, on a disk that looks like noise.
 pub struct Store {
     disk: Arc<dyn Disk>,
     key: StoreKey,
@@ -27,6 +39,8 @@ pub struct Store {
     /// Held for the whole of every change. Taken before `index`.
     writer: Mutex<Writer>,
     damage: Mutex<Vec<u64>>,
+    /// By slot, the top half of the next column's position. 0 until the slot is written or read.
+    next_columns: Vec<AtomicU32>,
 }
 
 struct Writer {
@@ -74,6 +88,7 @@ impl Store {
             index: RwLock::new(Index::new(table.entries)),
             writer: Mutex::new(writer),
             damage: Mutex::default(),
+            next_columns: (0..layout.slots).map(|_| AtomicU32::new(0)).collect(),
         };
         // This also flushes what a killed process left in the cache, before it earns a receipt.
         // A disk that refuses still serves, and refuses the next `put` too.
@@ -101,7 +116,8 @@ impl Store {
         let placed: Vec<_> = new.into_iter().map(|block| (writer.draw_slot(), block)).collect();
         let outcome = self.write_blocks(&mut writer, &placed);
         let mut index = self.index.write();
-        for (slot, _) in placed {
+        for (slot, block) in placed {
+            self.next_columns[slot as usize].store(next_column_prefix(&block.address), Relaxed);
             if outcome.is_ok() {
                 index.list(slot);
             } else {
@@ -133,12 +149,50 @@ impl Store {
 
     /// Erases a block, so that not even the key brings it back.
     pub fn remove(&self, address: &BlockAddress) -> Result<(), StoreError> {
-        let mut writer = self.writer.lock();
-        for slot in self.slots_with(&mut writer, address) {
-            self.index.write().unlist(slot);
-            self.release(&mut writer, slot)?;
+        self.remove_all(std::slice::from_ref(address))
+    }
+
+    /// Like [`Self::remove`], with one flush for all.
+    pub fn remove_all(&self, addresses: &[BlockAddress]) -> Result<(), StoreError> {
+        let (mut writer, mut slots) = (self.writer.lock(), Vec::new());
+        for address in addresses {
+            for slot in self.slots_with(&mut writer, address) {
+                self.index.write().unlist(slot);
+                slots.push(slot);
+            }
         }
-        Ok(())
+        Ok(self.release(&mut writer, &slots)?)
+    }
+
+    /// One step of a search for the blocks whose next column lies where `wanted` says.
+    ///
+    /// `wanted` sees only the top 32 bits of a position. The disk is read for a match, and for a slot
+    /// not used since the store was opened. Also returns the slot to go on from, unless all are done.
+    pub fn search_next_columns(
+        &self,
+        from_slot: usize,
+        wanted: impl Fn(u64) -> bool,
+    ) -> (Vec<BlockAddress>, Option<usize>) {
+        let slots = from_slot.min(self.slots())..self.slots().min(from_slot + SEARCH_SLOTS_MAX);
+        let entries = self.index.read().entries()[slots.clone()].to_vec();
+        let matches = |prefix: u32| wanted(u64::from(prefix) << 32);
+        let (mut found, mut reads) = (Vec::new(), 0);
+        for (slot, position) in slots.clone().zip(entries).filter(|(_, entry)| *entry != FREE) {
+            let prefix = self.next_columns[slot].load(Relaxed);
+            if prefix != 0 && !matches(prefix) {
+                continue;
+            }
+            if reads == SEARCH_READS_MAX {
+                return (found, Some(slot));
+            }
+            reads += 1;
+            let address = self.volume().read_address(slot as u32).ok();
+            if let Some(address) = address.filter(|address| address.position() == position) {
+                self.note_next_column(slot as u32, &address);
+                found.extend(matches(next_column_prefix(&address)).then_some(address));
+            }
+        }
+        (found, (slots.end < self.slots()).then_some(slots.end))
     }
 
     /// Whether the index lists this block. Only [`Self::get`] proves that it is intact.
@@ -167,6 +221,11 @@ impl Store {
             .collect()
     }
 
+    /// Summarises the positions held in `range`. Even the whole ring takes only microseconds.
+    pub fn summary(&self, range: &RangeInclusive<u64>) -> Summary {
+        self.index.read().summary(range)
+    }
+
     /// The position of a block chosen uniformly.
     pub fn random_position(&self, rng: &mut impl RngCore) -> Option<u64> {
         let index = self.index.read();
@@ -178,10 +237,12 @@ impl Store {
         std::mem::take(&mut self.damage.lock())
     }
 
+    /// How many blocks it lists.
     pub fn len(&self) -> usize {
         self.index.read().len()
     }
 
+    /// Whether it lists no block.
     pub fn is_empty(&self) -> bool {
         self.len() == 0
     }
@@ -191,10 +252,12 @@ impl Store {
         self.index.read().free()
     }
 
+    /// How many blocks fit in all.
     pub fn slots(&self) -> usize {
         self.layout.slots
     }
 
+    /// Whether every write is known to fail.
     pub fn is_read_only(&self) -> bool {
         self.disk.is_read_only()
     }
@@ -241,7 +304,17 @@ impl Store {
 
     fn read(&self, position: u64, slot: u32) -> Result<CheckedBlock, StoreError> {
         let block = self.volume().read_block(slot)?;
-        if block.address.position() == position { Ok(block) } else { Err(StoreError::Damaged) }
+        if block.address.position() != position {
+            return Err(StoreError::Damaged);
+        }
+        self.note_next_column(slot, &block.address);
+        Ok(block)
+    }
+
+    /// Fills in what is not known yet. A reader must not undo a put that has just reused the slot.
+    fn note_next_column(&self, slot: u32, address: &BlockAddress) {
+        let unknown = |prefix| (prefix == 0).then(|| next_column_prefix(address));
+        let _ = self.next_columns[slot as usize].fetch_update(Relaxed, Relaxed, unknown);
     }
 
     /// Reads a listed slot, and stops listing it if that fails, so that repair brings a new copy.
@@ -256,7 +329,7 @@ impl Store {
             // A slot that the disk would not read may be intact. It stays in the table, and gets
             // another chance at the next start.
             if matches!(error, StoreError::Damaged) {
-                let _ = self.release(writer, slot);
+                let _ = self.release(writer, &[slot]);
             }
             let mut damage = self.damage.lock();
             if damage.len() < DAMAGE_REPORTS_MAX {
@@ -278,12 +351,15 @@ impl Store {
         self.save_table(writer, placed.iter().map(|(slot, _)| page_of(*slot)))
     }
 
-    /// Frees a slot that is no longer listed.
-    fn release(&self, writer: &mut Writer, slot: u32) -> io::Result<()> {
-        self.index.write().set_entry(slot, FREE);
-        writer.free.push(slot);
-        self.save_table(writer, [page_of(slot)])?;
-        self.volume().erase(slot, &mut writer.rng)
+    /// Frees slots that are no longer listed.
+    fn release(&self, writer: &mut Writer, slots: &[u32]) -> io::Result<()> {
+        if slots.is_empty() {
+            return Ok(());
+        }
+        slots.iter().for_each(|slot| self.index.write().set_entry(*slot, FREE));
+        writer.free.extend(slots);
+        self.save_table(writer, slots.iter().copied().map(page_of))?;
+        slots.iter().try_for_each(|slot| self.volume().erase(*slot, &mut writer.rng))
     }
 
     fn save_table(
@@ -298,6 +374,10 @@ impl Store {
         }
         self.disk.sync()
     }
+}
+
+fn next_column_prefix(address: &BlockAddress) -> u32 {
+    (address.next_column().position() >> 32) as u32
 }
 
 impl Writer {
