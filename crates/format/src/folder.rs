@@ -48,6 +48,11 @@ impl Entry {
     pub fn size(&self) -> Option<u64> {
         self.size
     }
+
+    /// The index of the subfolder that holds it, unless it is at the top.
+    pub fn parent(&self) -> Option<usize> {
+        self.parent.map(|index| index as usize)
+    }
 }
 
 /// A checked list of a folder's entries. Each subfolder comes just before what it holds.
@@ -183,8 +188,8 @@ impl Manifest {
         names.join(&b'/')
     }
 
-    /// The entry at `path`, where `same` says whether a part of the path means a stored name.
-    pub fn find(&self, path: &[u8], same: impl Fn(&[u8], &[u8]) -> bool) -> Option<&Entry> {
+    /// The index of the entry at `path`, where `same` says whether a part of it means a stored name.
+    pub fn find(&self, path: &[u8], same: impl Fn(&[u8], &[u8]) -> bool) -> Option<usize> {
         let mut found = None;
         for part in path.split(|&byte| byte == b'/').filter(|part| !matches!(*part, b"" | b".")) {
             let mut later = found.map_or(0, |parent| parent + 1)..self.entries.len() as u32;
@@ -193,19 +198,26 @@ impl Manifest {
                 entry.parent == found && same(part, self.name(entry))
             })?);
         }
-        Some(&self.entries[found? as usize])
+        Some(found? as usize)
     }
 
-    /// The files that hold any of the stream's bytes in `range`, in order.
-    pub fn overlapping(&self, range: Range<u64>) -> impl Iterator<Item = &Entry> {
+    /// The indexes of everything inside the subfolder `top`, or of all entries.
+    pub fn below(&self, top: Option<usize>) -> Range<usize> {
+        let first = top.map_or(0, |top| top + 1);
+        first..first + self.entries[first..].iter().take_while(|it| it.parent() >= top).count()
+    }
+
+    /// The files that hold any of the stream's bytes in `range`, in order, with their indexes.
+    pub fn overlapping(&self, range: Range<u64>) -> impl Iterator<Item = (usize, &Entry)> {
         let first = self.entries.partition_point(|entry| self.range(entry).end <= range.start);
-        self.entries[first..]
-            .iter()
-            .take_while(move |entry| self.range(entry).start < range.end)
-            .filter(|entry| entry.size > Some(0))
+        (first..)
+            .zip(&self.entries[first..])
+            .take_while(move |(_, entry)| self.range(entry).start < range.end)
+            .filter(|(_, entry)| entry.size > Some(0))
     }
 
-    fn name(&self, entry: &Entry) -> &[u8] {
+    /// An entry's own name. Not safe to print as it is.
+    pub fn name(&self, entry: &Entry) -> &[u8] {
         &self.names[entry.name.start as usize..entry.name.end as usize]
     }
 }
@@ -237,8 +249,10 @@ mod tests {
         let bytes = b"\x01\x10\0\0\0\x00\x01a\x00\x01\x02\xc3\xa9\x01\xac\x02\x00\x01b\x01\x02";
         assert_eq!(sample().encoded(), bytes);
         let manifest = Manifest::decode(bytes, 323).unwrap();
-        let found: Vec<_> =
-            manifest.overlapping(320..322).map(|e| (manifest.path(e), manifest.range(e))).collect();
+        let found: Vec<_> = manifest
+            .overlapping(320..322)
+            .map(|(_, e)| (manifest.path(e), manifest.range(e)))
+            .collect();
         assert_eq!(found, [("a/é".into(), 21..321), ("b".into(), 321..323)]);
         assert_eq!(Manifest::decode(bytes, 324).err(), Some(FolderError::Malformed));
     }

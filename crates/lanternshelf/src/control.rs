@@ -26,9 +26,9 @@ use shelf_sdk::{
 use zeroize::Zeroizing;
 
 /// Sent first, so that a client left running across an upgrade says so.
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 pub const REQUEST_BYTES_MAX: usize = 2 * CHUNK_BYTES;
-const REPLY_BYTES_MAX: usize = MANIFEST_BYTES_MAX + (1 << 20);
+const REPLY_BYTES_MAX: usize = 32 * MANIFEST_BYTES_MAX;
 /// The shortest limit on a socket's path among the systems we run on.
 const SOCKET_PATH_BYTES_MAX: usize = 103;
 /// A working client reports several times a second.
@@ -42,8 +42,9 @@ pub enum Request {
     Fetch {
         key: KeyText,
         output: OsString,
-        only: Option<OsString>,
+        only: Option<Vec<u8>>,
         replace: bool,
+        umask: u32,
     },
     List {
         key: KeyText,
@@ -69,7 +70,8 @@ pub enum Reply {
     Failed(String),
     Progress(Step),
     Status(Status),
-    Fetched,
+    /// With a line for each entry that had to be renamed.
+    Fetched(Vec<String>),
     Listed {
         name: String,
         size: u64,

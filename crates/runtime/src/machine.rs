@@ -58,7 +58,7 @@ struct Runtimes {
     /// Separate single-threaded runtimes: work stealing costs half as much again for each tick.
     paced: Vec<OnceLock<Handle>>,
     next_paced: AtomicUsize,
-    /// Closes when [`run`] returns.
+    /// Closes when the work runtime ends.
     running: watch::Receiver<()>,
     traffic: Traffic,
 }
@@ -82,13 +82,7 @@ where
         .build()
         .context("cannot start threads")?;
     let (alive, running) = watch::channel(());
-    let machine = Machine(Arc::new(Runtimes {
-        work: runtime.handle().clone(),
-        paced: (0..threads.paced.max(1)).map(|_| OnceLock::new()).collect(),
-        next_paced: AtomicUsize::new(0),
-        running,
-        traffic: Traffic::default(),
-    }));
+    let machine = Machine::new(runtime.handle().clone(), threads.paced, running);
     let result = runtime.block_on(async { main(machine).await });
     drop(alive);
     // A blocking read of standard input may never return, so do not wait for it.
@@ -97,6 +91,25 @@ where
 }
 
 impl Machine {
+    /// For an app with a tokio runtime of its own, which needs timers and I/O. Work runs there, and
+    /// links keep their beat on one more thread. Call it inside that runtime.
+    pub fn on_current_runtime() -> Self {
+        let (alive, running) = watch::channel(());
+        // The paced thread ends when the runtime drops this task.
+        tokio::spawn(async move { alive.closed().await });
+        Self::new(Handle::current(), 1, running)
+    }
+
+    fn new(work: Handle, paced: usize, running: watch::Receiver<()>) -> Self {
+        Self(Arc::new(Runtimes {
+            work,
+            paced: (0..paced.max(1)).map(|_| OnceLock::new()).collect(),
+            next_paced: AtomicUsize::new(0),
+            running,
+            traffic: Traffic::default(),
+        }))
+    }
+
     /// What all hosts of this process have sent and received.
     pub fn traffic(&self) -> &Traffic {
         &self.0.traffic

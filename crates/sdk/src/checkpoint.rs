@@ -133,7 +133,7 @@ mod tests {
         assert_eq!(journal.load().unwrap(), b"stripe one ");
         journal.append(b"stripe three").unwrap();
         assert_eq!(journal.load().unwrap(), b"stripe one stripe three");
-        assert!(memchr::memmem::find(&fs::read(&path).unwrap(), b"stripe").is_none());
+        assert!(fs::read(&path).unwrap().windows(6).all(|text| text != b"stripe"));
         assert!(Journal::at(path, &[2; 32]).unwrap().load().unwrap().is_empty());
     }
 }

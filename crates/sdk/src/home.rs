@@ -8,9 +8,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::Context;
 use serde::{Deserialize, Serialize};
-use shelf_format::Pass;
+use shelf_format::{Pass, PassError};
 use shelf_net::{lane::Lane, roster::NetworkFile};
 use shelf_runtime::{files, process};
 use zeroize::Zeroizing;
@@ -24,8 +24,52 @@ const LOG: &str = "client.log";
 const CHECKPOINTS: &str = "saved-progress";
 /// The name of the control socket.
 pub const SOCKET: &str = "control";
+const SAVE_FOLDERS: &str = "save-folders.toml";
+const SAVE_FOLDERS_MAX: usize = 8;
+/// All that a client writes in its home. The settings come last, so that an interrupted erase can
+/// be run again.
+pub(crate) const OWN_FILES: &[&str] =
+    &[PASS, SECRET, CHECKPOINTS, NETWORK, SAVE_FOLDERS, LOG, SOCKET, "pid", "lock", SETTINGS];
 
-/// What `client start` remembers.
+type Result<T> = std::result::Result<T, HomeError>;
+
+/// Why a home, or a file meant for one, cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum HomeError {
+    /// A file cannot be read, understood or written. The message names it and says why.
+    #[error("{0}")]
+    File(String),
+    /// The folder holds somebody else's file under one of our names.
+    #[error("cannot use {} as the client's home: it holds another {name}. Choose a new folder", path.display())]
+    Taken { path: PathBuf, name: &'static str },
+    /// A newer program made the home.
+    #[error("another version of Lanternshelf made {}. Upgrade, or choose a new folder", .0.display())]
+    Version(PathBuf),
+    /// The secret that pins the client's guards is damaged.
+    #[error("{} is damaged. Delete it, and the client will choose new guards", .0.display())]
+    DamagedSecret(PathBuf),
+    /// A pass file holds no usable pass.
+    #[error("cannot use {} as the pass: {cause}", path.display())]
+    Pass { path: PathBuf, cause: PassError },
+    /// The home has never been given a network.
+    #[error("this home knows no network yet. Give it the network's network.toml")]
+    NoNetwork,
+}
+
+impl From<anyhow::Error> for HomeError {
+    fn from(error: anyhow::Error) -> Self {
+        Self::File(format!("{error:#}"))
+    }
+}
+
+/// The folders that the user has chosen to save in, newest first.
+#[derive(Default, Serialize, Deserialize)]
+struct SaveFolders {
+    version: u32,
+    folders: Vec<PathBuf>,
+}
+
+/// What a client remembers between starts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Settings {
@@ -40,6 +84,7 @@ impl Default for Settings {
     }
 }
 
+/// A client's own folder.
 #[derive(Clone, Debug)]
 pub struct Home {
     path: PathBuf,
@@ -58,15 +103,17 @@ impl Home {
         Some(data.or_else(|| Some(env::home_dir()?.join(".local/share")))?.join("lanternshelf"))
     }
 
+    /// The folder, as an absolute path.
     pub fn path(&self) -> &Path {
         &self.path
     }
 
+    /// Where a background client logs its warnings.
     pub fn log_path(&self) -> PathBuf {
         self.path.join(LOG)
     }
 
-    pub fn checkpoints_path(&self) -> PathBuf {
+    pub(crate) fn checkpoints_path(&self) -> PathBuf {
         self.path.join(CHECKPOINTS)
     }
 
@@ -86,9 +133,8 @@ impl Home {
         files::create_private_dir(&self.path)?;
         let failed = || format!("cannot use {} as the client's home", self.path.display());
         if !self.exists() {
-            let ours = [SETTINGS, NETWORK, SECRET, PASS, LOG, CHECKPOINTS, SOCKET, "lock", "pid"];
-            if let Some(taken) = ours.iter().find(|name| self.path.join(name).exists()) {
-                bail!("{}: it holds another {taken}. Name a new folder with --home", failed());
+            if let Some(name) = OWN_FILES.iter().find(|name| self.path.join(name).exists()) {
+                return Err(HomeError::Taken { path: self.path.clone(), name });
             }
             // A folder that the user keeps other things in is not ours to close.
             if self.path.read_dir().with_context(failed)?.next().is_none() {
@@ -106,6 +152,7 @@ impl Home {
         Ok(())
     }
 
+    /// The remembered settings, or the defaults in a new home.
     pub fn settings(&self) -> Result<Settings> {
         #[derive(Deserialize)]
         struct Versioned {
@@ -115,68 +162,89 @@ impl Home {
             return Ok(Settings::default());
         }
         let path = self.path.join(SETTINGS);
-        ensure!(
-            files::read_toml::<Versioned>(&path)?.version == VERSION,
-            "another version of Lanternshelf made {}. Upgrade, or name a new folder with --home",
-            self.path.display()
-        );
-        files::read_toml(&path)
+        if files::read_toml::<Versioned>(&path)?.version != VERSION {
+            return Err(HomeError::Version(self.path.clone()));
+        }
+        Ok(files::read_toml(&path)?)
     }
 
+    /// Remembers `settings` for the next start.
     pub fn save_settings(&self, settings: &Settings) -> Result<()> {
-        files::write_secret(&self.path.join(SETTINGS), toml::to_string(settings)?)
+        self.write_toml(SETTINGS, settings)
     }
 
     /// Pins the client's guards and paths, so a damaged one is never quietly replaced (R9).
     pub fn secret(&self) -> Result<Zeroizing<[u8; 32]>> {
         let path = self.path.join(SECRET);
         let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        Zeroizing::new(bytes).as_slice().try_into().map(Zeroizing::new).map_err(|_| {
-            anyhow!(
-                "{} is damaged. Delete it, and the client will choose new guards",
-                path.display()
-            )
-        })
+        Zeroizing::new(bytes)
+            .as_slice()
+            .try_into()
+            .map(Zeroizing::new)
+            .map_err(|_| HomeError::DamagedSecret(path))
     }
 
+    /// The remembered network, with its newest saved lists.
     pub fn network(&self) -> Result<Option<NetworkFile>> {
         let path = self.path.join(NETWORK);
-        path.exists().then(|| files::read_network(&path)).transpose()
+        Ok(path.exists().then(|| files::read_network(&path)).transpose()?)
     }
 
+    /// Remembers `network` for the next start.
     pub fn save_network(&self, network: &NetworkFile) -> Result<()> {
-        files::write_secret(&self.path.join(NETWORK), network.to_toml())
+        Ok(files::write_secret(&self.path.join(NETWORK), network.to_toml())?)
     }
 
+    /// The remembered pass.
     pub fn pass(&self) -> Result<Option<Pass>> {
         let path = self.path.join(PASS);
         path.exists().then(|| read_pass(&path)).transpose()
     }
 
+    /// Remembers a pass, or forgets the one that is there.
     pub fn save_pass(&self, pass: Option<&Pass>) -> Result<()> {
         match pass {
-            Some(pass) => files::write_secret(&self.path.join(PASS), pass.expose_text()),
+            Some(pass) => Ok(files::write_secret(&self.path.join(PASS), pass.expose_text())?),
             None => self.remove(PASS),
         }
     }
 
+    /// The folders that the user has chosen to save in, newest first. Saves resume from all of them.
+    pub fn save_folders(&self) -> Vec<PathBuf> {
+        files::read_toml::<SaveFolders>(&self.path.join(SAVE_FOLDERS)).unwrap_or_default().folders
+    }
+
+    /// Puts `folder` first among the [`save_folders`](Self::save_folders).
+    pub fn choose_save_folder(&self, folder: &Path) -> Result<()> {
+        let mut folders = self.save_folders();
+        // A name that is not text cannot be written down, and is only forgotten at the next start.
+        if folder.to_str().is_none() || folders.first().is_some_and(|first| first == folder) {
+            return Ok(());
+        }
+        folders.retain(|other| other != folder);
+        folders.insert(0, folder.into());
+        folders.truncate(SAVE_FOLDERS_MAX);
+        self.write_toml(SAVE_FOLDERS, &SaveFolders { version: VERSION, folders })
+    }
+
     /// Removes all that a client writes, and the folder if nothing else is in it.
     pub fn erase(&self) -> Result<()> {
-        // The settings go last, so that an interrupted erase can be run again.
-        for name in [PASS, SECRET, CHECKPOINTS, NETWORK, LOG, SOCKET, "pid", "lock"] {
-            self.remove(name)?;
-        }
         files::remove_drafts(&self.path);
-        self.remove(SETTINGS)?;
+        OWN_FILES.iter().try_for_each(|name| self.remove(name))?;
         let _ = fs::remove_dir(&self.path);
         Ok(())
+    }
+
+    fn write_toml(&self, name: &str, value: &impl Serialize) -> Result<()> {
+        let text = toml::to_string(value).with_context(|| format!("cannot write {name}"))?;
+        Ok(files::write_secret(&self.path.join(name), text)?)
     }
 
     fn remove(&self, name: &str) -> Result<()> {
         let path = self.path.join(name);
         match if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) } {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result.with_context(|| format!("cannot remove {}", path.display())),
+            result => Ok(result.with_context(|| format!("cannot remove {}", path.display()))?),
         }
     }
 }
@@ -186,7 +254,8 @@ pub fn is_home(folder: &Path) -> bool {
     [SETTINGS, NETWORK].iter().all(|name| folder.join(name).exists())
 }
 
+/// Reads a pass file as people really save it.
 pub fn read_pass(path: &Path) -> Result<Pass> {
     Pass::parse(&files::read_text(path)?)
-        .with_context(|| format!("cannot use {} as the pass", path.display()))
+        .map_err(|cause| HomeError::Pass { path: path.into(), cause })
 }

@@ -1,17 +1,28 @@
-//! The client as people use it: a background process on its lane, and commands that talk to it.
+//! The Lanternshelf client, as an app embeds it.
 //!
-//! A transfer never starts or stops the process, so nothing that a user does shows on its link.
+//! A [`Service`] runs a client from its [`Home`](home::Home). Start it once and keep it running:
+//! its link sends at a constant rate, and starting it for one fetch would show that fetch.
+//!
+//! ```no_run
+#![doc = include_str!("../examples/fetch.rs")]
+//! ```
 
 mod checkpoint;
 mod entrance;
+mod error;
 pub mod home;
+mod publishing;
 pub mod saving;
 mod service;
 pub mod source;
 mod status;
 
 pub use entrance::Entrance;
+pub use error::Error;
 pub use service::Service;
+pub use shelf_client::{FetchError, Progress, PublishError};
+pub use shelf_format::FileKey;
+pub use shelf_runtime::{Machine, files::read_network};
 pub use status::{State, Status};
 
 use shelf_net::lane::{Direction, Lane, WARM_BATCH_BYTES, WARM_LINKS, WARM_TICK};

@@ -1,25 +1,20 @@
-//! The client's operations, for the control socket and the web page. Dropping a future cancels it.
+//! A running client and its home. Dropping an operation's future cancels it.
 
 use std::{
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
-use shelf_client::{Client, Draft, FetchError, Kind, Progress, Publication, PublishError, carrier};
-use shelf_format::{FileKey, PassKey, folder::Manifest};
+use shelf_client::{Client, FetchError, Kind, Publication, PublishError, carrier};
+use shelf_format::{PassKey, folder::Manifest};
 use shelf_net::host::Host;
 use shelf_runtime::{Machine, Reach};
-use tokio::io::AsyncRead;
+use tokio::sync::Notify;
 use zeroize::Zeroizing;
 
-use super::{
-    Status,
-    checkpoint::{self, Journal},
-};
 use crate::{
-    home::{Home, Settings},
-    saving::{self, Destination},
+    Error, Status, checkpoint,
+    home::{Home, HomeError, Settings},
 };
 
 /// Enough for most manifests, and no more than one verified piece anyway.
@@ -36,20 +31,21 @@ pub struct Service {
     pass: Option<PassKey>,
     secret: Zeroizing<[u8; 32]>,
     settled_at: OnceLock<Instant>,
+    stop: Notify,
 }
 
 impl Service {
     /// Starts the client of `home` on its lane. Its links run until the last handle is dropped.
-    pub fn start(machine: &Machine, home: Home) -> Result<Arc<Self>> {
-        let network = home.network()?.context("this home knows no network yet")?;
+    pub fn start(machine: &Machine, home: Home) -> Result<Arc<Self>, HomeError> {
+        let network = home.network()?.ok_or(HomeError::NoNetwork)?;
         let (settings, secret, pass) = (home.settings()?, home.secret()?, home.pass()?);
         let reach = Reach { private: network.network.private, socks5: settings.socks5.clone() };
         let directory = network.directory();
         let carrier = carrier::Settings { lane: settings.lane, directory, secret: *secret };
         let pass_key = pass.as_ref().map(|pass| pass.key());
         let client = Client::start(machine.client_host(reach), carrier, pass);
-        let settled_at = OnceLock::new();
-        Ok(Arc::new(Self { client, home, settings, pass: pass_key, secret, settled_at }))
+        let (settled_at, stop) = Default::default();
+        Ok(Arc::new(Self { client, home, settings, pass: pass_key, secret, settled_at, stop }))
     }
 
     /// Waits until the lane is up in full.
@@ -79,7 +75,7 @@ impl Service {
     }
 
     /// Saves the newest roster in the home. Call it before stopping.
-    pub fn save_roster(&self) -> Result<()> {
+    pub fn save_roster(&self) -> Result<(), HomeError> {
         self.home.save_network(&self.client.carrier().directory().to_file())
     }
 
@@ -88,10 +84,27 @@ impl Service {
         &self.client
     }
 
+    /// Asks whoever runs this client to stop it.
+    pub fn request_stop(&self) {
+        self.stop.notify_one();
+    }
+
+    /// Waits for [`request_stop`](Self::request_stop).
+    pub async fn stop_requested(&self) {
+        self.stop.notified().await;
+    }
+
+    /// The client's own folder.
+    pub fn home(&self) -> &Home {
+        &self.home
+    }
+
+    /// The threads, sockets and randomness that the client runs on.
     pub fn host(&self) -> &Host {
         self.client.carrier().host()
     }
 
+    /// How the client is doing now.
     pub fn status(&self) -> Status {
         Status::of(
             self.client.carrier(),
@@ -101,22 +114,14 @@ impl Service {
         )
     }
 
-    /// Fetches a file or folder to the disk, resuming an earlier try at the same place.
-    pub async fn save(&self, key: &FileKey, to: Destination, progress: &Progress) -> Result<()> {
-        saving::save(self, key, to, progress).await
-    }
-
-    /// Deletes what a cancelled or failed [`save`](Self::save) has kept.
-    pub async fn discard(&self, key: &FileKey, to: Destination) -> Result<()> {
-        saving::discard(self, key, to).await
-    }
-
     /// The checked list of a folder's entries.
-    pub async fn manifest(&self, publication: &Publication) -> Result<Manifest> {
+    pub async fn manifest(&self, publication: &Publication) -> Result<Manifest, Error> {
         let size = publication.about().size;
-        ensure!(publication.about().kind == Kind::Folder, "this key is for one file, not a folder");
+        if publication.about().kind != Kind::Folder {
+            return Err(Error::NotAFolder);
+        }
         let mut encoded = publication.read_bytes(0..FIRST_READ_BYTES).await?.to_vec();
-        let length = Manifest::encoded_len(&encoded).context(saving::BAD_FOLDER)?;
+        let length = Manifest::encoded_len(&encoded).map_err(Error::BadFolder)?;
         if length > encoded.len() {
             encoded.extend_from_slice(
                 &publication.read_bytes(encoded.len() as u64..length as u64).await?,
@@ -126,40 +131,22 @@ impl Service {
         self.host()
             .blocking(move || Manifest::decode(&encoded, size))
             .await
-            .context(saving::BAD_FOLDER)
-    }
-
-    /// A `ticket` names the exact source, so that a publish of it can be resumed. It must be
-    /// unguessable without that source, since it unlocks the checkpoint.
-    pub async fn publish(
-        &self,
-        name: String,
-        kind: Kind,
-        ticket: Option<[u8; 32]>,
-        source: impl AsyncRead + Unpin + Send,
-        progress: &Progress,
-    ) -> Result<FileKey> {
-        let journal = match ticket {
-            Some(ticket) => Journal::open(self, &self.home, &ticket).await,
-            None => None,
-        };
-        let checkpoint = journal.clone().map(|journal| journal as _);
-        let result = self.client.publish(Draft { name, kind, checkpoint }, source, progress).await;
-        if let Some(journal) = journal {
-            // Stacks that cannot be sealed would fail every resumed try in the same way.
-            if matches!(result, Ok(_) | Err(PublishError::TooFewReceipts)) {
-                self.host().blocking(move || journal.remove()).await;
-            }
-        }
-        Ok(result?)
+            .map_err(Error::BadFolder)
     }
 
     /// An operation's error as one message for the user.
-    pub fn explain(&self, error: &anyhow::Error) -> String {
-        let offline = matches!(error.downcast_ref(), Some(FetchError::Offline))
-            || matches!(error.downcast_ref(), Some(PublishError::Offline));
-        let message = format!("{error:#}");
-        if offline { self.status().explain(&message) } else { message }
+    pub fn explain(&self, error: &(dyn std::error::Error + 'static)) -> String {
+        let causes = || std::iter::successors(Some(error), |error| error.source());
+        let message = causes().map(ToString::to_string).collect::<Vec<_>>().join(": ");
+        let is_offline = |cause: &(dyn std::error::Error + 'static)| {
+            matches!(cause.downcast_ref(), Some(FetchError::Offline))
+                || matches!(cause.downcast_ref(), Some(PublishError::Offline))
+                || matches!(
+                    cause.downcast_ref(),
+                    Some(Error::Fetch(FetchError::Offline) | Error::Publish(PublishError::Offline))
+                )
+        };
+        if causes().any(is_offline) { self.status().explain(&message) } else { message }
     }
 
     /// A value that only this home can compute from `parts`.

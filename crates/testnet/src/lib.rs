@@ -57,7 +57,7 @@ impl Testnet {
 
     /// What a publishing client needs to join this network.
     pub fn entrance(&self) -> Result<Entrance> {
-        Entrance::read(&self.network_path(), &self.pass_path())
+        Ok(Entrance::read(&self.network_path(), &self.pass_path())?)
     }
 
     pub fn folder(&self, node: Node) -> PathBuf {

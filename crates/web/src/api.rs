@@ -88,6 +88,6 @@ impl IntoResponse for Refusal {
 impl Site {
     /// A failure of the client, in the words that the commands use too.
     pub fn refusal(&self, error: impl Into<anyhow::Error>) -> Refusal {
-        Refusal::new(self.service.explain(&error.into()))
+        Refusal::new(self.service.explain(&*error.into()))
     }
 }

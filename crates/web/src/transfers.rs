@@ -2,7 +2,7 @@
 //!
 //! Pausing cancels the work and resuming starts it again, by the same resume that the commands use.
 
-use std::{ffi::OsString, os::unix::ffi::OsStringExt, path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc};
 
 use anyhow::Result;
 use axum::Json;
@@ -20,7 +20,7 @@ use shelf_sdk::{IN_SIGHT, saving::Destination, source::Source};
 use super::{
     Site,
     api::{Answer, Refusal, Shared},
-    names, publishing, random_id,
+    names, random_id,
     shelf::Choice,
 };
 
@@ -32,7 +32,7 @@ pub struct Transfers(Mutex<Vec<Transfer>>);
 
 #[derive(Clone)]
 pub enum Job {
-    Save { key: FileKey, path: PathBuf, only: Option<OsString> },
+    Save { key: FileKey, path: PathBuf, only: Option<Vec<u8>> },
     Publish(Arc<Source>),
 }
 
@@ -188,11 +188,12 @@ impl Job {
     async fn run(self, site: &Site, progress: &Progress) -> Result<Phase> {
         match self {
             Self::Save { key, path, only } => {
-                let to = Destination { path, only, replace: false };
-                site.service.save(&key, to, progress).await.map(|()| Phase::Saved)
+                let to = Destination { only, ..Destination::new(path) };
+                site.service.save(&key, to, progress).await?;
+                Ok(Phase::Saved)
             }
             Self::Publish(source) => {
-                publishing::run(&site.service, source, progress).await.map(Phase::Published)
+                Ok(Phase::Published(site.service.publish_source(source, progress).await?))
             }
         }
     }
@@ -207,7 +208,7 @@ pub async fn save(site: Shared, Json(choice): Json<Choice>) -> Answer {
     let free = move || names::numbered(&folder, &part.save_name).find(is_free);
     let path = site.service.host().blocking(free).await;
     let path = path.ok_or(Refusal::new("too many files have this name. Save in another folder"))?;
-    let job = Job::Save { key: item.key.clone(), path, only: part.only.map(OsString::from_vec) };
+    let job = Job::Save { key: item.key.clone(), path, only: part.only };
     site.transfers.add(&site, job, part.range.end - part.range.start)
 }
 
@@ -227,8 +228,8 @@ pub async fn steer(site: Shared, Json(steering): Json<Steering>) -> Answer<()> {
         removed.filter(Transfer::is_unfinished).map(|transfer| transfer.job)
     };
     if let Some(Job::Save { key, path, only }) = abandoned {
-        let to = Destination { path, only, replace: false };
-        site.service.discard(&key, to).await.map_err(|error| site.refusal(error))?;
+        let to = Destination { only, ..Destination::new(path) };
+        site.service.discard(&key, &to).await.map_err(|error| site.refusal(error))?;
     }
     Ok(Json(()))
 }

@@ -3,7 +3,7 @@
 use std::{
     ffi::OsString,
     io::{self, BufWriter, IsTerminal, Write},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -27,7 +27,7 @@ pub struct Args {
     /// The file or folder to create, once all of it is verified
     #[arg(long, short, value_name = "PATH")]
     output: PathBuf,
-    /// Fetch just this file of a folder, named as `list` shows it
+    /// Fetch just this file or subfolder of a folder, named as `list` shows it
     #[arg(long, value_name = "NAME", allow_hyphen_values = true)]
     only: Option<OsString>,
     /// Replace the file at PATH, if there is one
@@ -42,6 +42,11 @@ pub struct ListArgs {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    ensure!(
+        args.output != Path::new("-"),
+        "a fetch cannot go to standard output, where nothing can be held back until all is \
+         verified. Give --output a path; ./- names a file called -"
+    );
     let home = args.home.locate()?;
     let key = read_key(&home)?.expose_text();
     // Without its trailing slash, which a file could not be renamed to.
@@ -52,13 +57,28 @@ pub fn run(args: Args) -> Result<()> {
         "{} already exists. Choose another --output, or add --force to replace it",
         printable_path(&output)
     );
+    let only = args.only.map(OsString::into_encoded_bytes);
     let request =
-        Request::Fetch { key, output: output.into(), only: args.only, replace: args.force };
+        Request::Fetch { key, output: output.into(), only, replace: args.force, umask: umask() };
     let bar = Bar::new("Fetching", None);
-    match Connection::open(&home, &request)?.finish(|step| bar.show(step))? {
-        Reply::Fetched => Ok(()),
-        _ => bail!(UNEXPECTED),
+    let Reply::Fetched(renamed) =
+        Connection::open(&home, &request)?.finish(|step| bar.show(step))?
+    else {
+        bail!(UNEXPECTED)
+    };
+    drop(bar);
+    if !renamed.is_empty() {
+        eprintln!("This disk cannot hold every name as it was published. It has:");
+        renamed.iter().for_each(|line| eprintln!("  {line}"));
     }
+    Ok(())
+}
+
+/// The client has the umask of whoever started it, so it is told this command's.
+fn umask() -> u32 {
+    let mask = rustix::process::umask(rustix::fs::Mode::all());
+    rustix::process::umask(mask);
+    mask.bits()
 }
 
 /// One line for each file: its size in bytes, a tab, and its path. Subfolders end in `/`.

@@ -1,6 +1,6 @@
 //! The `client` commands.
 
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, Write};
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
@@ -9,7 +9,7 @@ use shelf_sdk::{Status, home::Home, monthly_bytes};
 
 use super::{
     start::{StartArgs, start, warn},
-    terminal,
+    terminal::Terminal,
 };
 use crate::{commands::HomeArg, control, daemon};
 
@@ -84,8 +84,8 @@ fn stop(home: &Home) -> Result<()> {
 fn erase(home: &Home, yes: bool) -> Result<()> {
     let path = home.path().display();
     ensure!(home.exists(), "{path} is not a client's home, so nothing was erased. Check --home");
-    if !yes && io::stdin().is_terminal() {
-        ensure!(terminal::confirm(&format!("Erase the client in {path}?"))?, "nothing was erased");
+    if let Some(terminal) = Terminal::open().filter(|_| !yes) {
+        ensure!(terminal.confirm(&format!("Erase the client in {path}?"))?, "nothing was erased");
     }
     process::kill(&[home.path()])?;
     home.erase()?;

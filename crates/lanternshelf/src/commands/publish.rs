@@ -1,28 +1,40 @@
 //! `publish`. This process reads the source, so pipes and the user's own permissions just work.
 
 use std::{
-    io::{self, IsTerminal, Write},
+    ffi::OsString,
+    fs::File,
+    io::{self, Write},
     net::Shutdown,
-    os::unix::net::UnixStream,
+    os::{fd::AsFd, unix::net::UnixStream},
     path::PathBuf,
     sync::{Arc, mpsc},
     thread,
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use shelf_client::{PUBLISH_BYTES_MAX, PublishError};
+use shelf_client::PublishError;
+use shelf_format::layout::NAME_BYTES_MAX;
 use shelf_inspect::summary;
-use shelf_sdk::{IN_SIGHT, home::Home, source::Source};
+use shelf_sdk::{
+    IN_SIGHT,
+    home::Home,
+    source::{Source, SourceError},
+};
 use zeroize::Zeroizing;
 
-use super::{bar::Bar, terminal};
+use super::{
+    bar::Bar,
+    terminal::{self, Terminal},
+};
 use crate::{
     commands::HomeArg,
     control::{self, Connection, Reply, Request, UNEXPECTED},
 };
 
 const SUMMARY_LINES_MAX: usize = 20;
+const NO_TERMINAL: &str = "publishing cannot be undone, and there is no terminal to ask on. See \
+    what would go with --dry-run, then add --yes";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -43,45 +55,72 @@ pub struct Args {
     /// Also show the key as a QR code, on standard error
     #[arg(long)]
     qr: bool,
+    /// Publish what this command prints, unless it fails. Put it last
+    #[arg(long, value_name = "COMMAND", num_args = 1.., allow_hyphen_values = true)]
+    exec: Vec<OsString>,
     /// A file, a folder, or - for standard input
-    path: PathBuf,
+    #[arg(required_unless_present = "exec", conflicts_with = "exec")]
+    path: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> Result<()> {
     let home = args.home.locate()?;
-    let lane = if args.dry_run {
-        home.settings()?.lane
-    } else {
-        let status = control::status(&home)?;
-        ensure!(status.has_pass, PublishError::NoPass);
-        status.lane
-    };
-    let mut source = Source::survey(&args.path, args.hidden)?;
-    if let Some(name) = args.name {
-        source.name = name;
-    }
-    ensure!(source.size() <= Some(PUBLISH_BYTES_MAX), PublishError::TooLarge);
-
     if args.dry_run {
-        let mut out = io::BufWriter::new(io::stdout());
-        summary::summarise(&source, lane, usize::MAX, &mut out)?;
+        let (source, mut out) = (survey(&args)?, io::BufWriter::new(io::stdout()));
+        summary::summarise(&source, home.settings()?.lane, usize::MAX, &mut out)?;
         return Ok(out.flush()?);
-    } else if args.yes {
-        summary::list_skipped(&source, usize::MAX, &mut io::stderr())?;
-    } else {
-        summary::summarise(&source, lane, SUMMARY_LINES_MAX, &mut io::stderr())?;
+    }
+    let terminal = (!args.yes).then(|| Terminal::open().context(NO_TERMINAL)).transpose()?;
+    let status = control::status(&home)?;
+    ensure!(status.has_pass, "publishing needs a pass. Start the client with --pass FILE");
+    let source = survey(&args)?;
+    if let Some(terminal) = terminal {
+        let mut text = Vec::new();
+        summary::summarise(&source, status.lane, SUMMARY_LINES_MAX, &mut text)?;
         if source.folder().is_some() {
-            eprintln!("--dry-run shows every list in full, and --hidden takes in hidden files.");
+            writeln!(
+                text,
+                "--dry-run shows every list in full, and --hidden takes in hidden files."
+            )?;
         }
-        let piped_at_terminal = source.size().is_none() && io::stderr().is_terminal();
-        if io::stdin().is_terminal() || piped_at_terminal {
-            ensure!(terminal::confirm("Publish?")?, "nothing was published");
-        }
+        let question = String::from_utf8(text)? + "Publish?";
+        ensure!(terminal.confirm(&question)?, "nothing was published");
+        // The summary may have been on the screen for a long time.
+        source.ensure_unchanged()?;
+    } else {
+        summary::list_skipped(&source, usize::MAX, &mut io::stderr())?;
     }
 
     let key = publish(&home, Arc::new(source))?;
-    writeln!(io::stdout(), "{}", *key)?;
+    print_key(&key)?;
     if args.qr { terminal::write_qr(&key, &mut io::stderr()) } else { Ok(()) }
+}
+
+fn survey(args: &Args) -> Result<Source> {
+    let mut source = match &args.path {
+        Some(path) => Source::survey(path, args.hidden)?,
+        None => Source::output_of(args.exec[0].clone().into(), args.exec[1..].to_vec()),
+    };
+    if let Some(name) = &args.name {
+        ensure!(name.len() <= NAME_BYTES_MAX, PublishError::NameTooLong);
+        source.name.clone_from(name);
+    }
+    Ok(source)
+}
+
+/// The file is out, and this is its only key. So if standard output fails, the error carries it.
+fn print_key(key: &str) -> Result<()> {
+    let print = || {
+        let mut out = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+        out.write_all(Zeroizing::new(format!("{key}\n")).as_bytes())?;
+        // Some disks report that they are full only when flushed.
+        if out.metadata()?.is_file() { out.sync_data() } else { Ok(()) }
+    };
+    print().map_err(|error: io::Error| {
+        anyhow!(
+            "the file is published, but its key could not be written: {error}. The key is\n{key}"
+        )
+    })
 }
 
 fn publish(home: &Home, source: Arc<Source>) -> Result<Zeroizing<String>> {
@@ -95,7 +134,7 @@ fn publish(home: &Home, source: Arc<Source>) -> Result<Zeroizing<String>> {
     thread::spawn(move || {
         // A failure to send is the client's to explain.
         if let Err(error) = upload(&reading, &socket)
-            && !error.is::<io::Error>()
+            && !matches!(error, SourceError::Cancelled(_))
         {
             let _ = report.send(error);
             let _ = socket.shutdown(Shutdown::Both);
@@ -104,7 +143,7 @@ fn publish(home: &Home, source: Arc<Source>) -> Result<Zeroizing<String>> {
     let bar = Bar::new("Publishing", source.size());
     let reply = connection.finish(|step| bar.show(step));
     if let Ok(error) = source_error.try_recv() {
-        return Err(error);
+        return Err(error.into());
     }
     drop(bar);
     let key = match reply? {
@@ -119,8 +158,8 @@ fn publish(home: &Home, source: Arc<Source>) -> Result<Zeroizing<String>> {
     Ok(key)
 }
 
-fn upload(source: &Source, mut socket: &UnixStream) -> Result<()> {
+fn upload(source: &Source, mut socket: &UnixStream) -> Result<(), SourceError> {
     let mut send = |chunk: Vec<u8>| socket.write_all(&control::frame(&Bytes::from(chunk)));
     source.read_chunks(&mut send)?;
-    Ok(send(Vec::new())?)
+    send(Vec::new()).map_err(SourceError::Cancelled)
 }

@@ -1,6 +1,10 @@
 //! Questions and QR codes on the terminal.
 
-use std::io::{self, IsTerminal, Write};
+use std::{
+    fs::File,
+    io::{self, BufRead, BufReader, IsTerminal, Write},
+    os::fd::AsFd,
+};
 
 use anyhow::{Context, Result};
 use qrcode::{EcLevel, QrCode, render::unicode::Dense1x2};
@@ -17,15 +21,24 @@ pub fn write_qr(key: &str, out: &mut (impl Write + IsTerminal)) -> Result<()> {
     Ok(())
 }
 
-/// Asks on the terminal itself, since standard input may be the thing to publish.
-pub fn confirm(question: &str) -> Result<bool> {
-    eprint!("{question} [y/N] ");
-    let mut answer = String::new();
-    if io::stdin().is_terminal() {
-        io::stdin().read_line(&mut answer)?;
-    } else {
-        let terminal = std::fs::File::open("/dev/tty").context("cannot ask here. Add --yes")?;
-        io::BufRead::read_line(&mut io::BufReader::new(terminal), &mut answer)?;
+/// The user's terminal itself. Standard input may be a pipe, and standard error a file.
+pub struct Terminal(File);
+
+impl Terminal {
+    /// `None` if this process has no terminal.
+    pub fn open() -> Option<Self> {
+        let own = File::options().read(true).write(true).open("/dev/tty");
+        // A program that drives us may have connected a terminal without making it ours.
+        let input = io::stdin().as_fd().try_clone_to_owned().map(File::from);
+        own.or(input).ok().filter(File::is_terminal).map(Self)
     }
-    Ok(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"))
+
+    /// Shows `text`, which ends in a question, and waits for a yes or anything else.
+    pub fn confirm(mut self, text: &str) -> Result<bool> {
+        let mut answer = Vec::new();
+        write!(self.0, "{text} [y/N] ")
+            .and_then(|()| BufReader::new(self.0).read_until(b'\n', &mut answer))
+            .context("cannot ask on this terminal. Add --yes")?;
+        Ok(matches!(&answer.trim_ascii().to_ascii_lowercase()[..], b"y" | b"yes"))
+    }
 }

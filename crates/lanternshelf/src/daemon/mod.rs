@@ -30,8 +30,9 @@ pub fn run(home: Home) -> Result<()> {
         tokio::select! {
             biased;
             stopped = process::stop_requested() => stopped?,
+            () = service.stop_requested() => {}
             _ = join3(service.ready(), commands, service.maintain()) => {}
         }
-        service.save_roster()
+        Ok(service.save_roster()?)
     })
 }

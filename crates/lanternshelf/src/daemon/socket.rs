@@ -14,11 +14,7 @@ use futures::{StreamExt, stream};
 use shelf_client::{Kind, Progress};
 use shelf_format::FileKey;
 use shelf_net::host::Pool;
-use shelf_sdk::{
-    IN_SIGHT,
-    home::Home,
-    saving::{Destination, Unfinished},
-};
+use shelf_sdk::{IN_SIGHT, home::Home, saving::Destination};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     net::{UnixListener, UnixStream, unix::OwnedReadHalf},
@@ -115,10 +111,9 @@ async fn perform(
     };
     Ok(match control::decode(request)? {
         Request::Status => Reply::Status(service.status()),
-        Request::Fetch { key, output, only, replace } => {
-            let to = Destination { path: output.into(), only, replace };
-            service.save(&FileKey::find(&key)?, to, progress).await?;
-            Reply::Fetched
+        Request::Fetch { key, output, only, replace, umask } => {
+            let to = Destination { path: output.into(), only, replace, umask };
+            fetch(service, &FileKey::find(&key)?, to, progress).await?
         }
         Request::List { key } => {
             let publication = service.client().open(&FileKey::find(&key)?).await?;
@@ -145,13 +140,26 @@ async fn perform(
     })
 }
 
+async fn fetch(
+    service: &Service,
+    key: &FileKey,
+    to: Destination,
+    progress: &Progress,
+) -> Result<Reply> {
+    let kept = service.partial_path(key, &to)?;
+    Ok(match service.save(key, to, progress).await {
+        Ok(renamed) => Reply::Fetched(renamed.iter().map(ToString::to_string).collect()),
+        Err(error) if kept.exists() => Reply::Failed(format!(
+            "{}\nWhat arrived is in {}. Repeat the command to resume, or delete that",
+            service.explain(&error),
+            printable_path(&kept)
+        )),
+        Err(error) => return Err(error.into()),
+    })
+}
+
 fn failure(service: &Service, error: &anyhow::Error, progress: &Progress) -> Reply {
-    let mut reason = service.explain(error);
-    if let Some(Unfinished { kept: Some(kept), .. }) = error.downcast_ref() {
-        let kept = printable_path(kept);
-        reason +=
-            &format!("\nWhat arrived is in {kept}. Repeat the command to resume, or delete that");
-    }
+    let mut reason = service.explain(&**error);
     if progress.shown_to_guards() {
         reason += &format!(". Warning: {IN_SIGHT}");
     }

@@ -55,7 +55,7 @@ fn files_of_every_awkward_size_come_back_exact_all_at_once() {
 fn a_memo_goes_from_a_pipe_to_a_reader_and_leaves_nothing_in_the_home() {
     let net = Net::shared();
     let client = net.publisher("--lane newsroom");
-    let key = client.run("publish --name mole.txt -").input("the minister knew").ok();
+    let key = client.run("publish --yes --name mole.txt -").input("the minister knew").ok();
     assert_eq!(client.run("list").input(&key).ok(), "17\tmole.txt\n");
     let mail = format!("Read this:\r\n> {}\r\n> {}", &key[..70], &key[70..]).to_uppercase();
     client.fetch(mail, "memo").ok();
@@ -72,7 +72,7 @@ fn a_memo_goes_from_a_pipe_to_a_reader_and_leaves_nothing_in_the_home() {
         client.fetch(text, "other").fails_with(&["key"]);
     }
     client.fetch(&key, "no/such/folder").fails_with(&["a folder that you can write to"]);
-    client.run("publish absent").fails_with(&["cannot read absent"]);
+    client.run("publish --yes absent").fails_with(&["cannot read absent"]);
     assert!(!client.at("other").exists() && client.partials().is_empty());
 
     let report = client.run("check").input(format!("{key}{damaged}")).output();
@@ -111,7 +111,7 @@ fn a_file_that_changes_gives_no_key() {
     fs::File::options().write(true).open(client.at("log")).unwrap().write_all(b"edit").unwrap();
     let output = publish.wait_with_output().unwrap();
     assert!(!output.status.success() && output.stdout.is_empty());
-    assert!(String::from_utf8_lossy(&output.stderr).contains("changed while it was read"));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("log has changed"));
 }
 
 #[test]

@@ -8,8 +8,11 @@ mod founding;
 mod full_size;
 mod messages;
 mod page;
+mod publishing;
 mod resume;
 mod rhythm;
+mod saving;
+mod sdk;
 mod seized;
 mod stored;
 #[path = "../support/mod.rs"]

@@ -50,7 +50,7 @@ fn a_killed_folder_fetch_writes_only_what_is_missing_or_damaged() {
     let key = writer.publish("files");
 
     let fetch = reader.fetch(&key, "files").begin();
-    let part = |name: &str| Some(reader.partials().pop()?.join("tree").join(name));
+    let part = |name: &str| Some(reader.partials().pop()?.join("0").join(name));
     let arrived = |name: &str| {
         part(name).and_then(|path| fs::read(path).ok())
             == Some(writer.read(&format!("files/{name}")))

@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     path::{Path, PathBuf},
+    process::Command,
     time::Duration,
 };
 
@@ -43,6 +44,23 @@ impl Home<'_> {
         let mut run = program(words).flag("--home", &self.path);
         run.command.current_dir(&self.desk);
         run
+    }
+
+    /// `line` for bash on the desk, where `shelf` runs a command with this home.
+    pub fn shell_line(&self, line: &str) -> String {
+        let script = self.net.fresh_path();
+        let (program, home) = (env!("CARGO_BIN_EXE_lanternshelf"), &self.path);
+        let start = format!("PROGRAM={program:?}; cd {:?}", self.desk);
+        let shelf = format!("shelf() {{ \"$PROGRAM\" \"$@\" --home {home:?}; }}");
+        fs::write(&script, format!("{start}\n{shelf}\n{line}\n")).unwrap();
+        format!("bash {script:?}")
+    }
+
+    /// Runs a [`shell_line`](Self::shell_line) with no terminal.
+    pub fn shell(&self, line: &str) -> Run {
+        let mut command = Command::new("setsid");
+        command.args(["--wait", "sh", "-c", &self.shell_line(line)]);
+        Run { command, input: Vec::new() }
     }
 
     pub fn start(&self, flags: &str) -> Run {

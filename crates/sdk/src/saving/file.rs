@@ -12,7 +12,6 @@ use std::{
     },
 };
 
-use anyhow::Result;
 use shelf_client::{About, Kind, Sink};
 
 use super::{WHOLE_FOLDER_BYTES_MAX, partial::Partial, space::Budget};
@@ -35,8 +34,9 @@ impl FileSink {
         self.declined.load(Relaxed)
     }
 
-    pub fn deliver(&self) -> Result<()> {
+    pub fn deliver(&self) -> io::Result<()> {
         self.file()?.sync_all()?;
+        self.partial.set_mode(&self.path(), false);
         self.partial.deliver(&self.path())
     }
 

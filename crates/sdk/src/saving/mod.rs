@@ -3,161 +3,210 @@
 //! Verified pieces gather in a hidden folder beside the output, which appears by one rename when
 //! all are there. That folder is all that a resume needs, so the home keeps nothing of a fetch.
 
+mod arrange;
+mod error;
 mod file;
+mod names;
 mod partial;
 mod space;
 mod tree;
+mod unfinished;
 
-use std::{ffi::OsString, io, os::unix::ffi::OsStrExt, path::PathBuf, sync::Arc};
+use std::{
+    fmt, fs, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
-use anyhow::{Context, Result, anyhow};
+pub use error::SaveError;
 use file::FileSink;
 use partial::Partial;
 use shelf_client::{About, FetchError, Kind, Progress, Sink};
 use shelf_format::{
     FileKey,
-    folder::{FolderError, Manifest},
-    printable::printable,
+    folder::Manifest,
+    printable::{printable, printable_path},
 };
 use tree::TreeSink;
+pub use unfinished::Unfinished;
 
-use crate::Service;
+use crate::{Error, Service};
 
-pub(super) const BAD_FOLDER: &str = "this folder cannot be saved; tell whoever published it";
 /// A folder up to this size is fetched whole and then unpacked, which saves three round trips.
 /// A larger one has its list checked first, and its pieces go straight into its files.
 const WHOLE_FOLDER_BYTES_MAX: u64 = 4 << 20;
 
+/// Where a fetch goes.
+#[derive(Clone, Debug)]
 pub struct Destination {
-    /// An absolute path.
+    /// The file or folder to create.
     pub path: PathBuf,
-    /// One file of a folder, by its path there.
-    pub only: Option<OsString>,
+    /// One file or subfolder of a folder, by its path there.
+    pub only: Option<Vec<u8>>,
     /// Whether a file at `path` may be replaced.
     pub replace: bool,
+    /// The Unix permissions that the output must lack.
+    pub umask: u32,
 }
 
-/// Why a fetch failed, and where its pieces are kept for a resume.
-#[derive(Debug, thiserror::Error)]
-#[error("{message}")]
-pub struct Unfinished {
-    message: String,
-    pub kept: Option<PathBuf>,
+/// An entry of a folder whose published name the disk could not take.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Renamed {
+    /// Its path in the publication.
+    pub published: Vec<u8>,
+    /// Its path in the saved folder.
+    pub saved: PathBuf,
 }
 
-pub(super) async fn save(
-    service: &Service,
-    key: &FileKey,
-    to: Destination,
-    progress: &Progress,
-) -> Result<()> {
-    let only = to.only.as_ref().map(|only| only.as_bytes());
-    let path = partial_path(service, key, &to)?;
-    let partial = Partial::claim(service.host(), path, to.path.clone(), to.replace).await?;
-
-    let fetched = match only {
-        Some(only) => fetch_one(service, key, only, &partial, progress).await,
-        None => fetch_all(service, key, &partial, progress).await,
-    };
-    let Err(error) = fetched else {
-        service.host().blocking(move || partial.remove()).await;
-        return Ok(());
-    };
-    let message = match disk_error(&error) {
-        Some(cause) => space::explain(cause, &to.path),
-        None => service.explain(&error),
-    };
-    let kept = partial.has_pieces() && !error.is::<FolderError>();
-    let failure = Unfinished { message, kept: kept.then(|| partial.path().into()) };
-    if !kept {
-        service.host().blocking(move || partial.remove()).await;
-    }
-    Err(failure.into())
-}
-
-/// Deletes what an unfinished [`save`] has left.
-pub(super) async fn discard(service: &Service, key: &FileKey, to: Destination) -> Result<()> {
-    let partial =
-        Partial::wait_for(service.host(), partial_path(service, key, &to)?, to.path, false).await?;
-    service.host().blocking(move || partial.remove()).await;
-    Ok(())
-}
-
-/// Nobody else can guess this name, so nobody can plant files there for a resume to adopt.
-fn partial_path(service: &Service, key: &FileKey, to: &Destination) -> Result<PathBuf> {
-    let name = to.path.file_name().context("the output needs the name of a new file or folder")?;
-    let only = to.only.as_deref().unwrap_or_default();
-    let id = service.derive(
-        "lanternshelf 1 partial fetch",
-        &[key.expose_text().as_bytes(), name.as_bytes(), only.as_bytes()],
-    );
-    Ok(to.path.with_file_name(format!(".lanternshelf-{}.partial", &id.to_hex()[..16])))
-}
-
-fn disk_error(error: &anyhow::Error) -> Option<&io::Error> {
-    match error.downcast_ref() {
-        Some(FetchError::Output(cause)) => Some(cause),
-        _ => error.downcast_ref(),
+impl Destination {
+    /// The whole publication at `path`, replacing nothing, for this user's eyes only.
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        Self { path: path.into(), only: None, replace: false, umask: 0o077 }
     }
 }
 
-async fn fetch_all(
-    service: &Service,
-    key: &FileKey,
-    partial: &Arc<Partial>,
-    progress: &Progress,
-) -> Result<()> {
-    let file = Arc::new(FileSink::new(partial.clone(), None));
-    match service.client().fetch(key, file.clone(), progress).await {
-        Ok(About { kind: Kind::File, .. }) => service.host().blocking(move || file.deliver()).await,
-        Ok(about) => {
-            let partial = partial.clone();
-            service.host().blocking(move || unpack(&file, about.size, partial)).await
+impl fmt::Display for Renamed {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{} as {}", printable(&self.published), printable_path(&self.saved))
+    }
+}
+
+impl Service {
+    /// Fetches a file or folder to the disk, and lists the entries that had to be renamed.
+    ///
+    /// It resumes an earlier try in the same folder, or in one of the home's save folders.
+    pub async fn save(
+        &self,
+        key: &FileKey,
+        mut to: Destination,
+        progress: &Progress,
+    ) -> Result<Vec<Renamed>, Error> {
+        to.path = std::path::absolute(&to.path).map_err(|_| SaveError::NoName)?;
+        let home = self.home().clone();
+        let elsewhere = self.host().blocking(move || home.save_folders()).await;
+        let path = self.partial_path(key, &to)?;
+        let partial = Partial::claim(self.host(), path, to.clone(), elsewhere).await?;
+        let fetch = Fetch { service: self, key, partial: &partial, output: &to.path, progress };
+        let fetched = match &to.only {
+            Some(only) => fetch.part(Some(only)).await,
+            None => fetch.whole().await,
+        };
+        if matches!(fetched, Ok(_) | Err(Error::BadFolder(_))) || !partial.has_pieces() {
+            self.host().blocking(move || partial.remove()).await;
         }
-        Err(_) if file.declined() => {
-            let publication = service.client().open(key).await?;
-            let manifest = service.manifest(&publication).await?;
-            let contents = manifest.encoded().len() as u64..manifest.stream_bytes();
-            let partial = partial.clone();
-            let tree = service.host().blocking(move || TreeSink::lay_out(partial, manifest));
-            let tree = Arc::new(tree.await?);
-            publication.fetch_range(contents, tree.clone(), progress).await?;
-            service.host().blocking(move || tree.deliver()).await
+        fetched.map_err(|error| match error {
+            Error::Fetch(FetchError::Output(cause)) => SaveError::of(cause, &to.path).into(),
+            error => error,
+        })
+    }
+
+    /// The hidden folder in which an unfinished [`save`](Self::save) keeps its pieces. Nobody else
+    /// can guess its name, so nobody can plant files there for a resume to adopt.
+    pub fn partial_path(&self, key: &FileKey, to: &Destination) -> Result<PathBuf, SaveError> {
+        let name = to.path.file_name().ok_or(SaveError::NoName)?.as_encoded_bytes();
+        let (key, only) = (key.expose_text(), to.only.as_deref().unwrap_or_default());
+        let content = self.derive("lanternshelf 2 partial content", &[key.as_bytes(), only]);
+        let output = self.derive("lanternshelf 2 partial output", &[key.as_bytes(), name]);
+        Ok(to.path.with_file_name(unfinished::name(content, output)))
+    }
+
+    /// Deletes what a cancelled or failed [`save`](Self::save) has kept.
+    pub async fn discard(&self, key: &FileKey, to: &Destination) -> Result<(), SaveError> {
+        self.remove_unfinished(self.partial_path(key, to)?).await
+    }
+
+    /// The unfinished saves in the home's save folders that no fetch is working on.
+    pub async fn unfinished(&self) -> Vec<Unfinished> {
+        let home = self.home().clone();
+        let list = move || home.save_folders().iter().flat_map(|it| unfinished::list(it)).collect();
+        self.host().blocking(list).await
+    }
+
+    /// Deletes the unfinished save at `path`. Any other kind of path is refused.
+    pub async fn remove_unfinished(&self, path: PathBuf) -> Result<(), SaveError> {
+        if !unfinished::is_named_so(&path) {
+            return Err(SaveError::NoName);
         }
-        Err(error) => Err(error.into()),
+        let lock = partial::wait_for(self.host(), &path, &path).await?;
+        let remove = move || {
+            let _held = lock;
+            fs::remove_dir_all(&path).map_err(|cause| SaveError::of(cause, &path))
+        };
+        self.host().blocking(remove).await
     }
 }
 
-fn unpack(file: &FileSink, size: u64, partial: Arc<Partial>) -> Result<()> {
-    let mut stream = vec![0; size as usize];
-    file.read_at(0, &mut stream)?;
-    let length = Manifest::encoded_len(&stream).context(BAD_FOLDER)?.min(stream.len());
-    let manifest = Manifest::decode(&stream[..length], size).context(BAD_FOLDER)?;
-    let tree = TreeSink::lay_out(partial, manifest)?;
-    tree.write_at(0, &stream)?;
-    tree.deliver()
+/// One running save.
+struct Fetch<'a> {
+    service: &'a Service,
+    key: &'a FileKey,
+    partial: &'a Arc<Partial>,
+    output: &'a Path,
+    progress: &'a Progress,
 }
 
-async fn fetch_one(
-    service: &Service,
-    key: &FileKey,
-    path: &[u8],
-    partial: &Arc<Partial>,
-    progress: &Progress,
-) -> Result<()> {
-    let publication = service.client().open(key).await?;
-    let manifest = service.manifest(&publication).await?;
-    // `list` spells out control codes, so that spelling names a file too.
-    let entry = manifest
+impl Fetch<'_> {
+    async fn whole(&self) -> Result<Vec<Renamed>, Error> {
+        let file = Arc::new(FileSink::new(self.partial.clone(), None));
+        match self.service.client().fetch(self.key, file.clone(), self.progress).await {
+            Ok(About { kind: Kind::File, .. }) => self.deliver(file).await,
+            Ok(about) => self.unpack(file, about.size).await,
+            Err(_) if file.declined() => self.part(None).await,
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Reads a folder's list, and then the file or subfolder at `path`, or else all of it.
+    async fn part(&self, path: Option<&[u8]>) -> Result<Vec<Renamed>, Error> {
+        let publication = self.service.client().open(self.key).await?;
+        let manifest = self.service.manifest(&publication).await?;
+        let top = path.map(|path| find(&manifest, path)).transpose()?;
+        let partial = self.partial.clone();
+        if let Some(entry) =
+            top.map(|top| &manifest.entries()[top]).filter(|it| it.size().is_some())
+        {
+            let range = manifest.range(entry);
+            drop(manifest);
+            let file = Arc::new(FileSink::new(partial, Some(range.clone())));
+            publication.fetch_range(range, file.clone(), self.progress).await?;
+            return self.deliver(file).await;
+        }
+        let tree = Arc::new(self.on_disk(move || TreeSink::lay_out(partial, manifest, top)).await?);
+        publication.fetch_range(tree.contents(), tree.clone(), self.progress).await?;
+        self.on_disk(move || tree.deliver()).await
+    }
+
+    async fn deliver(&self, file: Arc<FileSink>) -> Result<Vec<Renamed>, Error> {
+        self.on_disk(move || file.deliver()).await.map(|()| Vec::new())
+    }
+
+    async fn unpack(&self, file: Arc<FileSink>, size: u64) -> Result<Vec<Renamed>, Error> {
+        let mut stream = vec![0; size as usize];
+        let stream = self.on_disk(move || file.read_at(0, &mut stream).map(|()| stream)).await?;
+        let length = Manifest::encoded_len(&stream).map_err(Error::BadFolder)?.min(stream.len());
+        let manifest = Manifest::decode(&stream[..length], size).map_err(Error::BadFolder)?;
+        let partial = self.partial.clone();
+        let unpack = move || {
+            let tree = TreeSink::lay_out(partial, manifest, None)?;
+            tree.write_at(0, &stream)?;
+            tree.deliver()
+        };
+        self.on_disk(unpack).await
+    }
+
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Error> {
+        let done = self.service.host().blocking(job).await;
+        Ok(done.map_err(|cause| SaveError::of(cause, self.output))?)
+    }
+}
+
+/// A listing spells out control codes, so that spelling names an entry too.
+fn find(manifest: &Manifest, path: &[u8]) -> Result<usize, SaveError> {
+    manifest
         .find(path, |wanted, name| wanted == printable(name).as_bytes())
         .or_else(|| manifest.find(path, |wanted, name| wanted == name))
-        .filter(|entry| entry.size().is_some())
-        .ok_or_else(|| {
-            anyhow!("the folder has no such file. See its files with `lanternshelf list`")
-        })?;
-    let range = manifest.range(entry);
-    drop(manifest);
-    let file = Arc::new(FileSink::new(partial.clone(), Some(range.clone())));
-    publication.fetch_range(range, file.clone(), progress).await?;
-    service.host().blocking(move || file.deliver()).await
+        .ok_or(SaveError::NoSuchEntry)
 }

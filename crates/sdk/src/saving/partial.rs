@@ -1,9 +1,9 @@
-//! The hidden folder of one unfinished fetch, and the rename that ends it.
+//! The hidden folder of one running fetch, and the rename that ends it.
 
 use std::{
-    fs::{self, DirBuilder, File, TryLockError},
+    fs::{self, File, Permissions},
     io,
-    os::unix::fs::{DirBuilderExt, MetadataExt},
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -12,15 +12,13 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, anyhow, bail, ensure};
 use rustix::{
     fs::{CWD, RenameFlags, renameat_with},
     io::Errno,
 };
-use shelf_format::printable::printable_path;
 use shelf_net::host::{Host, Pool};
 
-use super::space;
+use super::{Destination, SaveError, unfinished};
 
 /// A cancelled fetch holds its lock until its last disk job ends.
 const LOCK_TRIES: u32 = 400;
@@ -28,8 +26,7 @@ const LOCK_PAUSE: Duration = Duration::from_millis(25);
 
 pub struct Partial {
     path: PathBuf,
-    output: PathBuf,
-    replace: bool,
+    to: Destination,
     resumed: bool,
     written: AtomicBool,
     removed: AtomicBool,
@@ -38,52 +35,29 @@ pub struct Partial {
 }
 
 impl Partial {
-    /// As [`wait_for`](Self::wait_for), but fails if the output exists, at once or by then.
+    /// Locks the folder at `path`, and takes over an idle save of the same content from beside it
+    /// or from `elsewhere`. Fails if the output exists, at once or by then.
     pub async fn claim(
         host: &Host,
         path: PathBuf,
-        output: PathBuf,
-        replace: bool,
-    ) -> Result<Arc<Self>> {
-        let check = || {
-            let output = output.clone();
-            host.blocking(move || ensure_free(&output, replace))
-        };
-        check().await?;
-        let partial = Self::wait_for(host, path, output.clone(), replace).await?;
-        check().await?;
-        Ok(partial)
-    }
-
-    /// Makes the folder if need be, and locks it.
-    pub async fn wait_for(
-        host: &Host,
-        path: PathBuf,
-        output: PathBuf,
-        replace: bool,
-    ) -> Result<Arc<Self>> {
-        for _ in 0..LOCK_TRIES {
-            let (folder, target) = (path.clone(), output.clone());
-            let locked = host.blocking(move || {
-                lock(&folder).map_err(|error| anyhow!(space::explain(&error, &target)))
-            });
-            if let Some((lock, resumed)) = locked.await? {
-                let (written, removed) = Default::default();
-                let (lock, host) = (Some(lock), host.clone());
-                return Ok(Arc::new(Self {
-                    path,
-                    output,
-                    replace,
-                    resumed,
-                    written,
-                    removed,
-                    lock,
-                    host,
-                }));
+        to: Destination,
+        mut elsewhere: Vec<PathBuf>,
+    ) -> Result<Arc<Self>, SaveError> {
+        let early = to.clone();
+        host.blocking(move || ensure_free(&early.path, early.replace)).await?;
+        let lock = Some(wait_for(host, &path, &to.path).await?);
+        elsewhere.extend(path.parent().map(Path::to_owned));
+        let owner = host.clone();
+        host.blocking(move || {
+            if unfinished::is_empty(&path) {
+                unfinished::adopt(&path, &elsewhere);
             }
-            tokio::time::sleep(LOCK_PAUSE).await;
-        }
-        bail!("another command is fetching this to the same place. Wait for it, or stop it")
+            let (resumed, (written, removed)) = (!unfinished::is_empty(&path), Default::default());
+            let partial = Self { path, to, resumed, written, removed, lock, host: owner };
+            ensure_free(&partial.to.path, partial.to.replace)?;
+            Ok(Arc::new(partial))
+        })
+        .await
     }
 
     pub fn path(&self) -> &Path {
@@ -104,26 +78,38 @@ impl Partial {
     }
 
     /// Fails if a folder could not take the output's place.
-    pub fn expect_folder(&self) -> io::Result<()> {
-        ensure_free(&self.output, false).map_err(io::Error::other)
+    pub fn expect_folder(&self) -> Result<(), SaveError> {
+        ensure_free(&self.to.path, false)
+    }
+
+    /// Gives a finished file or folder the caller's permissions, and none that a replaced file
+    /// lacked. Disks that have no permissions refuse, which is no failure.
+    pub fn set_mode(&self, finished: &Path, is_folder: bool) {
+        let mut mode = if is_folder { 0o777 } else { 0o666 } & !self.to.umask;
+        if let Some(old) = self.to.replace.then(|| self.to.path.metadata().ok()).flatten() {
+            // The same bits would let in other people if the group differed.
+            let is_same_group = std::os::unix::fs::chown(finished, None, Some(old.gid())).is_ok();
+            mode &= old.mode() & if is_same_group { 0o777 } else { 0o700 };
+        }
+        let _ = fs::set_permissions(finished, Permissions::from_mode(mode));
     }
 
     /// Gives a finished and flushed file or folder its name.
-    pub fn deliver(&self, finished: &Path) -> Result<()> {
-        if self.replace && finished.is_file() {
-            fs::rename(finished, &self.output)?;
+    pub fn deliver(&self, finished: &Path) -> io::Result<()> {
+        let output = &self.to.path;
+        if self.to.replace && finished.is_file() {
+            fs::rename(finished, output)?;
         } else {
-            match renameat_with(CWD, finished, CWD, &self.output, RenameFlags::NOREPLACE) {
+            match renameat_with(CWD, finished, CWD, output, RenameFlags::NOREPLACE) {
                 // Some network and removable disks cannot check and rename in one step.
                 Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP | Errno::EXIST) => {
-                    ensure_free(&self.output, false)?;
-                    fs::rename(finished, &self.output)?;
+                    ensure_free(output, false)?;
+                    fs::rename(finished, output)?;
                 }
-                result => result.map_err(io::Error::from)?,
+                result => result?,
             }
         }
-        // The output is whole either way, and some disks cannot flush a folder.
-        let _ = self.output.parent().map(|folder| File::open(folder)?.sync_all());
+        output.parent().inspect(|folder| flush_folder(folder));
         Ok(())
     }
 
@@ -145,41 +131,27 @@ impl Drop for Partial {
     }
 }
 
-fn ensure_free(output: &Path, replace: bool) -> Result<()> {
-    let Ok(found) = output.symlink_metadata() else { return Ok(()) };
-    let output = printable_path(output);
-    ensure!(
-        replace && found.is_file(),
-        "{output} already exists. Move it, or save under another name"
-    );
-    Ok(())
+/// Makes the hidden folder at `path` if need be, and waits for its lock. Errors name `output`.
+pub async fn wait_for(host: &Host, path: &Path, output: &Path) -> Result<File, SaveError> {
+    for _ in 0..LOCK_TRIES {
+        let folder = path.to_owned();
+        let locked = host.blocking(move || unfinished::create(&folder)).await;
+        if let Some(lock) = locked.map_err(|cause| SaveError::of(cause, output))? {
+            return Ok(lock);
+        }
+        tokio::time::sleep(LOCK_PAUSE).await;
+    }
+    Err(SaveError::InUse)
 }
 
-/// The locked folder and whether it holds anything, or `None` while another fetch has it.
-fn lock(path: &Path) -> io::Result<Option<(File, bool)>> {
-    match DirBuilder::new().mode(0o700).create(path) {
-        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
-        _ => {}
+/// Flushes a folder's names. Some disks cannot, and its files are whole either way.
+pub fn flush_folder(folder: &Path) {
+    let _ = File::open(folder).and_then(|folder| folder.sync_all());
+}
+
+fn ensure_free(output: &Path, replace: bool) -> Result<(), SaveError> {
+    match output.symlink_metadata() {
+        Ok(found) if !(replace && found.is_file()) => Err(SaveError::Exists(output.into())),
+        _ => Ok(()),
     }
-    let (folder, named) = match File::open(path) {
-        Ok(folder) => match folder.try_lock() {
-            Err(TryLockError::WouldBlock) => return Ok(None),
-            // A disk without locks is still good for one fetch at a time.
-            _ => (folder, path.symlink_metadata()),
-        },
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        Err(error) => return Err(error),
-    };
-    // The last holder may have removed the folder that we opened.
-    let opened = folder.metadata()?;
-    if !named.is_ok_and(|named| named.ino() == opened.ino()) {
-        return Ok(None);
-    }
-    // In a shared folder, another user who saw the name could have made it again.
-    let shared = path.parent().and_then(|parent| parent.metadata().ok());
-    let shared = shared.is_some_and(|parent| parent.mode() & 0o1000 != 0);
-    if shared && opened.uid() != rustix::process::geteuid().as_raw() {
-        return Err(io::ErrorKind::PermissionDenied.into());
-    }
-    Ok(Some((folder, path.read_dir()?.next().is_some())))
 }

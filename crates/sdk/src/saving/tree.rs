@@ -1,91 +1,120 @@
 //! Pieces that go straight into the files of a folder.
+//!
+//! Until all are there, each file is named by its number. So neither the download nor a resume
+//! depends on which names the disk accepts.
 
 use std::{
-    collections::HashSet,
-    ffi::OsStr,
     fs::{self, File},
     io,
     ops::Range,
-    os::unix::{
-        ffi::OsStrExt,
-        fs::{FileExt, MetadataExt},
-    },
-    path::PathBuf,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
-use anyhow::{Context, Result};
 use shelf_client::{About, Sink};
-use shelf_format::folder::{Entry, FolderError, Manifest};
+use shelf_format::folder::Manifest;
 
-use super::{partial::Partial, space::Budget};
+use super::{Renamed, arrange::arrange, names::Rules, partial::Partial, space::Budget};
 
 /// With more entries than this, one flush of the whole disk is quicker than one for each.
 const SINGLE_FLUSHES_MAX: usize = 64;
+/// Numbered files share a subfolder with this many, since FAT limits a folder's entries.
+const FILES_PER_GROUP: usize = 1000;
 
 pub struct TreeSink {
     partial: Arc<Partial>,
-    root: PathBuf,
     manifest: Manifest,
+    /// The subfolder that is saved, if not the whole folder.
+    top: Option<usize>,
 }
 
 impl TreeSink {
-    /// Creates every entry, so that a name which this disk cannot hold fails before the download.
-    pub fn lay_out(partial: Arc<Partial>, manifest: Manifest) -> Result<Self> {
-        let tree = Self { root: partial.path().join("tree"), partial, manifest };
+    /// Checks the room, and creates every file.
+    pub fn lay_out(
+        partial: Arc<Partial>,
+        manifest: Manifest,
+        top: Option<usize>,
+    ) -> io::Result<Self> {
+        let tree = Self { partial, manifest, top };
+        tree.partial.expect_folder()?;
         let mut budget = Budget::on(tree.partial.path());
-        for entry in tree.manifest.entries() {
-            let earlier =
-                tree.partial.resumed().then(|| tree.path(entry).metadata().ok()).flatten();
-            budget.add(entry.size().unwrap_or(1), earlier);
+        for (path, size) in tree.entries() {
+            let earlier = tree.partial.resumed().then(|| path.metadata().ok()).flatten();
+            budget.add(size.unwrap_or(1), earlier);
         }
         budget.check()?;
-
-        fs::create_dir_all(&tree.root)?;
-        let mut inodes = HashSet::new();
-        for entry in tree.manifest.entries() {
-            let path = tree.path(entry);
-            let created = match entry.size() {
-                Some(_) => File::create_new(&path).map(drop),
-                None => fs::create_dir(&path),
-            };
-            let earlier =
-                matches!(&created, Err(error) if error.kind() == io::ErrorKind::AlreadyExists);
-            if !earlier {
-                created?;
+        let mut group = None;
+        for (path, size) in tree.entries() {
+            let Some(size) = size else { continue };
+            if path.parent() != group.as_deref() {
+                group = path.parent().map(Path::to_owned);
+                group.iter().try_for_each(fs::create_dir_all)?;
             }
-            // Where a disk ignores case or accents, two names lead to one file.
-            let found = tree.partial.resumed().then(|| path.symlink_metadata()).transpose()?;
-            if found.as_ref().map_or(earlier, |found| !inodes.insert(found.ino())) {
-                let advice = "use a disk that tells more names apart, or save its files one by one";
-                return Err(FolderError::Collision)
-                    .context(format!("this folder cannot be saved here; {advice}"));
-            }
-            if let Some((found, size)) = found.zip(entry.size())
-                && found.len() > size
-            {
-                File::options().write(true).open(&path)?.set_len(size)?;
+            let file = File::options().create(true).truncate(false).write(true).open(path)?;
+            if tree.partial.resumed() && file.metadata()?.len() > size {
+                file.set_len(size)?;
             }
         }
         Ok(tree)
     }
 
-    pub fn deliver(&self) -> Result<()> {
-        let (entries, root) = (self.manifest.entries(), File::open(&self.root)?);
-        if entries.len() <= SINGLE_FLUSHES_MAX {
-            entries.iter().try_for_each(|entry| File::open(self.path(entry))?.sync_all())?;
-            root.sync_all()?;
+    /// The bytes of the publication that the files hold.
+    pub fn contents(&self) -> Range<u64> {
+        let entries = &self.manifest.entries()[self.manifest.below(self.top)];
+        let ends = entries.first().zip(entries.last());
+        ends.map_or(0..0, |(first, last)| {
+            self.manifest.range(first).start..self.manifest.range(last).end
+        })
+    }
+
+    /// Names every file, and moves the folder into its place.
+    pub fn deliver(&self) -> io::Result<Vec<Renamed>> {
+        let root = self.partial.path().join("tree");
+        // A fetch that was killed here left some files, which have been fetched again since.
+        let _ = fs::remove_dir_all(&root);
+        fs::create_dir(&root)?;
+        let one_by_one = self.manifest.below(self.top).len() <= SINGLE_FLUSHES_MAX;
+        let mut folders = vec![root.clone()];
+        let put = |index: usize, path: &Path| {
+            if self.manifest.entries()[index].size().is_none() {
+                fs::create_dir(path)?;
+                folders.push(path.into());
+                return Ok(());
+            }
+            if path.symlink_metadata().is_ok() {
+                return Err(io::ErrorKind::AlreadyExists.into());
+            }
+            fs::rename(self.numbered(index), path)?;
+            if one_by_one {
+                File::options().write(true).open(path)?.sync_all()?;
+            }
+            self.partial.set_mode(path, false);
+            Ok(())
+        };
+        let rules = Rules::of(self.partial.path());
+        let renamed = arrange(&self.manifest, self.top, &root, rules, put)?;
+        if one_by_one {
+            folders.iter().for_each(|folder| super::partial::flush_folder(folder));
         } else {
             #[cfg(target_os = "linux")]
-            rustix::fs::syncfs(root).map_err(io::Error::from)?;
+            rustix::fs::syncfs(File::open(&root)?)?;
             #[cfg(not(target_os = "linux"))]
             rustix::fs::sync();
         }
-        self.partial.deliver(&self.root)
+        folders.iter().rev().for_each(|folder| self.partial.set_mode(folder, true));
+        self.partial.deliver(&root)?;
+        Ok(renamed)
     }
 
-    fn path(&self, entry: &Entry) -> PathBuf {
-        self.root.join(OsStr::from_bytes(&self.manifest.path(entry)))
+    /// Where each saved entry is kept meanwhile, and its size if it is a file.
+    fn entries(&self) -> impl Iterator<Item = (PathBuf, Option<u64>)> {
+        let entry = |index| (self.numbered(index), self.manifest.entries()[index].size());
+        self.manifest.below(self.top).map(entry)
+    }
+
+    fn numbered(&self, index: usize) -> PathBuf {
+        self.partial.path().join((index / FILES_PER_GROUP).to_string()).join(index.to_string())
     }
 
     /// Each file that a piece touches: its path, the offset in it, and its share of the piece.
@@ -95,14 +124,11 @@ impl TreeSink {
         length: usize,
     ) -> impl Iterator<Item = (PathBuf, u64, Range<usize>)> {
         let piece = offset..offset + length as u64;
-        self.manifest.overlapping(piece.clone()).map(move |entry| {
+        self.manifest.overlapping(piece.clone()).map(move |(index, entry)| {
             let file = self.manifest.range(entry);
             let (start, end) = (file.start.max(piece.start), file.end.min(piece.end));
-            (
-                self.path(entry),
-                start - file.start,
-                (start - offset) as usize..(end - offset) as usize,
-            )
+            let share = (start - offset) as usize..(end - offset) as usize;
+            (self.numbered(index), start - file.start, share)
         })
     }
 }

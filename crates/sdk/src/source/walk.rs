@@ -1,17 +1,15 @@
 //! Surveys a folder in the order that its manifest needs.
 
 use std::{
+    ffi::OsStr,
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Result, anyhow, ensure};
-use shelf_format::{
-    folder::{ENTRIES_MAX, FolderError, Manifest},
-    printable::printable_path,
-};
+use shelf_client::PUBLISH_BYTES_MAX;
+use shelf_format::folder::{ENTRIES_MAX, FolderError, Manifest};
 
-use super::{Version, unreadable};
+use super::{Snapshot, SourceError, unreadable};
 use crate::home;
 
 /// An entry that stays out of the publication.
@@ -20,31 +18,41 @@ pub struct Skipped {
     pub reason: &'static str,
 }
 
+/// A folder as it was found.
 #[derive(Default)]
 pub struct Survey {
     pub manifest: Manifest,
-    /// One for each entry of the manifest. All subfolders have the same.
-    pub(super) versions: Vec<Version>,
+    /// One for each file of the manifest.
+    pub(super) files: Vec<Snapshot>,
     pub skipped: Vec<Skipped>,
 }
 
 impl Survey {
-    pub(super) fn of(root: &Path, hidden: bool) -> Result<Self> {
-        ensure!(
-            !home::is_home(root),
-            "{} is a client's home, whose secrets could identify you. Choose another folder",
-            printable_path(root)
-        );
+    pub(super) fn of(root: &Path, hidden: bool) -> Result<Self, SourceError> {
+        if home::is_home(root) {
+            return Err(SourceError::Home(root.into()));
+        }
         let mut survey = Self::default();
         survey.visit(root, 0, hidden)?;
+        // Only now are files read, so that a folder which is too large is refused quickly.
+        let sizes = survey.manifest.entries().iter().filter_map(|entry| entry.size());
+        let take = |(path, size): (PathBuf, u64)| match Snapshot::take(&path)? {
+            file if file.size == size => Ok(file),
+            _ => Err(SourceError::Changed(path)),
+        };
+        survey.files = survey.paths(root).zip(sizes).map(take).collect::<Result<_, _>>()?;
         Ok(survey)
     }
 
+    /// Where each file of the manifest is.
+    pub(super) fn paths(&self, root: &Path) -> impl Iterator<Item = PathBuf> {
+        let files = self.manifest.entries().iter().filter(|entry| entry.size().is_some());
+        files.map(|entry| root.join(OsStr::from_bytes(&self.manifest.path(entry))))
+    }
+
     /// The manifest's limit on paths bounds the depth.
-    fn visit(&mut self, folder: &Path, depth: usize, hidden: bool) -> Result<()> {
-        let refused = |path: &Path, error: FolderError| {
-            anyhow!("cannot publish {}: {error}. Publish smaller parts of it", printable_path(path))
-        };
+    fn visit(&mut self, folder: &Path, depth: usize, hidden: bool) -> Result<(), SourceError> {
+        let refused = |path: &Path, cause| SourceError::Folder { path: path.into(), cause };
         let mut names = Vec::new();
         for entry in folder.read_dir().map_err(unreadable(folder))? {
             names.push(entry.map_err(unreadable(folder))?.file_name());
@@ -74,7 +82,9 @@ impl Survey {
             self.manifest
                 .push(depth, name.as_bytes(), size)
                 .map_err(|error| refused(&path, error))?;
-            self.versions.push(size.map_or(Version([0; 16]), |_| Version::of(&found)));
+            if self.manifest.stream_bytes() > PUBLISH_BYTES_MAX {
+                return Err(SourceError::TooLarge);
+            }
             if found.is_dir() {
                 self.visit(&path, depth + 1, hidden)?;
             }

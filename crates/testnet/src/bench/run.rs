@@ -157,7 +157,7 @@ async fn join(
     count: usize,
 ) -> Result<Vec<Client>> {
     let joins = stream::iter(0..count).map(|_| entrance.join(machine, lane));
-    joins.buffer_unordered(JOINS_AT_ONCE).try_collect().await
+    Ok(joins.buffer_unordered(JOINS_AT_ONCE).try_collect().await?)
 }
 
 fn read_times(path: &Path) -> Result<Vec<f64>> {

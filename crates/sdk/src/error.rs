@@ -1,0 +1,35 @@
+//! The one error type of a [`Service`](crate::Service).
+
+use shelf_client::{FetchError, PublishError};
+use shelf_format::folder::FolderError;
+
+use crate::{home::HomeError, saving::SaveError, source::SourceError};
+
+/// Why an operation failed. Each message names the cause and a next step.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The home cannot be read or written.
+    #[error(transparent)]
+    Home(#[from] HomeError),
+    /// The network did not give the publication.
+    #[error(transparent)]
+    Fetch(#[from] FetchError),
+    /// The network did not save the publication.
+    #[error(transparent)]
+    Publish(#[from] PublishError),
+    /// What was to be published cannot be read, or has changed.
+    #[error(transparent)]
+    Source(#[from] SourceError),
+    /// What was fetched cannot be put on the disk.
+    #[error(transparent)]
+    Save(#[from] SaveError),
+    /// A folder's list of files breaks the format's rules.
+    #[error("this folder cannot be saved; tell whoever published it: {0}")]
+    BadFolder(FolderError),
+    /// A folder's operation was given the key of one file.
+    #[error("this key is for one file, not a folder")]
+    NotAFolder,
+    /// A client that keeps nothing on disk was not ready in time.
+    #[error("a client got no circuit in 60 s. Are the servers up, and not full?")]
+    NoCircuit,
+}

@@ -1,0 +1,80 @@
+//! Publishing through a running client, with a checkpoint in its home.
+
+use std::{io, sync::Arc, thread};
+
+use bytes::Bytes;
+use futures::stream;
+use shelf_client::{Draft, Kind, Progress, PublishError};
+use shelf_format::FileKey;
+use tokio::{io::AsyncRead, sync::mpsc};
+use tokio_util::io::StreamReader;
+
+use crate::{
+    Error, Service,
+    checkpoint::Journal,
+    source::{Source, SourceError},
+};
+
+const CHUNKS_AHEAD: usize = 4;
+
+impl Service {
+    /// Publishes a surveyed source, resuming an earlier try. It gives a key only once every block
+    /// is saved, and only if the source is still what was surveyed.
+    pub async fn publish_source(
+        &self,
+        source: Arc<Source>,
+        progress: &Progress,
+    ) -> Result<FileKey, Error> {
+        let (chunks, mut queue) = mpsc::channel(CHUNKS_AHEAD);
+        let reading = source.clone();
+        let read = move || {
+            let send = |chunk| {
+                let sent = chunks.blocking_send(Ok(Bytes::from(chunk)));
+                sent.map_err(|_| io::ErrorKind::BrokenPipe.into())
+            };
+            if let Err(error) = reading.read_chunks(send) {
+                let _ = chunks.blocking_send(Err(io::Error::other(error)));
+            }
+        };
+        // A thread of its own, since on a slow lane it would hold a pooled one for hours.
+        thread::Builder::new().spawn(read).map_err(PublishError::Source)?;
+        let reader = StreamReader::new(stream::poll_fn(move |context| queue.poll_recv(context)));
+        let kind = if source.folder().is_some() { Kind::Folder } else { Kind::File };
+        let published = self.publish(source.name.clone(), kind, source.ticket(), reader, progress);
+        let key = published.await.map_err(|error| match error {
+            PublishError::Source(cause) => match cause.downcast::<SourceError>() {
+                Ok(cause) => Error::Source(cause),
+                Err(cause) => PublishError::Source(cause).into(),
+            },
+            error => error.into(),
+        })?;
+        self.host().blocking(move || source.ensure_unchanged()).await?;
+        Ok(key)
+    }
+
+    /// Publishes a stream. A `ticket` names its exact content, so that the publish can be resumed.
+    /// It must be unguessable without that source, since it unlocks the checkpoint.
+    pub async fn publish(
+        &self,
+        name: String,
+        kind: Kind,
+        ticket: Option<[u8; 32]>,
+        source: impl AsyncRead + Unpin + Send,
+        progress: &Progress,
+    ) -> Result<FileKey, PublishError> {
+        let journal = match ticket {
+            Some(ticket) => Journal::open(self, self.home(), &ticket).await,
+            None => None,
+        };
+        let checkpoint = journal.clone().map(|journal| journal as _);
+        let draft = Draft { name, kind, checkpoint };
+        let result = self.client().publish(draft, source, progress).await;
+        if let Some(journal) = journal {
+            // Stacks that cannot be sealed would fail every resumed try in the same way.
+            if matches!(result, Ok(_) | Err(PublishError::TooFewReceipts)) {
+                self.host().blocking(move || journal.remove()).await;
+            }
+        }
+        result
+    }
+}

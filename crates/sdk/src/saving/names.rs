@@ -1,0 +1,108 @@
+//! Names that the output's disk accepts.
+//!
+//! Disks differ in what they forbid and in which names they take for the same, so the disk is
+//! asked: each entry gets its own name if it can, and else the first of its [`substitutes`].
+
+use std::{
+    ffi::OsString,
+    fs::{self, File},
+    path::Path,
+};
+
+/// What Windows, FAT and exFAT forbid, besides control codes.
+const FORBIDDEN: [char; 9] = ['<', '>', ':', '"', '/', '\\', '|', '?', '*'];
+const DEVICES: [&str; 6] = ["CON", "PRN", "AUX", "NUL", "CONIN$", "CONOUT$"];
+/// The longest name on most disks, and on the strictest in use, which is eCryptfs.
+const NAME_BYTES_MAX: [usize; 2] = [255, 143];
+/// A longer ending is taken for a part of the name.
+const ENDING_BYTES_MAX: usize = 16;
+
+/// Which names are worth offering to a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Rules {
+    /// Whatever it does not refuse.
+    Unix,
+    /// Only Windows' names. Such disks accept some others, and then alter or misread them.
+    Windows,
+}
+
+impl Rules {
+    /// Finds out by making a file in `folder`.
+    pub(super) fn of(folder: &Path) -> Self {
+        let probe = folder.join("a?");
+        if cfg!(windows) || File::create(&probe).is_err() {
+            return Self::Windows;
+        }
+        let _ = fs::remove_file(probe);
+        Self::Unix
+    }
+
+    /// `name` as it was published, if these rules allow it.
+    pub(super) fn exact(self, name: &[u8]) -> Option<OsString> {
+        match self {
+            #[cfg(unix)]
+            Self::Unix => Some(std::os::unix::ffi::OsStringExt::from_vec(name.into())),
+            _ => str::from_utf8(name).ok().filter(|name| cleaned(name) == *name).map(Into::into),
+        }
+    }
+}
+
+/// Names like `name` that any disk allows, for try `number`, counted from 1. The second is for a
+/// disk that finds the first too long.
+pub(super) fn substitutes(name: &[u8], number: usize) -> [OsString; 2] {
+    let name = cleaned(&String::from_utf8_lossy(name));
+    let dot = name.rfind('.').filter(|&at| at > 0 && name.len() - at <= ENDING_BYTES_MAX);
+    let (stem, ending) = name.split_at(dot.unwrap_or(name.len()));
+    let ending = if number > 1 { format!(" ({number}){ending}") } else { ending.to_owned() };
+    NAME_BYTES_MAX.map(|bytes_max| {
+        let stem = &stem[..stem.floor_char_boundary(bytes_max - ending.len())];
+        cleaned(&format!("{stem}{ending}")).into()
+    })
+}
+
+/// `name` with `_` for whatever Windows forbids, drops or takes for a device.
+fn cleaned(name: &str) -> String {
+    let kept = name.trim_end_matches(['.', ' ']);
+    let mut legal = kept.replace(|c: char| c < ' ' || FORBIDDEN.contains(&c), "_");
+    legal.extend(std::iter::repeat_n('_', name.len() - kept.len()));
+    let base = legal.split('.').next().unwrap_or_default().trim_end().to_ascii_uppercase();
+    let port = base.strip_prefix("COM").or(base.strip_prefix("LPT"));
+    let is_port = port.is_some_and(|it| it.chars().count() == 1 && "0123456789¹²³".contains(it));
+    if is_port || DEVICES.contains(&base.as_str()) {
+        legal.insert(0, '_');
+    }
+    legal
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn windows_rules_keep_legal_names_and_mend_the_rest() {
+        for name in ["Résumé 보고서.txt", ".hidden", "console.log", "COM10", &"x".repeat(255)]
+        {
+            assert_eq!(Rules::Windows.exact(name.as_bytes()).unwrap(), name);
+        }
+        let mended: [(&[u8], _); 6] = [
+            (b"minutes 10:30.txt", "minutes 10_30.txt"),
+            (b"..\\..\\x", ".._.._x"),
+            (b"nul .tar.gz", "_nul .tar.gz"),
+            (b"lpt1", "_lpt1"),
+            (b"the end. ", "the end__"),
+            (b"latin-\xe9\n", "latin-\u{fffd}_"),
+        ];
+        for (name, substitute) in mended {
+            assert_eq!(Rules::Windows.exact(name), None);
+            assert_eq!(substitutes(name, 1)[0], substitute);
+        }
+    }
+
+    #[test]
+    fn a_numbered_name_keeps_its_ending_and_fits() {
+        assert_eq!(substitutes(b"a.txt", 2)[0], "a (2).txt");
+        let [long, short] = substitutes(format!("{}.pdf", "é".repeat(125)).as_bytes(), 12);
+        assert!(long.len() <= 255 && long.to_str().unwrap().ends_with("é (12).pdf"));
+        assert!(short.len() <= 143 && short.to_str().unwrap().ends_with("é (12).pdf"));
+    }
+}

@@ -1,0 +1,55 @@
+//! What can be wrong with a source.
+
+use std::{io, path::PathBuf, process::ExitStatus};
+
+use shelf_format::{folder::FolderError, printable::printable_path};
+
+/// Why a source is refused, or gets no key.
+#[derive(Debug, thiserror::Error)]
+pub enum SourceError {
+    /// A file or folder cannot be opened or read.
+    #[error("cannot read {}: {cause}. Check the path and its permissions", printable_path(path))]
+    Unreadable { path: PathBuf, cause: io::Error },
+    /// A file's content is no longer what was surveyed.
+    #[error(
+        "{} has changed since it was chosen, so there is no key. Publish it again once it is final",
+        printable_path(.0)
+    )]
+    Changed(PathBuf),
+    /// A surveyed file is gone.
+    #[error(
+        "{} was moved or deleted after it was chosen, so there is no key. Publish again without it",
+        printable_path(.0)
+    )]
+    Removed(PathBuf),
+    /// A file holds a pass or a secret key, or belongs to a client's home.
+    #[error(
+        "{} holds one of Lanternshelf's own secrets, which is never published. Leave it out",
+        printable_path(.0)
+    )]
+    Secret(PathBuf),
+    /// The folder is a client's home.
+    #[error(
+        "{} is a client's home, whose secrets could identify you. Choose another folder",
+        printable_path(.0)
+    )]
+    Home(PathBuf),
+    /// The folder is past the format's limits.
+    #[error("cannot publish {}: {cause}. Publish smaller parts of it", printable_path(path))]
+    Folder { path: PathBuf, cause: FolderError },
+    /// The source is over [`shelf_client::PUBLISH_BYTES_MAX`].
+    #[error("{}", shelf_client::PublishError::TooLarge)]
+    TooLarge,
+    /// A pipe or a command gave no bytes.
+    #[error("the pipe was empty. Check the program that feeds it")]
+    EmptyPipe,
+    /// A command could not be started.
+    #[error("cannot run {}: {cause}", printable_path(program))]
+    CannotRun { program: PathBuf, cause: io::Error },
+    /// A command ended with an error, so its output may be incomplete.
+    #[error("{} failed ({status}), so there is no key", printable_path(program))]
+    CommandFailed { program: PathBuf, status: ExitStatus },
+    /// Whoever was taking the bytes has stopped.
+    #[error("the publish was stopped: {0}")]
+    Cancelled(io::Error),
+}

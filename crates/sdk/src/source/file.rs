@@ -1,0 +1,99 @@
+//! One regular file of a source. Its hash ties the summary, the upload and the key together.
+
+use std::{
+    fs::{File, Metadata},
+    io::{self, Read},
+    path::Path,
+    time::SystemTime,
+};
+
+use super::{CHUNK_BYTES, SourceError, secrets, unreadable};
+
+/// A file as it was surveyed. Its mode, owner and links are no part of that.
+#[derive(Clone, Copy)]
+pub(super) struct Snapshot {
+    pub(super) size: u64,
+    modified: Option<SystemTime>,
+    /// What a reader of the published file cannot know, so that only this disk can make its ticket.
+    identity: u64,
+    hash: blake3::Hash,
+}
+
+impl Snapshot {
+    /// Reads the whole file, so that whatever is wrong with it shows before anything is sent.
+    pub(super) fn take(path: &Path) -> Result<Self, SourceError> {
+        let mut file = open_surveyed(path).map_err(unreadable(path))?;
+        let found = file.metadata().map_err(unreadable(path))?;
+        let mut start = Vec::new();
+        let searched = (&mut file).take(secrets::SEARCHED_BYTES as u64).read_to_end(&mut start);
+        searched.map_err(unreadable(path))?;
+        if secrets::holds_secret(&start) {
+            return Err(SourceError::Secret(path.into()));
+        }
+        let mut hasher = blake3::Hasher::new();
+        // One byte more than expected shows a growing file, without chasing its end.
+        let rest = file.take((found.len() + 1).saturating_sub(start.len() as u64));
+        hasher.update(&start).update_reader(rest).map_err(unreadable(path))?;
+        if hasher.count() != found.len() {
+            return Err(SourceError::Changed(path.into()));
+        }
+        let (modified, identity) = (found.modified().ok(), identity(&found));
+        Ok(Self { size: found.len(), modified, identity, hash: hasher.finalize() })
+    }
+
+    /// Passes the file to `send`, and fails by its end unless it is the surveyed content.
+    pub(super) fn read(
+        &self,
+        path: &Path,
+        send: &mut impl FnMut(&[u8]) -> io::Result<()>,
+    ) -> Result<(), SourceError> {
+        let mut file = open_surveyed(path).map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound | io::ErrorKind::NotADirectory => {
+                SourceError::Removed(path.into())
+            }
+            _ => unreadable(path)(error),
+        })?;
+        let mut buffer = vec![0; self.size.min(CHUNK_BYTES as u64 - 1) as usize + 1];
+        let mut hasher = blake3::Hasher::new();
+        loop {
+            // The hash has the last word. This only spares the upload of a file that will fail it.
+            if !self.looks_like(file.metadata()) {
+                return Err(SourceError::Changed(path.into()));
+            }
+            let count = file.read(&mut buffer).map_err(unreadable(path))?;
+            hasher.update(&buffer[..count]);
+            if hasher.count() > self.size || count == 0 && hasher.finalize() != self.hash {
+                return Err(SourceError::Changed(path.into()));
+            }
+            if count == 0 {
+                return Ok(());
+            }
+            send(&buffer[..count]).map_err(SourceError::Cancelled)?;
+        }
+    }
+
+    /// Whether a file has the surveyed size and time.
+    pub(super) fn looks_like(&self, file: io::Result<Metadata>) -> bool {
+        file.is_ok_and(|now| (now.len(), now.modified().ok()) == (self.size, self.modified))
+    }
+
+    /// Adds this file to a source's ticket.
+    pub(super) fn add_to(&self, ticket: &mut blake3::Hasher) {
+        let age = self.modified.and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
+        ticket.update(&age.unwrap_or_default().as_nanos().to_le_bytes());
+        ticket.update(&self.identity.to_le_bytes()).update(self.hash.as_bytes());
+    }
+}
+
+fn identity(file: &Metadata) -> u64 {
+    std::os::unix::fs::MetadataExt::ino(file)
+}
+
+/// Opens a surveyed file. It neither follows a link nor waits on a pipe that has taken its place.
+pub fn open_surveyed(path: &Path) -> io::Result<File> {
+    use std::os::unix::fs::OpenOptionsExt;
+
+    use rustix::fs::OFlags;
+    let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits().cast_signed();
+    File::options().read(true).custom_flags(flags).open(path)
+}
