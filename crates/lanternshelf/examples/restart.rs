@@ -81,7 +81,7 @@ fn measure(args: &Args) -> Result<()> {
     fs::write(folder.network_path(), NetworkFile { network, lists: Vec::new() }.to_toml())?;
 
     settings.blocks = "large".into();
-    settings.capacity = disk_bytes_for(args.blocks) + (64 << 20);
+    settings.capacity = Some(disk_bytes_for(args.blocks) + (64 << 20));
     folder.save_settings(&settings)?;
     let path = args.dir.join(&settings.blocks);
     let disk = FileDisk::create(&path, settings.store_bytes())?;

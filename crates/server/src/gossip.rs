@@ -3,17 +3,17 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use rand::{Rng, seq::IteratorRandom};
+use rand::{Rng, rngs::StdRng, seq::IteratorRandom};
 use serde::{Deserialize, Serialize};
 use shelf_net::{
     host::Pool,
     identity::{Contact, ServerId},
-    roster::{Directory, House, UPDATE_BYTES_MAX, Update, Versions},
+    roster::{Directory, House, STEWARDS_MAX, UPDATE_BYTES_MAX, Update, Versions},
     rpc::{BODY_BYTES_MAX, Call, CallError, Peers, Router},
 };
 use tokio::{sync::Notify, time::sleep};
 
-use crate::node::Node;
+use crate::{node::Node, visitors::Visitors};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 const PERIOD_MAX: Duration = Duration::from_secs(60);
@@ -21,6 +21,10 @@ const PERIOD_MAX: Duration = Duration::from_secs(60);
 const FANOUT: usize = 3;
 /// Lets several stewards' lists travel together, and bounds what news can cost.
 const NEWS_DELAY: Duration = Duration::from_millis(250);
+/// Servers that an outsider asks for the chain. A year-old file still names some that run.
+const INFORMANTS: usize = 24;
+/// What a server sends to all outsiders together. The chain is a few kilobytes.
+const VISITOR_RATE: u64 = 16 << 10;
 
 /// Asks for what the caller lacks. The reply also says what the other side holds.
 #[derive(Serialize, Deserialize)]
@@ -70,6 +74,46 @@ pub(crate) fn routes(
         let (directory, on_call) = (told.clone(), on_call.clone());
         async move { on_call(peer, take_in(&directory, updates)) }
     });
+}
+
+/// Answers anyone's [`Ask`] with what `updates` picks.
+pub(crate) fn visitor_route(
+    directory: &Directory,
+    router: &mut Router,
+    updates: fn(&Directory, &Versions) -> Vec<Update>,
+) {
+    let directory = directory.clone();
+    router.route::<Ask>(move |_, Ask(theirs)| {
+        std::future::ready((directory.versions(), updates(&directory, &theirs)))
+    });
+}
+
+/// A server tells outsiders only the chain, so that an old network file leads to today's stewards.
+pub fn visitors(directory: &Directory) -> Visitors {
+    let mut router = Router::new();
+    visitor_route(directory, &mut router, |ours, theirs| Vec::from_iter(ours.chain_since(theirs)));
+    Visitors::new(router, VISITOR_RATE)
+}
+
+/// Brings the directory of a node that may be outside the roster up to date, and returns the
+/// stewards that answered. It turns to the servers if the stewards that it knows have gone.
+pub async fn catch_up(directory: &Directory, peers: &Peers, rng: &mut StdRng) -> Vec<ServerId> {
+    let mut has_asked_servers = false;
+    loop {
+        let network = directory.network();
+        let swaps = join_all(network.stewards.iter().map(|it| swap(directory, peers, it))).await;
+        let answered = network.stewards.iter().zip(swaps).filter(|(_, swap)| swap.is_ok());
+        let answered: Vec<_> = answered.map(|(steward, _)| steward.id).collect();
+        let is_amended = || directory.network().amendments() > network.amendments();
+        if !is_amended() && answered.len() < network.majority() && !has_asked_servers {
+            has_asked_servers = true;
+            let servers = directory.current().members().copied().choose_multiple(rng, INFORMANTS);
+            join_all(servers.iter().map(|it| swap(directory, peers, &it.contact))).await;
+        }
+        if !is_amended() {
+            return answered;
+        }
+    }
 }
 
 /// What a swap of lists brought.
@@ -130,7 +174,7 @@ async fn spread(node: Arc<Node>, news: Arc<Notify>) {
 }
 
 /// As many updates as fit one call. The rest wait for the next swap.
-fn updates_for(directory: &Directory, theirs: &Versions) -> Vec<Update> {
+pub(crate) fn updates_for(directory: &Directory, theirs: &Versions) -> Vec<Update> {
     let mut updates = directory.updates_since(theirs);
     let mut bytes = 0;
     updates.retain(|update| {
@@ -142,6 +186,6 @@ fn updates_for(directory: &Directory, theirs: &Versions) -> Vec<Update> {
 
 /// Says whether any update was news. A bad one must not keep out the others.
 fn take_in(directory: &Directory, updates: Vec<Update>) -> bool {
-    let updates = updates.into_iter().take(directory.network().stewards.len());
+    let updates = updates.into_iter().take(1 + STEWARDS_MAX);
     updates.map(|update| directory.apply(update)).filter(|news| *news == Ok(true)).count() > 0
 }

@@ -12,6 +12,8 @@ pub mod repair;
 mod server;
 pub mod steward;
 mod throttle;
+pub mod usage;
+mod visitors;
 
 pub use control::Status;
 pub use node::{Limits, Node};

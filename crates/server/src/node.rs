@@ -63,11 +63,11 @@ impl Node {
         })
     }
 
-    /// Runs `work` until it ends, or until the roster no longer admits `peer`.
+    /// Runs `work` until it ends, or until the roster no longer has `peer` as a server or steward.
     pub(crate) async fn while_admitted(&self, peer: &ServerId, work: impl Future) {
         let revoked = async {
             let mut generation = self.directory.generation();
-            while self.directory.current().admitted(peer).is_some() {
+            while self.directory.knows(peer) {
                 generation = self.directory.changed(generation).await;
             }
         };

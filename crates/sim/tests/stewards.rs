@@ -7,7 +7,7 @@ use shelf_net::{
     roster::{Member, PassState, Standing},
     rpc::Peers,
 };
-use shelf_server::steward::{Doubt, Order, OrderError};
+use shelf_server::steward::{Distrust, Order, OrderError, Orders};
 use shelf_sim::{Cluster, Plan, World, cluster::SimServer};
 use tokio::time::sleep;
 
@@ -38,7 +38,7 @@ fn assert_never_changed(cluster: &Cluster) {
 
 async fn order(cluster: &Cluster, stewards: &[usize], order: Order) {
     for &steward in stewards {
-        cluster.stewards[steward].steward().order(order).await.unwrap();
+        cluster.stewards[steward].steward().order(order.clone()).await.unwrap();
         sleep(SECOND).await;
     }
 }
@@ -128,7 +128,7 @@ fn nobody_is_dropped_while_over_a_quarter_is_missing() {
         let cluster = settled(&world, 30).await;
         let victims = cluster.crash_fraction(0.3);
         sleep(3 * GRACE).await;
-        assert_eq!(cluster.stewards[0].steward().report().doubt, Some(Doubt::ManyMissing));
+        assert_eq!(cluster.stewards[0].steward().report().distrust, Some(Distrust::ManyMissing));
         for victim in victims {
             victim.restart();
             sleep(GRACE / 2).await;
@@ -200,7 +200,7 @@ fn a_steward_with_an_old_or_empty_disk_catches_up_before_it_signs() {
             sleep(2 * GRACE).await;
             let pass = Pass::from_seed([9; 32]).key();
             let accept = Order::AcceptPass { key: pass, replace: true };
-            assert_eq!(steward.steward().order(accept).await, Err(OrderError::CatchingUp));
+            assert_eq!(steward.steward().order(accept.clone()).await, Err(OrderError::CatchingUp));
 
             steward.machine.heal();
             sleep(GRACE).await;
@@ -239,7 +239,8 @@ fn a_server_cannot_give_a_steward_orders() {
         let cluster = settled(&world, 12).await;
         let (server, steward) = (&cluster.servers[0], cluster.stewards[0].machine.contact());
         let peers = Peers::new(server.machine.host(), server.id());
-        let reply = peers.call(&steward, &Order::Revoke(cluster.servers[1].id()), GRACE).await;
+        let orders = Orders(vec![Order::Revoke(cluster.servers[1].id())]);
+        let reply = peers.call(&steward, &orders, GRACE).await;
         assert_eq!(reply, Ok(Err(OrderError::NotOwner)));
     });
 }

@@ -166,6 +166,7 @@ impl Testnet {
             .collect();
         let grace = Duration::from_secs(self.plan.grace_seconds);
         let network = Network::new(stewards.iter().map(contact).collect(), grace, true);
+        let network = Network { usual_capacity: self.plan.capacity, ..network };
         network.check()?;
         let pass = Pass::from_seed(shelf_runtime::random());
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();

@@ -8,16 +8,19 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use log::LevelFilter;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use shelf_net::{
     identity::Identity,
     roster::{Directory, NetworkFile},
 };
 use shelf_runtime::files;
+use shelf_server::steward::Records;
 
 const SETTINGS: &str = "steward.toml";
 const IDENTITY: &str = "identity.key";
 const LISTS: &str = "roster.toml";
+const RECORDS: &str = "records.json";
+const RECORDS_VERSION: u32 = 1;
 const LOG: &str = "steward.log";
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -29,6 +32,13 @@ pub struct Settings {
     pub network: PathBuf,
     #[serde(default = "default_log_level")]
     pub log_level: LevelFilter,
+}
+
+/// `records.json`.
+#[derive(Serialize, Deserialize)]
+struct Saved<T> {
+    version: u32,
+    records: T,
 }
 
 #[derive(Clone)]
@@ -119,6 +129,23 @@ impl Folder {
 
     pub fn save(&self, file: &NetworkFile) -> Result<()> {
         files::write_secret(&self.0.join(LISTS), file.to_toml())
+    }
+
+    /// The queue and the fleet's daily totals. Volunteers can apply again, so damage stops nothing.
+    pub fn records(&self) -> Records {
+        let Ok(bytes) = fs::read(self.0.join(RECORDS)) else { return Records::default() };
+        match serde_json::from_slice(&bytes) {
+            Ok(Saved { version: RECORDS_VERSION, records }) => records,
+            _ => {
+                log::warn!("{RECORDS} cannot be read, so the queue starts empty");
+                Records::default()
+            }
+        }
+    }
+
+    pub fn save_records(&self, records: &Records) -> Result<()> {
+        let saved = Saved { version: RECORDS_VERSION, records };
+        files::write_secret(&self.0.join(RECORDS), serde_json::to_vec(&saved)?)
     }
 
     /// Forgets the saved lists, and keeps the key.

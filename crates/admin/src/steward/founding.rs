@@ -19,7 +19,11 @@ pub fn init(folder: &Folder, address: SocketAddr, listen: Option<SocketAddr>) ->
     );
     let identity = Identity::from_seed(shelf_runtime::random());
     folder.create(&Settings::new(listen.unwrap_or(address)), &identity)?;
-    eprintln!("Give this card to the other stewards, then run `lanternshelf steward found`:");
+    eprintln!(
+        "Give this card to the other stewards. Then run `lanternshelf steward found`, or to join a \
+         network that exists, copy its network.toml into {} and run `lanternshelf steward run`:",
+        folder.path().display()
+    );
     println!("{}", Contact { id: ServerId::of(&identity), address });
     Ok(())
 }

@@ -1,15 +1,20 @@
 //! `lanternshelf steward`: found a network, run a steward, and decide who belongs.
 
+mod advice;
 mod folder;
 mod founding;
+mod houses;
 mod orders;
+mod queue;
 mod remote;
+mod second;
 mod seeding;
 mod status;
+mod succession;
 
 use std::{io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::Subcommand;
 pub use folder::{Folder, Settings};
 use shelf_net::identity::{Contact, ServerId};
@@ -56,13 +61,42 @@ enum Command {
     },
     /// Run the steward until it is stopped
     Run,
-    /// Admit a server, or change its details. Each steward runs the same command
+    /// List the applications that wait, each with the house that needs it most
+    Queue {
+        #[arg(long)]
+        json: bool,
+    },
+    /// Approve applications from the queue
+    Approve(queue::Approve),
+    /// Drop applications from this steward's queue
+    Reject(queue::Numbers),
+    /// Review another steward's admissions, changes and revocations, and make them here too
+    Second {
+        /// That steward's id, or the start of it
+        steward: String,
+        /// Do not ask
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Admit a server or change its details by hand, with no application
     Admit(orders::Admit),
-    /// Put a server out of the network, which starts the repair of its blocks
+    /// Put servers out of the network, which starts the repair of their blocks
     Revoke {
-        /// The server's id or card
-        #[arg(value_parser = parse_id)]
-        id: ServerId,
+        /// The servers' ids or cards
+        #[arg(required = true, value_parser = parse_id)]
+        ids: Vec<ServerId>,
+    },
+    /// Add, remove, replace or move a steward. A majority must run the same command
+    #[command(subcommand)]
+    Change(succession::Change),
+    /// Name the feed that every client follows unless told not to. A majority must name the same
+    FrontPage {
+        /// The feed's address, which becomes public
+        #[arg(required_unless_present = "none", conflicts_with = "none")]
+        address: Option<String>,
+        /// Have no front page
+        #[arg(long)]
+        none: bool,
     },
     /// Issue, accept or retire a pass, the right to publish
     #[command(subcommand)]
@@ -74,7 +108,7 @@ enum Command {
     },
     /// Store the random stripes that a new network's first files are stacked on
     Seed(seeding::Args),
-    /// Show the roster, and the servers that are silent or lack votes
+    /// Show the roster, the fleet's free room and bandwidth, and what to do next
     Status {
         /// List every server
         #[arg(long)]
@@ -93,7 +127,15 @@ pub fn run(args: Args) -> Result<()> {
         }
         Command::Run => serve(folder),
         Command::Admit(admit) => orders::admit(&Remote::of(&folder)?, &admit),
-        Command::Revoke { id } => orders::revoke(&Remote::of(&folder)?, id),
+        Command::Queue { json } => queue::show(&Remote::of(&folder)?, json),
+        Command::Approve(args) => queue::approve(&Remote::of(&folder)?, &args),
+        Command::Reject(numbers) => queue::reject(&Remote::of(&folder)?, &numbers),
+        Command::Second { steward, yes } => second::run(&Remote::of(&folder)?, &steward, yes),
+        Command::Revoke { ids } => orders::revoke(&Remote::of(&folder)?, &ids),
+        Command::Change(change) => succession::run(&Remote::of(&folder)?, &change),
+        Command::FrontPage { address, .. } => {
+            orders::front_page(&Remote::of(&folder)?, address.as_deref())
+        }
         Command::Pass(command) => orders::pass(&Remote::of(&folder)?, command),
         Command::Export { output } => founding::export(&folder, &output),
         Command::Seed(args) => seeding::run(&args),
@@ -110,19 +152,20 @@ fn serve(folder: Folder) -> Result<()> {
     let _claim = process::PidFile::claim(folder.path())?;
     logging::use_file(&folder.log_path(), settings.log_level)?;
     let (identity, directory) = (Arc::new(folder.identity()?), folder.directory()?);
-    ensure!(
-        directory.network().steward(&ServerId::of(&identity)).is_some(),
-        "{} does not name this steward. Check that the key and that file belong together",
-        folder.network_path()?.display()
-    );
+    let id = ServerId::of(&identity);
+    if directory.network().steward(&id).is_none() {
+        eprintln!("The network does not name {id} as a steward. It waits to be added.");
+    }
     shelf_runtime::run(Threads::ONE, async |machine| {
         let reach = Reach { private: directory.network().private, socks5: None };
         let host = machine.server_host(&identity, settings.listen, reach)?;
         eprintln!("Listening on {}. The log is {}.", settings.listen, folder.log_path().display());
-        let save = Arc::new(move |file: &_| {
-            folder.save(file).map_err(|error| io::Error::other(format!("{error:#}")))
-        });
-        let _steward = Steward::start(host, Config { identity, directory, save });
+        let (records, for_records) = (folder.records(), folder.clone());
+        let failed = |error| io::Error::other(format!("{error:#}"));
+        let save = Arc::new(move |file: &_| folder.save(file).map_err(failed));
+        let save_records = Arc::new(move |it: &_| for_records.save_records(it).map_err(failed));
+        let config = Config { identity, directory, save, records, save_records };
+        let _steward = Steward::start(host, config);
         process::stop_requested().await
     })
 }

@@ -5,16 +5,20 @@ use std::{fs, path::PathBuf};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
-use shelf_format::pass::{Pass, PassKey};
+use shelf_format::{
+    feed::Address,
+    pass::{Pass, PassKey},
+};
 use shelf_net::{
     identity::{Contact, ServerId},
+    placement::HOLDER_HOUSES,
     roster::{Directory, House, Member, Operator, PassState, SignedList},
 };
 use shelf_runtime::files;
-use shelf_server::steward::Order;
+use shelf_server::steward::{Order, Orders};
 
 use super::remote::Remote;
-use crate::volunteer::parse_rate;
+use crate::volunteer::{exact_rate, parse_rate};
 
 /// With fewer ring points, a share is often off by a fifth or more.
 const POINTS_FEW: u16 = 25;
@@ -29,9 +33,9 @@ pub struct Admit {
     /// A label for whoever runs it. Its hash is public, so do not use a real name
     #[arg(long)]
     operator: String,
-    /// The server's disk allowance, such as 250GiB, which sets its share of the blocks
+    /// The server's disk allowance, such as 250GiB, which sets its share of the blocks. A guard needs none
     #[arg(long)]
-    capacity: ByteSize,
+    capacity: Option<ByteSize>,
     /// What the server can send, which sets its share of the clients and circuits
     #[arg(long, value_name = "RATE", value_parser = parse_rate, default_value = "1Gbit/s")]
     bandwidth: u64,
@@ -71,10 +75,13 @@ pub fn admit(remote: &Remote, admit: &Admit) -> Result<()> {
         "nobody can dial {}. Put the server's own address after the @",
         card.address
     );
-    ensure!(*capacity >= ByteSize::mib(1), "--capacity needs a unit, as in 250GiB");
+    let holds_blocks = HOLDER_HOUSES.contains(house);
+    ensure!(capacity.is_some() || !holds_blocks, "a {house} holds blocks, so it needs --capacity");
+    let capacity = capacity.unwrap_or(ByteSize::mib(1));
+    ensure!(capacity >= ByteSize::mib(1), "--capacity needs a unit, as in 250GiB");
     let usual = ByteSize(remote.directory()?.network().usual_capacity);
     let points = Member::points_for(capacity.as_u64(), usual.as_u64());
-    if points < POINTS_FEW {
+    if holds_blocks && points < POINTS_FEW {
         eprintln!(
             "note: {capacity} is far under this network's usual {usual}, so its share of the blocks is \
              rough. If most servers are this small, found the network with --usual-capacity."
@@ -99,15 +106,82 @@ pub fn admit(remote: &Remote, admit: &Admit) -> Result<()> {
     Ok(())
 }
 
-pub fn revoke(remote: &Remote, id: ServerId) -> Result<()> {
-    remote.order(Order::Revoke(id))?;
+pub fn revoke(remote: &Remote, ids: &[ServerId]) -> Result<()> {
+    decide(remote, "Revoked", ids.iter().map(|id| (id.to_string(), Order::Revoke(*id))).collect())
+}
+
+/// Gives many orders at once, each with a name for messages, and says how many are in force.
+pub fn decide(remote: &Remote, verb: &str, decisions: Vec<(String, Order)>) -> Result<()> {
+    let orders = Orders(decisions.iter().map(|(_, order)| order.clone()).collect());
+    let outcomes = remote.ask(&orders)?;
     let directory = remote.directory()?;
-    let backers = directory.lists().iter().filter(|list| list.member(&id).is_some()).count();
-    match backers.checked_sub(directory.network().majority()) {
-        Some(spare) => eprintln!("Revoked here. {} more stewards must revoke it.", spare + 1),
-        None => eprintln!("Revoked. The server is out of the roster."),
+    let (network, roster) = (directory.network(), directory.current());
+    let (mut done, mut waiting) = (0, 0);
+    for ((name, order), outcome) in decisions.iter().zip(outcomes) {
+        if let Err(error) = outcome {
+            eprintln!("{name}: {error}");
+            continue;
+        }
+        let is_in_force = match order {
+            Order::Approve(member) => roster
+                .admitted(&member.id())
+                .is_some_and(|listed| Member { salt: listed.salt, ..*member } == *listed),
+            Order::Revoke(id) => roster.admitted(id).is_none(),
+            _ => true,
+        };
+        (done, waiting) = (done + 1, waiting + usize::from(!is_in_force));
     }
+    let (all, needed) = (network.stewards.len(), network.majority());
+    match waiting {
+        _ if done == 0 => {}
+        0 => eprintln!("{verb} {done}. All are in force."),
+        _ => eprintln!(
+            "{verb} {done}, of which {waiting} are not in force yet. Each takes {needed} of {all} \
+             stewards, and a move also waits for its server. Another steward can run \
+             `lanternshelf steward second {:?}`.",
+            remote.id()
+        ),
+    }
+    ensure!(done == decisions.len(), "{} were refused", decisions.len() - done);
     Ok(())
+}
+
+/// Names the feed that clients follow by default, or none.
+pub fn front_page(remote: &Remote, address: Option<&str>) -> Result<()> {
+    let address = address.map(Address::find).transpose()?.map(|it| it.to_bytes().to_vec());
+    remote.order(Order::FrontPage(address.clone()))?;
+    show_votes(&remote.directory()?, "Backed", |list| list.front_page() == address.as_deref());
+    Ok(())
+}
+
+/// A front page's address as people write it. It is public, being in the roster.
+pub fn front_page_name(bytes: &[u8]) -> String {
+    let address = bytes.try_into().map(Address::from_bytes);
+    address.map_or("an address that this program cannot read".into(), |it| {
+        it.expose_text().to_string()
+    })
+}
+
+/// About the disk allowance that a server was admitted with.
+pub fn capacity_of(member: &Member, usual_capacity: u64) -> ByteSize {
+    ByteSize(member.capacity(usual_capacity))
+}
+
+/// In words, how `new` differs from `old`.
+pub fn differences(old: &Member, new: &Member, usual_capacity: u64) -> String {
+    let fields = |it: &Member| {
+        [
+            ("house", it.house.to_string()),
+            ("operator", it.operator.to_string()),
+            ("address", it.contact.address.to_string()),
+            ("capacity", capacity_of(it, usual_capacity).to_string()),
+            ("bandwidth", exact_rate(it.bandwidth)),
+        ]
+    };
+    let changed = fields(old).into_iter().zip(fields(new)).filter(|(old, new)| old != new);
+    let changed: Vec<_> =
+        changed.map(|((name, old), (_, new))| format!("{name} {old} to {new}")).collect();
+    if changed.is_empty() { "the same details".into() } else { changed.join(", ") }
 }
 
 pub fn pass(remote: &Remote, command: PassCommand) -> Result<()> {

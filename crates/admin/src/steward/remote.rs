@@ -6,15 +6,16 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use shelf_net::{
     identity::{Contact, Identity, ServerId},
     roster::Directory,
-    rpc::Peers,
+    rpc::{Call, Peers},
 };
 use shelf_runtime::{Reach, Threads, process};
 use shelf_server::{
     gossip,
-    steward::{Inquiry, Order, OrderError, Report},
+    steward::{Inquiry, Order, OrderError, Orders, Report},
 };
 use tokio::time::{Instant, sleep};
 
@@ -61,21 +62,33 @@ impl Remote {
     }
 
     pub fn report(&self) -> Result<Report> {
-        self.connect(async |peers| {
-            Ok(peers.call(&self.contact, &Inquiry, PATIENCE).await.context(UNANSWERED)??)
-        })
+        self.ask(&Inquiry)
     }
 
-    /// Waits a while for a steward that has only just started.
-    pub fn order(&self, order: Order) -> Result<()> {
+    /// Makes one of the owner's calls. It waits a while for a steward that has only just started.
+    pub fn ask<T, C: Call<Reply = Result<T, OrderError>>>(&self, call: &C) -> Result<T> {
         self.connect(async |peers| {
             let deadline = Instant::now() + PATIENCE;
             loop {
-                match peers.call(&self.contact, &order, PATIENCE).await.context(UNANSWERED)? {
+                match peers.call(&self.contact, call, PATIENCE).await.context(UNANSWERED)? {
                     Err(OrderError::CatchingUp) if Instant::now() < deadline => sleep(RETRY).await,
                     outcome => return Ok(outcome?),
                 }
             }
+        })
+    }
+
+    pub fn order(&self, order: Order) -> Result<()> {
+        Ok(self.ask(&Orders(vec![order]))?.into_iter().collect::<Result<(), _>>()?)
+    }
+
+    /// Those of `stewards` that answer at their addresses, counting this one.
+    pub fn answering(&self, stewards: &[Contact]) -> Result<Vec<Contact>> {
+        self.connect(async |peers| {
+            let swaps = stewards.iter().map(|it| gossip::swap(&self.directory, &peers, it));
+            let outcomes = stewards.iter().zip(join_all(swaps).await);
+            let answered = outcomes.filter(|(it, swap)| swap.is_ok() || it.id == self.id());
+            Ok(answered.map(|(steward, _)| *steward).collect())
         })
     }
 

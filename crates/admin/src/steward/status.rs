@@ -1,26 +1,61 @@
 //! `steward status`: the roster as this steward sees it, and what needs a person's attention.
 
-use std::{collections::BTreeMap, fmt::Write as _, io::Write as _};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt::Write as _,
+    io::Write as _,
+};
 
 use anyhow::Result;
-use data_encoding::HEXLOWER;
+use bytesize::ByteSize;
 use serde::Serialize;
 use shelf_net::{
     identity::ServerId,
-    roster::{Directory, House, Member, PassState, Standing},
+    roster::{Directory, House, Member, PassState, Poll, Standing},
 };
-use shelf_server::steward::Report;
+use shelf_server::steward::{Distrust, Report};
 
-use super::{orders::pass_id, remote::Remote};
+use super::{
+    advice::Outlook,
+    houses::HOUSE_SERVERS_MIN,
+    orders::{front_page_name, pass_id},
+    remote::Remote,
+    second::newer_decisions,
+    succession::command_for,
+};
+use crate::volunteer::rough_rate;
+
+/// Without `--all`, no more servers than this are listed.
+const SERVERS_SHOWN_MAX: usize = 20;
 
 #[derive(Serialize)]
 struct Status {
     fingerprint: String,
     stewards: usize,
-    #[serde(flatten)]
-    report: Report,
+    stewards_heard: usize,
+    /// Whether the chain names this steward.
+    is_steward: bool,
+    caught_up: bool,
+    doubt: Option<Distrust>,
+    /// How many present servers are overdue.
+    missing: usize,
+    applications: usize,
+    front_page: Option<String>,
+    /// In bytes.
+    room: Option<Outlook>,
+    /// By house, in bytes a second.
+    bandwidth: BTreeMap<House, Outlook>,
+    /// What to do.
+    next: Vec<String>,
+    steward_cards: Vec<StewardStatus>,
     passes: Vec<PassStatus>,
     servers: Vec<ServerStatus>,
+}
+
+#[derive(Serialize)]
+struct StewardStatus {
+    card: String,
+    state: &'static str,
 }
 
 #[derive(Serialize)]
@@ -35,6 +70,7 @@ struct ServerStatus {
     house: House,
     operator: String,
     points: u16,
+    bandwidth: u64,
     standing: &'static str,
     /// Stewards that list exactly these details.
     votes: usize,
@@ -43,91 +79,222 @@ struct ServerStatus {
 }
 
 pub fn show(remote: &Remote, all: bool, json: bool) -> Result<()> {
-    let status = Status::of(&remote.directory()?, &remote.id(), remote.report()?);
+    let status = Status::of(&remote.directory()?, &remote.id(), &remote.report()?);
     let text = if json { serde_json::to_string(&status)? + "\n" } else { status.to_text(all)? };
     Ok(std::io::stdout().write_all(text.as_bytes())?)
 }
 
 impl Status {
-    fn of(directory: &Directory, me: &ServerId, report: Report) -> Self {
+    fn of(directory: &Directory, me: &ServerId, report: &Report) -> Self {
         let (network, roster) = (directory.network(), directory.current());
-        let mut votes = BTreeMap::<ServerId, Vec<(Member, bool)>>::new();
-        let mut passes = BTreeMap::new();
-        for list in directory.lists() {
-            let ours = network.steward(me) == Some(list.steward());
-            for (member, _) in list.members() {
-                votes.entry(member.id()).or_default().push((*member, ours));
-            }
-            passes.extend(list.passes().iter().map(|(key, _)| (*key, roster.pass(key))));
-        }
-        let servers = votes.iter().map(|(id, votes)| {
-            let member = roster.admitted(id).unwrap_or(&votes[0].0);
-            let agreeing = || votes.iter().filter(|(listed, _)| listed == member);
-            ServerStatus {
-                card: member.contact.to_string(),
-                house: member.house,
-                operator: HEXLOWER.encode(&member.operator.0),
-                points: member.points,
-                standing: match roster.standing(id) {
-                    Standing::Present => "present",
-                    Standing::Silent => "silent",
-                    Standing::Stranger => "minority",
-                },
-                votes: agreeing().count(),
-                ours: agreeing().any(|(_, ours)| *ours),
-            }
+        let steward_cards = network.stewards.iter().map(|steward| StewardStatus {
+            card: steward.to_string(),
+            state: match steward.id {
+                id if id == *me => "this one",
+                id if report.stewards_heard.contains(&id) => "answers",
+                _ => "does not answer",
+            },
         });
-        let passes = passes.iter().map(|(key, state)| PassStatus {
+        let lists = directory.lists();
+        let keys: BTreeSet<_> = lists.iter().flat_map(|it| it.passes()).map(|it| it.0).collect();
+        let passes = keys.iter().map(|key| PassStatus {
             id: pass_id(key),
-            state: match state {
+            state: match roster.pass(key) {
                 PassState::Current => "current",
                 PassState::Retired => "retired",
                 PassState::Unknown => "minority",
             },
         });
-        Self {
+        let lanes = |house| Some((house, Outlook::of_lanes(report, house)?));
+        let mut status = Self {
             fingerprint: network.fingerprint(),
             stewards: network.stewards.len(),
-            report,
+            stewards_heard: report.stewards_heard.len(),
+            is_steward: network.steward(me).is_some(),
+            caught_up: report.caught_up,
+            doubt: report.distrust,
+            missing: report.overdue.len(),
+            applications: report.applications,
+            front_page: roster.front_page().map(front_page_name),
+            room: Outlook::of_room(report),
+            bandwidth: House::ALL.into_iter().filter_map(lanes).collect(),
+            next: Vec::new(),
+            steward_cards: steward_cards.collect(),
             passes: passes.collect(),
-            servers: servers.collect(),
+            servers: servers(directory, me, report),
+        };
+        if status.is_steward {
+            status.next = [status.needs(), open_decisions(directory, me)].concat();
         }
+        status
+    }
+
+    fn count(&self, house: House, standing: &str) -> usize {
+        self.servers.iter().filter(|it| it.house == house && it.standing == standing).count()
+    }
+
+    /// What the fleet needs, most urgent first.
+    fn needs(&self) -> Vec<String> {
+        let mut next = Vec::new();
+        if self.doubt == Some(Distrust::ManyMissing) {
+            next.push(
+                "Check this machine's connection. If the overdue servers are really gone, revoke \
+                 them, which starts repair"
+                    .into(),
+            );
+        }
+        if self.stewards_heard + 1 < self.stewards {
+            next.push(
+                "Ask after the stewards that do not answer. For one that has moved or lost its \
+                 key, see `steward change --help`"
+                    .into(),
+            );
+        }
+        if self.room.is_some_and(|room| room.is_short()) {
+            next.push("Room is running out. Find volunteers with disks".into());
+        }
+        for house in House::ALL {
+            let count = self.count(house, "present");
+            if count < HOUSE_SERVERS_MIN {
+                next.push(format!("Admit {} more as {house}s", HOUSE_SERVERS_MIN - count));
+            } else if self.bandwidth.get(&house).is_some_and(Outlook::is_short) {
+                next.push(format!("The {house}s' bandwidth is running out. Admit more {house}s"));
+            }
+        }
+        if self.applications > 0 {
+            next.push(format!("Review {} applications: `steward queue`", self.applications));
+        }
+        for PassStatus { id, .. } in self.passes.iter().filter(|pass| pass.state == "current") {
+            next.push(format!(
+                "WARNING: whoever has pass {} can fill the network, since it has no limit. Once \
+                 seeding is done and reporters have their own: `steward pass retire {id}`",
+                &id[..8]
+            ));
+        }
+        next
     }
 
     fn to_text(&self, all: bool) -> Result<String> {
-        let Report { caught_up, doubt, missing, stewards_heard } = &self.report;
-        let state = match doubt {
-            _ if !caught_up => "catching up, and signing nothing yet".to_owned(),
-            Some(doubt) => format!("dropping nobody, because {doubt}"),
+        let state = match self.doubt {
+            _ if !self.is_steward => "not a steward: not added yet, or removed".to_owned(),
+            _ if !self.caught_up => "catching up, and signing nothing yet".to_owned(),
+            Some(distrust) => format!("dropping nobody, because {distrust}"),
             None => "watching".to_owned(),
         };
         let mut text = format!("network   {}\nsteward   {state}\n", self.fingerprint);
-        writeln!(text, "stewards  {} of {} answer", stewards_heard + 1, self.stewards)?;
-        for house in House::ALL {
-            let count = |standing| {
-                self.servers
-                    .iter()
-                    .filter(|it| it.house == house && it.standing == standing)
-                    .count()
-            };
-            writeln!(text, "{house:9} {} present, {} silent", count("present"), count("silent"))?;
+        if self.is_steward {
+            writeln!(text, "stewards  {} of {} answer", self.stewards_heard + 1, self.stewards)?;
         }
-        writeln!(text, "overdue   {missing} present servers do not answer this steward")?;
+        for StewardStatus { card, state } in &self.steward_cards {
+            writeln!(text, "          {card} {}", if self.is_steward { state } else { "" })?;
+        }
+        for house in House::ALL {
+            let [present, overdue, silent] =
+                ["present", "overdue", "silent"].map(|standing| self.count(house, standing));
+            write!(text, "{house:9} {present} present, {overdue} overdue, {silent} silent")?;
+            match self.bandwidth.get(&house) {
+                Some(lanes) => writeln!(text, "; at the peak, {}", outlook(lanes, rough_rate))?,
+                None => writeln!(text)?,
+            }
+        }
+        let room = self.room.map(|room| outlook(&room, |bytes| ByteSize(bytes).to_string()));
+        writeln!(text, "room      {}", room.as_deref().unwrap_or("not measured yet"))?;
+        writeln!(text, "overdue   {} present servers do not answer this steward", self.missing)?;
+        writeln!(text, "front     {}", self.front_page.as_deref().unwrap_or("no front page"))?;
         for PassStatus { id, state } in &self.passes {
             writeln!(text, "pass      {id} {state}")?;
         }
-        let notable =
-            |it: &&ServerStatus| all || it.standing != "present" || it.votes < self.stewards;
-        for server in self.servers.iter().filter(notable) {
-            let ServerStatus { card, house, operator, points, standing, votes, ours } = server;
-            let us = if *ours { "" } else { ", not this one" };
+        self.list_servers(&mut text, all)?;
+        self.next.iter().try_for_each(|step| writeln!(text, "next      {step}"))?;
+        Ok(text)
+    }
+
+    fn list_servers(&self, text: &mut String, all: bool) -> std::fmt::Result {
+        let stewards = self.stewards;
+        let notable = |it: &&ServerStatus| all || it.standing != "present" || it.votes < stewards;
+        let mut servers = self.servers.iter().filter(notable);
+        for server in servers.by_ref().take(if all { usize::MAX } else { SERVERS_SHOWN_MAX }) {
+            let ServerStatus { card, house, operator, points, bandwidth, standing, votes, ours } =
+                server;
+            let (rate, us) = (rough_rate(*bandwidth), if *ours { "" } else { ", not this one" });
             writeln!(
                 text,
                 "server    {card} {standing}, {house}, operator {operator}, {points} points, \
-                 listed by {votes} of {} stewards{us}",
-                self.stewards
+                 {rate}, listed by {votes} of {stewards} stewards{us}"
             )?;
         }
-        Ok(text)
+        match servers.count() {
+            0 => Ok(()),
+            more => writeln!(text, "          and {more} more, which --all shows"),
+        }
     }
+}
+
+/// Every server that any steward lists, with the overdue ones first.
+fn servers(directory: &Directory, me: &ServerId, report: &Report) -> Vec<ServerStatus> {
+    let (slot, roster) = (directory.network().steward(me), directory.current());
+    let mut votes = BTreeMap::<ServerId, Vec<(Member, bool)>>::new();
+    for list in directory.lists() {
+        for (member, _) in list.members() {
+            votes.entry(member.id()).or_default().push((*member, slot == Some(list.steward())));
+        }
+    }
+    let overdue: BTreeSet<_> = report.overdue.iter().collect();
+    let servers = votes.iter().map(|(id, votes)| {
+        let member = roster.admitted(id).unwrap_or(&votes[0].0);
+        let agreeing = || votes.iter().filter(|(listed, _)| listed == member);
+        ServerStatus {
+            card: member.contact.to_string(),
+            house: member.house,
+            operator: member.operator.to_string(),
+            points: member.points,
+            bandwidth: member.bandwidth,
+            standing: match roster.standing(id) {
+                Standing::Present if overdue.contains(id) => "overdue",
+                Standing::Present => "present",
+                Standing::Silent => "silent",
+                Standing::Stranger => "minority",
+            },
+            votes: agreeing().count(),
+            ours: agreeing().any(|(_, ours)| *ours),
+        }
+    });
+    let mut servers: Vec<_> = servers.collect();
+    servers.sort_by_key(|server| server.standing != "overdue");
+    servers
+}
+
+/// What other stewards have decided or proposed, and this one has not.
+fn open_decisions(directory: &Directory, me: &ServerId) -> Vec<String> {
+    let (network, lists, own) = (directory.network(), directory.lists(), directory.list_of(me));
+    let mut next = Vec::new();
+    for (id, wanted) in Poll::new(&network, &lists).proposals() {
+        let command = command_for(&network, wanted);
+        next.push(match id == *me {
+            true => format!("Ask the other stewards to run `steward change {command}`"),
+            false => format!("Steward {id:?} asks you to run `steward change {command}`"),
+        });
+    }
+    for id in network.stewards.iter().map(|steward| steward.id).filter(|id| id != me) {
+        let decisions =
+            directory.list_of(&id).map(|it| newer_decisions(directory, own.as_ref(), &it));
+        if let Some(count @ 1..) = decisions.map(|decisions| decisions.len()) {
+            next.push(format!(
+                "Review {count} decisions of steward {id:?}: `steward second {id:?}`"
+            ));
+        }
+    }
+    next
+}
+
+fn outlook(outlook: &Outlook, amount: impl Fn(u64) -> String) -> String {
+    let Outlook { total, free, used_per_day, days_left } = *outlook;
+    let trend = match (used_per_day, days_left) {
+        (Some(rate), Some(days)) => {
+            format!("{} less each day, none in {days} days", amount(rate.unsigned_abs()))
+        }
+        (Some(_), None) => "not falling".into(),
+        (None, _) => "no trend yet".into(),
+    };
+    format!("{} of {} free, {trend}", amount(free), amount(total))
 }

@@ -45,6 +45,14 @@ pub fn exact_rate(bytes_per_second: u64) -> String {
     }
 }
 
+/// A rate for people to read, in bits as ports are sold.
+pub fn rough_rate(bytes_per_second: u64) -> String {
+    match bytes_per_second as f64 / 125_000.0 {
+        megabits if megabits >= 1000.0 => format!("{:.1} Gbit/s", megabits / 1000.0),
+        megabits => format!("{megabits:.1} Mbit/s"),
+    }
+}
+
 #[derive(Deserialize)]
 #[serde(untagged, expecting = "an amount in quotes, such as \"500 GB\" or \"100 Mbit/s\"")]
 enum Written {
@@ -64,6 +72,10 @@ fn read<'de, D: Deserializer<'de>>(
 
 pub fn size<'de, D: Deserializer<'de>, T: TryFrom<u64>>(from: D) -> Result<T, D::Error> {
     read(from, parse_size)?.try_into().map_err(|_| D::Error::custom("the size is too large"))
+}
+
+pub fn some_size<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
+    read(from, parse_size).map(Some)
 }
 
 pub fn rate<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {

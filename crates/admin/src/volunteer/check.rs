@@ -3,18 +3,26 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures::future::join_all;
+use bytesize::ByteSize;
 use shelf_net::{
     host::{Host, Purpose},
     identity::{Contact, ServerId},
-    roster::Standing,
+    placement::HOLDER_HOUSES,
+    roster::{Directory, Member, SignedList, Standing},
+    rpc::Peers,
 };
 use shelf_runtime::{Machine, Reach, congestion, process};
+use shelf_server::gossip;
 use tokio::time::timeout;
 
-use super::Folder;
+use super::{
+    Folder, Settings,
+    amounts::{exact_rate, exact_size},
+    folder::SETTINGS,
+};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+const APPLY: &str = "Tell them with `lanternshelf server apply`";
 
 /// One thing that was tried, and what to do if it failed.
 pub struct Finding {
@@ -22,73 +30,137 @@ pub struct Finding {
     pub text: String,
 }
 
-/// Tries the connections that a server needs, in both directions.
-pub async fn reachability(folder: &Folder, machine: &Machine) -> Result<Vec<Finding>> {
-    let (settings, identity) = (folder.settings()?, folder.identity()?);
-    let directory = folder.directory(&settings)?;
-    let network = directory.network();
-    let reach = Reach { private: network.private, socks5: None };
-    let host = match process::running(folder.path()) {
-        Some(_) => machine.dialling_host(&identity, reach),
-        None => machine.server_host(&identity, settings.listen, reach)?,
-    };
-    let me = Contact { id: ServerId::of(&identity), address: settings.public_address() };
-    let contacts = network.stewards.iter().chain([&me]);
-    let mut answered = join_all(contacts.map(|contact| answers(&host, contact))).await;
+/// A server's key and settings, in a command that talks to the network beside or without it.
+pub struct Outsider {
+    pub settings: Settings,
+    pub id: ServerId,
+    /// Listens in the server's place if that is not running.
+    pub host: Host,
+    /// As new as the stewards that answered have it.
+    pub directory: Directory,
+    stewards_heard: usize,
+}
 
-    let (address, listen) = (me.address, settings.listen);
-    let inbound = match answered.pop() {
-        Some(true) => pass(format!("This server answers at {address}, when tried from here")),
-        _ => fail(format!(
-            "This server does not answer at {address}. Forward that TCP port to {listen}, and open \
-             it in the firewall. Some routers refuse only tries from inside, like this one"
-        )),
-    };
-    let count = answered.iter().filter(|answered| **answered).count();
-    let stewards = format!("{count} of {} stewards answer", answered.len());
-    let outbound = if count >= network.majority() {
-        pass(stewards)
-    } else {
-        fail(format!("{stewards}. Allow outgoing TCP, or ask for a newer network file"))
-    };
-    Ok(vec![inbound, outbound])
+impl Outsider {
+    pub async fn connect(folder: &Folder, machine: &Machine) -> Result<Self> {
+        let (settings, identity) = (folder.settings()?, folder.identity()?);
+        let (id, directory) = (ServerId::of(&identity), folder.directory(&settings)?);
+        let reach = Reach { private: directory.network().private, socks5: None };
+        let host = match process::running(folder.path()) {
+            Some(_) => machine.dialling_host(&identity, reach),
+            None => machine.server_host(&identity, settings.listen, reach)?,
+        };
+        let peers = Peers::new(host.clone(), id);
+        let stewards_heard = gossip::catch_up(&directory, &peers, &mut host.rng()).await.len();
+        Ok(Self { settings, id, host, directory, stewards_heard })
+    }
+
+    /// Tries the connections that a server needs, in both directions.
+    pub async fn reachability(&self) -> Vec<Finding> {
+        let (address, listen) = (self.settings.public_address(), self.settings.listen);
+        let inbound = if answers(&self.host, &Contact { id: self.id, address }).await {
+            pass(format!("This server answers at {address}, when tried from here"))
+        } else {
+            fail(format!(
+                "This server does not answer at {address}. If this machine has a new address, put \
+                 it in {SETTINGS}. If not, forward that TCP port to {listen}, and open it in the \
+                 firewall. Some routers refuse only tries from inside, like this one"
+            ))
+        };
+        let network = self.directory.network();
+        let stewards =
+            format!("{} of {} stewards answer", self.stewards_heard, network.stewards.len());
+        let outbound = if self.stewards_heard >= network.majority() {
+            pass(stewards)
+        } else {
+            fail(format!("{stewards}. Allow outgoing TCP, or ask for a newer network file"))
+        };
+        vec![inbound, outbound]
+    }
+
+    /// What a steward needs to admit this server by hand.
+    pub fn request(&self) -> String {
+        let card = Contact { id: self.id, address: self.settings.public_address() };
+        let flag = |name: &str, amount: String| format!(" --{name} {}", amount.replace(' ', ""));
+        let capacity = self.settings.capacity.map(|bytes| flag("capacity", exact_size(bytes)));
+        let bandwidth = flag("bandwidth", exact_rate(self.settings.offered_bandwidth()));
+        format!("{card}{}{bandwidth}", capacity.unwrap_or_default())
+    }
+
+    /// The stewards list only servers that they reach, which makes this the test from outside.
+    fn standing(&self, member: &Member) -> Finding {
+        let (listed, ours) = (member.contact.address, self.settings.public_address());
+        let is_approved = |list: &&SignedList| list.alternates().any(|it| it == (self.id, ours));
+        let approvals = self.directory.lists().iter().filter(is_approved).count();
+        match self.directory.current().standing(&self.id) {
+            _ if listed != ours && approvals >= self.directory.network().majority() => {
+                fail(format!(
+                    "The stewards have approved the move from {listed} to {ours}. They follow once the \
+                 server answers only there, so restart it if you have not"
+                ))
+            }
+            _ if listed != ours => fail(format!(
+                "The stewards list this server at {listed}, but it is at {ours}. {APPLY}"
+            )),
+            Standing::Present => {
+                pass(format!("The stewards list this server as a {}", member.house))
+            }
+            _ => fail(format!(
+                "The stewards admitted it, but have not reached it at {listed}. Check that it runs, \
+                 that this is still its address, and the firewall"
+            )),
+        }
+    }
+
+    /// The blocks that a server is sent follow the stewards' figure, whatever its disk holds.
+    fn capacity(&self, member: &Member) -> Option<Finding> {
+        let usual = self.directory.network().usual_capacity;
+        let (listed, house) = (ByteSize(member.capacity(usual)), member.house);
+        let differs =
+            |bytes| Member::points_for(bytes, usual).abs_diff(member.points) > member.points / 50;
+        match self.settings.capacity {
+            _ if !HOLDER_HOUSES.contains(&house) => None,
+            None => Some(fail(format!("A {house} holds blocks, but {SETTINGS} has no capacity"))),
+            Some(bytes) => differs(bytes).then(|| {
+                let ours = ByteSize(bytes);
+                fail(format!(
+                    "The stewards count on a capacity of {listed}, but it is {ours}. {APPLY}"
+                ))
+            }),
+        }
+    }
 }
 
 pub async fn run(folder: &Folder, machine: &Machine) -> Result<()> {
-    let mut findings = reachability(folder, machine).await?;
-    findings.push(standing(folder, machine).await?);
+    let outsider = Outsider::connect(folder, machine).await?;
+    let mut findings = outsider.reachability().await;
+    findings.extend(folder.status(machine).await.err().map(|error| fail(format!("{error:#}"))));
+    let member = outsider.directory.current().admitted(&outsider.id).copied();
+    findings.push(match &member {
+        Some(member) => outsider.standing(member),
+        None => fail(format!(
+            "The stewards have not admitted it. If you have not applied, run `lanternshelf server \
+             apply --operator LABEL`, or send them:\n{}",
+            outsider.request()
+        )),
+    });
+    findings.extend(member.and_then(|member| outsider.capacity(&member)));
     findings.iter().for_each(|finding| println!("{finding}"));
+    let ours = outsider.settings.offered_bandwidth();
+    if let Some(listed) = member.map(|member| member.bandwidth).filter(|listed| *listed != ours) {
+        let (listed, ours) = (exact_rate(listed), exact_rate(ours));
+        println!(
+            "WARNING The stewards count on a bandwidth of {listed}, but it is {ours}. {APPLY}"
+        );
+    }
     if !congestion::is_bbr_allowed() {
         println!("WARNING {}", congestion::NO_BBR);
     }
-    ensure!(findings.iter().all(|finding| finding.passed), "the server is not serving yet");
+    ensure!(
+        findings.iter().all(|finding| finding.passed),
+        "the server is not serving yet as it should"
+    );
     Ok(())
-}
-
-/// The stewards list only servers that they reach, which makes this the test from outside.
-async fn standing(folder: &Folder, machine: &Machine) -> Result<Finding> {
-    let settings = folder.settings()?;
-    let report = match folder.status(machine).await {
-        Ok(report) => report,
-        Err(error) => return Ok(fail(format!("The roster was not checked: {error:#}"))),
-    };
-    let saved = folder.directory(&settings)?.current().standing(&ServerId::of(&folder.identity()?));
-    Ok(match (report.status.house, saved) {
-        (Some(house), _) => pass(format!("The stewards list this server as a {house}")),
-        (None, Standing::Stranger) => {
-            fail(format!("The stewards have not admitted it. Send them:\n{}", request(folder)?))
-        }
-        (None, _) => {
-            fail("The stewards admitted it, but cannot reach it. Check the firewall".into())
-        }
-    })
-}
-
-/// What a steward needs to admit this server.
-pub fn request(folder: &Folder) -> Result<String> {
-    let (settings, id) = (folder.settings()?, ServerId::of(&folder.identity()?));
-    let capacity = super::amounts::exact_size(settings.capacity).replace(' ', "");
-    Ok(format!("{} --capacity {capacity}", Contact { id, address: settings.public_address() }))
 }
 
 async fn answers(host: &Host, contact: &Contact) -> bool {

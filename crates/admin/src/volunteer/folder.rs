@@ -140,7 +140,7 @@ impl Folder {
         for path in self.files(settings)?.into_iter().filter(|path| *path != self.log_path()) {
             needed += path.metadata().map_or(0, |metadata| metadata.len());
         }
-        ensure!(needed <= settings.capacity, "it would pass the disk limit");
+        ensure!(needed <= settings.allowance(), "it would pass the disk limit");
         files::write_public(&self.file(ROSTER), text)
     }
 

@@ -13,7 +13,8 @@ use shelf_runtime::{Reach, Threads, files};
 use super::{
     Folder, Settings,
     amounts::{parse_rate, parse_size},
-    check,
+    apply::{self, Introduction},
+    check::Outsider,
 };
 
 #[derive(clap::Args)]
@@ -24,9 +25,12 @@ pub struct Args {
     /// The IP address and TCP port at which others reach this machine
     #[arg(long, value_name = "IP:PORT")]
     address: SocketAddr,
-    /// All the disk space that the server may use, such as 270GB. It is taken at once
+    /// All the disk space that the server may use, such as 270GB. It is taken at once. Leave it
+    /// out to run a guard, which holds no blocks
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
-    capacity: u64,
+    capacity: Option<u64>,
+    #[command(flatten)]
+    introduction: Introduction,
     /// The most that the server may send, such as 500Mbit/s. Clients that do not fit are refused
     #[arg(long, value_name = "RATE", value_parser = parse_rate, default_value = "1Gbit/s")]
     bandwidth: u64,
@@ -68,20 +72,25 @@ pub fn run(folder: &Folder, args: Args) -> Result<()> {
         drop(machine.server_host(&identity, settings.listen, Reach::default())?);
         files::create_private_dir(folder.path())?;
         files::write_public(&folder.network_path(), network.to_toml())?;
-        eprintln!("Filling {} with noise...", ByteSize(settings.store_bytes()));
+        match settings.capacity {
+            Some(_) => eprintln!("Filling {} with noise...", ByteSize(settings.store_bytes())),
+            None => eprintln!("With no --capacity, this server can only be a guard."),
+        }
         let create = {
             let folder = folder.clone();
             move || folder.create(&settings, &identity)
         };
         tokio::task::spawn_blocking(create).await??;
 
-        check::reachability(folder, &machine)
-            .await?
-            .iter()
-            .for_each(|finding| eprintln!("{finding}"));
-        eprintln!("Start it with `lanternshelf server run`, and send the stewards this line:");
-        println!("{}", check::request(folder)?);
-        Ok(())
+        let outsider = Outsider::connect(folder, &machine).await?;
+        outsider.reachability().await.iter().for_each(|finding| eprintln!("{finding}"));
+        eprintln!("Made this server. Start it with `lanternshelf server run`.");
+        println!("{}", outsider.request());
+        if args.introduction.operator.is_none() {
+            eprintln!("Then run `lanternshelf server apply`, or send the stewards that line.");
+            return Ok(());
+        }
+        apply::send(&outsider, args.introduction, None).await
     })
 }
 

@@ -1,6 +1,7 @@
 //! `lanternshelf server`: everything that a volunteer does.
 
 mod amounts;
+mod apply;
 mod audit;
 mod check;
 mod folder;
@@ -21,7 +22,7 @@ use anyhow::{Context, Result, bail, ensure};
 use shelf_runtime::{Threads, process};
 
 pub use self::{
-    amounts::{parse_rate, parse_size},
+    amounts::{exact_rate, parse_rate, parse_size, rough_rate},
     folder::Folder,
     settings::Settings,
     status::Report,
@@ -38,13 +39,15 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Make a new server, and print the line that the stewards need to admit it
+    /// Make a new server. With --operator, also apply to the stewards
     Init(init::Args),
+    /// Ask the stewards to admit this server, or to list its new address, capacity or bandwidth
+    Apply(apply::Args),
     /// Run the server in the foreground
     Run,
-    /// Show how the running server is doing. Fails if it is down or has a disk alarm
+    /// Show how the running server is doing. Fails if it is down, unlisted or has a disk alarm
     Status {
-        /// Print JSON, with every counter. A disk alarm is then a field, and not an error
+        /// Print JSON, with every counter. It then fails only if the server is down
         #[arg(long)]
         json: bool,
     },
@@ -73,6 +76,9 @@ pub fn run(args: Args) -> Result<()> {
     let folder = &Folder::new(path::absolute(dir.context("give the server's folder with --dir")?)?);
     match args.command {
         Command::Init(args) => init::run(folder, args),
+        Command::Apply(args) => shelf_runtime::run(Threads::ONE, async |machine| {
+            apply::run(folder, &machine, args).await
+        }),
         Command::Run => serve::run(folder),
         Command::Status { json } => status(folder, json),
         Command::Check => {
@@ -98,6 +104,7 @@ fn status(folder: &Folder, json: bool) -> Result<()> {
             report.status.disk == shelf_server::holder::DiskState::Good,
             "the disk needs attention"
         );
+        ensure!(report.status.house.is_some(), "the stewards do not list this server");
     }
     Ok(())
 }

@@ -8,6 +8,7 @@ use std::{
 use anyhow::{Result, ensure};
 use log::LevelFilter;
 use serde::Deserialize;
+use shelf_net::roster::{BANDWIDTH_MAX, BANDWIDTH_USUAL};
 use shelf_runtime::Threads;
 use shelf_server::Limits;
 
@@ -17,6 +18,8 @@ const VERSION: u32 = 1;
 const CAPACITY_MIN: u64 = 1 << 20;
 /// Below this a server could not even answer the stewards and hand out blocks in time.
 const BANDWIDTH_MIN: u64 = 125_000;
+/// For the log, the roster and the settings.
+const SMALL_FILES_MAX: u64 = 64 << 20;
 const CAPACITY_PER_CACHE_BYTE: u64 = 32;
 const THREADS_MAX: usize = 256;
 
@@ -27,9 +30,9 @@ pub struct Settings {
     pub listen: SocketAddr,
     /// Where others reach the server, if not at `listen`.
     pub address: Option<SocketAddr>,
-    /// Bytes for everything that the server writes.
-    #[serde(deserialize_with = "amounts::size")]
-    pub capacity: u64,
+    /// Bytes for everything that the server writes. A guard, which holds no blocks, needs none.
+    #[serde(default, deserialize_with = "amounts::some_size")]
+    pub capacity: Option<u64>,
     /// Bytes sent each second.
     #[serde(default, deserialize_with = "amounts::rate")]
     pub bandwidth: Option<u64>,
@@ -48,7 +51,8 @@ pub struct Settings {
 }
 
 impl Settings {
-    pub fn new(listen: SocketAddr, capacity: u64) -> Self {
+    pub fn new(listen: SocketAddr, capacity: impl Into<Option<u64>>) -> Self {
+        let capacity = capacity.into();
         let Limits { bandwidth, repair_rate, clients_max, cache_bytes } = Limits::default();
         Self {
             version: VERSION,
@@ -60,7 +64,8 @@ impl Settings {
             clients_max,
             // Memory is not returned once used, and small servers run by the hundred on one machine.
             cache_bytes: cache_bytes
-                .min((capacity / CAPACITY_PER_CACHE_BYTE).next_multiple_of(1 << 20) as usize),
+                .min((capacity.unwrap_or(0) / CAPACITY_PER_CACHE_BYTE).next_multiple_of(1 << 20)
+                    as usize),
             network: "network.toml".into(),
             blocks: "blocks".into(),
             metrics: None,
@@ -72,7 +77,7 @@ impl Settings {
 
     pub fn check(&self) -> Result<()> {
         ensure!(self.version == VERSION, "this program reads only version {VERSION}. Upgrade it");
-        ensure!(self.capacity >= CAPACITY_MIN, "the capacity must be at least 1 MiB");
+        ensure!(self.allowance() >= CAPACITY_MIN, "the capacity must be at least 1 MiB");
         ensure!(self.listen.port() != 0, "the address to listen on needs a port");
         ensure!(
             self.bandwidth.is_none_or(|rate| rate >= BANDWIDTH_MIN),
@@ -107,10 +112,21 @@ impl Settings {
         self.address.unwrap_or(self.listen)
     }
 
+    /// The bandwidth to ask the stewards for.
+    pub fn offered_bandwidth(&self) -> u64 {
+        self.bandwidth.unwrap_or(BANDWIDTH_USUAL).min(BANDWIDTH_MAX)
+    }
+
+    /// All the bytes that the server may write.
+    pub fn allowance(&self) -> u64 {
+        self.capacity.unwrap_or(SMALL_FILES_MAX)
+    }
+
     /// The size of the block store. The rest is for the log, the roster and the small files.
     pub fn store_bytes(&self) -> u64 {
-        let rest = (self.capacity / 20).clamp(512 << 10, 64 << 20);
-        shelf_store::disk_bytes_for(shelf_store::slots_in(self.capacity.saturating_sub(rest)))
+        let rest = |capacity: u64| (capacity / 20).clamp(512 << 10, SMALL_FILES_MAX);
+        let slots = self.capacity.map(|it| shelf_store::slots_in(it.saturating_sub(rest(it))));
+        shelf_store::disk_bytes_for(slots.unwrap_or(1))
     }
 
     /// The file, with a comment on every setting.
@@ -129,7 +145,8 @@ impl Settings {
             version = self.version,
             listen = quoted(&self.listen),
             address = optional("address", address(self.address), "\"203.0.113.7:7400\""),
-            capacity = quoted(&exact_size(self.capacity)),
+            capacity =
+                optional("capacity", self.capacity.map(|it| quoted(&exact_size(it))), "\"270 GB\""),
             bandwidth = optional("bandwidth", rate(self.bandwidth), "\"500 Mbit/s\""),
             repair_rate = optional("repair_rate", rate(self.repair_rate), "\"300 Mbit/s\""),
             clients_max = self.clients_max,

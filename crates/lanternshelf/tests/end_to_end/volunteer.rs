@@ -89,7 +89,7 @@ impl Volunteer {
 
     fn start(&self) -> Running {
         let running = Running(self.command("run").stderr(Stdio::null()).spawn().unwrap());
-        eventually("the server answers", || self.attempt("status").is_ok());
+        eventually("the server answers", || self.attempt("status --json").is_ok());
         running
     }
 
@@ -135,6 +135,8 @@ fn a_new_server_runs_within_its_allowance_and_reports() {
     let _running = volunteer.start();
     let report = volunteer.report();
     assert!(report.status.blocks == 1 && report.status.house.is_none() && report.bytes_sent > 0);
+    volunteer.fails("status", "do not list this server");
+    volunteer.fails("apply --operator heron", "reached 0 of 1 stewards");
     volunteer.fails("run", "already running");
     volunteer.fails("reset --yes", "already running");
     volunteer.fails("check", "not serving yet");

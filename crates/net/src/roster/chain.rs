@@ -64,6 +64,11 @@ impl Network {
         }
     }
 
+    /// The stewards that have been removed.
+    pub fn former_stewards(&self) -> impl Iterator<Item = &ServerId> {
+        self.chain.slots.iter().filter(|id| self.steward(id).is_none())
+    }
+
     /// How many stewards there have ever been.
     pub(super) fn slots(&self) -> usize {
         self.chain.slots.len().max(self.stewards.len())

@@ -108,6 +108,11 @@ impl Directory {
         self.0.roster.read().clone()
     }
 
+    /// Whether this is a present steward, or an admitted server.
+    pub fn knows(&self, id: &ServerId) -> bool {
+        self.current().admitted(id).is_some() || self.network().steward(id).is_some()
+    }
+
     /// Counts changes of the roster. One steward alone raises it only with new token keys.
     pub fn generation(&self) -> u64 {
         self.0.generation.load(Ordering::Acquire)
@@ -142,10 +147,12 @@ impl Directory {
         let deltas = (0..network.slots()).filter_map(|slot| self.delta(slot, theirs.of(slot)));
         let mut updates: Vec<_> = deltas.map(|delta| Update(News::List(delta))).collect();
         updates.sort_by_key(Update::size);
-        if let Some(lacking @ [_, ..]) = network.chain.amendments.get(theirs.amendments..) {
-            updates.insert(0, Update::chain(theirs.amendments, lacking));
-        }
-        updates
+        Update::chain_since(&network, theirs.amendments).into_iter().chain(updates).collect()
+    }
+
+    /// The amendments that a node with `theirs` lacks, which tell it where the stewards are.
+    pub fn chain_since(&self, theirs: &Versions) -> Option<Update> {
+        Update::chain_since(&self.network(), theirs.amendments)
     }
 
     /// Takes in an update, and says whether it was news. After an error, ask again with

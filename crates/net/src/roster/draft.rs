@@ -11,7 +11,7 @@ use super::{
     Standing, Vote,
     list::{Entry, FRONT_PAGE_BYTES_MAX, ISSUER_BYTES_MAX, List, Notes, PASSES_MAX},
 };
-use crate::identity::{Identity, ServerId};
+use crate::identity::{Contact, Identity, ServerId};
 
 /// How long a steward backs a server's second address.
 pub const ALTERNATE_LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -64,7 +64,7 @@ impl Draft {
             notes.passes = roster.passes().take(PASSES_MAX).map(|it| (*it.0, *it.1)).collect();
             notes.front_page = roster.front_page().map(Bytes::copy_from_slice);
         });
-        draft
+        Self { amended: true, ..draft }
     }
 
     fn after(mut list: List, now: Duration) -> Self {
@@ -89,6 +89,11 @@ impl Draft {
     /// The servers that the draft admits.
     pub fn members(&self) -> impl Iterator<Item = &Member> {
         self.list.admitted().map(|entry| &entry.member)
+    }
+
+    /// The passes that the draft names.
+    pub fn passes(&self) -> &[(PassKey, PassState)] {
+        &self.list.notes.passes
     }
 
     /// Adds a server, or replaces what the list says about it. An old address stays as its alternate.
@@ -138,6 +143,14 @@ impl Draft {
             (entry.alternate, entry.described, entry.changed) = (Some(to), version, version);
             self.amended = true;
         }
+    }
+
+    /// Lists a server at the second address that the draft backs for it, if it backs one.
+    pub fn complete_move(&mut self, to: &Contact) {
+        let is_moving = |it: &&Entry| it.member.id() == to.id && it.alternate == Some(to.address);
+        let moving = self.list.admitted().find(is_moving).map(|entry| entry.member);
+        // Nothing else about the server changes, so nothing can be refused.
+        let _ = moving.map(|member| self.admit(Member { contact: *to, ..member }));
     }
 
     /// Gives each admitted server the standing that `judge` returns. `Stranger` revokes it.

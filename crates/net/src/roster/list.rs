@@ -53,6 +53,17 @@ pub(super) struct Entry {
     pub changed: u64,
 }
 
+/// What one steward has decided about one server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Decision {
+    pub member: Member,
+    /// A second address that the steward backs.
+    pub alternate: Option<SocketAddr>,
+    pub is_revoked: bool,
+    /// The version that made it.
+    pub at: u64,
+}
+
 /// A list with its signature, which is checked when it enters a [`super::Directory`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedList {
@@ -69,6 +80,13 @@ pub enum BadList {
     Forged,
     #[error("an update builds on a version of the list that we do not have")]
     Gap,
+}
+
+impl Decision {
+    /// When it was made by the steward's clock, as a time since 1970 and before the year 2107.
+    pub fn date(&self) -> Duration {
+        Duration::from_secs(self.at.min(u32::MAX.into()))
+    }
 }
 
 impl Entry {
@@ -141,10 +159,19 @@ impl SignedList {
         self.list.admitted().filter_map(|entry| Some((entry.member.id(), entry.alternate?)))
     }
 
-    /// The servers that this steward has revoked, until others take their entries.
-    pub fn revoked(&self) -> impl Iterator<Item = ServerId> {
-        let revoked = self.list.entries.iter().filter(|entry| entry.standing == Standing::Stranger);
-        revoked.map(|entry| entry.member.id())
+    /// Every admission, and every revocation whose entry no other server has taken yet.
+    pub fn decisions(&self) -> impl Iterator<Item = Decision> {
+        self.list.entries.iter().map(
+            |&Entry { member, alternate, described, standing, changed }| {
+                let is_revoked = standing == Standing::Stranger;
+                Decision {
+                    member,
+                    alternate,
+                    is_revoked,
+                    at: if is_revoked { changed } else { described },
+                }
+            },
+        )
     }
 
     /// The servers that this steward marked silent before `date`, a time since 1970.

@@ -96,6 +96,12 @@ impl Operator {
     }
 }
 
+impl fmt::Display for Operator {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:08x}", u32::from_be_bytes(self.0))
+    }
+}
+
 impl Member {
     /// A server of the usual size that is its operator's only one.
     pub fn new(contact: Contact, house: House, salt: [u8; 8]) -> Self {
@@ -111,6 +117,11 @@ impl Member {
     pub fn is_same_admission(&self, other: &Self) -> bool {
         let fixed = |it: &Self| (it.id(), it.house, it.operator, it.salt);
         fixed(self) == fixed(other)
+    }
+
+    /// The least disk allowance that earns its points, in a network whose usual one is `usual_bytes`.
+    pub fn capacity(&self, usual_bytes: u64) -> u64 {
+        (usual_bytes / u64::from(POINTS_USUAL)).saturating_mul(self.points.into())
     }
 
     /// Ring points for a disk allowance, in a network whose usual one is `usual_bytes`.

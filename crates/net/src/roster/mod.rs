@@ -22,7 +22,7 @@ pub use chain::{Amendment, Chain};
 pub use directory::{Directory, Versions};
 pub use draft::{ALTERNATE_LIFETIME, Draft, DraftError};
 pub use file::{NetworkFile, found};
-pub use list::{BadList, SERVERS_MAX, SignedList};
+pub use list::{BadList, Decision, SERVERS_MAX, SignedList};
 pub use member::{
     BANDWIDTH_MAX, BANDWIDTH_USUAL, House, Member, Operator, POINTS_MAX, POINTS_USUAL, PassState,
     Standing,

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use shelf_format::signing::Signature;
 
 use super::{
-    Amendment, BadList, Member, SERVERS_MAX, SignedList, Standing,
+    Amendment, BadList, Member, Network, SERVERS_MAX, SignedList, Standing,
     list::{Entry, List, Notes},
 };
 use crate::wire;
@@ -68,6 +68,11 @@ impl Update {
             News::List(delta) => delta.body.len(),
             News::Chain { amendments, .. } => amendments.len(),
         }
+    }
+
+    pub(super) fn chain_since(network: &Network, after: usize) -> Option<Self> {
+        let lacking = network.chain.amendments.get(after..).filter(|it| !it.is_empty())?;
+        Some(Self::chain(after, lacking))
     }
 
     pub(super) fn chain(after: usize, amendments: &[Amendment]) -> Self {

@@ -2,7 +2,10 @@
 //!
 //! It holds no blocks and carries no circuits (R4).
 
-mod lookout;
+mod applications;
+mod calls;
+mod detector;
+mod fleet;
 mod orders;
 mod probes;
 mod signer;
@@ -16,36 +19,53 @@ use std::{
     time::Duration,
 };
 
-pub use lookout::Doubt;
-pub use orders::{Inquiry, Order, OrderError, Report};
+pub use applications::{
+    Application, ApplyError, ListQueue, NOTE_BYTES_MAX, OPERATOR_BYTES_MAX, Progress, Queue,
+    Queued, Reject,
+};
+pub use detector::Distrust;
+pub use fleet::{FleetUsage, Supply};
+pub use orders::{Inquiry, Order, OrderError, Orders, Report};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use shelf_net::{
-    host::{Accepted, Host, Pool, Purpose, Task},
+    host::{Host, Pool, Task},
     identity::{Identity, ServerId},
     roster::{Directory, NetworkFile, SignedList},
-    rpc::{Peers, Router},
+    rpc::Peers,
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
-use self::{lookout::Lookout, probes::Probes};
+use self::{detector::FailureDetector, probes::Probes};
 use crate::gossip;
 
-const HELLO_PATIENCE: Duration = Duration::from_secs(10);
+const JOIN_POLL_MAX: Duration = Duration::from_secs(10);
 
-/// Stores the lists durably. It may block.
-pub type Save = Arc<dyn Fn(&NetworkFile) -> io::Result<()> + Send + Sync>;
+/// Stores something durably. It may block.
+pub type Save<T = NetworkFile> = Arc<dyn Fn(&T) -> io::Result<()> + Send + Sync>;
 
+/// What a steward keeps for itself. Losing it loses no decision.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Records {
+    pub queue: Queue,
+    pub days: Vec<FleetUsage>,
+}
+
+/// What a steward starts from.
 pub struct Config {
     pub identity: Arc<Identity>,
     /// Made from the network file and whatever `save` last stored.
     pub directory: Directory,
     pub save: Save,
+    /// Whatever `save_records` last stored.
+    pub records: Records,
+    pub save_records: Save<Records>,
 }
 
 /// A running steward. It stops when dropped.
 pub struct Steward {
     shared: Arc<Shared>,
-    _tasks: [Task; 3],
+    _tasks: Vec<Task>,
 }
 
 struct Shared {
@@ -56,39 +76,55 @@ struct Shared {
     peers: Peers,
     /// Also held while a list is drafted, so that no two get the same version.
     save: tokio::sync::Mutex<Save>,
-    lookout: Mutex<Lookout>,
+    detector: Mutex<FailureDetector>,
     probes: Mutex<Probes>,
     caught_up: AtomicBool,
+    records: Mutex<Records>,
+    /// Also held while the records are edited.
+    save_records: tokio::sync::Mutex<Save<Records>>,
+    usage: Mutex<Option<FleetUsage>>,
 }
 
 impl Steward {
     pub fn start(host: Host, config: Config) -> Self {
-        let Config { identity, directory, save } = config;
+        let Config { identity, directory, save, records, save_records } = config;
         let id = ServerId::of(&identity);
         let shared = Arc::new(Shared {
             peers: Peers::new(host.clone(), id),
-            lookout: Mutex::new(Lookout::new(directory.network().grace, Instant::now())),
+            detector: Mutex::new(FailureDetector::new(directory.network().grace, Instant::now())),
             save: tokio::sync::Mutex::new(save),
             probes: Mutex::default(),
             caught_up: AtomicBool::new(false),
+            records: Mutex::new(records),
+            save_records: tokio::sync::Mutex::new(save_records),
+            usage: Mutex::default(),
             host,
             id,
             identity,
             directory,
         });
-        let _tasks = [
+        let _tasks = vec![
             shared.host.spawn_owned(Pool::Work, shared.clone().keep_watch()),
             shared.host.spawn_owned(Pool::Work, shared.clone().keep_list()),
             shared.host.spawn_owned(Pool::Work, shared.clone().listen()),
+            shared.host.spawn_owned(Pool::Work, shared.clone().keep_voting()),
+            shared.host.spawn_owned(Pool::Work, shared.clone().survey_fleet()),
+            shared.host.spawn_owned(Pool::Work, shared.clone().wait_to_join()),
         ];
         Self { shared, _tasks }
     }
 
     /// Returns once the changed list is saved.
     pub async fn order(&self, order: Order) -> Result<(), OrderError> {
-        self.shared.order(order).await
+        self.shared.order(vec![order]).await?.remove(0)
     }
 
+    /// The applications that wait for this steward.
+    pub fn queue(&self) -> Vec<Queued> {
+        self.shared.queue()
+    }
+
+    /// How the steward is doing.
     pub fn report(&self) -> Report {
         self.shared.report()
     }
@@ -108,23 +144,58 @@ impl Shared {
 
     fn report(&self) -> Report {
         let stewards_heard = self.stewards_heard();
-        let lookout = self.lookout.lock();
+        let (detector, records) = (self.detector.lock(), self.records.lock());
         Report {
             caught_up: self.caught_up.load(Ordering::Acquire),
-            doubt: lookout.doubt(),
-            missing: lookout.missing(),
+            distrust: detector.distrust(),
+            overdue: detector.overdue().collect(),
             stewards_heard,
+            applications: records.queue.waiting().len(),
+            usage: *self.usage.lock(),
+            days: records.days.clone(),
         }
     }
 
-    fn stewards_heard(&self) -> usize {
+    fn queue(&self) -> Vec<Queued> {
+        self.records.lock().queue.waiting().to_vec()
+    }
+
+    /// Applies `edit` and drops settled applications. The result counts only once it is saved.
+    async fn edit_records<T>(&self, edit: impl FnOnce(&mut Records) -> T) -> io::Result<T> {
+        let save = self.save_records.lock().await;
+        let mut records = self.records.lock().clone();
+        let outcome = edit(&mut records);
+        let (network, own) = (self.directory.network(), self.own_list());
+        records.queue.prune(&network, own.as_ref(), self.host.unix_time());
+        if records != *self.records.lock() {
+            let save = save.clone();
+            let saved = self.host.blocking(move || save(&records).map(|()| records)).await;
+            let saved = saved.inspect_err(|error| log::error!("cannot save the queue: {error}"))?;
+            *self.records.lock() = saved;
+        }
+        Ok(outcome)
+    }
+
+    /// Follows the lists from outside while the chain does not name us, as before we are added.
+    async fn wait_to_join(self: Arc<Self>) {
+        let mut rng = self.host.rng();
+        loop {
+            let network = self.directory.network();
+            if network.steward(&self.id).is_none() {
+                gossip::catch_up(&self.directory, &self.peers, &mut rng).await;
+            }
+            sleep((network.grace / 4).min(JOIN_POLL_MAX)).await;
+        }
+    }
+
+    fn stewards_heard(&self) -> Vec<ServerId> {
         let (stewards, probes) = (&self.directory.network().stewards, self.probes.lock());
-        stewards.iter().filter(|steward| probes.is_level_with(&steward.id)).count()
+        stewards.iter().map(|steward| steward.id).filter(|id| probes.is_level_with(id)).collect()
     }
 
     /// Never waits for the disk, so a late tick means that the whole process was held up.
     async fn keep_watch(self: Arc<Self>) {
-        let (mut followed, mut doubted) = (None, None);
+        let (mut followed, mut last_distrust) = (None, None);
         loop {
             let revision = self.directory.revision();
             if followed.replace(revision) != Some(revision) {
@@ -135,85 +206,31 @@ impl Shared {
                 log::info!("caught up with the network");
                 self.caught_up.store(true, Ordering::Release);
             }
-            self.lookout.lock().tick(Instant::now());
-            let doubt = self.lookout.lock().doubt();
-            match doubt {
-                _ if std::mem::replace(&mut doubted, doubt) == doubt => {}
-                Some(doubt) => log::warn!("dropping nobody: {doubt}"),
+            self.detector.lock().tick(Instant::now());
+            let distrust = self.detector.lock().distrust();
+            match distrust {
+                _ if std::mem::replace(&mut last_distrust, distrust) == distrust => {}
+                Some(distrust) => log::warn!("dropping nobody: {distrust}"),
                 None => log::info!("watching the servers again"),
             }
-            sleep(lookout::TICK).await;
+            sleep(detector::TICK).await;
         }
     }
 
     fn follow(&self, own: Option<&SignedList>) {
         let listed = own.into_iter().flat_map(SignedList::members);
-        self.lookout.lock().follow(listed.map(|(member, standing)| (member.id(), standing)));
+        self.detector.lock().follow(listed.map(|(member, standing)| (member.id(), standing)));
     }
 
     /// R5. Our disk may be old or empty, and signing from it would undo our own later orders. Our
     /// last list went to everyone, so we get it back from most servers, or from anyone alive.
     fn has_caught_up(&self) -> bool {
         let (network, roster) = (self.directory.network(), self.directory.current());
-        let stewards = self.stewards_heard();
+        let stewards = self.stewards_heard().len();
         let probes = self.probes.lock();
         let servers = roster.members().filter(|m| probes.is_level_with(&m.id())).count();
         let has_witness = stewards > 0 || roster.is_empty();
-        2 * servers > roster.len()
-            || (has_witness && stewards + 1 >= network.majority() && probes.all_tried())
-    }
-
-    async fn listen(self: Arc<Self>) {
-        let router = Arc::new(self.router());
-        loop {
-            let Ok(accepted) = self.host.accept().await else {
-                sleep(lookout::TICK).await;
-                continue;
-            };
-            if let Some(peer) = accepted.peer.filter(|peer| self.knows(peer)) {
-                let serving = serve(self.host.clone(), router.clone(), accepted, peer);
-                self.host.spawn(Pool::Work, serving);
-            }
-        }
-    }
-
-    fn knows(&self, peer: &ServerId) -> bool {
-        self.directory.network().steward(peer).is_some()
-            || self.directory.current().admitted(peer).is_some()
-    }
-
-    fn router(self: &Arc<Self>) -> Router {
-        let mut router = Router::new();
-        let shared = self.clone();
-        // A call proves nothing about the listed address, so we go and look there.
-        gossip::routes(&self.directory, &mut router, move |peer, _| {
-            let probes = shared.probes.lock();
-            if !probes.is_level_with(&peer) {
-                probes.wake(&peer);
-            }
-        });
-        let shared = self.clone();
-        router.route::<Order>(move |peer, order| {
-            let shared = shared.clone();
-            async move {
-                shared.require_owner(peer)?;
-                shared.order(order).await
-            }
-        });
-        let shared = self.clone();
-        router.route::<Inquiry>(move |peer, Inquiry| {
-            std::future::ready(shared.require_owner(peer).map(|()| shared.report()))
-        });
-        router
-    }
-
-    fn require_owner(&self, peer: ServerId) -> Result<(), OrderError> {
-        (peer == self.id).then_some(()).ok_or(OrderError::NotOwner)
-    }
-}
-
-async fn serve(host: Host, router: Arc<Router>, mut accepted: Accepted, peer: ServerId) {
-    if let Ok(Ok(Purpose::Calls)) = timeout(HELLO_PATIENCE, accepted.purpose()).await {
-        router.serve(host, accepted.stream, peer).await;
+        let has_quorum = has_witness && stewards + 1 >= network.majority() && probes.all_tried();
+        network.steward(&self.id).is_some() && (2 * servers > roster.len() || has_quorum)
     }
 }

@@ -1,20 +1,28 @@
 //! What the person who runs a steward can tell it. Only the steward's own key may make these calls.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use shelf_format::pass::PassKey;
 use shelf_net::{
-    identity::ServerId,
-    roster::{Directory, Draft, DraftError, Member, PassState, SignedList, Standing},
+    identity::{Contact, ServerId},
+    roster::{
+        Bound, Directory, Draft, DraftError, House, Member, NetworkFile, PassState, Poll,
+        SignedList, Standing,
+    },
     rpc::Call,
 };
 
-use super::Doubt;
+use super::{Distrust, FleetUsage};
 
 /// Changes this steward's list. The roster follows once a majority have had the same order.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
     /// The salt is used only if no steward has drawn one for this server yet.
     Admit(Member),
+    /// Like `Admit`, but waits for the server: a new one is silent until it answers, and one with a
+    /// new address stays at its old one until it answers at the new.
+    Approve(Member),
     Revoke(ServerId),
     /// With `replace`, every other pass is retired.
     AcceptPass {
@@ -22,11 +30,20 @@ pub enum Order {
         replace: bool,
     },
     RetirePass(PassKey),
+    /// The address of the feed that clients follow by default.
+    FrontPage(Option<Vec<u8>>),
+    /// Backs this as the next set of stewards. Backing the present set withdraws a vote.
+    Stewards(Vec<Contact>),
 }
 
-impl Call for Order {
+/// Orders to carry out together, in one new list.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Orders(pub Vec<Order>);
+
+impl Call for Orders {
     const KIND: u8 = 32;
-    type Reply = Result<(), OrderError>;
+    /// What came of each order. One that is refused does not stop the others.
+    type Reply = Result<Vec<Result<(), OrderError>>, OrderError>;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -48,6 +65,17 @@ pub enum OrderError {
     Unknown,
     #[error("that pass was retired, and stays so; issue a new one")]
     Retired,
+    #[error("that is a server's key; a steward needs a key of its own")]
+    Server,
+    #[error("that change cannot be made: {0}")]
+    Stewards(String),
+    #[error(
+        "the stewards who would stay are too few to keep {0} of the servers and passes in the \
+         roster. Have each of them run `lanternshelf steward second` first"
+    )]
+    WouldDrop(usize),
+    #[error(transparent)]
+    Bound(#[from] Bound),
     #[error(transparent)]
     Draft(#[from] DraftError),
     #[error("the steward cannot save its list, so nothing changed; check its disk and log")]
@@ -66,46 +94,52 @@ impl Call for Inquiry {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub caught_up: bool,
-    pub doubt: Option<Doubt>,
+    pub distrust: Option<Distrust>,
     /// Servers that this steward still lists as present, though they do not answer.
-    pub missing: usize,
+    pub overdue: Vec<ServerId>,
     /// Other stewards that answered their last probe.
-    pub stewards_heard: usize,
+    pub stewards_heard: Vec<ServerId>,
+    /// How many applications wait.
+    pub applications: usize,
+    /// The latest sums over the fleet.
+    pub usage: Option<FleetUsage>,
+    /// One for each of the last 30 days, oldest first, and for today.
+    pub days: Vec<FleetUsage>,
 }
 
 impl Order {
-    /// `own` is the list that `draft` started from.
+    /// Changes `draft`, the next list of the steward `me`. A refused order leaves it as it was.
     pub(super) fn carry_out(
         self,
         draft: &mut Draft,
-        own: Option<&SignedList>,
+        me: &ServerId,
         directory: &Directory,
     ) -> Result<(), OrderError> {
-        let network = directory.network();
-        let passes = own.map_or(&[][..], SignedList::passes);
+        let passes = draft.passes().to_vec();
+        let listed = |id: &ServerId| draft.members().find(|it| it.contact.id == *id).copied();
         match self {
-            Self::Admit(member) if !network.may_dial(member.contact.address) => {
-                return Err(OrderError::Address);
-            }
-            Self::Admit(member) if network.steward(&member.id()).is_some() => {
-                return Err(OrderError::Steward);
-            }
-            Self::Admit(member) => {
-                let salt = drawn_salt(&member.id(), directory).unwrap_or(member.salt);
-                draft.admit(Member { salt, ..member })?;
+            Self::Admit(member) => draft.admit(checked(member, directory)?)?,
+            Self::Approve(member) => {
+                let (member, old) = (checked(member, directory)?, listed(&member.id()));
+                let known = old.or_else(|| directory.current().admitted(&member.id()).copied());
+                draft.admit(Member { contact: known.unwrap_or(member).contact, ..member })?;
+                draft.allow_move(&member.id(), member.contact.address);
+                if old.is_none() && directory.current().member(&member.id()).is_none() {
+                    draft.set_standing(&member.id(), Standing::Silent);
+                }
             }
             Self::Revoke(id) => {
-                own.and_then(|list| list.member(&id)).ok_or(OrderError::Unknown)?;
+                listed(&id).ok_or(OrderError::Unknown)?;
                 draft.set_standing(&id, Standing::Stranger);
             }
             Self::AcceptPass { key, .. } if passes.contains(&(key, PassState::Retired)) => {
                 return Err(OrderError::Retired);
             }
             Self::AcceptPass { key, replace } => {
+                draft.set_pass(key, PassState::Current)?;
                 for (old, _) in passes.iter().filter(|(old, _)| replace && *old != key) {
                     draft.set_pass(*old, PassState::Retired)?;
                 }
-                draft.set_pass(key, PassState::Current)?;
             }
             Self::RetirePass(key) => {
                 let known = directory.current().pass(&key) != PassState::Unknown;
@@ -114,14 +148,63 @@ impl Order {
                 }
                 draft.set_pass(key, PassState::Retired)?;
             }
+            Self::FrontPage(address) => draft.set_front_page(address.map(Into::into))?,
+            Self::Stewards(mut stewards) => {
+                let NetworkFile { network, lists } = directory.to_file();
+                if stewards != network.stewards {
+                    // Stewards who name the same set in another order must agree.
+                    stewards.sort_by_key(|steward| steward.id);
+                    check_successors(&stewards, directory)?;
+                }
+                draft.set_vote(Poll::new(&network, &lists).back(me, stewards)?);
+            }
         }
         Ok(())
     }
 }
 
-/// The roster's salt, or else the first steward's, so that stewards who drew at the same moment
-/// agree when the order is given again.
-fn drawn_salt(id: &ServerId, directory: &Directory) -> Option<[u8; 8]> {
-    let listed = || directory.lists().iter().find_map(|list| Some(list.member(id)?.salt));
-    directory.current().admitted(id).map(|member| member.salt).or_else(listed)
+/// The member as it may be listed. Unless it repeats another steward's entry, it takes the
+/// roster's salt or else the first steward's, so stewards who drew at once can agree.
+fn checked(member: Member, directory: &Directory) -> Result<Member, OrderError> {
+    let (network, id) = (directory.network(), member.id());
+    if !network.may_dial(member.contact.address) {
+        return Err(OrderError::Address);
+    }
+    if network.steward(&id).is_some() {
+        return Err(OrderError::Steward);
+    }
+    let lists = directory.lists();
+    let mut listed = lists.iter().filter_map(|list| list.member(&id));
+    let admitted = directory.current().admitted(&id).map(|member| member.salt);
+    let seconded = listed.clone().find(|other| other.is_same_admission(&member));
+    let drawn = admitted.or(seconded.or(listed.next()).map(|other| other.salt));
+    Ok(Member { salt: drawn.unwrap_or(member.salt), ..member })
+}
+
+/// Refuses a set of stewards that would change the roster. Newcomers start by voting for all of it.
+fn check_successors(stewards: &[Contact], directory: &Directory) -> Result<(), OrderError> {
+    let (network, roster) = (directory.network(), directory.current());
+    network.check_successors(stewards).map_err(|error| OrderError::Stewards(error.to_string()))?;
+    if stewards.iter().any(|steward| roster.admitted(&steward.id).is_some()) {
+        return Err(OrderError::Server);
+    }
+    let joining = stewards.iter().filter(|it| network.steward(&it.id).is_none()).count();
+    let needed = (stewards.len() / 2 + 1).saturating_sub(joining);
+    let lists: Vec<_> = stewards.iter().filter_map(|it| directory.list_of(&it.id)).collect();
+    let mut backers = BTreeMap::<ServerId, usize>::new();
+    for (member, _) in lists.iter().flat_map(SignedList::members) {
+        let agrees = roster.admitted(&member.id()).is_some_and(|it| it.is_same_admission(member));
+        *backers.entry(member.id()).or_default() += usize::from(agrees);
+    }
+    let servers = House::ALL.into_iter().flat_map(|house| roster.admitted_in(house));
+    let servers = servers.map(|member| backers.get(&member.id()).copied().unwrap_or(0));
+    let passes = roster.passes().map(|(key, state)| {
+        let backs =
+            |it: &(PassKey, _)| it.0 == *key && (it.1 == *state || *state != PassState::Current);
+        lists.iter().filter(|list| list.passes().iter().any(backs)).count()
+    });
+    match servers.chain(passes).filter(|backers| *backers < needed).count() {
+        0 => Ok(()),
+        lost => Err(OrderError::WouldDrop(lost)),
+    }
 }

@@ -29,6 +29,10 @@ pub(super) struct Probes(BTreeMap<ServerId, Probe>);
 
 struct Probe {
     contact: Contact,
+    /// The second address that our list backs, which is tried when the first fails.
+    alternate: Option<Contact>,
+    /// That address, if the last probe was answered there.
+    moved_to: Option<Contact>,
     wake: Arc<Notify>,
     /// Whether the last probe left us with all the lists that the peer has. `None` before the first.
     level: Option<bool>,
@@ -42,20 +46,30 @@ impl Probes {
         let admitted = House::ALL.into_iter().flat_map(|house| roster.admitted_in(house));
         let listed = own.into_iter().flat_map(SignedList::members).map(|(member, _)| member);
         let servers = admitted.chain(listed).map(|member| member.contact);
+        let alternates: BTreeMap<_, _> = own.into_iter().flat_map(SignedList::alternates).collect();
+        let is_steward = network.steward(&shared.id).is_some();
         let wanted: BTreeMap<_, _> = servers
             .chain(network.stewards.iter().copied())
-            .filter(|contact| contact.id != shared.id && network.may_dial(contact.address))
+            .filter(|contact| {
+                is_steward && contact.id != shared.id && network.may_dial(contact.address)
+            })
             .map(|contact| (contact.id, contact))
             .collect();
         self.0.retain(|id, probe| wanted.get(id) == Some(&probe.contact));
         for (id, contact) in wanted {
-            self.0.entry(id).or_insert_with(|| {
+            let probe = self.0.entry(id).or_insert_with(|| {
                 let wake = Arc::new(Notify::new());
                 let task = run(shared.clone(), contact, wake.clone());
                 let _task = shared.host.spawn_owned(Pool::Work, task);
-                Probe { contact, wake, level: None, _task }
+                Probe { contact, alternate: None, moved_to: None, wake, level: None, _task }
             });
+            probe.alternate = alternates.get(&id).map(|&address| Contact { id, address });
         }
+    }
+
+    /// The servers that have answered at their second address, and not at their first.
+    pub fn take_moves(&mut self) -> Vec<Contact> {
+        self.0.values_mut().filter_map(|probe| probe.moved_to.take()).collect()
     }
 
     /// The time between two probes of one server.
@@ -85,20 +99,26 @@ async fn run(shared: Arc<Shared>, contact: Contact, wake: Arc<Notify>) {
     let grace = shared.directory.network().grace;
     loop {
         let started = Instant::now();
-        shared.lookout.lock().asked(&contact.id, started);
-        let outcome = gossip::swap(&shared.directory, &shared.peers, &contact).await;
+        shared.detector.lock().asked(&contact.id, started);
+        let mut outcome = gossip::swap(&shared.directory, &shared.peers, &contact).await;
+        let alternate = shared.probes.lock().0.get(&contact.id).and_then(|probe| probe.alternate);
+        let alternate = alternate.filter(|_| outcome.is_err());
+        if let Some(alternate) = alternate {
+            outcome = gossip::swap(&shared.directory, &shared.peers, &alternate).await;
+        }
         if outcome.is_ok() {
-            shared.lookout.lock().answered(&contact.id);
+            shared.detector.lock().answered(&contact.id);
         }
         let mut pause = {
             let mut probes = shared.probes.lock();
             if let Some(probe) = probes.0.get_mut(&contact.id) {
+                probe.moved_to = alternate.filter(|_| outcome.is_ok());
                 probe.level = Some(outcome.is_ok_and(|swapped| swapped.level));
             }
             probes.beat(grace)
         };
         // A server that returns just within the grace period must be seen in time.
-        if shared.lookout.lock().is_in_grace(&contact.id) {
+        if shared.detector.lock().is_in_grace(&contact.id) {
             pause = pause.min((grace / 60).max(BEAT_MIN / 2));
         }
         let next = started + rng.random_range(pause * 3 / 4..=pause);

@@ -169,7 +169,7 @@ impl Cluster {
     /// Gives every steward the same order, and says how many carried it out.
     pub async fn order(&self, order: Order) -> usize {
         let orders = self.stewards.iter().map(|it| {
-            let steward = it.steward();
+            let (steward, order) = (it.steward(), order.clone());
             it.machine.spawn(async move { steward.order(order).await })
         });
         join_all(orders).await.into_iter().filter(|outcome| *outcome == Some(Ok(()))).count()

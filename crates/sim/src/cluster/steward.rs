@@ -7,7 +7,7 @@ use shelf_net::{
     identity::Identity,
     roster::{Directory, NetworkFile},
 };
-use shelf_server::steward::{Config, Steward};
+use shelf_server::steward::{Config, Records, Steward};
 
 use crate::Machine;
 
@@ -20,6 +20,7 @@ pub struct Office {
     pub identity: Arc<Identity>,
     /// The steward's disk. Put an old file here before a restart, to roll it back.
     pub saved: Arc<Mutex<NetworkFile>>,
+    records: Arc<Mutex<Records>>,
     running: Mutex<(Arc<Steward>, Directory)>,
 }
 
@@ -32,15 +33,17 @@ impl Deref for SimSteward {
 }
 
 impl SimSteward {
-    pub(super) fn new(machine: Machine, identity: Arc<Identity>, network: &NetworkFile) -> Self {
+    /// Starts a steward, which waits to be added if `network` does not name it.
+    pub fn new(machine: Machine, identity: Arc<Identity>, network: &NetworkFile) -> Self {
         let saved = Arc::new(Mutex::new(network.clone()));
-        let running = Mutex::new(start(&machine, &identity, &saved));
-        Self(Arc::new(Office { machine, identity, saved, running }))
+        let records = Arc::default();
+        let running = Mutex::new(start(&machine, &identity, &saved, &records));
+        Self(Arc::new(Office { machine, identity, saved, records, running }))
     }
 
     /// Starts the steward from its disk, killing it first if it runs.
     pub fn restart(&self) {
-        *self.running.lock() = start(&self.machine, &self.identity, &self.saved);
+        *self.running.lock() = start(&self.machine, &self.identity, &self.saved, &self.records);
     }
 
     pub fn steward(&self) -> Arc<Steward> {
@@ -56,12 +59,20 @@ fn start(
     machine: &Machine,
     identity: &Arc<Identity>,
     saved: &Arc<Mutex<NetworkFile>>,
+    records: &Arc<Mutex<Records>>,
 ) -> (Arc<Steward>, Directory) {
     let (directory, disk) = (saved.lock().directory(), saved.clone());
     let save = Arc::new(move |file: &NetworkFile| {
         *disk.lock() = file.clone();
         Ok(())
     });
-    let config = Config { identity: identity.clone(), directory: directory.clone(), save };
+    let (loaded, disk) = (records.lock().clone(), records.clone());
+    let save_records = Arc::new(move |records: &Records| {
+        *disk.lock() = records.clone();
+        Ok(())
+    });
+    let identity = identity.clone();
+    let config =
+        Config { identity, directory: directory.clone(), save, records: loaded, save_records };
     (Arc::new(Steward::start(machine.restart(), config)), directory)
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use shelf_net::{identity::ServerId, roster::Standing};
 use tokio::time::Instant;
 
-/// How often [`Lookout::tick`] is called.
+/// How often [`FailureDetector::tick`] is called.
 pub(super) const TICK: Duration = Duration::from_millis(250);
 /// A longer gap between ticks means that we were frozen or starved, and could not have listened.
 const TICK_GAP_MAX: Duration = Duration::from_millis(1500);
@@ -19,37 +19,37 @@ const GATHERING_MAX: Duration = Duration::from_secs(120);
 
 /// Why a steward is dropping nobody.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Doubt {
+pub enum Distrust {
     #[error("over a quarter of the servers do not answer")]
     ManyMissing,
     #[error("this steward has missed its own timers")]
     Stalled,
 }
 
-pub(super) struct Lookout {
+pub(super) struct FailureDetector {
     grace: Duration,
-    servers: BTreeMap<ServerId, Sighting>,
+    servers: BTreeMap<ServerId, PeerState>,
     last_tick: Instant,
     waking_until: Instant,
     gathering_until: Instant,
     /// A server has come back since the last tick, while the fleet is gathering.
     arrival: bool,
-    doubt: Option<Doubt>,
+    distrust: Option<Distrust>,
 }
 
 #[derive(Default)]
-struct Sighting {
+struct PeerState {
     /// Whether our own list has it as present.
     listed: bool,
     /// Whether it has answered since we started, or last missed too many.
     heard: bool,
     /// When we sent the oldest probe that no answer has followed.
-    owing_since: Option<Instant>,
+    unanswered_since: Option<Instant>,
     /// The part of that time in which we trusted ourselves.
     silence: Duration,
 }
 
-impl Lookout {
+impl FailureDetector {
     pub fn new(grace: Duration, now: Instant) -> Self {
         Self {
             grace,
@@ -58,7 +58,7 @@ impl Lookout {
             waking_until: now,
             gathering_until: now + GATHERING_MAX,
             arrival: false,
-            doubt: None,
+            distrust: None,
         }
     }
 
@@ -67,36 +67,39 @@ impl Lookout {
         let mut old = std::mem::take(&mut self.servers);
         self.servers.extend(list.map(|(id, standing)| {
             let listed = standing == Standing::Present;
-            (id, Sighting { listed, ..old.remove(&id).unwrap_or_default() })
+            (id, PeerState { listed, ..old.remove(&id).unwrap_or_default() })
         }));
     }
 
     pub fn asked(&mut self, id: &ServerId, now: Instant) {
         if let Some(server) = self.servers.get_mut(id) {
-            server.owing_since.get_or_insert(now);
+            server.unanswered_since.get_or_insert(now);
         }
     }
 
     pub fn answered(&mut self, id: &ServerId) {
         if let Some(server) = self.servers.get_mut(id) {
             self.arrival |= server.listed && !server.heard;
-            *server = Sighting { listed: server.listed, heard: true, ..Sighting::default() };
+            *server = PeerState { listed: server.listed, heard: true, ..PeerState::default() };
         }
     }
 
     /// Whether we list the server as present although it owes us an answer.
     pub fn is_in_grace(&self, id: &ServerId) -> bool {
-        self.servers.get(id).is_some_and(|server| server.listed && server.owing_since.is_some())
+        self.servers
+            .get(id)
+            .is_some_and(|server| server.listed && server.unanswered_since.is_some())
     }
 
-    /// How many servers that we list as present are overdue.
-    pub fn missing(&self) -> usize {
-        let overdue = |since| self.last_tick - since >= self.patience();
-        self.listed().filter(|server| server.owing_since.is_some_and(overdue)).count()
+    /// The servers that we list as present, although their answer is overdue.
+    pub fn overdue(&self) -> impl Iterator<Item = ServerId> {
+        let is_late = |since| self.last_tick.saturating_duration_since(since) >= self.patience();
+        let listed = self.servers.iter().filter(|(_, server)| server.listed);
+        listed.filter(move |(_, it)| it.unanswered_since.is_some_and(is_late)).map(|(id, _)| *id)
     }
 
-    pub fn doubt(&self) -> Option<Doubt> {
-        self.doubt
+    pub fn distrust(&self) -> Option<Distrust> {
+        self.distrust
     }
 
     /// Adds the time since the last tick to the silences, if we can vouch for it.
@@ -107,23 +110,23 @@ impl Lookout {
         }
         // Servers already dropped do not count, or losses in a row would add up to a false alarm.
         let allowed = (self.listed().count() / 4).max(MISSING_ALLOWED_MIN);
-        self.doubt = match () {
-            () if now < self.waking_until => Some(Doubt::Stalled),
-            () if self.missing() > allowed => Some(Doubt::ManyMissing),
+        self.distrust = match () {
+            () if now < self.waking_until => Some(Distrust::Stalled),
+            () if self.overdue().count() > allowed => Some(Distrust::ManyMissing),
             () => None,
         };
-        if self.doubt == Some(Doubt::ManyMissing) {
+        if self.distrust == Some(Distrust::ManyMissing) {
             self.gathering_until = now + GATHERING_MAX;
         }
         let gathering = std::mem::take(&mut self.arrival) && now < self.gathering_until;
         for server in self.servers.values_mut() {
-            let Some(since) = server.owing_since else { continue };
-            match self.doubt {
-                Some(Doubt::ManyMissing) => {
+            let Some(since) = server.unanswered_since else { continue };
+            match self.distrust {
+                Some(Distrust::ManyMissing) => {
                     (server.heard, server.silence) = (false, Duration::ZERO)
                 }
                 _ if gathering && !server.heard => server.silence = Duration::ZERO,
-                Some(Doubt::Stalled) => {}
+                Some(Distrust::Stalled) => {}
                 None => server.silence += elapsed.min(now - since),
             }
         }
@@ -131,21 +134,22 @@ impl Lookout {
 
     /// Each server that our list has wrong, with the standing that it should have.
     pub fn verdicts(&self) -> BTreeMap<ServerId, Standing> {
-        let verdict = |server: &Sighting| match server.listed {
-            true => {
-                (self.doubt.is_none() && server.silence >= self.grace).then_some(Standing::Silent)
+        let verdict = |server: &PeerState| match server.listed {
+            true => (self.distrust.is_none() && server.silence >= self.grace)
+                .then_some(Standing::Silent),
+            false => {
+                (server.heard && server.unanswered_since.is_none()).then_some(Standing::Present)
             }
-            false => (server.heard && server.owing_since.is_none()).then_some(Standing::Present),
         };
         self.servers.iter().filter_map(|(id, server)| Some((*id, verdict(server)?))).collect()
     }
 
     pub fn unanswered_for(&self, id: &ServerId, now: Instant) -> Duration {
-        let since = self.servers.get(id).and_then(|server| server.owing_since);
+        let since = self.servers.get(id).and_then(|server| server.unanswered_since);
         since.map_or(Duration::ZERO, |since| now - since)
     }
 
-    fn listed(&self) -> impl Iterator<Item = &Sighting> {
+    fn listed(&self) -> impl Iterator<Item = &PeerState> {
         self.servers.values().filter(|server| server.listed)
     }
 

@@ -1,0 +1,230 @@
+//! `steward queue`, `approve` and `reject`: deciding on volunteers' applications.
+
+use std::{
+    collections::BTreeMap,
+    fmt::Write as _,
+    io::{self, Write as _},
+    ops::RangeInclusive,
+};
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use serde::Serialize;
+use shelf_format::printable::printable;
+use shelf_net::{
+    identity::{Contact, ServerId},
+    placement::HOLDER_HOUSES,
+    roster::{Directory, House, Member, Operator, SignedList, Standing},
+};
+use shelf_server::steward::{ListQueue, Order, Queued, Reject};
+
+use super::{advice, houses::Houses, orders, remote::Remote};
+use crate::volunteer::exact_rate;
+
+/// Applications, by the numbers that the queue shows.
+#[derive(clap::Args)]
+pub struct Numbers {
+    /// Numbers from `steward queue`, such as 7 or 1-100
+    #[arg(required = true, value_delimiter = ',', value_parser = parse_range)]
+    numbers: Vec<RangeInclusive<u64>>,
+}
+
+#[derive(clap::Args)]
+pub struct Approve {
+    #[command(flatten)]
+    numbers: Numbers,
+    /// Put them in this house, and not the suggested one
+    #[arg(long)]
+    house: Option<House>,
+    /// Give them this operator label, as when you know that several labels are one person
+    #[arg(long)]
+    operator: Option<String>,
+}
+
+/// An application, with the entry that approving it would make.
+struct Proposal {
+    queued: Queued,
+    /// What is listed now, if this is a change.
+    listed: Option<Member>,
+    member: Member,
+}
+
+/// One application in `steward queue --json`.
+#[derive(Serialize)]
+struct Line<'a> {
+    number: u64,
+    card: String,
+    house: House,
+    capacity: Option<u64>,
+    bandwidth: u64,
+    operator: &'a str,
+    note: &'a str,
+    /// What it would change about a server that is already listed.
+    change: Option<String>,
+}
+
+pub fn show(remote: &Remote, json: bool) -> Result<()> {
+    let proposals = propose(remote, remote.ask(&ListQueue)?, None, None)?;
+    let usual = remote.directory()?.network().usual_capacity;
+    let lines: Vec<_> = proposals.iter().map(|it| it.line(usual)).collect();
+    let text = if json { serde_json::to_string(&lines)? + "\n" } else { table(&lines)? };
+    io::stdout().write_all(text.as_bytes())?;
+    match (lines.first(), lines.last()) {
+        _ if json => {}
+        (Some(first), Some(last)) => eprintln!(
+            "{} waiting. Check that different operators are different people. To admit all: \
+             `lanternshelf steward approve {}-{}`",
+            lines.len(),
+            first.number,
+            last.number
+        ),
+        _ => eprintln!("No application waits."),
+    }
+    Ok(())
+}
+
+pub fn approve(remote: &Remote, args: &Approve) -> Result<()> {
+    ensure!(
+        args.operator.as_ref().is_none_or(|it| !it.trim().is_empty()),
+        "--operator needs a label"
+    );
+    let chosen = args.numbers.choose(remote)?;
+    let proposals = propose(remote, chosen, args.house, args.operator.as_deref())?;
+    let (mut decisions, mut diskless) = (Vec::new(), Vec::new());
+    for Proposal { queued, member, .. } in proposals {
+        if queued.application.capacity.is_none() && HOLDER_HOUSES.contains(&member.house) {
+            diskless.push(queued.number.to_string());
+        }
+        decisions.push((format!("number {}", queued.number), Order::Approve(member)));
+    }
+    ensure!(
+        diskless.is_empty(),
+        "nothing was approved: number {} offers no disk, and so can only be a guard, but --house or \
+         its operator's other servers put it elsewhere. Leave it out, or reject it",
+        diskless.join(", ")
+    );
+    orders::decide(remote, "Approved", decisions)
+}
+
+pub fn reject(remote: &Remote, numbers: &Numbers) -> Result<()> {
+    let numbers: Vec<_> = numbers.choose(remote)?.iter().map(|it| it.number).collect();
+    let count = numbers.len();
+    remote.ask(&Reject(numbers))?;
+    eprintln!("Dropped {count} from this steward's queue.");
+    Ok(())
+}
+
+impl Numbers {
+    /// A range may have gaps, but must match something.
+    fn choose(&self, remote: &Remote) -> Result<Vec<Queued>> {
+        let mut queue = remote.ask(&ListQueue)?;
+        for range in &self.numbers {
+            let (first, last) = (range.start(), range.end());
+            let named = if first == last { format!("{first}") } else { format!("{first}-{last}") };
+            ensure!(
+                queue.iter().any(|it| range.contains(&it.number)),
+                "no application has the number {named}. One that was changed has a new number: see \
+                 `lanternshelf steward queue`"
+            );
+        }
+        queue.retain(|it| self.numbers.iter().any(|range| range.contains(&it.number)));
+        Ok(queue)
+    }
+}
+
+/// Works out each application's entry. Stewards with the same queue get the same houses.
+fn propose(
+    remote: &Remote,
+    mut queue: Vec<Queued>,
+    house: Option<House>,
+    operator: Option<&str>,
+) -> Result<Vec<Proposal>> {
+    let directory = remote.directory()?;
+    let (network, roster) = (directory.network(), directory.current());
+    let (own, others) = entries(&directory, &remote.id());
+    let mut houses = Houses::new(advice::is_short_of_disk(&remote.report()?));
+    for (id, (member, standing)) in &own {
+        houses.add(member, *standing == Standing::Present || roster.admitted(id).is_none());
+    }
+    // Those with no choice of house go first, so that the rest can even the houses out.
+    queue
+        .sort_by_key(|it| (!others.contains_key(&it.id), it.application.capacity.is_some(), it.id));
+    let mut proposals = Vec::new();
+    for queued in queue {
+        let Queued { id, application, .. } = &queued;
+        let listed = roster.admitted(id).or(own.get(id).map(|(member, _)| member)).copied();
+        let label = Operator::named(operator.unwrap_or(&application.operator));
+        let operator = listed.filter(|_| operator.is_none()).map_or(label, |it| it.operator);
+        let house = (house.or(listed.map(|it| it.house)).or(houses.of(&operator)))
+            .or(others.get(id).map(|(member, _)| member.house))
+            .unwrap_or_else(|| houses.neediest(application.capacity.is_some()));
+        let member = Member {
+            contact: Contact { id: *id, address: application.address },
+            house,
+            points: application.points(&network),
+            operator,
+            salt: shelf_runtime::random(),
+            bandwidth: application.bandwidth,
+        };
+        houses.add(&member, !own.contains_key(id));
+        proposals.push(Proposal { queued, listed, member });
+    }
+    proposals.sort_by_key(|it| it.queued.number);
+    Ok(proposals)
+}
+
+type Entries = BTreeMap<ServerId, (Member, Standing)>;
+
+/// The servers on this steward's list, and those on the others'. The first steward's entry wins.
+fn entries(directory: &Directory, me: &ServerId) -> (Entries, Entries) {
+    let slot = directory.network().steward(me);
+    let (own, others): (Vec<_>, _) =
+        directory.lists().into_iter().rev().partition(|list| Some(list.steward()) == slot);
+    let index = |lists: Vec<SignedList>| {
+        let members = lists.iter().flat_map(SignedList::members);
+        members.map(|(member, standing)| (member.id(), (*member, standing))).collect()
+    };
+    (index(own), index(others))
+}
+
+impl Proposal {
+    fn line(&self, usual_capacity: u64) -> Line<'_> {
+        let Queued { number, application, .. } = &self.queued;
+        Line {
+            number: *number,
+            card: self.member.contact.to_string(),
+            house: self.member.house,
+            capacity: application.capacity,
+            bandwidth: application.bandwidth,
+            operator: &application.operator,
+            note: &application.note,
+            change: self.listed.map(|old| orders::differences(&old, &self.member, usual_capacity)),
+        }
+    }
+}
+
+fn table(lines: &[Line]) -> Result<String> {
+    let mut text = String::new();
+    for Line { number, card, house, capacity, bandwidth, operator, note, change } in lines {
+        write!(text, "{number:>4}  {card}  {house:7}  ")?;
+        if let Some(change) = change {
+            write!(text, "CHANGE: {change}")?;
+        } else {
+            let disk = capacity.map_or("no disk".into(), |bytes| ByteSize(bytes).to_string());
+            write!(text, "{disk}, {}, operator {:?}", exact_rate(*bandwidth), printable(operator))?;
+        }
+        if !note.is_empty() {
+            write!(text, ", note {:?}", printable(note))?;
+        }
+        text.push('\n');
+    }
+    Ok(text)
+}
+
+fn parse_range(text: &str) -> Result<RangeInclusive<u64>, &'static str> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    match (first.trim().parse(), last.trim().parse()) {
+        (Ok(first), Ok(last)) if first <= last => Ok(first..=last),
+        _ => Err("give a number from the queue, or a range such as 1-100"),
+    }
+}

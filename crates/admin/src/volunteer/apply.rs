@@ -1,0 +1,91 @@
+//! `server apply`: asks the stewards to admit this server, or to change what they list.
+
+use std::{net::SocketAddr, time::Duration};
+
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use shelf_net::rpc::Peers;
+use shelf_runtime::Machine;
+use shelf_server::steward::{Application, NOTE_BYTES_MAX, OPERATOR_BYTES_MAX, Progress};
+
+use super::{Folder, check::Outsider};
+
+/// A steward dials the server back before it answers.
+const PATIENCE: Duration = Duration::from_secs(20);
+
+/// What only the volunteer can tell the stewards.
+#[derive(clap::Args)]
+pub struct Introduction {
+    /// A label for you, the same on all your servers. Its hash is public, so use no real name
+    #[arg(long, value_name = "LABEL", value_parser = text_of::<OPERATOR_BYTES_MAX>)]
+    pub operator: Option<String>,
+    /// A line for the stewards alone, such as who can vouch for you
+    #[arg(long, value_name = "TEXT", value_parser = text_of::<NOTE_BYTES_MAX>)]
+    pub note: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    introduction: Introduction,
+    /// Ask ahead for the address that the server will move to
+    #[arg(long, value_name = "IP:PORT")]
+    address: Option<SocketAddr>,
+}
+
+pub async fn run(folder: &Folder, machine: &Machine, args: Args) -> Result<()> {
+    let outsider = Outsider::connect(folder, machine).await?;
+    send(&outsider, args.introduction, args.address).await
+}
+
+/// Fails unless a majority of the stewards have the application, or have approved it.
+pub async fn send(
+    outsider: &Outsider,
+    introduction: Introduction,
+    address: Option<SocketAddr>,
+) -> Result<()> {
+    let Outsider { settings, directory, host, id, .. } = outsider;
+    let (network, peers) = (directory.network(), Peers::new(host.clone(), *id));
+    let application = Application {
+        address: address.unwrap_or(settings.public_address()),
+        capacity: settings.capacity,
+        bandwidth: settings.offered_bandwidth(),
+        operator: introduction.operator.unwrap_or_default(),
+        note: introduction.note.unwrap_or_default(),
+    };
+    let replies = network.stewards.iter().map(|it| peers.call(it, &application, PATIENCE));
+    let (mut queued, mut approved) = (0, 0);
+    for (steward, reply) in network.stewards.iter().zip(join_all(replies).await) {
+        let address = steward.address;
+        match reply {
+            Ok(Ok(Progress::Queued(_))) => queued += 1,
+            Ok(Ok(Progress::Approved)) => approved += 1,
+            Ok(Err(error)) => eprintln!("The steward at {address} refused: {error}."),
+            Err(_) => eprintln!("The steward at {address} does not answer."),
+        }
+    }
+    let (all, needed) = (network.stewards.len(), network.majority());
+    ensure!(
+        queued + approved >= needed,
+        "the application reached {} of {all} stewards, and it takes {needed}. Send it again with \
+         `lanternshelf server apply`",
+        queued + approved
+    );
+    if approved >= needed {
+        eprintln!("The stewards have approved it.");
+    } else {
+        eprintln!(
+            "Applied. {approved} of {all} stewards have approved it, and it takes {needed}. \
+             `lanternshelf server check` says when they have."
+        );
+    }
+    Ok(())
+}
+
+fn text_of<const BYTES_MAX: usize>(text: &str) -> Result<String, String> {
+    match text.trim() {
+        "" => Err("it is empty".into()),
+        text if text.len() > BYTES_MAX => Err(format!("it is longer than {BYTES_MAX} bytes")),
+        text => Ok(text.into()),
+    }
+}

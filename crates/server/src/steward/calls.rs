@@ -1,0 +1,101 @@
+//! Takes a steward's incoming connections, and answers the calls on them.
+
+use std::{future::ready, sync::Arc, time::Duration};
+
+use shelf_net::{
+    host::{Accepted, Pool, Purpose},
+    identity::ServerId,
+    rpc::Router,
+};
+use tokio::time::{sleep, timeout};
+
+use super::{Application, Inquiry, ListQueue, OrderError, Orders, Reject, Shared, detector::TICK};
+use crate::{gossip, visitors::Visitors};
+
+const HELLO_PATIENCE: Duration = Duration::from_secs(10);
+/// What a steward sends to all outsiders together: volunteers who apply, and stewards to be.
+const VISITOR_RATE: u64 = 2 << 20;
+
+impl Shared {
+    pub(super) async fn listen(self: Arc<Self>) {
+        let mut public = self.public_router();
+        gossip::visitor_route(&self.directory, &mut public, gossip::updates_for);
+        let visitors = Arc::new(Visitors::new(public, VISITOR_RATE));
+        let router = Arc::new(self.router());
+        loop {
+            let Ok(accepted) = self.host.accept().await else {
+                sleep(TICK).await;
+                continue;
+            };
+            let serving = self.clone().serve(accepted, router.clone(), visitors.clone());
+            self.host.spawn(Pool::Work, serving);
+        }
+    }
+
+    async fn serve(
+        self: Arc<Self>,
+        mut accepted: Accepted,
+        router: Arc<Router>,
+        visitors: Arc<Visitors>,
+    ) {
+        let Some(peer) = accepted.peer else { return };
+        let Ok(Ok(Purpose::Calls)) = timeout(HELLO_PATIENCE, accepted.purpose()).await else {
+            return;
+        };
+        if peer == self.id || self.directory.knows(&peer) {
+            router.serve(self.host.clone(), accepted.stream, peer).await;
+        } else {
+            visitors.serve(&self.host, accepted.stream, peer);
+        }
+    }
+
+    fn public_router(self: &Arc<Self>) -> Router {
+        let (mut router, shared) = (Router::new(), self.clone());
+        router.route::<Application>(move |peer, application| {
+            let shared = shared.clone();
+            async move { shared.take_application(peer, application).await }
+        });
+        router
+    }
+
+    fn router(self: &Arc<Self>) -> Router {
+        let mut router = self.public_router();
+        let shared = self.clone();
+        // A call proves nothing about the listed address, so we go and look there.
+        gossip::routes(&self.directory, &mut router, move |peer, _| {
+            let probes = shared.probes.lock();
+            if !probes.is_level_with(&peer) {
+                probes.wake(&peer);
+            }
+        });
+        let shared = self.clone();
+        router.route::<Orders>(move |peer, Orders(orders)| {
+            let shared = shared.clone();
+            async move {
+                shared.require_owner(peer)?;
+                shared.order(orders).await
+            }
+        });
+        let shared = self.clone();
+        router.route::<Reject>(move |peer, Reject(numbers)| {
+            let shared = shared.clone();
+            async move {
+                shared.require_owner(peer)?;
+                shared.reject(numbers).await
+            }
+        });
+        let shared = self.clone();
+        router.route::<Inquiry>(move |peer, Inquiry| {
+            ready(shared.require_owner(peer).map(|()| shared.report()))
+        });
+        let shared = self.clone();
+        router.route::<ListQueue>(move |peer, ListQueue| {
+            ready(shared.require_owner(peer).map(|()| shared.queue()))
+        });
+        router
+    }
+
+    pub(super) fn require_owner(&self, peer: ServerId) -> Result<(), OrderError> {
+        (peer == self.id).then_some(()).ok_or(OrderError::NotOwner)
+    }
+}
