@@ -57,11 +57,20 @@ impl Layout {
 
     /// Writes each copy of the header that is missing or damaged.
     pub fn write(self, disk: &dyn Disk, key: &StoreKey, rng: &mut StdRng) -> io::Result<()> {
+        let mut damaged = self.header_offsets().into_iter().filter(|at| !is_intact(disk, key, *at));
+        damaged.try_for_each(|offset| self.write_header(disk, key, offset, rng))
+    }
+
+    /// Writes one copy of the header.
+    pub fn write_header(
+        self,
+        disk: &dyn Disk,
+        key: &StoreKey,
+        offset: u64,
+        rng: &mut StdRng,
+    ) -> io::Result<()> {
         let header = [VERSION, BLOCK_BYTES as u32, self.slots as u32].map(u32::to_le_bytes);
-        for offset in self.header_offsets().into_iter().filter(|at| !is_intact(disk, key, *at)) {
-            disk.write_at(offset, &key.seal(offset, header.as_flattened(), rng))?;
-        }
-        Ok(())
+        disk.write_at(offset, &key.seal(offset, header.as_flattened(), rng))
     }
 
     pub fn table_pages(self) -> usize {
@@ -76,7 +85,8 @@ impl Layout {
         self.table_offset(self.table_pages()) + u64::from(slot) * SLOT_BYTES as u64
     }
 
-    fn header_offsets(self) -> [u64; 2] {
+    /// The header's offset, and its spare's.
+    pub fn header_offsets(self) -> [u64; 2] {
         [0, disk_bytes_for(self.slots) - PAGE]
     }
 

@@ -7,6 +7,7 @@ mod index;
 mod layout;
 mod page;
 mod records;
+mod resize;
 mod scan;
 mod slot;
 mod store;
@@ -17,6 +18,7 @@ pub use index::Summary;
 pub use layout::{SLOT_BYTES, disk_bytes_for, slots_in};
 pub use page::StoreKey;
 pub use records::{RECORD_BYTES_MAX, RecordId, Records};
+pub use resize::{resize, resized_slots, slots_on, write_noise};
 pub use scan::{Survey, scan};
 pub use store::Store;
 

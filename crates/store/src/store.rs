@@ -18,11 +18,11 @@ use crate::{
     Disk, StoreError, StoreKey,
     index::{Index, Summary},
     layout::{Layout, slots_in},
+    resize::write_noise,
     slot::Volume,
     table::{FREE, page_of},
 };
 
-const FILL_BYTES: u64 = 1 << 20;
 /// Past this, damage goes unreported; the blocks still show as missing to their co-holders.
 const DAMAGE_REPORTS_MAX: usize = 4096;
 /// Slots that one call of [`Store::search_next_columns`] looks at, and labels that it reads.
@@ -56,13 +56,7 @@ impl Store {
             return Err(StoreError::TooSmall);
         }
         let mut rng = StdRng::from_seed(seed);
-        let mut noise = blake3::Hasher::new_keyed(&rng.random()).finalize_xof();
-        let mut buffer = vec![0; FILL_BYTES.min(disk.len()) as usize];
-        for offset in (0..disk.len()).step_by(buffer.len()) {
-            let piece = &mut buffer[..FILL_BYTES.min(disk.len() - offset) as usize];
-            noise.fill(piece);
-            disk.write_at(offset, piece)?;
-        }
+        write_noise(0..disk.len(), rng.random(), |offset, noise| disk.write_at(offset, noise))?;
         // The noise goes first, so that a store that opens is never half filled.
         disk.sync()?;
         let volume = Volume { disk: &*disk, key, layout };

@@ -8,7 +8,7 @@ use shelf_net::rpc::Peers;
 use shelf_runtime::Machine;
 use shelf_server::steward::{Application, NOTE_BYTES_MAX, OPERATOR_BYTES_MAX, Progress};
 
-use super::{Folder, check::Outsider};
+use super::{Folder, amounts::parse_size, check::Outsider};
 
 /// A steward dials the server back before it answers.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -31,23 +31,26 @@ pub struct Args {
     /// Ask ahead for the address that the server will move to
     #[arg(long, value_name = "IP:PORT")]
     address: Option<SocketAddr>,
+    /// Ask ahead for the capacity that it will have
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    capacity: Option<u64>,
 }
 
 pub async fn run(folder: &Folder, machine: &Machine, args: Args) -> Result<()> {
-    let outsider = Outsider::connect(folder, machine).await?;
-    send(&outsider, args.introduction, args.address).await
+    let mut outsider = Outsider::connect(folder, machine).await?;
+    let settings = &mut outsider.settings;
+    settings.address = args.address.or(settings.address);
+    settings.capacity = args.capacity.or(settings.capacity);
+    settings.check()?;
+    send(&outsider, args.introduction).await
 }
 
 /// Fails unless a majority of the stewards have the application, or have approved it.
-pub async fn send(
-    outsider: &Outsider,
-    introduction: Introduction,
-    address: Option<SocketAddr>,
-) -> Result<()> {
+pub async fn send(outsider: &Outsider, introduction: Introduction) -> Result<()> {
     let Outsider { settings, directory, host, id, .. } = outsider;
     let (network, peers) = (directory.network(), Peers::new(host.clone(), *id));
     let application = Application {
-        address: address.unwrap_or(settings.public_address()),
+        address: settings.public_address(),
         capacity: settings.capacity,
         bandwidth: settings.offered_bandwidth(),
         operator: introduction.operator.unwrap_or_default(),

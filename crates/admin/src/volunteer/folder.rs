@@ -120,10 +120,11 @@ impl Folder {
         ensure!(
             size <= settings.store_bytes(),
             "the block store was made for a larger capacity than {SETTINGS} now gives. Put the old \
-             one back. To shrink it, use `lanternshelf server retire`, then `server reset`"
+             one back. To shrink it, use `lanternshelf server resize`"
         );
-        if size < settings.store_bytes() {
-            log::warn!("the larger capacity is unused until `lanternshelf server reset`");
+        let slots_max = shelf_store::slots_in(settings.store_bytes());
+        if shelf_store::resized_slots(store.slots(), slots_max) > Some(store.slots()) {
+            log::warn!("the larger capacity is unused until `lanternshelf server resize`");
         }
         Ok(store)
     }
@@ -159,12 +160,7 @@ impl Folder {
         let (path, size) = (self.file(&settings.blocks), settings.store_bytes());
         let failed = || format!("cannot make the block store {}", path.display());
         let parent = path.parent().unwrap_or(&self.0);
-        let space = rustix::fs::statvfs(parent).with_context(failed)?;
-        let free = space.f_bavail.saturating_mul(space.f_frsize);
-        if free < size {
-            let (size, free) = (ByteSize(size), ByteSize(free));
-            bail!("{}: it needs {size} and the disk has {free} free. Lower the capacity", failed());
-        }
+        ensure_free_space(parent, size).with_context(failed)?;
         let disk = match FileDisk::create(&path, size) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {
                 bail!("{}: the file exists. If an interrupted `init` left it, delete it", failed())
@@ -181,7 +177,15 @@ impl Folder {
     }
 }
 
-fn explain(path: &Path, error: StoreError) -> anyhow::Error {
+/// Fails unless the file system of `path` has `bytes` free.
+pub(super) fn ensure_free_space(path: &Path, bytes: u64) -> Result<()> {
+    let space = rustix::fs::statvfs(path)?;
+    let (needed, free) = (ByteSize(bytes), ByteSize(space.f_bavail.saturating_mul(space.f_frsize)));
+    ensure!(needed <= free, "it needs {needed} and the disk has {free} free. Lower the capacity");
+    Ok(())
+}
+
+pub(super) fn explain(path: &Path, error: StoreError) -> anyhow::Error {
     const IF_LOST: &str = "If the blocks are lost for good, `lanternshelf server reset` makes an \
                            empty store, and the network refills it";
     let reason = match &error {

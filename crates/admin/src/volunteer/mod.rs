@@ -7,6 +7,7 @@ mod check;
 mod folder;
 mod init;
 mod metrics;
+mod resize;
 mod serve;
 mod settings;
 mod status;
@@ -61,7 +62,9 @@ enum Command {
         #[arg(long)]
         cancel: bool,
     },
-    /// Make a new, empty block store and keep the identity: for a new disk or a new capacity
+    /// Give the block store the capacity in server.toml, and keep its blocks
+    Resize,
+    /// Make a new, empty block store and keep the identity, as for a new disk
     Reset {
         /// Do it even if that destroys blocks
         #[arg(long)]
@@ -89,6 +92,7 @@ pub fn run(args: Args) -> Result<()> {
             shelf_runtime::run(Threads::ONE, async |machine| folder.retire(&machine).await)
         }
         Command::Retire { cancel: true } => cancel_retirement(folder),
+        Command::Resize => resize::run(folder),
         Command::Reset { yes } => reset(folder, yes),
         Command::Unit => unit::text(folder).map(|text| print!("{text}")),
     }

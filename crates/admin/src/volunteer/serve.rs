@@ -78,13 +78,14 @@ fn unless_unwritable<T>(outcome: Result<T>) -> Result<Option<T>> {
 async fn watch_store(host: &Host, path: &Path) -> Result<()> {
     let look = || {
         let path = path.to_owned();
-        host.blocking(move || path.metadata().map(|file| (file.dev(), file.ino(), file.len())))
+        host.blocking(move || path.metadata().map(|file| ((file.dev(), file.ino()), file.len())))
     };
-    let opened = look().await?;
+    let (opened, length) = look().await?;
     loop {
         sleep(STORE_CHECK_INTERVAL).await;
         match look().await {
-            Ok(file) if file == opened => {}
+            // `server resize` extends it beside the running server.
+            Ok((file, now)) if file == opened && now >= length => {}
             // A failing disk has an alarm of its own, and may still serve.
             Err(error) if error.kind() != ErrorKind::NotFound => {}
             _ => {
