@@ -3,7 +3,7 @@
 //! CUBIC, the usual default, reads every lost packet as congestion. At 80 ms and 0.5% loss it
 //! carries about 0.4 MB/s, and a link whose fixed rate is above that dies. BBR keeps its rate.
 
-use std::{io, os::fd::AsFd};
+use std::io;
 
 use tokio::net::TcpSocket;
 
@@ -11,15 +11,16 @@ pub const NO_BBR: &str = "TCP BBR is not allowed here, so fast links can fail on
                           packets. On Linux, set net.ipv4.tcp_congestion_control=bbr with sysctl";
 
 #[cfg(target_os = "linux")]
-pub(super) fn use_bbr(socket: impl AsFd) -> io::Result<()> {
+pub(super) fn use_bbr(socket: impl std::os::fd::AsFd) -> io::Result<()> {
     Ok(rustix::net::sockopt::set_tcp_congestion(socket, "bbr")?)
 }
 
 #[cfg(not(target_os = "linux"))]
-pub(super) fn use_bbr(_socket: impl AsFd) -> io::Result<()> {
+pub(super) fn use_bbr<S>(_socket: S) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
+/// Whether there is nothing to advise: BBR is allowed, or this system has no such setting.
 pub fn is_bbr_allowed() -> bool {
-    TcpSocket::new_v4().and_then(use_bbr).is_ok()
+    !cfg!(target_os = "linux") || TcpSocket::new_v4().and_then(use_bbr).is_ok()
 }

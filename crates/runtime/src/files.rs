@@ -1,9 +1,8 @@
 //! Small files: settings, keys and lists.
 
 use std::{
-    fs::{self, DirBuilder, File, Permissions},
+    fs::{self, File},
     io::{self, Read, Write},
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt},
     path::Path,
 };
 
@@ -13,36 +12,58 @@ use serde::de::DeserializeOwned;
 use shelf_net::{identity::Identity, roster::NetworkFile};
 use zeroize::Zeroizing;
 
+use crate::disk;
+
 /// Room for a network file of many thousand servers.
 const TEXT_BYTES_MAX: u64 = 64 << 20;
 const DRAFT_PREFIX: &str = ".tmp-lanternshelf-";
 const IDENTITY_PREFIX: &str = "lanternshelf-secret-key-1:";
 
+/// What is free on a disk.
+pub struct Room {
+    /// For this user.
+    pub bytes: u64,
+    /// Each file takes a multiple of this.
+    pub unit_bytes: u64,
+    /// How many more files it can hold, if that is limited.
+    pub files: Option<u64>,
+}
+
 /// Creates a folder, and its parents, that only this user can enter.
 pub fn create_private_dir(path: &Path) -> Result<()> {
-    let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    let missing: Vec<_> = path.ancestors().take_while(|it| *it != "" && !it.is_dir()).collect();
+    let created = missing.iter().rev().try_for_each(|folder| {
+        // Another process may have made it meanwhile.
+        disk::create_private_folder(folder)
+            .or_else(|error| folder.is_dir().then_some(()).ok_or(error))
+    });
     created.with_context(|| format!("cannot create the folder {}", path.display()))
 }
 
 /// Replaces `path` whole or not at all, durably, readable only by this user.
 pub fn write_secret(path: &Path, bytes: impl AsRef<[u8]>) -> Result<()> {
-    write(path, bytes.as_ref(), 0o600)
+    write(path, bytes.as_ref(), false)
 }
 
 /// As [`write_secret`], for a file that is meant to be handed out.
 pub fn write_public(path: &Path, bytes: impl AsRef<[u8]>) -> Result<()> {
-    write(path, bytes.as_ref(), 0o644)
+    write(path, bytes.as_ref(), true)
 }
 
-fn write(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {
-    let folder = path.parent().filter(|folder| *folder != "").unwrap_or(Path::new("."));
+fn write(path: &Path, bytes: &[u8], is_public: bool) -> Result<()> {
+    let folder = folder_of(path);
     let replace = || -> io::Result<()> {
         let mut draft = tempfile::NamedTempFile::with_prefix_in(DRAFT_PREFIX, folder)?;
+        if is_public {
+            disk::make_public(draft.as_file())?;
+        } else {
+            disk::make_private(draft.path())?;
+        }
+        disk::give_to_owner(draft.as_file(), folder)?;
         draft.as_file_mut().write_all(bytes)?;
-        draft.as_file().set_permissions(Permissions::from_mode(mode))?;
         draft.as_file().sync_all()?;
         draft.persist(path)?;
-        File::open(folder)?.sync_all()
+        disk::flush_folder(folder)
     };
     replace().with_context(|| format!("cannot write {}", path.display()))
 }
@@ -58,8 +79,17 @@ pub fn remove_drafts(folder: &Path) {
 
 /// Opens a private file whose writes always go to its end.
 pub(super) fn open_appending(path: &Path) -> Result<File> {
-    let file = File::options().create(true).read(true).append(true).mode(0o600).open(path);
+    let mut options = disk::private_options();
+    options.read(true).append(true);
+    let file = match options.clone().create_new(true).open(path) {
+        Ok(new) => disk::give_to_owner(&new, folder_of(path)).map(|()| new),
+        Err(_) => options.create(true).open(path),
+    };
     file.with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| *folder != "").unwrap_or(Path::new("."))
 }
 
 /// Reads a text file as an editor may have saved it. The text is wiped on drop.
@@ -109,8 +139,10 @@ pub fn read_identity(path: &Path) -> Result<Identity> {
     Ok(Identity::from_seed(*seed))
 }
 
-#[cfg(test)]
+#[cfg(all(test, unix))]
 mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
     use super::*;
 
     #[test]

@@ -12,10 +12,19 @@ mod read_ahead;
 mod socket;
 mod timing;
 mod tls;
+#[cfg(unix)]
+mod unix;
+#[cfg(windows)]
+mod windows;
 
 pub use machine::{Machine, Threads, run};
 pub use reach::Reach;
 pub use socket::Traffic;
+pub use system::{disk, local, terminal};
+#[cfg(unix)]
+use unix as system;
+#[cfg(windows)]
+use windows as system;
 
 /// Bytes from the system's generator.
 pub fn random<const N: usize>() -> [u8; N] {

@@ -3,7 +3,6 @@
 use std::{
     fs::File,
     io::{self, Write},
-    os::unix::fs::FileExt,
     path::Path,
     time::SystemTime,
 };
@@ -12,7 +11,7 @@ use anyhow::Result;
 use log::{LevelFilter, Log, Metadata, Record};
 use parking_lot::Mutex;
 
-use super::files;
+use super::{disk, files};
 
 /// A log file that would pass this size loses its older half.
 pub const LOG_BYTES_MAX: u64 = 96 * 1024;
@@ -71,7 +70,7 @@ fn append(mut file: &File, line: &[u8]) -> io::Result<()> {
     if length + line.len() as u64 > LOG_BYTES_MAX {
         let mut newer = vec![0; length.min(LOG_BYTES_MAX / 2) as usize];
         let start = length - newer.len() as u64;
-        file.read_exact_at(&mut newer, start)?;
+        disk::read_at(file, &mut newer, start)?;
         file.set_len(0)?;
         file.write_all(newer.splitn(2, |byte| *byte == b'\n').nth(1).unwrap_or_default())?;
     }

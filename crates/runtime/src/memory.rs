@@ -28,7 +28,7 @@ pub(super) async fn trim_when_quiet(traffic: Traffic) {
     }
 }
 
-#[cfg(target_env = "gnu")]
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
 #[allow(unsafe_code, reason = "declares one C function, which takes no pointers")]
 fn trim() {
     unsafe extern "C" {
@@ -37,5 +37,5 @@ fn trim() {
     malloc_trim(0);
 }
 
-#[cfg(not(target_env = "gnu"))]
+#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
 fn trim() {}

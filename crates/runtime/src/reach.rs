@@ -5,7 +5,6 @@ use std::{
     net::{IpAddr, SocketAddr},
 };
 
-use nix::sys::socket::{setsockopt, sockopt::IpBindAddressNoPort};
 use shelf_net::roster::is_public;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_socks::tcp::Socks5Stream;
@@ -53,7 +52,12 @@ async fn connect_directly(home: Option<IpAddr>, address: SocketAddr) -> io::Resu
         {
             let socket = TcpSocket::new_v4()?;
             // Without this, each connection would take a port from the whole machine.
-            setsockopt(&socket, IpBindAddressNoPort, &true)?;
+            #[cfg(target_os = "linux")]
+            nix::sys::socket::setsockopt(
+                &socket,
+                nix::sys::socket::sockopt::IpBindAddressNoPort,
+                &true,
+            )?;
             socket.bind((home, 0).into())?;
             socket.connect(address).await
         }

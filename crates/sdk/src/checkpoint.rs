@@ -6,7 +6,6 @@
 use std::{
     fs::{self, File},
     io::{self, Read, Seek, Write},
-    os::unix::fs::OpenOptionsExt,
     path::PathBuf,
     sync::Arc,
     time::Duration,
@@ -57,7 +56,11 @@ impl Journal {
     }
 
     fn at(path: PathBuf, key: &[u8; 32]) -> io::Result<Self> {
-        let file = File::options().create(true).read(true).append(true).mode(0o600).open(&path)?;
+        let file = shelf_runtime::disk::private_options()
+            .create(true)
+            .read(true)
+            .write(true)
+            .open(&path)?;
         let key = UnboundKey::new(&AES_256_GCM, key).map_err(io::Error::other)?;
         Ok(Self { path, file, key: LessSafeKey::new(key) })
     }
@@ -98,6 +101,7 @@ impl Checkpoint for Journal {
         self.key
             .seal_in_place_append_tag(Nonce::from(&nonce), Aad::from([VERSION]), &mut sealed)
             .map_err(io::Error::other)?;
+        (&self.file).seek(io::SeekFrom::End(0))?;
         (&self.file)
             .write_all(&[&(sealed.len() as u32).to_le_bytes()[..], &nonce, &sealed].concat())
     }

@@ -1,10 +1,7 @@
 //! The client's own folder. Nothing in it tells what was fetched or published.
 
 use std::{
-    env,
-    fs::{self, Permissions},
-    io,
-    os::unix::fs::PermissionsExt,
+    fs, io,
     path::{Path, PathBuf},
 };
 
@@ -12,7 +9,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use shelf_format::{Pass, PassError};
 use shelf_net::{lane::Lane, roster::NetworkFile};
-use shelf_runtime::{files, process};
+use shelf_runtime::{disk, files, process};
 use zeroize::Zeroizing;
 
 const VERSION: u32 = 1;
@@ -98,9 +95,11 @@ impl Home {
 
     /// Where this user's home is unless they name another.
     pub fn usual_path() -> Option<PathBuf> {
-        let data =
-            env::var_os("XDG_DATA_HOME").map(PathBuf::from).filter(|data| data.is_absolute());
-        Some(data.or_else(|| Some(env::home_dir()?.join(".local/share")))?.join("lanternshelf"))
+        use etcetera::{BaseStrategy, base_strategy::choose_native_strategy};
+        let folders = choose_native_strategy().ok()?;
+        // On Windows the data folder roams to the employer's server, and this one stays local.
+        let data = if cfg!(windows) { folders.cache_dir() } else { folders.data_dir() };
+        Some(data.join("lanternshelf"))
     }
 
     /// The folder, as an absolute path.
@@ -138,8 +137,7 @@ impl Home {
             }
             // A folder that the user keeps other things in is not ours to close.
             if self.path.read_dir().with_context(failed)?.next().is_none() {
-                fs::set_permissions(&self.path, Permissions::from_mode(0o700))
-                    .with_context(failed)?;
+                disk::make_private(&self.path).with_context(failed)?;
             }
             self.save_settings(&Settings::default())?;
         }

@@ -1,9 +1,15 @@
-//! Hides a process's work from the fine timing of its packets (R7). All of it relies on Linux.
+//! Hides a process's work from the fine timing of its packets (R7).
 
-mod alarm;
 pub(crate) mod gate;
 pub(crate) mod intake;
+#[cfg(target_os = "linux")]
+mod linux;
 pub(crate) mod naps;
-pub(crate) mod rank;
+#[cfg(not(target_os = "linux"))]
+mod portable;
 mod wander;
-pub(crate) mod window;
+
+#[cfg(target_os = "linux")]
+pub(crate) use linux::{alarm, rank, window};
+#[cfg(not(target_os = "linux"))]
+pub(crate) use portable::{alarm, rank, window};

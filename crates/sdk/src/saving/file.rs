@@ -4,15 +4,16 @@ use std::{
     fs::File,
     io,
     ops::Range,
-    os::unix::fs::FileExt,
     path::PathBuf,
     sync::{
-        Arc, OnceLock,
+        Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
 };
 
+use parking_lot::Mutex;
 use shelf_client::{About, Kind, Sink};
+use shelf_runtime::disk;
 
 use super::{WHOLE_FOLDER_BYTES_MAX, partial::Partial, space::Budget};
 
@@ -20,13 +21,14 @@ pub struct FileSink {
     partial: Arc<Partial>,
     /// The part of the publication that the file holds, if not all of it.
     part: Option<Range<u64>>,
-    file: OnceLock<File>,
+    /// Closed before it is renamed, which Windows needs.
+    file: Mutex<Option<Arc<File>>>,
     declined: AtomicBool,
 }
 
 impl FileSink {
     pub fn new(partial: Arc<Partial>, part: Option<Range<u64>>) -> Self {
-        Self { partial, part, file: OnceLock::new(), declined: AtomicBool::new(false) }
+        Self { partial, part, file: Mutex::default(), declined: AtomicBool::new(false) }
     }
 
     /// Whether the publication turned out to be a large folder.
@@ -36,6 +38,7 @@ impl FileSink {
 
     pub fn deliver(&self) -> io::Result<()> {
         self.file()?.sync_all()?;
+        self.file.lock().take();
         self.partial.set_mode(&self.path(), false);
         self.partial.deliver(&self.path())
     }
@@ -44,8 +47,8 @@ impl FileSink {
         self.partial.path().join("file")
     }
 
-    fn file(&self) -> io::Result<&File> {
-        self.file.get().ok_or_else(|| io::ErrorKind::NotFound.into())
+    fn file(&self) -> io::Result<Arc<File>> {
+        self.file.lock().clone().ok_or_else(|| io::ErrorKind::NotFound.into())
     }
 
     fn position(&self, offset: u64) -> io::Result<u64> {
@@ -74,13 +77,13 @@ impl Sink for FileSink {
             .write(true)
             .open(self.path())?;
         file.set_len(size)?;
-        self.file.get_or_init(|| file);
+        *self.file.lock() = Some(Arc::new(file));
         Ok(())
     }
 
     fn write_at(&self, offset: u64, piece: &[u8]) -> io::Result<()> {
         self.partial.note_piece();
-        self.file()?.write_all_at(piece, self.position(offset)?)
+        disk::write_at(&*self.file()?, piece, self.position(offset)?)
     }
 
     fn resumes(&self) -> bool {
@@ -88,6 +91,6 @@ impl Sink for FileSink {
     }
 
     fn read_at(&self, offset: u64, piece: &mut [u8]) -> io::Result<()> {
-        self.file()?.read_exact_at(piece, self.position(offset)?)
+        disk::read_at(&*self.file()?, piece, self.position(offset)?)
     }
 }

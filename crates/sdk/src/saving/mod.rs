@@ -13,7 +13,7 @@ mod tree;
 mod unfinished;
 
 use std::{
-    fmt, fs, io,
+    fmt, io,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -128,10 +128,8 @@ impl Service {
             return Err(SaveError::NoName);
         }
         let lock = partial::wait_for(self.host(), &path, &path).await?;
-        let remove = move || {
-            let _held = lock;
-            fs::remove_dir_all(&path).map_err(|cause| SaveError::of(cause, &path))
-        };
+        let remove =
+            move || unfinished::remove(&path, lock).map_err(|cause| SaveError::of(cause, &path));
         self.host().blocking(remove).await
     }
 }

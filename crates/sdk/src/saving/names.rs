@@ -40,9 +40,10 @@ impl Rules {
     /// `name` as it was published, if these rules allow it.
     pub(super) fn exact(self, name: &[u8]) -> Option<OsString> {
         match self {
-            #[cfg(unix)]
-            Self::Unix => Some(std::os::unix::ffi::OsStringExt::from_vec(name.into())),
-            _ => str::from_utf8(name).ok().filter(|name| cleaned(name) == *name).map(Into::into),
+            Self::Unix => Some(shelf_runtime::disk::name_from_bytes(name)),
+            Self::Windows => {
+                str::from_utf8(name).ok().filter(|name| cleaned(name) == *name).map(Into::into)
+            }
         }
     }
 }

@@ -1,9 +1,7 @@
 //! The hidden folder of one running fetch, and the rename that ends it.
 
 use std::{
-    fs::{self, File, Permissions},
-    io,
-    os::unix::fs::{MetadataExt, PermissionsExt},
+    fs, io,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -12,11 +10,9 @@ use std::{
     time::Duration,
 };
 
-use rustix::{
-    fs::{CWD, RenameFlags, renameat_with},
-    io::Errno,
-};
+use parking_lot::Mutex;
 use shelf_net::host::{Host, Pool};
+use shelf_runtime::disk::{self, FolderLock};
 
 use super::{Destination, SaveError, unfinished};
 
@@ -29,8 +25,8 @@ pub struct Partial {
     to: Destination,
     resumed: bool,
     written: AtomicBool,
-    removed: AtomicBool,
-    lock: Option<File>,
+    /// Given up when the folder is removed.
+    lock: Mutex<Option<FolderLock>>,
     host: Host,
 }
 
@@ -45,15 +41,15 @@ impl Partial {
     ) -> Result<Arc<Self>, SaveError> {
         let early = to.clone();
         host.blocking(move || ensure_free(&early.path, early.replace)).await?;
-        let lock = Some(wait_for(host, &path, &to.path).await?);
+        let lock = Mutex::new(Some(wait_for(host, &path, &to.path).await?));
         elsewhere.extend(path.parent().map(Path::to_owned));
         let owner = host.clone();
         host.blocking(move || {
             if unfinished::is_empty(&path) {
                 unfinished::adopt(&path, &elsewhere);
             }
-            let (resumed, (written, removed)) = (!unfinished::is_empty(&path), Default::default());
-            let partial = Self { path, to, resumed, written, removed, lock, host: owner };
+            let (resumed, written) = (!unfinished::is_empty(&path), Default::default());
+            let partial = Self { path, to, resumed, written, lock, host: owner };
             ensure_free(&partial.to.path, partial.to.replace)?;
             Ok(Arc::new(partial))
         })
@@ -83,15 +79,10 @@ impl Partial {
     }
 
     /// Gives a finished file or folder the caller's permissions, and none that a replaced file
-    /// lacked. Disks that have no permissions refuse, which is no failure.
+    /// lacked.
     pub fn set_mode(&self, finished: &Path, is_folder: bool) {
-        let mut mode = if is_folder { 0o777 } else { 0o666 } & !self.to.umask;
-        if let Some(old) = self.to.replace.then(|| self.to.path.metadata().ok()).flatten() {
-            // The same bits would let in other people if the group differed.
-            let is_same_group = std::os::unix::fs::chown(finished, None, Some(old.gid())).is_ok();
-            mode &= old.mode() & if is_same_group { 0o777 } else { 0o700 };
-        }
-        let _ = fs::set_permissions(finished, Permissions::from_mode(mode));
+        let replaced = self.to.replace.then(|| self.to.path.metadata().ok()).flatten();
+        disk::set_output_mode(finished, is_folder, self.to.umask, replaced);
     }
 
     /// Gives a finished and flushed file or folder its name.
@@ -100,39 +91,35 @@ impl Partial {
         if self.to.replace && finished.is_file() {
             fs::rename(finished, output)?;
         } else {
-            match renameat_with(CWD, finished, CWD, output, RenameFlags::NOREPLACE) {
-                // Some network and removable disks cannot check and rename in one step.
-                Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP | Errno::EXIST) => {
-                    ensure_free(output, false)?;
-                    fs::rename(finished, output)?;
-                }
-                result => result?,
-            }
+            disk::rename_new(finished, output).or_else(|error| {
+                ensure_free(output, false)?;
+                Err(error)
+            })?;
         }
-        output.parent().inspect(|folder| flush_folder(folder));
+        // Some disks cannot flush a folder, and the output is whole either way.
+        let _ = output.parent().map(disk::flush_folder);
         Ok(())
     }
 
     pub fn remove(&self) {
-        self.removed.store(true, Relaxed);
-        let _ = fs::remove_dir_all(&self.path);
+        let _ = self.lock.lock().take().map(|lock| unfinished::remove(&self.path, lock));
     }
 }
 
 /// A fetch that is cancelled before its first piece leaves nothing.
 impl Drop for Partial {
     fn drop(&mut self) {
-        if !self.has_pieces() && !self.removed.load(Relaxed) {
-            let (host, path, lock) = (self.host.clone(), self.path.clone(), self.lock.take());
+        if let Some(lock) = self.lock.lock().take().filter(|_| !self.has_pieces()) {
+            let (host, path) = (self.host.clone(), self.path.clone());
             self.host.spawn(Pool::Work, async move {
-                host.blocking(move || drop((fs::remove_dir_all(path), lock))).await;
+                let _ = host.blocking(move || unfinished::remove(&path, lock)).await;
             });
         }
     }
 }
 
 /// Makes the hidden folder at `path` if need be, and waits for its lock. Errors name `output`.
-pub async fn wait_for(host: &Host, path: &Path, output: &Path) -> Result<File, SaveError> {
+pub async fn wait_for(host: &Host, path: &Path, output: &Path) -> Result<FolderLock, SaveError> {
     for _ in 0..LOCK_TRIES {
         let folder = path.to_owned();
         let locked = host.blocking(move || unfinished::create(&folder)).await;
@@ -142,11 +129,6 @@ pub async fn wait_for(host: &Host, path: &Path, output: &Path) -> Result<File, S
         tokio::time::sleep(LOCK_PAUSE).await;
     }
     Err(SaveError::InUse)
-}
-
-/// Flushes a folder's names. Some disks cannot, and its files are whole either way.
-pub fn flush_folder(folder: &Path) {
-    let _ = File::open(folder).and_then(|folder| folder.sync_all());
 }
 
 fn ensure_free(output: &Path, replace: bool) -> Result<(), SaveError> {

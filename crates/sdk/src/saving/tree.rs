@@ -7,13 +7,13 @@ use std::{
     fs::{self, File},
     io,
     ops::Range,
-    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use shelf_client::{About, Sink};
 use shelf_format::folder::Manifest;
+use shelf_runtime::disk;
 
 use super::{Renamed, arrange::arrange, names::Rules, partial::Partial, space::Budget};
 
@@ -74,7 +74,8 @@ impl TreeSink {
         // A fetch that was killed here left some files, which have been fetched again since.
         let _ = fs::remove_dir_all(&root);
         fs::create_dir(&root)?;
-        let one_by_one = self.manifest.below(self.top).len() <= SINGLE_FLUSHES_MAX;
+        let one_by_one =
+            !disk::CAN_FLUSH_DISK || self.manifest.below(self.top).len() <= SINGLE_FLUSHES_MAX;
         let mut folders = vec![root.clone()];
         let put = |index: usize, path: &Path| {
             if self.manifest.entries()[index].size().is_none() {
@@ -82,10 +83,7 @@ impl TreeSink {
                 folders.push(path.into());
                 return Ok(());
             }
-            if path.symlink_metadata().is_ok() {
-                return Err(io::ErrorKind::AlreadyExists.into());
-            }
-            fs::rename(self.numbered(index), path)?;
+            disk::rename_new(&self.numbered(index), path)?;
             if one_by_one {
                 File::options().write(true).open(path)?.sync_all()?;
             }
@@ -95,12 +93,10 @@ impl TreeSink {
         let rules = Rules::of(self.partial.path());
         let renamed = arrange(&self.manifest, self.top, &root, rules, put)?;
         if one_by_one {
-            folders.iter().for_each(|folder| super::partial::flush_folder(folder));
+            // Some disks cannot flush a folder.
+            folders.iter().for_each(|folder| drop(disk::flush_folder(folder)));
         } else {
-            #[cfg(target_os = "linux")]
-            rustix::fs::syncfs(File::open(&root)?)?;
-            #[cfg(not(target_os = "linux"))]
-            rustix::fs::sync();
+            disk::flush_disk(&root)?;
         }
         folders.iter().rev().for_each(|folder| self.partial.set_mode(folder, true));
         self.partial.deliver(&root)?;
@@ -141,7 +137,7 @@ impl Sink for TreeSink {
     fn write_at(&self, offset: u64, piece: &[u8]) -> io::Result<()> {
         self.partial.note_piece();
         self.shares(offset, piece.len()).try_for_each(|(path, at, share)| {
-            File::options().write(true).open(path)?.write_all_at(&piece[share], at)
+            disk::write_at(&File::options().write(true).open(path)?, &piece[share], at)
         })
     }
 
@@ -154,7 +150,7 @@ impl Sink for TreeSink {
         let count = listed.len().min(piece.len());
         piece[..count].copy_from_slice(&listed[..count]);
         self.shares(offset, piece.len()).try_for_each(|(path, at, share)| {
-            File::open(path)?.read_exact_at(&mut piece[share], at)
+            disk::read_at(&File::open(path)?, &mut piece[share], at)
         })
     }
 }

@@ -1,12 +1,13 @@
 //! The hidden folders that unfinished saves leave: their names, and finding, moving and removing them.
 
 use std::{
-    fs::{self, DirBuilder, File, TryLockError},
+    fs::{self, File},
     io,
-    os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
     time::SystemTime,
 };
+
+use shelf_runtime::disk::{self, FolderLock};
 
 const PREFIX: &str = ".lanternshelf-";
 const ENDING: &str = ".partial";
@@ -39,7 +40,7 @@ pub(super) fn list(folder: &Path) -> Vec<Unfinished> {
     let describe = |path: PathBuf| {
         let (mut bytes, mut modified) = (0, path.metadata().ok()?.modified().ok()?);
         for file in tree_of(&path).filter_map(|entry| entry.ok()?.metadata().ok()) {
-            bytes += super::space::bytes_held(&file);
+            bytes += disk::bytes_held(&file);
             modified = modified.max(file.modified().unwrap_or(modified));
         }
         Some(Unfinished { path, bytes, modified })
@@ -49,8 +50,8 @@ pub(super) fn list(folder: &Path) -> Vec<Unfinished> {
 }
 
 /// Makes the folder at `path` if need be, and locks it. `None` while another fetch has it.
-pub(super) fn create(path: &Path) -> io::Result<Option<File>> {
-    match DirBuilder::new().mode(0o700).create(path) {
+pub(super) fn create(path: &Path) -> io::Result<Option<FolderLock>> {
+    match disk::create_private_folder(path) {
         Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
         _ => lock(path),
     }
@@ -63,10 +64,10 @@ pub(super) fn adopt(path: &Path, folders: &[PathBuf]) {
     };
     let others = folders.iter().flat_map(|folder| found_in(folder));
     for other in others.filter(|other| content(other) == content(path)) {
-        let Ok(Some(_lock)) = lock(&other) else { continue };
+        let Ok(Some(lock)) = lock(&other) else { continue };
         if !is_empty(&other) {
             // Whatever fails to move is fetched again, and stays listed where it was.
-            let _ = move_contents(&other, path).and_then(|()| fs::remove_dir_all(&other));
+            let _ = move_contents(&other, path).and_then(|()| remove(&other, lock));
             return;
         }
     }
@@ -74,31 +75,25 @@ pub(super) fn adopt(path: &Path, folders: &[PathBuf]) {
 
 /// Whether the folder holds nothing to resume from.
 pub(super) fn is_empty(path: &Path) -> bool {
-    path.read_dir().is_ok_and(|mut entries| entries.next().is_none())
+    tree_of(path).next().is_none()
+}
+
+/// Deletes the folder that `lock` holds.
+pub(super) fn remove(path: &Path, lock: FolderLock) -> io::Result<()> {
+    let removed = fs::remove_dir_all(path);
+    drop(lock);
+    // On Windows the lock is a file in the folder, and some disks keep that until it is closed.
+    removed.or_else(|_| fs::remove_dir_all(path))
 }
 
 /// Locks the folder at `path`. `None` if it is gone, or while another fetch has it.
-pub(super) fn lock(path: &Path) -> io::Result<Option<File>> {
-    let folder = match File::open(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        folder => folder?,
-    };
-    // A disk without locks is still good for one fetch at a time.
-    if matches!(folder.try_lock(), Err(TryLockError::WouldBlock)) {
-        return Ok(None);
-    }
-    // The last holder may have removed the folder that we opened.
-    let opened = folder.metadata()?;
-    if !path.symlink_metadata().is_ok_and(|named| named.ino() == opened.ino()) {
-        return Ok(None);
-    }
-    // In a shared folder, another user who saw the name could have made it again.
-    let shared = path.parent().and_then(|parent| parent.metadata().ok());
-    let shared = shared.is_some_and(|parent| parent.mode() & 0o1000 != 0);
-    if shared && opened.uid() != rustix::process::geteuid().as_raw() {
+fn lock(path: &Path) -> io::Result<Option<FolderLock>> {
+    let lock = FolderLock::try_new(path)?;
+    // Another user who saw the name could have made it again.
+    if disk::may_be_planted(path) {
         return Err(io::ErrorKind::PermissionDenied.into());
     }
-    Ok(Some(folder))
+    Ok(lock)
 }
 
 fn found_in(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
@@ -106,8 +101,9 @@ fn found_in(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     entries.map(|entry| entry.path()).filter(|path| is_named_so(path))
 }
 
-fn tree_of(folder: &Path) -> walkdir::IntoIter {
-    walkdir::WalkDir::new(folder).min_depth(1).into_iter()
+fn tree_of(folder: &Path) -> impl Iterator<Item = walkdir::Result<walkdir::DirEntry>> {
+    let entries = walkdir::WalkDir::new(folder).min_depth(1).into_iter();
+    entries.filter_entry(|entry| FolderLock::ENTRY.is_none_or(|lock| entry.file_name() != lock))
 }
 
 fn move_contents(from: &Path, to: &Path) -> io::Result<()> {

@@ -1,11 +1,13 @@
 //! One regular file of a source. Its hash ties the summary, the upload and the key together.
 
 use std::{
-    fs::{File, Metadata},
+    fs::Metadata,
     io::{self, Read},
     path::Path,
     time::SystemTime,
 };
+
+use shelf_runtime::disk::{identity, open_regular};
 
 use super::{CHUNK_BYTES, SourceError, secrets, unreadable};
 
@@ -22,7 +24,7 @@ pub(super) struct Snapshot {
 impl Snapshot {
     /// Reads the whole file, so that whatever is wrong with it shows before anything is sent.
     pub(super) fn take(path: &Path) -> Result<Self, SourceError> {
-        let mut file = open_surveyed(path).map_err(unreadable(path))?;
+        let mut file = open_regular(path).map_err(unreadable(path))?;
         let found = file.metadata().map_err(unreadable(path))?;
         let mut start = Vec::new();
         let searched = (&mut file).take(secrets::SEARCHED_BYTES as u64).read_to_end(&mut start);
@@ -47,7 +49,7 @@ impl Snapshot {
         path: &Path,
         send: &mut impl FnMut(&[u8]) -> io::Result<()>,
     ) -> Result<(), SourceError> {
-        let mut file = open_surveyed(path).map_err(|error| match error.kind() {
+        let mut file = open_regular(path).map_err(|error| match error.kind() {
             io::ErrorKind::NotFound | io::ErrorKind::NotADirectory => {
                 SourceError::Removed(path.into())
             }
@@ -83,17 +85,4 @@ impl Snapshot {
         ticket.update(&age.unwrap_or_default().as_nanos().to_le_bytes());
         ticket.update(&self.identity.to_le_bytes()).update(self.hash.as_bytes());
     }
-}
-
-fn identity(file: &Metadata) -> u64 {
-    std::os::unix::fs::MetadataExt::ino(file)
-}
-
-/// Opens a surveyed file. It neither follows a link nor waits on a pipe that has taken its place.
-pub fn open_surveyed(path: &Path) -> io::Result<File> {
-    use std::os::unix::fs::OpenOptionsExt;
-
-    use rustix::fs::OFlags;
-    let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits().cast_signed();
-    File::options().read(true).custom_flags(flags).open(path)
 }

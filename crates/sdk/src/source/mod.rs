@@ -17,9 +17,9 @@ use std::{
 
 pub use error::SourceError;
 use file::Snapshot;
-pub use file::open_surveyed;
 use shelf_client::PUBLISH_BYTES_MAX;
 use shelf_format::STRIPE_DATA_BYTES;
+pub use shelf_runtime::disk::open_regular as open_surveyed;
 pub use walk::{Skipped, Survey};
 
 /// The most that [`Source::read_chunks`] passes on at once.

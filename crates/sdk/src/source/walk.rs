@@ -1,13 +1,10 @@
 //! Surveys a folder in the order that its manifest needs.
 
-use std::{
-    ffi::OsStr,
-    os::unix::ffi::OsStrExt,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use shelf_client::PUBLISH_BYTES_MAX;
 use shelf_format::folder::{ENTRIES_MAX, FolderError, Manifest};
+use shelf_runtime::disk::name_from_bytes;
 
 use super::{Snapshot, SourceError, unreadable};
 use crate::home;
@@ -47,7 +44,12 @@ impl Survey {
     /// Where each file of the manifest is.
     pub(super) fn paths(&self, root: &Path) -> impl Iterator<Item = PathBuf> {
         let files = self.manifest.entries().iter().filter(|entry| entry.size().is_some());
-        files.map(|entry| root.join(OsStr::from_bytes(&self.manifest.path(entry))))
+        files.map(|entry| {
+            let path = self.manifest.path(entry);
+            // Name by name, since not every Windows path takes `/`.
+            let names = path.split(|&byte| byte == b'/').map(name_from_bytes);
+            names.fold(root.to_owned(), |path, name| path.join(name))
+        })
     }
 
     /// The manifest's limit on paths bounds the depth.
@@ -60,10 +62,10 @@ impl Survey {
                 return Err(refused(folder, FolderError::TooLarge));
             }
         }
-        names.sort_unstable_by(|a, b| a.as_bytes().cmp(b.as_bytes()));
+        names.sort_unstable_by(|a, b| a.as_encoded_bytes().cmp(b.as_encoded_bytes()));
         for name in names {
             let path = folder.join(&name);
-            if !hidden && name.as_bytes().starts_with(b".") {
+            if !hidden && name.as_encoded_bytes().starts_with(b".") {
                 self.skipped.push(Skipped { path, reason: "hidden" });
                 continue;
             }
@@ -80,7 +82,7 @@ impl Survey {
             }
             let size = found.is_file().then_some(found.len());
             self.manifest
-                .push(depth, name.as_bytes(), size)
+                .push(depth, name.as_encoded_bytes(), size)
                 .map_err(|error| refused(&path, error))?;
             if self.manifest.stream_bytes() > PUBLISH_BYTES_MAX {
                 return Err(SourceError::TooLarge);

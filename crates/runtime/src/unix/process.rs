@@ -1,0 +1,135 @@
+//! Claiming a folder, detaching from the caller, and signals.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::MetadataExt,
+    path::Path,
+    process::Command,
+};
+
+use anyhow::{Context, Result};
+pub use rustix::process::Signal;
+use rustix::{
+    fs::{FlockOperation, fcntl_lock},
+    io::Errno,
+    process::{self, FlockType, Pid, Resource, Rlimit},
+};
+use tokio::signal::unix::{SignalKind, signal as listen_for};
+
+use super::disk;
+use crate::files;
+
+/// Tells a child to leave its parent's session.
+const DETACH: &str = "LANTERNSHELF_DETACH";
+/// Tells a child to end when the thread that started it does.
+#[cfg(target_os = "linux")]
+const TETHER: &str = "LANTERNSHELF_TETHER";
+/// macOS calls its limit infinite, and refuses more than this.
+const DESCRIPTORS_MAX: u64 = if cfg!(target_os = "macos") { 10_240 } else { 1 << 20 };
+
+/// Sets up any of our processes. Each step is an improvement that the system may refuse.
+pub fn prepare() {
+    // A core dump would put keys and routes on the disk.
+    let _ = process::setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) });
+    // Linux ignores that limit when it pipes the dump to a crash reporter, so leave no memory in it.
+    let _ = fs::write("/proc/self/coredump_filter", "0");
+    let maximum = process::getrlimit(Resource::Nofile).maximum;
+    let current = Some(maximum.unwrap_or(DESCRIPTORS_MAX).min(DESCRIPTORS_MAX));
+    let _ = process::setrlimit(Resource::Nofile, Rlimit { current, maximum });
+    if std::env::var_os(DETACH).is_some() {
+        let _ = process::setsid();
+    }
+    follow_tether();
+}
+
+/// Makes one of our commands end with the calling thread, however that ends.
+#[cfg(target_os = "linux")]
+pub fn tether(command: &mut Command) {
+    command.env(TETHER, "1");
+}
+
+fn follow_tether() {
+    #[cfg(target_os = "linux")]
+    if std::env::var_os(TETHER).is_some() {
+        let _ = process::set_parent_process_death_signal(Some(Signal::KILL));
+    }
+}
+
+/// Gives one of our commands its own session, and none of the caller's other descriptors.
+pub(crate) fn detach(command: &mut Command) {
+    close_fds::set_fds_cloexec_threadsafe(3, &[]);
+    command.env(DETACH, "1");
+}
+
+/// Locks `lock` and writes `pid`. `None` if another process has the folder.
+///
+/// The kernel names a lock's owner and drops the lock with it, so a reused id is never mistaken
+/// for ours. The owner must not open `lock` again, since closing it would end the claim.
+pub(crate) fn claim(folder: &Path) -> Result<Option<File>> {
+    become_owner(folder).context("cannot run as the user who owns it")?;
+    let lock = files::open_appending(&folder.join("lock"))?;
+    match fcntl_lock(&lock, FlockOperation::NonBlockingLockExclusive) {
+        Err(Errno::AGAIN | Errno::ACCESS) => return Ok(None),
+        locked => locked?,
+    }
+    fs::write(folder.join("pid"), format!("{}\n", std::process::id()))?;
+    Ok(Some(lock))
+}
+
+/// Root runs another user's client or server as that user, who can then stop it and start it again.
+fn become_owner(folder: &Path) -> nix::Result<()> {
+    let Some(owner) = disk::other_owner(folder) else { return Ok(()) };
+    #[cfg(not(target_os = "macos"))]
+    nix::unistd::setgroups(&[])?;
+    nix::unistd::setgid(owner.gid().into())?;
+    nix::unistd::setuid(owner.uid().into())?;
+    // A change of user cuts the tether.
+    follow_tether();
+    Ok(())
+}
+
+/// The id of the other process that has claimed `folder`, frozen or not.
+pub fn running(folder: &Path) -> Option<u32> {
+    owner(folder).map(|pid| pid.as_raw_pid().unsigned_abs())
+}
+
+fn owner(folder: &Path) -> Option<Pid> {
+    let lock = File::open(folder.join("lock")).ok()?;
+    process::fcntl_getlk(&lock, &FlockType::WriteLock.into()).ok()??.pid
+}
+
+/// Signals the process that has claimed `folder`. Returns whether there was one.
+pub fn signal(folder: &Path, signal: Signal) -> Result<bool> {
+    send(folder, signal)
+        .with_context(|| format!("cannot signal the process in {}", folder.display()))
+}
+
+fn send(folder: &Path, signal: Signal) -> io::Result<bool> {
+    match owner(folder).map(|pid| process::kill_process(pid, signal)) {
+        Some(Ok(())) => Ok(true),
+        None | Some(Err(Errno::SRCH)) => Ok(false),
+        Some(Err(error)) => Err(error.into()),
+    }
+}
+
+/// A frozen process is thawed, so that it hears the request.
+pub(crate) fn ask_to_end(folder: &Path) -> io::Result<()> {
+    send(folder, Signal::TERM)?;
+    send(folder, Signal::CONT).map(drop)
+}
+
+pub(crate) fn end(folder: &Path) -> io::Result<()> {
+    send(folder, Signal::KILL).map(drop)
+}
+
+/// Waits for Ctrl-C or SIGTERM.
+pub async fn stop_requested() -> Result<()> {
+    let mut terminate = listen_for(SignalKind::terminate())?;
+    let mut interrupt = listen_for(SignalKind::interrupt())?;
+    tokio::select! {
+        biased;
+        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(()),
+    }
+}

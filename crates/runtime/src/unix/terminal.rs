@@ -1,0 +1,26 @@
+//! The user's terminal, and the standard streams as files.
+
+use std::{
+    fs::File,
+    io::{self, IsTerminal},
+    os::fd::AsFd,
+};
+
+/// The terminal's input and output, wherever the standard streams lead. `None` if there is none.
+pub fn open() -> Option<(File, File)> {
+    let own = File::options().read(true).write(true).open("/dev/tty");
+    // A program that drives us may have connected a terminal without making it ours.
+    let input = io::stdin().as_fd().try_clone_to_owned().map(File::from);
+    let terminal = own.or(input).ok().filter(File::is_terminal)?;
+    Some((terminal.try_clone().ok()?, terminal))
+}
+
+/// Whether typed or pasted text is waiting on standard input.
+pub fn has_input() -> bool {
+    rustix::io::ioctl_fionread(io::stdin()).is_ok_and(|bytes| bytes > 0)
+}
+
+/// Standard output without its buffer, so that every failure to write shows.
+pub fn stdout_file() -> io::Result<File> {
+    io::stdout().as_fd().try_clone_to_owned().map(File::from)
+}

@@ -1,0 +1,176 @@
+//! Permissions, locks, names and room on a disk.
+
+use std::{
+    ffi::OsString,
+    fs::{File, Metadata, OpenOptions},
+    io,
+    os::windows::fs::{FileExt, MetadataExt, OpenOptionsExt},
+    path::Path,
+    ptr::null_mut,
+};
+
+use windows_sys::Win32::{
+    Foundation::{ERROR_INVALID_FUNCTION, ERROR_NOT_SUPPORTED, ERROR_SHARING_VIOLATION},
+    Storage::FileSystem::{
+        CreateDirectoryW, FILE_FLAG_DELETE_ON_CLOSE, FILE_SHARE_DELETE, GetDiskFreeSpaceExW,
+        MOVEFILE_WRITE_THROUGH, MoveFileExW,
+    },
+};
+
+use super::{access::Private, check, wide};
+use crate::files::Room;
+
+/// NTFS's usual cluster.
+const UNIT_BYTES: u64 = 4096;
+
+pub fn create_private_folder(path: &Path) -> io::Result<()> {
+    let (private, path) = (Private::new()?, long(path)?);
+    // SAFETY: the path ends in a zero, and `private` outlives the call.
+    check(unsafe { CreateDirectoryW(path.as_ptr(), &private.attributes()) })
+}
+
+/// A new file inherits its folder's access list.
+pub fn private_options() -> OpenOptions {
+    File::options()
+}
+
+/// FAT has no access lists, as it has no modes on Unix.
+pub fn make_private(path: &Path) -> io::Result<()> {
+    match Private::new()?.apply_to(path) {
+        Err(error) if is(&error, ERROR_NOT_SUPPORTED) || is(&error, ERROR_INVALID_FUNCTION) => {
+            Ok(())
+        }
+        result => result,
+    }
+}
+
+/// The file keeps what it inherited.
+pub fn make_public(_: &File) -> io::Result<()> {
+    Ok(())
+}
+
+/// What an administrator creates inherits the folder's access list, and so stays its user's.
+pub(crate) fn give_to_owner(_: &File, _: &Path) -> io::Result<()> {
+    Ok(())
+}
+
+pub fn belongs_to_lesser_user(_: &Path) -> bool {
+    false
+}
+
+pub fn umask() -> u32 {
+    0o077
+}
+
+/// An output keeps the private access list that it inherited while it was fetched.
+pub fn set_output_mode(_: &Path, _: bool, _: u32, _: Option<Metadata>) {}
+
+pub fn open_regular(path: &Path) -> io::Result<File> {
+    if !path.symlink_metadata()?.is_file() {
+        return Err(io::Error::other("it is no longer a plain file"));
+    }
+    File::open(path)
+}
+
+pub fn read_at(file: &File, mut bytes: &mut [u8], mut offset: u64) -> io::Result<()> {
+    while !bytes.is_empty() {
+        match file.seek_read(bytes, offset)? {
+            0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+            count => (bytes, offset) = (&mut bytes[count..], offset + count as u64),
+        }
+    }
+    Ok(())
+}
+
+pub fn write_at(file: &File, mut bytes: &[u8], mut offset: u64) -> io::Result<()> {
+    while !bytes.is_empty() {
+        match file.seek_write(bytes, offset)? {
+            0 => return Err(io::ErrorKind::WriteZero.into()),
+            count => (bytes, offset) = (&bytes[count..], offset + count as u64),
+        }
+    }
+    Ok(())
+}
+
+pub fn rename_new(from: &Path, to: &Path) -> io::Result<()> {
+    let (from, to) = (long(from)?, long(to)?);
+    // SAFETY: both paths end in a zero.
+    check(unsafe { MoveFileExW(from.as_ptr(), to.as_ptr(), MOVEFILE_WRITE_THROUGH) })
+}
+
+/// Windows has no such call. NTFS journals its names.
+pub fn flush_folder(_: &Path) -> io::Result<()> {
+    Ok(())
+}
+
+/// Only an administrator may flush a whole disk.
+pub const CAN_FLUSH_DISK: bool = false;
+
+pub fn flush_disk(_: &Path) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
+pub fn room(folder: &Path) -> Option<Room> {
+    let (folder, mut bytes) = (wide(folder), 0);
+    // SAFETY: the path ends in a zero, and the results that we do not want may be null.
+    check(unsafe { GetDiskFreeSpaceExW(folder.as_ptr(), &raw mut bytes, null_mut(), null_mut()) })
+        .ok()?;
+    Some(Room { bytes, unit_bytes: UNIT_BYTES, files: None })
+}
+
+/// Files have no holes unless they ask for them.
+pub fn bytes_held(file: &Metadata) -> u64 {
+    file.len()
+}
+
+pub fn identity(file: &Metadata) -> u64 {
+    file.creation_time()
+}
+
+/// Windows' names are text, so bytes that are not UTF-8 name nothing.
+pub fn name_from_bytes(bytes: &[u8]) -> OsString {
+    String::from_utf8_lossy(bytes).into_owned().into()
+}
+
+/// A folder cannot be locked, so a file in it is, which goes when it is closed.
+pub struct FolderLock {
+    _file: File,
+}
+
+impl FolderLock {
+    pub const ENTRY: Option<&str> = Some(".lock");
+
+    pub fn try_new(path: &Path) -> io::Result<Option<Self>> {
+        let mut options = File::options();
+        options.create(true).truncate(false).write(true).share_mode(FILE_SHARE_DELETE);
+        options.custom_flags(FILE_FLAG_DELETE_ON_CLOSE);
+        match options.open(path.join(Self::ENTRY.unwrap_or_default())) {
+            Ok(_file) => Ok(Some(Self { _file })),
+            Err(error) if error.kind() == io::ErrorKind::NotFound || is_in_use(&error) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+/// Other users cannot write in a user's own folders, so only a link is suspect.
+pub fn may_be_planted(path: &Path) -> bool {
+    path.is_symlink()
+}
+
+/// Whether another process has the file open, and does not share it.
+pub(super) fn is_in_use(error: &io::Error) -> bool {
+    is(error, ERROR_SHARING_VIOLATION)
+}
+
+fn is(error: &io::Error, code: u32) -> bool {
+    error.raw_os_error() == Some(code.cast_signed())
+}
+
+/// `path` in the form that has no limit of 260 characters. Its folder must exist.
+fn long(path: &Path) -> io::Result<Vec<u16>> {
+    let path = std::path::absolute(path)?;
+    Ok(match path.parent().zip(path.file_name()) {
+        Some((folder, name)) => wide(folder.canonicalize().unwrap_or(folder.into()).join(name)),
+        None => wide(path),
+    })
+}

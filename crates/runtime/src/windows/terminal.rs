@@ -1,0 +1,34 @@
+//! The user's console, and the standard streams as files.
+
+use std::{
+    fs::File,
+    io::{self, IsTerminal},
+    os::windows::io::{AsHandle, AsRawHandle},
+};
+
+use windows_sys::Win32::System::Console::{INPUT_RECORD, KEY_EVENT, PeekConsoleInputW};
+
+const EVENTS_MAX: usize = 64;
+
+/// A scheduled task has a console that nobody sees, so one standard stream must lead to it.
+pub fn open() -> Option<(File, File)> {
+    let is_seen = io::stdin().is_terminal() || io::stderr().is_terminal();
+    let console = |name| File::options().read(true).write(true).open(name).ok();
+    console("CONIN$").zip(console("CONOUT$")).filter(|_| is_seen)
+}
+
+/// Only pressed keys count: the release of Enter is still waiting after every line.
+pub fn has_input() -> bool {
+    let (mut events, mut count) = ([INPUT_RECORD::default(); EVENTS_MAX], 0);
+    let input = io::stdin().as_raw_handle();
+    // SAFETY: `events` has the stated room, and a key's fields are read only from a key's event.
+    unsafe {
+        PeekConsoleInputW(input, events.as_mut_ptr(), EVENTS_MAX as u32, &raw mut count);
+        let keys = events[..count as usize].iter().filter(|it| it.EventType == KEY_EVENT as u16);
+        keys.map(|event| event.Event.KeyEvent).any(|key| key.bKeyDown != 0)
+    }
+}
+
+pub fn stdout_file() -> io::Result<File> {
+    io::stdout().as_handle().try_clone_to_owned().map(File::from)
+}
