@@ -146,7 +146,7 @@ async fn save(client: &Client, pass: &Pass, used: Vec<u8>) -> Result<Stripe> {
     let stripe = Stripe::padded(&used, &filler);
     let (name, stamp) = (stripe.name(), pass.stamp(&stripe.name()));
     flow.call(Errand::Store { name, stamp, filler, nonce, used: used.into() }, Route::Any).await?;
-    flow.call(Errand::Place { name, nonce }, Route::Any).await?;
+    flow.call(Errand::seal(name, nonce, pass), Route::Any).await?;
     Ok(stripe)
 }
 

@@ -80,8 +80,6 @@ pub enum Reply {
     Checked(Health),
     Published(KeyText),
     Page(Zeroizing<String>),
-    /// Published, but guards had to take copies at once.
-    PublishedInSight(KeyText),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -1,17 +1,27 @@
 //! What a client asks of the courier at the far end of its circuit.
 
-use std::fmt;
+use std::{fmt, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shelf_format::{Pass, StripeName, pass::Stamp};
 
-use crate::handover::Turn;
+use crate::{
+    permit::{Permit, Step},
+    receipt::Nonce,
+};
 
 /// The most stripes that one [`Errand::Read`] combines: a stack.
 pub const READ_STRIPES_MAX: usize = 3;
 /// The most names that one [`Errand::Pick`] asks for.
 pub const PICK_COUNT_MAX: u8 = 64;
+/// How long the room that an [`Errand::Room`] was granted stays promised, unless it is asked again.
+pub const ROOM_PROMISED_FOR: Duration = Duration::from_secs(10);
+
+/// How long an upload keeps its room against other publishes, which go to the next holder instead.
+pub fn upload_kept_for(grace: Duration) -> Duration {
+    grace.min(Duration::from_secs(30))
+}
 
 /// A request to a courier. Each may be repeated without harm.
 #[derive(Clone, Serialize, Deserialize)]
@@ -19,21 +29,42 @@ pub enum Errand {
     /// The XOR of the same bytes of one column of each stripe. Answer: those `len` bytes.
     Read { stripes: Vec<StripeName>, column: u8, offset: u32, len: u32 },
     /// Stripes to use as randomizers. Answer: a `Vec<StripeName>` of 1 to `count`, fresh ones first.
-    Pick { count: u8 },
-    /// Writes `Stripe::padded(used, filler)` to the middle and courier houses.
-    /// Answer: `StripeReceipts` for `nonce`.
-    Store { name: StripeName, stamp: Stamp, filler: [u8; 32], nonce: [u8; 16], used: Bytes },
-    /// Has all three houses vouch for a stripe, after writing whatever is missing. Guards see when.
-    /// Answer: `StripeReceipts` for `nonce`.
-    Place { name: StripeName, nonce: [u8; 16] },
-    /// Answer: a `Vec<u8>` of the copies seen of each column. Guards are not asked (R10).
+    Pick { count: u8, permit: Permit },
+    /// Writes three unsaved copies of each block of `Stripe::padded(used, filler)`.
+    /// Answer: staged `StripeReceipts` for `nonce`.
+    Store { name: StripeName, stamp: Stamp, filler: [u8; 32], nonce: Nonce, used: Bytes },
+    /// Makes three copies of each block permanent, after writing whatever is missing.
+    /// Answer: sealed `StripeReceipts` for `nonce`.
+    Seal { name: StripeName, nonce: Nonce, permit: Permit },
+    /// Answer: a `Vec<u8>` of the copies seen of each column.
     Check { name: StripeName },
-    /// Has three operators outside the guards' house vouch for a stripe, after writing whatever is
-    /// missing. Guards hear of it at `turn`. Answer: `StripeReceipts` for `nonce`.
-    Seal { name: StripeName, nonce: [u8; 16], turn: Turn, permit: Stamp },
+    /// Puts a stripe's unsaved copies first in line to give way. Answer: nothing.
+    Abandon { name: StripeName, permit: Permit },
+    /// Asks whether a publish fits. Answer: a [`RoomAnswer`].
+    Room { request: RoomRequest, permit: Permit },
 }
 
-/// Why a courier did not run an errand.
+/// The room that one publish needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoomRequest {
+    /// Random, and the same in all of the publish's requests.
+    pub ticket: [u8; 16],
+    /// Counts the publish's requests, so that a courier cannot replay one.
+    pub serial: u32,
+    /// All its new stripes, uploaded or not. Zero gives the room back.
+    pub stripes: u32,
+}
+
+/// Says that a publish fits. If it does not, the courier answers [`Refusal::Full`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RoomAnswer {
+    /// So much is free that publishes need not take turns.
+    Plenty,
+    /// Room is short, and this much is kept from other publishes for [`ROOM_PROMISED_FOR`].
+    Promised,
+}
+
+/// Why a courier did not run an errand, or a holder did not take a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     #[error("the network's servers do not have this data")]
@@ -46,18 +77,43 @@ pub enum Refusal {
     BadPass,
     #[error("too few of the network's servers answer")]
     Unreachable,
-    #[error("a courier could not make sense of the request")]
+    #[error("a server could not make sense of the request")]
     Malformed,
-    #[error("the network's disks are full until the next handover")]
-    Lent,
 }
 
 /// Raw bytes for a read; for the other errands, `wire::encode` of the type that each names.
 pub type Answer = Result<Bytes, Refusal>;
 
 impl Errand {
-    pub fn seal(name: StripeName, nonce: [u8; 16], turn: Turn, pass: &Pass) -> Self {
-        Self::Seal { name, nonce, turn, permit: pass.stamp(&permit_subject(&name, &nonce)) }
+    /// A [`Self::Pick`] with its permit.
+    pub fn pick(count: u8, pass: &Pass) -> Self {
+        Self::Pick { count, permit: Permit::new(pass, Step::Pick) }
+    }
+
+    /// A [`Self::Seal`] with its permit.
+    pub fn seal(name: StripeName, nonce: Nonce, pass: &Pass) -> Self {
+        Self::Seal { name, nonce, permit: Permit::new(pass, Step::Seal(&name, &nonce)) }
+    }
+
+    /// A [`Self::Abandon`] with its permit.
+    pub fn abandon(name: StripeName, pass: &Pass) -> Self {
+        Self::Abandon { name, permit: Permit::new(pass, Step::Abandon(&name)) }
+    }
+
+    /// A [`Self::Room`] with its permit.
+    pub fn room(request: RoomRequest, pass: &Pass) -> Self {
+        Self::Room { request, permit: Permit::new(pass, Step::Room(&request)) }
+    }
+
+    /// The permit that the errand carries, and what it must be for.
+    pub fn permit(&self) -> Option<(&Permit, Step<'_>)> {
+        match self {
+            Self::Read { .. } | Self::Store { .. } | Self::Check { .. } => None,
+            Self::Pick { permit, .. } => Some((permit, Step::Pick)),
+            Self::Seal { name, nonce, permit } => Some((permit, Step::Seal(name, nonce))),
+            Self::Abandon { name, permit } => Some((permit, Step::Abandon(name))),
+            Self::Room { request, permit } => Some((permit, Step::Room(request))),
+        }
     }
 
     /// All that may be logged or counted about an errand (R15).
@@ -66,16 +122,12 @@ impl Errand {
             Self::Read { .. } => "read",
             Self::Pick { .. } => "pick",
             Self::Store { .. } => "store",
-            Self::Place { .. } => "place",
             Self::Seal { .. } => "seal",
             Self::Check { .. } => "check",
+            Self::Abandon { .. } => "abandon",
+            Self::Room { .. } => "room",
         }
     }
-}
-
-/// What a seal's permit is a stamp on. A seal borrows room, and every holder knows a stripe's own stamp.
-pub fn permit_subject(name: &StripeName, nonce: &[u8; 16]) -> StripeName {
-    StripeName(blake3::derive_key("lanternshelf 1 seal permit", &[&name.0[..], nonce].concat()))
 }
 
 impl fmt::Debug for Errand {
@@ -94,22 +146,31 @@ mod tests {
         let (name, filler, nonce) = (StripeName([7; 32]), [8; 32], [9; 16]);
         let read = Errand::Read { stripes: vec![name], column: 23, offset: 5, len: 300 };
         assert_eq!(encode(&read), [&[0, 1][..], &name.0, &[23, 5, 0xac, 2]].concat());
-        assert_eq!(encode(&Errand::Pick { count: 200 }), [1, 200]);
+        assert_eq!(encode(&Errand::Check { name }), [&[4][..], &name.0].concat());
 
-        let stamp = Pass::from_seed([1; 32]).stamp(&name);
+        let pass = Pass::from_seed([1; 32]);
+        let stamp = pass.stamp(&name);
         assert_eq!(encode(&stamp).len(), 96);
         let store = Errand::Store { name, stamp, filler, nonce, used: "ab".into() };
         let fields = [&[2][..], &name.0, &encode(&stamp), &filler, &nonce, b"\x02ab"];
         assert_eq!(encode(&store), fields.concat());
-        assert_eq!(encode(&Errand::Place { name, nonce }), [&[3][..], &name.0, &nonce].concat());
-        assert_eq!(encode(&Errand::Check { name }), [&[4][..], &name.0].concat());
-        let seal = Errand::Seal { name, nonce, turn: Turn::Odd, permit: stamp };
-        assert_eq!(encode(&seal), [&[5][..], &name.0, &nonce, &[1], &encode(&stamp)].concat());
+
+        let request = RoomRequest { ticket: nonce, serial: 5, stripes: 300 };
+        let request_bytes = [&nonce[..], &[5, 0xac, 2]].concat();
+        let both = [&name.0[..], &nonce].concat();
+        for (errand, index, fields, step, subject) in [
+            (Errand::pick(200, &pass), 1, &[200][..], 0, &[][..]),
+            (Errand::seal(name, nonce, &pass), 3, &both, 1, &both),
+            (Errand::abandon(name, &pass), 5, &name.0, 2, &name.0),
+            (Errand::room(request, &pass), 6, &request_bytes, 3, &request_bytes),
+        ] {
+            let subject = blake3::derive_key("lanternshelf 2 permit", &[&[step], subject].concat());
+            let permit = encode(&pass.stamp(&StripeName(subject)));
+            assert_eq!(encode(&errand), [&[index], fields, &permit].concat());
+        }
 
         use Refusal::*;
-        assert_eq!(
-            encode(&[NotFound, Busy, Full, BadPass, Unreachable, Malformed, Lent]),
-            [0, 1, 2, 3, 4, 5, 6]
-        );
+        let refusals = [NotFound, Busy, Full, BadPass, Unreachable, Malformed];
+        assert_eq!(encode(&refusals), [0, 1, 2, 3, 4, 5]);
     }
 }

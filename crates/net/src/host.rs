@@ -19,7 +19,7 @@ use tokio::{
 use crate::identity::{Contact, ServerId};
 
 /// The first byte on every connection.
-pub const PROTOCOL_VERSION: u8 = 1;
+pub const PROTOCOL_VERSION: u8 = 2;
 /// Larger than a batch of a reader's link, a warm link or an idle one.
 pub const FAST_BATCH_BYTES: usize = 4096;
 

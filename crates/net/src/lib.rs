@@ -2,11 +2,11 @@
 
 pub mod circuit;
 pub mod errand;
-pub mod handover;
 pub mod host;
 pub mod identity;
 pub mod lane;
 pub mod link;
+pub mod permit;
 pub mod placement;
 pub mod receipt;
 pub mod ring;

@@ -1,35 +1,33 @@
-//! Signed proof that a block is on a server's disk, and what a publisher demands of it (R3).
-
-use std::collections::BTreeSet;
+//! Signed proof that a block is on a server's disk, and what a publisher demands of it (R3, R16).
 
 use serde::{Deserialize, Serialize};
 use shelf_format::{BlockAddress, COLUMNS, DATA_COLUMNS, StripeName, signing::Signature};
 
 use crate::{
     identity::{Identity, ServerId},
-    ring::DEPTH,
-    roster::{House, Member, Roster},
+    placement::{COPIES, Placement},
+    roster::{Member, Roster},
 };
 
-const LABEL: &str = "lanternshelf 1 receipt";
-/// Twice what sealing needs. It bounds the signatures that a courier can make a client check.
-const RECEIPTS_MAX: usize = 2 * COLUMNS * Stage::Sealed.copies();
+/// It bounds the signatures that a courier can make a client check.
+const RECEIPTS_MAX: usize = COLUMNS * COPIES;
 
 /// Chosen by whoever wants the receipt, so that an old one cannot be replayed.
 pub type Nonce = [u8; 16];
 
+/// One holder's signature for one block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     pub server: ServerId,
     pub signature: Signature,
 }
 
-/// How far a publish has come.
+/// What a receipt promises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
-    /// Uploaded, with two copies.
+    /// The copy is durable, but may give way when its room is needed (R17).
     Staged,
-    /// Saved.
+    /// The copy is readable now, and will not expire.
     Sealed,
 }
 
@@ -45,47 +43,48 @@ struct Entry {
     signature: Signature,
 }
 
+/// Why a stripe's receipts are not enough.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Shortfall {
-    #[error("a block has receipts from {got} independent servers, and needs {needed}")]
-    TooFewCopies { got: usize, needed: usize },
-    #[error("too few blocks are on the servers that the ring chose first")]
-    TooFewFirstChoices,
-    #[error("a courier sent more receipts than a stripe can need")]
+    #[error("a block has receipts from {got} independent holders, and needs {COPIES}")]
+    TooFewCopies { got: usize },
+    #[error("too few blocks are with one of their rightful holders")]
+    Misplaced,
+    #[error("a courier sent more receipts than a stripe needs")]
     TooMany,
 }
 
 impl Receipt {
     /// Only for a block that is durable (R5).
-    pub fn sign(identity: &Identity, address: &BlockAddress, nonce: &Nonce) -> Self {
-        let signature = identity.sign(LABEL, &statement(address, nonce));
+    pub fn sign(identity: &Identity, address: &BlockAddress, nonce: &Nonce, stage: Stage) -> Self {
+        let signature = identity.sign(stage.label(), &statement(address, nonce));
         Self { server: ServerId::of(identity), signature }
     }
 
-    /// Whether `self.server` signed for this block and nonce.
-    pub fn holds(&self, address: &BlockAddress, nonce: &Nonce) -> bool {
-        self.server.signed(LABEL, &statement(address, nonce), &self.signature)
+    /// Whether `self.server` signed for this block, nonce and stage.
+    pub fn holds(&self, address: &BlockAddress, nonce: &Nonce, stage: Stage) -> bool {
+        self.server.signed(stage.label(), &statement(address, nonce), &self.signature)
     }
 }
 
 impl Stage {
-    /// How many operators must hold each block.
-    pub const fn copies(self) -> usize {
+    fn label(self) -> &'static str {
         match self {
-            Self::Staged => 2,
-            Self::Sealed => 3,
+            Self::Staged => "lanternshelf 2 staged receipt",
+            Self::Sealed => "lanternshelf 2 sealed receipt",
         }
     }
 }
 
 impl StripeReceipts {
+    /// Adds a receipt for one column.
     pub fn add(&mut self, column: u8, receipt: Receipt) {
         self.0.push(Entry { column, hint: hint(&receipt.server), signature: receipt.signature });
     }
 
-    /// Checks that each block is with enough operators, on servers that the ring allows for it.
+    /// Checks that each block is with three operators, on servers that its placement allows.
     ///
-    /// Enough columns to rebuild the stripe must also be with a house's first choice, so that a
+    /// Enough columns to rebuild the stripe must also be with a rightful holder, so that a
     /// courier cannot park a file with its friends.
     pub fn check(
         &self,
@@ -99,38 +98,22 @@ impl StripeReceipts {
         }
         let mut well_placed = 0;
         for column in 0..COLUMNS as u8 {
-            let signers = self.signers(&BlockAddress { stripe: *stripe, column }, nonce, roster);
-            let operators: BTreeSet<_> =
-                signers.iter().map(|(_, member)| &member.operator).collect();
-            if operators.len() < stage.copies() {
-                return Err(Shortfall::TooFewCopies {
-                    got: operators.len(),
-                    needed: stage.copies(),
-                });
+            let address = BlockAddress { stripe: *stripe, column };
+            let placement = Placement::of(roster.ring(), address.position());
+            let signers = placement.choose(|member| self.has(member, &address, nonce, stage));
+            if signers.len() < COPIES {
+                return Err(Shortfall::TooFewCopies { got: signers.len() });
             }
-            well_placed += usize::from(signers.iter().any(|(rank, _)| *rank == 0));
+            well_placed += usize::from(placement.holders().contains(&signers[0]));
         }
-        if well_placed < DATA_COLUMNS { Err(Shortfall::TooFewFirstChoices) } else { Ok(()) }
+        if well_placed < DATA_COLUMNS { Err(Shortfall::Misplaced) } else { Ok(()) }
     }
 
-    /// The allowed servers that signed for this block, each with its rank in its house.
-    fn signers<'a>(
-        &self,
-        address: &BlockAddress,
-        nonce: &Nonce,
-        roster: &'a Roster,
-    ) -> Vec<(usize, &'a Member)> {
-        let entries: Vec<_> =
-            self.0.iter().filter(|entry| entry.column == address.column).collect();
-        let position = address.position();
-        let allowed = House::ALL
-            .into_iter()
-            .flat_map(|house| roster.ring().candidates(position, house).take(DEPTH).enumerate());
-        let signed = |server: ServerId| {
-            let mut theirs = entries.iter().filter(|entry| entry.hint == hint(&server));
-            theirs.any(|entry| Receipt { server, signature: entry.signature }.holds(address, nonce))
-        };
-        allowed.filter(|(_, member)| signed(member.contact.id)).collect()
+    fn has(&self, member: &Member, address: &BlockAddress, nonce: &Nonce, stage: Stage) -> bool {
+        let server = member.id();
+        let mut theirs =
+            self.0.iter().filter(|it| it.column == address.column && it.hint == hint(&server));
+        theirs.any(|it| Receipt { server, signature: it.signature }.holds(address, nonce, stage))
     }
 }
 

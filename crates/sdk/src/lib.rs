@@ -27,10 +27,6 @@ pub use status::{State, Status};
 
 use shelf_net::lane::{Direction, Lane, WARM_BATCH_BYTES, WARM_LINKS, WARM_TICK};
 
-/// The warning for a publish that had to call on the guards.
-pub const IN_SIGHT: &str = "the network is short of room, so guards took copies at once. \
-    A spying guard may have noticed that you were publishing. Tell a steward";
-
 /// What a client sends and receives in 30 days, before TCP and IP add their headers.
 pub fn monthly_bytes(lane: Lane) -> u64 {
     let link = lane.link_rate(Direction::Up) + lane.link_rate(Direction::Down);

@@ -67,7 +67,7 @@ impl Service {
             None => None,
         };
         let checkpoint = journal.clone().map(|journal| journal as _);
-        let draft = Draft { name, kind, checkpoint };
+        let draft = Draft { checkpoint, ..Draft::new(name, kind) };
         let result = self.client().publish(draft, source, progress).await;
         if let Some(journal) = journal {
             // Stacks that cannot be sealed would fail every resumed try in the same way.

@@ -1,10 +1,11 @@
 //! Takes incoming connections, and hands each to the part that it is for.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use shelf_net::{
     host::{Accepted, Pool, Purpose, Stream},
     identity::ServerId,
+    roster::House,
     rpc::Router,
 };
 use tokio::{
@@ -21,6 +22,26 @@ const GREETINGS_MAX: usize = 1024;
 /// Both connections of each server in the target fleet, with room to spare.
 const CALL_CONNECTIONS_MAX: usize = 8192;
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+/// The kinds of the holder's calls and of repair's.
+const BLOCK_CALLS: [RangeInclusive<u8>; 2] = [10..=19, 50..=59];
+/// A guard hands in the blocks that it kept for version 0.2, and says whether it has any left.
+const DRAIN: u8 = 57;
+const DRAINING: u8 = 58;
+
+/// Whether this server answers a call of this kind from `peer`. Calls about blocks run between
+/// holders only, because a guard could match them to its clients (R10).
+pub fn allows(node: &Node, peer: &ServerId, kind: u8) -> bool {
+    if !BLOCK_CALLS.iter().any(|kinds| kinds.contains(&kind)) {
+        return true;
+    }
+    let roster = node.directory.current();
+    match [&node.id, peer].map(|id| roster.admitted(id).map(|member| member.house)) {
+        [_, None] => false,
+        [Some(House::Guard), Some(house)] => kind == DRAINING && house != House::Guard,
+        [_, Some(house)] => house != House::Guard || kind == DRAIN,
+    }
+}
 
 pub struct Door {
     node: Arc<Node>,

@@ -4,6 +4,7 @@ pub mod bucket;
 pub mod control;
 pub mod courier;
 mod door;
+mod expiring;
 pub mod gossip;
 pub mod holder;
 mod node;

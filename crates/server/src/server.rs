@@ -15,8 +15,8 @@ use crate::{
     Limits, Node,
     control::{Inspect, Retire, Status},
     courier::Courier,
-    door::Door,
-    holder::{Holder, calls::Reason},
+    door::{self, Door},
+    holder::{Holder, Space},
     relay::{Answers, Relay},
     repair::Repair,
 };
@@ -68,6 +68,8 @@ impl Server {
         let relay = Relay::new(node.clone(), wrap(courier.clone()), &mut registry);
         let repair = Repair::start(node.clone(), holder.clone(), &mut router, &mut registry);
         crate::gossip::start(&node, &mut router);
+        let gatekeeper = node.clone();
+        router.filter(move |peer, kind| door::allows(&gatekeeper, peer, kind));
 
         let router = Arc::new(router);
         node.peers.set_local(router.clone());
@@ -121,7 +123,7 @@ impl Parts {
             roster_servers: node.directory.current().len(),
             blocks: holder.store().len(),
             slots: holder.store().slots(),
-            publish_room: holder.room(Reason::Stage),
+            publish_room: holder.room(Space::Open),
             disk: holder.disk_state(),
             retiring: holder.is_retiring(),
         }

@@ -11,7 +11,8 @@ fn a_crashed_server_leaves_the_roster_and_returns_with_its_blocks() {
         let cluster = Cluster::start(&world, Plan::default());
         let before = cluster.census();
         assert_eq!(before.copies(), cluster.plan.seed_stripes * COLUMNS * 3);
-        let [victim] = cluster.crash_fraction(0.1)[..] else { panic!("a tenth of 12 is 1") };
+        let victim = cluster.house(House::Middle).next().unwrap();
+        victim.kill();
         let witness = cluster.pick(1)[0];
         assert!(cluster.census().under_replicated() > 0);
 

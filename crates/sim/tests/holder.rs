@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use rand::Rng;
 use shelf_format::{BlockAddress, COLUMNS, CheckedBlock, Pass, Stripe};
 use shelf_net::{
-    handover::Turn,
+    errand::{Errand, Refusal},
     identity::{Identity, ServerId},
+    permit::{Permit, Step},
+    placement::{self, Placement},
     receipt::{Nonce, Receipt, Shortfall, Stage, StripeReceipts},
     ring::DEPTH,
-    roster::{House, PassState},
+    roster::{House, Member, PassState},
     rpc::{Call, CallError, Peers},
 };
 use shelf_server::{
@@ -18,8 +20,10 @@ use shelf_server::{
     control::{Inspect, Retire},
     holder::{
         DiskState,
-        calls::{Claim, Claimed, Confirm, Get, Offer, Put, PutRefusal, Reason, Sealing},
+        calls::{Abandon, Claim, Confirm, Get, Has, Held, Offer, Put, Reason, Spare},
+        release_period,
     },
+    repair::calls::Which,
 };
 use shelf_sim::{Cluster, Plan, World, cluster::SimServer};
 use tokio::time::{Instant, sleep};
@@ -50,17 +54,35 @@ impl Caller {
         column(&self.stripe(), 0, &self.cluster.pass)
     }
 
+    /// A block that belongs with the holder, so that repair does not move it away.
+    fn own_block(&self) -> CheckedBlock {
+        let (roster, id) = (self.holder.directory().current(), self.holder.id());
+        let is_own =
+            |it: &CheckedBlock| placement::is_holder(roster.ring(), it.address.position(), &id);
+        std::iter::repeat_with(|| self.block()).find(is_own).unwrap()
+    }
+
     async fn call<C: Call>(&self, call: C) -> C::Reply {
         self.peers.call(&self.holder.member.contact, &call, PATIENCE).await.unwrap()
     }
 
-    async fn put(&self, block: &CheckedBlock, reason: Reason) -> Result<Receipt, PutRefusal> {
+    async fn put(&self, block: &CheckedBlock, reason: Reason) -> Result<Receipt, Refusal> {
         self.call(Put { block: block.clone().into_inner(), reason, nonce: NONCE }).await
     }
 
-    async fn confirm(&self, address: BlockAddress, sealing: Sealing) -> bool {
-        let receipt = self.call(Confirm { address, nonce: NONCE, sealing }).await;
-        receipt.is_some_and(|receipt| receipt.holds(&address, &NONCE))
+    fn permit(&self, step: Step<'_>) -> Permit {
+        Permit::new(&self.cluster.pass, step)
+    }
+
+    /// Writes a copy that is saved from the start.
+    async fn put_sealed(&self, block: &CheckedBlock) -> Result<Receipt, Refusal> {
+        self.put(block, Reason::Seal(self.permit(Step::Seal(&block.address.stripe, &NONCE)))).await
+    }
+
+    async fn seal(&self, address: BlockAddress) -> bool {
+        let seal = Some(self.permit(Step::Seal(&address.stripe, &NONCE)));
+        let receipt = self.call(Confirm { address, nonce: NONCE, seal }).await;
+        receipt.is_ok_and(|receipt| receipt.holds(&address, &NONCE, Stage::Sealed))
     }
 }
 
@@ -82,7 +104,7 @@ fn a_receipt_outlives_a_power_cut() {
             let mut signed = Vec::new();
             loop {
                 let block = caller.block().into_inner();
-                let put = Put { block, reason: Reason::Stage, nonce: NONCE };
+                let put = Put { block, reason: Reason::Upload, nonce: NONCE };
                 match caller.peers.call(&caller.holder.member.contact, &put, PATIENCE / 10).await {
                     Ok(Ok(_)) => signed.push(put.block.address),
                     _ => break,
@@ -102,21 +124,74 @@ fn publishes_leave_room_for_repair_and_writes_share_flushes() {
     World::run(1, async |world| {
         let caller = Caller::new(&world, Plan { slots: 50, ..Plan::default() });
         caller.holder.machine.set_job_time(Duration::from_millis(20));
-        let seal = Reason::Seal(Turn::Odd);
-        for (reason, room) in
-            [(Reason::Stage, 40), (Reason::Place, 0), (seal, 0), (Reason::Repair, 10)]
-        {
-            let blocks: Vec<_> = (0..60).map(|_| caller.block()).collect();
-            let outcomes = join_all(blocks.iter().map(|block| caller.put(block, reason))).await;
-            assert_eq!(outcomes.iter().flatten().count(), room);
-            assert!(
-                outcomes.iter().all(|outcome| matches!(outcome, Ok(_) | Err(PutRefusal::Full)))
-            );
-        }
-        assert_eq!(caller.holder.store().len(), 50);
+        let blocks: Vec<_> = (0..60).map(|_| caller.block()).collect();
+        let outcomes = join_all(blocks.iter().map(|block| caller.put(block, Reason::Upload))).await;
+        assert_eq!(outcomes.iter().flatten().count(), 40);
+        assert!(outcomes.iter().all(|outcome| matches!(outcome, Ok(_) | Err(Refusal::Full))));
+        assert_eq!(caller.put_sealed(&caller.block()).await, Err(Refusal::Full));
+        assert_eq!(caller.holder.store().len(), 40);
         assert!(caller.holder.metric("holder_commits") < 10.0);
-        assert_eq!(caller.call(Claim { address: caller.block().address }).await, Claimed::Full);
     });
+}
+
+#[test]
+fn abandoned_then_old_uploads_give_way_and_sealed_or_restarted_ones_never_do() {
+    World::run(1, async |world| {
+        let caller = Caller::new(&world, Plan { slots: 5, ..Plan::default() });
+        let blocks: Vec<_> = (0..8).map(|_| caller.own_block()).collect();
+        let upload = async |index: usize| {
+            sleep(Duration::from_secs(1)).await;
+            caller.put(&blocks[index], Reason::Upload).await.err()
+        };
+        let held = || -> Vec<_> {
+            (0..8).filter(|at| caller.holder.store().contains(&blocks[*at].address)).collect()
+        };
+        let abandon = |index: usize| {
+            let stripe = blocks[index].address.stripe;
+            caller.call(Abandon { stripe, permit: caller.permit(Step::Abandon(&stripe)) })
+        };
+        for index in 0..4 {
+            assert_eq!(upload(index).await, None);
+        }
+        assert!(caller.seal(blocks[0].address).await);
+        // Neither a second upload nor an abandonment takes a seal back.
+        assert_eq!(upload(0).await, None);
+        abandon(0).await;
+        assert_eq!(upload(4).await, Some(Refusal::Full));
+        abandon(3).await;
+        assert_eq!((upload(4).await, held()), (None, vec![0, 1, 2, 4]));
+
+        sleep(caller.cluster.plan.grace).await;
+        assert_eq!((upload(5).await, held()), (None, vec![0, 2, 4, 5]));
+        assert!(!caller.seal(blocks[1].address).await);
+
+        caller.holder.restart();
+        sleep(2 * caller.cluster.plan.grace).await;
+        assert_eq!((upload(6).await, held()), (Some(Refusal::Full), vec![0, 2, 4, 5]));
+    });
+}
+
+#[test]
+fn a_seal_that_races_with_a_reclaim_signs_only_for_a_copy_that_stays() {
+    let race = |lead: u32| {
+        World::run(1, async |world| {
+            let caller = Caller::new(&world, Plan { slots: 2, ..Plan::default() });
+            let (old, new) = (caller.block(), caller.block());
+            caller.put(&old, Reason::Upload).await.unwrap();
+            sleep(caller.cluster.plan.grace).await;
+            caller.holder.machine.set_job_time(Duration::from_millis(50));
+            let late_upload = async {
+                sleep(Duration::from_millis(5) * lead).await;
+                caller.put(&new, Reason::Upload).await
+            };
+            let (is_sealed, uploaded) = join(caller.seal(old.address), late_upload).await;
+            assert_eq!(is_sealed, caller.holder.store().contains(&old.address));
+            assert_eq!(is_sealed, uploaded.is_err());
+            is_sealed
+        })
+    };
+    let outcomes: Vec<_> = (0..24).map(race).collect();
+    assert!(outcomes.contains(&true) && outcomes.contains(&false));
 }
 
 #[test]
@@ -126,16 +201,16 @@ fn no_write_gets_in_without_a_pass() {
         let stripe = caller.stripe();
         let own_pass = column(&stripe, 0, &Pass::from_seed([1; 32]));
         let borrowed_stamp = stripe.block(0, caller.block().stamp);
-        for reason in [Reason::Stage, Reason::Place, Reason::Seal(Turn::Odd), Reason::Repair] {
-            assert_eq!(caller.put(&own_pass, reason).await, Err(PutRefusal::BadPass));
-            assert_eq!(caller.put(&borrowed_stamp, reason).await, Err(PutRefusal::BadPass));
+        for reason in [Reason::Upload, Reason::Seal(caller.permit(Step::Pick)), Reason::WriteBack] {
+            assert_eq!(caller.put(&own_pass, reason).await, Err(Refusal::BadPass));
+            assert_eq!(caller.put(&borrowed_stamp, reason).await, Err(Refusal::BadPass));
             let block = shelf_format::Block {
                 data: stripe.data().slice(..9),
                 ..caller.block().into_inner()
             };
             assert_eq!(
                 caller.call(Put { block, reason, nonce: NONCE }).await,
-                Err(PutRefusal::BadBlock)
+                Err(Refusal::Malformed)
             );
         }
         assert!(caller.holder.store().is_empty());
@@ -143,7 +218,7 @@ fn no_write_gets_in_without_a_pass() {
 }
 
 #[test]
-fn a_retired_pass_repairs_only_what_two_houses_have() {
+fn a_stripe_of_a_retired_pass_is_written_back_only_if_two_houses_have_it() {
     World::run(1, async |world| {
         let caller = Caller::new(&world, Plan::default());
         let Cluster { stewards, network, pass, .. } = &caller.cluster;
@@ -158,12 +233,30 @@ fn a_retired_pass_repairs_only_what_two_houses_have() {
         }
         let stripe = caller.stripe();
         let (wanted, sibling) = (column(&stripe, 0, pass), [column(&stripe, 1, pass)]);
-        for house in [House::Middle, House::Guard] {
-            assert_eq!(caller.put(&wanted, Reason::Repair).await, Err(PutRefusal::BadPass));
+        for house in [House::Middle, House::Courier] {
+            assert_eq!(caller.put(&wanted, Reason::WriteBack).await, Err(Refusal::BadPass));
             caller.cluster.house(house).for_each(|server| server.store().put(&sibling).unwrap());
         }
-        assert_eq!(caller.put(&wanted, Reason::Stage).await, Err(PutRefusal::BadPass));
-        assert!(caller.put(&wanted, Reason::Repair).await.is_ok());
+        assert_eq!(caller.put(&wanted, Reason::Upload).await, Err(Refusal::BadPass));
+        assert!(caller.put(&wanted, Reason::WriteBack).await.is_ok());
+    });
+}
+
+#[test]
+fn a_server_with_the_pass_cannot_send_a_new_stripe_as_a_write_back() {
+    World::run(1, async |world| {
+        let caller = Caller::new(&world, Plan::default());
+        let (stripe, pass) = (caller.stripe(), &caller.cluster.pass);
+        let (name, filler, stamp) = (stripe.name(), [1; 32], pass.stamp(&stripe.name()));
+        let block = column(&stripe, 0, pass);
+        assert_eq!(caller.put(&block, Reason::WriteBack).await, Err(Refusal::BadPass));
+        // Nor does it help to upload the stripe first.
+        let store =
+            Errand::Store { name, stamp, filler, nonce: NONCE, used: stripe.data().clone() };
+        caller.cluster.courier().answer(store).await.unwrap();
+        assert_eq!(caller.put(&block, Reason::WriteBack).await, Err(Refusal::BadPass));
+        caller.cluster.courier().answer(Errand::seal(name, NONCE, pass)).await.unwrap();
+        assert!(caller.put(&block, Reason::WriteBack).await.is_ok());
     });
 }
 
@@ -177,42 +270,114 @@ fn a_holder_takes_only_what_the_ring_puts_near_it() {
             let block = caller.block();
             let mut ring = roster.ring().candidates(block.address.position(), House::Courier);
             let rank = ring.position(|member| member.id() == caller.holder.id()).unwrap();
-            outcomes.push((rank, caller.put(&block, Reason::Stage).await.err()));
+            outcomes.push((rank, caller.put(&block, Reason::Upload).await.err()));
         }
         assert!(outcomes.iter().all(|(rank, refusal)| *rank >= DEPTH || refusal.is_none()));
         let far: Vec<_> = outcomes.iter().filter(|(rank, _)| *rank >= DEPTH + 5).collect();
-        assert!(!far.is_empty() && far.iter().all(|far| far.1 == Some(PutRefusal::Misplaced)));
+        assert!(!far.is_empty() && far.iter().all(|far| far.1 == Some(Refusal::Malformed)));
     });
 }
 
 #[test]
-fn one_claimant_sends_and_another_takes_over_if_it_fails() {
+fn one_claimant_sends_and_cannot_keep_the_claim_without_sending() {
     World::run(1, async |world| {
         let caller = Caller::new(&world, Plan::default());
-        let block = caller.block();
-        for _ in 0..2 {
-            let answers =
-                join_all((0..50).map(|_| caller.call(Claim { address: block.address }))).await;
-            assert_eq!(answers.iter().filter(|answer| **answer == Claimed::Go).count(), 1);
-            sleep(Duration::from_secs(10)).await;
-        }
-        caller.put(&block, Reason::Repair).await.unwrap();
-        assert_eq!(caller.call(Claim { address: block.address }).await, Claimed::Have);
+        let (block, other) = (caller.own_block(), peers_as(&world, caller.cluster.servers[4].id()));
+        let claim = Claim { address: block.address };
+        let granted = async || {
+            let answers = join_all((0..50).map(|_| caller.call(claim.clone()))).await;
+            answers.into_iter().filter(|is_granted| *is_granted).count()
+        };
+        let others_claim = || other.call(&caller.holder.member.contact, &claim, PATIENCE);
+        assert_eq!((granted().await, others_claim().await), (1, Ok(false)));
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!((granted().await, others_claim().await), (0, Ok(true)));
+        caller.put_sealed(&block).await.unwrap();
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(others_claim().await, Ok(false));
     });
 }
 
 #[test]
-fn a_stripe_is_offered_only_once_sealed_and_cannot_be_staged_again() {
+fn a_stripe_is_offered_only_with_a_pass_and_from_the_release_after_its_seal() {
     World::run(1, async |world| {
         let caller = Caller::new(&world, Plan::default());
-        let block = caller.block();
-        let offer = || caller.call(Offer { count: 2, fresh: true });
-        caller.put(&block, Reason::Stage).await.unwrap();
-        assert!(offer().await.is_empty());
-        assert!(caller.confirm(block.address, Sealing::Now).await);
-        assert_eq!(offer().await, [(block.address.stripe, true)]);
-        caller.put(&block, Reason::Stage).await.unwrap();
-        assert_eq!(offer().await, [(block.address.stripe, false)]);
+        let period = release_period(caller.cluster.plan.grace);
+        let old: Vec<_> = (0..8).map(|_| caller.cluster.plant_random()).collect();
+        let roster = caller.holder.directory().current();
+        let is_tracked = |block: &CheckedBlock| {
+            let first = roster.ring().candidates(block.address.position(), House::Courier).next();
+            first.unwrap().id() == caller.holder.id()
+        };
+        let block = std::iter::repeat_with(|| caller.block()).find(is_tracked).unwrap();
+        let news = async |pass: &Pass| {
+            let offer = Offer { count: 16, permit: Permit::new(pass, Step::Pick) };
+            let mut offered = caller.call(offer).await;
+            offered.retain(|(name, _)| !old.contains(name));
+            offered
+        };
+        let pass = &caller.cluster.pass;
+        caller.put(&block, Reason::Upload).await.unwrap();
+        let past = caller.holder.machine.host().unix_time().as_millis() % period.as_millis();
+        sleep(period * 11 / 10 - Duration::from_millis(past as u64)).await;
+        assert_eq!(news(pass).await, []);
+        assert!(caller.seal(block.address).await);
+        sleep(period * 8 / 10).await;
+        assert_eq!(news(pass).await, []);
+        sleep(period * 2 / 10).await;
+        assert_eq!(news(&Pass::from_seed([1; 32])).await, []);
+        assert_eq!(news(pass).await, [(block.address.stripe, true)]);
+    });
+}
+
+#[test]
+fn a_guard_gets_no_answer_about_blocks_and_gives_none() {
+    World::run(1, async |world| {
+        let caller = Caller::new(&world, Plan::default());
+        let (block, guard) = (caller.block(), &caller.cluster.servers[0]);
+        let address = block.address;
+        caller.put_sealed(&block).await.unwrap();
+        guard.store().put(std::slice::from_ref(&block)).unwrap();
+        let answered = async |from: &Peers, to: &SimServer| {
+            let (to, nonce) = (&to.member.contact, NONCE);
+            let put = Put { block: block.clone().into_inner(), reason: Reason::Upload, nonce };
+            let offer = Offer { count: 1, permit: caller.permit(Step::Pick) };
+            [
+                from.call(to, &Get { address }, PATIENCE).await.is_ok(),
+                from.call(to, &Has { address }, PATIENCE).await == Ok(Held::Saved),
+                from.call(to, &Claim { address }, PATIENCE).await.is_ok(),
+                from.call(to, &Confirm { address, nonce, seal: None }, PATIENCE).await.is_ok(),
+                from.call(to, &put, PATIENCE).await.is_ok(),
+                from.call(to, &offer, PATIENCE).await.is_ok(),
+                from.call(to, &Spare, PATIENCE).await.is_ok(),
+                from.call(to, &Which(vec![address.position()]), PATIENCE).await.is_ok(),
+            ]
+        };
+        assert_eq!(answered(&caller.peers, &caller.holder).await, [true; 8]);
+        assert_eq!(answered(&peers_as(&world, guard.id()), &caller.holder).await, [false; 8]);
+        assert_eq!(answered(&caller.peers, guard).await, [false; 8]);
+    });
+}
+
+#[test]
+fn a_peer_that_floods_the_disk_waits_behind_itself() {
+    World::run(1, async |world| {
+        let caller = Caller::new(&world, Plan::default());
+        let (block, job) = (caller.block(), Duration::from_millis(100));
+        caller.put_sealed(&block).await.unwrap();
+        let (other, get) =
+            (peers_as(&world, caller.cluster.servers[4].id()), Get { address: block.address });
+        caller.holder.machine.set_job_time(job);
+        let flood = join_all((0..256).map(|_| caller.call(get.clone())));
+        let one = async {
+            sleep(job).await;
+            let start = Instant::now();
+            other.call(&caller.holder.member.contact, &get, PATIENCE).await.unwrap().unwrap();
+            start.elapsed()
+        };
+        let start = Instant::now();
+        let (_, took) = join(flood, one).await;
+        assert!(took < 3 * job && start.elapsed() > 6 * job, "{took:?}, {:?}", start.elapsed());
     });
 }
 
@@ -222,20 +387,20 @@ fn a_bad_disk_earns_no_receipt_and_raises_the_alarm() {
         let caller = Caller::new(&world, Plan { slots: 4, ..Plan::default() });
         let disk_state = || caller.holder.status().unwrap().disk;
         let (old, new) = (caller.block(), caller.block());
-        caller.put(&old, Reason::Stage).await.unwrap();
+        caller.put(&old, Reason::Upload).await.unwrap();
 
         caller.holder.disk.set_read_only(true);
-        assert_eq!(caller.put(&new, Reason::Stage).await, Err(PutRefusal::Full));
+        assert_eq!(caller.put(&new, Reason::Upload).await, Err(Refusal::Full));
         assert!(caller.call(Get { address: old.address }).await.is_some());
         assert_eq!(disk_state(), DiskState::RefusingWrites);
 
         caller.holder.disk.set_read_only(false);
         sleep(Duration::from_secs(6)).await;
-        caller.put(&new, Reason::Stage).await.unwrap();
+        caller.put(&new, Reason::Upload).await.unwrap();
         assert_eq!(disk_state(), DiskState::Good);
 
         caller.holder.disk.rot(200);
-        assert!(!caller.confirm(old.address, Sealing::No).await);
+        assert!(!caller.seal(old.address).await);
         assert_eq!(disk_state(), DiskState::LosingBlocks);
     });
 }
@@ -245,17 +410,17 @@ fn strangers_get_no_answer_and_peers_get_no_control() {
     World::run(1, async |world| {
         let caller = Caller::new(&world, Plan::default());
         let (block, holder) = (caller.block(), &caller.holder.member.contact);
-        caller.put(&block, Reason::Stage).await.unwrap();
+        caller.put(&block, Reason::Upload).await.unwrap();
         let stranger = peers_as(&world, ServerId::of(&Identity::from_seed([1; 32])));
         assert!(stranger.call(holder, &Get { address: block.address }, PATIENCE).await.is_err());
         assert_eq!(caller.peers.call(holder, &Retire, PATIENCE).await, Err(CallError::Unsupported));
-        assert!(caller.confirm(block.address, Sealing::No).await);
+        assert!(caller.seal(block.address).await);
 
         let owner = peers_as(&world, holder.id);
         owner.call(holder, &Retire, PATIENCE).await.unwrap();
         assert!(owner.call(holder, &Inspect, PATIENCE).await.unwrap().0.retiring);
-        assert!(!caller.confirm(block.address, Sealing::No).await, "nobody may count on its copy");
-        assert_eq!(caller.put(&caller.block(), Reason::Repair).await, Err(PutRefusal::Full));
+        assert!(!caller.seal(block.address).await, "nobody may count on its copy");
+        assert_eq!(caller.put(&caller.block(), Reason::Upload).await, Err(Refusal::Full));
     });
 }
 
@@ -265,9 +430,9 @@ fn replies_stay_within_the_bandwidth_limit() {
         let limits = Limits { bandwidth: Some(2_500_000), ..Limits::default() };
         let caller = Caller::new(&world, Plan { limits, ..Plan::default() });
         let block = caller.block();
-        caller.put(&block, Reason::Place).await.unwrap();
+        caller.put_sealed(&block).await.unwrap();
         let callers =
-            caller.cluster.servers[3..7].iter().map(|server| peers_as(&world, server.id()));
+            caller.cluster.house(House::Middle).map(|server| peers_as(&world, server.id()));
         let callers: Vec<_> = callers.collect();
         let (holder, get) = (&caller.holder.member.contact, Get { address: block.address });
         let start = Instant::now();
@@ -287,10 +452,10 @@ fn callers_that_hang_up_leave_no_debt_of_bandwidth() {
         let limits = Limits { bandwidth: Some(250_000), ..Limits::default() };
         let caller = Caller::new(&world, Plan { limits, ..Plan::default() });
         let block = caller.block();
-        caller.put(&block, Reason::Place).await.unwrap();
+        caller.put_sealed(&block).await.unwrap();
         let (holder, get) = (&caller.holder.member.contact, Get { address: block.address });
         for _ in 0..100 {
-            let impatient = peers_as(&world, caller.cluster.servers[3].id());
+            let impatient = peers_as(&world, caller.cluster.servers[4].id());
             let _ = impatient.call(holder, &get, Duration::from_millis(20)).await;
         }
         let start = Instant::now();
@@ -308,30 +473,36 @@ fn a_publisher_accepts_only_receipts_from_where_the_ring_says() {
         );
         let roster = cluster.network.directory().current();
         let stripe = Stripe::padded(&[], &[1; 32]).name();
-        let check = |signers: &[(House, usize)], nonce: &Nonce, stage| {
+        let check = |signers: &dyn Fn(u64) -> Vec<Member>, nonce: &Nonce, stage| {
             let mut receipts = StripeReceipts::default();
             for column in 0..COLUMNS as u8 {
                 let address = BlockAddress { stripe, column };
-                for (house, rank) in signers {
-                    let member = roster.ring().candidates(address.position(), *house).nth(*rank);
-                    let identity = &cluster.server(&member.unwrap().id()).identity;
-                    receipts.add(column, Receipt::sign(identity, &address, &NONCE));
+                for member in signers(address.position()) {
+                    let identity = &cluster.server(&member.id()).identity;
+                    receipts.add(column, Receipt::sign(identity, &address, &NONCE, stage));
                 }
             }
-            receipts.check(&stripe, nonce, &roster, stage)
+            receipts.check(&stripe, nonce, &roster, Stage::Sealed)
         };
-        let too_few = |got| Err(Shortfall::TooFewCopies { got, needed: 3 });
-        let [guard, middle, courier] = House::ALL.map(|house| (house, 0));
-        assert_eq!(check(&[guard, middle, courier], &NONCE, Stage::Sealed), Ok(()));
-        assert_eq!(check(&[middle, courier], &NONCE, Stage::Staged), Ok(()));
-        assert_eq!(check(&[middle, courier, courier], &NONCE, Stage::Sealed), too_few(2));
-        assert_eq!(check(&[guard, middle, courier], &[8; 16], Stage::Sealed), too_few(0));
-        assert_eq!(
-            check(&[(House::Guard, DEPTH), middle, courier], &NONCE, Stage::Sealed),
-            too_few(2)
-        );
-        let friends = House::ALL.map(|house| (house, 1));
-        assert_eq!(check(&friends, &NONCE, Stage::Sealed), Err(Shortfall::TooFewFirstChoices));
-        assert_eq!(check(&[guard; 7], &NONCE, Stage::Sealed), Err(Shortfall::TooMany));
+        let ring = roster.ring();
+        let ranked = |ranks: &'static [usize]| {
+            move |at| ranks.iter().map(|it| *Placement::of(ring, at).candidates()[*it]).collect()
+        };
+        let two_and = |house, rank| {
+            move |at| {
+                let two = placement::holders(ring, at).into_iter().take(2);
+                two.chain(ring.candidates(at, house).nth(rank)).copied().collect()
+            }
+        };
+        let (sealed, too_few) = (Stage::Sealed, |got| Err(Shortfall::TooFewCopies { got }));
+        assert_eq!(check(&ranked(&[0, 1, 2]), &NONCE, sealed), Ok(()));
+        assert_eq!(check(&ranked(&[2, 7, 9]), &NONCE, sealed), Ok(()));
+        assert_eq!(check(&ranked(&[0, 1, 2]), &NONCE, Stage::Staged), too_few(0));
+        assert_eq!(check(&ranked(&[0, 1, 2]), &[8; 16], sealed), too_few(0));
+        assert_eq!(check(&ranked(&[0, 1, 1]), &NONCE, sealed), too_few(2));
+        assert_eq!(check(&two_and(House::Guard, 0), &NONCE, sealed), too_few(2));
+        assert_eq!(check(&two_and(House::Middle, DEPTH), &NONCE, sealed), too_few(2));
+        assert_eq!(check(&ranked(&[3, 4, 5]), &NONCE, sealed), Err(Shortfall::Misplaced));
+        assert_eq!(check(&ranked(&[0, 1, 2, 3]), &NONCE, sealed), Err(Shortfall::TooMany));
     });
 }

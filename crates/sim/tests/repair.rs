@@ -279,7 +279,7 @@ fn guards_get_no_block_of_an_unfinished_publish() {
             assert!(addresses(name).all(|address| !guard.store().contains(&address)));
         }
 
-        run(Errand::Place { name, nonce }).await;
+        run(Errand::seal(name, [0; 16], &cluster.pass)).await;
         cluster.seed_stripes.push(name);
         assert_in_place(&cluster);
     });

@@ -152,7 +152,7 @@ fn copies_that_nobody_needs_are_removed_again() {
         let stuff = async move {
             for peer in node.directory.current().house(House::Middle) {
                 for block in own.iter().cloned() {
-                    let put = Put { block, reason: Reason::Repair, nonce: [0; 16] };
+                    let put = Put { block, reason: Reason::WriteBack, nonce: [0; 16] };
                     node.peers.call(&peer.contact, &put, CALL_TIMEOUT).await.unwrap().unwrap();
                 }
             }

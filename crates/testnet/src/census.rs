@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use shelf_admin::volunteer::Folder;
 use shelf_format::{BlockAddress, COLUMNS, DATA_COLUMNS, StripeName};
-use shelf_net::roster::House;
+use shelf_net::placement::COPIES;
 
 use super::{Testnet, in_parallel, plan::Node};
 
@@ -42,11 +42,7 @@ impl Testnet {
             copies.lock().add_server(held);
             Ok(())
         };
-        // Guards last, or a copy that is handed over meanwhile could be missed at both ends.
-        let is_guard = |node: &&Node| matches!(node, Node::Server(index) if index % 3 == 0);
-        let (guards, others): (Vec<_>, Vec<_>) = running.iter().partition(is_guard);
-        in_parallel(&others, scan)?;
-        in_parallel(&guards, scan)?;
+        in_parallel(&running, scan)?;
         Ok(Census { servers_running: running.len(), ..copies.into_inner().census() })
     }
 }
@@ -66,7 +62,7 @@ impl Copies {
             let found = || columns.iter().map(|copies| usize::from(*copies)).filter(|n| *n > 0);
             census.blocks += found().count() as u64;
             census.copies += found().sum::<usize>() as u64;
-            census.under_replicated += found().filter(|n| *n < House::ALL.len()).count() as u64;
+            census.under_replicated += found().filter(|n| *n < COPIES).count() as u64;
             if found().count() >= DATA_COLUMNS {
                 census.missing += (COLUMNS - found().count()) as u64;
             } else {

@@ -15,7 +15,7 @@ use shelf_format::{
     printable::{printable, printable_path},
 };
 use shelf_net::host::{Pool, Task};
-use shelf_sdk::{IN_SIGHT, saving::Destination, source::Source};
+use shelf_sdk::{saving::Destination, source::Source};
 
 use super::{
     Site,
@@ -43,8 +43,6 @@ struct Transfer {
     progress: Progress,
     /// How far earlier runs got. A resumed run counts from zero again, quickly.
     reached: u64,
-    /// Whether an earlier run called on the guards.
-    was_in_sight: bool,
     phase: Phase,
 }
 
@@ -98,8 +96,8 @@ impl Transfers {
                     );
                 }
                 let (id, progress) = (random_id(), Progress::default());
-                let (reached, was_in_sight, phase) = (0, false, Phase::Paused);
-                list.push(Transfer { id, job, size, progress, reached, was_in_sight, phase });
+                let (reached, phase) = (0, Phase::Paused);
+                list.push(Transfer { id, job, size, progress, reached, phase });
                 list.len() - 1
             }
         };
@@ -130,15 +128,10 @@ impl Transfer {
         self.progress.done().max(self.reached).min(self.size)
     }
 
-    fn is_in_sight(&self) -> bool {
-        self.was_in_sight || self.progress.shown_to_guards()
-    }
-
     fn resume(&mut self, site: &Arc<Site>) {
         if !matches!(self.phase, Phase::Paused | Phase::Failed(_)) {
             return;
         }
-        self.was_in_sight = self.is_in_sight();
         (self.reached, self.progress) = (self.done(), Progress::default());
         let (id, job, progress) = (self.id.clone(), self.job.clone(), self.progress.clone());
         let (host, site) = (site.service.host(), site.clone());
@@ -170,7 +163,6 @@ impl Transfer {
         json!({
             "id": self.id, "kind": kind, "name": name, "folder": folder,
             "size": self.size, "done": self.done(), "phase": phase, "error": error,
-            "warning": self.is_in_sight().then_some(IN_SIGHT),
         })
     }
 }

@@ -5,7 +5,10 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, TryStreamExt, future::ready, stream};
 use serde::{Deserialize, Serialize};
 use shelf_format::{COLUMNS, DATA_COLUMNS, StripeName};
-use shelf_net::errand::{Errand, Refusal};
+use shelf_net::{
+    errand::{Errand, Refusal},
+    placement::COPIES,
+};
 
 use super::{
     fetch::{FetchError, Publication},
@@ -16,8 +19,6 @@ const CHECKS_AT_ONCE: usize = 128;
 const FAILURES_MAX: u32 = 3;
 /// More than the largest file has. Past it, a repeated stripe is counted again.
 const REMEMBERED_MAX: usize = 200_000;
-/// Guards are not asked (R10), which leaves two houses.
-const COPIES_VISIBLE: u8 = 2;
 
 /// What couriers reported. Nothing proves their reports.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,7 +72,7 @@ impl Health {
         self.columns_min = self.columns_min.min(copies.columns() as u8);
         if !copies.can_rebuild() {
             self.unreadable += 1;
-        } else if copies.0.iter().any(|seen| *seen < COPIES_VISIBLE) {
+        } else if copies.0.iter().any(|seen| usize::from(*seen) < COPIES) {
             self.degraded += 1;
         }
     }

@@ -11,7 +11,7 @@ mod session;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shelf_format::{FileKey, Pass, layout::About, layout::Kind};
+use shelf_format::{FileKey, Pass, layout::About};
 use shelf_net::host::{Host, Task};
 
 use self::{budget::Budget, fetch::MemorySink, publish::Publisher};
@@ -85,8 +85,7 @@ impl Client {
     }
 
     pub async fn publish_bytes(&self, name: &str, content: Bytes) -> Result<FileKey, PublishError> {
-        let draft = Draft { name: name.to_owned(), kind: Kind::File, checkpoint: None };
-        self.publish(draft, &content[..], &Progress::default()).await
+        self.publisher()?.publish_bytes(name, &content).await
     }
 
     /// Stores `count` stripes of noise, for the first files of a network to be stacked on.

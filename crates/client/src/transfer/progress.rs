@@ -13,7 +13,7 @@ struct Counts {
     done: u64,
     total: Option<u64>,
     sealing: bool,
-    shown_to_guards: bool,
+    reused: u64,
 }
 
 impl Progress {
@@ -32,13 +32,16 @@ impl Progress {
         self.0.lock().sealing
     }
 
-    /// Whether a publish had to call on the guards, because the other servers were full or too few.
-    pub fn shown_to_guards(&self) -> bool {
-        self.0.lock().shown_to_guards
+    /// The part of [`Self::done`] that an earlier run of the transfer had done already.
+    pub fn reused(&self) -> u64 {
+        self.0.lock().reused
     }
 
-    pub(super) fn note_shown_to_guards(&self) {
-        self.0.lock().shown_to_guards = true;
+    /// Counts `bytes` as both done and reused.
+    pub(super) fn reuse(&self, bytes: u64) {
+        let mut counts = self.0.lock();
+        counts.done += bytes;
+        counts.reused += bytes;
     }
 
     pub(super) fn advance(&self, bytes: u64) {

@@ -13,7 +13,6 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use shelf_net::{
     errand::{Errand, Refusal},
-    handover::{Grid, HANDOVER_TIME},
     host::Host,
     identity::ServerId,
     wire,
@@ -72,10 +71,10 @@ pub(super) struct Tries<'a> {
     started: Instant,
     failures: u32,
     failures_max: u32,
-    /// Refusals in a row for lack of room or of a good pass.
+    /// The refusals that waiting does not mend.
+    final_refusals: &'static [Refusal],
+    /// How many of those came in a row.
     verdicts: u32,
-    /// Set for a step that adds data. Room that is still lent after this was lent again.
-    wait_for_room: Option<Duration>,
     /// The couriers of the latest failure.
     avoid: Vec<ServerId>,
 }
@@ -146,14 +145,13 @@ impl Session {
 
     /// For a step that adds data, which the network may refuse for good.
     pub(super) fn tries_to_write(&self) -> Tries<'_> {
-        let grid = Grid::new(self.carrier.directory().network().grace, self.host().unix_time());
-        let wait = grid.period() * 3 / 2 + HANDOVER_TIME;
-        Tries { wait_for_room: Some(wait), ..self.tries() }
+        Tries { final_refusals: &[Refusal::BadPass, Refusal::Full], ..self.tries() }
     }
 
-    /// A seal does not wait for lent room, since it may be the borrower itself.
+    /// For a seal, which may also find that its stripe has given way to another.
     pub(super) fn tries_to_seal(&self) -> Tries<'_> {
-        Tries { wait_for_room: Some(Duration::ZERO), ..self.tries() }
+        let final_refusals = &[Refusal::BadPass, Refusal::Full, Refusal::NotFound];
+        Tries { final_refusals, ..self.tries() }
     }
 
     pub(super) fn tries_up_to(&self, failures_max: u32) -> Tries<'_> {
@@ -163,7 +161,7 @@ impl Session {
             failures: 0,
             failures_max,
             verdicts: 0,
-            wait_for_room: None,
+            final_refusals: &[],
             avoid: Vec::new(),
         }
     }
@@ -246,12 +244,10 @@ impl Tries<'_> {
         self.avoid = couriers;
         let since = self.started.max(*self.session.last_success.lock());
         let hopeless = self.failures >= TRIES_MIN && since.elapsed() >= PATIENCE;
-        // Waiting does not mend these, but one courier's word is not enough.
-        let is_lent = trouble == Trouble::Refused(Refusal::Lent);
-        let is_final = matches!(trouble, Trouble::Refused(Refusal::BadPass | Refusal::Full));
-        self.verdicts = if is_lent || is_final { self.verdicts + 1 } else { 0 };
-        let has_waited = |wait| is_final || self.started.elapsed() >= wait;
-        let is_settled = self.verdicts >= TRIES_MIN && self.wait_for_room.is_some_and(has_waited);
+        let is_final = matches!(trouble, Trouble::Refused(it) if self.final_refusals.contains(&it));
+        self.verdicts = if is_final { self.verdicts + 1 } else { 0 };
+        // One courier's word is not enough.
+        let is_settled = self.verdicts >= TRIES_MIN;
         if hopeless || is_settled || self.failures >= self.failures_max {
             return Err(trouble);
         }

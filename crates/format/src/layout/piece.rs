@@ -15,6 +15,9 @@ use crate::{
     stripe::looks_random,
 };
 
+/// Names the exact way in which pieces are compressed. A publish may keep its salt only while this
+/// is the same, so change it with anything that changes [`deflate`]'s output.
+pub const COMPRESSOR: &str = "miniz_oxide 0.9.1, level 6, if a sixteenth shorter";
 const DEFLATE_LEVEL: u8 = 6;
 
 /// One publication's secret salt.
@@ -62,7 +65,8 @@ pub(super) fn deflate(plain: &[u8]) -> Option<Vec<u8>> {
         return None;
     }
     let packed = miniz_oxide::deflate::compress_to_vec(plain, DEFLATE_LEVEL);
-    (packed.len() < plain.len() - plain.len() / 16).then_some(packed)
+    // A copy, because the compressor leaves half a piece of spare room, and thousands may wait.
+    (packed.len() < plain.len() - plain.len() / 16).then(|| packed.as_slice().to_vec())
 }
 
 /// Never yields more than `plain_bytes`, whatever a hostile publisher stored.
@@ -72,5 +76,32 @@ pub(super) fn inflate(packed: &[u8], plain_bytes: usize) -> Result<Vec<u8>, Open
     match miniz_oxide::inflate::decompress_slice_iter_to_slice(&mut plain, input, false, true) {
         Ok(len) if len == plain_bytes => Ok(plain),
         _ => Err(OpenError::Wrong),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_compressor_is_the_one_that_its_name_says() {
+        let version = COMPRESSOR.split([' ', ',']).nth(1).unwrap();
+        assert!(
+            include_str!("../../Cargo.toml").contains(&format!("miniz_oxide = \"={version}\""))
+        );
+        let mut outputs = blake3::Hasher::new();
+        for alphabet in [1, 2, 26, 100, 160, 170, 180, 190, 255] {
+            let mut plain = vec![0; PIECE_BYTES];
+            blake3::Hasher::new().finalize_xof().fill(&mut plain);
+            plain.iter_mut().for_each(|byte| *byte %= alphabet);
+            outputs.update(&deflate(&plain).unwrap_or(plain));
+        }
+        let pinned = ("miniz_oxide 0.9.1, level 6, if a sixteenth shorter", "d0466ffc46395540");
+        assert_eq!((COMPRESSOR, &outputs.finalize().to_hex()[..16]), pinned);
+    }
+
+    #[test]
+    fn a_compressed_piece_takes_no_more_memory_than_its_length() {
+        assert!(deflate(&[0; PIECE_BYTES]).unwrap().capacity() < 100);
     }
 }

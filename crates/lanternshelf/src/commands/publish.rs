@@ -17,7 +17,6 @@ use shelf_client::PublishError;
 use shelf_format::layout::NAME_BYTES_MAX;
 use shelf_inspect::summary;
 use shelf_sdk::{
-    IN_SIGHT,
     home::Home,
     source::{Source, SourceError},
 };
@@ -146,14 +145,7 @@ fn publish(home: &Home, source: Arc<Source>) -> Result<Zeroizing<String>> {
         return Err(error.into());
     }
     drop(bar);
-    let key = match reply? {
-        Reply::Published(key) => key,
-        Reply::PublishedInSight(key) => {
-            eprintln!("warning: {IN_SIGHT}");
-            key
-        }
-        _ => bail!(UNEXPECTED),
-    };
+    let Reply::Published(key) = reply? else { bail!(UNEXPECTED) };
     source.ensure_unchanged()?;
     Ok(key)
 }

@@ -14,7 +14,7 @@ use futures::{StreamExt, stream};
 use shelf_client::{Kind, Progress};
 use shelf_format::FileKey;
 use shelf_net::host::Pool;
-use shelf_sdk::{IN_SIGHT, home::Home, saving::Destination};
+use shelf_sdk::{home::Home, saving::Destination};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     net::{UnixListener, UnixStream, unix::OwnedReadHalf},
@@ -80,7 +80,7 @@ async fn answer(socket: UnixStream, service: Arc<Service>, page: Arc<Page>) -> i
     let (finish, mut finished) = oneshot::channel();
     let work = async {
         let result = perform(reader, &service, &page, &progress).await;
-        let _ = finish.send(result.unwrap_or_else(|error| failure(&service, &error, &progress)));
+        let _ = finish.send(result.unwrap_or_else(|error| Reply::Failed(service.explain(&*error))));
         Ok(())
     };
     let report = async {
@@ -132,9 +132,7 @@ async fn perform(
         Request::Publish { name, folder, ticket } => {
             let kind = if folder { Kind::Folder } else { Kind::File };
             let key = service.publish(name, kind, ticket, chunks(reader), progress).await?;
-            let reply =
-                if progress.shown_to_guards() { Reply::PublishedInSight } else { Reply::Published };
-            reply(key.expose_text())
+            Reply::Published(key.expose_text())
         }
         Request::Page { downloads } => Reply::Page(page.link(service, downloads.into()).await?),
     })
@@ -156,14 +154,6 @@ async fn fetch(
         )),
         Err(error) => return Err(error.into()),
     })
-}
-
-fn failure(service: &Service, error: &anyhow::Error, progress: &Progress) -> Reply {
-    let mut reason = service.explain(&**error);
-    if progress.shown_to_guards() {
-        reason += &format!(". Warning: {IN_SIGHT}");
-    }
-    Reply::Failed(reason)
 }
 
 /// The source of a publish. Only an empty chunk ends it, so a killed command publishes nothing.

@@ -106,24 +106,3 @@ fn the_page_lets_in_only_its_own_tab_and_serves_files_as_inert_ranges() {
     site.call("close", json!({ "item": item }));
     assert_eq!(site.request(&get, "", "").0, 404);
 }
-
-#[test]
-fn a_publish_that_guards_saw_carries_a_warning() {
-    let net = Net::small();
-    let home = net.publisher("--lane newsroom");
-    let mut site = Site::at(&home.run("open --no-browser").flag("--downloads", net.dir()).ok());
-    site.enter();
-    let publish = |index: usize, size| {
-        let place = net.file(size).into_os_string().into_encoded_bytes();
-        let review = site.call("review", json!({ "place": place, "hidden": false }));
-        site.call("publish", json!({ "id": review["id"] }));
-        let transfer = || site.call("state", json!({}))["transfers"][index].take();
-        eventually("it is published", || transfer()["phase"] == "done");
-        transfer()["warning"].take()
-    };
-    assert!(publish(0, 1000).is_null());
-    // It fits three houses, but its third copies do not fit two.
-    assert!(publish(1, 18_000_000).as_str().unwrap().contains("guards took copies at once"));
-    let too_large = home.run("publish --yes").arg(net.file(30_000_000));
-    too_large.fails_with(&["the network is full", "guards took copies at once"]);
-}

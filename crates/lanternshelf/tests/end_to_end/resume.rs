@@ -84,14 +84,7 @@ fn a_killed_publish_keeps_the_stacks_that_it_had_stored() {
         || contents(&client.path.join("saved-progress")).into_values().flatten().flatten().count();
 
     let publish = client.run("publish --yes video").begin();
-    eventually("the transfer gets that far", || {
-        client.path.join("saved-progress").exists() && notes() > 0
-    });
-    let mut noted = notes();
-    for _ in 0..2 {
-        eventually("the transfer gets that far", || notes() > noted);
-        noted = notes();
-    }
+    eventually("the transfer gets that far", || stripes() >= before + 2);
     kill(publish);
     client.run("client stop").ok();
     // The first record is a header.
@@ -108,7 +101,10 @@ fn a_killed_publish_keeps_the_stacks_that_it_had_stored() {
     client.start("--lane newsroom").ok();
     let key = client.publish("video");
     let second_try = stripes() - before - first_try;
-    assert!(second_try <= 9 - noted, "{first_try} stacks, {noted} noted, then {second_try}");
+    assert!(
+        first_try >= 2 && first_try + second_try == 9,
+        "{first_try} stacks, {noted} noted, then {second_try}"
+    );
     client.fetch(key, "copy").ok();
     assert!(!client.path.join("saved-progress").exists());
     assert!(client.read("copy") == bytes);

@@ -137,6 +137,11 @@ impl Connection {
         kept.contains(&Instant::now()).then_some(kept.start)
     }
 
+    /// How long dialling took, if it has ended.
+    pub fn dial_time(&self) -> Option<Duration> {
+        self.dial_time.get().copied()
+    }
+
     /// Ends when the dialling would have, had no earlier call needed this connection.
     pub async fn mimic_dial(&self) {
         let start = self.kept_since().unwrap_or_else(Instant::now);

@@ -112,6 +112,11 @@ impl Peers {
         }
     }
 
+    /// How long the open connection to a peer took to dial.
+    pub fn dial_time(&self, id: &ServerId) -> Option<Duration> {
+        self.open(id).filter(|it| it.health().proven)?.dial_time()
+    }
+
     /// Whether a call would go out at once, even after [`Self::mimic_dial`].
     pub fn is_warm(&self, id: &ServerId) -> bool {
         let is_warm = |it: Arc<Connection>| it.health().proven && it.kept_since().is_some();

@@ -45,10 +45,13 @@ where
 
 type Route = Box<dyn Fn(ServerId, &[u8]) -> Option<BoxFuture<'static, Frame>> + Send + Sync>;
 
+type Filter = Box<dyn Fn(&ServerId, u8) -> bool + Send + Sync>;
+
 /// The calls that a server answers. A handler always runs to its end, even if the caller leaves.
 #[derive(Default)]
 pub struct Router {
     routes: BTreeMap<u8, Route>,
+    filter: Option<Filter>,
     load: Arc<Tally>,
     connections: Arc<Tally>,
 }
@@ -68,6 +71,11 @@ impl Router {
         let taken = self.routes.insert(C::KIND, route).is_some() || C::KIND == frame::PING;
         assert!(!taken, "two calls share kind {}", C::KIND);
         self
+    }
+
+    /// Treats a call as unknown unless `allows` accepts its peer and kind.
+    pub fn filter(&mut self, allows: impl Fn(&ServerId, u8) -> bool + Send + Sync + 'static) {
+        self.filter = Some(Box::new(allows));
     }
 
     /// Answers the calls on one connection until it ends. The caller has decided to serve `peer`.
@@ -121,7 +129,8 @@ impl Router {
         let Some(share) = self.load.add(peer, weight(request), admit) else {
             return deliver(Frame::empty(frame::BUSY), None);
         };
-        let route = self.routes.get(&request.tag());
+        let is_allowed = self.filter.as_ref().is_none_or(|allows| allows(&peer, request.tag()));
+        let route = self.routes.get(&request.tag()).filter(|_| is_allowed);
         let Some(reply) = route.and_then(|route| route(peer, request.body())) else {
             return deliver(Frame::empty(frame::UNSUPPORTED), None);
         };

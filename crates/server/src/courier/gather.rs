@@ -3,13 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use shelf_format::{
     BlockAddress, COLUMNS, CheckedBlock, DATA_COLUMNS, PARITY_COLUMNS, Stamp, Stripe, StripeName,
 };
 use shelf_net::{
     errand::Refusal,
     identity::{Contact, ServerId},
-    roster::{House, PassState},
+    roster::PassState,
     rpc::{Call, CallError, Peers},
 };
 use tokio::{
@@ -18,17 +19,12 @@ use tokio::{
 };
 
 use super::{
-    cache::{Cache, Loaded, Lookup},
-    holders::{Mark, Marks},
-    lag::{Lags, Work},
+    cache::Cache,
+    hedge::{HedgeBudget, Latency},
     metrics::Metrics,
-    pace::{HedgeBudget, Pace},
     search::Search,
 };
-use crate::{
-    holder::{Touch, calls::Get},
-    node::Node,
-};
+use crate::{expiring::Expiring, holder::calls::Get, node::Node};
 
 /// The longest wait for a call that only reads.
 pub(super) const READ_CALL_MAX: Duration = Duration::from_millis(2500);
@@ -37,25 +33,29 @@ const SCOUT_COLUMNS: usize = PARITY_COLUMNS + 1;
 /// Asked for beyond the need, so that one slow holder does not hold up a rebuild.
 const SPARE_COLUMNS: usize = 2;
 const REBUILDS_MAX: usize = 64;
+const CHEATS_MAX: usize = 4096;
+const CHEAT_FOR: Duration = Duration::from_secs(300);
 
 /// Reads from holders, and learns from each read whom to ask and how long to wait.
 #[derive(Clone)]
 pub struct Gatherer {
     pub(super) node: Arc<Node>,
     pub(super) peers: Peers,
-    pub(super) lore: Arc<Lore>,
-    /// Only for clients' reads.
-    pub(super) cache: Option<Arc<Cache>>,
+    pub(super) stats: Arc<PeerStats>,
 }
 
-pub(super) struct Lore {
-    pub reads: Pace,
-    pub lags: Lags,
+/// What the reads so far have shown of the holders.
+pub(super) struct PeerStats {
+    pub latency: Latency,
     pub budget: HedgeBudget,
-    pub marks: Marks,
     pub metrics: Metrics,
+    /// They sent a wrong block or a false receipt. They are asked last, but never shunned,
+    /// because one may hold the only copy.
+    cheats: Mutex<Expiring<ServerId, ()>>,
     rebuilds: Semaphore,
 }
+
+pub(super) type Loaded = Result<CheckedBlock, Lack>;
 
 /// Why one holder did not supply one block.
 #[derive(Clone, Copy)]
@@ -84,6 +84,17 @@ impl From<CallError> for Lack {
     }
 }
 
+impl PeerStats {
+    pub fn note_cheat(&self, id: ServerId) {
+        self.metrics.cheats.inc();
+        self.cheats.lock().insert(id, ());
+    }
+
+    pub fn is_cheat(&self, id: &ServerId) -> bool {
+        self.cheats.lock().get(id).is_some()
+    }
+}
+
 impl Rebuilt {
     pub(super) fn new(stripe: Stripe, stamp: Stamp) -> Arc<Self> {
         Arc::new(Self { stripe, stamp })
@@ -96,55 +107,42 @@ impl Rebuilt {
 }
 
 impl Gatherer {
+    /// Makes its calls through `peers`.
     pub fn new(node: Arc<Node>, peers: Peers) -> Self {
         Self::counting(node, peers, Metrics::default())
     }
 
     pub(super) fn counting(node: Arc<Node>, peers: Peers, metrics: Metrics) -> Self {
-        let lore = Lore {
-            reads: Pace::new(Duration::from_millis(10)),
-            lags: Lags::new(node.host.rng()),
+        let stats = PeerStats {
+            latency: Latency::new(Duration::from_millis(10)),
             budget: HedgeBudget::default(),
-            marks: Marks::default(),
             metrics,
+            cheats: Mutex::new(Expiring::new(CHEATS_MAX, CHEAT_FOR)),
             rebuilds: Semaphore::new(REBUILDS_MAX),
         };
-        Self { node, peers, lore: Arc::new(lore), cache: None }
+        Self { node, peers, stats: Arc::new(stats) }
     }
 
-    /// A copy of the block from any server of `houses` that the ring allows. Its stamp is unchecked.
-    pub async fn find(&self, address: BlockAddress, houses: &[House]) -> Option<CheckedBlock> {
-        let mut search = Search::new(self, address, houses);
-        if let Some(block) = search.first().await {
-            return Some(block);
-        }
-        if let Some(block) = search.near().await {
-            return Some(block);
-        }
-        search.far().await
-    }
-
-    /// Rebuilds a stripe from `found` (one block a column at most) and what `houses` hold of the rest.
+    /// Rebuilds a stripe from `found` (one block a column at most) and what holders have of the rest.
     pub async fn rebuild(
         &self,
         stripe: StripeName,
-        houses: &[House],
         found: Vec<CheckedBlock>,
     ) -> Result<Arc<Rebuilt>, Shortage> {
-        self.decode(self.enough(stripe, houses, found).await?)
+        self.decode(self.enough(stripe, None, found).await?)
     }
 
     /// Adds to `found` until it has as many columns as a rebuild needs.
     pub(super) async fn enough(
         &self,
         stripe: StripeName,
-        houses: &[House],
+        cache: Option<&Arc<Cache>>,
         mut found: Vec<CheckedBlock>,
     ) -> Result<Vec<CheckedBlock>, Shortage> {
-        let Ok(_turn) = timeout(READ_CALL_MAX, self.lore.rebuilds.acquire()).await else {
+        let Ok(_turn) = timeout(READ_CALL_MAX, self.stats.rebuilds.acquire()).await else {
             return Err(Shortage { refusal: Refusal::Busy, found });
         };
-        let failed = self.collect(stripe, houses, &mut found).await;
+        let failed = self.collect(stripe, cache, &mut found).await;
         if found.len() < DATA_COLUMNS {
             let busy = failed.iter().filter(|search| search.busy).count();
             let denied = failed.iter().filter(|search| !search.lacking.is_empty()).count();
@@ -162,7 +160,7 @@ impl Gatherer {
         let Ok(stripe) = Stripe::rebuild(&found) else {
             return Err(Shortage { refusal: Refusal::NotFound, found });
         };
-        self.lore.metrics.rebuilds.inc();
+        self.stats.metrics.rebuilds.inc();
         let stamped = found.iter().find(|block| self.is_stamped(block)).unwrap_or(&found[0]);
         Ok(Rebuilt::new(stripe, stamped.stamp))
     }
@@ -171,7 +169,7 @@ impl Gatherer {
     async fn collect<'a>(
         &'a self,
         stripe: StripeName,
-        houses: &'a [House],
+        cache: Option<&'a Arc<Cache>>,
         found: &mut Vec<CheckedBlock>,
     ) -> Vec<Search<'a>> {
         let is_missing = |column: &u8| found.iter().all(|block| block.address.column != *column);
@@ -190,7 +188,7 @@ impl Gatherer {
             while running.len() < wanted
                 && let Some(column) = untried.pop()
             {
-                let search = Search::new(self, BlockAddress { stripe, column }, houses);
+                let search = Search::new(self, cache, BlockAddress { stripe, column });
                 running.push(advance(search, Step::First));
             }
             if running.is_empty() {
@@ -209,76 +207,35 @@ impl Gatherer {
         failed
     }
 
-    /// Asks one holder for one block.
-    ///
-    /// A cached block changes only the size of the reply. So every search makes the same calls and
-    /// meets the same faults, and its time does not show what others have read (R10).
-    pub(super) async fn get(&self, holder: &Contact, address: BlockAddress) -> Loaded {
-        self.lore.metrics.gets.inc();
-        if self.cache.is_some() {
-            // One slow handshake must not spoil a connection for life. A search moves on by then.
-            let longest = self.lore.reads.patience(false);
-            let _ = timeout(longest, self.peers.mimic_dial(&holder.id)).await;
-        }
+    /// Runs a request for a block, and learns from the time that it takes.
+    pub(super) async fn timed(
+        &self,
+        holder: &Contact,
+        get: impl Future<Output = Loaded>,
+    ) -> Loaded {
+        self.stats.metrics.gets.inc();
         let (started, was_connected) = (Instant::now(), self.peers.is_connected(&holder.id));
-        let load = || {
-            self.lore.metrics.loads.inc();
-            // Without the cache, which holds this future.
-            let (gatherer, holder) = (Self { cache: None, ..self.clone() }, *holder);
-            async move { gatherer.load(&holder, address).await }
-        };
-        let block = match self.cache.as_ref().map(|it| it.look_up(address, holder.id, load)) {
-            None => self.load(holder, address).await?,
-            Some(Lookup::Miss(coming)) => coming.await?,
-            Some(Lookup::Hit(block)) => self.touch(holder, address).await.map(|()| block)?,
-            Some(Lookup::Shared(coming)) => {
-                self.touch(holder, address).await?;
-                coming.await?
-            }
-            Some(Lookup::Busy) => return Err(Lack::Busy),
-        };
-        self.lore.budget.earn();
+        let block = get.await?;
+        self.stats.budget.earn();
         if holder.id != self.node.id {
-            self.lore.reads.record(started.elapsed(), was_connected);
+            self.stats.latency.record(started.elapsed(), was_connected);
         }
         Ok(block)
     }
 
-    /// Whether [`Self::get`] would ask at once. A client gains nothing from a connection that
-    /// another's read has opened.
-    pub(super) fn is_ready(&self, holder: &ServerId) -> bool {
-        match self.cache {
-            Some(_) => self.peers.is_warm(holder),
-            None => self.peers.is_connected(holder),
-        }
-    }
-
-    async fn load(&self, holder: &Contact, address: BlockAddress) -> Loaded {
+    /// Asks one holder for one block. Also gives the time from its first byte to its last.
+    pub(super) async fn load(
+        &self,
+        holder: &Contact,
+        address: BlockAddress,
+    ) -> Result<(CheckedBlock, Option<Duration>), Lack> {
         let (block, transfer) = self.ask_timed(holder, &Get { address }).await?;
         let block = block.ok_or(Lack::Absent)?.check().ok();
         let Some(block) = block.filter(|block| block.address == address) else {
-            self.caught(holder.id);
+            self.stats.note_cheat(holder.id);
             return Err(Lack::Failed);
         };
-        if holder.id != self.node.id {
-            self.lore.lags.record(Work::Transfer(holder.id), transfer).await;
-        }
-        Ok(block)
-    }
-
-    /// Ends as and when [`Self::load`] would, and moves no block.
-    async fn touch(&self, holder: &Contact, address: BlockAddress) -> Result<(), Lack> {
-        match self.ask(holder, &Touch { address }).await {
-            // An older holder does not know the call, and saying so takes the same round trip.
-            Ok(true) | Err(CallError::Unsupported) => {}
-            Ok(false) => return Err(Lack::Absent),
-            Err(error) => return Err(error.into()),
-        }
-        self.lore.metrics.hits.inc();
-        if holder.id != self.node.id {
-            self.lore.lags.mimic(Work::Transfer(holder.id)).await;
-        }
-        Ok(())
+        Ok((block, transfer))
     }
 
     /// Makes a call that only reads.
@@ -293,18 +250,13 @@ impl Gatherer {
     ) -> Result<(C::Reply, Option<Duration>), CallError> {
         let reply = self.peers.call_timed(to, call, READ_CALL_MAX).await;
         if matches!(reply, Err(CallError::Malformed)) {
-            self.caught(to.id);
+            self.stats.note_cheat(to.id);
         }
         reply
     }
 
-    pub(super) fn caught(&self, cheat: ServerId) {
-        self.lore.metrics.cheats.inc();
-        self.lore.marks.set(cheat, Mark::Cheat);
-    }
-
     /// Whether a holder could accept the block's stamp. The block's own check does not cover it.
-    pub(super) fn is_stamped(&self, block: &CheckedBlock) -> bool {
+    fn is_stamped(&self, block: &CheckedBlock) -> bool {
         self.node.directory.current().pass(&block.stamp.pass) != PassState::Unknown
             && block.stamp.covers(&block.address.stripe)
     }

@@ -14,10 +14,8 @@ pub struct Metrics {
     pub gets: Counter,
     pub hedges: Counter,
     pub rebuilds: Counter,
-    pub guard_reads: Counter,
     pub write_backs: Counter,
     pub writes_moved: Counter,
-    pub decoys: Counter,
     pub cheats: Counter,
 }
 
@@ -31,15 +29,13 @@ impl Metrics {
             ("gets", "Requests about a block sent to holders, hits included", &self.gets),
             ("hedges", "Searches widened because a holder was slow", &self.hedges),
             ("rebuilds", "Stripes rebuilt from parity", &self.rebuilds),
-            ("guard_reads", "Reads that had to turn to the guards' copies", &self.guard_reads),
             ("write_backs", "Recovered blocks sent to their holders", &self.write_backs),
             (
                 "writes_moved",
-                "Receipts from a holder that was not first choice",
+                "Receipts from a holder that was not a rightful one",
                 &self.writes_moved,
             ),
-            ("decoys", "Decoy reads", &self.decoys),
-            ("cheats", "Wrong blocks, false receipts and broken promises", &self.cheats),
+            ("cheats", "Wrong blocks and false receipts", &self.cheats),
         ] {
             registry.register(name, help, counter.clone());
         }
@@ -50,7 +46,7 @@ impl Metrics {
             Ok(_) => "done",
             Err(Refusal::NotFound) => "not_found",
             Err(Refusal::Busy) => "busy",
-            Err(Refusal::Full | Refusal::Lent) => "full",
+            Err(Refusal::Full) => "full",
             Err(Refusal::BadPass) => "bad_pass",
             Err(Refusal::Unreachable) => "unreachable",
             Err(Refusal::Malformed) => "malformed",

@@ -3,122 +3,124 @@
 //! `docs/calls.md` specifies the errands.
 
 mod cache;
-mod decoy;
 mod gather;
-mod holders;
-mod lag;
+mod hedge;
 mod metrics;
-mod pace;
 mod read;
 mod room;
 mod search;
 mod survey;
-mod warm;
 mod write;
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-pub use gather::{Gatherer, Rebuilt, Shortage};
 use prometheus_client::registry::Registry;
 use serde::Serialize;
 use shelf_net::{
     errand::{Answer, Errand, Refusal},
-    host::{Pool, Task},
-    roster::House,
     wire,
 };
 use tokio::{
     sync::Semaphore,
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, timeout},
 };
 
-use self::{decoy::Decoys, metrics::Metrics, read::Reader, write::Writer};
+use self::{cache::Cache, metrics::Metrics, read::Reader, write::Writer};
+pub use self::{
+    cache::REPLY_STEP,
+    gather::{Gatherer, Rebuilt, Shortage},
+};
 use crate::node::Node;
 
-/// The houses whose copies serve readers. The guards' copies serve repair (R10).
-const OPEN_HOUSES: &[House] = &[House::Middle, House::Courier];
 /// Every errand is answered within this time, rounding included.
 pub const ANSWER_WITHIN: Duration = Duration::from_secs(8);
-/// Reply times are multiples of this, which hides small differences between loads (R10).
-pub const REPLY_STEP: Duration = Duration::from_millis(20);
-/// A vain search makes many calls. Holding its answer back limits how many one circuit can start.
-const NOT_FOUND_AFTER: Duration = Duration::from_millis(400);
-const READS_MAX: usize = 4096;
-/// Errands other than reads. Each may hold a whole stripe.
-const CHORES_RUNNING_MAX: usize = 48;
-const CHORES_MAX: usize = 512;
 
+/// Runs errands.
 pub struct Courier {
     gatherer: Gatherer,
-    reader: Arc<Reader>,
+    reader: Reader,
     writer: Writer,
     metrics: Metrics,
     reads: Semaphore,
-    chores: Semaphore,
-    chores_running: Semaphore,
-    _decoys: Task,
-    _warmth: Task,
+    /// Each holds a whole stripe.
+    stores: Queue,
+    /// These hold a stripe only when they must rebuild one.
+    seals: Queue,
+    /// Errands that move no blocks.
+    questions: Queue,
+}
+
+/// Errands of one kind: some run, more wait, and the rest are refused.
+struct Queue {
+    running: Semaphore,
+    admitted: Semaphore,
 }
 
 impl Courier {
-    /// Starts the decoy reads and keeps connections open, while the roster calls this a courier.
+    /// Starts keeping connections to holders open, while the roster calls this server a courier.
     pub fn new(node: Arc<Node>, registry: &mut Registry) -> Arc<Self> {
         let metrics = Metrics::default();
         metrics.register(registry);
         let gatherer = Gatherer::counting(node.clone(), node.peers.clone(), metrics.clone());
-        let reader = Reader::new(&gatherer);
-        let decoys = Decoys::new(gatherer.clone(), reader.clone());
         Arc::new(Self {
-            writer: Writer::new(gatherer.clone(), decoys.promises()),
+            reader: Reader::new(gatherer.clone(), Cache::new(&node)),
+            writer: Writer::new(gatherer.clone()),
             gatherer,
-            reader,
             metrics,
-            reads: Semaphore::new(READS_MAX),
-            chores: Semaphore::new(CHORES_MAX),
-            chores_running: Semaphore::new(CHORES_RUNNING_MAX),
-            _decoys: node.host.spawn_owned(Pool::Work, decoys.run()),
-            _warmth: node.host.spawn_owned(Pool::Work, warm::keep_warm(node.clone())),
+            reads: Semaphore::new(4096),
+            stores: Queue::new(24, 256),
+            seals: Queue::new(32, 512),
+            questions: Queue::new(48, 512),
         })
     }
 
     /// Runs one errand. Dropping the future abandons it.
     pub async fn answer(&self, errand: Errand) -> Answer {
-        let asked_at = Instant::now();
-        let kind = errand.kind();
+        let (asked_at, kind) = (Instant::now(), errand.kind());
         let run = timeout(ANSWER_WITHIN - 10 * REPLY_STEP, self.run(errand));
         let answer = run.await.unwrap_or(Err(Refusal::Unreachable));
-        let mut took = asked_at.elapsed();
-        if answer == Err(Refusal::NotFound) {
-            took = took.max(NOT_FOUND_AFTER);
-        }
         self.metrics.count_errand(kind, &answer);
-        let steps = took.as_nanos().div_ceil(REPLY_STEP.as_nanos()).max(1);
-        sleep_until(asked_at + REPLY_STEP * steps as u32).await;
+        Cache::hold_reply(asked_at, &answer).await;
         answer
     }
 
     async fn run(&self, errand: Errand) -> Answer {
+        let Self { gatherer, writer, questions, .. } = self;
+        if let Some((permit, step)) = errand.permit() {
+            permit.check(&gatherer.node.directory.current(), step)?;
+        }
         match errand {
-            Errand::Read { stripes, column, offset, len } => match self.reads.try_acquire() {
-                Ok(_turn) => self.reader.read(&stripes, column, offset, len).await,
-                Err(_) => Err(Refusal::Busy),
-            },
-            Errand::Pick { count } => self.chore(survey::pick(&self.gatherer, count)).await,
-            Errand::Check { name } => self.chore(survey::check(&self.gatherer, name)).await,
-            Errand::Place { name, nonce } => self.chore(self.writer.place(name, nonce)).await,
-            Errand::Seal { name, nonce, turn, permit } => {
-                self.chore(self.writer.seal(name, nonce, turn, permit)).await
+            Errand::Read { stripes, column, offset, len } => {
+                let _turn = self.reads.try_acquire().map_err(|_| Refusal::Busy)?;
+                self.reader.read(&stripes, column, offset, len).await
             }
             Errand::Store { name, stamp, filler, nonce, used } => {
-                self.chore(self.writer.store(name, stamp, filler, nonce, used)).await
+                self.stores.run(writer.store(name, stamp, filler, nonce, used)).await
+            }
+            Errand::Seal { name, nonce, permit } => {
+                self.seals.run(writer.seal(name, nonce, permit)).await
+            }
+            Errand::Pick { count, permit } => {
+                questions.run(survey::pick(gatherer, count, permit)).await
+            }
+            Errand::Check { name } => questions.run(survey::check(gatherer, name)).await,
+            Errand::Abandon { name, permit } => questions.run(writer.abandon(name, permit)).await,
+            Errand::Room { request, permit } => {
+                questions.run(room::ask(gatherer, request, permit)).await
             }
         }
     }
+}
 
-    async fn chore<T: Serialize>(&self, work: impl Future<Output = Result<T, Refusal>>) -> Answer {
-        let _place = self.chores.try_acquire().map_err(|_| Refusal::Busy)?;
-        let turn = timeout(ANSWER_WITHIN / 2, self.chores_running.acquire());
+impl Queue {
+    fn new(running_max: usize, admitted_max: usize) -> Self {
+        Self { running: Semaphore::new(running_max), admitted: Semaphore::new(admitted_max) }
+    }
+
+    async fn run<T: Serialize>(&self, work: impl Future<Output = Result<T, Refusal>>) -> Answer {
+        let _place = self.admitted.try_acquire().map_err(|_| Refusal::Busy)?;
+        let turn = timeout(ANSWER_WITHIN / 2, self.running.acquire());
         let _turn = turn.await.map_err(|_| Refusal::Busy)?;
         Ok(Bytes::from(wire::encode(&work.await?)))
     }

@@ -7,26 +7,21 @@ use futures::{
     FutureExt,
     future::{Either, join_all, select},
 };
-use shelf_format::{
-    BLOCK_BYTES, BlockAddress, COLUMNS, CheckedBlock, DATA_COLUMNS, StripeName, xor_into,
-};
+use shelf_format::{BLOCK_BYTES, BlockAddress, COLUMNS, CheckedBlock, StripeName, xor_into};
 use shelf_net::{
     errand::{Answer, READ_STRIPES_MAX, Refusal},
     host::Pool,
     identity::Contact,
-    roster::House,
 };
-use tokio::{sync::Semaphore, time::Instant};
+use tokio::sync::Semaphore;
 
 use super::{
-    OPEN_HOUSES,
     cache::Cache,
     gather::{Gatherer, Shortage},
-    lag::Work,
     search::Search,
     write::WRITE_CALL_MAX,
 };
-use crate::holder::calls::{Claim, Claimed, Put, Reason};
+use crate::holder::calls::{Claim, Put, Reason};
 
 const WRITE_BACKS_MAX: usize = 64;
 
@@ -37,14 +32,8 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub fn new(gatherer: &Gatherer) -> Arc<Self> {
-        let cache =
-            Arc::new(Cache::new(gatherer.node.host.clone(), gatherer.node.limits.cache_bytes));
-        Arc::new(Self {
-            gatherer: Gatherer { cache: Some(cache.clone()), ..gatherer.clone() },
-            cache,
-            write_backs: Arc::new(Semaphore::new(WRITE_BACKS_MAX)),
-        })
+    pub fn new(gatherer: Gatherer, cache: Arc<Cache>) -> Self {
+        Self { gatherer, cache, write_backs: Arc::new(Semaphore::new(WRITE_BACKS_MAX)) }
     }
 
     pub async fn read(&self, stripes: &[StripeName], column: u8, offset: u32, len: u32) -> Answer {
@@ -62,12 +51,8 @@ impl Reader {
         Ok(sum.into())
     }
 
-    pub fn sweep(&self) {
-        self.cache.sweep();
-    }
-
     async fn block(&self, address: BlockAddress) -> Result<Bytes, Refusal> {
-        let mut search = Search::new(&self.gatherer, address, OPEN_HOUSES);
+        let mut search = Search::new(&self.gatherer, Some(&self.cache), address);
         let block = match search.first().await {
             Some(block) => block,
             // Boxed, so that the usual read does not carry the state of the rare one.
@@ -76,7 +61,7 @@ impl Reader {
         Ok(block.into_inner().data)
     }
 
-    /// Tries deeper holders, then parity, and only then the guards (R10).
+    /// Tries the first fallbacks, then parity, then the deepest fallbacks.
     async fn recover(
         &self,
         address: BlockAddress,
@@ -94,11 +79,7 @@ impl Reader {
         let block = match rebuilt {
             Ok(block) => block,
             // The deepest ranks almost never hold a copy, so they wait until parity has failed.
-            Err(shortage) => match search.far().await {
-                Some(block) => return Ok(block),
-                None if shortage.refusal == Refusal::Busy => return Err(Refusal::Busy),
-                None => self.ask_guards(address, shortage).await?,
-            },
+            Err(shortage) => return search.far().await.ok_or(shortage.refusal),
         };
         // A silent holder probably still has its copy, so only those that lack one are written to.
         search.lacking.iter().for_each(|holder| self.write_back(*holder, block.clone()));
@@ -107,43 +88,8 @@ impl Reader {
 
     /// Every reader asks for the siblings, but they share the decoding.
     async fn rebuild(&self, address: BlockAddress) -> Result<CheckedBlock, Shortage> {
-        let found = self.gatherer.enough(address.stripe, OPEN_HOUSES, Vec::new()).await?;
-        let lags = &self.gatherer.lore.lags;
-        if let Some(block) = self.cache.get(&address) {
-            lags.mimic(Work::Decoding).await;
-            return Ok(block);
-        }
-        let started = Instant::now();
-        let stripe = self.gatherer.decode(found)?;
-        for column in 0..COLUMNS as u8 {
-            if self.cache.get(&BlockAddress { column, ..address }).is_none() {
-                self.cache.put(stripe.block(column).detached());
-            }
-        }
-        lags.record(Work::Decoding, Some(started.elapsed())).await;
-        Ok(stripe.block(address.column))
-    }
-
-    async fn ask_guards(
-        &self,
-        address: BlockAddress,
-        shortage: Shortage,
-    ) -> Result<CheckedBlock, Refusal> {
-        // A guard could make up a key to such a stripe, and watch for its own clients to ask.
-        if shortage.found.is_empty() {
-            return Err(shortage.refusal);
-        }
-        self.gatherer.lore.metrics.guard_reads.inc();
-        if let Some(block) = self.gatherer.find(address, &[House::Guard]).await {
-            return Ok(block);
-        }
-        if shortage.found.len() >= DATA_COLUMNS {
-            return Err(shortage.refusal);
-        }
-        match self.gatherer.rebuild(address.stripe, &[House::Guard], shortage.found).await {
-            Ok(stripe) => Ok(stripe.block(address.column)),
-            Err(_) => Err(shortage.refusal),
-        }
+        let found = self.gatherer.enough(address.stripe, Some(&self.cache), Vec::new()).await?;
+        self.cache.decode(&self.gatherer, address, found).await
     }
 
     /// Offers a recovered block to its holder, who lets one of all who noticed send it (R13).
@@ -153,9 +99,10 @@ impl Reader {
         self.gatherer.node.host.spawn(Pool::Work, async move {
             let _turn = turn;
             let claim = gatherer.ask(&holder, &Claim { address: block.address }).await;
-            if matches!(claim, Ok(Claimed::Go)) {
-                gatherer.lore.metrics.write_backs.inc();
-                let put = Put { block: block.into_inner(), reason: Reason::Repair, nonce: [0; 16] };
+            if claim == Ok(true) {
+                gatherer.stats.metrics.write_backs.inc();
+                let put =
+                    Put { block: block.into_inner(), reason: Reason::WriteBack, nonce: [0; 16] };
                 // If it fails, the holder's claim runs out and repair takes over.
                 let _ = gatherer.peers.call(&holder, &put, WRITE_CALL_MAX).await;
             }

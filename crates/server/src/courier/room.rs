@@ -1,102 +1,113 @@
-//! Where a nearly full fleet has room for one stripe, learned from all its candidates at once.
+//! Room: tells a publish whether it fits, before it uploads.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use futures::future::join_all;
-use shelf_format::{BlockAddress, COLUMNS, DATA_COLUMNS, StripeName};
+use futures::{StreamExt, stream::FuturesUnordered};
+use rand::seq::IteratorRandom;
+use shelf_format::COLUMNS;
 use shelf_net::{
-    identity::ServerId,
-    receipt::Stage,
-    ring::DEPTH,
-    roster::{House, Member, Roster},
-    rpc::Peers,
+    errand::{Refusal, RoomAnswer, RoomRequest},
+    permit::Permit,
+    placement::{self, COPIES, HOLDER_HOUSES},
+    roster::{Member, Roster},
 };
+use tokio::time::{sleep, timeout};
 
-use super::OPEN_HOUSES;
-use crate::holder::calls::{Spare, Spared};
+use super::gather::Gatherer;
+use crate::holder::calls::{Promise, Slots, Spare};
 
-const ANSWER_MAX: Duration = Duration::from_millis(1500);
+/// Holders asked for their room. The others are taken to be like them.
+const SAMPLE_MAX: usize = 48;
+/// The last slots lie with too few holders to be used.
+const USABLE_PERCENT: u64 = 98;
+/// With less than 2 GiB free, publishes take turns. With more, promises count for nothing, so
+/// nobody can block publishing merely by asking.
+const SHORT_STRIPES: u64 = 4096;
+/// How long the first keeper's promises to others may take to reach the second.
+const KEEPER_LAG: Duration = Duration::from_millis(300);
+const KEEPER_CALL_MAX: Duration = Duration::from_secs(1);
 
-/// A server that did not answer is taken to have room, so silence makes no fleet look full.
-pub struct Rooms<'a> {
-    roster: &'a Roster,
-    positions: [u64; COLUMNS],
-    answers: BTreeMap<ServerId, (Vec<u64>, Spared)>,
+/// Succeeds if the publish fits beside those that asked before it.
+pub async fn ask(
+    gatherer: &Gatherer,
+    request: RoomRequest,
+    permit: Permit,
+) -> Result<RoomAnswer, Refusal> {
+    let roster = gatherer.node.directory.current();
+    let answers = sample(gatherer, &roster).await;
+    if answers.len() < COPIES {
+        return Err(Refusal::Unreachable);
+    }
+    let points = holders(&roster).map(|it| u64::from(it.points)).sum();
+    let room = stripes(&answers, points, |slots| slots.usable);
+    if stripes(&answers, points, |slots| slots.free) >= SHORT_STRIPES {
+        return (u64::from(request.stripes) <= room)
+            .then_some(RoomAnswer::Plenty)
+            .ok_or(Refusal::Full);
+    }
+    let call = Promise { request, permit, room: room.try_into().unwrap_or(u32::MAX) };
+    promise(gatherer, &roster, &call).await.map(|()| RoomAnswer::Promised)
 }
 
-impl<'a> Rooms<'a> {
-    pub async fn ask(
-        peers: &Peers,
-        roster: &'a Roster,
-        stripe: StripeName,
-        houses: &[House],
-    ) -> Self {
-        let positions =
-            std::array::from_fn(|it| BlockAddress { stripe, column: it as u8 }.position());
-        let mut questions = BTreeMap::new();
-        for position in positions {
-            let allowed = |house: &House| roster.ring().candidates(position, *house).take(DEPTH);
-            for member in houses.iter().flat_map(allowed) {
-                questions
-                    .entry(member.id())
-                    .or_insert((member.contact, Vec::new()))
-                    .1
-                    .push(position);
-            }
+/// Two holders keep the promises, and either may grant one. The first decides the order. The
+/// second hears of every grant, so it refuses what the first rightly refused, and nothing else.
+async fn promise(gatherer: &Gatherer, roster: &Roster, call: &Promise) -> Result<(), Refusal> {
+    let placement = placement::Placement::of(roster.ring(), 0);
+    let keepers = placement.choose(|it| !gatherer.peers.is_suspect(&it.id()));
+    let mut answers = Vec::new();
+    for keeper in keepers.into_iter().take(2) {
+        if answers.contains(&Err(Refusal::Full)) {
+            sleep(KEEPER_LAG).await;
         }
-        let answers = questions.into_values().map(|(contact, positions)| async move {
-            let call = Spare(positions);
-            let reply = peers.call(&contact, &call, ANSWER_MAX).await.ok()?;
-            Some((contact.id, (call.0, reply)))
-        });
-        let answers = join_all(answers).await.into_iter().flatten().collect();
-        Self { roster, positions, answers }
+        let answer = gatherer.peers.call(&keeper.contact, call, KEEPER_CALL_MAX).await;
+        answers.push(answer.unwrap_or(Err(Refusal::Unreachable)));
     }
-
-    /// Whether `holder` said that it neither has this column nor can take it.
-    pub fn rules_out(&self, holder: &Member, column: u8) -> bool {
-        self.slots(holder) == 0 && !self.holds(holder, self.positions[usize::from(column)])
+    match answers[..] {
+        _ if answers.contains(&Ok(())) => Ok(()),
+        [Err(Refusal::Full), Err(Refusal::Full)] => Err(Refusal::Full),
+        // Promises only settle who goes first, so a publish does not fail for want of one.
+        _ => (call.request.stripes <= call.room).then_some(()).ok_or(Refusal::Full),
     }
+}
 
-    pub fn has_loans(&self) -> bool {
-        self.answers.values().any(|(_, it)| it.has_loans)
+/// The answers of some holders. Once most have come, the rest get only the usual time.
+async fn sample(gatherer: &Gatherer, roster: &Roster) -> Vec<(Member, Slots)> {
+    let sound = holders(roster).filter(|it| !gatherer.peers.is_suspect(&it.id()));
+    let sample = sound.choose_multiple(&mut gatherer.node.host.rng(), SAMPLE_MAX);
+    let ask = async |it: &Member| Some((*it, gatherer.ask(&it.contact, &Spare).await.ok()?));
+    let mut replies: FuturesUnordered<_> = sample.iter().copied().map(ask).collect();
+    let mut answers = Vec::new();
+    while answers.len() < COPIES.max(sample.len() / 2)
+        && let Some(reply) = replies.next().await
+    {
+        answers.extend(reply);
     }
-
-    /// Whether an upload would get its receipts, going to holders in the order that a write does.
-    pub fn fit_an_upload(&self) -> bool {
-        let (mut taken, mut well_placed) = (BTreeMap::new(), 0);
-        for position in self.positions {
-            let ranked = |house| self.roster.ring().candidates(position, house).take(DEPTH);
-            let mut chosen: Vec<&Member> = Vec::new();
-            let borrowed = OPEN_HOUSES.iter().rev();
-            for house in OPEN_HOUSES.iter().chain(borrowed) {
-                if chosen.len() == Stage::Staged.copies() {
-                    break;
-                }
-                let is_willing = |it: &&Member| {
-                    let has_room = self.slots(it) > taken.get(&it.id()).copied().unwrap_or(0);
-                    chosen.iter().all(|other| other.operator != it.operator)
-                        && (has_room || self.holds(it, position))
-                };
-                let Some(holder) = ranked(*house).find(is_willing) else { continue };
-                *taken.entry(holder.id()).or_insert(0) += u8::from(!self.holds(holder, position));
-                chosen.push(holder);
-            }
-            if chosen.len() < Stage::Staged.copies() {
-                return false;
-            }
-            well_placed += usize::from(chosen.iter().any(|it| ranked(it.house).next() == Some(it)));
+    let rest = async {
+        while let Some(reply) = replies.next().await {
+            answers.extend(reply);
         }
-        well_placed >= DATA_COLUMNS
-    }
+    };
+    let _ = timeout(gatherer.stats.latency.patience(false), rest).await;
+    answers
+}
 
-    fn slots(&self, holder: &Member) -> u8 {
-        self.answers.get(&holder.id()).map_or(u8::MAX, |(_, it)| it.slots)
-    }
+fn holders(roster: &Roster) -> impl Iterator<Item = &Member> {
+    HOLDER_HOUSES.iter().flat_map(|house| roster.house(*house))
+}
 
-    fn holds(&self, holder: &Member, position: u64) -> bool {
-        self.answers.get(&holder.id()).is_some_and(|(asked, it)| {
-            asked.iter().zip(&it.held).any(|(at, is_held)| *at == position && *is_held)
-        })
+/// How many stripes fit on holders with `points` in all, judging by `answers`.
+fn stripes(answers: &[(Member, Slots)], points: u64, count: fn(&Slots) -> u64) -> u64 {
+    let mut by_operator = BTreeMap::new();
+    for (member, slots) in answers {
+        *by_operator.entry(member.operator).or_default() += u128::from(count(slots));
     }
+    let mut rooms: Vec<u128> = by_operator.into_values().collect();
+    rooms.sort_unstable_by(|a, b| b.cmp(a));
+    // An operator holds one copy of a block at most, however much room it has or claims to have.
+    let without =
+        |largest: usize| rooms.iter().skip(largest).sum::<u128>() / (COPIES - largest) as u128;
+    let blocks = (0..COPIES).map(without).min().unwrap_or(0);
+    let sampled: u128 = answers.iter().map(|(member, _)| u128::from(member.points)).sum();
+    let blocks = blocks * u128::from(points * USABLE_PERCENT) / (100 * sampled.max(1));
+    (blocks / COLUMNS as u128).try_into().unwrap_or(u64::MAX)
 }

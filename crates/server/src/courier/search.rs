@@ -2,23 +2,22 @@
 
 use std::{mem, ops::Range, sync::Arc, time::Duration};
 
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, TryFutureExt, future::BoxFuture, stream::FuturesUnordered};
 use shelf_format::{BlockAddress, CheckedBlock};
 use shelf_net::{
     identity::Contact,
-    ring::DEPTH,
-    roster::{House, Roster},
+    placement::{self, COPIES, Placement},
+    roster::Roster,
 };
 use tokio::time::{Instant, timeout_at};
 
 use super::{
-    cache::Loaded,
-    gather::{Gatherer, Lack},
-    holders::Mark,
+    cache::Cache,
+    gather::{Gatherer, Lack, Loaded},
 };
 
 /// A write that met silent or full holders nearly always landed above this rank.
-const NEAR_DEPTH: usize = 3;
+const NEAR_DEPTH: usize = COPIES + 3;
 /// What a rebuild takes from the hedge budget. It is less than its calls, as readers share it.
 const REBUILD_PRICE: usize = 8;
 /// How long a search stays with slow holders when going on would only add to their load.
@@ -31,13 +30,14 @@ pub struct Search<'a> {
     roster: Arc<Roster>,
     address: BlockAddress,
     position: u64,
-    houses: &'a [House],
+    /// Only for clients' reads.
+    cache: Option<&'a Arc<Cache>>,
     /// Ranks below this have been asked or put off.
     depth: usize,
     put_off: Vec<Holder>,
     awaited: Vec<Holder>,
     replies: FuturesUnordered<BoxFuture<'a, (Holder, Loaded)>>,
-    /// First-choice holders that say they lack the block.
+    /// Rightful holders that say they lack the block.
     pub lacking: Vec<Contact>,
     /// Some holder was too busy to look.
     pub busy: bool,
@@ -50,13 +50,17 @@ struct Holder {
 }
 
 impl<'a> Search<'a> {
-    pub fn new(gatherer: &'a Gatherer, address: BlockAddress, houses: &'a [House]) -> Self {
+    pub fn new(
+        gatherer: &'a Gatherer,
+        cache: Option<&'a Arc<Cache>>,
+        address: BlockAddress,
+    ) -> Self {
         Self {
             gatherer,
             roster: gatherer.node.directory.current(),
             address,
             position: address.position(),
-            houses,
+            cache,
             depth: 0,
             put_off: Vec::new(),
             awaited: Vec::new(),
@@ -66,9 +70,9 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// Asks each house's first choice, one after the other.
+    /// Asks the rightful holders, one after the other.
     pub async fn first(&mut self) -> Option<CheckedBlock> {
-        let mut holders = self.widen(1);
+        let mut holders = self.widen(COPIES);
         // A random start spreads the load.
         let start = usize::from(self.gatherer.node.host.random::<1>()[0]) % holders.len().max(1);
         holders.rotate_left(start);
@@ -80,14 +84,14 @@ impl<'a> Search<'a> {
         None
     }
 
-    /// Asks the next few of each house. It gives up only when a rebuild is worth its many calls:
-    /// not while a first choice is alive and working on the request.
+    /// Asks the first few fallbacks. It gives up only when a rebuild is worth its many calls:
+    /// not while a rightful holder is alive and working on the request.
     pub async fn near(&mut self) -> Option<CheckedBlock> {
         let holders = self.widen(NEAR_DEPTH);
         let mut found = self.wave(holders).await;
         let deadline = Instant::now() + UNHURRIED;
         while found.is_none() && Instant::now() < deadline {
-            let working = self.awaited.iter().filter(|it| it.rank == 0 && !self.is_deaf(it));
+            let working = self.awaited.iter().filter(|it| it.rank < COPIES && !self.is_deaf(it));
             let working: Vec<_> = working.copied().collect();
             if working.is_empty() {
                 return self.hedge(REBUILD_PRICE).await;
@@ -97,9 +101,9 @@ impl<'a> Search<'a> {
         found
     }
 
-    /// Asks everyone else that the ring allows, and waits for all who may yet answer.
+    /// Asks everyone else that placement allows, and waits for all who may yet answer.
     pub async fn far(&mut self) -> Option<CheckedBlock> {
-        for holder in self.widen(DEPTH) {
+        for holder in self.widen(usize::MAX) {
             self.ask(holder);
         }
         self.settle().await
@@ -110,9 +114,9 @@ impl<'a> Search<'a> {
         for holder in mem::take(&mut self.put_off) {
             self.ask(holder);
         }
-        let Gatherer { peers, lore, .. } = self.gatherer;
+        let Gatherer { peers, stats, .. } = self.gatherer;
         loop {
-            let found = self.wait(&self.awaited.clone(), lore.reads.patience(false)).await;
+            let found = self.wait(&self.awaited.clone(), stats.latency.patience(false)).await;
             if found.is_some() || self.awaited.iter().all(|it| peers.is_suspect(&it.contact.id)) {
                 return found;
             }
@@ -121,31 +125,32 @@ impl<'a> Search<'a> {
 
     /// Whether [`Self::far`] has nobody left to ask.
     pub fn is_exhausted(&self) -> bool {
-        self.depth == DEPTH
+        self.depth == usize::MAX
     }
 
     /// The holders above `depth` that are new to this search and look healthy.
     fn widen(&mut self, depth: usize) -> Vec<Holder> {
-        let Gatherer { peers, lore, .. } = self.gatherer;
+        let Gatherer { peers, stats, .. } = self.gatherer;
         let ranks = self.depth..depth;
         self.depth = self.depth.max(depth);
 
         let (doubtful, healthy): (Vec<_>, _) = self.ranked(ranks).into_iter().partition(|holder| {
             let id = holder.contact.id;
-            peers.is_suspect(&id) || self.is_deaf(holder) || lore.marks.has(id, Mark::Cheat)
+            peers.is_suspect(&id) || self.is_deaf(holder) || stats.is_cheat(&id)
         });
         self.put_off.extend(doubtful);
         healthy
     }
 
     fn ranked(&self, ranks: Range<usize>) -> Vec<Holder> {
-        let of_house = |house: &House| {
-            let candidates = self.roster.ring().candidates(self.position, *house);
-            let holders =
-                candidates.enumerate().map(|(rank, it)| Holder { contact: it.contact, rank });
-            holders.take(ranks.end).skip(ranks.start)
+        let ring = self.roster.ring();
+        let members = match ranks.end {
+            ..=COPIES => placement::holders(ring, self.position),
+            _ => Placement::of(ring, self.position).candidates().to_vec(),
         };
-        self.houses.iter().flat_map(of_house).collect()
+        let holders =
+            members.iter().enumerate().map(|(rank, it)| Holder { contact: it.contact, rank });
+        holders.take(ranks.end).skip(ranks.start).collect()
     }
 
     /// Asks `holders`, and gives them the usual time to answer.
@@ -160,23 +165,30 @@ impl<'a> Search<'a> {
 
     /// Pays for `calls` made while earlier ones may still succeed, or else waits for those.
     async fn hedge(&mut self, calls: usize) -> Option<CheckedBlock> {
-        let Gatherer { peers, lore, .. } = self.gatherer;
+        let Gatherer { peers, stats, .. } = self.gatherer;
         // Asking pings the slow ones, so that the next step can tell if they are alive.
         let mut slow = self.awaited.clone();
         slow.retain(|it| !(self.is_deaf(it) && peers.is_suspect(&it.contact.id)));
         if slow.is_empty() || calls == 0 {
             return None;
         }
-        if lore.budget.try_spend(calls) {
-            lore.metrics.hedges.inc();
+        if stats.budget.try_spend(calls) {
+            stats.metrics.hedges.inc();
             return None;
         }
         self.wait(&slow, UNHURRIED).await
     }
 
     fn patience(&self, holders: &[Holder]) -> Duration {
-        let are_ready = holders.iter().all(|it| self.gatherer.is_ready(&it.contact.id));
-        self.gatherer.lore.reads.patience(are_ready)
+        let peers = &self.gatherer.peers;
+        let handshake = || holders.iter().filter_map(|it| peers.dial_time(&it.contact.id)).max();
+        self.gatherer.stats.latency.guess(handshake);
+        // A client gains nothing from a connection that another's read has opened.
+        let are_ready = holders.iter().all(|it| match self.cache {
+            Some(_) => peers.is_warm(&it.contact.id),
+            None => peers.is_connected(&it.contact.id),
+        });
+        self.gatherer.stats.latency.patience(are_ready)
     }
 
     fn is_deaf(&self, holder: &Holder) -> bool {
@@ -184,10 +196,16 @@ impl<'a> Search<'a> {
     }
 
     fn ask(&mut self, holder: Holder) {
-        let (gatherer, address) = (self.gatherer, self.address);
+        let (gatherer, cache, address, to) =
+            (self.gatherer, self.cache, self.address, holder.contact);
+        let get = async move {
+            match cache {
+                Some(cache) => cache.get(gatherer, &to, address).await,
+                None => gatherer.timed(&to, gatherer.load(&to, address).map_ok(|it| it.0)).await,
+            }
+        };
         self.awaited.push(holder);
-        self.replies
-            .push(async move { (holder, gatherer.get(&holder.contact, address).await) }.boxed());
+        self.replies.push(get.map(move |loaded| (holder, loaded)).boxed());
     }
 
     /// Takes replies until one has the block, all of `holders` have failed, or `limit` has passed.
@@ -198,7 +216,7 @@ impl<'a> Search<'a> {
             self.awaited.retain(|other| *other != holder);
             match loaded {
                 Ok(block) => return Some(block),
-                Err(Lack::Absent) if holder.rank == 0 => self.lacking.push(holder.contact),
+                Err(Lack::Absent) if holder.rank < COPIES => self.lacking.push(holder.contact),
                 Err(Lack::Busy) => self.busy = true,
                 Err(Lack::Absent | Lack::Failed) => {}
             }

@@ -7,15 +7,15 @@ use rand::Rng;
 use shelf_format::{BlockAddress, COLUMNS, StripeName};
 use shelf_net::{
     errand::{PICK_COUNT_MAX, Refusal},
-    identity::Contact,
-    ring::DEPTH,
+    permit::Permit,
+    placement::{self, COPIES, Placement},
     roster::{House, Member, Roster},
     rpc::CallError,
 };
 use tokio::time::timeout;
 
-use super::{OPEN_HOUSES, gather::Gatherer, holders::Mark};
-use crate::holder::calls::{Has, Offer};
+use super::gather::Gatherer;
+use crate::holder::calls::{Has, Held, Offer};
 
 /// A pick draws on up to this many holders at once, so that no one of them chooses it all.
 const SOURCES_AT_ONCE: usize = 8;
@@ -24,7 +24,11 @@ const SOURCES_PER_HOUSE_MAX: usize = 12;
 const WITNESSES: usize = 3;
 
 /// Up to `count` distinct stripes, fresh ones first.
-pub async fn pick(gatherer: &Gatherer, count: u8) -> Result<Vec<StripeName>, Refusal> {
+pub async fn pick(
+    gatherer: &Gatherer,
+    count: u8,
+    permit: Permit,
+) -> Result<Vec<StripeName>, Refusal> {
     if !(1..=PICK_COUNT_MAX).contains(&count) {
         return Err(Refusal::Malformed);
     }
@@ -35,13 +39,13 @@ pub async fn pick(gatherer: &Gatherer, count: u8) -> Result<Vec<StripeName>, Ref
     let at_once = couriers.len().clamp(1, SOURCES_AT_ONCE).min(wanted);
     let mut sources = couriers.into_iter().chain(sources(gatherer, &roster, House::Middle));
     // An offer leases its fresh stripes, so no holder is asked for more than its share.
-    let offer = Offer { count: count.div_ceil(at_once as u8), fresh: true };
+    let offer = Offer { count: count.div_ceil(at_once as u8), permit };
     let share = usize::from(offer.count);
     let ask = |source| real_offers(gatherer, &roster, source, &offer);
     let mut offers: FuturesUnordered<_> = sources.by_ref().take(at_once).map(ask).collect();
     let (mut picked, mut seen, mut answered) = (Vec::new(), BTreeSet::new(), false);
     while picked.len() < wanted && !offers.is_empty() {
-        match timeout(gatherer.lore.reads.patience(false), offers.next()).await {
+        match timeout(gatherer.stats.latency.patience(false), offers.next()).await {
             Ok(Some(Ok(offered))) => {
                 answered = true;
                 picked.extend(offered.into_iter().filter(|(name, _)| seen.insert(*name)));
@@ -65,9 +69,8 @@ pub async fn pick(gatherer: &Gatherer, count: u8) -> Result<Vec<StripeName>, Ref
 /// Holders from a random place on the ring, which weights them by what they hold.
 fn sources(gatherer: &Gatherer, roster: &Roster, house: House) -> Vec<Member> {
     let holders = roster.ring().candidates(gatherer.node.host.rng().random(), house);
-    let sound = |it: &Member| {
-        !gatherer.peers.is_suspect(&it.id()) && !gatherer.lore.marks.has(it.id(), Mark::Cheat)
-    };
+    let sound =
+        |it: &Member| !gatherer.peers.is_suspect(&it.id()) && !gatherer.stats.is_cheat(&it.id());
     holders.take(SOURCES_PER_HOUSE_MAX).copied().filter(sound).collect()
 }
 
@@ -86,7 +89,7 @@ async fn real_offers(
     Ok(offered)
 }
 
-/// Whether, of a few other operators that should hold the stripe, all who answer deny it.
+/// Whether, of a few other operators that should hold the stripe, all who answer deny having saved it.
 async fn is_disowned(
     gatherer: &Gatherer,
     roster: &Roster,
@@ -96,9 +99,8 @@ async fn is_disowned(
     let first = gatherer.node.host.rng().random_range(0..COLUMNS as u8);
     let witnesses = (0..COLUMNS as u8).flat_map(|step| {
         let address = BlockAddress { stripe, column: (first + step) % COLUMNS as u8 };
-        let holder =
-            move |house: &House| roster.ring().candidates(address.position(), *house).next();
-        OPEN_HOUSES.iter().filter_map(holder).map(move |holder| (holder, address))
+        let holders = placement::holders(roster.ring(), address.position());
+        holders.into_iter().map(move |holder| (holder, address))
     });
     let mut answers = FuturesUnordered::new();
     for (holder, address) in witnesses {
@@ -112,37 +114,33 @@ async fn is_disowned(
     let mut denied = false;
     while let Some(answer) = answers.next().await {
         match answer {
-            Ok(true) => return false,
-            Ok(false) => denied = true,
+            Ok(Held::Saved) => return false,
+            Ok(Held::Unsaved | Held::No) => denied = true,
             Err(_) => {}
         }
     }
     denied
 }
 
-/// For each column, how many of the middle and courier houses say that they hold it.
+/// For each column, how many operators say that they hold it, up to three.
 pub async fn check(gatherer: &Gatherer, stripe: StripeName) -> Result<Vec<u8>, Refusal> {
     let roster = gatherer.node.directory.current();
-    let copies_of = async |column: u8| {
-        let address = BlockAddress { stripe, column };
-        let houses = OPEN_HOUSES.iter().map(|house| house_has(gatherer, &roster, address, *house));
-        join_all(houses).await.into_iter().map(u8::from).sum()
-    };
-    Ok(join_all((0..COLUMNS as u8).map(copies_of)).await)
+    let columns = (0..COLUMNS as u8).map(|column| BlockAddress { stripe, column });
+    Ok(join_all(columns.map(|address| copies(gatherer, &roster, address))).await)
 }
 
-async fn house_has(
-    gatherer: &Gatherer,
-    roster: &Roster,
-    address: BlockAddress,
-    house: House,
-) -> bool {
-    let candidates = roster.ring().candidates(address.position(), house).take(DEPTH);
-    let holders: Vec<_> = candidates.map(|member| member.contact).collect();
-    let has = async |holder: &Contact| {
-        !gatherer.peers.is_suspect(&holder.id)
-            && gatherer.ask(holder, &Has { address }).await == Ok(true)
+async fn copies(gatherer: &Gatherer, roster: &Roster, address: BlockAddress) -> u8 {
+    let placement = Placement::of(roster.ring(), address.position());
+    let has = async |holder: &&Member| {
+        let is_held = !gatherer.peers.is_suspect(&holder.id())
+            && gatherer.ask(&holder.contact, &Has { address }).await.is_ok_and(|it| it != Held::No);
+        is_held.then_some(holder.operator)
     };
-    let Some((first, deeper)) = holders.split_first() else { return false };
-    has(first).await || join_all(deeper.iter().map(has)).await.contains(&true)
+    let (holders, fallbacks) = placement.candidates().split_at(placement.holders().len());
+    let mut operators: BTreeSet<_> =
+        join_all(holders.iter().map(has)).await.into_iter().flatten().collect();
+    if operators.len() < COPIES {
+        operators.extend(join_all(fallbacks.iter().map(has)).await.into_iter().flatten());
+    }
+    operators.len().min(COPIES) as u8
 }

@@ -1,11 +1,8 @@
-//! Store, Seal and Place: put each block of a stripe with enough operators, and bring back receipts.
+//! Store, Seal and Abandon: put each block of a stripe with three operators, and bring back receipts.
 
 use std::{
-    collections::BTreeSet,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -16,12 +13,12 @@ use shelf_format::{
     BlockAddress, COLUMNS, CheckedBlock, DATA_COLUMNS, STRIPE_DATA_BYTES, Stamp, Stripe, StripeName,
 };
 use shelf_net::{
-    errand::{Refusal, permit_subject},
-    handover::Turn,
+    errand::Refusal,
     identity::ServerId,
-    receipt::{Nonce, Receipt, Stage, StripeReceipts},
-    ring::DEPTH,
-    roster::{House, Member, PassState, Roster},
+    permit::Permit,
+    placement::{COPIES, Placement},
+    receipt::{Nonce, Receipt, StripeReceipts},
+    roster::{Member, PassState},
     rpc::{Call, CallError},
 };
 use tokio::{
@@ -30,58 +27,66 @@ use tokio::{
 };
 
 use super::{
-    OPEN_HOUSES,
-    decoy::Promises,
     gather::{Gatherer, Rebuilt, Shortage},
-    holders::Mark,
-    room::Rooms,
     search::Search,
 };
 use crate::{
-    holder::calls::{Confirm, Put, PutRefusal, Reason, Sealing},
-    repair::calls::Nudge,
+    expiring::Expiring,
+    holder::calls::{Abandon, Confirm, Put, Reason},
 };
 
+/// The longest wait for a call that writes.
 pub const WRITE_CALL_MAX: Duration = Duration::from_secs(6);
 /// Moving on too soon leaves a surplus copy, so writes are more patient than reads by this much.
 const WRITE_SLACK: Duration = Duration::from_millis(80);
-/// A holder that answers others but not this write is passed over after this long.
+/// A holder that answers pings but not this write is passed over after this long.
 const STALLED_AFTER: Duration = Duration::from_millis(2500);
-
 const BUSY_RETRY: Duration = Duration::from_millis(250);
-/// After this many full holders in a row, all the rest are asked at once.
-const FULL_IN_A_ROW: usize = 2;
-/// How long after a refusal for lack of room an upload first asks whether it would fit.
-const SHORT_FOR: Duration = Duration::from_secs(3600);
+/// For this long after a holder said "full", it is sent no block.
+const FULL_FOR: Duration = Duration::from_secs(1);
+const FULL_MAX: usize = 4096;
+/// A holder that misses an abandonment frees the room a little later anyway.
+const ABANDON_CALL_MAX: Duration = Duration::from_secs(1);
 
+/// Runs the errands that write.
 pub struct Writer {
     gatherer: Gatherer,
-    promises: Promises,
-    found_full_at: Mutex<Option<Instant>>,
+    full: Mutex<Expiring<ServerId, ()>>,
 }
 
-/// One errand under way.
-struct Job<'a> {
+/// One stripe on its way to its holders.
+struct StripeWrite<'a> {
     writer: &'a Writer,
-    roster: &'a Roster,
     name: StripeName,
     nonce: Nonce,
     reason: Reason,
-    /// A Store has the stripe from the start. The others fetch only the blocks that some holder lacks.
+    /// A Store has the stripe from the start. A Seal fetches only the blocks that some holder lacks.
     whole: OnceCell<Result<Arc<Rebuilt>, Shortage>>,
     blocks: [OnceCell<Result<CheckedBlock, Refusal>>; COLUMNS],
-    valid_stamp: Mutex<Option<Stamp>>,
-    rooms: OnceCell<Rooms<'a>>,
-    /// The holders that had no room. Their marks may run out before the errand does.
-    full: Mutex<BTreeSet<ServerId>>,
-    met_lent: AtomicBool,
+}
+
+/// The receipts for one block.
+struct Signed {
+    receipts: Vec<Receipt>,
+    /// How many are from its rightful holders.
+    rightful: usize,
+    met_full: bool,
+}
+
+/// Why one holder gave no receipt.
+enum Failure {
+    /// The next holder may do better.
+    Theirs(Refusal),
+    /// The block is not to be had, so no holder can be sent it.
+    Ours(Refusal),
 }
 
 impl Writer {
-    pub fn new(gatherer: Gatherer, promises: Promises) -> Self {
-        Self { gatherer, promises, found_full_at: Mutex::new(None) }
+    pub fn new(gatherer: Gatherer) -> Self {
+        Self { gatherer, full: Mutex::new(Expiring::new(FULL_MAX, FULL_FOR)) }
     }
 
+    /// Encodes a new stripe, and writes its unsaved copies.
     pub async fn store(
         &self,
         name: StripeName,
@@ -91,345 +96,200 @@ impl Writer {
         used: Bytes,
     ) -> Result<StripeReceipts, Refusal> {
         let roster = self.gatherer.node.directory.current();
-        check_pass(&roster, &stamp, &name)?;
+        if roster.pass(&stamp.pass) != PassState::Current || !stamp.covers(&name) {
+            return Err(Refusal::BadPass);
+        }
         let stripe = (used.len() <= STRIPE_DATA_BYTES).then(|| Stripe::padded(&used, &filler));
         let stripe = stripe.filter(|stripe| stripe.name() == name).ok_or(Refusal::Malformed)?;
         drop(used);
         let whole = OnceCell::from(Ok(Rebuilt::new(stripe, stamp)));
-        Job { whole, ..self.job(&roster, name, nonce, Reason::Stage) }.run().await
+        StripeWrite { whole, ..self.begin(name, nonce, Reason::Upload) }.run().await
     }
 
-    /// Calls no guard, whatever goes wrong. Only the publisher may decide that they are to know.
+    /// Has three holders of each block promise to keep it.
     pub async fn seal(
         &self,
         name: StripeName,
         nonce: Nonce,
-        turn: Turn,
-        permit: Stamp,
+        permit: Permit,
     ) -> Result<StripeReceipts, Refusal> {
-        let roster = self.gatherer.node.directory.current();
-        check_pass(&roster, &permit, &permit_subject(&name, &nonce))?;
-        self.job(&roster, name, nonce, Reason::Seal(turn)).run().await
+        self.begin(name, nonce, Reason::Seal(permit)).run().await
     }
 
-    pub async fn place(&self, name: StripeName, nonce: Nonce) -> Result<StripeReceipts, Refusal> {
-        let roster = self.gatherer.node.directory.current();
-        self.job(&roster, name, nonce, Reason::Place).run().await
-    }
-
-    fn job<'a>(
-        &'a self,
-        roster: &'a Roster,
-        name: StripeName,
-        nonce: Nonce,
-        reason: Reason,
-    ) -> Job<'a> {
-        Job {
-            writer: self,
-            roster,
-            name,
-            nonce,
-            reason,
-            whole: OnceCell::new(),
-            blocks: Default::default(),
-            valid_stamp: Mutex::new(None),
-            rooms: OnceCell::new(),
-            full: Mutex::default(),
-            met_lent: AtomicBool::new(false),
+    /// Tells a stripe's rightful holders that its unsaved copies may go.
+    pub async fn abandon(&self, stripe: StripeName, permit: Permit) -> Result<(), Refusal> {
+        let Gatherer { node, peers, .. } = &self.gatherer;
+        let (roster, mut holders) = (node.directory.current(), BTreeMap::new());
+        for column in 0..COLUMNS as u8 {
+            let placement =
+                Placement::of(roster.ring(), BlockAddress { stripe, column }.position());
+            holders.extend(placement.holders().iter().map(|it| (it.id(), it.contact)));
         }
+        let call = Abandon { stripe, permit };
+        join_all(holders.values().map(|to| peers.call(to, &call, ABANDON_CALL_MAX))).await;
+        Ok(())
+    }
+
+    fn begin(&self, name: StripeName, nonce: Nonce, reason: Reason) -> StripeWrite<'_> {
+        let (whole, blocks) = Default::default();
+        StripeWrite { writer: self, name, nonce, reason, whole, blocks }
     }
 }
 
-fn check_pass(roster: &Roster, stamp: &Stamp, subject: &StripeName) -> Result<(), Refusal> {
-    let is_good = roster.pass(&stamp.pass) == PassState::Current && stamp.covers(subject);
-    is_good.then_some(()).ok_or(Refusal::BadPass)
-}
-
-impl<'a> Job<'a> {
+impl StripeWrite<'_> {
     async fn run(&self) -> Result<StripeReceipts, Refusal> {
-        let was_full = self.writer.found_full_at.lock().is_some_and(|at| at.elapsed() < SHORT_FOR);
-        // What a refused upload leaves is never removed, and repair triples it in its reserve (R6).
-        let outcome =
-            if was_full && self.reason == Reason::Stage && !self.rooms().await.fit_an_upload() {
-                Err(Refusal::Full)
-            } else {
-                self.all_columns().await
-            };
-        if outcome != Err(Refusal::Full) {
-            return outcome;
-        }
-        *self.writer.found_full_at.lock() = Some(Instant::now());
-        let is_lent = self.met_lent.load(Relaxed) || self.rooms.get().is_some_and(Rooms::has_loans);
-        Err(if is_lent { Refusal::Lent } else { Refusal::Full })
-    }
-
-    async fn rooms(&self) -> &Rooms<'a> {
-        let ask = || Rooms::ask(&self.writer.gatherer.peers, self.roster, self.name, self.houses());
-        self.rooms.get_or_init(|| Box::pin(ask())).await
-    }
-
-    fn met_full(&self) -> bool {
-        !self.full.lock().is_empty()
-    }
-
-    async fn all_columns(&self) -> Result<StripeReceipts, Refusal> {
-        let gatherer = &self.writer.gatherer;
-        let audited = gatherer.node.host.random::<1>()[0] % COLUMNS as u8;
-        let column = async |column| {
-            let signed = self.column(column).await;
-            if signed.is_err() && self.reason == Reason::Place && self.met_full() {
-                self.leave_to_repair(column).await;
-            }
-            (column, signed)
-        };
+        let column = async |column| (column, self.column(column).await);
         let mut columns: FuturesUnordered<_> = (0..COLUMNS as u8).map(column).collect();
-        let mut receipts = StripeReceipts::default();
-        let mut well_placed = 0;
+        let (mut receipts, mut well_placed, mut met_full) = (StripeReceipts::default(), 0, false);
         while let Some((column, signed)) = columns.next().await {
-            // A failing seal still visits every column: that releases an abandoned upload to repair.
-            if signed.is_err() && self.reason != Reason::Stage {
-                while columns.next().await.is_some() {}
-            }
             let signed = signed?;
-            well_placed +=
-                usize::from(signed.iter().any(|(it, _)| self.is_first_choice(column, it)));
-            for (index, (holder, receipt)) in signed.into_iter().enumerate() {
-                receipts.add(column, receipt);
-                if !self.is_first_choice(column, holder) {
-                    // A seal's third copy is meant to lie with a stand-in.
-                    gatherer.lore.metrics.writes_moved.inc_by((index < self.houses().len()).into());
-                } else if column == audited && holder.house != House::Guard {
-                    self.writer.promises.note(holder.contact, self.address(column));
-                }
-            }
+            signed.receipts.into_iter().for_each(|receipt| receipts.add(column, receipt));
+            well_placed += usize::from(signed.rightful > 0);
+            met_full |= signed.met_full;
+            let moved = &self.writer.gatherer.stats.metrics.writes_moved;
+            moved.inc_by((COPIES - signed.rightful) as u64);
         }
         // The client would reject these receipts, and could not tell why they fall short.
         if well_placed < DATA_COLUMNS {
-            return Err(if self.met_full() { Refusal::Full } else { Refusal::Unreachable });
+            return Err(if met_full { Refusal::Full } else { Refusal::Unreachable });
         }
         Ok(receipts)
     }
 
-    /// Unstages whatever copies a refused upload left of a block, and has their holders make three.
-    async fn leave_to_repair(&self, column: u8) {
-        let (address, nonce) = (self.address(column), self.nonce);
-        let holders = OPEN_HOUSES.iter().flat_map(|house| self.allowed(column, *house));
-        let release = async |holder| {
-            if let Ok(Some(_)) =
-                self.call(holder, &Confirm { address, nonce, sealing: Sealing::Now }).await
-            {
-                let _ = self.call(holder, &Nudge(vec![address.position()])).await;
-            }
-        };
-        join_all(holders.map(release)).await;
-    }
-
-    /// Receipts for one block, each from another operator.
-    async fn column(&self, column: u8) -> Result<Vec<(&'a Member, Receipt)>, Refusal> {
-        let houses = self.houses();
-        let mut placing: FuturesUnordered<_> =
-            houses.iter().map(|house| self.place(column, self.allowed(column, *house))).collect();
-        let (mut signed, mut refusals) = (Vec::new(), Vec::new());
-        while let Some(outcome) = placing.next().await {
-            match outcome {
-                Ok(receipt) => signed.push(receipt),
-                Err(refusal) => refusals.push(refusal),
-            }
-        }
-        // A house with no room or no life borrows a server of another house and operator.
-        for refusal in refusals {
-            if !matches!(refusal, Refusal::Full | Refusal::Unreachable) {
-                return Err(refusal);
-            }
-            let is_new = |it: &&Member| is_of_new_operator(it, &signed);
-            // Guards last: a Seal then finds the stand-in that the Store chose, and readers can use it.
-            let housed = houses
-                .iter()
-                .rev()
-                .filter(|house| signed.iter().any(|(it, _)| it.house == **house));
-            let stand_ins = housed.flat_map(|house| self.allowed(column, *house)).filter(is_new);
-            let stand_ins: Vec<_> = stand_ins.collect();
-            signed.push(self.place(column, stand_ins.into_iter()).await.map_err(|_| refusal)?);
-        }
-        if self.reason != Reason::Stage && signed.len() < Stage::Sealed.copies() {
-            signed.push(self.stand_in_for_guard(column, &signed).await?);
-        }
-        Ok(signed)
-    }
-
-    /// A receipt from a server that keeps the third copy until the handover.
-    async fn stand_in_for_guard(
-        &self,
-        column: u8,
-        signed: &[(&'a Member, Receipt)],
-    ) -> Result<(&'a Member, Receipt), Refusal> {
-        // The two houses share the load, and a repeated seal finds the same stand-in.
-        let first = self.address(column).position() as usize;
-        let ranked = OPEN_HOUSES.iter().enumerate().flat_map(|(index, house)| {
-            let ranks = self.allowed(column, *house).enumerate();
-            ranks.map(move |(rank, member)| ((rank, (first ^ index) % 2), member))
-        });
-        let mut stand_ins: Vec<_> =
-            ranked.filter(|(_, it)| is_of_new_operator(it, signed)).collect();
-        let marks = &self.writer.gatherer.lore.marks;
-        stand_ins.sort_by_cached_key(|(order, it)| (marks.has(it.id(), Mark::Stalled), *order));
-        let placed = self.place(column, stand_ins.iter().map(|(_, member)| *member)).await;
-        // "Full" sends the publisher to the guards, so silencing servers must not bring it about.
-        let full = stand_ins.iter().filter(|(_, it)| self.full.lock().contains(&it.id())).count();
-        placed.map_err(|refusal| match refusal {
-            Refusal::Full | Refusal::Unreachable if 2 * full >= stand_ins.len() => Refusal::Full,
-            Refusal::Full => Refusal::Unreachable,
-            refusal => refusal,
-        })
-    }
-
-    fn houses(&self) -> &'static [House] {
-        if self.reason == Reason::Place { &House::ALL } else { OPEN_HOUSES }
-    }
-
-    /// One receipt, from the first of `holders` that will give it.
-    async fn place(
-        &self,
-        column: u8,
-        mut holders: impl Iterator<Item = &'a Member>,
-    ) -> Result<(&'a Member, Receipt), Refusal> {
-        let Gatherer { peers, lore, .. } = &self.writer.gatherer;
-        let is_silent = |holder: &Member| {
-            let patience = lore.reads.patience(peers.is_connected(&holder.id()));
-            peers.is_deaf(&holder.id(), patience + WRITE_SLACK)
-        };
-        let mut put_off = Vec::new();
+    /// Asks the holders that placement chooses, and lets it choose again whenever one fails or
+    /// falls silent. Earlier requests stay open, so a slow holder can still sign.
+    async fn column(&self, column: u8) -> Result<Signed, Refusal> {
+        let Gatherer { node, peers, stats, .. } = &self.writer.gatherer;
+        let roster = node.directory.current();
+        let placement = Placement::of(roster.ring(), self.address(column).position());
         let mut attempts = FuturesUnordered::new();
-        let mut awaited: Vec<&Member> = Vec::new();
-        let mut newest: Option<(&Member, Instant)> = None;
-        let (mut refusal, mut fulls) = (Refusal::Unreachable, 0);
+        let mut asked: BTreeMap<ServerId, Instant> = BTreeMap::new();
+        let (mut signed, mut failed) = (BTreeMap::new(), BTreeSet::new());
+        let (mut refusal, mut met_full) = (Refusal::Unreachable, false);
         loop {
-            // Asking distant holders one by one would outlast the errand.
-            if fulls >= FULL_IN_A_ROW && attempts.is_empty() {
-                self.rooms().await;
-            }
-            let stalled = newest.filter(|(_, since)| since.elapsed() > STALLED_AFTER);
-            stalled.inspect(|(holder, _)| lore.marks.set(holder.id(), Mark::Stalled));
-            // A holder that is merely slow keeps its turn: another copy would only add to the load.
-            if stalled.is_some() || newest.is_none_or(|(holder, _)| is_silent(holder)) {
-                let sound = holders.find(|holder| {
-                    let doubtful = is_silent(holder) || lore.marks.has(holder.id(), Mark::Cheat);
-                    put_off.extend(doubtful.then_some(*holder));
-                    !doubtful
+            let signers = placement.choose(|it| signed.contains_key(&it.id()));
+            if signers.len() == COPIES {
+                return Ok(Signed {
+                    receipts: signers.iter().map(|it| signed[&it.id()]).collect(),
+                    rightful: signers.iter().filter(|it| placement.holders().contains(it)).count(),
+                    met_full,
                 });
-                newest = sound.or_else(|| put_off.pop()).map(|holder| (holder, Instant::now()));
-                attempts.extend(newest.map(|(holder, _)| self.attempt(column, holder)));
-                awaited.extend(newest.map(|(holder, _)| holder));
             }
-            match timeout(WRITE_SLACK / 2, attempts.next()).await {
-                Ok(Some((holder, Ok(receipt)))) => return Ok((holder, receipt)),
-                Ok(Some((_, Err(Failure::Ours(refusal))))) => return Err(refusal),
-                Ok(Some((holder, Err(Failure::Theirs(theirs))))) => {
-                    if theirs == Refusal::Full {
-                        self.full.lock().insert(holder.id());
-                        fulls += 1;
-                    }
-                    refusal = if theirs == Refusal::Unreachable { refusal } else { theirs };
-                    newest = newest.filter(|(newest, _)| *newest != holder);
-                    awaited.retain(|other| *other != holder);
-                }
-                Ok(None) => return Err(refusal),
-                // Waiting out suspects would leave no time to try another house.
-                Err(_)
-                    if newest.is_none() && awaited.iter().all(|it| peers.is_suspect(&it.id())) =>
-                {
+            // A holder that is merely slow keeps its turn: another copy would only add to the load.
+            let is_sound = |id: &ServerId| {
+                let patience = stats.latency.patience(peers.is_connected(id));
+                !peers.is_deaf(id, patience + WRITE_SLACK)
+                    && !stats.is_cheat(id)
+                    && asked.get(id).is_none_or(|at| at.elapsed() < STALLED_AFTER)
+            };
+            let mut chosen = placement.choose(|it| {
+                signed.contains_key(&it.id()) || !failed.contains(&it.id()) && is_sound(&it.id())
+            });
+            if chosen.len() < COPIES {
+                // Too few sound holders are left, so all the others get a chance.
+                let is_left = |it: &Member| {
+                    !failed.contains(&it.id())
+                        && (signed.contains_key(&it.id())
+                            || !asked.contains_key(&it.id())
+                            || !peers.is_suspect(&it.id()))
+                };
+                if placement.choose(is_left).len() < COPIES {
                     return Err(refusal);
                 }
+                let is_new =
+                    |it: &&&Member| chosen.iter().all(|other| other.operator != it.operator);
+                let others: Vec<_> = placement.candidates().iter().filter(is_new).collect();
+                chosen.extend(others);
+            }
+            for holder in chosen {
+                asked.entry(holder.id()).or_insert_with(|| {
+                    attempts.push(async move { (holder.id(), self.attempt(column, holder).await) });
+                    Instant::now()
+                });
+            }
+            match timeout(WRITE_SLACK / 2, attempts.next()).await {
+                Ok(Some((id, Ok(receipt)))) => drop(signed.insert(id, receipt)),
+                Ok(Some((id, Err(Failure::Theirs(theirs))))) => {
+                    failed.insert(id);
+                    met_full |= theirs == Refusal::Full;
+                    if theirs != Refusal::Unreachable {
+                        refusal = theirs;
+                    }
+                }
+                Ok(Some((_, Err(Failure::Ours(refusal))))) => return Err(refusal),
+                Ok(None) => return Err(refusal),
                 Err(_) => {}
             }
         }
     }
 
-    async fn attempt(
-        &self,
-        column: u8,
-        holder: &'a Member,
-    ) -> (&'a Member, Result<Receipt, Failure>) {
+    /// One holder's receipt, checked.
+    async fn attempt(&self, column: u8, holder: &Member) -> Result<Receipt, Failure> {
         let started = Instant::now();
-        let mut outcome = self.obtain(column, holder).await;
+        let mut outcome = self.request(column, holder).await;
         // A busy holder soon has time again, while a copy elsewhere would have to be moved later.
         while matches!(outcome, Err(Failure::Theirs(Refusal::Busy)))
             && started.elapsed() < STALLED_AFTER
         {
             sleep(BUSY_RETRY).await;
-            outcome = self.obtain(column, holder).await;
+            outcome = self.request(column, holder).await;
         }
-        let verified = outcome.and_then(|receipt| {
-            if receipt.server == holder.id() && receipt.holds(&self.address(column), &self.nonce) {
-                return Ok(receipt);
-            }
-            self.writer.gatherer.caught(holder.id());
-            Err(Failure::Theirs(Refusal::Unreachable))
-        });
-        (holder, verified)
-    }
-
-    async fn obtain(&self, column: u8, holder: &Member) -> Result<Receipt, Failure> {
-        let (address, nonce) = (self.address(column), self.nonce);
-        let marks = &self.writer.gatherer.lore.marks;
-        let (reason, sealing) = (self.reason, self.reason.sealing());
-        if self.rooms.get().is_some_and(|rooms| rooms.rules_out(holder, column)) {
-            return Err(Failure::Theirs(Refusal::Full));
-        }
-        // A full holder can still vouch for a block that it has.
-        // Lent room may be back by now, and passing over a first choice would misplace the block.
-        let is_full = marks.has(holder.id(), Mark::Full)
-            && !(marks.has(holder.id(), Mark::Lent) && self.is_first_choice(column, holder));
-        if (sealing != Sealing::No || is_full)
-            && let Some(receipt) = self.call(holder, &Confirm { address, nonce, sealing }).await?
+        let (receipt, stage) = (outcome?, self.reason.stage());
+        if receipt.server == holder.id() && receipt.holds(&self.address(column), &self.nonce, stage)
         {
             return Ok(receipt);
         }
-        if is_full {
-            self.met_lent.fetch_or(marks.has(holder.id(), Mark::Lent), Relaxed);
-            return Err(Failure::Theirs(Refusal::Full));
+        self.writer.gatherer.stats.note_cheat(holder.id());
+        Err(Failure::Theirs(Refusal::Unreachable))
+    }
+
+    async fn request(&self, column: u8, holder: &Member) -> Result<Receipt, Failure> {
+        let (address, nonce, reason) = (self.address(column), self.nonce, self.reason);
+        let is_full = self.writer.full.lock().get(&holder.id()).is_some();
+        let seal = if let Reason::Seal(permit) = reason { Some(permit) } else { None };
+        // A full holder can still sign for a block that it has.
+        if seal.is_some() || is_full {
+            match self.call(holder, &Confirm { address, nonce, seal }).await {
+                Err(Refusal::NotFound) if is_full => return Err(Failure::Theirs(Refusal::Full)),
+                Err(Refusal::NotFound) => {}
+                outcome => return outcome.map_err(Failure::Theirs),
+            }
         }
         let block = self.blocks[usize::from(column)].get_or_init(|| Box::pin(self.fetch(column)));
         let block = block.await.clone().map_err(Failure::Ours)?.into_inner();
-        self.call(holder, &Put { block, reason, nonce }).await?.map_err(|refusal| {
-            Failure::Theirs(match refusal {
-                PutRefusal::Full | PutRefusal::Lent => {
-                    marks.set(holder.id(), Mark::Full);
-                    if refusal == PutRefusal::Lent {
-                        marks.set(holder.id(), Mark::Lent);
-                        self.met_lent.store(true, Relaxed);
-                    }
-                    Refusal::Full
-                }
-                PutRefusal::BadPass => Refusal::BadPass,
-                PutRefusal::Busy => Refusal::Busy,
-                PutRefusal::BadBlock | PutRefusal::Misplaced => Refusal::Unreachable,
+        self.call(holder, &Put { block, reason, nonce }).await.map_err(|refusal| {
+            if refusal == Refusal::Full {
+                self.writer.full.lock().insert(holder.id(), ());
+            }
+            // No one holder's word makes a client think that its upload is gone.
+            Failure::Theirs(if refusal == Refusal::NotFound {
+                Refusal::Unreachable
+            } else {
+                refusal
             })
         })
     }
 
-    async fn call<C: Call>(&self, holder: &Member, call: &C) -> Result<C::Reply, Failure> {
-        let reply = self.writer.gatherer.peers.call(&holder.contact, call, WRITE_CALL_MAX).await;
-        reply.map_err(|error| match error {
-            CallError::Busy => Failure::Theirs(Refusal::Busy),
-            _ => Failure::Theirs(Refusal::Unreachable),
-        })
+    async fn call<C>(&self, holder: &Member, call: &C) -> Result<Receipt, Refusal>
+    where
+        C: Call<Reply = Result<Receipt, Refusal>>,
+    {
+        match self.writer.gatherer.peers.call(&holder.contact, call, WRITE_CALL_MAX).await {
+            Err(CallError::Busy) => Err(Refusal::Busy),
+            // A holder that finds the block misplaced has another roster.
+            Err(_) | Ok(Err(Refusal::Malformed)) => Err(Refusal::Unreachable),
+            Ok(reply) => reply,
+        }
     }
 
-    /// The block, with a stamp that holders will accept.
     async fn fetch(&self, column: u8) -> Result<CheckedBlock, Refusal> {
         let gatherer = &self.writer.gatherer;
-        if !self.whole.initialized() {
-            let copy = Search::new(gatherer, self.address(column), OPEN_HOUSES).first().await;
-            let known = *self.valid_stamp.lock();
-            if let Some(copy) = copy.filter(|it| known == Some(it.stamp) || gatherer.is_stamped(it))
-            {
-                *self.valid_stamp.lock() = Some(copy.stamp);
-                return Ok(copy);
-            }
+        if !self.whole.initialized()
+            && let Some(copy) = Search::new(gatherer, None, self.address(column)).first().await
+        {
+            return Ok(copy);
         }
-        let rebuild = || gatherer.rebuild(self.name, OPEN_HOUSES, Vec::new());
-        match self.whole.get_or_init(rebuild).await {
+        match self.whole.get_or_init(|| gatherer.rebuild(self.name, Vec::new())).await {
             Ok(stripe) => Ok(stripe.block(column)),
             Err(Shortage { refusal, found }) => {
                 found.iter().find(|block| block.address.column == column).cloned().ok_or(*refusal)
@@ -437,27 +297,7 @@ impl<'a> Job<'a> {
         }
     }
 
-    fn allowed(&self, column: u8, house: House) -> impl Iterator<Item = &'a Member> + use<'a> {
-        self.roster.ring().candidates(self.address(column).position(), house).take(DEPTH)
-    }
-
-    fn is_first_choice(&self, column: u8, holder: &Member) -> bool {
-        self.allowed(column, holder.house).next() == Some(holder)
-    }
-
     fn address(&self, column: u8) -> BlockAddress {
         BlockAddress { stripe: self.name, column }
     }
-}
-
-fn is_of_new_operator(member: &Member, signed: &[(&Member, Receipt)]) -> bool {
-    signed.iter().all(|(other, _)| other.operator != member.operator)
-}
-
-/// Why one holder gave no receipt.
-enum Failure {
-    /// The next holder may do better.
-    Theirs(Refusal),
-    /// The block is not to be had, so no holder can be sent it.
-    Ours(Refusal),
 }

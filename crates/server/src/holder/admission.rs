@@ -1,94 +1,150 @@
-//! Which blocks this server may store: those that the ring puts here and a pass vouches for.
+//! Which blocks this server may store. Every write is judged here, and nowhere else.
+//!
+//! A new stripe must be paid for. A copy of an old one need not be, if other operators have it.
 
 use std::time::Duration;
 
-use futures::{StreamExt, future::join, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use shelf_format::{BlockAddress, COLUMNS, CheckedBlock};
 use shelf_net::{
-    ring::DEPTH,
-    roster::{House, PassState, Roster},
+    errand::Refusal,
+    identity::ServerId,
+    permit::Step,
+    placement::{self, HOLDER_HOUSES, Placement},
+    receipt::{Nonce, Stage},
+    roster::{House, Operator, PassState, Roster},
 };
 
 use super::{
-    Holder,
-    calls::{Has, PutRefusal, Reason},
+    Holder, Space,
+    calls::{Has, Held, Reason},
 };
 
-/// A sender's roster may lack servers that ours still has.
-const DEPTH_SLACK: usize = 4;
-/// For a retired pass: how many columns to ask about, and how many servers for each.
-const WITNESS_COLUMNS: usize = 4;
-const WITNESSES_PER_COLUMN: usize = 4;
+/// How many columns to ask about, and how many servers of a house for each. The second wave is
+/// only for when the first finds nothing.
+const WITNESS_WAVES: [(usize, usize); 2] = [(2, 1), (8, 4)];
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Holder {
-    /// Whether the ring allows this server for `position`.
-    pub(super) fn is_placed_here(&self, position: u64) -> bool {
-        self.is_among_first(DEPTH + DEPTH_SLACK, position)
-    }
-
-    pub(super) fn is_among_first(&self, depth: usize, position: u64) -> bool {
-        let roster = self.node.directory.current();
-        roster.member(&self.node.id).is_some_and(|me| {
-            let mut allowed = roster.ring().candidates(position, me.house).take(depth);
-            allowed.any(|member| member.id() == self.node.id)
-        })
-    }
-
-    pub(super) async fn admit(
+    /// Stores a block that a courier sent. `Ok` means that it is durable.
+    pub(super) async fn keep_sent(
         &self,
-        block: &CheckedBlock,
+        block: CheckedBlock,
+        sender: ServerId,
         reason: Reason,
-    ) -> Result<(), PutRefusal> {
-        if !self.is_placed_here(block.address.position()) {
-            return Err(PutRefusal::Misplaced);
-        }
-        let roster = self.node.directory.current();
-        let vouched = match roster.pass(&block.stamp.pass) {
-            PassState::Unknown => false,
-            _ if !block.stamp.covers(&block.address.stripe) => false,
-            PassState::Current => true,
-            PassState::Retired => {
-                reason != Reason::Stage && self.is_in_two_houses(&roster, &block.address).await
+        nonce: &Nonce,
+    ) -> Result<(), Refusal> {
+        let (roster, address) = (self.node.directory.current(), block.address);
+        self.check_placed(address.position())?;
+        let is_allowed = match reason {
+            Reason::Upload => is_paid(&roster, &block),
+            Reason::Seal(permit) => {
+                permit.check(&roster, Step::Seal(&address.stripe, nonce))?;
+                is_paid(&roster, &block)
+                    || self.is_witnessed(&roster, address, sender, Held::Unsaved).await
             }
+            Reason::WriteBack => self.is_witnessed(&roster, address, sender, Held::Saved).await,
         };
-        vouched.then_some(()).ok_or(PutRefusal::BadPass)
+        is_allowed.then_some(()).ok_or(Refusal::BadPass)?;
+        self.write(block, reason.stage(), Space::Open, reason != Reason::WriteBack).await
     }
 
-    /// One operator has servers in one house only, so none can bring in a stripe alone.
-    async fn is_in_two_houses(&self, roster: &Roster, address: &BlockAddress) -> bool {
-        if self.witnessed.lock().get(&address.stripe).is_some() {
+    /// Stores a copy that repair got from `source`. `Ok` means that it is durable and saved.
+    ///
+    /// The reserve takes only stripes that other operators have saved, or a server with a pass
+    /// could fill it with new ones.
+    pub async fn keep_copy(
+        &self,
+        block: CheckedBlock,
+        source: ServerId,
+        space: Space,
+    ) -> Result<(), Refusal> {
+        let (roster, address) = (self.node.directory.current(), block.address);
+        self.check_placed(address.position())?;
+        let mut refusal = Refusal::BadPass;
+        // A guard may hand in only what holders have already (R10).
+        let is_holder = roster.admitted(&source).is_some_and(|it| it.house != House::Guard);
+        if is_holder && is_paid(&roster, &block) {
+            match self.write(block.clone(), Stage::Sealed, Space::Open, false).await {
+                Err(Refusal::Full) if space == Space::Reserve => refusal = Refusal::Full,
+                outcome => return outcome,
+            }
+        }
+        if !self.is_witnessed(&roster, address, source, Held::Saved).await {
+            return Err(refusal);
+        }
+        self.write(block, Stage::Sealed, space, false).await
+    }
+
+    /// Succeeds if placement allows this server a copy of the block at `position`.
+    pub(super) fn check_placed(&self, position: u64) -> Result<(), Refusal> {
+        let roster = self.node.directory.current();
+        let is_allowed = placement::allows(roster.ring(), position, &self.node.id);
+        is_allowed.then_some(()).ok_or(Refusal::Malformed)
+    }
+
+    /// Whether a server in each house, neither of them the sender's operator, holds some of the
+    /// stripe. A house with nobody to ask is left out.
+    async fn is_witnessed(
+        &self,
+        roster: &Roster,
+        address: BlockAddress,
+        sender: ServerId,
+        least: Held,
+    ) -> bool {
+        let key = (address.stripe, sender, least == Held::Saved);
+        if self.witnessed.lock().get(&key).is_some() {
             return true;
         }
-        let has = |house| self.house_has(roster, house, address);
-        let found = match join(has(House::Middle), has(House::Courier)).await {
-            (true, true) => true,
-            (false, false) => false,
-            // A write-back follows a read, so guards are asked only when they must be (R10).
-            _ => has(House::Guard).await,
+        let sender = roster.admitted(&sender).map(|it| it.operator);
+        let has_witnesses = |house: &House| {
+            let mut members = roster.house(*house).iter();
+            members.any(|it| Some(it.operator) != sender && it.id() != self.node.id)
         };
-        if found {
-            self.witnessed.lock().insert(address.stripe, ());
+        let houses = HOLDER_HOUSES.into_iter().filter(has_witnesses);
+        let said = houses.map(|house| self.house_holds(roster, house, address, sender, least));
+        let said = join_all(said).await;
+        let is_witnessed = !said.is_empty() && !said.contains(&false);
+        if is_witnessed {
+            self.witnessed.lock().insert(key, ());
         }
-        found
+        is_witnessed
     }
 
-    /// Asks about sibling columns too, since every copy of this one may be lost.
-    async fn house_has(&self, roster: &Roster, house: House, address: &BlockAddress) -> bool {
-        let columns = (0..COLUMNS as u8).cycle().skip(address.column.into()).take(WITNESS_COLUMNS);
-        let mut answers = FuturesUnordered::new();
-        for column in columns {
-            let address = BlockAddress { column, ..*address };
-            let witnesses = roster.ring().candidates(address.position(), house);
-            answers.extend(witnesses.take(WITNESSES_PER_COLUMN).map(|witness| async move {
-                self.node.peers.call(&witness.contact, &Has { address }, WITNESS_TIMEOUT).await
-            }));
-        }
-        while let Some(answer) = answers.next().await {
-            if answer == Ok(true) {
-                return true;
+    /// Asks about the following columns, since every copy of this one may be lost.
+    async fn house_holds(
+        &self,
+        roster: &Roster,
+        house: House,
+        address: BlockAddress,
+        sender: Option<Operator>,
+        least: Held,
+    ) -> bool {
+        let peers = &self.node.peers;
+        for (columns, servers) in WITNESS_WAVES {
+            let mut answers = FuturesUnordered::new();
+            for column in (0..COLUMNS as u8).cycle().skip(address.column.into()).take(columns) {
+                let address = BlockAddress { column, ..address };
+                let placement = Placement::of(roster.ring(), address.position());
+                let witnesses = placement.candidates().iter().filter(|it| {
+                    it.house == house && Some(it.operator) != sender && !peers.is_suspect(&it.id())
+                });
+                answers.extend(witnesses.take(servers).map(|it| it.contact).map(|to| async move {
+                    peers.call(&to, &Has { address }, WITNESS_TIMEOUT).await
+                }));
+            }
+            while let Some(answer) = answers.next().await {
+                if answer.is_ok_and(|held| held >= least) {
+                    return true;
+                }
             }
         }
         false
     }
+}
+
+/// Whether the block's stripe was paid for by a current pass.
+fn is_paid(roster: &Roster, block: &CheckedBlock) -> bool {
+    roster.pass(&block.stamp.pass) == PassState::Current
+        && block.stamp.covers(&block.address.stripe)
 }

@@ -1,10 +1,11 @@
-//! What other servers ask a holder.
+//! What couriers and other holders ask a holder. `docs/calls.md` describes each call.
 
 use serde::{Deserialize, Serialize};
 use shelf_format::{Block, BlockAddress, StripeName};
 use shelf_net::{
-    handover::Turn,
-    receipt::{Nonce, Receipt},
+    errand::{Refusal, RoomRequest},
+    permit::Permit,
+    receipt::{Nonce, Receipt, Stage},
     rpc::Call,
 };
 
@@ -25,102 +26,87 @@ pub struct Put {
     pub nonce: Nonce,
 }
 
+/// Why a block is sent, which decides what the holder demands and promises.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reason {
+    /// A new stripe, which stays unsaved until its seal.
+    Upload,
+    /// A copy that a seal found missing.
+    Seal(Permit),
+    /// A copy that a read found missing.
+    WriteBack,
+}
+
 /// Asks for a receipt for a block that is already held. The holder reads it back first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Confirm {
     pub address: BlockAddress,
     pub nonce: Nonce,
-    pub sealing: Sealing,
+    /// With a permit, the copy becomes permanent and the receipt says sealed.
+    pub seal: Option<Permit>,
 }
 
-/// Whether a call ends a publish, and when guards may then know of its blocks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Sealing {
-    No,
-    Now,
-    At(Turn),
-}
-
-/// Asks whether a block is listed. It costs no disk work, and proves nothing.
+/// Asks whether a block is listed. It queues for the disk as a [`Get`] does, and reads nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Has {
     pub address: BlockAddress,
 }
 
+/// A holder's word on one block. It proves nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Held {
+    No,
+    Unsaved,
+    Saved,
+}
+
 /// Asks for randomizers. Each comes with whether it is fresh: not yet reused by any file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Offer {
+    /// Fresh stripes come first, and are then kept from other publishers for a while.
     pub count: u8,
-    /// Whether to put fresh stripes first, which keeps them from other publishers for a while.
-    pub fresh: bool,
+    pub permit: Permit,
 }
 
-/// Asks leave to send a missing copy, so that it is sent about once (R13).
+/// Asks leave to write a block back, so that of all who noticed it missing, one sends it (R13).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Claim {
     pub address: BlockAddress,
 }
 
-/// Asks what room there is for the blocks of one stripe, named by their positions.
+/// Asks how much room there is for publishes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Spare(pub Vec<u64>);
+pub struct Spare;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Spared {
-    /// Free for publishes. Counted only up to one stripe, or it would show every write.
-    pub slots: u8,
-    /// Whether it is that short of room, and expects more at a handover.
-    pub has_loans: bool,
-    pub held: Vec<bool>,
-}
-
+/// A holder's room for publishes, in blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Reason {
-    /// The upload of a publish.
-    Stage,
-    /// The end of a publish that guards may see.
-    Place,
-    /// Repair or write-back, which may use the room that publishes may not.
-    Repair,
-    /// The end of a publish, which guards hear of at this handover.
-    Seal(Turn),
+pub struct Slots {
+    /// Empty now.
+    pub free: u64,
+    /// Empty, or taken by copies that are not saved.
+    pub usable: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Claimed {
-    Have,
-    /// Send it now.
-    Go,
-    /// Someone else is sending it.
-    Wait,
-    /// Try the next candidate.
-    Full,
+/// Asks that a publish be promised its share of the network's last room.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Promise {
+    pub request: RoomRequest,
+    pub permit: Permit,
+    /// The stripes that fit in the whole network, as the caller has just measured it.
+    pub room: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum PutRefusal {
-    /// Also the answer of a holder that is retiring, or whose disk refuses writes.
-    #[error("the holder has no room")]
-    Full,
-    #[error("the holder has too many writes waiting")]
-    Busy,
-    #[error("the block's pass is not accepted")]
-    BadPass,
-    #[error("the block does not match its name")]
-    BadBlock,
-    #[error("the ring does not allow this holder for the block")]
-    Misplaced,
-    #[error("the holder has no room until copies that it holds for the guards have gone to them")]
-    Lent,
+/// Says that the publish which uploaded a stripe has given up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Abandon {
+    pub stripe: StripeName,
+    pub permit: Permit,
 }
 
 impl Reason {
-    pub fn sealing(self) -> Sealing {
-        match self {
-            Self::Stage | Self::Repair => Sealing::No,
-            Self::Place => Sealing::Now,
-            Self::Seal(turn) => Sealing::At(turn),
-        }
+    /// What the receipt for such a write says.
+    pub fn stage(self) -> Stage {
+        if self == Self::Upload { Stage::Staged } else { Stage::Sealed }
     }
 }
 
@@ -131,17 +117,17 @@ impl Call for Get {
 
 impl Call for Put {
     const KIND: u8 = 11;
-    type Reply = Result<Receipt, PutRefusal>;
+    type Reply = Result<Receipt, Refusal>;
 }
 
 impl Call for Confirm {
     const KIND: u8 = 12;
-    type Reply = Option<Receipt>;
+    type Reply = Result<Receipt, Refusal>;
 }
 
 impl Call for Has {
     const KIND: u8 = 13;
-    type Reply = bool;
+    type Reply = Held;
 }
 
 impl Call for Offer {
@@ -151,10 +137,21 @@ impl Call for Offer {
 
 impl Call for Claim {
     const KIND: u8 = 15;
-    type Reply = Claimed;
+    /// Whether the caller should send it now.
+    type Reply = bool;
 }
 
 impl Call for Spare {
     const KIND: u8 = 16;
-    type Reply = Spared;
+    type Reply = Slots;
+}
+
+impl Call for Promise {
+    const KIND: u8 = 17;
+    type Reply = Result<(), Refusal>;
+}
+
+impl Call for Abandon {
+    const KIND: u8 = 18;
+    type Reply = ();
 }

@@ -1,24 +1,40 @@
 //! Group commit: the writes that arrive during one flush share the next.
+//!
+//! Room is given out and reclaimed only here, one write after another, so no race can pass a limit.
 
 use std::{collections::BTreeSet, sync::Weak};
 
-use shelf_format::CheckedBlock;
-use shelf_store::StoreError;
-use tokio::sync::{mpsc, oneshot};
-
-use super::{
-    Holder, Notice,
-    calls::{PutRefusal, Reason},
+use shelf_format::{BlockAddress, CheckedBlock};
+use shelf_net::{
+    errand::{Refusal, upload_kept_for},
+    receipt::Stage,
 };
+use shelf_store::StoreError;
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::Instant,
+};
+
+use super::{Holder, Notice, Space};
 
 /// Writes that may wait for the disk. Publishes may take three quarters of the places.
 pub const QUEUE_MAX: usize = 1024;
 const GROUP_MAX: usize = 128;
 
+/// A block that waits for the disk.
 pub struct Write {
     block: CheckedBlock,
-    reason: Reason,
-    done: oneshot::Sender<Result<(), PutRefusal>>,
+    stage: Stage,
+    space: Space,
+    is_publish: bool,
+    done: oneshot::Sender<Result<(), Refusal>>,
+}
+
+/// The changes of one commit.
+#[derive(Default)]
+struct Plan {
+    added: BTreeSet<BlockAddress>,
+    evicted: Vec<BlockAddress>,
 }
 
 /// Commits queued writes for as long as the holder lives.
@@ -32,63 +48,116 @@ pub async fn run(holder: Weak<Holder>, mut queue: mpsc::Receiver<Write>) {
 }
 
 impl Holder {
-    /// Returns once the block is durable.
+    /// Returns once the block is durable, and also saved if `stage` is sealed.
     pub(super) async fn write(
         &self,
         block: CheckedBlock,
-        reason: Reason,
-    ) -> Result<(), PutRefusal> {
-        if reason != Reason::Repair && self.writes.capacity() <= QUEUE_MAX / 4 {
-            return Err(PutRefusal::Busy);
+        stage: Stage,
+        space: Space,
+        is_publish: bool,
+    ) -> Result<(), Refusal> {
+        if is_publish && self.writes.capacity() <= QUEUE_MAX / 4 {
+            return Err(Refusal::Busy);
         }
         let (done, outcome) = oneshot::channel();
-        self.writes.try_send(Write { block, reason, done }).map_err(|_| PutRefusal::Busy)?;
-        outcome.await.unwrap_or(Err(PutRefusal::Busy))
+        let write = Write { block, stage, space, is_publish, done };
+        self.writes.try_send(write).map_err(|_| Refusal::Busy)?;
+        outcome.await.unwrap_or(Err(Refusal::Busy))
     }
 
     async fn commit(&self, group: Vec<Write>) {
-        // Room is given out here, one write after another, so that no race can pass a limit.
-        let mut added = BTreeSet::new();
-        let mut accepted = Vec::new();
+        let (mut plan, mut accepted) = (Plan::default(), Vec::new());
         for write in group {
-            let address = write.block.address;
-            let is_new = !self.store.contains(&address) && !added.contains(&address);
-            if self.is_retiring() || is_new && self.room(write.reason) <= added.len() {
-                let may_wait = write.reason != Reason::Repair && self.has_loans();
-                let refusal = if may_wait { PutRefusal::Lent } else { PutRefusal::Full };
-                let _ = write.done.send(Err(refusal));
-                continue;
+            match self.make_room(&write, &mut plan) {
+                Ok(()) => accepted.push(write),
+                Err(refusal) => drop(write.done.send(Err(refusal))),
             }
-            if is_new {
-                added.insert(address);
-                // Before repair can see the block.
-                self.note_arrival(&address, write.reason);
-            }
-            accepted.push((write, is_new));
+        }
+        let Plan { mut added, evicted } = plan;
+        for write in accepted.extract_if(.., |it| evicted.contains(&it.block.address)) {
+            let _ = write.done.send(Err(Refusal::Busy));
         }
         if accepted.is_empty() {
             return;
         }
-        let blocks: Vec<_> = accepted.iter().map(|(write, _)| write.block.clone()).collect();
+        // Before the disk lists them, and after the plan, which must not evict what it adds.
+        for Write { block, stage, .. } in
+            accepted.iter().filter(|it| added.contains(&it.block.address))
+        {
+            match stage {
+                Stage::Staged => self.unsaved.lock().mark(block.address, self.upload_due()),
+                Stage::Sealed => {
+                    let wait = self.wait_for_release();
+                    self.offers.lock().note_saved(block.address.position(), None, wait);
+                }
+            }
+        }
+        self.metrics.commits.inc();
+        self.metrics.reclaimed.inc_by(evicted.len() as u64);
+        let blocks: Vec<_> = accepted.iter().map(|write| write.block.clone()).collect();
         let store = self.store.clone();
-        let outcome = self.node.host.blocking(move || store.put(&blocks)).await;
+        let change = move || {
+            evicted.iter().try_for_each(|address| store.remove(address))?;
+            store.put(&blocks)
+        };
+        let outcome = self.node.host.blocking(change).await;
+        self.unsaved.lock().forget_leaving();
         match &outcome {
             Ok(()) if !added.is_empty() => self.health.lock().wrote(),
             Err(StoreError::Io(error)) => self.health.lock().write_failed(error),
             _ => {}
         }
-        self.metrics.commits.inc();
-        for (Write { block, reason, done }, is_new) in accepted {
+        for Write { block, stage, is_publish, done, .. } in accepted {
             let position = block.address.position();
-            if outcome.is_ok() && is_new {
-                self.metrics.written(reason).inc();
-                // A hidden block is announced when it is shown.
-                if !self.is_hidden(position) {
-                    self.notify(Notice::Kept { position, reason });
+            let is_new = added.remove(&block.address);
+            if outcome.is_err() {
+                if is_new {
+                    self.unsaved.lock().clear(position);
                 }
+                let _ = done.send(Err(Refusal::Full));
+                continue;
             }
-            self.claims.lock().remove(&position);
-            let _ = done.send(if outcome.is_ok() { Ok(()) } else { Err(PutRefusal::Full) });
+            self.metrics.written(is_publish).inc_by(is_new.into());
+            let is_kept = stage == Stage::Staged || self.vouch(position);
+            if is_new && stage == Stage::Sealed {
+                self.notify(Notice::Saved { position });
+            }
+            self.claims.lock().settle(position);
+            let _ = done.send(is_kept.then_some(()).ok_or(Refusal::Busy));
         }
+    }
+
+    /// Adds a write to the plan, with the unsaved copies that must give way to it.
+    fn make_room(&self, write: &Write, plan: &mut Plan) -> Result<(), Refusal> {
+        let address = write.block.address;
+        let mut unsaved = self.unsaved.lock();
+        if self.is_retiring() {
+            return Err(Refusal::Full);
+        }
+        if unsaved.is_leaving(address.position()) {
+            return Err(Refusal::Busy);
+        }
+        // Nothing marks a copy that already exists.
+        if self.store.contains(&address) || plan.added.contains(&address) {
+            unsaved.renew(address, self.upload_due());
+            return Ok(());
+        }
+        if !self.takes_writes() {
+            return Err(Refusal::Full);
+        }
+        let needed = self.reserve(write.space) + plan.added.len() + 1;
+        let lacking = needed.saturating_sub(self.store.room() + plan.evicted.len());
+        let evicted = match write.space {
+            // A saved block's copy comes before any upload, however recent.
+            Space::Reserve if lacking == 1 => unsaved.evict_first(),
+            _ => unsaved.evict(lacking, Instant::now()),
+        };
+        plan.evicted.extend(evicted.ok_or(Refusal::Full)?);
+        plan.added.insert(address);
+        Ok(())
+    }
+
+    fn upload_due(&self) -> Instant {
+        Instant::now() + upload_kept_for(self.node.directory.network().grace)
     }
 }

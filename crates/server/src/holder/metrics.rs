@@ -5,18 +5,16 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use super::calls::Reason;
-
 #[derive(Default)]
 pub struct Metrics {
     pub served: Counter,
     pub touched: Counter,
-    pub handed_over: Counter,
+    pub reclaimed: Counter,
     pub commits: Counter,
     pub refused: Counter,
     pub damaged: Counter,
     pub blocks: Gauge,
-    pub hidden: Gauge,
+    pub unsaved: Gauge,
     pub slots: Gauge,
     pub alarm: Gauge,
     published: Counter,
@@ -29,14 +27,10 @@ impl Metrics {
         let registry = registry.sub_registry_with_prefix("holder");
         for (name, help, counter) in [
             ("served_blocks", "Blocks read for other servers", &metrics.served),
-            ("touched_blocks", "Blocks vouched for to a courier that has them", &metrics.touched),
+            ("touched_blocks", "Blocks said to be here, and not read", &metrics.touched),
             ("published_blocks", "Blocks newly written for a publish", &metrics.published),
             ("repaired_blocks", "Blocks newly written by repair or write-back", &metrics.repaired),
-            (
-                "handed_over_stripes",
-                "New stripes, each counted by one holder",
-                &metrics.handed_over,
-            ),
+            ("reclaimed_blocks", "Unsaved copies that gave way", &metrics.reclaimed),
             ("commits", "Groups of writes", &metrics.commits),
             ("refused_writes", "Writes refused for any reason", &metrics.refused),
             ("damaged_blocks", "Blocks found damaged or unreadable", &metrics.damaged),
@@ -45,7 +39,7 @@ impl Metrics {
         }
         for (name, help, gauge) in [
             ("blocks", "Blocks held", &metrics.blocks),
-            ("hidden_blocks", "Blocks that await a seal or a handover", &metrics.hidden),
+            ("unsaved_blocks", "Uploaded copies that no seal has vouched for", &metrics.unsaved),
             ("slots", "Blocks that fit", &metrics.slots),
             ("disk_alarm", "1 while the disk refuses writes or loses blocks", &metrics.alarm),
         ] {
@@ -54,7 +48,7 @@ impl Metrics {
         metrics
     }
 
-    pub fn written(&self, reason: Reason) -> &Counter {
-        if reason == Reason::Repair { &self.repaired } else { &self.published }
+    pub fn written(&self, is_publish: bool) -> &Counter {
+        if is_publish { &self.published } else { &self.repaired }
     }
 }

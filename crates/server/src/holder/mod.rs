@@ -1,19 +1,23 @@
 //! The part of a server that keeps blocks for the network, and signs for them.
+//!
+//! An uploaded copy is *unsaved* until a seal or a proof vouches for it. Until then it may give way
+//! to other writes, and neither repair nor other publishers see it (R17).
 
 mod admission;
 pub mod calls;
+mod claims;
 mod commit;
-mod expiring;
-mod fresh;
 mod health;
-mod hidden;
 mod metrics;
-mod publishing;
+mod offers;
+mod promises;
 mod routes;
-mod touch;
+mod shares;
+mod unsaved;
 
 use std::{
     io::ErrorKind,
+    ops::RangeInclusive,
     sync::{
         Arc, Weak,
         atomic::{AtomicBool, Ordering},
@@ -23,58 +27,57 @@ use std::{
 
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
-use shelf_format::{BlockAddress, CheckedBlock, StripeName};
+use shelf_format::{BlockAddress, StripeName};
 use shelf_net::{host::Pool, identity::ServerId, roster::House};
 use shelf_store::Store;
 use tokio::{sync::mpsc, time::sleep};
 
 use self::{
-    calls::{Claimed, PutRefusal, Reason},
-    expiring::Expiring,
-    health::Health,
-    metrics::Metrics,
-    publishing::Publishing,
+    claims::Claims, health::Health, metrics::Metrics, offers::Offers, promises::Promises,
+    shares::Shares, unsaved::Unsaved,
 };
-pub use self::{health::DiskState, touch::Touch};
-use crate::Node;
+pub use self::{health::DiskState, offers::release_period};
+use crate::{Node, expiring::Expiring};
 
 /// The share of the slots that only repair may fill (R6). Losing a tenth of the fleet adds a ninth
 /// to each survivor; the rest is for uneven losses and for small networks.
 pub const REPAIR_RESERVE_PERCENT: usize = 20;
-/// How long a sender has to deliver a block that it claimed.
-const CLAIM_FOR: Duration = Duration::from_secs(8);
-const CLAIMS_MAX: usize = 16_384;
 const WITNESSED_MAX: usize = 4096;
 const WITNESSED_FOR: Duration = Duration::from_secs(600);
 const NOTICES_MAX: usize = 4096;
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 
+/// How much of the disk a write may use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Space {
+    /// All but the repair reserve.
+    Open,
+    /// The repair reserve too.
+    Reserve,
+}
+
 /// A change that repair may want to act on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Notice {
-    Kept {
-        position: u64,
-        reason: Reason,
-    },
-    Lost {
-        position: u64,
-    },
-    /// Its handover has come, or was hurried because a copy may be lost.
-    Shown {
-        address: BlockAddress,
-        is_hurried: bool,
-    },
+    /// A copy has become permanent here.
+    Saved { position: u64 },
+    /// A copy was found damaged, and is gone.
+    Lost { position: u64 },
 }
 
+/// One server's blocks.
 pub struct Holder {
     node: Arc<Node>,
     store: Arc<Store>,
     writes: mpsc::Sender<commit::Write>,
-    publishing: Mutex<Publishing>,
-    /// Positions that someone has leave to send.
-    claims: Mutex<Expiring<u64, ()>>,
-    /// Stripes of a retired pass that two houses were seen to have.
-    witnessed: Mutex<Expiring<StripeName, ()>>,
+    /// Taken before `offers` and `health`.
+    unsaved: Mutex<Unsaved>,
+    offers: Mutex<Offers>,
+    claims: Mutex<Claims>,
+    promises: Mutex<Promises>,
+    shares: Shares,
+    /// Stripes that operators other than this sender hold, and whether they said "saved".
+    witnessed: Mutex<Expiring<(StripeName, ServerId, bool), ()>>,
     health: Mutex<Health>,
     retiring: AtomicBool,
     notices: Mutex<Option<mpsc::Sender<Notice>>>,
@@ -82,14 +85,18 @@ pub struct Holder {
 }
 
 impl Holder {
+    /// Starts the holder's tasks, which end when it is dropped.
     pub fn new(node: Arc<Node>, store: Arc<Store>, registry: &mut Registry) -> Arc<Self> {
         let (writes, queue) = mpsc::channel(commit::QUEUE_MAX);
         let holder = Arc::new(Self {
             node,
             store,
             writes,
-            publishing: Mutex::new(Publishing::new()),
-            claims: Mutex::new(Expiring::new(CLAIMS_MAX, CLAIM_FOR)),
+            unsaved: Mutex::default(),
+            offers: Mutex::new(Offers::new()),
+            claims: Mutex::new(Claims::new()),
+            promises: Mutex::new(Promises::new()),
+            shares: Shares::default(),
             witnessed: Mutex::new(Expiring::new(WITNESSED_MAX, WITNESSED_FOR)),
             health: Mutex::default(),
             retiring: AtomicBool::new(false),
@@ -105,64 +112,45 @@ impl Holder {
         holder
     }
 
+    /// The disk. It lists unsaved copies too.
     pub fn store(&self) -> &Arc<Store> {
         &self.store
     }
 
-    /// Stores a block if the ring, its pass and the room allow. `Ok` means that it is durable.
-    pub async fn keep(&self, block: CheckedBlock, reason: Reason) -> Result<(), PutRefusal> {
-        let outcome = match self.admit(&block, reason).await {
-            Ok(()) => self.write(block, reason).await,
-            refusal => refusal,
-        };
-        self.metrics.refused.inc_by(outcome.is_err().into());
-        outcome
-    }
-
-    /// Decides whether the caller is the one to send a missing block here (R13).
-    fn claim(&self, peer: &ServerId, address: &BlockAddress) -> Claimed {
-        let position = address.position();
-        if self.owns_up_to(peer, position) && !self.is_retiring() {
-            return Claimed::Have;
-        }
-        if self.repair_room() == 0 || !self.is_placed_here(position) {
-            return Claimed::Full;
-        }
-        let mut claims = self.claims.lock();
-        if claims.get(&position).is_some() || claims.is_full() {
-            return Claimed::Wait;
-        }
-        claims.insert(position, ());
-        Claimed::Go
-    }
-
-    /// Whether `peer` may be told that the block is here. A guard could poll for hidden ones.
-    pub fn owns_up_to(&self, peer: &ServerId, position: u64) -> bool {
-        self.store.contains_at(position) && !(self.is_hidden(position) && self.is_other_guard(peer))
-    }
-
-    fn is_other_guard(&self, peer: &ServerId) -> bool {
-        let roster = self.node.directory.current();
-        *peer != self.node.id && roster.admitted(peer).is_some_and(|it| it.house == House::Guard)
-    }
-
-    /// How many more blocks repair may bring.
-    pub fn repair_room(&self) -> u64 {
-        self.room(Reason::Repair) as u64
-    }
-
-    /// How many more blocks a write for this reason may add.
-    pub fn room(&self, reason: Reason) -> usize {
-        if self.is_retiring() || self.store.is_read_only() || !self.health.lock().may_write() {
+    /// How many more blocks fit in `space`, once every unsaved copy has given way.
+    pub fn room(&self, space: Space) -> usize {
+        if !self.takes_writes() {
             return 0;
         }
-        let reserve = match reason {
-            Reason::Repair => 0,
-            Reason::Stage | Reason::Place | Reason::Seal(_) => {
-                (self.store.slots() * REPAIR_RESERVE_PERCENT).div_ceil(100)
-            }
-        };
-        self.store.room().saturating_sub(reserve)
+        let unsaved = self.unsaved.lock().len();
+        (self.store.room() + unsaved).saturating_sub(self.reserve(space))
+    }
+
+    /// Whether the copy at `position` may still give way, so that nobody may count on it.
+    pub fn is_unsaved(&self, position: u64) -> bool {
+        self.unsaved.lock().contains(position)
+    }
+
+    /// The unsaved positions in `range`, sorted. One that is being written may not be listed yet.
+    pub fn unsaved_in(&self, range: RangeInclusive<u64>) -> Vec<u64> {
+        self.unsaved.lock().within(range)
+    }
+
+    /// Makes the copy at `position` permanent, and says whether there is one.
+    ///
+    /// Call it after reading the block and before signing for it. Eviction takes the same lock,
+    /// so a copy is either refused here or never evicted.
+    pub fn vouch(&self, position: u64) -> bool {
+        let mut unsaved = self.unsaved.lock();
+        if unsaved.is_leaving(position) || !self.store.contains_at(position) {
+            return false;
+        }
+        if let Some(address) = unsaved.clear(position) {
+            let new = self.tracks_reuse(&address).then_some(address.stripe);
+            self.offers.lock().note_saved(position, new, self.wait_for_release());
+            self.notify(Notice::Saved { position });
+        }
+        true
     }
 
     /// Starts the notices for their one listener. Those that it is too slow for are dropped.
@@ -177,10 +165,12 @@ impl Holder {
         self.retiring.store(true, Ordering::Relaxed);
     }
 
+    /// Whether [`Self::retire`] was called.
     pub fn is_retiring(&self) -> bool {
         self.retiring.load(Ordering::Relaxed)
     }
 
+    /// Whether the disk can be trusted.
     pub fn disk_state(&self) -> DiskState {
         self.health.lock().state()
     }
@@ -193,9 +183,28 @@ impl Holder {
             self.notify(Notice::Lost { position });
         }
         self.metrics.blocks.set(self.store.len() as i64);
-        self.metrics.hidden.set(self.hidden_blocks() as i64);
+        self.metrics.unsaved.set(self.unsaved.lock().len() as i64);
         self.metrics.slots.set(self.store.slots() as i64);
         self.metrics.alarm.set((self.disk_state() != DiskState::Good).into());
+    }
+
+    fn takes_writes(&self) -> bool {
+        !self.is_retiring() && !self.store.is_read_only() && self.health.lock().may_write()
+    }
+
+    /// The slots that a write in `space` must leave empty.
+    fn reserve(&self, space: Space) -> usize {
+        match space {
+            Space::Open => (self.store.slots() * REPAIR_RESERVE_PERCENT).div_ceil(100),
+            Space::Reserve => 0,
+        }
+    }
+
+    /// One holder keeps track of whether a stripe is fresh: the couriers' first for its column 0.
+    fn tracks_reuse(&self, address: &BlockAddress) -> bool {
+        let roster = self.node.directory.current();
+        let first = || roster.ring().candidates(address.position(), House::Courier).next();
+        address.column == 0 && first().is_some_and(|it| it.id() == self.node.id)
     }
 
     fn notify(&self, notice: Notice) {
@@ -207,7 +216,6 @@ impl Holder {
 
 async fn watch(holder: Weak<Holder>) {
     while let Some(holder) = holder.upgrade() {
-        holder.hand_over().await;
         holder.take_stock();
         drop(holder);
         sleep(WATCH_INTERVAL).await;

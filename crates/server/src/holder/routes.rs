@@ -3,131 +3,148 @@
 use std::{future::ready, sync::Arc};
 
 use shelf_format::{Block, BlockAddress, COLUMNS, CheckedBlock, StripeName};
-use shelf_net::{identity::ServerId, receipt::Receipt, rpc::Router};
-
-use super::{
-    Holder, Touch,
-    calls::{Claim, Confirm, Get, Has, OFFER_MAX, Offer, Put, PutRefusal, Reason, Spare, Spared},
+use shelf_net::{
+    errand::Refusal,
+    identity::ServerId,
+    permit::{Permit, Step},
+    receipt::{Receipt, Stage},
+    rpc::Router,
 };
 
-/// Draws for each stripe wanted. Some fall on a hidden block or on one already drawn.
-const DRAWS_PER_OFFER: usize = 8;
-/// Positions searched in memory when the draws fail.
-const SCAN_MAX: usize = 8192;
+use super::{
+    Holder, Space,
+    calls::{
+        Abandon, Claim, Confirm, Get, Has, Held, OFFER_MAX, Offer, Promise, Put, Slots, Spare,
+    },
+    shares::Work,
+};
+
+/// Room is told to this many significant bits, so that it seldom shows a single publish.
+const ROOM_BITS: u32 = 7;
 
 impl Holder {
-    /// A guard learns nothing of hidden blocks, and is refused the calls that only couriers make.
+    /// Adds the holder's calls. The door keeps guards away from them (R10).
     pub fn routes(self: &Arc<Self>, router: &mut Router) {
         let holder = self.clone();
         router.route::<Get>(move |peer, call| holder.clone().get(peer, call));
-        let holder = self.clone();
-        router.route::<Touch>(move |peer, call| holder.clone().touch(peer, call));
         let holder = self.clone();
         router.route::<Put>(move |peer, call| holder.clone().put(peer, call));
         let holder = self.clone();
         router.route::<Confirm>(move |peer, call| holder.clone().confirm(peer, call));
         let holder = self.clone();
-        router.route::<Has>(move |peer, call: Has| ready(holder.has(&peer, &call.address)));
+        router.route::<Has>(move |peer, call| holder.clone().has(peer, call));
         let holder = self.clone();
         router.route::<Offer>(move |peer, call| holder.clone().offer(peer, call));
         let holder = self.clone();
-        router.route::<Claim>(move |peer, call: Claim| ready(holder.claim(&peer, &call.address)));
+        router.route::<Claim>(move |peer, call| ready(holder.claim(peer, call)));
         let holder = self.clone();
-        router.route::<Spare>(move |peer, call| ready(holder.spare(&peer, &call)));
-    }
-
-    fn spare(&self, peer: &ServerId, Spare(positions): &Spare) -> Spared {
-        let room = if self.is_other_guard(peer) { COLUMNS } else { self.room(Reason::Stage) };
-        let held = positions.iter().take(COLUMNS).map(|it| self.owns_up_to(peer, *it));
-        Spared {
-            slots: room.min(COLUMNS) as u8,
-            has_loans: room < COLUMNS && self.has_loans(),
-            held: held.collect(),
-        }
-    }
-
-    fn has(&self, peer: &ServerId, address: &BlockAddress) -> bool {
-        self.owns_up_to(peer, address.position())
+        router.route::<Spare>(move |_, Spare| ready(holder.spare()));
+        let holder = self.clone();
+        router.route::<Promise>(move |_, call| ready(holder.promise(call)));
+        let holder = self.clone();
+        router.route::<Abandon>(move |_, call| {
+            holder.abandon(call);
+            ready(())
+        });
     }
 
     async fn get(self: Arc<Self>, peer: ServerId, Get { address }: Get) -> Option<Block> {
-        self.has(&peer, &address).then_some(())?;
-        let block = self.read(address).await?;
+        let block = self.read(peer, Work::Read, address).await?;
         self.metrics.served.inc();
         Some(block.into_inner())
     }
 
-    async fn put(
-        self: Arc<Self>,
-        peer: ServerId,
-        Put { block, reason, nonce }: Put,
-    ) -> Result<Receipt, PutRefusal> {
-        if reason != Reason::Repair && self.is_other_guard(&peer) {
-            return Err(PutRefusal::Misplaced);
+    /// Takes as long as a [`Get`], less the disk's own time: a courier asks this in its place
+    /// when it has the block cached (R10).
+    async fn has(self: Arc<Self>, peer: ServerId, Has { address }: Has) -> Held {
+        if !self.store.contains(&address) {
+            return Held::No;
         }
+        let _turn = self.shares.turn(peer, Work::Read).await;
+        self.node.host.blocking_turn().await;
+        self.metrics.touched.inc();
+        if self.is_unsaved(address.position()) { Held::Unsaved } else { Held::Saved }
+    }
+
+    async fn put(self: Arc<Self>, peer: ServerId, call: Put) -> Result<Receipt, Refusal> {
+        let Put { block, reason, nonce } = call;
+        let _turn = self.shares.turn(peer, Work::Write).await;
+        let block = block.check().map_err(|_| Refusal::Malformed)?;
         let address = block.address;
-        self.keep(block.check().map_err(|_| PutRefusal::BadBlock)?, reason).await?;
-        self.seal(&address, reason.sealing());
-        Ok(Receipt::sign(&self.node.identity, &address, &nonce))
+        let kept = self.keep_sent(block, peer, reason, &nonce).await;
+        kept.inspect_err(|_| _ = self.metrics.refused.inc())?;
+        Ok(Receipt::sign(&self.node.identity, &address, &nonce, reason.stage()))
     }
 
-    async fn confirm(
-        self: Arc<Self>,
-        peer: ServerId,
-        Confirm { address, nonce, sealing }: Confirm,
-    ) -> Option<Receipt> {
-        if self.is_other_guard(&peer) {
-            return None;
+    async fn confirm(self: Arc<Self>, peer: ServerId, call: Confirm) -> Result<Receipt, Refusal> {
+        let Confirm { address, nonce, seal } = call;
+        if let Some(permit) = seal {
+            self.check(permit, Step::Seal(&address.stripe, &nonce))?;
         }
-        self.read(address).await?;
-        self.seal(&address, sealing);
-        (!self.is_retiring()).then(|| Receipt::sign(&self.node.identity, &address, &nonce))
+        // Nobody may count on a copy that is about to leave.
+        if self.is_retiring() {
+            return Err(Refusal::Full);
+        }
+        self.read(peer, Work::Confirm, address).await.ok_or(Refusal::NotFound)?;
+        if seal.is_none() {
+            return Ok(Receipt::sign(&self.node.identity, &address, &nonce, Stage::Staged));
+        }
+        self.vouch(address.position()).then_some(()).ok_or(Refusal::NotFound)?;
+        self.offers.lock().note_use(&address.stripe);
+        Ok(Receipt::sign(&self.node.identity, &address, &nonce, Stage::Sealed))
     }
 
-    /// Fresh stripes first, then a uniform choice, so that no stripe is reused for being popular.
-    async fn offer(
-        self: Arc<Self>,
-        peer: ServerId,
-        Offer { count, fresh }: Offer,
-    ) -> Vec<(StripeName, bool)> {
-        if self.is_other_guard(&peer) {
+    async fn offer(self: Arc<Self>, peer: ServerId, call: Offer) -> Vec<(StripeName, bool)> {
+        let _turn = self.shares.turn(peer, Work::Offer).await;
+        if self.check(call.permit, Step::Pick).is_err() {
             return Vec::new();
         }
-        let count = usize::from(count.min(OFFER_MAX));
-        let fresh = self.lease_fresh(if fresh { count } else { 0 });
-        let mut offers: Vec<_> = fresh.into_iter().map(|stripe| (stripe, true)).collect();
-        let (host, mut rng) = (self.node.host.clone(), self.node.host.rng());
-        let draw = move || {
-            let draws = std::iter::repeat_with(|| self.store.random_position(&mut rng));
-            let draws: Vec<u64> = draws.take(count * DRAWS_PER_OFFER).flatten().collect();
-            // During a large publish on a young network, nearly every draw is hidden.
-            let neighbours = draws.first().into_iter().flat_map(|start| {
-                let after = self.store.positions_after(*start.., SCAN_MAX);
-                let wrapped = self.store.positions_after(..*start, SCAN_MAX - after.len());
-                after.into_iter().chain(wrapped)
-            });
-            let shown = draws.iter().copied().chain(neighbours).filter(|at| !self.is_hidden(*at));
-            for position in shown.take(count * DRAWS_PER_OFFER) {
-                if offers.len() == count {
-                    break;
-                }
-                if let Ok(Some(BlockAddress { stripe, .. })) = self.store.address_at(position)
-                    && offers.iter().all(|(offered, _)| *offered != stripe)
-                {
-                    offers.push((stripe, false));
-                }
-            }
-            offers
-        };
-        host.blocking(draw).await
+        let (host, count) = (self.node.host.clone(), call.count.min(OFFER_MAX).into());
+        let rng = host.rng();
+        host.blocking(move || self.choose_offers(count, rng)).await
     }
 
-    async fn read(&self, address: BlockAddress) -> Option<CheckedBlock> {
-        if !self.store.contains(&address) {
+    fn claim(&self, peer: ServerId, Claim { address }: Claim) -> bool {
+        let position = address.position();
+        !self.store.contains_at(position)
+            && self.room(Space::Open) > 0
+            && self.check_placed(position).is_ok()
+            && self.claims.lock().grant(peer, position)
+    }
+
+    fn spare(&self) -> Slots {
+        let round = |slots: usize| {
+            let dropped = (usize::BITS - slots.leading_zeros()).saturating_sub(ROOM_BITS);
+            (slots >> dropped << dropped) as u64
+        };
+        let usable = self.room(Space::Open);
+        let free = self.store.room().saturating_sub(self.reserve(Space::Open)).min(usable);
+        Slots { free: round(free), usable: round(usable) }
+    }
+
+    fn promise(&self, Promise { request, permit, room }: Promise) -> Result<(), Refusal> {
+        self.check(permit, Step::Room(&request))?;
+        self.promises.lock().grant(request, room)
+    }
+
+    fn abandon(&self, Abandon { stripe, permit }: Abandon) {
+        if self.check(permit, Step::Abandon(&stripe)).is_ok() {
+            let mut unsaved = self.unsaved.lock();
+            (0..COLUMNS as u8).for_each(|column| unsaved.abandon(BlockAddress { stripe, column }));
+        }
+    }
+
+    fn check(&self, permit: Permit, step: Step<'_>) -> Result<(), Refusal> {
+        permit.check(&self.node.directory.current(), step)
+    }
+
+    async fn read(&self, peer: ServerId, work: Work, at: BlockAddress) -> Option<CheckedBlock> {
+        if !self.store.contains(&at) {
             return None;
         }
+        let _turn = self.shares.turn(peer, work).await;
         let store = self.store.clone();
-        let read = self.node.host.blocking(move || store.get(&address)).await;
+        let read = self.node.host.blocking(move || store.get(&at)).await;
         read.inspect_err(|_| self.take_stock()).ok()?
     }
 }

@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use rand::Rng;
 use shelf_net::{
     identity::{Contact, ServerId},
-    roster::{House, Member, Roster},
+    placement,
+    roster::{Member, Roster},
 };
 use tokio::{
     sync::mpsc,
@@ -18,7 +19,7 @@ use super::{
     siblings::REACH,
     survey::each,
 };
-use crate::holder::{Notice, calls::Reason};
+use crate::holder::Notice;
 
 /// Lets a write finish at the other holders, before a parked copy looks for its rightful one.
 pub const PARKED_DELAY: Duration = Duration::from_secs(3);
@@ -75,13 +76,13 @@ impl Repair {
             if member.id() == self.node.id {
                 self.schedule([0..=u64::MAX], Duration::ZERO);
             } else {
-                self.schedule(new.ring().arcs(&member.id(), 1), Duration::ZERO);
+                self.schedule(placement::segments_of(new.ring(), &member.id()), Duration::ZERO);
             }
         }
     }
 
     fn note_loss(&self, roster: &Roster, member: &Member) {
-        self.schedule(roster.ring().arcs(&member.id(), 1), Duration::ZERO);
+        self.schedule(placement::segments_of(roster.ring(), &member.id()), Duration::ZERO);
         self.troubles.lock().add(member, roster.ring().arcs(&member.id(), REACH));
         self.troubled.notify_one();
     }
@@ -99,13 +100,7 @@ impl Repair {
             self.blocking(|repair| {
                 let peers = std::mem::take(&mut *repair.refilling.lock());
                 let roster = repair.node.directory.current();
-                let grace = repair.node.directory.network().grace;
                 for member in peers.iter().filter_map(|peer| roster.member(peer)) {
-                    // No guard may choose the moment, and no other server again and again.
-                    let is_news = !repair.troubles.lock().has_lately_lost(member, grace);
-                    if is_news && member.house != House::Guard {
-                        repair.holder.hurry_handover(&roster.ring().arcs(&member.id(), REACH));
-                    }
                     repair.note_loss(&roster, member);
                 }
             })
@@ -140,30 +135,18 @@ impl Repair {
         let mut notices = Vec::new();
         while inbox.recv_many(&mut notices, LIST_MAX).await > 0 {
             let roster = self.node.directory.current();
-            let firsts = |at| House::ALL.map(|house| roster.ring().candidates(at, house).next());
-            let is_ours = |at| firsts(at).iter().flatten().any(|it| it.id() == self.node.id);
+            let firsts = |at| placement::holders(roster.ring(), at);
+            let is_ours = |at| placement::is_holder(roster.ring(), at, &self.node.id);
             let (mut lost, mut nudges) = (Vec::new(), BTreeMap::new());
             for notice in notices.drain(..) {
                 match notice {
-                    Notice::Kept { position, .. } if is_ours(position) => {}
-                    Notice::Kept { position, reason } => {
-                        // Repair has only just found that the rightful holder cannot take it.
-                        let is_stand_in = reason == Reason::Repair;
-                        let delay =
-                            if is_stand_in { self.back_off(u32::MAX) } else { PARKED_DELAY };
-                        self.schedule([position..=position], delay);
-                    }
-                    Notice::Shown { address, is_hurried } => {
-                        // The stand-in goes first, since a move yields to repair and spares its room.
-                        let position = address.position();
-                        let behind = u32::from(is_ours(position) && !is_hurried);
-                        let delay = PARKED_DELAY + self.holder.grid().period() / 2 * behind;
-                        self.schedule([position..=position], delay);
-                        self.note_handover(address);
+                    Notice::Saved { position } if is_ours(position) => {}
+                    Notice::Saved { position } => {
+                        self.schedule([position..=position], PARKED_DELAY)
                     }
                     Notice::Lost { position } => {
                         lost.extend(is_ours(position).then_some(position));
-                        for peer in firsts(position).into_iter().flatten() {
+                        for peer in firsts(position) {
                             let new = (peer.contact, Vec::new());
                             nudges.entry(peer.id()).or_insert(new).1.push(position);
                         }

@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use shelf_format::CheckedBlock;
+use shelf_net::errand::Refusal;
 use tokio::time::{Instant, sleep_until};
 
 use super::{
@@ -11,7 +12,7 @@ use super::{
     calls::{PULL_MAX, Pull},
     wants::{Order, Outcome},
 };
-use crate::holder::calls::{PutRefusal, Reason};
+use crate::holder::Space;
 
 /// Enough to fill 300 Mbit/s across a continent.
 const PULLS_MAX: usize = 24;
@@ -45,7 +46,7 @@ impl Repair {
     }
 
     fn next_order(&self) -> Result<Order, Option<Instant>> {
-        if self.holder.room(Reason::Repair) == 0 {
+        if self.holder.room(Space::Reserve) == 0 {
             self.wants.lock().clear();
         }
         let mut pace = self.intake.lock();
@@ -61,7 +62,7 @@ impl Repair {
     async fn pull(&self, mut order: Order) {
         let ordered = order.positions.len();
         order.positions.retain(|position| {
-            let came_meanwhile = self.holder.owns_up_to(&order.source, *position);
+            let came_meanwhile = self.shows(*position);
             if came_meanwhile {
                 self.wants.lock().forget(*position);
             }
@@ -71,12 +72,14 @@ impl Repair {
             self.download(&order).await.unwrap_or((Outcome::Failed, Vec::new()));
         self.intake.lock().refund(ordered - blocks.len());
         self.metrics.received.inc_by(blocks.len() as u64);
-        let kept =
-            join_all(blocks.into_iter().map(|it| self.holder.keep(it, Reason::Repair))).await;
+        let kept = join_all(
+            blocks.into_iter().map(|it| self.holder.keep_copy(it, order.source, Space::Reserve)),
+        )
+        .await;
         // A block that the holder refuses is wanted no more, unless only this copy's stamp is bad.
         if let Outcome::Answered { sent, .. } = &mut outcome {
             for (sent, kept) in sent.iter_mut().filter(|sent| **sent).zip(kept) {
-                *sent = kept != Err(PutRefusal::BadPass);
+                *sent = kept != Err(Refusal::BadPass);
             }
         }
         self.wants.lock().finish(&order, &outcome);

@@ -48,7 +48,7 @@ use self::{
 use crate::{
     Node,
     courier::Gatherer,
-    holder::{DiskState, Holder, calls::Reason},
+    holder::{DiskState, Holder, Space},
 };
 
 /// What a server with no cap is assumed to manage: 300 Mbit/s.
@@ -156,9 +156,9 @@ impl Repair {
         if self.refuses_writes() && !self.is_retiring() {
             // Not `Closed`, so that the stand-ins keep trying until the disk is back.
             Room::Crowded
-        } else if self.holder.room(Reason::Repair) == 0 {
+        } else if self.holder.room(Space::Reserve) == 0 {
             Room::Closed
-        } else if self.holder.room(Reason::Place) == 0 {
+        } else if self.holder.room(Space::Open) == 0 {
             Room::Reserve
         } else if self.wants.lock().is_crowded() {
             Room::Crowded
@@ -170,9 +170,9 @@ impl Repair {
     fn free_slots(&self, need: Need) -> usize {
         // A disk whose last write failed is tried again with one move, on which nothing depends.
         match (need, self.refuses_writes()) {
-            (Need::Move, false) => self.holder.room(Reason::Place),
-            (Need::Move, true) => self.holder.room(Reason::Place).min(1),
-            (_, false) => self.holder.room(Reason::Repair),
+            (Need::Move, false) => self.holder.room(Space::Open),
+            (Need::Move, true) => self.holder.room(Space::Open).min(1),
+            (_, false) => self.holder.room(Space::Reserve),
             (_, true) => 0,
         }
     }
@@ -181,9 +181,9 @@ impl Repair {
         self.holder.disk_state() == DiskState::RefusingWrites
     }
 
-    /// Repair neither shows nor sends a block before its handover.
+    /// Repair neither shows nor sends a block before it is saved.
     fn shows(&self, position: u64) -> bool {
-        self.store.contains_at(position) && !self.holder.is_hidden(position)
+        self.store.contains_at(position) && !self.holder.is_unsaved(position)
     }
 
     fn is_retiring(&self) -> bool {

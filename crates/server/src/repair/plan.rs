@@ -5,14 +5,11 @@
 
 use std::ops::RangeInclusive;
 
-use shelf_net::{
-    ring::{DEPTH, Ring},
-    roster::{House, Member},
-};
+use shelf_net::{placement::Placement, ring::Ring, roster::Member};
 
 use super::calls::{Need, Possession, Room};
 
-pub const COPIES: usize = House::ALL.len();
+pub const COPIES: usize = shelf_net::placement::COPIES;
 
 /// Blocks that share their candidates, and what is known of each candidate.
 pub struct Stretch<'ring> {
@@ -77,8 +74,8 @@ struct Search {
 impl<'ring> Stretch<'ring> {
     /// `range` must lie within one of the ring's segments.
     pub fn new(ring: &'ring Ring, range: RangeInclusive<u64>, positions: Vec<u64>) -> Self {
-        let mut houses = House::ALL.map(|house| ring.candidates(*range.start(), house));
-        let ranked = (0..DEPTH * COPIES).filter_map(|turn| houses[turn % COPIES].next());
+        let placement = Placement::of(ring, *range.start());
+        let ranked = placement.candidates().iter();
         let places = ranked.map(|member| Place { member, answer: Answer::NotAsked }).collect();
         Self { range, positions, places }
     }
@@ -143,35 +140,27 @@ impl<'ring> Stretch<'ring> {
         })
     }
 
-    /// Looks for each copy in its own house, and then among stand-ins from the other houses.
+    /// Looks for each copy with its rightful holder, and then among the fallbacks.
     fn search(&self, block: usize) -> [Search; COPIES] {
-        let all = || 0..self.places.len();
-        let mut searches = House::ALL.map(|house| {
-            let mut search = Search::default();
-            self.walk(
-                &mut search,
-                block,
-                all().filter(|it| self.places[*it].member.house == house),
-            );
-            search
-        });
+        let mut searches: [Search; COPIES] = Default::default();
+        for (copy, search) in searches.iter_mut().enumerate().take(self.places.len()) {
+            self.walk(search, block, std::iter::once(copy));
+        }
         if searches.iter().any(|search| search.ask.is_some()) {
             return searches;
         }
-        for house in House::ALL {
-            if searches[house.index()].ended {
+        for copy in 0..COPIES {
+            if searches[copy].ended {
                 continue;
             }
             let taken = searches.iter().filter(|it| it.ended);
             let taken = taken.filter_map(|it| it.found.or(it.vacancies.last().copied()));
             let operators: Vec<_> = taken.map(|it| self.places[it].member.operator).collect();
-            let stand_ins = all().filter(|it| {
-                let member = self.places[*it].member;
-                member.house != house && !operators.contains(&member.operator)
-            });
-            self.walk(&mut searches[house.index()], block, stand_ins);
-            // Which stand-ins are free for the next copy depends on this one.
-            if searches[house.index()].ask.is_some() {
+            let fallbacks = (COPIES..self.places.len())
+                .filter(|it| !operators.contains(&self.places[*it].member.operator));
+            self.walk(&mut searches[copy], block, fallbacks);
+            // Which fallbacks are free for the next copy depends on this one.
+            if searches[copy].ask.is_some() {
                 break;
             }
         }

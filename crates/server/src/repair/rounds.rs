@@ -149,7 +149,7 @@ impl Repair {
                 let mut end = last.min(*ring.segment(start).end());
                 let mut positions = self.store.positions_after(start..=end, STRETCH_BLOCKS_MAX);
                 let is_cut = positions.len() == STRETCH_BLOCKS_MAX;
-                positions.retain(|position| !self.holder.is_hidden(*position));
+                positions.retain(|position| !self.holder.is_unsaved(*position));
                 if is_cut {
                     end = positions.last().copied().unwrap_or(start);
                 }
@@ -175,7 +175,7 @@ impl Repair {
         let first_from =
             |start| self.store.positions_after(start..=*range.end(), 1).first().copied();
         let next = |at: &u64| first_from(at.checked_add(1).filter(|it| it <= range.end())?);
-        successors(first_from(*range.start()), next).find(|it| !self.holder.is_hidden(*it))
+        successors(first_from(*range.start()), next).find(|it| !self.holder.is_unsaved(*it))
     }
 
     /// Doubles up to half the grace period, so that a peer that returns is not kept waiting.

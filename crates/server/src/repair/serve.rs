@@ -56,7 +56,7 @@ impl Repair {
     /// What this server owns up to. A retiring one wants nobody to count on it.
     pub(super) fn summary(&self, range: &RangeInclusive<u64>) -> Summary {
         let mut positions = self.store.positions(range.clone());
-        positions.retain(|position| !self.is_retiring() && !self.holder.is_hidden(*position));
+        positions.retain(|position| !self.is_retiring() && !self.holder.is_unsaved(*position));
         Summary::of(&positions, self.wants.lock().awaits(range.clone()))
     }
 
@@ -83,8 +83,7 @@ impl Repair {
         let Some(me) = roster.member(&self.node.id) else { return Vec::new() };
         let decide = |&(position, need): &(u64, Need)| {
             let mut allowed = roster.ring().candidates(position, me.house).take(DEPTH);
-            self.holder.note_offer(&peer, position);
-            if self.holder.owns_up_to(&peer, position) {
+            if self.shows(position) {
                 return !self.is_retiring();
             }
             let free_slots = self.free_slots(need);
@@ -127,8 +126,8 @@ impl Repair {
             if self.is_retiring() || self.leaving.lock().contains(&address.position()) {
                 return None;
             }
-            self.shows(address.position()).then_some(())?;
-            Some(proof(&self.store.get(address).ok()??, &self.node.id, &call.nonce))
+            let block = self.store.get(address).ok()??;
+            self.holder.vouch(address.position()).then(|| proof(&block, &self.node.id, &call.nonce))
         };
         call.addresses.iter().take(PROVE_MAX).map(prove).collect()
     }

@@ -4,7 +4,7 @@
 //! that survives, and whoever finds the first of them checks the whole stripe.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     ops::RangeInclusive,
     sync::Arc,
     time::Duration,
@@ -20,10 +20,9 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{
     Repair,
     calls::{Nudge, Room},
-    events::PARKED_DELAY,
     plan::{COPIES, Plan, Stretch},
 };
-use crate::holder::calls::{Claim, Claimed, Put, Reason};
+use crate::holder::calls::{Claim, Put, Reason};
 
 /// How far down a house's candidates a lost server is thought to have held copies.
 pub const REACH: usize = 4;
@@ -34,7 +33,6 @@ const STEP_BLOCKS: usize = 2048;
 const STEP_TIME: Duration = Duration::from_millis(200);
 /// Blocks whose fate is unknown, that are remembered and asked about at once.
 pub const DOUBTS_MAX: usize = 65_536;
-const HANDED_OVER_MAX: usize = DOUBTS_MAX / 2;
 const DOUBTS_AT_ONCE: usize = 1024;
 const DOUBT_TRIES: u32 = 10;
 const DECODES_AT_ONCE: usize = 8;
@@ -45,8 +43,6 @@ pub struct Troubles {
     losses: BTreeMap<ServerId, (Instant, House, Vec<RangeInclusive<u64>>)>,
     /// When a peer last said that it was full.
     full_at: Option<Instant>,
-    /// The latest blocks to be handed over. Their siblings' copies may still lie in two houses.
-    handed_over: VecDeque<(Instant, BlockAddress)>,
 }
 
 /// Ascending first and last positions of ranges that neither overlap nor touch.
@@ -66,10 +62,6 @@ impl Troubles {
         self.losses.insert(member.id(), (Instant::now(), member.house, arcs));
     }
 
-    pub fn has_lately_lost(&self, member: &Member, within: Duration) -> bool {
-        self.losses.get(&member.id()).is_some_and(|(at, ..)| at.elapsed() < within)
-    }
-
     pub fn note_room(&mut self, room: Room) {
         if room >= Room::Reserve {
             self.full_at = Some(Instant::now());
@@ -81,26 +73,13 @@ impl Troubles {
         self.losses.len() >= COPIES && self.full_at.is_some_and(|at| at.elapsed() < TROUBLE_MEMORY)
     }
 
-    /// Whether the two houses that hold a sealed block have had losses enough to take every copy.
-    fn may_hit_handovers(&self) -> bool {
-        let recent = self.losses.values().filter(|(at, ..)| at.elapsed() < TROUBLE_MEMORY);
-        recent.filter(|(_, house, _)| *house != House::Guard).count() >= COPIES
-    }
-
-    fn handovers_at_risk(&self) -> Vec<BlockAddress> {
-        let may_hit = self.may_hit_handovers();
-        let recent =
-            self.handed_over.iter().filter(|(at, _)| may_hit && at.elapsed() < TROUBLE_MEMORY);
-        recent.map(|(_, address)| *address).collect()
-    }
-
     /// Where all three houses had trouble.
     fn overlap(&self) -> Ranges {
-        let [guards, middles, couriers] = House::ALL.map(|house| {
+        let [middles, couriers] = shelf_net::placement::HOLDER_HOUSES.map(|house| {
             let troubles = self.losses.values().filter(|(_, it, _)| *it == house);
             Ranges::union(troubles.flat_map(|(.., arcs)| arcs.iter().cloned()).collect())
         });
-        guards.within(&middles).within(&couriers)
+        middles.within(&couriers)
     }
 }
 
@@ -143,8 +122,6 @@ impl Repair {
         loop {
             self.troubled.notified().await;
             sleep(STEP_TIME).await;
-            let at_risk = self.troubles.lock().handovers_at_risk();
-            self.doubt(at_risk.into_iter().map(next_column));
             let overlap = self.blocking(|repair| repair.troubles.lock().overlap()).await;
             self.doubt_next_columns(overlap).await;
             if self.troubles.lock().may_hit_stand_ins() {
@@ -156,19 +133,6 @@ impl Repair {
                     () = self.doubt_next_columns(everywhere) => {}
                 }
             }
-        }
-    }
-
-    pub(super) fn note_handover(&self, address: BlockAddress) {
-        let mut troubles = self.troubles.lock();
-        if troubles.handed_over.len() == HANDED_OVER_MAX {
-            troubles.handed_over.pop_front();
-        }
-        troubles.handed_over.push_back((Instant::now(), address));
-        if troubles.may_hit_handovers() {
-            drop(troubles);
-            // By then its siblings are shown too.
-            self.doubt_after(PARKED_DELAY, [next_column(address)]);
         }
     }
 
@@ -276,21 +240,21 @@ impl Repair {
         sleep(wait).await;
         // Everyone who found this stripe asks the same server first, so only one decodes it (R13).
         let (leader, taker) = *lost.first()?;
-        if !matches!(self.call(&taker, &Claim { address: leader }).await?, Claimed::Go) {
+        if !self.call(&taker, &Claim { address: leader }).await? {
             return None;
         }
         self.intake.lock().charge(DATA_COLUMNS);
         let paid_at = Instant::now() + self.intake.lock().wait();
         self.wants.lock().make_way(DATA_COLUMNS, paid_at);
-        let stripe = self.gatherer.rebuild(first.stripe, &House::ALL, Vec::new()).await.ok()?;
+        let stripe = self.gatherer.rebuild(first.stripe, Vec::new()).await.ok()?;
         self.metrics.decoded.inc();
         // The leader goes last, so that it keeps the others out until the stripe is whole.
         for (address, taker) in lost.into_iter().rev() {
             let claim = Claim { address };
-            if address == leader || matches!(self.call(&taker, &claim).await, Some(Claimed::Go)) {
+            if address == leader || self.call(&taker, &claim).await == Some(true) {
                 let (block, nonce) = (stripe.block(address.column).into_inner(), [0; 16]);
                 self.output.lock().0.charge(1);
-                self.call(&taker, &Put { block, reason: Reason::Repair, nonce }).await;
+                self.call(&taker, &Put { block, reason: Reason::WriteBack, nonce }).await;
                 self.call(&taker, &Nudge(vec![address.position()])).await;
             }
             // If the write failed, nobody else may be watching this column.

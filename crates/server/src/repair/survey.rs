@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use futures::{StreamExt, stream};
 use shelf_net::{
     identity::{Contact, ServerId},
+    roster::House,
     rpc::Call,
 };
 
@@ -70,6 +71,11 @@ impl Repair {
     }
 
     pub(super) async fn call<C: Call>(&self, to: &Contact, call: &C) -> Option<C::Reply> {
+        let roster = self.node.directory.current();
+        let is_guard = |id| roster.admitted(id).is_some_and(|it| it.house == House::Guard);
+        if is_guard(&self.node.id) || is_guard(&to.id) {
+            return None;
+        }
         self.metrics.calls.inc();
         self.peers.call(to, call, CALL_TIMEOUT).await.ok()
     }

@@ -10,7 +10,8 @@ use std::{
 use rand::{Rng, seq::IteratorRandom};
 use shelf_net::{
     identity::{Contact, ServerId},
-    roster::{House, Roster},
+    placement,
+    roster::Roster,
 };
 use tokio::time::{sleep, timeout};
 
@@ -116,7 +117,7 @@ impl Repair {
             return (Vec::new(), 0);
         }
         let roster = self.node.directory.current();
-        let arcs = roster.ring().arcs(&self.node.id, 1);
+        let arcs = placement::segments_of(roster.ring(), &self.node.id);
         if with_parked {
             self.schedule(gaps(&arcs), Duration::ZERO);
         }
@@ -146,8 +147,7 @@ impl Repair {
             let (mut nudges, mut lacks) = (Vec::new(), false);
             let was_ours = |position| {
                 at_start.as_ref().is_none_or(|roster| {
-                    let first = |house| roster.ring().candidates(position, house).next();
-                    House::ALL.into_iter().filter_map(first).any(|it| it.id() == repair.node.id)
+                    placement::is_holder(roster.ring(), position, &repair.node.id)
                 })
             };
             for (range, theirs) in call.0.into_iter().zip(theirs) {
@@ -181,8 +181,8 @@ fn co_holders(
         let mut from = Some(*arc.start());
         while let Some(start) = from.filter(|start| start <= arc.end()) {
             let end = *roster.ring().segment(start).end().min(arc.end());
-            let firsts = House::ALL.map(|house| roster.ring().candidates(start, house).next());
-            for peer in firsts.into_iter().flatten().filter(|peer| peer.id() != *me) {
+            let holders = placement::holders(roster.ring(), start);
+            for peer in holders.into_iter().filter(|peer| peer.id() != *me) {
                 all.entry(peer.id()).or_insert((peer.contact, Vec::new())).1.push(start..=end);
             }
             from = end.checked_add(1);

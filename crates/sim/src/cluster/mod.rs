@@ -12,6 +12,7 @@ use rand::{Rng, seq::SliceRandom};
 use shelf_format::{COLUMNS, Pass, Stripe, StripeName};
 use shelf_net::{
     identity::{Identity, ServerId},
+    placement,
     roster::{self, House, Member, Network, NetworkFile},
 };
 use shelf_server::{Limits, Node, courier::Courier, steward::Order};
@@ -106,16 +107,15 @@ impl Cluster {
         cluster
     }
 
-    /// Puts a stripe straight on its first-choice holders, as a finished publish leaves it.
+    /// Puts a stripe straight on its rightful holders, as a finished publish leaves it.
     pub fn plant(&self, stripe: &Stripe) {
         let running = self.running().next().expect("some server runs");
         let roster = running.directory().current();
         let stamp = self.pass.stamp(&stripe.name());
         for column in 0..COLUMNS as u8 {
             let block = stripe.block(column, stamp);
-            for house in House::ALL {
-                let mut candidates = roster.ring().candidates(block.address.position(), house);
-                let holder = self.server(&candidates.next().expect("no house is empty").id());
+            for holder in placement::holders(roster.ring(), block.address.position()) {
+                let holder = self.server(&holder.id());
                 holder.store().put(std::slice::from_ref(&block)).expect("the holder has room");
             }
         }

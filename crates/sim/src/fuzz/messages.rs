@@ -18,7 +18,6 @@ use shelf_net::{
     roster::{self, House, Member, Network, NetworkFile, Standing, Update, Versions},
     wire,
 };
-use shelf_server::holder::calls::PutRefusal;
 
 use super::{MIB, Target};
 
@@ -89,12 +88,17 @@ pub const REPLIES: Target = Target {
     corpus: || {
         let stripe = Stripe::padded(&[], &[1; 32]);
         let block = stripe.block(3, Pass::from_seed([1; 32]).stamp(&stripe.name())).into_inner();
-        let receipt = Receipt::sign(&identity(1), &block.address, &[0; 16]);
+        let receipt = Receipt::sign(
+            &identity(1),
+            &block.address,
+            &[0; 16],
+            shelf_net::receipt::Stage::Sealed,
+        );
         let mut receipts = StripeReceipts::default();
         (0..4).for_each(|column| receipts.add(column, receipt));
         vec![
             wire::encode(&Some(block)),
-            wire::encode(&Ok::<_, PutRefusal>(receipt)),
+            wire::encode(&Ok::<_, Refusal>(receipt)),
             wire::encode(&receipts),
             wire::encode(&vec![(stripe.name(), true); 3]),
         ]
@@ -108,7 +112,7 @@ pub const REPLIES: Target = Target {
         });
         block.is_some_and(|block| block.check().is_ok())
             | receipts.is_some()
-            | round_trip::<Result<Receipt, PutRefusal>>(input).is_some()
+            | round_trip::<Result<Receipt, Refusal>>(input).is_some()
             | round_trip::<Vec<(StripeName, bool)>>(input).is_some()
             | round_trip::<Vec<StripeName>>(input).is_some()
             | round_trip::<Refusal>(input).is_some()

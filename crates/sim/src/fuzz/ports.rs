@@ -3,7 +3,12 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use shelf_format::{BLOCK_BYTES, Stripe};
-use shelf_net::{errand::Errand, handover::Turn, host::Purpose, lane::Lane, wire};
+use shelf_net::{
+    errand::{Errand, RoomRequest},
+    host::Purpose,
+    lane::Lane,
+    wire,
+};
 use shelf_server::courier::ANSWER_WITHIN;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, copy, sink},
@@ -25,9 +30,11 @@ pub const PORT: Target = Target {
         World::run(0, async |world| {
             let cluster = small_cluster(&world, 0);
             let (purpose, index) = (PURPOSES[usize::from(choice % 3)], usize::from(choice / 3 % 4));
-            let listener = cluster.servers.get(index).map(|server| &server.machine);
+            let listener = cluster.servers[..3].get(index).map(|server| &server.machine);
             let listener = listener.unwrap_or(&cluster.stewards[0].machine).contact();
-            let host = cluster.servers[(index + 2) % 3].machine.host();
+            // Links come from the house before, and calls from a holder.
+            let caller = if purpose == Purpose::Calls { 4 } else { (index + 2) % 3 };
+            let host = cluster.servers[caller].machine.host();
             let mut stream = host.dial(&listener, purpose).await.expect("the listener runs");
             let _ = timeout(PATIENCE, stream.write_all(sent)).await;
             let answered = matches!(timeout(PATIENCE, stream.read_u8()).await, Ok(Ok(_)));
@@ -51,10 +58,11 @@ pub const ERRAND: Target = Target {
             let len = BLOCK_BYTES as u32 / 2;
             let errands = [
                 Errand::Read { stripes: vec![name; 3], column: 23, offset: len, len },
-                Errand::Pick { count: 2 },
+                Errand::pick(2, &cluster.pass),
                 Errand::Store { name: new, stamp, filler, nonce, used },
-                Errand::Place { name, nonce },
-                Errand::seal(name, nonce, Turn::Odd, &cluster.pass),
+                Errand::abandon(name, &cluster.pass),
+                Errand::room(RoomRequest { ticket: nonce, serial: 1, stripes: 0 }, &cluster.pass),
+                Errand::seal(name, nonce, &cluster.pass),
                 Errand::Check { name },
             ];
             errands.iter().map(wire::encode).collect()
@@ -72,10 +80,10 @@ pub const ERRAND: Target = Target {
     quick_rounds: 600,
 };
 
-/// One server of each house, with the same keys every time.
+/// The fewest servers that have three holders, with the same keys every time.
 fn small_cluster(world: &World, seed_stripes: usize) -> Cluster {
     let slots = if seed_stripes == 0 { 4 } else { 60 };
-    Cluster::start(world, Plan { servers: 3, stewards: 1, slots, seed_stripes, ..Plan::default() })
+    Cluster::start(world, Plan { servers: 5, stewards: 1, slots, seed_stripes, ..Plan::default() })
 }
 
 /// The start of each kind of link, and one call of each kind, from a publish and a repair.
@@ -85,8 +93,8 @@ async fn record_real_traffic(world: World) -> Vec<Vec<u8>> {
     let cluster = Cluster::start(&world, plan);
     let _reader = cluster.client(Lane::Reader).await;
     cluster.publish(&"memo".into()).await.expect("nothing is wrong");
-    cluster.servers[0].wipe();
-    cluster.servers[0].restart();
+    cluster.servers[1].wipe();
+    cluster.servers[1].restart();
     sleep(plan.grace).await;
 
     let (mut links, mut calls) = (BTreeMap::new(), BTreeMap::new());

@@ -143,8 +143,10 @@ impl Fault {
 fn unsettle(stage: &Stage, victim: &SimServer, lasting: Duration) {
     let is_down = |server: &&_| stage.fault_of(server).is_some_and(Fault::touches_links);
     let down = stage.cluster.servers.iter().filter(is_down).count();
-    if victim.member.house == House::Guard || down > stage.cluster.plan.servers / 10 {
+    if down > stage.cluster.plan.servers / 10 {
         stage.note_unsettled(None, lasting);
+    } else if victim.member.house == House::Guard {
+        stage.note_guard_fault(victim, lasting);
     }
 }
 

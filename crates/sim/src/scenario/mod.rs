@@ -1,6 +1,7 @@
 //! Whole runs, in which the seed picks the fleet, the weather, the story and every fault.
 
 mod faults;
+mod guard_faults;
 mod logs;
 mod planted;
 mod rogue;

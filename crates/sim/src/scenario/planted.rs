@@ -12,7 +12,10 @@ use std::{
 use bytes::Bytes;
 use shelf_client::FetchError;
 use shelf_net::{host::Purpose, rpc::Call};
-use shelf_server::{holder::calls::Get, repair::calls::Pull};
+use shelf_server::{
+    holder::calls::{Get, Has},
+    repair::calls::Pull,
+};
 use shelf_store::Disk;
 use tokio::time::sleep;
 
@@ -58,7 +61,7 @@ impl Bug {
 
     /// The bug lasts as long as the result.
     pub(super) fn plant(self, cluster: &Cluster) -> Option<Tap> {
-        let (world, first, middle) = (&cluster.world, &cluster.servers[0], &cluster.servers[1]);
+        let (world, middle) = (&cluster.world, &cluster.servers[1]);
         match self {
             Self::Truncates => {}
             Self::SkipsSync => middle.restart_on(Arc::new(NeverSyncs(middle.disk.clone()))),
@@ -67,7 +70,7 @@ impl Bug {
                 server.restart_on(Arc::new(NotesName(server.disk.clone(), name)));
             }),
             Self::Evicts => {
-                drop(first.machine.spawn(evict(cluster.servers.clone(), cluster.seed_stripes[0])))
+                drop(middle.machine.spawn(evict(cluster.servers.clone(), cluster.seed_stripes[0])))
             }
             Self::SlowReads => {
                 return Some(world.tap(|packet| {
@@ -82,7 +85,10 @@ impl Bug {
             Self::LateWhenBusy => {
                 let busy = AtomicBool::new(false);
                 return Some(world.tap(move |packet| {
-                    busy.fetch_or(is_call::<Get>(packet), Ordering::Relaxed);
+                    busy.fetch_or(
+                        is_call::<Get>(packet) || is_call::<Has>(packet),
+                        Ordering::Relaxed,
+                    );
                     let is_up = packet.purpose == Some(Purpose::ClientLink) && packet.from_dialler;
                     if is_up && busy.swap(false, Ordering::Relaxed) {
                         packet.delay = Duration::from_millis(1);
@@ -104,9 +110,9 @@ fn is_call<C: Call>(packet: &Packet) -> bool {
     packet.call_kind() == Some(C::KIND)
 }
 
-/// The first server drops one block. One with a fourth copy would be no eviction.
+/// The first middle drops one block. One with a fourth copy would be no eviction.
 async fn evict(servers: Vec<SimServer>, oldest: shelf_format::StripeName) {
-    let store = servers[0].store();
+    let store = servers[1].store();
     let copies = |at: &_| servers.iter().filter(|it| it.store().contains(at)).count();
     loop {
         let victim = addresses(oldest).find(|at| store.contains(at) && copies(at) == 3);

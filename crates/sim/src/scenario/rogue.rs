@@ -9,17 +9,14 @@ use shelf_format::StripeName;
 use shelf_net::{
     errand::{Answer, Errand, Refusal},
     host::{Host, Purpose},
-    receipt::Receipt,
+    receipt::{Receipt, Stage},
     rpc::{Call, Router},
     wire,
 };
 use shelf_server::{
     Node,
     courier::Courier,
-    holder::{
-        Touch,
-        calls::{Claim, Claimed, Confirm, Get, Has, Offer, Put},
-    },
+    holder::calls::{Abandon, Claim, Confirm, Get, Has, Held, Offer, Promise, Put, Slots, Spare},
     repair::calls::{Digest, Possession, Prove, Pull, Pulled, Room, Supply, Which},
 };
 use tokio::time::sleep;
@@ -96,7 +93,7 @@ impl LyingCourier {
             (CourierLie::Dawdles, _) => {
                 sleep(Duration::from_millis(rng.random_range(0..20_000))).await;
             }
-            (CourierLie::CheatsPublishers, Errand::Pick { count }) if rng.random() => {
+            (CourierLie::CheatsPublishers, Errand::Pick { count, .. }) if rng.random() => {
                 let names: Vec<_> = (0..*count).map(|_| StripeName(rng.random())).collect();
                 return Ok(wire::encode(&names).into());
             }
@@ -169,15 +166,17 @@ fn sign_and_drop(node: &Arc<Node>, router: &mut Router) {
     let made_up = move |_| (StripeName(host.random()), true);
     router
         .route::<Put>(move |_, it: Put| {
-            ready(Ok(Receipt::sign(&put, &it.block.address, &it.nonce)))
+            ready(Ok(Receipt::sign(&put, &it.block.address, &it.nonce, it.reason.stage())))
         })
         .route::<Confirm>(move |_, it: Confirm| {
-            ready(Some(Receipt::sign(&confirm, &it.address, &it.nonce)))
+            let stage = if it.seal.is_some() { Stage::Sealed } else { Stage::Staged };
+            ready(Ok(Receipt::sign(&confirm, &it.address, &it.nonce, stage)))
         })
         .route::<Get>(|_, _| ready(None))
-        .route::<Has>(|_, _| ready(true))
-        .route::<Touch>(|_, _| ready(true))
-        .route::<Claim>(|_, _| ready(Claimed::Have))
+        .route::<Has>(|_, _| ready(Held::Saved))
+        .route::<Spare>(|_, _| ready(Slots { free: 0, usable: u64::MAX }))
+        .route::<Promise>(|_, _| ready(Err(Refusal::Full)))
+        .route::<Claim>(|_, _| ready(false))
         .route::<Offer>(move |_, it: Offer| ready((0..it.count).map(&made_up).collect()))
         .route::<Which>(|_, it: Which| ready((Room::Open, vec![Possession::Holds; it.0.len()])))
         .route::<Supply>(|_, it: Supply| ready(vec![true; it.0.len()]))
@@ -193,6 +192,6 @@ fn stall(router: &mut Router) {
     }
     let stalls = [never::<Get>, never::<Put>, never::<Confirm>, never::<Has>, never::<Offer>];
     let more = [never::<Claim>, never::<Digest>, never::<Which>, never::<Supply>, never::<Pull>];
-    never::<Touch>(router);
-    stalls.into_iter().chain(more).for_each(|stall: fn(&mut Router)| stall(router));
+    let room = [never::<Spare>, never::<Promise>, never::<Abandon>];
+    stalls.into_iter().chain(more).chain(room).for_each(|stall: fn(&mut Router)| stall(router));
 }

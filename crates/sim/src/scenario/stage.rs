@@ -15,7 +15,7 @@ use shelf_format::{FileKey, StripeName};
 use shelf_net::{identity::ServerId, lane::Lane};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Bug, Report, faults::Fault, logs};
+use super::{Bug, Report, faults::Fault, guard_faults::GuardFaults, logs};
 use crate::{
     Cluster,
     check::{Promise, Verdict, Violation, exact, kept, noise, repaired, saved, steady, timely},
@@ -46,6 +46,7 @@ pub struct Stage {
     pub cluster: Cluster,
     bug: Option<Bug>,
     links: Arc<Mutex<steady::Watch>>,
+    guard_faults: Arc<Mutex<GuardFaults>>,
     copies: Arc<Mutex<kept::Watch>>,
     notes: RefCell<Notes>,
 }
@@ -67,8 +68,8 @@ struct Notes {
 impl Stage {
     pub fn new(cluster: Cluster, bug: Option<Bug>) -> Self {
         logs::begin();
-        let (links, copies, notes) = Default::default();
-        let stage = Self { cluster, bug, links, copies, notes };
+        let (links, guard_faults, copies, notes) = Default::default();
+        let stage = Self { cluster, bug, links, guard_faults, copies, notes };
         stage.note_saved(stage.cluster.seed_stripes.iter().copied());
         stage
     }
@@ -78,8 +79,10 @@ impl Stage {
         let (world, began) = (&self.cluster.world, Instant::now());
         let _planted = self.bug.map(|bug| bug.plant(&self.cluster));
         let (links, copies) = (self.links.clone(), self.copies.clone());
+        let guard_faults = self.guard_faults.clone();
         let _tap = world.tap(move |packet| {
             links.lock().see(packet);
+            guard_faults.lock().see(packet);
             copies.lock().see(packet);
         });
         let watch = async {
@@ -95,6 +98,9 @@ impl Stage {
             () = watch => {}
         }
         self.look_at_copies();
+        for (client, time) in self.guard_faults.lock().excuses() {
+            self.links.lock().excuse(Some(client), time);
+        }
         let steadiness = self.links.lock().check();
         self.judge(Promise::P6, steadiness);
         let logged = logs::end();
@@ -159,6 +165,12 @@ impl Stage {
     /// The links of one client, or of all, may change for `lasting` from now.
     pub fn note_unsettled(&self, client: Option<MachineId>, lasting: Duration) {
         self.links.lock().excuse(client, self.now()..self.now().saturating_add(lasting));
+    }
+
+    /// The links of `guard`'s own clients may change for `lasting` from now.
+    pub fn note_guard_fault(&self, guard: &SimServer, lasting: Duration) {
+        let time = self.now()..self.now().saturating_add(lasting);
+        self.guard_faults.lock().add(guard.machine.id(), time);
     }
 
     pub async fn client(&self, lane: Lane) -> SimClient {

@@ -15,9 +15,9 @@ use rand::Rng;
 use shelf_format::{BLOCK_BYTES, BlockAddress, COLUMNS, Pass, Stripe, StripeName};
 use shelf_net::{
     errand::{Answer, Errand, Refusal},
-    handover::Turn,
     host::Pool,
     identity::{Identity, ServerId},
+    placement::Placement,
     receipt::{Receipt, Stage, StripeReceipts},
     roster::{House, Member, Network, found},
     rpc::{Call, Router},
@@ -27,8 +27,8 @@ use shelf_server::{
     Limits, Node,
     courier::Courier,
     holder::{
-        Holder, Touch,
-        calls::{Claim, Confirm, Get, Has, Offer, Put, PutRefusal},
+        Holder,
+        calls::{Claim, Confirm, Get, Has, Offer, Put},
     },
 };
 use shelf_sim::{
@@ -49,8 +49,6 @@ pub enum Conduct {
     Garbles,
     /// Sends right blocks under a false stamp.
     Restamps,
-    /// Signs for blocks and keeps none.
-    Drops,
     /// Offers fresh stripes that do not exist.
     Invents,
     Full,
@@ -102,7 +100,7 @@ impl Fleet {
         let directory = file.directory();
         let seat = |(identity, machine, member): (Arc<Identity>, Machine, Member)| {
             let disk =
-                SimDisk::new(Snapshot::blank(disk_bytes_for(24 + 6000 / servers)), world.rng());
+                SimDisk::new(Snapshot::blank(disk_bytes_for(24 + 9000 / servers)), world.rng());
             let store = Store::create(disk, &StoreKey::derive(&identity), rng.random()).unwrap();
             let node = Node::new(machine.host(), identity, directory.clone(), Limits::default());
             Seat { machine, member, node, store: Arc::new(store), watch: Arc::default() }
@@ -123,10 +121,16 @@ impl Fleet {
         self.seats.iter().filter(move |seat| seat.member.house == house)
     }
 
-    pub fn holder(&self, address: BlockAddress, house: House, rank: usize) -> &Seat {
+    /// The block's candidate of this rank. The first three are its rightful holders.
+    pub fn holder(&self, address: BlockAddress, rank: usize) -> &Seat {
         let roster = self.seats[0].node.directory.current();
-        let member = roster.ring().candidates(address.position(), house).nth(rank).unwrap();
-        self.seats.iter().find(|seat| seat.member == *member).unwrap()
+        let member = *Placement::of(roster.ring(), address.position()).candidates()[rank];
+        self.seats.iter().find(|seat| seat.member == member).unwrap()
+    }
+
+    /// Whether the courier's own server is a rightful holder of the block.
+    pub fn is_own(&self, address: BlockAddress) -> bool {
+        (0..3).any(|rank| self.holder(address, rank).member == self.seats.last().unwrap().member)
     }
 
     pub fn copies(&self, address: BlockAddress) -> usize {
@@ -137,8 +141,8 @@ impl Fleet {
         self.seats.iter().map(|seat| counter(&seat.watch).load(Relaxed)).sum()
     }
 
-    pub fn guard_gets(&self) -> usize {
-        self.house(House::Guard).map(|seat| seat.watch.gets.load(Relaxed)).sum()
+    pub fn guard_calls(&self) -> usize {
+        self.house(House::Guard).map(|seat| seat.watch.calls.load(Relaxed)).sum()
     }
 
     pub fn metric(&self, name: &str) -> u64 {
@@ -163,25 +167,17 @@ impl Fleet {
     }
 
     pub async fn seal(&self, stripe: &Stripe) -> Result<(), Refusal> {
-        self.save(stripe, Errand::seal(stripe.name(), NONCE, Turn::Even, &self.pass)).await
-    }
-
-    pub async fn place(&self, stripe: &Stripe) -> Result<(), Refusal> {
-        self.save(stripe, Errand::Place { name: stripe.name(), nonce: NONCE }).await
-    }
-
-    async fn save(&self, stripe: &Stripe, errand: Errand) -> Result<(), Refusal> {
-        let receipts = self.ask(errand).await?;
+        let receipts = self.ask(Errand::seal(stripe.name(), NONCE, &self.pass)).await?;
         self.check_receipts(stripe, &receipts, Stage::Sealed);
         Ok(())
     }
 
-    /// These holders run no repair, so the guards get their copies at once.
+    /// Stores and seals `count` random stripes.
     pub async fn publish(&self, count: usize) -> Vec<Stripe> {
         let mut stripes = Vec::new();
         for _ in 0..count {
             stripes.push(self.stage().await.unwrap());
-            self.place(stripes.last().unwrap()).await.unwrap();
+            self.seal(stripes.last().unwrap()).await.unwrap();
         }
         stripes
     }
@@ -236,7 +232,6 @@ impl Seat {
 
     fn front(&self) -> Router {
         let mut front = Router::new();
-        self.pass_on::<Has>(&mut front, |_, _| None, |_, _| ());
         self.pass_on::<Offer>(
             &mut front,
             |_, _| None,
@@ -252,7 +247,7 @@ impl Seat {
             watch.gets.fetch_add(1, Relaxed);
             None
         }
-        self.pass_on::<Touch>(&mut front, count_get, |_, _| ());
+        self.pass_on::<Has>(&mut front, count_get, |_, _| ());
         self.pass_on::<Get>(&mut front, count_get, |conduct, reply| match (conduct, reply) {
             (Conduct::Garbles, Some(block)) => block.data = vec![0; BLOCK_BYTES].into(),
             (Conduct::Restamps, Some(block)) => block.stamp.pass = Pass::from_seed([0; 32]).key(),
@@ -262,13 +257,13 @@ impl Seat {
         let answer_put = move |watch: &Watch, put: &Put| {
             watch.puts.fetch_add(1, Relaxed);
             match *watch.conduct.lock() {
-                Conduct::Garbles => {
-                    Some(Ok(Receipt::sign(&identity, &put.block.address, &[0; 16])))
-                }
-                Conduct::Drops => {
-                    Some(Ok(Receipt::sign(&identity, &put.block.address, &put.nonce)))
-                }
-                Conduct::Full => Some(Err(PutRefusal::Full)),
+                Conduct::Garbles => Some(Ok(Receipt::sign(
+                    &identity,
+                    &put.block.address,
+                    &[0; 16],
+                    put.reason.stage(),
+                ))),
+                Conduct::Full => Some(Err(Refusal::Full)),
                 Conduct::Honest | Conduct::Restamps | Conduct::Invents => None,
             }
         };

@@ -1,19 +1,16 @@
 //! Reads: speed under faults, the order of resorts, and what reply times show.
 
-use std::{collections::BTreeSet, future::ready, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
-use shelf_format::{
-    BLOCK_BYTES, BlockAddress, CheckedBlock, PARITY_COLUMNS, Stripe, StripeName, xor_into,
-};
+use shelf_format::{BLOCK_BYTES, BlockAddress, PARITY_COLUMNS, Stripe, StripeName, xor_into};
 use shelf_net::{
     errand::{Errand, Refusal},
     roster::House,
-    rpc::Call,
 };
 use shelf_server::{
     courier::{ANSWER_WITHIN, REPLY_STEP},
-    holder::{Touch, calls::Get},
+    holder::calls::Get,
 };
 use shelf_sim::{Cluster, Plan, World};
 use tokio::time::{Instant, sleep, timeout};
@@ -30,16 +27,14 @@ async fn read_all(fleet: &Fleet, stripes: &[Stripe], at_once: usize) -> Vec<Dura
     times
 }
 
-fn destroy(fleet: &Fleet, address: BlockAddress, houses: &[House]) {
-    houses
-        .iter()
-        .for_each(|house| fleet.holder(address, *house, 0).store.remove(&address).unwrap());
+fn destroy(fleet: &Fleet, address: BlockAddress) {
+    fleet.seats.iter().for_each(|seat| seat.store.remove(&address).unwrap());
 }
 
 #[test]
 fn a_read_is_the_xor_of_a_range_and_bad_ranges_are_refused() {
     World::run(1, async |world| {
-        let fleet = Fleet::new(&world, 3, 2 * MS);
+        let fleet = Fleet::new(&world, 6, 2 * MS);
         let stack = fleet.publish(3).await;
         let names: Vec<_> = stack.iter().map(Stripe::name).collect();
         let read = |stripes: &[StripeName], column, offset, len| {
@@ -76,7 +71,7 @@ fn a_tenth_just_frozen_costs_a_short_hedge_and_few_calls() {
             );
             assert!(p90 <= slowest_tenth * MS && worst <= slowest * MS);
             assert!(gets < 480 * 3 / 2);
-            assert_eq!(fleet.guard_gets(), 0);
+            assert_eq!(fleet.guard_calls(), 0);
         });
     }
 }
@@ -110,7 +105,7 @@ fn holders_that_all_turn_slow_draw_no_storm() {
         let gets = fleet.metric("gets") - gets;
         println!("{gets} gets for {} reads, worst {:?}", times.len(), times.last());
         assert!(gets < 2 * times.len() as u64);
-        assert_eq!(fleet.guard_gets(), 0);
+        assert_eq!(fleet.guard_calls(), 0);
     });
 }
 
@@ -120,43 +115,45 @@ fn a_block_is_found_however_deep_it_lies() {
         let fleet = Fleet::new(&world, 30, 2 * MS);
         let stripe = &fleet.publish(1).await[0];
         let stamp = fleet.pass.stamp(&stripe.name());
-        addresses(stripe).for_each(|address| destroy(&fleet, address, &House::ALL));
-        for (address, rank) in addresses(stripe).zip(1..10) {
+        addresses(stripe).for_each(|address| destroy(&fleet, address));
+        for (address, rank) in addresses(stripe).zip(3..20) {
             let block = stripe.block(address.column, stamp);
-            fleet.holder(address, House::Middle, rank).store.put(&[block]).unwrap();
+            fleet.holder(address, rank).store.put(&[block]).unwrap();
             fleet.read(stripe, address.column).await.unwrap();
         }
-        assert_eq!(fleet.guard_gets(), 0);
+        assert_eq!(fleet.guard_calls(), 0);
     });
 }
 
 #[test]
-fn a_lost_block_is_rebuilt_and_written_back_once_but_not_to_a_guard() {
+fn a_lost_block_is_rebuilt_and_written_back_once() {
     World::run(5, async |world| {
         let fleet = Fleet::new(&world, 30, 2 * MS);
         let stripe = &fleet.publish(1).await[0];
         let lost: Vec<_> = addresses(stripe).take(PARITY_COLUMNS).collect();
-        lost.iter().for_each(|address| destroy(&fleet, *address, &House::ALL));
+        lost.iter().for_each(|address| destroy(&fleet, *address));
         let readers = lost.iter().cycle().take(400).map(|it| fleet.read(stripe, it.column));
         assert!(join_all(readers).await.iter().all(Result::is_ok));
         sleep(100 * MS).await;
-        assert!(lost.iter().all(|address| fleet.copies(*address) == 2));
-        assert_eq!((fleet.metric("rebuilds"), fleet.metric("write_backs")), (1, 16));
-        assert_eq!(fleet.guard_gets(), 0);
+        assert!(lost.iter().all(|address| fleet.copies(*address) == 3));
+        assert_eq!((fleet.metric("rebuilds"), fleet.metric("write_backs")), (1, 24));
+        assert_eq!(fleet.guard_calls(), 0);
     });
 }
 
 #[test]
-fn guards_serve_only_what_parity_cannot() {
-    World::run(6, async |world| {
-        let fleet = Fleet::new(&world, 30, 2 * MS);
+fn no_read_goes_to_a_guard_when_the_holders_of_nine_columns_are_slow() {
+    World::run(9, async |world| {
+        let fleet = Fleet::new(&world, 150, 2 * MS);
         let stripe = &fleet.publish(1).await[0];
-        let lost: Vec<_> = addresses(stripe).take(PARITY_COLUMNS + 2).collect();
-        lost.iter().for_each(|it| destroy(&fleet, *it, &[House::Middle, House::Courier]));
-        fleet.read(stripe, 0).await.unwrap();
-        assert_eq!(fleet.guard_gets(), 1);
-        destroy(&fleet, lost[1], &[House::Guard]);
-        fleet.read(stripe, 1).await.unwrap();
+        for address in addresses(stripe).take(PARITY_COLUMNS + 1) {
+            (0..3)
+                .for_each(|rank| fleet.holder(address, rank).machine.set_job_time(3_600_000 * MS));
+        }
+        for _ in 0..5 {
+            assert_eq!(fleet.read(stripe, 0).await, Err(Refusal::Unreachable));
+        }
+        assert_eq!(fleet.guard_calls(), 0);
     });
 }
 
@@ -175,9 +172,8 @@ fn half_the_fleet_frozen_gets_an_answer_in_time_and_recovers_by_itself() {
         sleep(Duration::from_secs(20)).await;
         fleet.others().iter().for_each(|seat| seat.machine.resume());
         sleep(Duration::from_secs(1)).await;
-        let guard_gets = fleet.guard_gets();
         read_all(&fleet, &stripes[2..], 48).await;
-        assert_eq!(fleet.guard_gets(), guard_gets);
+        assert_eq!(fleet.guard_calls(), 0);
     });
 }
 
@@ -210,7 +206,6 @@ fn a_crowd_shares_a_block_and_each_waits_its_own_round_trip() {
     World::run(10, async |world| {
         let fleet = Fleet::new(&world, 30, 70 * MS);
         let stripe = &fleet.publish(2).await[0];
-        let own = fleet.seats.last().unwrap().member;
         for address in addresses(stripe) {
             let loads = fleet.metric("loads");
             let crowd = (0..40).map(async |turn| {
@@ -218,9 +213,9 @@ fn a_crowd_shares_a_block_and_each_waits_its_own_round_trip() {
                 fleet.read(stripe, address.column).await.unwrap()
             });
             let times = join_all(crowd).await;
-            // One from each of its two holders at most.
-            assert!((1..=2).contains(&(fleet.metric("loads") - loads)));
-            if fleet.holder(address, House::Courier, 0).member != own {
+            // One from each of its three holders at most.
+            assert!((1..=3).contains(&(fleet.metric("loads") - loads)));
+            if !fleet.is_own(address) {
                 assert_eq!(times, [4 * REPLY_STEP; 40]);
             }
         }
@@ -232,11 +227,9 @@ fn a_cached_block_takes_as_long_as_its_holder_would_to_send_it() {
     World::run(16, async |world| {
         let fleet = Fleet::new(&world, 30, 30 * MS);
         let _narrow = world.tap(|it| it.drip = 20 * MS * u32::from(it.bytes.len() > BLOCK_BYTES));
-        // Placing would load blocks too, and two that share a packet take half the time each.
+        // Sealing would load blocks too, and two that share a packet take half the time each.
         let stripe = &fleet.stage().await.unwrap();
-        let own = fleet.seats.last().unwrap().member;
-        let address =
-            addresses(stripe).find(|it| fleet.holder(*it, House::Courier, 0).member != own);
+        let address = addresses(stripe).find(|it| !fleet.is_own(*it));
         let column = address.unwrap().column;
         for hits in 0..4 {
             assert_eq!(fleet.read(stripe, column).await, Ok(3 * REPLY_STEP));
@@ -280,11 +273,11 @@ fn a_cached_block_hides_no_loss_and_a_slow_read_leaves_no_mark() {
         let stripe = &fleet.publish(2).await[0];
         let address = addresses(stripe).next().unwrap();
         let usual = fleet.read(stripe, 0).await.unwrap();
-        destroy(&fleet, address, &House::ALL);
+        destroy(&fleet, address);
         let rebuilt = fleet.read(stripe, 0).await.unwrap();
         assert!(rebuilt > 2 * usual);
         sleep(Duration::from_secs(1)).await;
-        assert_eq!(fleet.copies(address), 2);
+        assert_eq!(fleet.copies(address), 3);
         assert!(fleet.read(stripe, 0).await.unwrap() < rebuilt / 2);
     });
 }
@@ -303,33 +296,8 @@ fn a_block_is_kept_while_it_is_read_and_no_longer() {
 }
 
 #[test]
-fn holders_of_the_first_release_still_serve_cached_blocks() {
-    World::run(14, async |world| {
-        let cluster = Cluster::start(&world, Plan { servers: 3, ..Plan::default() });
-        let (old, courier) = (&cluster.servers[1], &cluster.servers[2]);
-        old.restart_answering(|_, router| {
-            let store = old.store();
-            router.route::<Get>(move |_, call: Get| {
-                ready(store.get(&call.address).unwrap().map(CheckedBlock::into_inner))
-            });
-        });
-        let stripe = cluster.seed_stripes[0];
-        courier.store().remove(&BlockAddress { stripe, column: 0 }).unwrap();
-        let answers = courier.with(|server| server.courier().clone()).unwrap();
-        let read = Errand::Read { stripes: vec![stripe], column: 0, offset: 0, len: 100 };
-        let first = answers.answer(read.clone()).await.unwrap();
-        assert_eq!(answers.answer(read).await, Ok(first));
-        assert_eq!(
-            [courier.metric("courier_hits"), courier.metric("courier_rebuilds")],
-            [1.0, 0.0]
-        );
-    });
-}
-
-#[test]
 fn an_idle_reader_keeps_its_couriers_connected_to_the_holders() {
     World::run(15, async |world| {
-        // With nothing stored, no decoy goes to a middle.
         let cluster =
             Cluster::start(&world, Plan { servers: 6, seed_stripes: 0, ..Plan::default() });
         let reader = cluster.reader();
@@ -347,16 +315,26 @@ fn an_idle_reader_keeps_its_couriers_connected_to_the_holders() {
 }
 
 #[test]
-fn decoys_are_steady_and_spare_the_guards() {
-    World::run(12, async |world| {
-        let fleet = Fleet::new(&world, 9, 2 * MS);
-        fleet.publish(4).await;
-        let gets = fleet.metric("gets");
-        let touches = world.record(|it| it.call_kind() == Some(Touch::KIND));
-        sleep(Duration::from_secs(400)).await;
-        // Or a holder would know that each of these came from a reader.
-        assert!((20..60).contains(&touches.take().len()));
-        assert!((75..125).contains(&(fleet.metric("gets") - gets)));
-        assert_eq!((fleet.guard_gets(), fleet.metric("cheats")), (0, 0));
-    });
+fn ten_times_the_readers_of_a_block_make_at_most_twice_the_calls() {
+    for spread in [0, 10, 600].map(Duration::from_secs) {
+        let calls = |readers: u32| {
+            World::run(12, async |world| {
+                let fleet = Fleet::new(&world, 30, 20 * MS);
+                let stripes = fleet.publish(3).await;
+                // An earlier read has shown how long each holder takes.
+                read_all(&fleet, &stripes[1..], 1).await;
+                let before = fleet.total(|it| &it.calls);
+                let column = addresses(&stripes[0]).find(|it| !fleet.is_own(*it)).unwrap().column;
+                let read = async |turn| {
+                    sleep(spread * turn / readers).await;
+                    fleet.read(&stripes[0], column).await.unwrap()
+                };
+                assert!(join_all((0..readers).map(read)).await.iter().all(|it| *it >= 20 * MS));
+                fleet.total(|it| &it.calls) - before
+            })
+        };
+        let (few, many) = (calls(10), calls(100));
+        println!("over {spread:?}: {few} calls for 10 readers, {many} for 100");
+        assert!(many <= 2 * few);
+    }
 }

@@ -2,19 +2,21 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::{FutureExt, future::join_all};
+use futures::{
+    FutureExt,
+    future::{join_all, ready},
+};
 use parking_lot::Mutex;
 use rand::Rng;
 use shelf_format::StripeName;
 use shelf_net::{
     errand::{Errand, PICK_COUNT_MAX},
-    handover::Grid,
     lane::Lane,
     roster::House,
     rpc::Peers,
     wire,
 };
-use shelf_server::repair::calls::Digest;
+use shelf_server::holder::{calls::Spare, release_period};
 use shelf_sim::{
     Cluster, Plan, World,
     cluster::{Lie, SimServer},
@@ -28,17 +30,14 @@ const NETWORKS_AT_ONCE: usize = 3;
 const POLL_EVERY: Duration = Duration::from_millis(230);
 /// The stewards' probes and the roster's gossip follow timers of their own.
 const ROSTER_CALLS: std::ops::Range<u8> = 30..50;
-/// A sweep asks about all the segments that two servers share.
-const SWEEP_RANGES_MIN: usize = 50;
-/// After this, repair has finished with a handover.
-const SETTLED_AFTER: Duration = Duration::from_secs(8);
+const SETTLED_AFTER: Duration = Duration::from_secs(2);
 
 /// The uplink is held for `closed` in every `period`.
 #[derive(Clone, Copy, Debug)]
 struct Rhythm {
     closed: Duration,
     period: Duration,
-    /// Only while seals would go to an odd handover, so as to push them into an even one.
+    /// Only before every other release, so as to push seals into the next.
     by_turns: bool,
 }
 
@@ -55,19 +54,17 @@ const STEERS: Rhythm = rhythm(5000, 10_000, true);
 /// How the guard can learn of a publish.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Sign {
-    /// A call of another server's sweep, which has a timer of its own.
-    Sweep,
-    /// Any other call that reaches it.
+    /// A call that reaches it.
     Call,
-    /// A change in the digest of some holder, all of which it polls.
-    Digest,
-    /// A new name in the picks of a client of its own.
+    /// A change in what some holder answers, all of which it polls.
+    Poll,
+    /// A new name in the picks of a client of its own, which has a pass.
     Pick,
 }
 
-const SIGNS: [Sign; 4] = [Sign::Sweep, Sign::Call, Sign::Digest, Sign::Pick];
+const SIGNS: [Sign; 3] = [Sign::Call, Sign::Poll, Sign::Pick];
 
-/// Times are dates, as the grid's are.
+/// Times are dates, as those of releases are.
 type Signs = Vec<(Sign, Duration)>;
 
 /// One publish, and what the guard noticed from its start until the network was quiet again.
@@ -97,36 +94,42 @@ fn phase(at: Duration, cycle: Duration) -> Duration {
     MS * (at.as_millis() % cycle.as_millis()) as u32
 }
 
-/// The control: a seal takes its third receipt from a guard, and hides nothing.
-fn places_at_once() -> Lie {
-    Arc::new(|honest, errand| {
-        let errand = match errand {
-            Errand::Seal { name, nonce, .. } => Errand::Place { name, nonce },
-            errand => errand,
-        };
+/// The control: couriers offer a stripe as soon as they have sealed it.
+fn offers_at_once(sealed: Arc<Mutex<Vec<StripeName>>>) -> Lie {
+    Arc::new(move |honest, errand| {
+        match errand {
+            Errand::Seal { name, .. } => sealed.lock().push(name),
+            Errand::Pick { count: PICK_COUNT_MAX, .. } if !sealed.lock().is_empty() => {
+                let newest: Vec<_> = sealed.lock().iter().rev().take(64).copied().collect();
+                return ready(Ok(wire::encode(&newest).into())).boxed();
+            }
+            _ => {}
+        }
         async move { honest.answer(errand).await }.boxed()
     })
 }
 
 /// Notes every change that the guard can find by asking.
-async fn poll(cluster: &Cluster, guard: &SimServer, signs: &Mutex<Signs>) {
+async fn poll(cluster: &Cluster, guard: &SimServer, lie: Option<Lie>, signs: &Mutex<Signs>) {
     let host = guard.machine.host();
     let peers = Peers::new(host.clone(), guard.id());
     let holders: Vec<_> = cluster.running().filter(|it| it.member.house != House::Guard).collect();
     let courier = cluster.servers[2].with(|server| server.courier().clone()).unwrap();
-    let (mut digests, mut names) = (None, BTreeSet::from_iter(cluster.seed_stripes.clone()));
+    let (mut answers, mut names) = (None, BTreeSet::from_iter(cluster.seed_stripes.clone()));
     let note = |sign| signs.lock().push((sign, host.unix_time()));
     loop {
         let ask = async |holder: &&SimServer| {
-            let call = Digest(vec![0..=u64::MAX]);
-            let reply = peers.call(&holder.member.contact, &call, SECOND).await.unwrap();
-            (reply.room, reply.summaries)
+            peers.call(&holder.member.contact, &Spare, SECOND).await.ok()
         };
         let latest = join_all(holders.iter().map(ask)).await;
-        if digests.replace(latest.clone()).is_some_and(|before| before != latest) {
-            note(Sign::Digest);
+        if answers.replace(latest.clone()).is_some_and(|before| before != latest) {
+            note(Sign::Poll);
         }
-        let picked = courier.answer(Errand::Pick { count: PICK_COUNT_MAX }).await.unwrap();
+        let pick = Errand::pick(PICK_COUNT_MAX, &cluster.pass);
+        let picked = match &lie {
+            Some(lie) => lie(courier.clone(), pick).await.unwrap(),
+            None => courier.answer(pick).await.unwrap(),
+        };
         let known = names.len();
         names.extend(wire::decode::<Vec<StripeName>>(&picked).unwrap());
         if names.len() > known {
@@ -137,20 +140,19 @@ async fn poll(cluster: &Cluster, guard: &SimServer, signs: &Mutex<Signs>) {
 }
 
 impl Game {
-    fn handover_period(self) -> Duration {
-        Grid::new(self.grace, Duration::ZERO).period()
+    fn release_period(self) -> Duration {
+        release_period(self.grace)
     }
 
     /// The guard looks for a pattern of this length.
     fn cycle(self) -> Duration {
-        if self.rhythm.by_turns { 2 * self.handover_period() } else { self.rhythm.period }
+        if self.rhythm.by_turns { 2 * self.release_period() } else { self.rhythm.period }
     }
 
     fn stall_at(self, at: Duration) -> Duration {
         let Rhythm { closed, period, by_turns } = self.rhythm;
-        // Seals go to the next handover until half a period before it. A stall ends just then.
-        let at = at + self.handover_period() / 2;
-        let rests = by_turns && phase(at, self.cycle()) >= self.handover_period();
+        // A stall ends just at a release.
+        let rests = by_turns && phase(at, self.cycle()) >= self.release_period();
         let left = period - phase(at, period);
         if rests || left > closed { Duration::ZERO } else { left }
     }
@@ -158,12 +160,11 @@ impl Game {
     /// `count` publishes by somebody else, and as many by the guard's suspect, in turns.
     async fn publish(self, world: World, count: usize) -> [Vec<Trial>; 2] {
         let stacks = self.bytes.div_ceil(500_000);
-        let (slots, seed_stripes) = (300 + (count + 2) * stacks * 20, 16);
+        let (slots, seed_stripes) = (450 + (count + 2) * stacks * 30, 16);
         let plan = Plan { slots, seed_stripes, grace: self.grace, ..Plan::default() };
         let cluster = Cluster::start(&world, plan);
-        for courier in cluster.house(House::Courier).filter(|_| self.control) {
-            courier.set_courier_lie(Some(places_at_once()));
-        }
+        let lie = self.control.then(|| offers_at_once(Arc::default()));
+        cluster.house(House::Courier).for_each(|courier| courier.set_courier_lie(lie.clone()));
         let clients = [cluster.client(self.lane).await, cluster.client(self.lane).await];
         let guard_now = || cluster.server(&clients[1].carrier().paths()[0][0]);
         let (guard, suspect) = (guard_now(), clients[1].machine.id());
@@ -177,8 +178,7 @@ impl Game {
             } else if packet.to == spy
                 && kind.is_some_and(|it| it != 0 && !ROSTER_CALLS.contains(&it))
             {
-                let is_sweep = packet.calls::<Digest>().any(|it| it.0.len() >= SWEEP_RANGES_MIN);
-                seen.lock().push((if is_sweep { Sign::Sweep } else { Sign::Call }, at));
+                seen.lock().push((Sign::Call, at));
             }
         });
         let trials = async {
@@ -186,17 +186,13 @@ impl Game {
             sleep(SETTLED_AFTER).await;
             for _ in 0..count {
                 for (client, all) in clients.iter().zip(&mut all) {
-                    let cycle = self.cycle().max(self.handover_period());
+                    let cycle = self.cycle().max(self.release_period());
                     sleep(rng.random_range(Duration::ZERO..cycle)).await;
                     signs.lock().clear();
                     client.publish_bytes("file", world.random_bytes(self.bytes)).await.unwrap();
                     assert!(guard_now().id() == guard.id(), "{self:?} drove the suspect away");
                     let key_at = host.unix_time();
-                    sleep(SECOND).await;
-                    while cluster.metric("holder_hidden_blocks") > 0.0 {
-                        sleep(SECOND).await;
-                    }
-                    sleep(SETTLED_AFTER + self.handover_period() / 2).await;
+                    sleep(self.release_period() + SETTLED_AFTER).await;
                     all.push(Trial { key_at, signs: std::mem::take(&mut *signs.lock()) });
                 }
             }
@@ -205,7 +201,7 @@ impl Game {
         tokio::select! {
             biased;
             all = trials => all,
-            () = poll(&cluster, guard, &signs) => unreachable!(),
+            () = poll(&cluster, guard, lie, &signs) => unreachable!(),
         }
     }
 
@@ -269,20 +265,16 @@ impl Trial {
 }
 
 #[test]
-fn a_guard_that_stalls_and_polls_learns_of_a_publish_only_at_a_handover() {
-    let period = MEMO.handover_period();
-    let signs = [Sign::Call, Sign::Digest, Sign::Pick];
+fn a_guard_that_stalls_and_polls_learns_of_a_publish_only_at_a_release() {
+    let is_hidden = |trial: &Trial| {
+        let first = trial.times(Sign::Pick)[0];
+        phase(first, MEMO.release_period()) < SECOND && first + SECOND > trial.key_at
+    };
     let [_, own] = World::run(1, |world| MEMO.publish(world, 6));
-    for (trial, sign) in own.iter().flat_map(|trial| signs.map(|sign| (trial, sign))) {
-        let at = trial.times(sign)[0];
-        // Repair waits 3 s for the other holders before it calls.
-        let is_on_grid = phase(at, period) < SECOND * if sign == Sign::Call { 5 } else { 2 };
-        assert!(at > trial.key_at + SECOND && is_on_grid, "{sign:?} at {at:?}");
-    }
-    let [_, own] = World::run(1, |world| Game { control: true, ..MEMO }.publish(world, 3));
-    for (trial, sign) in own.iter().flat_map(|trial| signs.map(|sign| (trial, sign))) {
-        assert!(trial.times(sign)[0] < trial.key_at + SECOND, "the control hides {sign:?}");
-    }
+    assert!(own.iter().flat_map(|trial| &trial.signs).all(|(sign, _)| *sign == Sign::Pick));
+    assert!(own.iter().all(is_hidden));
+    let [_, own] = World::run(1, |world| Game { control: true, ..MEMO }.publish(world, 6));
+    assert!(!own.iter().all(is_hidden), "the control went unseen");
 }
 
 fn measure_all(games: &[Game], count: usize, networks: usize) {

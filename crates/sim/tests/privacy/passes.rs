@@ -2,7 +2,13 @@
 
 use rand::Rng;
 use shelf_format::{COLUMNS, Pass, Stripe};
-use shelf_net::{errand::Errand, handover::Turn, lane::Lane, roster::House, rpc::Peers};
+use shelf_net::{
+    errand::Errand,
+    lane::Lane,
+    permit::{Permit, Step},
+    roster::House,
+    rpc::Peers,
+};
 use shelf_server::holder::calls::{Put, Reason};
 use shelf_sim::{Cluster, Plan, World, cluster::Census};
 use tokio::time::sleep;
@@ -16,9 +22,7 @@ enum Way {
     Put,
     /// Its own servers hold the stripe, and a reader asks for the columns that they lack.
     WriteBack,
-    /// Its own servers hold the stripe, and a client asks for it to be placed.
-    Place,
-    /// A client seals another's stripe, which would borrow room for a fourth copy.
+    /// Its own servers hold the stripe, and a client asks for it to be sealed.
     Seal,
     /// Its own servers hold the stripe, and let repair find the other houses short of it.
     Repair,
@@ -30,13 +34,13 @@ fn copies_written(way: Way, has_pass: bool) -> usize {
         let (cluster, mut rng) = (Cluster::start(&world, Plan::default()), world.rng());
         let pass = if has_pass { cluster.pass.clone() } else { Pass::from_seed(rng.random()) };
         let honest = || cluster.servers.iter().filter(|it| it.member.house != House::Middle);
-        let before = Census::of(honest()).copies();
+        let mut before = Census::of(honest()).copies();
         let (stripe, rogue) = (Stripe::padded(&[], &rng.random()), &cluster.servers[1]);
         let (name, roster) = (stripe.name(), rogue.directory().current());
         let blocks = (0..COLUMNS as u8).map(|column| stripe.block(column, pass.stamp(&name)));
         let holder =
             |at, house| cluster.server(&roster.ring().candidates(at, house).next().unwrap().id());
-        if matches!(way, Way::WriteBack | Way::Place | Way::Repair) {
+        if matches!(way, Way::WriteBack | Way::Seal | Way::Repair) {
             for block in blocks.clone().skip(1) {
                 holder(block.address.position(), House::Middle).store().put(&[block]).unwrap();
             }
@@ -50,10 +54,8 @@ fn copies_written(way: Way, has_pass: bool) -> usize {
             }
             Way::Put => {
                 let peers = Peers::new(rogue.machine.host(), rogue.id());
-                let reasons =
-                    [Reason::Stage, Reason::Place, Reason::Seal(Turn::Odd), Reason::Repair]
-                        .into_iter()
-                        .cycle();
+                let permit = Permit::new(&pass, Step::Seal(&name, &[0; 16]));
+                let reasons = [Reason::Upload, Reason::Seal(permit)].into_iter().cycle();
                 for (block, reason) in blocks.zip(reasons) {
                     let to = holder(block.address.position(), House::Courier).member.contact;
                     let put = Put { block: block.into_inner(), reason, nonce: [0; 16] };
@@ -61,16 +63,17 @@ fn copies_written(way: Way, has_pass: bool) -> usize {
                 }
             }
             Way::WriteBack => {
+                // A write-back goes by whether other houses have the stripe, which takes a pass.
+                for block in blocks.skip(1).filter(|_| has_pass) {
+                    holder(block.address.position(), House::Courier).store().put(&[block]).unwrap();
+                }
+                before = Census::of(honest()).copies();
                 let read = Errand::Read { stripes: vec![name], column: 0, offset: 0, len: 1 };
                 let _ = courier.answer(read).await;
             }
             Way::Seal => {
-                let seal = Errand::seal(cluster.seed_stripes[0], [0; 16], Turn::Odd, &pass);
+                let seal = Errand::seal(name, [0; 16], &pass);
                 assert_eq!(courier.answer(seal).await.is_ok(), has_pass);
-            }
-            Way::Place => {
-                let receipts = courier.answer(Errand::Place { name, nonce: [0; 16] }).await;
-                assert_eq!(receipts.is_ok(), has_pass);
             }
             Way::Repair => {
                 cluster.house(House::Middle).for_each(|server| server.restart());
@@ -85,7 +88,7 @@ fn copies_written(way: Way, has_pass: bool) -> usize {
 /// The control is the same writer with the real pass.
 #[test]
 fn no_way_of_writing_works_without_a_pass() {
-    for way in [Way::Publish, Way::Put, Way::WriteBack, Way::Place, Way::Seal, Way::Repair] {
+    for way in [Way::Publish, Way::Put, Way::WriteBack, Way::Seal, Way::Repair] {
         let (without, with) = (copies_written(way, false), copies_written(way, true));
         println!("{way:?}: {without} copies without a pass, {with} with one");
         assert!(without == 0 && with > 0, "{way:?}");

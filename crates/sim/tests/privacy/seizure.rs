@@ -1,9 +1,7 @@
 //! Someone with a file's key, the roster and one disk asks which stripe of the stack was new.
 
-use std::time::Duration;
-
 use shelf_format::StripeName;
-use shelf_net::{lane::Lane, roster::House};
+use shelf_net::{lane::Lane, placement, roster::House};
 use shelf_sim::{
     Cluster, Plan, World,
     cluster::{SimServer, addresses},
@@ -14,8 +12,6 @@ use crate::stripes;
 
 /// Files that are not scored, so that the rest stack on other files and not on seeds.
 const WARM_UP: usize = 20;
-/// One and a half periods until the handover, and its ten seconds.
-const HANDED_OVER_AFTER: Duration = Duration::from_secs(25);
 
 /// How often each guess was right, by house: most blocks lacking, most spare, fewest spare.
 #[derive(Debug, Default)]
@@ -26,8 +22,8 @@ fn oddities(server: &SimServer, stripe: StripeName) -> [i32; 3] {
     let (roster, store) = (server.directory().current(), server.store());
     let (mut lacking, mut spare) = (0, 0);
     for address in addresses(stripe) {
-        let first = roster.ring().candidates(address.position(), server.member.house).next();
-        let (is_due, is_here) = (first.unwrap().id() == server.id(), store.contains(&address));
+        let is_due = placement::is_holder(roster.ring(), address.position(), &server.id());
+        let is_here = store.contains(&address);
         lacking += i32::from(is_due && !is_here);
         spare += i32::from(is_here && !is_due);
     }
@@ -55,10 +51,11 @@ impl Scores {
     }
 }
 
-/// The scores as each key comes, and after its handover.
-fn seize(servers: usize, files: usize) -> [Scores; 2] {
+/// The scores as each key comes, and after the next release. In the `control`, the middles
+/// lack each new stripe until then.
+fn seize(servers: usize, files: usize, control: bool) -> [Scores; 2] {
     World::run(1, async |world| {
-        let slots = 200 + (WARM_UP + files) * 120 / servers;
+        let slots = 200 + (WARM_UP + files) * 180 / servers;
         let plan = Plan { servers, slots, seed_stripes: 16, ..Plan::default() };
         let cluster = Cluster::start(&world, plan);
         let client = cluster.client(Lane::Desk).await;
@@ -70,8 +67,16 @@ fn seize(servers: usize, files: usize) -> [Scores; 2] {
             let [new] = new[..] else { panic!("a stack has one new stripe") };
             known.push(stack[new]);
             let weight = f64::from(file >= WARM_UP) / files as f64;
+            let mut withheld = Vec::new();
+            for store in cluster.house(House::Middle).filter(|_| control).map(SimServer::store) {
+                for block in addresses(stack[new]).filter_map(|at| store.get(&at).unwrap()) {
+                    store.remove(&block.address).unwrap();
+                    withheld.push((store.clone(), block));
+                }
+            }
             scores[0].add(&cluster, stack, new, weight);
-            sleep(HANDED_OVER_AFTER).await;
+            withheld.into_iter().for_each(|(store, block)| store.put(&[block]).unwrap());
+            sleep(cluster.plan.grace / 2).await;
             scores[1].add(&cluster, stack, new, weight);
         }
         println!("{servers} servers: at the key {:.3?}, later {:.3?}", scores[0], scores[1]);
@@ -79,25 +84,24 @@ fn seize(servers: usize, files: usize) -> [Scores; 2] {
     })
 }
 
-fn assert_only_a_guard_tells_and_only_until_the_handover(servers: usize, files: usize) {
-    let [at_key, later] = seize(servers, files);
+fn assert_no_disk_tells(servers: usize, files: usize) {
+    // Disks that are just as placement says give only ties.
+    for scores in seize(servers, files, false) {
+        assert!(House::ALL.into_iter().all(|house| scores.best(house) < 0.34));
+    }
     // A file's score is a mean over disks, and so varies no more than one guess does.
     let limit = 1.0 / 3.0 + 3.3 * (2.0 / 9.0 / files as f64).sqrt();
-    assert!(at_key.best(House::Middle).max(at_key.best(House::Courier)) < limit);
-    // Disks that are just as the ring says give only ties.
-    assert!(House::ALL.into_iter().all(|house| later.best(house) < 0.34));
-    // A known leak, which also serves as the control.
-    assert!(at_key.best(House::Guard) > limit);
+    assert!(seize(servers, files, true)[0].best(House::Middle) > limit);
 }
 
 #[test]
-fn the_new_stripe_shows_only_at_a_guard_and_only_until_the_handover() {
-    assert_only_a_guard_tells_and_only_until_the_handover(12, 30);
+fn no_disk_shows_which_stripe_of_a_stack_was_new() {
+    assert_no_disk_tells(12, 30);
 }
 
 #[test]
 #[ignore = "a full-size measurement"]
 fn disks_seized_as_the_key_comes() {
-    assert_only_a_guard_tells_and_only_until_the_handover(12, 200);
-    assert_only_a_guard_tells_and_only_until_the_handover(120, 60);
+    assert_no_disk_tells(12, 200);
+    assert_no_disk_tells(120, 60);
 }

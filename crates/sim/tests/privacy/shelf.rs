@@ -14,7 +14,6 @@ use shelf_sim::{
     Cluster, Plan, World,
     cluster::{Lie, SimServer},
 };
-use tokio::time::sleep;
 
 use crate::{stats::Auc, stripes};
 
@@ -45,7 +44,7 @@ fn recorder(courier: &SimServer, history: Arc<Mutex<History>>, by_popularity: bo
                 let next = arrival.len() + 1;
                 arrival.entry(name).or_insert(next);
             }
-            Errand::Pick { count } if by_popularity && files.len() > PUBLISHERS => {
+            Errand::Pick { count, .. } if by_popularity && files.len() > PUBLISHERS => {
                 let uses = files.concat().concat();
                 let picked: Vec<_> = uses.choose_multiple(&mut host.rng(), count.into()).collect();
                 return std::future::ready(Ok(wire::encode(&picked).into())).boxed();
@@ -63,7 +62,7 @@ async fn fill(
     bytes_max: f64,
     by_popularity: bool,
 ) -> (Cluster, History) {
-    let slots = 200 + files * 11;
+    let slots = 300 + files * 16;
     let cluster = Cluster::start(world, Plan { slots, seed_stripes: 16, ..Plan::default() });
     let history = Arc::new(Mutex::new(History::default()));
     for courier in cluster.house(House::Courier) {
@@ -87,8 +86,6 @@ async fn fill(
         }
     };
     join_all((0..PUBLISHERS).map(publish_share)).await;
-    // What a disk shows before the handover is measured in `seizure`.
-    sleep(2 * cluster.plan.grace).await;
     let history = std::mem::take(&mut *history.lock());
     (cluster, history)
 }
@@ -160,7 +157,7 @@ impl History {
             println!("place {place} in the key: {right:.3} right");
             assert!(right < limit);
         }
-        for server in &cluster.servers[..3] {
+        for server in &cluster.servers[1..3] {
             let mut disk = Vec::new();
             server.scan(|slot, block| disk.push((block.address, f64::from(slot))));
             // By column, since slot order would itself put neighbours next to each other.

@@ -8,9 +8,11 @@ use shelf_net::{
     errand::{Errand, Refusal},
     identity::ServerId,
     lane::Lane,
+    placement,
+    receipt::{Receipt, Stage, StripeReceipts},
     wire,
 };
-use shelf_sim::World;
+use shelf_sim::{World, cluster::addresses};
 use tokio::{
     io::{AsyncRead, AsyncReadExt},
     time::{Instant, sleep, timeout},
@@ -40,7 +42,7 @@ async fn publish(
     source: impl AsyncRead + Send + Unpin,
 ) -> Result<FileKey, PublishError> {
     let draft =
-        Draft { name: "the secret memo".into(), kind: Kind::File, checkpoint: Some(file.clone()) };
+        Draft { checkpoint: Some(file.clone()), ..Draft::new("the secret memo", Kind::File) };
     client.publish(draft, source, &Progress::default()).await
 }
 
@@ -152,15 +154,27 @@ fn replayed_receipts_give_no_key() {
 }
 
 #[test]
-fn couriers_that_do_not_know_a_seal_are_called_old() {
+fn a_courier_that_stages_and_never_seals_gets_no_key() {
     World::run(4, async |world| {
         let rig = Rig::new(&world, 4, 400);
-        rig.meddle(|_, errand, answer| match errand {
-            Errand::Seal { .. } => Err(Refusal::Malformed),
-            _ => answer,
+        let publisher = rig.publisher(Lane::Desk).await;
+        // Each seal is answered with the holders' true receipts for its nonce, but staged ones.
+        let (roster, servers) =
+            (publisher.carrier().directory().current(), rig.cluster.servers.clone());
+        rig.meddle(move |_, errand, answer| {
+            let Errand::Seal { name, nonce, .. } = errand else { return answer };
+            let mut receipts = StripeReceipts::default();
+            for address in addresses(*name) {
+                for holder in placement::holders(roster.ring(), address.position()) {
+                    let key = &servers.iter().find(|it| it.id() == holder.id()).unwrap().identity;
+                    receipts
+                        .add(address.column, Receipt::sign(key, &address, nonce, Stage::Staged));
+                }
+            }
+            Ok(wire::encode(&receipts).into())
         });
-        let outcome = rig.publisher(Lane::Desk).await.publish_bytes("file", "memo".into()).await;
-        assert!(matches!(outcome, Err(PublishError::OldServers)));
+        let outcome = publisher.publish_bytes("file", "memo".into()).await;
+        assert!(matches!(outcome, Err(PublishError::TooFewReceipts)));
     });
 }
 
@@ -236,7 +250,7 @@ fn a_resumed_publish_skips_what_is_staged_and_its_record_tells_nothing() {
 }
 
 #[test]
-fn a_source_that_fails_at_its_last_read_gives_no_key_and_leaves_nothing_staged() {
+fn a_source_that_fails_at_its_last_read_gives_no_key() {
     struct Changed;
     impl AsyncRead for Changed {
         fn poll_read(
@@ -253,15 +267,14 @@ fn a_source_that_fails_at_its_last_read_gives_no_key_and_leaves_nothing_staged()
         let content = world.random_bytes(8 * STRIPE_DATA_BYTES);
         let outcome = publish(&publisher, &Arc::default(), content[..].chain(Changed)).await;
         assert!(matches!(outcome, Err(PublishError::Source(_))));
-        let census = rig.cluster.census();
-        assert!(census.stripes().len() > 4 && census.under_replicated() == 0);
+        assert!(rig.heard().iter().all(|(_, errand)| errand.kind() != "seal"));
     });
 }
 
 #[test]
 fn a_store_that_is_mostly_staged_still_offers_randomizers() {
     World::run(12, async |world| {
-        let rig = Rig::new(&world, 2, 1500);
+        let rig = Rig::new(&world, 2, 2250);
         let (_open, stuck) = tokio::io::duplex(1);
         let (content, first) =
             (world.random_bytes(80_000_000), rig.publisher(Lane::Newsroom).await);
@@ -308,5 +321,26 @@ fn more_publishes_than_places_all_finish() {
         let publishes =
             (0..14).map(|_| publisher.publish_bytes("file", world.random_bytes(1_100_000)));
         assert!(join_all(publishes).await.iter().all(Result::is_ok));
+    });
+}
+
+#[test]
+fn stalled_pipes_keep_no_other_publish_waiting() {
+    World::run(15, async |world| {
+        let rig = Rig::new(&world, 8, 1200);
+        let (publisher, start) =
+            (rig.publisher(Lane::Newsroom).await, world.random_bytes(1_600_000));
+        let (ends, pipes): (Vec<_>, Vec<_>) = (0..30).map(|_| tokio::io::duplex(1)).unzip();
+        let stalled = join_all(pipes.into_iter().zip([0, start.len()].into_iter().cycle()).map(
+            async |(pipe, len)| {
+                publish(&publisher, &Arc::default(), start[..len].chain(pipe)).await
+            },
+        ));
+        let memo = async {
+            let memo = publisher.publish_bytes("file", "memo".into());
+            timeout(Duration::from_secs(20), memo).await.unwrap().unwrap();
+            drop(ends);
+        };
+        assert!(futures::join!(stalled, memo).0.iter().all(Result::is_ok));
     });
 }

@@ -29,7 +29,7 @@ struct Content {
 impl Document {
     pub async fn publish(client: &Client, size: u64) -> Result<Self> {
         let content = Content { seed: shelf_runtime::random(), size };
-        let draft = Draft { name: "document".into(), kind: Kind::File, checkpoint: None };
+        let draft = Draft::new("document", Kind::File);
         let key =
             client.publish(draft, Source { content, offset: 0 }, &Progress::default()).await?;
         Ok(Self { key, content })

@@ -1,13 +1,14 @@
 //! The record that lets an interrupted publish resume, and tells a searcher nothing.
 //!
-//! It is a version byte, a random seed, and a record for each staged stack. The salt comes from
-//! the seed and the start of the content, and each record is encrypted under its own stack's
+//! It is a version byte, a random seed, and a record for each stack. The salt comes from
+//! the seed, the compressor and the start of the content, and each record is encrypted under its own stack's
 //! ciphertext. So only someone who has the content can read any of it.
 
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use shelf_format::{Stack, StripeName};
+use parking_lot::Mutex;
+use shelf_format::{Stack, StripeName, layout::COMPRESSOR};
 use shelf_net::host::Host;
 
 use super::PublishError;
@@ -27,8 +28,25 @@ pub trait Checkpoint: Send + Sync {
     fn append(&self, bytes: &[u8]) -> io::Result<()>;
 }
 
+/// A checkpoint that lasts only as long as the program.
+#[derive(Default)]
+pub(super) struct InMemory(Mutex<Vec<u8>>);
+
+impl Checkpoint for InMemory {
+    fn load(&self) -> io::Result<Vec<u8>> {
+        Ok(self.0.lock().clone())
+    }
+
+    fn append(&self, bytes: &[u8]) -> io::Result<()> {
+        self.0.lock().extend(bytes);
+        Ok(())
+    }
+}
+
 pub(super) struct Log {
     host: Host,
+    /// Unlike the salt, it is in no file, so no reader of the file can work it out.
+    secret: [u8; 32],
     file: Option<Arc<dyn Checkpoint>>,
     records: BTreeMap<[u8; TAG_BYTES], Vec<u8>>,
 }
@@ -37,6 +55,8 @@ pub(super) struct Log {
 pub(super) struct Mark {
     tag: [u8; TAG_BYTES],
     key: LessSafeKey,
+    /// The same in every run, so that a stripe which is uploaded again keeps its name.
+    pub(super) filler: [u8; 32],
 }
 
 impl Log {
@@ -46,7 +66,7 @@ impl Log {
         file: Option<Arc<dyn Checkpoint>>,
         first_chunk: &[u8],
     ) -> Result<(Self, [u8; 32]), PublishError> {
-        let mut log = Self { host: host.clone(), file, records: BTreeMap::new() };
+        let mut log = Self { host: host.clone(), secret: [0; 32], file, records: BTreeMap::new() };
         let Some(file) = log.file.clone() else { return Ok((log, host.random())) };
         let fresh = host.random::<RECORD_BYTES>();
         let saved =
@@ -58,8 +78,8 @@ impl Log {
             .filter_map(|r| r.split_first_chunk())
             .map(|(tag, rest)| (*tag, rest.to_vec()))
             .collect();
-        let mut salt = blake3::Hasher::new_derive_key("lanternshelf 1 resumable salt");
-        Ok((log, salt.update(first_chunk).update(header).finalize().into()))
+        log.secret = blake3::derive_key("lanternshelf 2 filler secret", header);
+        Ok((log, salt(COMPRESSOR, first_chunk, header)))
     }
 
     /// `None` when there is no checkpoint.
@@ -69,10 +89,11 @@ impl Log {
             self.host.blocking(move || blake3::derive_key("lanternshelf 1 load", &load)).await;
         let tag = *blake3::derive_key("lanternshelf 1 load tag", &digest).first_chunk()?;
         let key = blake3::derive_key("lanternshelf 1 load key", &digest);
-        Some(Mark { tag, key: LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &key).ok()?) })
+        let filler = blake3::keyed_hash(&self.secret, &digest).into();
+        Some(Mark { tag, filler, key: LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &key).ok()?) })
     }
 
-    /// The stack that an earlier run staged for this load, and its new stripe.
+    /// The stack that an earlier run made for this load, and its new stripe.
     pub(super) fn find(&self, mark: &Mark) -> Option<(Stack, StripeName)> {
         let mut record = self.records.get(&mark.tag)?.clone();
         let (nonce, sealed) = record.split_first_chunk_mut()?;
@@ -107,6 +128,14 @@ impl Log {
     }
 }
 
+/// A piece's key stream follows from the salt and its content, but encrypts its compressed form.
+/// So another compressor must get another salt, or one stream would encrypt two texts.
+fn salt(compressor: &str, first_chunk: &[u8], header: &[u8]) -> [u8; 32] {
+    let mut salt = blake3::Hasher::new_derive_key("lanternshelf 2 resumable salt");
+    salt.update(first_chunk).update(header).update(blake3::hash(compressor.as_bytes()).as_bytes());
+    salt.finalize().into()
+}
+
 /// The file, made a whole number of records long with bytes of `fresh`. That writes the header
 /// of a new file, and turns a torn end into a record that nothing will match.
 fn load(file: &dyn Checkpoint, mut fresh: [u8; RECORD_BYTES]) -> io::Result<Vec<u8>> {
@@ -122,4 +151,16 @@ fn load(file: &dyn Checkpoint, mut fresh: [u8; RECORD_BYTES]) -> io::Result<Vec<
         return Ok(fresh.to_vec());
     }
     Ok(saved)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_publish_resumed_with_another_compressor_gets_another_salt() {
+        let salt_with = |compressor| salt(compressor, b"the start of a file", &[1; RECORD_BYTES]);
+        assert_eq!(salt_with(COMPRESSOR), salt_with(COMPRESSOR));
+        assert_ne!(salt_with(COMPRESSOR), salt_with("a later one"));
+    }
 }

@@ -1,12 +1,12 @@
 //! Publishing, in two phases.
 //!
-//! First each new stripe is *staged* with the middle and courier houses. After the last upload,
-//! every stripe is *sealed*, in one shuffled burst, with a third copy in the same two houses. Guards
-//! hear of it only at a handover, so one that stalls its client's link sees nothing pause.
+//! First each new stripe is *staged*: uploaded as three copies that may still give way to others.
+//! After the last upload every stripe is *sealed*, in one shuffled burst, which makes it permanent.
 
 mod checkpoint;
 mod randomizers;
 mod receipts;
+mod room;
 mod source;
 mod staging;
 mod stock;
@@ -18,18 +18,22 @@ use shelf_format::{
     FileKey, Pass,
     layout::{Kind, NAME_BYTES_MAX},
 };
-use shelf_net::{errand::Refusal, host::Task, roster::PassState};
-use tokio::sync::Semaphore;
+use shelf_net::{
+    errand::{Refusal, upload_kept_for},
+    host::Task,
+    roster::PassState,
+};
+use tokio::{sync::Semaphore, time::Instant};
 
 pub use self::checkpoint::Checkpoint;
 use self::{
     receipts::stage_noise,
+    room::Room,
     source::{Reader, Source},
     staging::Staging,
     stock::Stock,
 };
 use super::{
-    budget::acquire,
     progress::Progress,
     session::{Session, Trouble},
 };
@@ -37,11 +41,15 @@ use crate::carrier::Carrier;
 
 /// The most that a client has in publishing at once. Their indexes stay in memory: 50 MB for this.
 pub const PUBLISH_BYTES_MAX: u64 = 32 << 30;
-/// Further publishes wait for one of these to end.
+/// Further publishes wait for one of these to end, or for its source to stall.
 const RUNNING_MAX: usize = 12;
 /// Stacks in the making, over all publishes. Each takes up to 2 MiB.
 const STACKS_MAX: usize = 28;
 const SEEDS_AT_ONCE: usize = 16;
+/// Loads that all publishes together may read ahead, to learn early whether they fit: 64 MiB.
+const LOADS_AHEAD_MAX: usize = 128;
+/// How often content in memory is uploaded again, when other publishes keep taking its room.
+const RUNS_MAX: usize = 3;
 
 // A publish holds one place for its root while it waits for others.
 const _: () = assert!(STACKS_MAX > RUNNING_MAX);
@@ -52,19 +60,29 @@ pub struct Draft {
     pub kind: Kind,
     /// Lets a later publish of the same content skip what this one uploaded.
     pub checkpoint: Option<Arc<dyn Checkpoint>>,
+    /// The least that the content takes once compressed, or 0 if that is not known. With it, a
+    /// large publish that cannot fit is refused at its start.
+    pub stored_bytes_min: u64,
 }
 
+impl Draft {
+    /// A draft that cannot be resumed, and whose size is not known.
+    pub fn new(name: impl Into<String>, kind: Kind) -> Self {
+        Self { name: name.into(), kind, checkpoint: None, stored_bytes_min: 0 }
+    }
+}
+
+/// Why a publish gave no key.
 #[derive(Debug, thiserror::Error)]
 pub enum PublishError {
     #[error("publishing needs a pass. Start the client with --pass FILE")]
     NoPass,
     #[error("the network refused the pass: it is retired or unknown. Ask a steward for a new one")]
     PassRefused,
-    #[error(
-        "the network is full: its servers have no room for new files. Recent publishes may only \
-         have borrowed it, so try again in five minutes. If that fails too, tell a steward"
-    )]
+    #[error("the network is full: its servers have no room for this. Tell a steward")]
     NetworkFull,
+    #[error("part of the upload is gone, as the network is short of room. Publish it again")]
+    Reclaimed,
     #[error("offline: no server has answered for 60 s. Check your connection and try again")]
     Offline,
     #[error("the network is busy: it has taken nothing for 60 s. Try again later")]
@@ -73,8 +91,6 @@ pub enum PublishError {
     NoRandomizers,
     #[error("too few servers gave receipts, so the file is not saved. Try again later")]
     TooFewReceipts,
-    #[error("the servers are too old for this client, so the file is not saved. Tell a steward")]
-    OldServers,
     #[error("a client can publish 32 GiB at once. Publish smaller parts, one after another")]
     TooLarge,
     #[error("the name is longer than {NAME_BYTES_MAX} bytes. Rename it")]
@@ -94,17 +110,20 @@ pub(super) struct Publisher {
     stacks: Arc<Semaphore>,
     /// A permit for each [`source::CHUNK_BYTES`] of [`PUBLISH_BYTES_MAX`].
     chunks: Arc<Semaphore>,
+    loads_ahead: Arc<Semaphore>,
 }
 
 impl Publisher {
     pub(super) fn new(carrier: Carrier, pass: Pass) -> Self {
         let semaphore = |permits| Arc::new(Semaphore::new(permits));
+        let pass = Arc::new(pass);
         Self {
-            pass: Arc::new(pass),
-            stock: Arc::new(Stock::new(&carrier)),
+            stock: Arc::new(Stock::new(&carrier, pass.clone())),
+            pass,
             carrier,
             running: semaphore(RUNNING_MAX),
             stacks: semaphore(STACKS_MAX),
+            loads_ahead: semaphore(LOADS_AHEAD_MAX),
             chunks: semaphore((PUBLISH_BYTES_MAX / source::CHUNK_BYTES as u64) as usize),
         }
     }
@@ -123,29 +142,61 @@ impl Publisher {
             return Err(PublishError::NameTooLong);
         }
         self.check_pass().await?;
-        let _running = acquire(&self.running, 1).await;
-        let (mut source, log) =
-            Source::open(self.carrier.host(), draft, reader, &self.chunks).await?;
-        let (staging, session) = (Staging::new(self, log, progress), Session::new(&self.carrier));
-        let staged = staging.run(&mut source).await;
-        if let Err(
-            why @ (PublishError::NetworkFull | PublishError::TooLarge | PublishError::Source(_)),
-        ) = &staged
-        {
-            receipts::release(&session, &self.pass, staging.new_stripes(), why, progress).await;
-        }
-        let (key, stripes) = staged?;
+        let (mut source, log) = Source::open(self, draft, reader).await?;
+        let (room, began) = (Room::new(&self.carrier, self.pass.clone()), Instant::now());
+        source.size_up(&room).await?;
+        let staging = Staging::new(self, log, &room, progress);
+        let (key, stripes) = tokio::select! {
+            biased;
+            staged = staging.run(&mut source) => staged?,
+            trouble = room.keep() => return Err(trouble.into()),
+        };
         progress.start_sealing();
-        receipts::seal_all(&session, &self.pass, stripes, progress).await?;
-        Ok(key)
+        let session = Session::new(&self.carrier);
+        let seal = async {
+            // Trying the doubtful ones first keeps a lost publish from making the rest permanent.
+            if room.is_short()
+                && began.elapsed() >= upload_kept_for(self.carrier.directory().network().grace)
+            {
+                let gone = receipts::reported_gone(&session, room.uploads()).await?;
+                receipts::seal_all(&session, &self.pass, gone).await?;
+            }
+            receipts::seal_all(&session, &self.pass, stripes).await
+        };
+        let sealed = seal.await.map_err(|trouble| match trouble {
+            Trouble::Refused(Refusal::NotFound) => PublishError::Reclaimed,
+            trouble => trouble.into(),
+        });
+        if matches!(sealed, Ok(()) | Err(PublishError::Reclaimed)) {
+            room.forget_uploads();
+        }
+        sealed.map(|()| key)
+    }
+
+    /// Publishes content that is in memory, and so can be uploaded again if part of it gives way.
+    pub(super) async fn publish_bytes(
+        &self,
+        name: &str,
+        content: &[u8],
+    ) -> Result<FileKey, PublishError> {
+        let (checkpoint, mut runs) = (Arc::new(checkpoint::InMemory::default()), 0);
+        loop {
+            let draft =
+                Draft { checkpoint: Some(checkpoint.clone()), ..Draft::new(name, Kind::File) };
+            runs += 1;
+            match self.publish(draft, Box::pin(content), &Progress::default()).await {
+                Err(PublishError::Reclaimed) if runs < RUNS_MAX => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     pub(super) async fn seed(&self, count: usize) -> Result<(), PublishError> {
         self.check_pass().await?;
         let session = &Session::new(&self.carrier);
-        // Seeds belong to no file, and the first publish should not wait for a handover.
         let one = |_| async {
-            Ok(receipts::place(session, stage_noise(session, &self.pass).await?).await?)
+            let name = stage_noise(session, &self.pass).await?;
+            Ok(receipts::seal_all(session, &self.pass, vec![name]).await?)
         };
         stream::iter(0..count).map(one).buffer_unordered(SEEDS_AT_ONCE).try_collect().await
     }
@@ -168,9 +219,8 @@ impl From<Trouble> for PublishError {
         match trouble {
             Trouble::Offline => Self::Offline,
             Trouble::Stalled | Trouble::Refused(Refusal::Busy) => Self::Busy,
-            Trouble::Refused(Refusal::Full | Refusal::Lent) => Self::NetworkFull,
+            Trouble::Refused(Refusal::Full) => Self::NetworkFull,
             Trouble::Refused(Refusal::BadPass) => Self::PassRefused,
-            Trouble::Refused(Refusal::Malformed) => Self::OldServers,
             Trouble::Refused(_) | Trouble::Wrong => Self::TooFewReceipts,
         }
     }

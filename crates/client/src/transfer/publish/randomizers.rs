@@ -41,7 +41,6 @@ const STRIKES: u32 = 3;
 pub(super) struct Randomizer {
     pub(super) name: StripeName,
     pub(super) data: Bytes,
-    chosen_by: ServerId,
 }
 
 /// Two different stripes, chosen by different couriers.
@@ -64,7 +63,7 @@ struct Drawn {
     own: BTreeSet<StripeName>,
     /// Used again only when the network offers nothing else.
     used: BTreeSet<StripeName>,
-    kept: Vec<(Randomizer, OwnedSemaphorePermit)>,
+    kept: Vec<(Choice, Bytes, OwnedSemaphorePermit)>,
     /// Each is locked by the first download of its stripe.
     downloads: BTreeMap<StripeName, Arc<tokio::sync::Mutex<()>>>,
     adopted: bool,
@@ -96,8 +95,12 @@ impl Picker {
         drawn.used.extend(stack.iter().filter(|name| **name != own));
     }
 
-    pub(super) fn own(&self) -> Vec<StripeName> {
-        self.drawn.lock().own.iter().copied().collect()
+    /// Downloads two given stripes again. `None` if either is not to be had.
+    pub(super) async fn pair_named(&self, names: [StripeName; 2]) -> Result<Option<Pair>, Trouble> {
+        let [first, second] = names.map(|name| self.read(name));
+        let (first, second) = futures::try_join!(first, second)?;
+        let pair = first.zip(second).map(|(first, second)| [(names[0], first), (names[1], second)]);
+        Ok(pair.map(|pair| pair.map(|(name, data)| Randomizer { name, data })))
     }
 
     /// A pair from the stock if it has one, or else a new download.
@@ -105,6 +108,7 @@ impl Picker {
         self.draw().await.map_err(|trouble| match trouble {
             Trouble::Wrong | Trouble::Refused(Refusal::NotFound) => PublishError::NoRandomizers,
             Trouble::Offline => PublishError::Offline,
+            Trouble::Refused(Refusal::BadPass) => PublishError::PassRefused,
             _ => PublishError::Busy,
         })
     }
@@ -137,15 +141,16 @@ impl Picker {
             let (first, second) = choices?;
             match futures::try_join!(self.download(first), self.download(second))? {
                 (Some(first), Some(second)) => return Ok([first, second]),
-                (Some(good), None) | (None, Some(good)) => return self.complete(good).await,
+                (Some(good), None) => return self.complete(good, first).await,
+                (None, Some(good)) => return self.complete(good, second).await,
                 (None, None) => tries.failed(Trouble::Wrong, Vec::new()).await?,
             }
         }
     }
 
     /// Finds a partner for `good`, after the first one turned out bad.
-    async fn complete(&self, good: Randomizer) -> Result<Pair, Trouble> {
-        let (mut tries, other) = (self.picking.tries(), good.choice());
+    async fn complete(&self, good: Randomizer, other: Choice) -> Result<Pair, Trouble> {
+        let mut tries = self.picking.tries();
         loop {
             let repeat = self.repeat(&[], Some(other)).filter(|_| tries.failures() >= STRIKES);
             let choice = match repeat {
@@ -221,7 +226,7 @@ impl Picker {
         route: &Route,
         tries: &mut Tries<'_>,
     ) -> Result<Option<(Vec<StripeName>, Vec<ServerId>)>, Trouble> {
-        match self.picking.call(&Errand::Pick { count }, route).await? {
+        match self.picking.call(&Errand::pick(count, &self.stock.pass), route).await? {
             Err(Failure::Refused { refusal: Refusal::NotFound, courier }) => {
                 Ok(Some((Vec::new(), vec![courier])))
             }
@@ -242,23 +247,30 @@ impl Picker {
     /// The store is too small for this file. A stripe in memory at least saves a download.
     fn repeat(&self, offer: &[Choice], other: Option<Choice>) -> Option<Choice> {
         let drawn = self.drawn.lock();
-        let kept = drawn.kept.iter().map(|(kept, _)| kept.choice());
+        let kept = drawn.kept.iter().map(|(kept, ..)| *kept);
         let kept =
             kept.filter(|choice| choice.goes_with(other)).choose(&mut self.session.host().rng());
         kept.or_else(|| offer.iter().find(|choice| !drawn.own.contains(&choice.name)).copied())
     }
 
-    /// `None` if the stripe is gone, is not what its name says, or does not look random.
-    async fn download(&self, Choice { name, by }: Choice) -> Result<Option<Randomizer>, Trouble> {
+    /// The chosen stripe, from memory if this publish has kept it.
+    async fn download(&self, choice: Choice) -> Result<Option<Randomizer>, Trouble> {
+        let name = choice.name;
         // On a small store, many stacks choose the same stripe at once.
         let download = self.drawn.lock().download_of(name);
         let first = download.try_lock();
         if first.is_err() {
             drop(download.lock().await);
         }
-        if let Some((kept, _)) = self.drawn.lock().kept.iter().find(|(kept, _)| kept.name == name) {
-            return Ok(Some(Randomizer { chosen_by: by, ..kept.clone() }));
+        if let Some((_, data, _)) = self.drawn.lock().kept.iter().find(|(it, ..)| it.name == name) {
+            return Ok(Some(Randomizer { name, data: data.clone() }));
         }
+        let data = self.read(name).await?.inspect(|data| self.keep(choice, data));
+        Ok(data.map(|data| Randomizer { name, data }))
+    }
+
+    /// `None` if the stripe is gone, is not what its name says, or does not look random.
+    async fn read(&self, name: StripeName) -> Result<Option<Bytes>, Trouble> {
         let (stripes, bytes) = ([name], 0..STRIPE_DATA_BYTES as u32);
         let mut reading = Reading::new(&self.session, &stripes, bytes, DOWNLOAD_FAILURES_MAX);
         loop {
@@ -275,7 +287,7 @@ impl Picker {
             match self.session.host().blocking(inspect).await {
                 Some(Some(data)) => {
                     reading.accept();
-                    return Ok(Some(self.keep(Randomizer { name, data, chosen_by: by })));
+                    return Ok(Some(data));
                 }
                 Some(None) => return Ok(None),
                 None => {}
@@ -283,21 +295,14 @@ impl Picker {
         }
     }
 
-    fn keep(&self, randomizer: Randomizer) -> Randomizer {
+    fn keep(&self, choice: Choice, data: &Bytes) {
         let kept = &mut self.drawn.lock().kept;
         if kept.len() < KEPT_MAX
-            && kept.iter().all(|(kept, _)| kept.name != randomizer.name)
+            && kept.iter().all(|(kept, ..)| kept.name != choice.name)
             && let Some(permit) = self.stock.room_to_keep()
         {
-            kept.push((randomizer.clone(), permit));
+            kept.push((choice, data.clone(), permit));
         }
-        randomizer
-    }
-}
-
-impl Randomizer {
-    fn choice(&self) -> Choice {
-        Choice { name: self.name, by: self.chosen_by }
     }
 }
 

@@ -1,29 +1,23 @@
 //! Storing and sealing stripes, and checking the receipts that prove it (P1, R3).
 
-use std::time::Duration;
-
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use rand::seq::SliceRandom;
 use shelf_format::{Pass, Stamp, Stripe, StripeName};
 use shelf_net::{
-    errand::{Errand, Refusal},
-    handover::{Grid, Turn},
+    errand::Errand,
     receipt::{Nonce, Stage, StripeReceipts},
 };
-use tokio::{sync::Mutex, task::yield_now, time::timeout};
+use tokio::{sync::Mutex, task::yield_now};
 
 use super::PublishError;
-use crate::{
-    carrier::Route,
-    transfer::{
-        progress::Progress,
-        session::{Session, Tries, Trouble},
-    },
+use crate::transfer::{
+    check::Copies,
+    session::{Session, Tries, Trouble},
 };
 
 const SEALS_AT_ONCE: usize = 256;
-const RELEASE_LIMIT: Duration = Duration::from_secs(3);
+const CHECKS_AT_ONCE: usize = 128;
 
 /// A new stripe, as the client sends it.
 pub(super) struct Upload {
@@ -53,10 +47,18 @@ pub(super) async fn stage_noise(
     Ok(name)
 }
 
-/// Saves a stripe in all three houses at once, which shows the guards when.
-pub(super) async fn place(session: &Session, name: StripeName) -> Result<(), Trouble> {
-    let place = |nonce| Errand::Place { name, nonce };
-    collect(session, session.tries_to_write(), &Mutex::new(()), name, Stage::Sealed, place).await
+/// The uploads that a courier says have given way. Nothing proves its word.
+pub(super) async fn reported_gone(
+    session: &Session,
+    names: Vec<StripeName>,
+) -> Result<Vec<StripeName>, Trouble> {
+    let check = async |name| {
+        let copies = Copies::of(session, name).await?;
+        Ok::<_, Trouble>(copies.is_some_and(|it| !it.can_rebuild()).then_some(name))
+    };
+    let checks: Vec<_> = names.into_iter().map(check).collect();
+    let gone: Vec<_> = stream::iter(checks).buffer_unordered(CHECKS_AT_ONCE).try_collect().await?;
+    Ok(gone.into_iter().flatten().collect())
 }
 
 /// The order is random, so that it says nothing about stacks or about which stripes are new.
@@ -64,57 +66,16 @@ pub(super) async fn seal_all(
     session: &Session,
     pass: &Pass,
     mut names: Vec<StripeName>,
-    progress: &Progress,
 ) -> Result<(), Trouble> {
     names.sort_unstable();
     names.dedup();
     names.shuffle(&mut session.host().rng());
-    let (turn, checking) = (next_turn(session), Mutex::new(()));
-    let seal = async |name| {
-        let seal = |nonce| Errand::seal(name, nonce, turn, pass);
-        match collect(session, session.tries_to_seal(), &checking, name, Stage::Sealed, seal).await
-        {
-            // Only the guards have room for a third copy, or a third operator.
-            Err(Trouble::Refused(Refusal::Full | Refusal::Lent)) => {
-                progress.note_shown_to_guards();
-                place(session, name).await
-            }
-            outcome => outcome,
-        }
-    };
-    let seals = stream::iter(names).map(seal).buffer_unordered(SEALS_AT_ONCE);
-    seals.try_collect().await
-}
-
-/// Seals what a failed publish left, once and without checking. Staged stripes cannot be deleted,
-/// and would otherwise lack their third copies, and serve nobody, until their staging expires.
-pub(super) async fn release(
-    session: &Session,
-    pass: &Pass,
-    mut names: Vec<StripeName>,
-    why: &PublishError,
-    progress: &Progress,
-) {
-    names.shuffle(&mut session.host().rng());
-    let turn = next_turn(session);
+    let checking = Mutex::new(());
     let seal = |name| {
-        let nonce = session.host().random();
-        let errand = match why {
-            // Borrowing the last room would keep other publishers waiting in vain.
-            PublishError::NetworkFull => {
-                progress.note_shown_to_guards();
-                Errand::Place { name, nonce }
-            }
-            _ => Errand::seal(name, nonce, turn, pass),
-        };
-        session.flow.call(errand, Route::Any).map(drop)
+        let seal = move |nonce| Errand::seal(name, nonce, pass);
+        collect(session, session.tries_to_seal(), &checking, name, Stage::Sealed, seal)
     };
-    let _ =
-        timeout(RELEASE_LIMIT, stream::iter(names).for_each_concurrent(SEALS_AT_ONCE, seal)).await;
-}
-
-fn next_turn(session: &Session) -> Turn {
-    Grid::new(session.carrier.directory().network().grace, session.host().unix_time()).turn()
+    stream::iter(names).map(seal).buffer_unordered(SEALS_AT_ONCE).try_collect().await
 }
 
 /// Repeats an errand until it brings back enough good receipts for a nonce of our choice.

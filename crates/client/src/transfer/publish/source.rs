@@ -1,28 +1,35 @@
 //! Reads what is to be published, and lays it into loads away from the async threads.
 
-use std::{collections::VecDeque, pin::Pin, sync::Arc};
+use std::{collections::VecDeque, mem, pin::Pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use shelf_format::{
-    Stack,
+    STRIPE_DATA_BYTES, Stack,
     layout::{PIECE_BYTES, Root, Writer},
 };
 use shelf_net::host::Host;
 use tokio::{
     io::{AsyncRead, AsyncReadExt},
     sync::{OwnedSemaphorePermit, Semaphore},
+    time::{Instant, timeout, timeout_at},
 };
 
-use super::{Draft, PublishError, checkpoint::Log};
+use super::{Draft, PublishError, Publisher, checkpoint::Log, room::Room};
 use crate::transfer::budget::acquire;
 
 pub(super) const CHUNK_BYTES: usize = 16 * PIECE_BYTES;
+/// A source that takes this long over one chunk lets another publish run.
+const STALLED_AFTER: Duration = Duration::from_secs(1);
+/// A document is compressed whole before anything is sent, so that one request asks for its room.
+const GLANCE: (usize, Duration) = (4, Duration::from_millis(100));
+/// On a network that is short of room, as much is compressed as fits in memory.
+const LONG_LOOK: (usize, Duration) = (usize::MAX, Duration::from_secs(2));
 
 pub(in crate::transfer) type Reader<'a> = Pin<Box<dyn AsyncRead + Send + 'a>>;
 
 pub(super) struct Source<'a> {
     host: Host,
-    reader: Reader<'a>,
+    input: Input<'a>,
     /// Away while a blocking job has it.
     writer: Option<Writer>,
     ready: VecDeque<Bytes>,
@@ -32,6 +39,21 @@ pub(super) struct Source<'a> {
     chunks: OwnedSemaphorePermit,
     /// Bytes of content that no load has been credited with yet.
     uncredited: u64,
+    /// The loads made so far, of all levels.
+    loads: usize,
+    /// The stacks that the draft's size calls for.
+    stacks_promised: usize,
+    /// This publish's share of the loads that may be read ahead.
+    ahead: OwnedSemaphorePermit,
+}
+
+/// The content, and the publish's place among those that run.
+struct Input<'a> {
+    reader: Reader<'a>,
+    /// The chunk so far.
+    chunk: Vec<u8>,
+    running: Arc<Semaphore>,
+    place: Option<OwnedSemaphorePermit>,
 }
 
 /// The ciphertext for one stack.
@@ -43,33 +65,72 @@ pub(super) struct Load {
 
 impl<'a> Source<'a> {
     pub(super) async fn open(
-        host: &Host,
+        publisher: &Publisher,
         draft: Draft,
-        mut reader: Reader<'a>,
-        chunks: &Arc<Semaphore>,
+        reader: Reader<'a>,
     ) -> Result<(Self, Log), PublishError> {
-        let first = read_chunk(&mut reader).await?;
+        let (host, running) = (publisher.carrier.host(), publisher.running.clone());
+        let place = Some(acquire(&running, 1).await);
+        let mut input = Input { reader, chunk: Vec::new(), running, place };
+        let first = input.read_chunk().await?;
         let (log, salt) = Log::open(host, draft.checkpoint, &first).await?;
         let mut source = Self {
             host: host.clone(),
-            reader,
+            input,
             writer: Some(Writer::new(salt, draft.name, draft.kind)),
             ready: VecDeque::new(),
             level_ended: false,
-            chunks: acquire(chunks, 0).await,
+            chunks: acquire(&publisher.chunks, 0).await,
             uncredited: 0,
+            loads: 0,
+            stacks_promised: draft.stored_bytes_min.div_ceil(STRIPE_DATA_BYTES as u64) as usize,
+            ahead: acquire(&publisher.loads_ahead, 0).await,
         };
         source.take_in(first).await?;
         Ok((source, log))
     }
 
+    /// The publish has at least this many stacks, with its root.
+    pub(super) fn stacks_min(&self) -> usize {
+        self.stacks_promised.max(self.loads + 1)
+    }
+
+    /// Learns enough of the size to ask for room. For a large file it also waits for the answer.
+    pub(super) async fn size_up(&mut self, room: &Room) -> Result<(), PublishError> {
+        self.look_ahead(GLANCE).await?;
+        room.need(self.stacks_min());
+        if !self.level_ended {
+            room.ensure().await?;
+        }
+        if room.is_short() {
+            self.look_ahead(LONG_LOOK).await?;
+            room.need(self.stacks_min());
+        }
+        Ok(())
+    }
+
+    /// Makes up to `loads` loads before they are needed, for up to `time`.
+    async fn look_ahead(&mut self, (loads, time): (usize, Duration)) -> Result<(), PublishError> {
+        let deadline = Instant::now() + time;
+        while !self.level_ended && self.ready.len() < loads && Instant::now() < deadline {
+            if self.ahead.num_permits() < self.ready.len() {
+                let Ok(more) = self.ahead.semaphore().clone().try_acquire_owned() else { break };
+                self.ahead.merge(more);
+            }
+            let Ok(chunk) = timeout_at(deadline, self.input.read_chunk()).await else { break };
+            self.take_in(chunk?).await?;
+        }
+        Ok(())
+    }
+
     /// The next load of the current level.
     pub(super) async fn next(&mut self) -> Result<Option<Load>, PublishError> {
         while self.ready.is_empty() && !self.level_ended {
-            let chunk = read_chunk(&mut self.reader).await?;
+            let chunk = self.input.read_chunk().await?;
             self.take_in(chunk).await?;
         }
         let Some(bytes) = self.ready.pop_front() else { return Ok(None) };
+        drop(self.ahead.split(self.ahead.num_permits().saturating_sub(self.ready.len())));
         // One stack's worth is always held back for the root.
         let shares = self.ready.len() as u64 + 2;
         Ok(Some(Load { bytes, credit: self.credit(shares) }))
@@ -81,6 +142,7 @@ impl<'a> Source<'a> {
             return Some((root, self.credit(1)));
         }
         self.ready = self.write(Writer::end_level).await.into();
+        self.loads += self.ready.len();
         None
     }
 
@@ -99,7 +161,9 @@ impl<'a> Source<'a> {
             }
             loads
         });
-        self.ready = loads.await.into();
+        let loads = loads.await;
+        self.loads += loads.len();
+        self.ready.extend(loads);
         Ok(())
     }
 
@@ -120,9 +184,30 @@ impl<'a> Source<'a> {
     }
 }
 
-/// A whole chunk, or less at the end of the content.
-async fn read_chunk(reader: &mut Reader<'_>) -> Result<Vec<u8>, PublishError> {
-    let mut chunk = Vec::with_capacity(CHUNK_BYTES);
-    reader.take(CHUNK_BYTES as u64).read_to_end(&mut chunk).await.map_err(PublishError::Source)?;
-    Ok(chunk)
+impl Input<'_> {
+    /// A whole chunk, or less at the end of the content. Cancelling it loses nothing.
+    async fn read_chunk(&mut self) -> Result<Vec<u8>, PublishError> {
+        match timeout(STALLED_AFTER, self.fill()).await {
+            Ok(filled) => filled?,
+            Err(_) => {
+                self.place = None;
+                self.fill().await?;
+            }
+        }
+        if self.place.is_none() {
+            self.place = Some(acquire(&self.running, 1).await);
+        }
+        Ok(mem::take(&mut self.chunk))
+    }
+
+    async fn fill(&mut self) -> Result<(), PublishError> {
+        self.chunk.reserve_exact(CHUNK_BYTES - self.chunk.len());
+        while self.chunk.len() < CHUNK_BYTES {
+            let mut rest = (&mut self.reader).take((CHUNK_BYTES - self.chunk.len()) as u64);
+            if rest.read_buf(&mut self.chunk).await.map_err(PublishError::Source)? == 0 {
+                break;
+            }
+        }
+        Ok(())
+    }
 }

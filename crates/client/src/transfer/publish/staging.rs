@@ -12,6 +12,7 @@ use super::{
     checkpoint::{Log, Mark},
     randomizers::{Pair, Picker},
     receipts::Upload,
+    room::Room,
     source::{Load, Source},
 };
 use crate::transfer::{budget::acquire, check::Copies, progress::Progress, session::Session};
@@ -24,6 +25,7 @@ pub(super) struct Staging<'a> {
     publisher: &'a Publisher,
     picker: Picker,
     log: Log,
+    room: &'a Room,
     progress: &'a Progress,
 }
 
@@ -31,7 +33,6 @@ pub(super) struct Staging<'a> {
 struct Made {
     stack: Stack,
     upload: Upload,
-    mark: Option<Mark>,
     credit: u64,
     _place: OwnedSemaphorePermit,
 }
@@ -47,9 +48,14 @@ enum Prepared {
 type Uploads = mpsc::Sender<Box<Made>>;
 
 impl<'a> Staging<'a> {
-    pub(super) fn new(publisher: &'a Publisher, log: Log, progress: &'a Progress) -> Self {
+    pub(super) fn new(
+        publisher: &'a Publisher,
+        log: Log,
+        room: &'a Room,
+        progress: &'a Progress,
+    ) -> Self {
         let picker = Picker::new(Session::new(&publisher.carrier), publisher.stock.clone());
-        Self { publisher, picker, log, progress }
+        Self { publisher, picker, log, room, progress }
     }
 
     /// Returns the key, which is not safe to give out yet, and the stripes of all stacks.
@@ -67,10 +73,6 @@ impl<'a> Staging<'a> {
             .boxed();
         let (staged, ()) = futures::try_join!(self.make_all(source, uploads), upload)?;
         Ok(staged)
-    }
-
-    pub(super) fn new_stripes(&self) -> Vec<StripeName> {
-        self.picker.own()
     }
 
     async fn make_all(
@@ -104,6 +106,7 @@ impl<'a> Staging<'a> {
         let loads =
             stream::try_unfold((source, for_root.is_none()), |(source, root_due)| async move {
                 let load = source.next().await?;
+                self.room.need(source.stacks_min());
                 if load.is_none() && !root_due {
                     return Ok(None);
                 }
@@ -133,21 +136,35 @@ impl<'a> Staging<'a> {
             return Ok(Prepared::ForRoot(self.picker.pair().await?, place));
         };
         let mark = self.log.mark(load.bytes.clone()).await;
-        if let Some((stack, new)) = mark.as_ref().and_then(|mark| self.log.find(mark))
-            && self.survives(stack).await?
-        {
-            self.picker.note(new, stack.stripes());
-            self.progress.advance(load.credit);
-            return Ok(Prepared::Resumed(stack));
+        let mut pair = None;
+        if let Some((stack, new)) = mark.as_ref().and_then(|mark| self.log.find(mark)) {
+            let stripes = *stack.stripes();
+            let gone = self.gone(stripes).await?;
+            if gone.is_empty() {
+                self.picker.note(new, &stripes);
+                self.room.note_upload(new);
+                self.progress.reuse(load.credit);
+                return Ok(Prepared::Resumed(stack));
+            }
+            // The same randomizers give the same stripe, so what is left of it is not wasted.
+            let randomizers: Vec<_> = stripes.into_iter().filter(|name| *name != new).collect();
+            if let (true, &[first, second]) = (gone == [new], &randomizers[..]) {
+                pair = self.picker.pair_named([first, second]).await?;
+            }
         }
-        Ok(Prepared::Made(self.make(load, self.picker.pair().await?, mark, place).await?))
+        let pair = match pair {
+            Some(pair) => pair,
+            None => self.picker.pair().await?,
+        };
+        Ok(Prepared::Made(self.make(load, pair, mark, place).await?))
     }
 
     /// A courier's word is enough here, because sealing asks for fresh receipts anyway.
-    async fn survives(&self, stack: Stack) -> Result<bool, PublishError> {
-        let checks = stack.stripes().map(|name| Copies::of(&self.picker.session, name));
+    async fn gone(&self, stripes: [StripeName; 3]) -> Result<Vec<StripeName>, PublishError> {
+        let checks = stripes.map(|name| Copies::of(&self.picker.session, name));
         let reports = futures::future::try_join_all(checks).await?;
-        Ok(reports.iter().all(|copies| copies.as_ref().is_some_and(Copies::can_rebuild)))
+        let is_gone = |copies: &Option<Copies>| !copies.as_ref().is_some_and(Copies::can_rebuild);
+        Ok(stripes.into_iter().zip(reports).filter(|it| is_gone(&it.1)).map(|it| it.0).collect())
     }
 
     async fn make(
@@ -158,7 +175,7 @@ impl<'a> Staging<'a> {
         place: OwnedSemaphorePermit,
     ) -> Result<Box<Made>, PublishError> {
         let (host, pass) = (self.publisher.carrier.host(), self.publisher.pass.clone());
-        let filler = host.random();
+        let filler = mark.as_ref().map_or_else(|| host.random(), |mark| mark.filler);
         let upload = host.blocking(move || {
             let mut used = Vec::from(load.bytes);
             for randomizer in [first.data, second.data] {
@@ -173,14 +190,16 @@ impl<'a> Staging<'a> {
         let stack = Stack::new([first.name, second.name, upload.name])
             .ok_or(PublishError::NoRandomizers)?;
         self.picker.note(upload.name, stack.stripes());
-        Ok(Box::new(Made { stack, upload, mark, credit: load.credit, _place: place }))
+        if let Some(mark) = mark {
+            self.log.note(mark, stack, upload.name).await?;
+        }
+        Ok(Box::new(Made { stack, upload, credit: load.credit, _place: place }))
     }
 
     async fn upload(&self, session: &Session, made: Box<Made>) -> Result<(), PublishError> {
+        self.room.ensure().await?;
+        self.room.note_upload(made.upload.name);
         made.upload.stage(session).await?;
-        if let Some(mark) = made.mark {
-            self.log.note(mark, made.stack, made.upload.name).await?;
-        }
         self.progress.advance(made.credit);
         Ok(())
     }

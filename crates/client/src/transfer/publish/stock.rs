@@ -5,7 +5,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use shelf_format::StripeName;
+use shelf_format::{Pass, StripeName};
 use shelf_net::host::{Pool, Task};
 use tokio::{
     sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot},
@@ -28,6 +28,8 @@ type Download = Result<Pair, Trouble>;
 
 pub(super) struct Stock {
     carrier: Carrier,
+    /// Picking takes a pass.
+    pub(super) pass: Arc<Pass>,
     pairs: Mutex<VecDeque<Pair>>,
     taken: Notify,
     /// The latest choices of the stock and of publishes, which in a small store often coincide.
@@ -38,9 +40,10 @@ pub(super) struct Stock {
 }
 
 impl Stock {
-    pub(super) fn new(carrier: &Carrier) -> Self {
+    pub(super) fn new(carrier: &Carrier, pass: Arc<Pass>) -> Self {
         Self {
             carrier: carrier.clone(),
+            pass,
             pairs: Mutex::default(),
             taken: Notify::new(),
             chosen: Mutex::default(),

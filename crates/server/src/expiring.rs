@@ -34,10 +34,6 @@ impl<K: Hash + Eq, V> Expiring<K, V> {
         self.live().pop(key).map(|(_, value)| value)
     }
 
-    pub fn is_full(&mut self) -> bool {
-        self.live().len() >= self.len_max
-    }
-
     pub fn oldest_first(&mut self) -> impl Iterator<Item = (&K, &mut V)> {
         self.live().iter_mut().rev().map(|(key, (_, value))| (key, value))
     }

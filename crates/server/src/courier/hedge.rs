@@ -16,7 +16,7 @@ const CREDITS_PER_CALL: usize = 4;
 const CREDITS_MAX: usize = 512 * CREDITS_PER_CALL;
 
 /// The recent durations of one kind of call.
-pub struct Pace {
+pub struct Latency {
     /// Added to every wait, for the delays of a machine's own scheduler.
     slack: Duration,
     recent: Mutex<Recent>,
@@ -28,7 +28,7 @@ struct Recent {
     usual: Duration,
 }
 
-impl Pace {
+impl Latency {
     pub fn new(slack: Duration) -> Self {
         Self { slack, recent: Mutex::new(Recent { samples: VecDeque::new(), usual: FIRST_GUESS }) }
     }
@@ -41,6 +41,14 @@ impl Pace {
         samples.push_back(took / round_trips(was_connected));
         let mut order = Vec::from(samples.clone());
         *usual = *order.select_nth_unstable(samples.len() * 9 / 10).1;
+    }
+
+    /// Until a call has been measured, takes the time of a quick handshake as the usual one.
+    pub fn guess(&self, handshake: impl FnOnce() -> Option<Duration>) {
+        let Recent { samples, usual } = &mut *self.recent.lock();
+        if samples.is_empty() {
+            *usual = handshake().map_or(*usual, |took| took.min(FIRST_GUESS));
+        }
     }
 
     /// How long to wait for a call before trying someone else as well.
@@ -84,11 +92,11 @@ mod tests {
 
     #[test]
     fn patience_follows_the_network_and_ignores_a_few_stalls() {
-        let pace = Pace::new(10 * MS);
-        (0..200).for_each(|i| pace.record(if i % 20 == 0 { 900 * MS } else { 2 * MS }, true));
-        assert_eq!((pace.patience(true), pace.patience(false)), (13 * MS, 19 * MS));
-        (0..20).for_each(|_| pace.record(240 * MS, false));
-        assert_eq!((pace.patience(true), pace.patience(false)), (130 * MS, 370 * MS));
+        let latency = Latency::new(10 * MS);
+        (0..200).for_each(|i| latency.record(if i % 20 == 0 { 900 * MS } else { 2 * MS }, true));
+        assert_eq!((latency.patience(true), latency.patience(false)), (13 * MS, 19 * MS));
+        (0..20).for_each(|_| latency.record(240 * MS, false));
+        assert_eq!((latency.patience(true), latency.patience(false)), (130 * MS, 370 * MS));
     }
 
     #[test]

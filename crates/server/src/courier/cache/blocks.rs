@@ -1,4 +1,4 @@
-//! The blocks that readers have lately asked for. It saves holders their bytes, never a call.
+//! The blocks that readers have lately asked for.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -15,7 +15,7 @@ use shelf_net::{
 };
 use tokio::time::Instant;
 
-use super::gather::Lack;
+use crate::courier::gather::Loaded;
 
 /// From its last use, so that whoever looks for an entry erases the date of the read before.
 const KEEP: Duration = Duration::from_secs(60);
@@ -23,7 +23,7 @@ const KEEP: Duration = Duration::from_secs(60);
 const BLOCKS_MIN: usize = 32;
 const LOADS_MAX: usize = 8192;
 
-pub struct Cache {
+pub struct Blocks {
     host: Host,
     blocks_max: usize,
     state: Mutex<State>,
@@ -35,7 +35,6 @@ struct State {
     loading: BTreeMap<(BlockAddress, ServerId), Coming>,
 }
 
-pub type Loaded = Result<CheckedBlock, Lack>;
 type Coming = Shared<BoxFuture<'static, Loaded>>;
 
 #[expect(clippy::large_enum_variant, reason = "it is matched at once, and most are hits")]
@@ -48,7 +47,7 @@ pub enum Lookup {
     Busy,
 }
 
-impl Cache {
+impl Blocks {
     pub fn new(host: Host, bytes_max: usize) -> Self {
         // Unbounded only so that it allocates nothing ahead: `put` keeps the bound.
         let state = State { blocks: LruCache::unbounded(), loading: BTreeMap::new() };

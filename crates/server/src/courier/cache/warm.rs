@@ -5,10 +5,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use shelf_net::{roster::House, rpc::CONNECTIONS_MAX};
+use shelf_net::{placement::HOLDER_HOUSES, roster::House, rpc::CONNECTIONS_MAX};
 use tokio::time::sleep;
 
-use super::OPEN_HOUSES;
 use crate::node::Node;
 
 const ROUND: Duration = Duration::from_secs(2);
@@ -29,7 +28,7 @@ pub async fn keep_warm(node: Arc<Node>) {
 
 fn warm(node: &Node) {
     let roster = node.directory.current();
-    let holders = OPEN_HOUSES.iter().flat_map(|house| roster.house(*house));
+    let holders = HOLDER_HOUSES.iter().flat_map(|house| roster.house(*house));
     let mut holders: Vec<_> = holders.map(|it| &it.contact).collect();
     // Each courier starts after itself, so that no holder is first for all of them.
     holders.sort_unstable_by_key(|it| (it.id <= node.id, it.id));

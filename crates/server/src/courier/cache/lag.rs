@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use lru::LruCache;
 use parking_lot::Mutex;
-use rand::{Rng, rngs::StdRng};
+use rand::{Rng, rngs::StdRng, seq::IteratorRandom};
 use shelf_net::{identity::ServerId, rpc::CONNECTIONS_MAX};
 use tokio::time::{Instant, sleep};
 
@@ -20,6 +20,8 @@ pub enum Work {
     Transfer(ServerId),
     /// The latest such from each of several holders, for one that has sent none yet.
     AnyTransfer,
+    /// A call to this holder, apart from the transfer of its reply.
+    Call(ServerId),
     Decoding,
 }
 
@@ -55,6 +57,17 @@ impl Lags {
             line(lines, work).last_end
         };
         wait_for(end.unwrap_or_else(Instant::now)).await;
+    }
+
+    /// Notes how long real work took, where work of that kind does not wait its turn.
+    pub fn note(&self, work: Work, took: Duration) {
+        line(&mut self.0.lock().0, work).note(work, took);
+    }
+
+    /// How long `work` took on some recent occasion.
+    pub fn sample(&self, work: Work) -> Option<Duration> {
+        let (lines, rng) = &mut *self.0.lock();
+        lines.peek(&work)?.samples.iter().choose(rng).map(|(_, took)| *took)
     }
 
     /// Takes as long as `work` did on some recent occasion.
@@ -95,13 +108,14 @@ impl Line {
 }
 
 fn line(lines: &mut LruCache<Work, Line>, work: Work) -> &mut Line {
-    if lines.len() > CONNECTIONS_MAX {
+    if lines.len() > 2 * CONNECTIONS_MAX {
         lines.pop_lru();
     }
     lines.get_or_insert_mut(work, Line::default)
 }
 
-async fn wait_for(end: Instant) {
+/// Sleeps until `end`, and on average no later.
+pub async fn wait_for(end: Instant) {
     if let Some(wait) = end.saturating_duration_since(Instant::now()).checked_sub(TIMER_LATE) {
         sleep(wait).await;
     }

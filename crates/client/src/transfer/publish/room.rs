@@ -1,0 +1,141 @@
+//! Asking for room before uploading, and giving it back (R17).
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
+use shelf_format::{Pass, StripeName};
+use shelf_net::{
+    errand::{Errand, ROOM_PROMISED_FOR, Refusal, RoomAnswer, RoomRequest},
+    host::Pool,
+};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    carrier::{Carrier, Route},
+    transfer::session::{Session, Trouble},
+};
+
+/// Where there is plenty of room, a publish may grow by this much before it must ask again.
+const PLENTY_STRIPES: u32 = 1024;
+const ABANDONS_AT_ONCE: usize = 32;
+const GIVE_BACK_MAX: Duration = Duration::from_secs(60);
+
+/// One publish's claim on the network's room. Dropping it gives the room back.
+pub(super) struct Room {
+    session: Session,
+    pass: Arc<Pass>,
+    /// Requests go one at a time, so that they arrive in order.
+    turn: tokio::sync::Mutex<()>,
+    state: Mutex<State>,
+}
+
+struct State {
+    request: RoomRequest,
+    granted: u32,
+    /// Whether the network has ever said that room is short.
+    is_short: bool,
+    uploads: Vec<StripeName>,
+}
+
+impl Room {
+    pub(super) fn new(carrier: &Carrier, pass: Arc<Pass>) -> Self {
+        let request = RoomRequest { ticket: carrier.host().random(), serial: 0, stripes: 0 };
+        let state = State { request, granted: 0, is_short: false, uploads: Vec::new() };
+        let (turn, state) = (tokio::sync::Mutex::new(()), Mutex::new(state));
+        Self { session: Session::new(carrier), pass, turn, state }
+    }
+
+    /// Notes that the publish has at least this many new stripes.
+    pub(super) fn need(&self, stripes: usize) {
+        let needed = &mut self.state.lock().request.stripes;
+        *needed = stripes.try_into().unwrap_or(u32::MAX).max(*needed);
+    }
+
+    /// Returns once the network has agreed to all that is known to be needed.
+    pub(super) async fn ensure(&self) -> Result<(), Trouble> {
+        let needed = self.state.lock().request.stripes;
+        let is_granted = || needed <= self.state.lock().granted;
+        if is_granted() {
+            return Ok(());
+        }
+        let _turn = self.turn.lock().await;
+        if is_granted() { Ok(()) } else { self.ask().await }
+    }
+
+    /// Asks now, and again for as long as the upload lasts. It returns only when the room is gone.
+    pub(super) async fn keep(&self) -> Trouble {
+        loop {
+            let turn = self.turn.lock().await;
+            if let Err(full @ Trouble::Refused(Refusal::Full)) = self.ask().await {
+                return full;
+            }
+            drop(turn);
+            sleep(ROOM_PROMISED_FOR / 3).await;
+        }
+    }
+
+    /// Whether publishes are competing for the last room.
+    pub(super) fn is_short(&self) -> bool {
+        self.state.lock().is_short
+    }
+
+    /// Notes a stripe that takes room, and is to be abandoned if the publish fails.
+    pub(super) fn note_upload(&self, name: StripeName) {
+        self.state.lock().uploads.push(name);
+    }
+
+    /// The stripes noted so far.
+    pub(super) fn uploads(&self) -> Vec<StripeName> {
+        self.state.lock().uploads.clone()
+    }
+
+    /// Call when the uploads are saved, or about to be used again.
+    pub(super) fn forget_uploads(&self) {
+        self.state.lock().uploads.clear();
+    }
+
+    async fn ask(&self) -> Result<(), Trouble> {
+        let mut tries = self.session.tries_to_write();
+        loop {
+            let request = self.state.lock().next_request();
+            let (errand, route) = (Errand::room(request, &self.pass), tries.route());
+            let Some((answer, _)) = tries.ask::<RoomAnswer>(errand, route).await? else { continue };
+            self.session.succeeded();
+            let mut state = self.state.lock();
+            state.is_short |= answer == RoomAnswer::Promised;
+            let spare = if answer == RoomAnswer::Plenty { PLENTY_STRIPES } else { 0 };
+            state.granted = request.stripes.saturating_add(spare);
+            return Ok(());
+        }
+    }
+}
+
+impl State {
+    fn next_request(&mut self) -> RoomRequest {
+        self.request.serial += 1;
+        self.request
+    }
+}
+
+impl Drop for Room {
+    /// Both would happen by themselves a little later, so each is tried once.
+    fn drop(&mut self) {
+        let state = self.state.get_mut();
+        if !state.is_short {
+            return;
+        }
+        let request = RoomRequest { stripes: 0, ..state.next_request() };
+        let (flow, pass) = (self.session.flow.clone(), self.pass.clone());
+        let uploads = std::mem::take(&mut state.uploads);
+        let give_back = async move {
+            let abandon = |name| flow.call(Errand::abandon(name, &pass), Route::Any).map(drop);
+            let abandoned =
+                stream::iter(uploads).for_each_concurrent(ABANDONS_AT_ONCE, abandon).boxed();
+            let _ = futures::join!(flow.call(Errand::room(request, &pass), Route::Any), abandoned);
+        };
+        self.session.host().spawn(Pool::Work, async move {
+            let _ = timeout(GIVE_BACK_MAX, give_back).await;
+        });
+    }
+}

@@ -1,0 +1,50 @@
+//! Proof that someone with a pass asks for a step of a publish. It adds no data, so it costs nothing.
+
+use serde::{Deserialize, Serialize};
+use shelf_format::{Pass, Stamp, StripeName};
+
+use crate::{
+    errand::{Refusal, RoomRequest},
+    receipt::Nonce,
+    roster::{PassState, Roster},
+    wire,
+};
+
+/// A step that only a publisher may take.
+#[derive(Clone, Copy, Serialize)]
+pub enum Step<'a> {
+    /// Learning which stripes to use as randomizers.
+    Pick,
+    /// Making a stripe permanent.
+    Seal(&'a StripeName, &'a Nonce),
+    /// Giving up the room of a stripe that was never sealed.
+    Abandon(&'a StripeName),
+    /// Asking for room.
+    Room(&'a RoomRequest),
+}
+
+/// A pass's signature on one [`Step`]. Couriers and holders both check it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Permit(Stamp);
+
+impl Permit {
+    /// Signs `step`.
+    pub fn new(pass: &Pass, step: Step<'_>) -> Self {
+        Self(pass.stamp(&step.subject()))
+    }
+
+    /// Succeeds if a current pass signed `step`.
+    pub fn check(&self, roster: &Roster, step: Step<'_>) -> Result<(), Refusal> {
+        let Self(stamp) = self;
+        let is_good =
+            roster.pass(&stamp.pass) == PassState::Current && stamp.covers(&step.subject());
+        is_good.then_some(()).ok_or(Refusal::BadPass)
+    }
+}
+
+impl Step<'_> {
+    /// Never a stripe's own name, because every holder knows the stamp on that.
+    fn subject(&self) -> StripeName {
+        StripeName(blake3::derive_key("lanternshelf 2 permit", &wire::encode(self)))
+    }
+}

@@ -1,0 +1,71 @@
+//! Shares out a network's last room, first come first served (R17).
+//!
+//! Publishes that each need a part of it would otherwise all stop just short of their end. Couriers
+//! ask only when room is short, and all ask the same two holders.
+
+use std::time::Duration;
+
+use shelf_net::errand::{ROOM_PROMISED_FOR, Refusal, RoomRequest};
+
+use crate::expiring::Expiring;
+
+const TICKETS_MAX: usize = 4096;
+const SERIALS_MAX: usize = 65_536;
+const SERIALS_FOR: Duration = Duration::from_secs(24 * 3600);
+
+type Ticket = [u8; 16];
+
+/// The stripes that each running publish was promised.
+pub struct Promises {
+    promised: Expiring<Ticket, u32>,
+    /// The latest request of each ticket, so that no replay keeps a promise alive.
+    serials: Expiring<Ticket, u32>,
+}
+
+impl Promises {
+    pub fn new() -> Self {
+        Self {
+            promised: Expiring::new(TICKETS_MAX, ROOM_PROMISED_FOR),
+            serials: Expiring::new(SERIALS_MAX, SERIALS_FOR),
+        }
+    }
+
+    /// Grants a request that fits in `room` beside the other promises. A promise is never cut
+    /// back, but a publish that is refused more loses all, so that the next one can grow.
+    pub fn grant(&mut self, request: RoomRequest, room: u32) -> Result<(), Refusal> {
+        let RoomRequest { ticket, serial, stripes } = request;
+        if self.serials.get(&ticket).is_some_and(|latest| serial <= *latest) {
+            return Err(Refusal::Busy);
+        }
+        self.serials.insert(ticket, serial);
+        let before = self.promised.remove(&ticket).unwrap_or(0);
+        let others: u64 = self.promised.oldest_first().map(|(_, it)| u64::from(*it)).sum();
+        if stripes > before && others + u64::from(stripes) > room.into() {
+            return Err(Refusal::Full);
+        }
+        self.promised.insert(ticket, stripes);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn room_is_promised_once_and_comes_back() {
+        let mut promises = Promises::new();
+        let mut ask = |ticket, serial, stripes, room| {
+            promises.grant(RoomRequest { ticket: [ticket; 16], serial, stripes }, room)
+        };
+        assert_eq!([ask(1, 0, 6, 10), ask(2, 0, 6, 10)], [Ok(()), Err(Refusal::Full)]);
+        assert_eq!([ask(2, 1, 4, 10), ask(1, 1, 6, 0)], [Ok(()), Ok(())]);
+        assert_eq!([ask(2, 2, 5, 10), ask(1, 2, 10, 10)], [Err(Refusal::Full), Ok(())]);
+
+        advance(ROOM_PROMISED_FOR).await;
+        assert_eq!([ask(1, 2, 10, 10), ask(3, 0, 10, 10)], [Err(Refusal::Busy), Ok(())]);
+        assert_eq!([ask(3, 1, 0, 10), ask(4, 0, 10, 10)], [Ok(()), Ok(())]);
+    }
+}

@@ -1,0 +1,153 @@
+//! The copies that no receipt or proof has vouched for, which give way when room is needed (R17).
+//!
+//! The marks live in memory only. So no disk shows them (R14), and a restart makes every copy
+//! permanent.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
+
+use shelf_format::BlockAddress;
+use tokio::time::Instant;
+
+/// 16 GiB of blocks, in about 80 MB. Past this, new copies are permanent from the start.
+const MARKS_MAX: usize = 1 << 19;
+
+/// When a copy may give way. `None` is now, and sorts first.
+type Due = Option<Instant>;
+
+/// One holder's marks.
+#[derive(Default)]
+pub struct Unsaved {
+    marks: BTreeMap<u64, (BlockAddress, Due)>,
+    queue: BTreeSet<(Due, u64)>,
+    /// Being erased, so nothing may vouch for them.
+    leaving: BTreeSet<u64>,
+}
+
+impl Unsaved {
+    /// Marks a copy that is about to be written. It keeps its room at least until `due`.
+    pub fn mark(&mut self, address: BlockAddress, due: Instant) {
+        if self.marks.len() < MARKS_MAX {
+            self.set(address, Some(due));
+        }
+    }
+
+    /// Puts a marked copy first in line. Any other is left alone.
+    pub fn abandon(&mut self, address: BlockAddress) {
+        if self.is_marked(&address) {
+            self.set(address, None);
+        }
+    }
+
+    /// Sends a marked copy to the back of the line, because a publish still wants it.
+    pub fn renew(&mut self, address: BlockAddress, due: Instant) {
+        if self.is_marked(&address) {
+            self.set(address, Some(due));
+        }
+    }
+
+    /// Removes the mark at `position`, and returns the address that it was for.
+    pub fn clear(&mut self, position: u64) -> Option<BlockAddress> {
+        let (address, due) = self.marks.remove(&position)?;
+        self.queue.remove(&(due, position));
+        Some(address)
+    }
+
+    /// Takes the first `count` copies in line, or none if fewer are due. They count as leaving
+    /// until [`Self::forget_leaving`].
+    pub fn evict(&mut self, count: usize, now: Instant) -> Option<Vec<BlockAddress>> {
+        if count > self.queue.len() {
+            return None;
+        }
+        let due = self.queue.iter().take(count).take_while(|(due, _)| *due <= Some(now));
+        let positions: Vec<u64> = due.map(|(_, position)| *position).collect();
+        if positions.len() < count {
+            return None;
+        }
+        self.leaving.extend(&positions);
+        Some(positions.into_iter().filter_map(|position| self.clear(position)).collect())
+    }
+
+    /// Like [`Self::evict`] for one copy, whether or not it is due.
+    pub fn evict_first(&mut self) -> Option<Vec<BlockAddress>> {
+        let (due, _) = *self.queue.first()?;
+        self.evict(1, due.unwrap_or_else(Instant::now))
+    }
+
+    /// Call once the evicted copies are off the disk.
+    pub fn forget_leaving(&mut self) {
+        self.leaving.clear();
+    }
+
+    /// Whether the copy at `position` is being erased.
+    pub fn is_leaving(&self, position: u64) -> bool {
+        self.leaving.contains(&position)
+    }
+
+    /// Whether the copy at `position` is marked or leaving.
+    pub fn contains(&self, position: u64) -> bool {
+        self.marks.contains_key(&position) || self.is_leaving(position)
+    }
+
+    /// The positions in `range` that are marked or leaving, sorted.
+    pub fn within(&self, range: RangeInclusive<u64>) -> Vec<u64> {
+        if range.is_empty() {
+            return Vec::new();
+        }
+        let marked = self.marks.range(range.clone()).map(|(position, _)| position);
+        let all: BTreeSet<_> = marked.chain(self.leaving.range(range)).copied().collect();
+        all.into_iter().collect()
+    }
+
+    /// How many copies are marked.
+    pub fn len(&self) -> usize {
+        self.marks.len()
+    }
+
+    fn is_marked(&self, address: &BlockAddress) -> bool {
+        self.marks.get(&address.position()).is_some_and(|(marked, _)| marked == address)
+    }
+
+    fn set(&mut self, address: BlockAddress, due: Due) {
+        let position = address.position();
+        self.clear(position);
+        self.marks.insert(position, (address, due));
+        self.queue.insert((due, position));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use shelf_format::StripeName;
+
+    use super::*;
+
+    fn block(column: u8) -> BlockAddress {
+        BlockAddress { stripe: StripeName([1; 32]), column }
+    }
+
+    #[test]
+    fn abandoned_copies_go_first_then_the_oldest_and_never_one_that_was_saved() {
+        let (mut unsaved, start) = (Unsaved::default(), Instant::now());
+        let at = |seconds: u8| start + Duration::from_secs(seconds.into());
+        (0..5).for_each(|column| unsaved.mark(block(column), at(10 + column)));
+        unsaved.clear(block(0).position());
+        unsaved.abandon(block(0));
+        unsaved.renew(block(0), at(0));
+        unsaved.abandon(block(4));
+        unsaved.renew(block(1), at(30));
+
+        assert_eq!(unsaved.evict(2, at(11)), None);
+        assert_eq!(unsaved.evict(2, at(12)), Some(vec![block(4), block(2)]));
+        assert!(unsaved.is_leaving(block(2).position()));
+        assert_eq!(unsaved.within(0..=u64::MAX).len(), 4);
+        unsaved.forget_leaving();
+        assert_eq!(unsaved.evict_first(), Some(vec![block(3)]));
+        assert_eq!(unsaved.evict(2, at(99)), None);
+        assert_eq!(unsaved.evict(1, at(99)), Some(vec![block(1)]));
+    }
+}
