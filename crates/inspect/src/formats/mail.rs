@@ -1,0 +1,217 @@
+//! Mail messages and mailboxes.
+//!
+//! The library parses headers and decodes bodies. The tree of parts is walked here, because the
+//! library builds it to any depth.
+
+use mail_parser::{
+    HeaderName, HeaderValue, MessageParser, MimeHeaders,
+    decoders::{base64::base64_decode, quoted_printable::quoted_printable_decode},
+};
+
+use crate::{
+    Kind::*,
+    Reason::{Damaged, Encrypted, TooDeep, TooLarge},
+    input::{Input, Result},
+    metadata::decode,
+    scan::Scan,
+    sweep,
+};
+
+const HEADER_BYTES_MAX: u64 = 256 << 10;
+const MULTIPART_DEPTH_MAX: usize = 10;
+/// Headers that hold only signatures, scores and layout. They are swept, but not shown.
+const ROUTINE: [&str; 9] =
+    ["content-", "mime-", "dkim-", "arc-", "x-google-", "x-gm-", "x-microsoft-", "x-ms-", "x-spam"];
+
+/// Whether a file that starts with these bytes is a mailbox.
+pub fn is_mailbox(start: &[u8]) -> bool {
+    start.starts_with(b"From ")
+        && memchr::memchr(b'\n', start).is_some_and(|end| is_message(&start[end + 1..]))
+}
+
+/// Whether a file starts with lines of headers, one of which only mail has.
+pub fn is_message(start: &[u8]) -> bool {
+    let known = ["from", "received", "return-path", "delivered-to", "message-id", "mime-version"];
+    let start = start.strip_prefix(b"\xef\xbb\xbf").unwrap_or(start);
+    let lines = start.split(|&byte| byte == b'\n');
+    let unfolded = lines.filter(|line| !line.starts_with(b" ") && !line.starts_with(b"\t"));
+    let mut names = unfolded.map_while(|line| {
+        Some(&line[..memchr::memchr(b':', line)?])
+            .filter(|name| name.iter().all(u8::is_ascii_graphic))
+    });
+    names.any(|name| known.iter().any(|known| name.eq_ignore_ascii_case(known.as_bytes())))
+}
+
+/// Checks a mailbox: messages that each follow a line that starts with `From `.
+pub fn mailbox(mut input: Input, scan: &mut Scan) -> Result {
+    for number in 1.. {
+        sweep::strings(input.split_at(b"\n")?, scan)?;
+        let len = input.find(b"\nFrom ")?.map_or(input.len(), |at| at + 1);
+        let one = input.split(len)?;
+        scan.part(&format!("message {number}"), |scan| {
+            // A line of a body that its writer failed to quote looks like a new message.
+            if is_message(&one.up_to(HEADER_BYTES_MAX).bytes()?) {
+                return message(one, scan);
+            }
+            scan.unknown("", one);
+            Ok(())
+        });
+        if input.is_empty() {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Checks one message.
+pub fn message(mut input: Input, scan: &mut Scan) -> Result {
+    input.strip(b"\xef\xbb\xbf");
+    entity(input, 0, scan)
+}
+
+/// Checks a message, or one part of it: headers, an empty line, and a body.
+fn entity(mut input: Input, depth: usize, scan: &mut Scan) -> Result {
+    let mut len = 0;
+    while let Some(line) = input.after(len)?.find(b"\n")? {
+        len += line + 1;
+        if line == 0 || (line == 1 && input.after(len - 2)?.starts_with(b"\r")) {
+            break;
+        } else if len > HEADER_BYTES_MAX {
+            return Err(TooLarge);
+        }
+    }
+    let raw = input.split(len)?.bytes()?;
+    let Some(head) = headers(&raw, scan) else {
+        sweep::text(&raw, scan);
+        return sweep::strings(input, scan);
+    };
+    let (kind, subtype) = head
+        .content_type()
+        .map_or(("text", ""), |content| (content.ctype(), content.subtype().unwrap_or_default()));
+    if kind == "multipart" {
+        let boundary = head.content_type().and_then(|content| content.attribute("boundary"));
+        return match subtype {
+            "encrypted" => Err(Encrypted),
+            _ if depth == MULTIPART_DEPTH_MAX => Err(TooDeep),
+            _ => multipart(input, boundary.ok_or(Damaged)?, depth, scan),
+        };
+    }
+    let name = head.attachment_name();
+    let read = |body: Input, scan: &mut Scan| {
+        if scan.known_file(body)? {
+            return Ok(());
+        }
+        // A message's own text is content, unless a file is written out in it.
+        let holds = |mark: &[u8]| body.find(mark).map(|at| at.is_some());
+        if kind == "text" && name.is_none() && !holds(b"\nbegin 6")? && !holds(b";base64,")? {
+            sweep::strings(body, scan)?;
+            return if holds(b"-----BEGIN PGP MESSAGE")? { Err(Encrypted) } else { Ok(()) };
+        }
+        scan.unknown("", body);
+        Ok(())
+    };
+    let encoding = head.content_transfer_encoding().unwrap_or_default().to_ascii_lowercase();
+    scan.part(name.unwrap_or(subtype), |scan| {
+        let decoded = match encoding.as_str() {
+            "base64" => return scan.unpack(Base64Lines::new(input), read),
+            "quoted-printable" => quoted_printable_decode(&input.bytes()?),
+            _ => return read(input, scan),
+        };
+        match decoded {
+            Some(bytes) => scan.unpack(&bytes[..], read),
+            None => read(input, scan).and(Err(Damaged)),
+        }
+    });
+    Ok(())
+}
+
+fn multipart(mut input: Input, boundary: &str, depth: usize, scan: &mut Scan) -> Result {
+    let delimiter = format!("--{boundary}");
+    let mut is_part = false;
+    loop {
+        // One boundary may be the start of another.
+        let (mut len, mut next) = (0, None);
+        while let Some(at) = input.after(len)?.find(delimiter.as_bytes())? {
+            let after = input.after(len + at + delimiter.len() as u64)?;
+            if after.is_empty() || after.starts_with(b"--") || after.up_to(1).is_padding()? {
+                (len, next) = (len + at, Some(after));
+                break;
+            }
+            len = input.len() - after.len();
+        }
+        let part = if next.is_some() { input.up_to(len) } else { input };
+        if is_part {
+            scan.part("", |scan| entity(part, depth + 1, scan));
+        } else if part.len() > 1024 {
+            // Too long for the usual note to old mail readers.
+            scan.unknown("text outside the parts", part);
+        } else {
+            sweep::strings(part, scan)?;
+        }
+        let Some(after) = next else { return Ok(()) };
+        input = after;
+        is_part = !input.strip(b"--") && input.split_at(b"\n").is_ok();
+    }
+}
+
+/// Reports a block of headers, and returns them parsed.
+pub fn headers<'a>(raw: &'a [u8], scan: &mut Scan) -> Option<mail_parser::Message<'a>> {
+    let head = MessageParser::default().parse_headers(raw)?;
+    sweep::text(raw, scan);
+    for header in &head.parts.first()?.headers {
+        let name = header.name.as_str();
+        let written = raw.get(header.offset_start as usize..header.offset_end as usize);
+        let written = decode(written.unwrap_or_default());
+        match (&header.name, &header.value) {
+            (HeaderName::Received, _) => scan.add(NetworkAddress, &written),
+            (_, HeaderValue::Address(addresses)) => {
+                for address in addresses.iter() {
+                    scan.add(Correspondent, address.name().unwrap_or_default());
+                    scan.add(MailAddress, address.address().unwrap_or_default());
+                }
+            }
+            (HeaderName::References | HeaderName::InReplyTo, _) => scan.add(Id, &written),
+            _ if ROUTINE.iter().any(|start| name.to_ascii_lowercase().starts_with(start)) => {}
+            (_, HeaderValue::Text(text)) => scan.field(name, text),
+            _ => scan.field(name, &written),
+        }
+    }
+    Some(head)
+}
+
+/// Decodes base 64 a piece at a time, so that a large attachment is in memory only once.
+struct Base64Lines<'a> {
+    input: Input<'a>,
+    /// Characters that do not yet make a group of four.
+    pending: Vec<u8>,
+    decoded: std::io::Cursor<Vec<u8>>,
+}
+
+impl<'a> Base64Lines<'a> {
+    fn new(input: Input<'a>) -> Self {
+        Self { input, pending: Vec::new(), decoded: Default::default() }
+    }
+
+    fn refill(&mut self) -> Result {
+        let piece = self.input.split(self.input.len().min(64 << 10))?.bytes()?;
+        self.pending.extend(piece.iter().filter(|byte| !byte.is_ascii_whitespace()));
+        if self.input.is_empty() {
+            self.pending.resize(self.pending.len().next_multiple_of(4), b'=');
+        }
+        let whole: Vec<u8> = self.pending.drain(..self.pending.len() & !3).collect();
+        self.decoded = std::io::Cursor::new(base64_decode(&whole).ok_or(Damaged)?);
+        Ok(())
+    }
+}
+
+impl std::io::Read for Base64Lines<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+        loop {
+            let count = self.decoded.read(buffer)?;
+            if count > 0 || buffer.is_empty() || self.input.is_empty() {
+                return Ok(count);
+            }
+            self.refill().map_err(|_| std::io::ErrorKind::InvalidData)?;
+        }
+    }
+}

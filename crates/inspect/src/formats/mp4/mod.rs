@@ -1,0 +1,145 @@
+//! MP4, QuickTime, M4A, HEIC and AVIF, which are all trees of named boxes.
+
+mod items;
+mod tags;
+
+use crate::{
+    Reason::{Damaged, DataTrack, TooDeep},
+    input::{Input, Result},
+    metadata::{icc, text, xml},
+    scan::Scan,
+};
+
+const DEPTH_MAX: usize = 12;
+const XMP_UUID: &[u8] = b"\xbe\x7a\xcf\xcb\x97\xa9\x42\xe8\x9c\x71\x99\x94\x91\xe3\xaf\xac";
+
+/// Boxes that hold only boxes.
+const CONTAINERS: &[u8] = b"moov trak mdia minf stbl edts dinf mvex moof traf mfra iprp ipco tapt";
+/// Boxes that hold only pixels, sound, or numbers on how to play them.
+const CONTENT: &[u8] = b"ftyp styp mdat wide tkhd mdhd vmhd smhd nmhd hmhd gmhd elst stsd stts ctts cslg \
+    stss stps stsc stsz stz2 stco co64 sdtp sgpd sbgp subs padb iods tref mehd trex trep mfhd tfhd tfdt \
+    trun tfra mfro sidx clef prof enof load pitm iinf iloc idat iref ipma grpl hvcC av1C avcC ispe irot \
+    imir pixi pasp clap clli mdcv auxC rloc a1op a1lx lsel ctry lang mhdr WLOC SelO AllF LOOP";
+
+fn is_among(list: &[u8], id: &[u8; 4]) -> bool {
+    list.chunks(5).any(|listed| listed.starts_with(id))
+}
+
+/// Whether a file that starts with these bytes is a HEIC or AVIF picture.
+pub fn is_heif(start: &[u8]) -> bool {
+    matches!(
+        start.get(4..12),
+        Some(b"ftypheic" | b"ftypheix" | b"ftyphevc" | b"ftypmif1" | b"ftypmsf1" | b"ftypavif")
+    )
+}
+
+/// Whether a file that starts with these bytes is made of boxes.
+pub fn is_mp4(start: &[u8]) -> bool {
+    matches!(start.get(4..8), Some(b"ftyp" | b"moov" | b"mdat"))
+        || start.starts_with(b"\0\0\0\x08wide")
+}
+
+/// Checks a file.
+pub fn scan(mut input: Input, scan: &mut Scan) -> Result {
+    movie(&mut input, scan)?;
+    if input.after(4).is_ok_and(|rest| rest.starts_with(b"mdat") || rest.starts_with(b"moov")) {
+        crate::sweep::bytes(input, scan)?;
+        return Err(Damaged);
+    }
+    scan.unknown("data after the end", input);
+    Ok(())
+}
+
+/// Checks the boxes at the front of `input`, and consumes them.
+pub fn movie(input: &mut Input, scan: &mut Scan) -> Result {
+    let file = *input;
+    let is_name = |id: &[u8; 4]| id.iter().all(|byte| (b' '..=b'~').contains(byte));
+    let mut rest = *input;
+    while let Ok((id, body)) = next_box(&mut rest)
+        && is_name(&id)
+    {
+        scan.part("", |scan| visit(&id, body, Place { file, parent: *b"file", depth: 0 }, scan));
+        *input = rest;
+    }
+    Ok(())
+}
+
+/// Splits off one box, and gives its name and contents.
+fn next_box<'a>(input: &mut Input<'a>) -> Result<([u8; 4], Input<'a>)> {
+    let (len, id) = (input.be(4)?, input.array()?);
+    let len = match len {
+        0 => Some(input.len()),
+        1 => input.be(8)?.checked_sub(16),
+        _ => len.checked_sub(8),
+    };
+    Ok((id, input.split(len.ok_or(Damaged)?)?))
+}
+
+/// Calls `visit` for each box in `input`.
+fn each_box<'a>(
+    mut input: Input<'a>,
+    mut visit: impl FnMut(&[u8; 4], Input<'a>) -> Result,
+) -> Result {
+    // QuickTime ends some lists with zeros.
+    while !(input.len() < 16 && input.is_padding()?) {
+        let (id, body) = next_box(&mut input)?;
+        visit(&id, body)?;
+    }
+    Ok(())
+}
+
+/// Where a box is.
+#[derive(Clone, Copy)]
+struct Place<'a> {
+    file: Input<'a>,
+    parent: [u8; 4],
+    depth: usize,
+}
+
+fn children(id: &[u8; 4], body: Input, place: Place, scan: &mut Scan) -> Result {
+    if place.depth == DEPTH_MAX {
+        return Err(TooDeep);
+    }
+    let inner = Place { parent: *id, depth: place.depth + 1, ..place };
+    each_box(body, |id, body| {
+        scan.part("", |scan| visit(id, body, inner, scan));
+        Ok(())
+    })
+}
+
+fn visit(id: &[u8; 4], mut body: Input, place: Place, scan: &mut Scan) -> Result {
+    match id {
+        _ if is_among(CONTAINERS, id) || id == b"udta" => children(id, body, place, scan)?,
+        _ if is_among(CONTENT, id) => {}
+        b"meta" => {
+            // MP4 has four bytes of version and flags here, and QuickTime has none.
+            body.strip(&[0; 4]);
+            children(id, body, place, scan)?;
+            scan.part("", |scan| tags::lists(body, scan));
+            items::scan(body, place.file, scan)?;
+        }
+        b"keys" | b"ilst" if &place.parent == b"meta" => {}
+        b"mvhd" => tags::creation_time(body, scan)?,
+        b"hdlr" => {
+            let handler = body.after(8)?.array()?;
+            let is_content = is_among(b"vide soun pict auxv tmcd", &handler);
+            if &place.parent == b"mdia" && !is_content {
+                scan.unread("data or text track", DataTrack);
+            }
+            crate::sweep::strings(body, scan)?;
+        }
+        // Where the media is, which may be another file.
+        b"dref" => crate::sweep::strings(body, scan)?,
+        b"colr" if body.strip(b"prof") || body.strip(b"rICC") => {
+            scan.part("colour profile", |scan| icc::scan(body, scan));
+        }
+        b"colr" => {}
+        b"udes" | b"name" => scan.field("name", &text(body)?),
+        b"XMP_" => scan.part("XMP", |scan| xml::scan(body, scan)),
+        b"uuid" if body.strip(XMP_UUID) => scan.part("XMP", |scan| xml::scan(body, scan)),
+        b"mpvd" => scan.file("motion photo's video", body),
+        _ if &place.parent == b"udta" => tags::user_data(id, body, scan)?,
+        _ => scan.unknown(&super::chunk_name(id), body),
+    }
+    Ok(())
+}

@@ -1,0 +1,134 @@
+//! A movie's tags, in the styles of QuickTime, 3GPP and iTunes.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use encoding_rs::UTF_16BE;
+
+use super::each_box;
+use crate::{
+    Kind::{self, *},
+    Reason::{Damaged, TooLarge},
+    formats::chunk_name,
+    input::{Input, Result},
+    metadata::{decode, position, text},
+    scan::Scan,
+};
+
+const KEYS_MAX: usize = 10_000;
+const SECONDS_FROM_1904_TO_1970: u64 = 2_082_844_800;
+
+/// Reports the time in a movie's header.
+pub fn creation_time(mut header: Input, scan: &mut Scan) -> Result {
+    let [version, ..] = header.array::<4>()?;
+    let seconds = header.be(if version == 1 { 8 } else { 4 })?;
+    // The formatter refuses years past 9999.
+    if let Some(seconds @ 1..=0xffff_ffff) = seconds.checked_sub(SECONDS_FROM_1904_TO_1970) {
+        let time = UNIX_EPOCH + Duration::from_secs(seconds);
+        scan.add(Time, &humantime::format_rfc3339_seconds(time).to_string());
+    }
+    Ok(())
+}
+
+/// Checks one box inside `udta`.
+pub fn user_data(id: &[u8; 4], mut body: Input, scan: &mut Scan) -> Result {
+    match id {
+        _ if body.after(4).is_ok_and(|rest| rest.starts_with(b"data")) => {
+            item(&decode(id), kind_of(id), body, scan)?;
+        }
+        // QuickTime: for each language, a length, the language and the text.
+        [0xa9, ..] => {
+            while body.len() >= 4 {
+                let len = body.be(2)?;
+                let value = body.split((len + 2).min(body.len()))?.after(2)?;
+                report(&decode(id), kind_of(id), &text(value)?, scan);
+            }
+        }
+        // 3GPP: a name, a role, then longitude and latitude in 16.16 fixed point.
+        b"loci" => {
+            body.split(6)?;
+            let is_wide = body.starts_with(b"\xfe\xff");
+            let name = body;
+            while body.be(if is_wide { 2 } else { 1 })? != 0 {}
+            scan.add(Place, &text(name.up_to(name.len() - body.len()))?);
+            body.split(1)?;
+            let mut angle = || body.be(4).map(|angle| f64::from(angle as i32) / 65536.0);
+            let (east, north) = (angle()?, angle()?);
+            position(north, east, scan);
+            scan.field("place", text(body.after(4)?)?.trim_start_matches("earth"));
+        }
+        b"auth" | b"perf" | b"cprt" | b"titl" | b"dscp" | b"albm" | b"gnre" => {
+            report(&decode(id), kind_of(id), &text(body.after(6)?)?, scan);
+        }
+        _ => scan.unknown(&chunk_name(id), body),
+    }
+    Ok(())
+}
+
+/// Checks the lists of tags in a `meta` box. A tag's name is its box's, or is in a list of keys.
+pub fn lists(meta: Input, scan: &mut Scan) -> Result {
+    let mut keys = Vec::new();
+    each_box(meta, |id, body| match id {
+        b"keys" => each_box(body.after(8)?, |_, key| {
+            keys.push(text(key.up_to(200))?);
+            if keys.len() > KEYS_MAX { Err(TooLarge) } else { Ok(()) }
+        }),
+        _ => Ok(()),
+    })?;
+    each_box(meta, |id, body| match id {
+        b"ilst" => each_box(body, |id, body| {
+            scan.part("", |scan| {
+                match keys.get((u32::from_be_bytes(*id) as usize).wrapping_sub(1)) {
+                    Some(key) => item(key, None, body, scan),
+                    None => item(&decode(id), kind_of(id), body, scan),
+                }
+            });
+            Ok(())
+        }),
+        _ => Ok(()),
+    })
+}
+
+fn item(name: &str, kind: Option<Kind>, boxes: Input, scan: &mut Scan) -> Result {
+    let mut name = name.to_owned();
+    each_box(boxes, |id, mut body| {
+        match id {
+            b"name" => name = text(body.after(4)?.up_to(200))?,
+            b"mean" | b"itif" => {}
+            b"data" => match (body.be(4)?, body.after(4)?) {
+                (1 | 4, value) => report(&name, kind, &text(value)?, scan),
+                (2 | 5, value) => report(&name, kind, &UTF_16BE.decode(&value.bytes()?).0, scan),
+                // Numbers, such as a track's.
+                (_, value) if value.len() <= 8 && kind.is_none() => {}
+                (_, value) => scan.file(&name, value),
+            },
+            _ => return Err(Damaged),
+        }
+        Ok(())
+    })
+}
+
+fn report(name: &str, kind: Option<Kind>, value: &str, scan: &mut Scan) {
+    match kind {
+        Some(kind) => scan.add(kind, value),
+        // ffmpeg writes coordinates under this key.
+        None if name.starts_with("location") && value.starts_with(['+', '-']) => {
+            scan.add(Position, value);
+        }
+        None => scan.field(name, value),
+    }
+}
+
+fn kind_of(id: &[u8; 4]) -> Option<Kind> {
+    Some(match id {
+        b"\xa9xyz" => Position,
+        b"\xa9ART" | b"aART" | b"\xa9aut" | b"\xa9wrt" | b"\xa9com" | b"\xa9dir" | b"\xa9prf"
+        | b"auth" | b"perf" => Author,
+        b"ownr" => Owner,
+        b"apID" => Account,
+        b"cprt" | b"\xa9cpy" => Copyright,
+        b"\xa9mak" | b"\xa9mod" | b"\xa9mdl" => Model,
+        b"\xa9too" | b"\xa9swr" | b"\xa9enc" => Software,
+        b"\xa9day" => Time,
+        _ => return None,
+    })
+}

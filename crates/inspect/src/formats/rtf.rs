@@ -1,0 +1,161 @@
+//! Rich Text: groups in braces, with named groups for properties and embedded files.
+
+use encoding_rs::{Encoding, WINDOWS_1252};
+
+use crate::{
+    Kind::{self, *},
+    Reason::{Damaged, TooDeep},
+    input::{Input, Result},
+    metadata::hex,
+    scan::Scan,
+    sweep,
+};
+
+const DEPTH_MAX: usize = 1000;
+
+/// What a group's text is.
+#[derive(Clone, Copy, PartialEq)]
+enum Holds {
+    Content,
+    Detail(Kind),
+    Property,
+    /// A file, in hexadecimal.
+    Hex,
+    /// A wrapper around a file, in hexadecimal.
+    Object,
+}
+
+struct Group {
+    holds: Holds,
+    bytes: Vec<u8>,
+    /// What is already decoded of it. Unicode characters come by number, between the bytes.
+    text: String,
+}
+
+/// Checks a document.
+pub fn scan(input: Input, scan: &mut Scan) -> Result {
+    let bytes = input.bytes()?;
+    let (mut rest, mut groups, mut encoding) = (&bytes[..], Vec::<Group>::new(), WINDOWS_1252);
+    while let [byte, after @ ..] = rest {
+        rest = after;
+        if *byte == b'{' {
+            // A list's entries are groups of their own, but a picture's inner groups are settings.
+            let holds = groups.last().map(|outer| outer.holds);
+            let holds = holds.filter(|holds| !matches!(holds, Holds::Hex | Holds::Object));
+            let (bytes, text) = Default::default();
+            groups.push(Group { holds: holds.unwrap_or(Holds::Content), bytes, text });
+            if groups.len() > DEPTH_MAX {
+                return Err(TooDeep);
+            }
+            continue;
+        }
+        let group = groups.last_mut().ok_or(Damaged)?;
+        match byte {
+            b'\\' => control(&mut rest, group, &mut encoding)?,
+            b'\r' | b'\n' => {}
+            b'}' => {
+                finish(groups.pop().ok_or(Damaged)?, encoding, scan);
+                if groups.is_empty() {
+                    scan.file("data after the end", scan.input(rest));
+                    return Ok(());
+                }
+            }
+            _ => group.bytes.push(*byte),
+        }
+    }
+    groups.into_iter().for_each(|group| finish(group, encoding, scan));
+    Err(Damaged)
+}
+
+/// Reads what follows a backslash.
+fn control(rest: &mut &[u8], group: &mut Group, encoding: &mut &'static Encoding) -> Result {
+    let word = take_while(rest, u8::is_ascii_alphabetic);
+    if word.is_empty() {
+        match *rest.split_off_first().ok_or(Damaged)? {
+            b'\'' => group.bytes.extend(hex(rest.split_off(..2).ok_or(Damaged)?)),
+            byte @ (b'\\' | b'{' | b'}') => group.bytes.push(byte),
+            _ => {}
+        }
+        return Ok(());
+    }
+    let digits = take_while(rest, |byte| byte.is_ascii_digit() || *byte == b'-');
+    let number = str::from_utf8(digits).ok().and_then(|digits| digits.parse::<i32>().ok());
+    let number = number.unwrap_or(0);
+    *rest = rest.strip_prefix(b" ").unwrap_or(rest);
+    match word {
+        b"ansicpg" => *encoding = codepage::to_encoding(number as u16).unwrap_or(WINDOWS_1252),
+        b"u" => {
+            group.text += &encoding.decode(&std::mem::take(&mut group.bytes)).0;
+            group.text.extend(char::from_u32((number as u16).into()));
+            // Skips the stand-in for readers without Unicode.
+            *rest = match *rest {
+                [b'\\', b'\'', _, _, after @ ..] | [b'?', after @ ..] => after,
+                other => other,
+            };
+        }
+        b"bin" => {
+            let raw = rest.split_off(..number.max(0) as usize).ok_or(Damaged)?;
+            group.bytes.extend(data_encoding::HEXLOWER.encode(raw).bytes());
+            if group.holds != Holds::Hex {
+                group.holds = Holds::Object;
+            }
+        }
+        b"par" | b"line" | b"tab" | b"cell" if group.holds == Holds::Content => {
+            group.bytes.push(b'\n');
+        }
+        _ => group.holds = holds(word).unwrap_or(group.holds),
+    }
+    Ok(())
+}
+
+fn holds(word: &[u8]) -> Option<Holds> {
+    Some(match word {
+        b"author" => Holds::Detail(Author),
+        b"operator" => Holds::Detail(Editor),
+        b"manager" => Holds::Detail(Person),
+        b"company" => Holds::Detail(Organisation),
+        b"atnauthor" | b"atnid" | b"revtbl" | b"protusertbl" => Holds::Detail(Commenter),
+        b"info" | b"userprops" | b"docvar" | b"template" => Holds::Property,
+        b"pict" | b"themedata" | b"colorschememapping" | b"svb" => Holds::Hex,
+        b"objdata" | b"datastore" => Holds::Object,
+        _ => return None,
+    })
+}
+
+fn finish(group: Group, encoding: &'static Encoding, scan: &mut Scan) {
+    let text = || group.text.clone() + &encoding.decode(&group.bytes).0;
+    match group.holds {
+        Holds::Content => sweep::text(text().as_bytes(), scan),
+        Holds::Detail(kind) => scan.add(kind, text().trim_end_matches(';')),
+        Holds::Property => scan.field("property", &text()),
+        Holds::Hex => scan.part("embedded file", |scan| {
+            scan.unpack(&hex(&group.bytes)[..], super::document_part)
+        }),
+        Holds::Object => {
+            scan.part("embedded object", |scan| scan.unpack(&hex(&group.bytes)[..], object))
+        }
+    }
+}
+
+/// An object: a version, a format, three names, its own data, then a picture of it.
+fn object(mut input: Input, scan: &mut Scan) -> Result {
+    let whole = input;
+    let mut own_data = || {
+        input.split(8)?;
+        for _ in 0..3 {
+            sweep::strings(input.counted(4)?, scan)?;
+        }
+        input.counted(4)
+    };
+    match own_data() {
+        Ok(data) => scan.file("", data),
+        Err(_) => scan.unknown("", whole),
+    }
+    sweep::bytes(input, scan)
+}
+
+fn take_while<'a>(rest: &mut &'a [u8], keep: impl Fn(&u8) -> bool) -> &'a [u8] {
+    let (front, after) = rest.split_at(rest.iter().take_while(|byte| keep(byte)).count());
+    *rest = after;
+    front
+}

@@ -1,0 +1,119 @@
+//! Zip archives, and the formats built on them: Office Open XML, OpenDocument and EPUB.
+
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
+
+use ::zip::{CompressionMethod, ZipArchive};
+
+use super::{any, document_part};
+use crate::{
+    Kind,
+    Reason::{Damaged, Encrypted, TooLarge, UnknownFormat},
+    input::{Input, Reader, Result},
+    metadata::{decode, wide_text},
+    scan::Scan,
+    sweep,
+};
+
+/// The library keeps the list of members in memory, at eight times its stored size.
+const LIST_BYTES_MAX: u64 = 4 << 20;
+const INNER_LIST_BYTES_MAX: u64 = 1 << 20;
+/// A member's sizes and checksum may follow it, in up to this many bytes.
+const DESCRIPTOR_BYTES_MAX: u64 = 24;
+const END_RECORD_BYTES: u64 = 22;
+
+/// Checks an archive.
+pub fn scan(input: Input, scan: &mut Scan) -> Result {
+    let mut archive = open(input, scan).inspect_err(|_| {
+        scan.part("", |scan| sweep::bytes(input, scan));
+    })?;
+    scan.field("comment", &decode(archive.comment()));
+    let is_document = ["[Content_Types].xml", "META-INF/manifest.xml", "META-INF/container.xml"]
+        .iter()
+        .any(|name| archive.index_for_name(name).is_some());
+
+    // Small members go first, so that a huge sheet cannot use up the allowance before the author.
+    let mut order: Vec<_> = (0..archive.len()).collect();
+    order.sort_by_cached_key(|&index| archive.by_index_data(index).map_or(0, |entry| entry.size()));
+    let mut ranges = vec![(archive.central_directory_start(), input.len())];
+    for index in order {
+        let entry = archive.by_index_raw(index).map_err(|_| Damaged)?;
+        let name = decode(entry.name_raw()).into_owned();
+        sweep::text(name.as_bytes(), scan);
+        scan.field("comment", entry.comment());
+        let start = entry.data_start().ok_or(Damaged)?;
+        let packed = input.slice(start, entry.compressed_size())?;
+        ranges.push((entry.header_start(), start + packed.len()));
+        let read = |body: Input, scan: &mut Scan| {
+            if is_document { part_of_document(&name, body, scan) } else { any(body, scan) }
+        };
+        scan.part(&name, |scan| match entry.compression() {
+            _ if entry.encrypted() => Err(Encrypted),
+            CompressionMethod::STORE => read(packed, scan),
+            CompressionMethod::DEFLATE => {
+                scan.unpack(flate2::read::DeflateDecoder::new(packed.reader()), read)
+            }
+            _ => Err(UnknownFormat),
+        });
+    }
+
+    // A deleted member may still lie between the others.
+    ranges.sort_unstable();
+    let mut covered = 0;
+    for (start, end) in ranges {
+        if start.saturating_sub(covered) > DESCRIPTOR_BYTES_MAX {
+            scan.unknown("data between the members", input.slice(covered, start - covered)?);
+        }
+        covered = covered.max(end);
+    }
+    let list = input.after(archive.central_directory_start())?;
+    let end = list.find(b"PK\x05\x06")?.ok_or(Damaged)? + END_RECORD_BYTES;
+    scan.file("data after the end", list.after(end + archive.comment().len() as u64)?);
+    Ok(())
+}
+
+/// Reads the list of members, first under a limit on its size.
+fn open<'a>(input: Input<'a>, scan: &Scan) -> Result<ZipArchive<BufReader<Reader<'a>>>> {
+    let bytes_left = if scan.is_outermost() { LIST_BYTES_MAX } else { INNER_LIST_BYTES_MAX };
+    let mut limited = Limited { reader: input.reader(), bytes_left };
+    if ZipArchive::new(BufReader::new(&mut limited)).is_err() {
+        return Err(if limited.bytes_left == 0 { TooLarge } else { Damaged });
+    }
+    ZipArchive::new(BufReader::with_capacity(512, input.reader())).map_err(|_| Damaged)
+}
+
+fn part_of_document(name: &str, body: Input, scan: &mut Scan) -> Result {
+    let ending = name.rsplit_once('.').map_or(name, |(_, ending)| ending).to_ascii_lowercase();
+    match ending.as_str() {
+        "mimetype" | "css" => sweep::strings(body, scan),
+        // Fonts are content, as is a bitmap, which has no metadata.
+        "odttf" | "fntdata" | "ttf" | "otf" | "woff" => Ok(()),
+        "bmp" if body.starts_with(b"BM") => sweep::bytes(body, scan),
+        "bin" if name.contains("printerSettings") => {
+            // The printer's name, then its driver's private data.
+            let printer = wide_text(body.up_to(64))?;
+            scan.add(Kind::Computer, printer.split('\0').next().unwrap_or_default());
+            scan.unknown("", body);
+            Ok(())
+        }
+        _ => document_part(body, scan),
+    }
+}
+
+struct Limited<'a> {
+    reader: Reader<'a>,
+    bytes_left: u64,
+}
+
+impl Read for Limited<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.reader.read(buffer)?;
+        self.bytes_left = self.bytes_left.saturating_sub(count as u64);
+        if self.bytes_left == 0 { Err(io::ErrorKind::FileTooLarge.into()) } else { Ok(count) }
+    }
+}
+
+impl Seek for Limited<'_> {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        self.reader.seek(to)
+    }
+}

@@ -1,0 +1,323 @@
+//! Exif, which has the layout of a TIFF file: directories of numbered fields.
+
+use std::collections::BTreeSet;
+
+use encoding_rs::{UTF_16BE, UTF_16LE};
+
+use super::{decode, icc, maker_note, photoshop, position, text, wide_text, xml};
+use crate::{
+    Kind::{self, *},
+    Reason::{Damaged, TooLarge},
+    input::{Input, Result},
+    scan::Scan,
+};
+
+/// A scanned book has one directory a page.
+const DIRECTORIES_MAX: usize = 100_000;
+/// Binary fields up to this size are settings and versions.
+const SETTING_BYTES_MAX: u64 = 8;
+
+/// Checks a block of Exif, with or without the `Exif` prefix that JPEG gives it.
+pub fn scan(mut input: Input, scan: &mut Scan) -> Result {
+    input.strip(b"Exif\0\0");
+    directories(input, scan).map(drop)
+}
+
+/// Checks every directory. Returns the end of the last byte that any of them points to.
+pub fn directories(input: Input, scan: &mut Scan) -> Result<u64> {
+    let (tiff, first) = Tiff::open(input)?;
+    let mut walk = Walk { tiff, pending: vec![(first, Table::Main)], make: String::new(), end: 0 };
+    let mut seen = BTreeSet::from([0]);
+    while let Some((offset, table)) = walk.pending.pop() {
+        if seen.len() + walk.pending.len() > DIRECTORIES_MAX {
+            return Err(TooLarge);
+        } else if seen.insert(offset) {
+            scan.part("", |scan| walk.directory(offset, table, scan));
+        }
+    }
+    Ok(walk.end)
+}
+
+/// The bytes that offsets count from, and how numbers are written.
+#[derive(Clone, Copy)]
+pub struct Tiff<'a> {
+    input: Input<'a>,
+    big_endian: bool,
+    /// The width of an offset: 4, or 8 in BigTIFF.
+    width: usize,
+}
+
+/// One entry of a directory.
+pub struct Field<'a> {
+    /// Its number.
+    pub tag: u64,
+    kind: u64,
+    /// Its bytes, unless they lie outside the file.
+    pub value: Result<Input<'a>>,
+    /// The offset of its bytes, if they are not in the entry itself.
+    pub offset: u64,
+}
+
+impl<'a> Tiff<'a> {
+    fn open(input: Input<'a>) -> Result<(Self, u64)> {
+        let mut header = input;
+        let big_endian = match &header.array()? {
+            b"II" => false,
+            b"MM" => true,
+            _ => return Err(Damaged),
+        };
+        let mut tiff = Self { input, big_endian, width: 4 };
+        if tiff.number(&mut header, 2)? == 43 {
+            tiff.width = 8;
+            header.split(4)?;
+        }
+        Ok((tiff, tiff.number(&mut header, tiff.width)?))
+    }
+
+    fn number(self, input: &mut Input, width: usize) -> Result<u64> {
+        if self.big_endian { input.be(width) } else { input.le(width) }
+    }
+
+    /// The fields of the directory at `offset`, and the bytes that follow them.
+    pub fn fields(self, offset: u64) -> Result<(Vec<Field<'a>>, Input<'a>)> {
+        let mut rest = self.input.after(offset)?;
+        let count = self.number(&mut rest, if self.width == 8 { 8 } else { 2 })?;
+        let mut fields = Vec::new();
+        for _ in 0..u16::try_from(count).map_err(|_| Damaged)? {
+            let (tag, kind) = (self.number(&mut rest, 2)?, self.number(&mut rest, 2)?);
+            let len = self.number(&mut rest, self.width)?.saturating_mul(size_of_type(kind));
+            let mut inline = rest.split(self.width as u64)?;
+            fields.push(if len <= inline.len() {
+                Field { tag, kind, value: Ok(inline.up_to(len)), offset: 0 }
+            } else {
+                let offset = self.number(&mut inline, self.width)?;
+                Field { tag, kind, value: self.input.slice(offset, len), offset }
+            });
+        }
+        Ok((fields, rest))
+    }
+
+    fn integers(self, field: &Field) -> Result<Vec<u64>> {
+        let (mut value, width) = (field.value?, size_of_type(field.kind));
+        let count = value.len() / width;
+        if count > 1 << 20 {
+            return Err(TooLarge);
+        }
+        (0..count).map(|_| self.number(&mut value, width as usize)).collect()
+    }
+
+    /// Degrees, minutes and seconds, in whichever type the device chose.
+    fn degrees(self, field: &Field) -> Result<f64> {
+        let (mut value, mut degrees) = (field.value?, 0.0);
+        for scale in [1.0, 60.0, 3600.0] {
+            if value.is_empty() {
+                break;
+            }
+            let mut next = |width| self.number(&mut value, width);
+            let part = match field.kind {
+                5 => next(4)? as f64 / next(4)? as f64,
+                10 => f64::from(next(4)? as i32) / f64::from(next(4)? as i32),
+                11 => f32::from_bits(next(4)? as u32).into(),
+                12 => f64::from_bits(next(8)?),
+                3 => next(2)? as f64,
+                4 | 9 => (next(4)? as i32).into(),
+                _ => return Err(Damaged),
+            };
+            // An unknown part is written as 0/0.
+            degrees += if part.is_finite() { part / scale } else { 0.0 };
+        }
+        Ok(degrees)
+    }
+}
+
+impl Field<'_> {
+    /// Whether the field's type is text.
+    pub fn is_text(&self) -> bool {
+        matches!(self.kind, 2 | 129)
+    }
+
+    fn is_binary(&self) -> bool {
+        matches!(self.kind, 1 | 6 | 7)
+    }
+}
+
+fn size_of_type(kind: u64) -> u64 {
+    match kind {
+        3 | 8 => 2,
+        4 | 9 | 11 | 13 => 4,
+        5 | 10 | 12 | 16..=18 => 8,
+        _ => 1,
+    }
+}
+
+/// Which numbering a directory's fields follow.
+#[derive(Clone, Copy, PartialEq)]
+enum Table {
+    Main,
+    Gps,
+    Interoperability,
+}
+
+struct Walk<'a> {
+    tiff: Tiff<'a>,
+    pending: Vec<(u64, Table)>,
+    make: String,
+    end: u64,
+}
+
+impl Walk<'_> {
+    fn directory(&mut self, offset: u64, table: Table, scan: &mut Scan) -> Result {
+        let (fields, mut rest) = self.tiff.fields(offset)?;
+        let next = self.tiff.number(&mut rest, self.tiff.width).unwrap_or(0);
+        self.end = self.end.max(self.tiff.input.len() - rest.len());
+        for field in &fields {
+            self.end = self.end.max(field.value.map_or(0, |value| field.offset + value.len()));
+            scan.part("", |scan| match table {
+                Table::Main => self.field(field, scan),
+                Table::Gps => self.gps_field(field, scan),
+                Table::Interoperability if field.tag <= 2 => Ok(()),
+                Table::Interoperability => other_field(field, scan),
+            });
+        }
+        let find = |tag| fields.iter().find(|field| field.tag == tag);
+        if table == Table::Gps {
+            // Where the camera was, then where its subject was.
+            for tag in [2, 20] {
+                let angle = |tag: u64, negative: &[u8]| -> Result<f64> {
+                    let degrees = find(tag).map_or(Ok(0.0), |field| self.tiff.degrees(field))?;
+                    let side = find(tag - 1).and_then(|side| side.value.ok());
+                    let is_negative = side.is_some_and(|side| side.starts_with(negative));
+                    Ok(if is_negative { -degrees.abs() } else { degrees })
+                };
+                position(angle(tag, b"S")?, angle(tag + 2, b"W")?, scan);
+            }
+        } else if table == Table::Main {
+            // Only the first directories are chained. Cameras leave junk here in the others.
+            if find(0x9000).is_none() {
+                self.pending.push((next, Table::Main));
+            }
+            // Strips, tiles and the thumbnail, each as a list of offsets and one of lengths.
+            for (offsets, lengths) in [(0x111, 0x117), (0x144, 0x145), (0x201, 0x202)] {
+                if let Some((offsets, lengths)) = find(offsets).zip(find(lengths)) {
+                    scan.part("preview", |scan| self.pixels(offsets, lengths, scan));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes where a picture's data ends. A whole JPEG there has metadata of its own.
+    fn pixels(&mut self, offsets: &Field, lengths: &Field, scan: &mut Scan) -> Result {
+        let ranges = self.tiff.integers(offsets)?.into_iter().zip(self.tiff.integers(lengths)?);
+        for (offset, len) in ranges {
+            self.end = self.end.max(offset.saturating_add(len));
+            // A preview may be in the data after a JPEG, which is checked on its own.
+            let Ok(mut pixels) = self.tiff.input.after(offset).map(|rest| rest.up_to(len)) else {
+                continue;
+            };
+            if pixels.starts_with(b"\xff\xd8\xff") {
+                scan.nested("", |scan| crate::formats::jpeg::headers(&mut pixels, scan).map(drop));
+            }
+        }
+        Ok(())
+    }
+
+    fn field(&mut self, field: &Field, scan: &mut Scan) -> Result {
+        let value = field.value?;
+        let mut follow = |table| -> Result {
+            let offsets = self.tiff.integers(field)?;
+            if self.pending.len() + offsets.len() > DIRECTORIES_MAX {
+                return Err(TooLarge);
+            }
+            self.pending.extend(offsets.into_iter().map(|offset| (offset, table)));
+            Ok(())
+        };
+        match field.tag {
+            0x14a | 0x190 | 0x8769 => follow(Table::Main)?,
+            0x8825 => follow(Table::Gps)?,
+            0xa005 => follow(Table::Interoperability)?,
+            _ if field.kind == 13 || field.kind == 18 => follow(Table::Main)?,
+            0x2bc => scan.nested("XMP", |scan| xml::scan(value, scan)),
+            0x83bb => scan.part("IPTC", |scan| photoshop::iptc(value, scan)),
+            0x8649 => scan.nested("Photoshop data", |scan| photoshop::resources(value, scan)),
+            0x8773 => scan.part("colour profile", |scan| icc::scan(value, scan)),
+            0x927c | 0xc634 => scan
+                .part("maker's notes", |scan| maker_note::scan(self.tiff, field, &self.make, scan)),
+            0x9286 => scan.field("comment", &self.coded_text(value)?),
+            0x9c9d => scan.add(Author, &wide_text(value)?),
+            0x9c9b..=0x9c9f => scan.field("comment", &wide_text(value)?),
+            // GeoTIFF's tie points and transformation.
+            0x8482 | 0x85d8 => scan.add(Position, "map coordinates (GeoTIFF)"),
+            // Tables of numbers: JPEG's, the sensor's pattern, print settings, and DNG's.
+            0x15b | 0x828e | 0xa302 | 0xc4a5 | 0xc616 | 0xc65d | 0xc740 | 0xc741 | 0xc74e => {}
+            // Windows' room for later edits: a marker, then zeros.
+            0xea1c => scan.unknown("Exif padding", value.after(8)?),
+            tag => match kind_of(tag) {
+                Some(kind) => {
+                    let value = text(value)?;
+                    scan.add(kind, &value);
+                    if tag == 0x10f {
+                        self.make = value;
+                    }
+                }
+                None => other_field(field, scan)?,
+            },
+        }
+        Ok(())
+    }
+
+    fn gps_field(&self, field: &Field, scan: &mut Scan) -> Result {
+        match field.tag {
+            28 => scan.add(Place, &self.coded_text(field.value?)?),
+            27 => scan.field("located by", &self.coded_text(field.value?)?),
+            // Numbers and their units. The caller reads the angles.
+            0..=31 => {}
+            _ => other_field(field, scan)?,
+        }
+        Ok(())
+    }
+
+    /// Text that starts with eight bytes that name its encoding.
+    fn coded_text(&self, mut value: Input) -> Result<String> {
+        if value.strip(b"UNICODE\0") {
+            let bytes = value.bytes()?;
+            // Writers disagree on the byte order, which Latin text gives away.
+            let big_endian = match *bytes {
+                [0, ..] => true,
+                [_, 0, ..] => false,
+                _ => self.tiff.big_endian,
+            };
+            return Ok(if big_endian { UTF_16BE } else { UTF_16LE }.decode(&bytes).0.into_owned());
+        }
+        value.strip(b"ASCII\0\0\0");
+        Ok(decode(&value.bytes()?).trim_matches('\0').into())
+    }
+}
+
+fn kind_of(tag: u64) -> Option<Kind> {
+    Some(match tag {
+        0x13b | 0xa437 => Author,
+        0xa438 => Editor,
+        0x8298 => Copyright,
+        0xa430 | 0xfde8 => Owner,
+        0x10f | 0x110 | 0xa433 | 0xa434 | 0xc614 | 0xc615 => Model,
+        0xb | 0x131 | 0xa439..=0xa43c => Software,
+        0x13c => Computer,
+        0xa431 | 0xa435 | 0xc62f | 0xfde9 => Serial,
+        0x132 | 0x9003 | 0x9004 => Time,
+        0x9010..=0x9012 => TimeZone,
+        0xa420 => Id,
+        _ => return None,
+    })
+}
+
+/// Text is shown, binary data is unread, and numbers name nobody.
+fn other_field(field: &Field, scan: &mut Scan) -> Result {
+    let (value, name) = (field.value?, format!("Exif field {:#06x}", field.tag));
+    if field.is_text() {
+        scan.field(if field.tag == 0x10e { "description" } else { &name }, &text(value)?);
+    } else if field.is_binary() && value.len() > SETTING_BYTES_MAX {
+        scan.unknown(&name, value);
+    }
+    Ok(())
+}

@@ -1,0 +1,220 @@
+//! The state of one file's check: where in the file it is, and what it has found.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::Read,
+};
+
+use shelf_format::printable::printable;
+
+use crate::{
+    Detail, Kind, Reason, Report, Unread, formats,
+    input::{Allowance, Input, Result},
+    names, sweep,
+};
+
+/// How many files deep the check goes, the user's own file not counted.
+const DEPTH_MAX: usize = 8;
+/// The most that the unpacked parts, from the outermost to the current one, may hold together.
+const UNPACKED_BYTES_MAX: u64 = 48 << 20;
+/// Setting up a decompressor costs about as much as reading this many bytes.
+const UNPACK_COST: u64 = 2 << 10;
+/// The most values of one kind, and the most unread parts, that a report lists.
+const LIST_LEN_MAX: usize = 1000;
+const VALUE_CHARS_MAX: usize = 160;
+
+/// What a format's reader reports to.
+pub struct Scan<'a> {
+    allowance: &'a Allowance,
+    /// The names of the parts that lead to the current one.
+    path: Vec<String>,
+    depth: usize,
+    unpacked_bytes: u64,
+    /// For each kind and value, the part where it was first seen.
+    details: BTreeMap<Kind, BTreeMap<String, String>>,
+    unread: BTreeSet<Unread>,
+}
+
+impl<'a> Scan<'a> {
+    /// Checks the user's file.
+    pub fn run(file: Input, allowance: &'a Allowance) -> Report {
+        let Ok(Some(format)) = formats::identify(file) else { return Report::default() };
+        let (path, details, unread) = Default::default();
+        let mut scan = Self { allowance, path, depth: 0, unpacked_bytes: 0, details, unread };
+        scan.part("", |scan| (format.scan)(file, scan));
+        // A parser may take a read that failed for a part that is absent.
+        if allowance.is_spent() {
+            scan.unread("", Reason::TooLarge);
+        }
+        let details = scan.details.into_iter().flat_map(|(kind, values)| {
+            values.into_iter().map(move |(value, part)| Detail { kind, value, part })
+        });
+        Report {
+            format: Some(format.name),
+            details: details.collect(),
+            unread: scan.unread.into_iter().collect(),
+        }
+    }
+
+    /// Reports a detail. Blank ones are dropped.
+    pub fn add(&mut self, kind: Kind, value: &str) {
+        let value = shorten(value);
+        if !value.contains(char::is_alphanumeric) {
+            return;
+        }
+        let values = self.details.entry(kind).or_default();
+        if values.contains_key(&value) {
+            return;
+        }
+        if values.len() < LIST_LEN_MAX {
+            values.insert(value, self.path.join(" > "));
+        } else {
+            self.unread.insert(Unread { part: kind.label().into(), reason: Reason::TooMany });
+        }
+    }
+
+    /// Reports a field of metadata. If its name is unknown, any words in it are still shown.
+    pub fn field(&mut self, name: &str, value: &str) {
+        sweep::text(value.as_bytes(), self);
+        match names::kind_of(name) {
+            Some(kind) => self.add(kind, value),
+            None if value.contains(char::is_alphabetic) => {
+                self.add(Kind::Text, &format!("{}: {}", cut(name, 40), cut(value.trim(), 200)));
+            }
+            None => {}
+        }
+    }
+
+    /// Lists a part of the current one as unread. An empty name means the current one.
+    pub fn unread(&mut self, name: &str, reason: Reason) {
+        // Once the allowance is spent every read fails, and `run` says so once.
+        let unread = if self.allowance.is_spent() {
+            Unread { part: String::new(), reason: Reason::TooLarge }
+        } else if self.unread.len() >= LIST_LEN_MAX {
+            Unread { part: "further parts".into(), reason: Reason::TooMany }
+        } else {
+            let name = Some(shorten(name)).filter(|name| !name.is_empty());
+            let path: Vec<_> = self.path.iter().cloned().chain(name).collect();
+            Unread { part: path.join(" > "), reason }
+        };
+        self.unread.insert(unread);
+    }
+
+    /// Reads a part. If that fails, the part is listed as unread and the check goes on.
+    pub fn part(&mut self, name: &str, read: impl FnOnce(&mut Self) -> Result) {
+        let outer = self.path.len();
+        self.path.extend(Some(shorten(name)).filter(|name| !name.is_empty()));
+        if let Err(reason) = read(self) {
+            self.unread("", reason);
+        }
+        self.path.truncate(outer);
+    }
+
+    /// Reads a part that may contain its like. All recursion across formats goes through here.
+    pub fn nested(&mut self, name: &str, read: impl FnOnce(&mut Self) -> Result) {
+        if self.depth >= DEPTH_MAX {
+            return self.unread(name, Reason::TooDeep);
+        }
+        self.depth += 1;
+        self.part(name, read);
+        self.depth -= 1;
+    }
+
+    /// Checks a file inside this one. If its format is unknown, it is swept and listed as unread.
+    pub fn file(&mut self, name: &str, input: Input) {
+        self.part(name, |scan| {
+            if !scan.known_file(input)? {
+                scan.unknown("", input);
+            }
+            Ok(())
+        });
+    }
+
+    /// Checks `input` as a file inside this one, if it has a known format.
+    pub fn known_file(&mut self, input: Input) -> Result<bool> {
+        let Some(format) = formats::identify(input)? else { return Ok(false) };
+        self.nested("", |scan| (format.scan)(input, scan));
+        Ok(true)
+    }
+
+    /// Sweeps a part of unknown layout and lists it as unread, unless it is only padding.
+    pub fn unknown(&mut self, name: &str, input: Input) {
+        self.part(name, |scan| {
+            if input.is_padding()? {
+                return Ok(());
+            }
+            sweep::bytes(input, scan)?;
+            Err(Reason::UnknownFormat)
+        });
+    }
+
+    /// Unpacks `packed` into memory and reads it. If it is cut short, its start is still read.
+    pub fn unpack(
+        &mut self,
+        packed: impl Read,
+        read: impl FnOnce(Input, &mut Self) -> Result,
+    ) -> Result {
+        self.allowance.spend(UNPACK_COST)?;
+        let room = UNPACKED_BYTES_MAX.saturating_sub(self.unpacked_bytes);
+        let mut bytes = Vec::new();
+        let unpacked = self.metered(packed).take(room + 1).read_to_end(&mut bytes);
+        let len = bytes.len() as u64;
+        let listed = (len > room).then(|| self.unread.clone());
+        self.unpacked_bytes += len;
+        let outcome = read(self.input(&bytes), self);
+        self.unpacked_bytes -= len;
+        if let Some(listed) = listed {
+            // What looked damaged may only be where the part was cut.
+            self.unread = listed;
+            return Err(Reason::TooLarge);
+        }
+        unpacked?;
+        outcome
+    }
+
+    /// A reader whose output is paid for from the allowance.
+    pub fn metered<R: Read>(&self, reader: R) -> impl Read + use<'a, R> {
+        Metered { reader, allowance: self.allowance }
+    }
+
+    /// `bytes` as input to a parser. Use [`Self::unpack`] for a copy that may be large.
+    pub fn input<'b>(&self, bytes: &'b [u8]) -> Input<'b>
+    where
+        'a: 'b,
+    {
+        Input::of_memory(bytes, self.allowance)
+    }
+
+    /// Whether the current part belongs to the user's own file, not to one inside it.
+    pub fn is_outermost(&self) -> bool {
+        self.depth == 0
+    }
+}
+
+/// `text` on one short line that is safe for a terminal.
+fn shorten(text: &str) -> String {
+    let is_blank = |character: char| character.is_whitespace() || character == '\0';
+    let text = text.trim_matches(is_blank);
+    let start = cut(text, VALUE_CHARS_MAX);
+    let words: Vec<_> = start.split(is_blank).filter(|word| !word.is_empty()).collect();
+    // A backslash stays single, since Windows paths are full of them.
+    let pieces: Vec<_> = words.join(" ").split('\\').map(printable).collect();
+    pieces.join("\\") + if start.len() < text.len() { "…" } else { "" }
+}
+
+fn cut(text: &str, chars: usize) -> &str {
+    text.char_indices().nth(chars).map_or(text, |(end, _)| &text[..end])
+}
+
+struct Metered<'a, R> {
+    reader: R,
+    allowance: &'a Allowance,
+}
+
+impl<R: Read> Read for Metered<'_, R> {
+    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+        let count = self.reader.read(buffer)?;
+        self.allowance.spend(count as u64).map_err(|_| std::io::ErrorKind::FileTooLarge)?;
+        Ok(count)
+    }
+}

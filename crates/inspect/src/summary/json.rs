@@ -1,0 +1,75 @@
+//! The summary for programs. `docs/identifying-details.md` describes its fields.
+
+use std::{
+    cell::RefCell,
+    io::{self, Write},
+};
+
+use serde::{Serialize, Serializer, ser::SerializeMap};
+use serde_json::json;
+use shelf_format::printable::{printable, printable_path};
+use shelf_net::lane::Lane;
+use shelf_sdk::source::Source;
+
+use super::{Tally, publish_time, reports};
+use crate::{Coverage, Detail, Report, Unread};
+
+const VERSION: u32 = 1;
+
+/// Writes one JSON object, with nothing cut short. Each file is written as soon as it is checked.
+pub fn write_json(source: &Source, lane: Lane, out: &mut impl Write) -> io::Result<()> {
+    let mut serializer = serde_json::Serializer::new(&mut *out);
+    let mut object = serializer.serialize_map(None)?;
+    object.serialize_entry("version", &VERSION)?;
+    object.serialize_entry("name", &printable(&source.name))?;
+    object.serialize_entry("bytes", &source.size())?;
+    object.serialize_entry(
+        "seconds",
+        &source.size().map(|size| publish_time(size, lane).as_secs()),
+    )?;
+    let skipped = source.folder().into_iter().flat_map(|survey| &survey.skipped);
+    let skipped = skipped.map(
+        |entry| json!({"name": printable_path(&entry.path), "reason": entry.reason.to_string()}),
+    );
+    object.serialize_entry("skipped", &skipped.collect::<Vec<_>>())?;
+
+    let files = Files { source, tally: RefCell::new(Tally::new(0)) };
+    object.serialize_entry("files", &files)?;
+    let kinds = files.tally.into_inner().kinds.into_iter().map(|(kind, tally)| {
+        json!({"topic": kind.topic(), "kind": kind.label(), "values": tally.values(), "files": tally.files})
+    });
+    object.serialize_entry("kinds", &kinds.collect::<Vec<_>>())?;
+    object.end()?;
+    writeln!(out)
+}
+
+/// Checks the files as it is serialised, and counts their details.
+struct Files<'a> {
+    source: &'a Source,
+    tally: RefCell<Tally>,
+}
+
+impl Serialize for Files<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        // A pipe can be read only once, so it is listed as not checked.
+        let pipe = self.source.size().is_none();
+        let pipe = pipe.then(|| (printable(&self.source.name), Ok(Report::default())));
+        serializer.collect_seq(reports(self.source).chain(pipe).map(|(name, report)| {
+            self.tally.borrow_mut().add(&name, &report);
+            let coverage = report.as_ref().map_or(Coverage::Unreadable, Report::coverage);
+            let error = report.as_ref().err().map(ToString::to_string);
+            let Report { format, details, unread } = report.unwrap_or_default();
+            File { name, coverage, format, error, details, unread }
+        }))
+    }
+}
+
+#[derive(Serialize)]
+struct File {
+    name: String,
+    coverage: Coverage,
+    format: Option<&'static str>,
+    error: Option<String>,
+    details: Vec<Detail>,
+    unread: Vec<Unread>,
+}

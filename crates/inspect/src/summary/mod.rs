@@ -1,0 +1,94 @@
+//! What a reporter sees before a publish.
+
+mod json;
+mod tally;
+
+use std::{
+    io::{self, Write},
+    time::Duration,
+};
+
+use bytesize::ByteSize;
+pub use json::write_json;
+use shelf_format::{
+    STRIPE_DATA_BYTES,
+    printable::{printable, printable_path},
+};
+use shelf_net::lane::Lane;
+use shelf_sdk::source::{Source, open_surveyed};
+use tally::{List, Tally};
+
+use crate::{Report, inspect};
+
+/// What will go, for how long, and what it may reveal.
+///
+/// Each list stops at `lines_max`, but every kind of detail is shown with its count.
+pub fn summarise(
+    source: &Source,
+    lane: Lane,
+    lines_max: usize,
+    out: &mut impl Write,
+) -> io::Result<()> {
+    let name = printable(&source.name);
+    match (source.folder(), source.size()) {
+        (None, None) => writeln!(out, "To publish: a pipe of unknown size, named \"{name}\"")?,
+        (None, Some(size)) => writeln!(out, "To publish: \"{name}\", {}", ByteSize(size))?,
+        (Some(survey), _) => {
+            let manifest = &survey.manifest;
+            let files: Vec<_> =
+                manifest.entries().iter().filter(|entry| entry.size().is_some()).collect();
+            let size = ByteSize(manifest.stream_bytes());
+            let (count, noun) = (files.len(), if files.len() == 1 { "file" } else { "files" });
+            writeln!(out, "To publish: the folder \"{name}\", {count} {noun}, {size}")?;
+            List::of(files.iter().map(|entry| printable(manifest.path(entry))), lines_max)
+                .write(out)?;
+        }
+    }
+    list_skipped(source, lines_max, out)?;
+    match source.size() {
+        Some(size) => {
+            let time = humantime::format_duration(publish_time(size, lane));
+            writeln!(out, "Time: about {time} on the {lane} lane")?;
+            let mut tally = Tally::new(lines_max);
+            reports(source).for_each(|(name, report)| tally.add(&name, &report));
+            tally.write(out)?;
+        }
+        None => {
+            writeln!(out, "Speed: about {}/s on the {lane} lane", ByteSize(publish_rate(lane)))?;
+            writeln!(out, "Not checked for location, author or device details: a pipe")?;
+        }
+    }
+    writeln!(out, "Publishing cannot be undone. Whoever has the key can read all this, names too.")
+}
+
+/// The entries of a folder that will not be published, and why.
+pub fn list_skipped(source: &Source, lines_max: usize, out: &mut impl Write) -> io::Result<()> {
+    let Some(survey) = source.folder().filter(|survey| !survey.skipped.is_empty()) else {
+        return Ok(());
+    };
+    writeln!(out, "Skipped:")?;
+    let skipped = survey.skipped.iter();
+    let lines = skipped.map(|entry| format!("{} ({})", printable_path(&entry.path), entry.reason));
+    List::of(lines, lines_max).write(out)
+}
+
+/// Checks each file in turn, and gives its printable name with the outcome.
+fn reports(source: &Source) -> impl Iterator<Item = (String, io::Result<Report>)> {
+    let above = source.path().parent().unwrap_or(source.path());
+    source.files().map(move |path| {
+        let name = printable_path(path.strip_prefix(above).unwrap_or(&path));
+        (name, open_surveyed(&path).and_then(inspect))
+    })
+}
+
+/// A publish downloads two randomizer bytes for each byte that it uploads.
+fn publish_rate(lane: Lane) -> u64 {
+    lane.up_rate().min(lane.down_rate() / 2)
+}
+
+/// The first stack's randomizers must arrive whole before anything can go up.
+pub fn publish_time(size: u64, lane: Lane) -> Duration {
+    let first_randomizers = 2 * STRIPE_DATA_BYTES as u64 / lane.down_rate();
+    let seconds = size / publish_rate(lane) + first_randomizers + 2;
+    Duration::from_secs(if seconds > 600 { seconds.next_multiple_of(60) } else { seconds })
+}
