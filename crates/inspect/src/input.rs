@@ -250,6 +250,11 @@ impl<'a> Input<'a> {
         Ok(self.search(1, |bytes| bytes.iter().position(is_data))?.is_none())
     }
 
+    /// Pays for work on the range beyond reading it.
+    pub fn spend(self, bytes: u64) -> Result {
+        self.allowance.spend(bytes)
+    }
+
     /// The range as a file, for a library to read.
     pub fn reader(self) -> Reader<'a> {
         Reader { input: self, position: 0 }

@@ -43,7 +43,7 @@ pub fn kind_of(name: &str) -> Option<Kind> {
         | "modifydate" | "metadatadate" | "datecreated" | "datetimeoriginal" | "creationtime"
         | "lastprinted" | "printdate" | "when" => Time,
         "documentid" | "originaldocumentid" | "instanceid" | "imageuniqueid" | "identifier"
-        | "messageid" => Id,
+        | "messageid" | "documentancestors" => Id,
         _ => return None,
     })
 }

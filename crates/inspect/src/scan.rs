@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::Read,
+    ops::Range,
 };
 
 use shelf_format::printable::printable;
@@ -19,6 +20,8 @@ const DEPTH_MAX: usize = 8;
 const UNPACKED_BYTES_MAX: u64 = 48 << 20;
 /// Setting up a decompressor costs about as much as reading this many bytes.
 const UNPACK_COST: u64 = 2 << 10;
+/// And so does reporting a detail or entering a part.
+const REPORT_COST: u64 = 128;
 /// The most values of one kind, and the most unread parts, that a report lists.
 const LIST_LEN_MAX: usize = 1000;
 const VALUE_CHARS_MAX: usize = 160;
@@ -58,6 +61,9 @@ impl<'a> Scan<'a> {
 
     /// Reports a detail. Blank ones are dropped.
     pub fn add(&mut self, kind: Kind, value: &str) {
+        if self.spend(REPORT_COST).is_err() {
+            return;
+        }
         let value = shorten(value);
         if !value.contains(char::is_alphanumeric) {
             return;
@@ -77,6 +83,10 @@ impl<'a> Scan<'a> {
     pub fn field(&mut self, name: &str, value: &str) {
         sweep::text(value.as_bytes(), self);
         match names::kind_of(name) {
+            // A latitude or longitude on its own.
+            Some(Kind::Position) if name.ends_with("itude") => {
+                self.add(Kind::Position, &format!("{name} {value}"))
+            }
             Some(kind) => self.add(kind, value),
             None if value.contains(char::is_alphabetic) => {
                 self.add(Kind::Text, &format!("{}: {}", cut(name, 40), cut(value.trim(), 200)));
@@ -102,6 +112,9 @@ impl<'a> Scan<'a> {
 
     /// Reads a part. If that fails, the part is listed as unread and the check goes on.
     pub fn part(&mut self, name: &str, read: impl FnOnce(&mut Self) -> Result) {
+        if self.spend(REPORT_COST).is_err() {
+            return;
+        }
         let outer = self.path.len();
         self.path.extend(Some(shorten(name)).filter(|name| !name.is_empty()));
         if let Err(reason) = read(self) {
@@ -148,6 +161,22 @@ impl<'a> Scan<'a> {
         });
     }
 
+    /// Lists whatever none of `ranges` covers, such as data that was deleted but not overwritten.
+    /// Gaps of up to `slack` bytes are taken for alignment.
+    pub fn leftovers(&mut self, input: Input, mut ranges: Vec<Range<u64>>, slack: u64) {
+        ranges.sort_unstable_by_key(|range| range.start);
+        let mut covered = 0;
+        for range in ranges.into_iter().chain(Some(input.len()..input.len())) {
+            let gap = range.start.min(input.len()).saturating_sub(covered);
+            if gap > slack
+                && let Ok(gap) = input.slice(covered, gap)
+            {
+                self.file("leftover data", gap);
+            }
+            covered = covered.max(range.end);
+        }
+    }
+
     /// Unpacks `packed` into memory and reads it. If it is cut short, its start is still read.
     pub fn unpack(
         &mut self,
@@ -170,6 +199,11 @@ impl<'a> Scan<'a> {
         }
         unpacked?;
         outcome
+    }
+
+    /// Pays for work that reads little but takes long.
+    pub fn spend(&self, bytes: u64) -> Result {
+        self.allowance.spend(bytes)
     }
 
     /// A reader whose output is paid for from the allowance.

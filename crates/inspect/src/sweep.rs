@@ -7,7 +7,9 @@ use memchr::memmem;
 use regex::bytes::{Regex, RegexBuilder};
 
 use crate::{
-    Kind, formats,
+    Kind,
+    Reason::UnknownFormat,
+    formats,
     input::{Input, Result},
     metadata::{decode, xml},
     scan::Scan,
@@ -16,6 +18,9 @@ use crate::{
 const PIECE_BYTES: u64 = 256 << 10;
 /// Pieces overlap by this much, so that no match falls between two.
 const OVERLAP_BYTES: u64 = 1 << 10;
+
+/// Where Windows XP keeps its users' folders.
+const OLD_USERS: &str = "Documents(?: |%20)and(?: |%20)Settings";
 
 /// The shapes of details. A match's first group is the value.
 static SHAPES: LazyLock<[(Kind, Regex); 9]> = LazyLock::new(|| {
@@ -31,8 +36,11 @@ static SHAPES: LazyLock<[(Kind, Regex); 9]> = LazyLock::new(|| {
         (Kind::Folder, &format!(r"(?:file:/*|\b)([A-Za-z]:/[\w %~.-]{{3,}}/(?:{folder}+/)*)")),
         (Kind::Folder, &format!(r"file:(/+(?:{folder}+[/\\])+)")),
         // Unix and macOS. Old Excel and Mac OS separate folders with 0x03 and a colon.
-        (Kind::Folder, &format!(r"(?:^|[^\w.])(/(?:home|Users|Volumes|media)/{folder}+)")),
-        (Kind::Folder, &format!(r"((?:Users|Documents and Settings)[\x03:\\]{folder}+)[\x03:]")),
+        (
+            Kind::Folder,
+            &format!(r"(?:^|[^\w.])(/(?:home|Users|Volumes|media|{OLD_USERS})/{folder}+)"),
+        ),
+        (Kind::Folder, &format!(r"((?:Users|{OLD_USERS})[\x03:\\]{folder}+)[\x03:]")),
         // Windows, SharePoint, OneDrive and Exchange accounts.
         (Kind::Account, r"(S-1-5-21(?:-\d+){3,4}|/personal/\w+_\w+|docs\.live\.net/\w+)"),
         (Kind::Account, r"(?i)/cn=recipients/cn=([\w .-]+)"),
@@ -61,6 +69,10 @@ pub fn text(text: &[u8], scan: &mut Scan) {
     {
         return;
     }
+    // Running every shape takes longer than reading, above all on a short text.
+    if scan.spend(256 + 2 * text.len() as u64).is_err() {
+        return;
+    }
     for (kind, shape) in SHAPES.iter() {
         for found in shape.captures_iter(text) {
             scan.add(*kind, &decode(&found[1]).replace('\x03', "\\"));
@@ -87,7 +99,8 @@ pub fn bytes(mut input: Input, scan: &mut Scan) -> Result {
     while let Some(at) = input.search(16, |bytes| Some(EMBEDDED.find(bytes)?.start()))? {
         strings(input.split(at)?, scan)?;
         let mut rest = input;
-        scan.nested("embedded file", |scan| embedded(&mut rest, scan));
+        // Its container may have cut it into pieces, so it is not called damaged.
+        scan.nested("embedded file", |scan| embedded(&mut rest, scan).map_err(|_| UnknownFormat));
         // Goes on after the file, or from the point of damage.
         input = if rest.len() < input.len() { rest } else { input.after(1)? };
     }

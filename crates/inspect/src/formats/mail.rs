@@ -26,7 +26,7 @@ const ROUTINE: [&str; 9] =
 /// Whether a file that starts with these bytes is a mailbox.
 pub fn is_mailbox(start: &[u8]) -> bool {
     start.starts_with(b"From ")
-        && memchr::memchr(b'\n', start).is_some_and(|end| is_message(&start[end + 1..]))
+        && start.split(|&byte| byte == b'\n').nth(1).and_then(header_name).is_some()
 }
 
 /// Whether a file starts with lines of headers, one of which only mail has.
@@ -35,11 +35,12 @@ pub fn is_message(start: &[u8]) -> bool {
     let start = start.strip_prefix(b"\xef\xbb\xbf").unwrap_or(start);
     let lines = start.split(|&byte| byte == b'\n');
     let unfolded = lines.filter(|line| !line.starts_with(b" ") && !line.starts_with(b"\t"));
-    let mut names = unfolded.map_while(|line| {
-        Some(&line[..memchr::memchr(b':', line)?])
-            .filter(|name| name.iter().all(u8::is_ascii_graphic))
-    });
+    let mut names = unfolded.map_while(header_name);
     names.any(|name| known.iter().any(|known| name.eq_ignore_ascii_case(known.as_bytes())))
+}
+
+fn header_name(line: &[u8]) -> Option<&[u8]> {
+    Some(&line[..memchr::memchr(b':', line)?]).filter(|name| name.iter().all(u8::is_ascii_graphic))
 }
 
 /// Checks a mailbox: messages that each follow a line that starts with `From `.
@@ -50,7 +51,7 @@ pub fn mailbox(mut input: Input, scan: &mut Scan) -> Result {
         let one = input.split(len)?;
         scan.part(&format!("message {number}"), |scan| {
             // A line of a body that its writer failed to quote looks like a new message.
-            if is_message(&one.up_to(HEADER_BYTES_MAX).bytes()?) {
+            if header_name(&one.up_to(100).bytes()?).is_some() {
                 return message(one, scan);
             }
             scan.unknown("", one);
@@ -72,7 +73,9 @@ pub fn message(mut input: Input, scan: &mut Scan) -> Result {
 /// Checks a message, or one part of it: headers, an empty line, and a body.
 fn entity(mut input: Input, depth: usize, scan: &mut Scan) -> Result {
     let mut len = 0;
-    while let Some(line) = input.after(len)?.find(b"\n")? {
+    while len < input.len() {
+        let rest = input.after(len)?;
+        let line = rest.find(b"\n")?.unwrap_or(rest.len() - 1);
         len += line + 1;
         if line == 0 || (line == 1 && input.after(len - 2)?.starts_with(b"\r")) {
             break;
@@ -157,20 +160,31 @@ fn multipart(mut input: Input, boundary: &str, depth: usize, scan: &mut Scan) ->
 /// Reports a block of headers, and returns them parsed.
 pub fn headers<'a>(raw: &'a [u8], scan: &mut Scan) -> Option<mail_parser::Message<'a>> {
     let head = MessageParser::default().parse_headers(raw)?;
-    sweep::text(raw, scan);
     for header in &head.parts.first()?.headers {
         let name = header.name.as_str();
         let written = raw.get(header.offset_start as usize..header.offset_end as usize);
         let written = decode(written.unwrap_or_default());
+        let is_id = matches!(
+            header.name,
+            HeaderName::MessageId
+                | HeaderName::References
+                | HeaderName::InReplyTo
+                | HeaderName::ContentId
+        );
+        // An id looks like a mail address.
+        if !is_id {
+            sweep::text(written.as_bytes(), scan);
+        }
         match (&header.name, &header.value) {
+            _ if is_id => scan.add(Id, &written),
             (HeaderName::Received, _) => scan.add(NetworkAddress, &written),
-            (_, HeaderValue::Address(addresses)) => {
+            (_, HeaderValue::Address(addresses)) if !name.starts_with("List-") => {
                 for address in addresses.iter() {
                     scan.add(Correspondent, address.name().unwrap_or_default());
                     scan.add(MailAddress, address.address().unwrap_or_default());
                 }
             }
-            (HeaderName::References | HeaderName::InReplyTo, _) => scan.add(Id, &written),
+
             _ if ROUTINE.iter().any(|start| name.to_ascii_lowercase().starts_with(start)) => {}
             (_, HeaderValue::Text(text)) => scan.field(name, text),
             _ => scan.field(name, &written),

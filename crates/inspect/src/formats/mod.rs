@@ -16,14 +16,15 @@ pub mod mp4;
 mod ole;
 pub mod pdf;
 pub mod png;
+mod psd;
 mod riff;
 mod rtf;
-mod tiff;
+
 mod zip;
 
 use crate::{
     input::{Input, Result},
-    metadata::xml,
+    metadata::{exif, xml},
     scan::Scan,
     sweep::contains,
 };
@@ -55,7 +56,8 @@ static FORMATS: &[Format] = &[
     format("JPEG", |start| start.starts_with(b"\xff\xd8\xff"), jpeg::scan),
     format("PNG", |start| start.starts_with(png::MAGIC), png::scan),
     format("GIF", |start| start.starts_with(b"GIF8"), gif::scan),
-    format("TIFF", tiff::is_tiff, tiff::scan),
+    format("TIFF", exif::is_tiff, exif::scan),
+    format("Photoshop", |start| start.starts_with(b"8BPS\0\x01"), psd::scan),
     format("WebP", |start| riff::is_form(start, b"WEBP"), riff::scan),
     format("WAV", |start| riff::is_form(start, b"WAVE"), riff::scan),
     format("AVI", |start| riff::is_form(start, b"AVI "), riff::scan),

@@ -4,14 +4,18 @@ use encoding_rs::{Encoding, WINDOWS_1252};
 
 use crate::{
     Kind::{self, *},
-    Reason::{Damaged, TooDeep},
+    Reason::{Damaged, TooDeep, TooLarge},
     input::{Input, Result},
     metadata::hex,
     scan::Scan,
     sweep,
 };
 
+const FILE_BYTES_MAX: u64 = 16 << 20;
 const DEPTH_MAX: usize = 1000;
+
+/// A group takes as long as this many bytes of plain reading.
+const GROUP_COST: u64 = 32;
 
 /// What a group's text is.
 #[derive(Clone, Copy, PartialEq)]
@@ -34,11 +38,17 @@ struct Group {
 
 /// Checks a document.
 pub fn scan(input: Input, scan: &mut Scan) -> Result {
+    if input.len() > FILE_BYTES_MAX {
+        // The properties are at the start. That the rest is cut off is no damage.
+        let _ = self::scan(input.up_to(FILE_BYTES_MAX), scan);
+        return Err(TooLarge);
+    }
     let bytes = input.bytes()?;
     let (mut rest, mut groups, mut encoding) = (&bytes[..], Vec::<Group>::new(), WINDOWS_1252);
     while let [byte, after @ ..] = rest {
         rest = after;
         if *byte == b'{' {
+            scan.spend(GROUP_COST)?;
             // A list's entries are groups of their own, but a picture's inner groups are settings.
             let holds = groups.last().map(|outer| outer.holds);
             let holds = holds.filter(|holds| !matches!(holds, Holds::Hex | Holds::Object));

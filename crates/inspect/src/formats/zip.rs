@@ -9,7 +9,7 @@ use crate::{
     Kind,
     Reason::{Damaged, Encrypted, TooLarge, UnknownFormat},
     input::{Input, Reader, Result},
-    metadata::{decode, wide_text},
+    metadata::{decode, wide_text, xml},
     scan::Scan,
     sweep,
 };
@@ -34,7 +34,7 @@ pub fn scan(input: Input, scan: &mut Scan) -> Result {
     // Small members go first, so that a huge sheet cannot use up the allowance before the author.
     let mut order: Vec<_> = (0..archive.len()).collect();
     order.sort_by_cached_key(|&index| archive.by_index_data(index).map_or(0, |entry| entry.size()));
-    let mut ranges = vec![(archive.central_directory_start(), input.len())];
+    let mut ranges = Vec::new();
     for index in order {
         let entry = archive.by_index_raw(index).map_err(|_| Damaged)?;
         let name = decode(entry.name_raw()).into_owned();
@@ -42,7 +42,7 @@ pub fn scan(input: Input, scan: &mut Scan) -> Result {
         scan.field("comment", entry.comment());
         let start = entry.data_start().ok_or(Damaged)?;
         let packed = input.slice(start, entry.compressed_size())?;
-        ranges.push((entry.header_start(), start + packed.len()));
+        ranges.push(entry.header_start()..start + packed.len());
         let read = |body: Input, scan: &mut Scan| {
             if is_document { part_of_document(&name, body, scan) } else { any(body, scan) }
         };
@@ -56,15 +56,7 @@ pub fn scan(input: Input, scan: &mut Scan) -> Result {
         });
     }
 
-    // A deleted member may still lie between the others.
-    ranges.sort_unstable();
-    let mut covered = 0;
-    for (start, end) in ranges {
-        if start.saturating_sub(covered) > DESCRIPTOR_BYTES_MAX {
-            scan.unknown("data between the members", input.slice(covered, start - covered)?);
-        }
-        covered = covered.max(end);
-    }
+    scan.leftovers(input.up_to(archive.central_directory_start()), ranges, DESCRIPTOR_BYTES_MAX);
     let list = input.after(archive.central_directory_start())?;
     let end = list.find(b"PK\x05\x06")?.ok_or(Damaged)? + END_RECORD_BYTES;
     scan.file("data after the end", list.after(end + archive.comment().len() as u64)?);
@@ -84,7 +76,7 @@ fn open<'a>(input: Input<'a>, scan: &Scan) -> Result<ZipArchive<BufReader<Reader
 fn part_of_document(name: &str, body: Input, scan: &mut Scan) -> Result {
     let ending = name.rsplit_once('.').map_or(name, |(_, ending)| ending).to_ascii_lowercase();
     match ending.as_str() {
-        "mimetype" | "css" => sweep::strings(body, scan),
+        "mimetype" | "layout-cache" | "css" => sweep::strings(body, scan),
         // Fonts are content, as is a bitmap, which has no metadata.
         "odttf" | "fntdata" | "ttf" | "otf" | "woff" => Ok(()),
         "bmp" if body.starts_with(b"BM") => sweep::bytes(body, scan),
@@ -95,6 +87,8 @@ fn part_of_document(name: &str, body: Input, scan: &mut Scan) -> Result {
             scan.unknown("", body);
             Ok(())
         }
+        // Data that a company's systems attach, in a vocabulary of their own.
+        "xml" if name.starts_with("customXml/") => xml::properties(body, scan),
         _ => document_part(body, scan),
     }
 }

@@ -1,10 +1,10 @@
 //! Exif, which has the layout of a TIFF file: directories of numbered fields.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 use encoding_rs::{UTF_16BE, UTF_16LE};
 
-use super::{decode, icc, maker_note, photoshop, position, text, wide_text, xml};
+use super::{icc, maker_note, photoshop, position, short, text, wide_text, xml};
 use crate::{
     Kind::{self, *},
     Reason::{Damaged, TooLarge},
@@ -14,19 +14,27 @@ use crate::{
 
 /// A scanned book has one directory a page.
 const DIRECTORIES_MAX: usize = 100_000;
+const RANGES_MAX: usize = 500_000;
 /// Binary fields up to this size are settings and versions.
 const SETTING_BYTES_MAX: u64 = 8;
 
-/// Checks a block of Exif, with or without the `Exif` prefix that JPEG gives it.
-pub fn scan(mut input: Input, scan: &mut Scan) -> Result {
-    input.strip(b"Exif\0\0");
-    directories(input, scan).map(drop)
+/// Whether a file that starts with these bytes is TIFF, BigTIFF or a raw format built on them.
+pub fn is_tiff(start: &[u8]) -> bool {
+    matches!(start, [b'I', b'I', 42 | 43, 0, ..] | [b'M', b'M', 0, 42 | 43, ..])
 }
 
-/// Checks every directory. Returns the end of the last byte that any of them points to.
-pub fn directories(input: Input, scan: &mut Scan) -> Result<u64> {
+/// Checks a TIFF file or a block of Exif, with or without its `Exif` prefix.
+pub fn scan(mut input: Input, scan: &mut Scan) -> Result {
+    input.strip(b"Exif\0\0");
+    directories(input, Table::Main, scan)
+}
+
+/// Checks every directory, and lists the bytes that none of them points to.
+pub fn directories(input: Input, first_table: Table, scan: &mut Scan) -> Result {
     let (tiff, first) = Tiff::open(input)?;
-    let mut walk = Walk { tiff, pending: vec![(first, Table::Main)], make: String::new(), end: 0 };
+    let mut walk =
+        Walk { tiff, pending: vec![(first, first_table)], make: String::new(), used: Vec::new() };
+    walk.mark(0, 2 * tiff.width as u64)?;
     let mut seen = BTreeSet::from([0]);
     while let Some((offset, table)) = walk.pending.pop() {
         if seen.len() + walk.pending.len() > DIRECTORIES_MAX {
@@ -35,7 +43,8 @@ pub fn directories(input: Input, scan: &mut Scan) -> Result<u64> {
             scan.part("", |scan| walk.directory(offset, table, scan));
         }
     }
-    Ok(walk.end)
+    scan.leftovers(input, walk.used, SETTING_BYTES_MAX);
+    Ok(())
 }
 
 /// The bytes that offsets count from, and how numbers are written.
@@ -152,9 +161,12 @@ fn size_of_type(kind: u64) -> u64 {
 
 /// Which numbering a directory's fields follow.
 #[derive(Clone, Copy, PartialEq)]
-enum Table {
+pub enum Table {
+    /// The picture's and the camera's.
     Main,
+    /// The position's.
     Gps,
+    /// The version of the standard.
     Interoperability,
 }
 
@@ -162,16 +174,19 @@ struct Walk<'a> {
     tiff: Tiff<'a>,
     pending: Vec<(u64, Table)>,
     make: String,
-    end: u64,
+    /// The bytes that are accounted for.
+    used: Vec<Range<u64>>,
 }
 
 impl Walk<'_> {
     fn directory(&mut self, offset: u64, table: Table, scan: &mut Scan) -> Result {
         let (fields, mut rest) = self.tiff.fields(offset)?;
         let next = self.tiff.number(&mut rest, self.tiff.width).unwrap_or(0);
-        self.end = self.end.max(self.tiff.input.len() - rest.len());
+        self.mark(offset, self.tiff.input.len() - rest.len() - offset)?;
         for field in &fields {
-            self.end = self.end.max(field.value.map_or(0, |value| field.offset + value.len()));
+            if let (Ok(value), 1..) = (field.value, field.offset) {
+                self.mark(field.offset, value.len())?;
+            }
             scan.part("", |scan| match table {
                 Table::Main => self.field(field, scan),
                 Table::Gps => self.gps_field(field, scan),
@@ -206,11 +221,20 @@ impl Walk<'_> {
         Ok(())
     }
 
-    /// Notes where a picture's data ends. A whole JPEG there has metadata of its own.
+    fn mark(&mut self, offset: u64, len: u64) -> Result {
+        let end = offset.saturating_add(len);
+        match self.used.last_mut() {
+            Some(last) if last.end == offset => last.end = end,
+            _ => self.used.push(offset..end),
+        }
+        if self.used.len() > RANGES_MAX { Err(TooLarge) } else { Ok(()) }
+    }
+
+    /// Accounts for a picture's data. A whole JPEG there has metadata of its own.
     fn pixels(&mut self, offsets: &Field, lengths: &Field, scan: &mut Scan) -> Result {
         let ranges = self.tiff.integers(offsets)?.into_iter().zip(self.tiff.integers(lengths)?);
         for (offset, len) in ranges {
-            self.end = self.end.max(offset.saturating_add(len));
+            self.mark(offset, len)?;
             // A preview may be in the data after a JPEG, which is checked on its own.
             let Ok(mut pixels) = self.tiff.input.after(offset).map(|rest| rest.up_to(len)) else {
                 continue;
@@ -280,7 +304,7 @@ impl Walk<'_> {
     /// Text that starts with eight bytes that name its encoding.
     fn coded_text(&self, mut value: Input) -> Result<String> {
         if value.strip(b"UNICODE\0") {
-            let bytes = value.bytes()?;
+            let bytes = short(value)?;
             // Writers disagree on the byte order, which Latin text gives away.
             let big_endian = match *bytes {
                 [0, ..] => true,
@@ -290,7 +314,7 @@ impl Walk<'_> {
             return Ok(if big_endian { UTF_16BE } else { UTF_16LE }.decode(&bytes).0.into_owned());
         }
         value.strip(b"ASCII\0\0\0");
-        Ok(decode(&value.bytes()?).trim_matches('\0').into())
+        Ok(text(value)?.trim_matches('\0').into())
     }
 }
 

@@ -7,6 +7,7 @@ use regex::bytes::Regex;
 use super::{
     decode,
     exif::{Field, Tiff},
+    text,
 };
 use crate::{
     Kind,
@@ -38,7 +39,16 @@ fn canon(fields: &[Field], scan: &mut Scan) -> Result {
             0x96 => Kind::Serial,
             _ => continue,
         };
-        scan.add(kind, &decode(&field.value?.bytes()?));
+        // Editors move the block without mending its offsets, which then point at noise.
+        let value = text(field.value?)?;
+        scan.add(
+            kind,
+            value
+                .split('\0')
+                .next()
+                .filter(|value| !value.contains(char::is_control))
+                .unwrap_or_default(),
+        );
     }
     Ok(())
 }

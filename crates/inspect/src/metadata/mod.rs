@@ -14,9 +14,13 @@ use encoding_rs::{Encoding, UTF_16LE, WINDOWS_1252};
 
 use crate::{
     Kind,
+    Reason::TooLarge,
     input::{Input, Result},
     scan::Scan,
 };
+
+/// Decoding can triple the size of a field.
+const TEXT_BYTES_MAX: u64 = 1 << 20;
 
 /// Text in a format that names no encoding: by its byte order mark, else UTF-8, else Windows-1252.
 pub fn decode(bytes: &[u8]) -> Cow<'_, str> {
@@ -26,14 +30,19 @@ pub fn decode(bytes: &[u8]) -> Cow<'_, str> {
     }
 }
 
+/// The bytes of one field of text.
+pub fn short(input: Input<'_>) -> Result<Cow<'_, [u8]>> {
+    if input.len() > TEXT_BYTES_MAX { Err(TooLarge) } else { input.bytes() }
+}
+
 /// All of `input`, as [`decode`] reads it.
 pub fn text(input: Input) -> Result<String> {
-    Ok(decode(&input.bytes()?).into_owned())
+    Ok(decode(&short(input)?).into_owned())
 }
 
 /// All of `input` as UTF-16, little-endian unless it has a byte order mark.
 pub fn wide_text(input: Input) -> Result<String> {
-    Ok(UTF_16LE.decode(&input.bytes()?).0.into_owned())
+    Ok(UTF_16LE.decode(&short(input)?).0.into_owned())
 }
 
 /// Reports a position in degrees north and east. Devices write 0, 0 when they have none.

@@ -20,6 +20,8 @@ use crate::{
 };
 
 const DEPTH_MAX: usize = 1000;
+/// A tag or attribute takes as long as this many bytes of plain reading.
+const EVENT_COST: u64 = 16;
 /// Text that is not UTF-8 is copied, and can triple in size.
 const COPIED_BYTES_MAX: usize = 8 << 20;
 /// Shorter base 64 is a hash or an id.
@@ -40,6 +42,15 @@ pub fn is_xml(start: &[u8]) -> bool {
 
 /// Checks a document. All of its text is swept, and its metadata is reported.
 pub fn scan(input: Input, scan: &mut Scan) -> Result {
+    document(input, Region::Content, scan)
+}
+
+/// Checks a document that is all metadata.
+pub fn properties(input: Input, scan: &mut Scan) -> Result {
+    document(input, Region::Metadata, scan)
+}
+
+fn document(input: Input, region: Region, scan: &mut Scan) -> Result {
     let bytes = input.bytes()?;
     if bytes.len() > COPIED_BYTES_MAX
         && (bytes[..4].contains(&0) || str::from_utf8(&bytes).is_err())
@@ -55,8 +66,10 @@ pub fn scan(input: Input, scan: &mut Scan) -> Result {
     reader.config_mut().check_end_names = false;
     reader.config_mut().allow_unmatched_ends = true;
     // The open elements, and the text since the last tag.
-    let (root, mut open, mut value) = (Context::default(), Vec::new(), String::new());
+    let (mut open, mut value) = (Vec::new(), String::new());
+    let root = Context { region, ..Context::default() };
     loop {
+        scan.spend(EVENT_COST)?;
         let event = reader.read_event().map_err(|_| Damaged)?;
         let context = open.last().unwrap_or(&root);
         match &event {
@@ -75,6 +88,7 @@ pub fn scan(input: Input, scan: &mut Scan) -> Result {
             Event::End(_) => drop(open.pop()),
             Event::Comment(comment) => scan.field("comment", &comment.xml10_content()),
             Event::DocType(text) => sweep::text(text.xml10_content().as_bytes(), scan),
+            Event::PI(instruction) => sweep::text(instruction.content().as_bytes(), scan),
             Event::Eof => return Ok(()),
             _ => {}
         }
@@ -131,12 +145,15 @@ impl Context {
                 inner = Self { region: Region::Metadata, ..Self::default() };
             }
             "meta" if name.as_ref() == "office:meta" => inner.region = Region::Metadata,
-            // Word's outline of the content, among its properties.
-            "HeadingPairs" | "TitlesOfParts" => inner = Self::default(),
+            // An outline of the content, and the definitions of properties.
+            "HeadingPairs" | "TitlesOfParts" | "contentTypeSchema" | "datastoreItem" => {
+                inner = Self::default()
+            }
             _ => {}
         }
         // Checking for repeated attributes can take quadratic time.
         for attribute in element.attributes().with_checks(false) {
+            scan.spend(EVENT_COST)?;
             let attribute = attribute.map_err(|_| Damaged)?;
             let (name, key) = (attribute.key, attribute.key.local_name());
             let value = unescaped(&attribute.value);
@@ -153,6 +170,8 @@ impl Context {
                     scan.add(Commenter, &value);
                 }
                 ("customWorkbookView", "name") => scan.add(Editor, &value),
+                ("dbPr", "connection") | ("connectString", "val") => scan.add(Account, &value),
+                ("permStart", "ed") => scan.add(Account, &value),
                 ("absPath", "url") => scan.add(Folder, &value),
                 (_, "fmtid" | "value-type" | "type") => {}
                 (_, key) => {
@@ -182,7 +201,8 @@ impl Context {
             "mwg-rs:Name" => Some(Person),
             _ => names::kind_of(local).or(kind).or(self.kind),
         };
-        let is_shown = !SETTINGS.contains(&prefix)
+        let is_shown = kind == Some(Position)
+            || !SETTINGS.contains(&prefix)
             || local.contains("Comment")
             || local.contains("Description");
         Self {
@@ -198,6 +218,7 @@ impl Context {
         }
         match (self.kind, &self.label) {
             (None, Some(label)) => return scan.field(label, value),
+            (Some(Position), Some(label)) => return scan.field(label, value),
             (Some(kind), _) => scan.add(kind, value),
             (None, None) => {}
         }

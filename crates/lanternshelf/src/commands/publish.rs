@@ -45,6 +45,9 @@ pub struct Args {
     /// Print the whole summary, and publish nothing
     #[arg(long, conflicts_with = "yes")]
     dry_run: bool,
+    /// With --dry-run, print the summary as JSON
+    #[arg(long, requires = "dry_run", conflicts_with = "yes")]
+    json: bool,
     /// The name that readers see [default: the last part of PATH]
     #[arg(long)]
     name: Option<String>,
@@ -66,7 +69,12 @@ pub fn run(args: Args) -> Result<()> {
     let home = args.home.locate()?;
     if args.dry_run {
         let (source, mut out) = (survey(&args)?, io::BufWriter::new(io::stdout()));
-        summary::summarise(&source, home.settings()?.lane, usize::MAX, &mut out)?;
+        let lane = home.settings()?.lane;
+        if args.json {
+            summary::write_json(&source, lane, &mut out)?;
+        } else {
+            summary::summarise(&source, lane, usize::MAX, &mut out)?;
+        }
         return Ok(out.flush()?);
     }
     let terminal = (!args.yes).then(|| Terminal::open().context(NO_TERMINAL)).transpose()?;

@@ -108,10 +108,17 @@ fn the_summary_names_details_time_and_unchecked_formats() {
     let command = program("publish --dry-run --home");
     let summary = command.arg(folder.path().join("none")).arg(folder.path()).ok();
     for part in
-        ["2 files", "Time: about", r"Clerk \u{1b}[2J", "not checked:\n  .png", "cannot be undone"]
+        ["2 files", "Time: about", r"Clerk \u{1b}[2J", "not checked (1 file):", "cannot be undone"]
     {
         assert!(summary.contains(part), "{summary}");
     }
+    let command = program("publish --dry-run --json --home");
+    let summary = command.arg(folder.path().join("none")).arg(folder.path()).json();
+    assert_eq!(summary["files"][0]["details"][0]["value"], r"Clerk \u{1b}[2J");
+    assert_eq!(summary["files"][1]["coverage"], "not_checked");
+    // Were it accepted alone, a script that meant to look would publish.
+    let refusal = program("publish --yes --json").arg(folder.path()).output();
+    assert_eq!(refusal.status.code(), Some(2));
 }
 
 #[test]

@@ -6,12 +6,17 @@ mod tags;
 use crate::{
     Reason::{Damaged, DataTrack, TooDeep},
     input::{Input, Result},
-    metadata::{icc, text, xml},
+    metadata::{
+        exif::{self, Table},
+        icc, text, xml,
+    },
     scan::Scan,
 };
 
 const DEPTH_MAX: usize = 12;
 const XMP_UUID: &[u8] = b"\xbe\x7a\xcf\xcb\x97\xa9\x42\xe8\x9c\x71\x99\x94\x91\xe3\xaf\xac";
+
+const CANON_UUID: &[u8] = b"\x85\xc0\xb6\x87\x82\x0f\x11\xe0\x81\x11\xf4\xce\x46\x2b\x6a\x48";
 
 /// Boxes that hold only boxes.
 const CONTAINERS: &[u8] = b"moov trak mdia minf stbl edts dinf mvex moof traf mfra iprp ipco tapt";
@@ -137,6 +142,10 @@ fn visit(id: &[u8; 4], mut body: Input, place: Place, scan: &mut Scan) -> Result
         b"udes" | b"name" => scan.field("name", &text(body)?),
         b"XMP_" => scan.part("XMP", |scan| xml::scan(body, scan)),
         b"uuid" if body.strip(XMP_UUID) => scan.part("XMP", |scan| xml::scan(body, scan)),
+        // Canon's raw pictures keep each Exif directory in a box.
+        b"uuid" if body.strip(CANON_UUID) => children(id, body, place, scan)?,
+        b"CMT1" | b"CMT2" => exif::directories(body, Table::Main, scan)?,
+        b"CMT4" => exif::directories(body, Table::Gps, scan)?,
         b"mpvd" => scan.file("motion photo's video", body),
         _ if &place.parent == b"udta" => tags::user_data(id, body, scan)?,
         _ => scan.unknown(&super::chunk_name(id), body),

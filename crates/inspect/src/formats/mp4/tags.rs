@@ -10,8 +10,9 @@ use crate::{
     Reason::{Damaged, TooLarge},
     formats::chunk_name,
     input::{Input, Result},
-    metadata::{decode, position, text},
+    metadata::{decode, position, short, text},
     scan::Scan,
+    sweep,
 };
 
 const KEYS_MAX: usize = 10_000;
@@ -96,9 +97,10 @@ fn item(name: &str, kind: Option<Kind>, boxes: Input, scan: &mut Scan) -> Result
             b"mean" | b"itif" => {}
             b"data" => match (body.be(4)?, body.after(4)?) {
                 (1 | 4, value) => report(&name, kind, &text(value)?, scan),
-                (2 | 5, value) => report(&name, kind, &UTF_16BE.decode(&value.bytes()?).0, scan),
+                (2 | 5, value) => report(&name, kind, &UTF_16BE.decode(&short(value)?).0, scan),
                 // Numbers, such as a track's.
                 (_, value) if value.len() <= 8 && kind.is_none() => {}
+                (_, value) if name == "Encoding Params" => sweep::strings(value, scan)?,
                 (_, value) => scan.file(&name, value),
             },
             _ => return Err(Damaged),

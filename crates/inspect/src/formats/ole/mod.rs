@@ -17,7 +17,7 @@ use cfb::CompoundFile;
 use crate::{
     Reason::{Damaged, Encrypted, TooLarge},
     input::{Input, Reader, Result},
-    metadata::text,
+    metadata::{text, xml},
     scan::Scan,
     sweep,
 };
@@ -53,7 +53,10 @@ pub fn scan(input: Input, scan: &mut Scan) -> Result {
             paths.push(entry.path().to_owned());
         }
     }
+    // Opening a stream may go through every other's name, and through the whole table of sectors.
+    let open_cost = 16 * paths.len() as u64 + input.len() / 512;
     for path in paths {
+        scan.spend(open_cost)?;
         let name = path.to_string_lossy().replace(char::is_control, "");
         scan.part(&name[1..], |scan| stream(&mut file, &path, scan));
     }
@@ -97,7 +100,7 @@ fn stream(file: &mut CompoundFile<&mut Tracked>, path: &Path, scan: &mut Scan) -
         _ if name.starts_with("__") && !name.starts_with("__SRP") => {
             outlook::scan(path, body, scan)
         }
-        _ if in_custom_xml => super::document_part(body, scan),
+        _ if in_custom_xml => xml::properties(body, scan),
         _ => super::any(body, scan),
     })
 }

@@ -19,14 +19,18 @@ pub fn scan(path: &Path, body: Input, scan: &mut Scan) -> Result {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     let tag = name.strip_prefix("__substg1.0_").and_then(|tag| tag.get(..8));
     let tag = tag.and_then(|tag| u32::from_str_radix(tag, 16).ok());
+    let folder = path.parent().and_then(Path::file_name).unwrap_or_default().to_string_lossy();
+    let in_folder = |start| folder.starts_with(start);
     // The tables of numbers, and of the properties' names.
-    let is_names = path.parent().is_some_and(|folder| folder.ends_with("__nameid_version1.0"));
-    let Some(tag) = tag.filter(|_| !is_names) else { return sweep::strings(body, scan) };
+    let Some(tag) = tag.filter(|_| !in_folder("__nameid")) else {
+        return sweep::strings(body, scan);
+    };
     let value = match (tag >> 16, tag & 0xfff) {
+        // The body, as text or HTML.
+        (0x1000 | 0x1013, _) => return sweep::strings(body, scan),
         (_, 0x1f) => wide_text(body)?,
         (_, 0x1e) => text(body)?,
-        // The body as HTML.
-        (0x1013, _) => return sweep::strings(body, scan),
+
         (number, _) if number == 0x3701 || body.len() > ID_BYTES_MAX => {
             scan.file("", body);
             return Ok(());
@@ -34,10 +38,10 @@ pub fn scan(path: &Path, body: Input, scan: &mut Scan) -> Result {
         _ => return sweep::strings(body, scan),
     };
     match (tag >> 16, kind_of(tag >> 16)) {
+        (0x3001, _) if in_folder("__attach") => scan.field("attachment", &value),
         (_, Some(kind)) => scan.add(kind, &value),
         (0x007d, _) => drop(mail::headers(value.as_bytes(), scan)),
-        // The body.
-        (0x1000 | 0x1013, _) => {}
+
         _ => scan.field("property", &value),
     }
     sweep::text(value.as_bytes(), scan);

@@ -1,5 +1,7 @@
 //! PowerPoint 97 to 2003: a tree of records.
 
+use std::io::Read;
+
 use flate2::read::ZlibDecoder;
 
 use crate::{
@@ -32,6 +34,8 @@ fn records(mut input: Input, parent: u64, depth: usize, scan: &mut Scan) -> Resu
         let (options, kind, body) = (input.le(2)?, input.le(2)?, input.counted(4)?);
         let instance = options >> 4;
         match kind {
+            // Newer versions keep a zip archive of what the old format cannot hold.
+            _ if body.starts_with(b"PK\x03\x04") => scan.file("newer version's data", body),
             _ if options & 15 == 15 || kind == TAG_DATA => {
                 scan.part("", |scan| records(body, kind, depth + 1, scan));
             }
@@ -42,13 +46,16 @@ fn records(mut input: Input, parent: u64, depth: usize, scan: &mut Scan) -> Resu
             // An embedded object or a macro project, which is compressed after its size.
             0x1011 => scan.part("embedded object", |scan| match instance {
                 0 => any(body, scan),
-                _ => scan.unpack(ZlibDecoder::new(body.after(4)?.reader()), any),
+                // PowerPoint leaves the compressed stream unfinished, so its size must end it.
+                _ => scan.unpack(
+                    ZlibDecoder::new(body.after(4)?.reader()).take(body.clone().le(4)?),
+                    any,
+                ),
             }),
             0x07e7 => scan.file("sound", body),
             0x0406 => scan.unknown("routing slip", body),
             0x2f14 => return Err(Encrypted),
-            // Newer versions keep a zip archive of what the old format cannot hold.
-            _ if body.starts_with(b"PK\x03\x04") => scan.file("newer version's data", body),
+
             _ if body.len() > 64 => super::drawing::pictures(body, scan)?,
             _ => {}
         }

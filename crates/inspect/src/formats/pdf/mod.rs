@@ -21,15 +21,16 @@ use crate::{
 const NOTES_BYTES_MAX: usize = 8 << 20;
 const NOTE_COST: usize = 64;
 /// The keys that mark the document's information, which has no type.
-const INFO_KEYS: [&str; 4] = ["Author", "Producer", "Creator", "CreationDate"];
+const INFO_KEYS: [&str; 5] = ["Author", "Producer", "Creator", "CreationDate", "ModDate"];
 /// In a certificate, the identifier of a common name.
 const COMMON_NAME: &[u8] = b"\x06\x03\x55\x04\x03";
 
 /// Checks a file.
 pub fn scan(input: Input, scan: &mut Scan) -> Result {
-    // Encrypted strings and streams would only give nonsense.
+    // Encrypted strings would only give nonsense, but the XMP is sometimes left plain.
     let tail = input.after(input.len().saturating_sub(4096))?;
     if tail.find(b"/Encrypt ")?.is_some() || input.up_to(4096).find(b"/Encrypt ")?.is_some() {
+        sweep::bytes(input.after(input.find(b"%PDF-")?.unwrap_or(0) + 1)?, scan)?;
         return Err(Encrypted);
     }
     let mut document = Document::default();
@@ -54,7 +55,7 @@ pub fn first_revisions(input: &mut Input, scan: &mut Scan) -> Result {
 /// What one object needs to know of another, which may come later in the file.
 #[derive(Default)]
 struct Document {
-    /// The texts of objects that are only a string or a list of them, in every revision.
+    /// The texts of objects that are only a string, in every revision.
     strings: BTreeSet<(u64, String)>,
     /// Objects that a field refers to, with that field's kind or name.
     wanted: BTreeSet<(u64, Option<Kind>, String)>,
@@ -91,7 +92,10 @@ impl Document {
                 b"obj" => (object, dictionary) = (numbers[0], Dictionary::default()),
                 b"stream" => {
                     let mut rest = parser.rest()?;
-                    let body = stream::split(&mut rest, &dictionary)?;
+                    let Ok(body) = stream::split(&mut rest, &dictionary) else {
+                        parser = Parser::new(skip_object(before, Damaged, scan)?);
+                        continue;
+                    };
                     let name = format!("object {object}");
                     scan.part(&name, |scan| stream::scan(self, object, &dictionary, body, scan));
                     parser = Parser::new(rest);
@@ -143,7 +147,9 @@ impl Document {
         let is_annotation = has(&"Rect") && has(&"Subtype");
         let is_comment = is_annotation && dictionary.name("Subtype") != b"Widget";
         let is_signature = has(&"ByteRange");
-        let is_info = !is_annotation && !has(&"Type") && INFO_KEYS.iter().any(has);
+        let is_info = !is_annotation
+            && matches!(dictionary.name("Type"), b"" | b"Info")
+            && INFO_KEYS.iter().any(has);
         for (key, value) in &dictionary.0 {
             let kind = match (&key[..], value) {
                 (b"Encrypt", _) => {
@@ -188,6 +194,7 @@ impl Document {
                 Value::String(text) if kind.is_some() || is_shown => {
                     report(kind, &decode(key), &decode(text), scan);
                 }
+                Value::Name(text) if kind.is_some() => report(kind, "", &decode(text), scan),
                 Value::Array(values) if kind.is_some() || is_info => {
                     for value in values {
                         if let Value::String(text) = value {
@@ -233,7 +240,11 @@ impl Document {
                 continue;
             }
             let texts = self.strings.range((*object, String::new())..);
-            for (_, text) in texts.take_while(|(found, _)| found == object) {
+            let mut texts = texts.take_while(|(found, _)| found == object).peekable();
+            if texts.peek().is_none() && kind.is_some_and(|kind| kind != Software) {
+                scan.unread(&format!("object {object}"), UnknownFormat);
+            }
+            for (_, text) in texts {
                 report(*kind, name, text, scan);
             }
         }

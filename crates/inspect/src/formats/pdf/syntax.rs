@@ -80,7 +80,10 @@ impl<'a> Parser<'a> {
     /// The next value, or `None` at the end. A comment is a word that starts with `%`.
     pub fn next(&mut self) -> Result<Option<Value>> {
         self.room = VALUE_BYTES_MAX;
-        self.value(0)
+        let value = self.value(0);
+        // Values take longer to build than their bytes suggest.
+        self.input.spend((VALUE_BYTES_MAX - self.room) as u64)?;
+        value
     }
 
     fn peek(&mut self) -> Result<Option<u8>> {

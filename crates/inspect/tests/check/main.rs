@@ -1,0 +1,30 @@
+//! The check, on small files that the tests build themselves.
+
+mod build;
+mod documents;
+mod limits;
+mod media;
+mod summary;
+
+use std::io::Cursor;
+
+use shelf_inspect::{Reason, Report, inspect};
+
+fn report(file: &[u8]) -> Report {
+    inspect(Cursor::new(file)).unwrap()
+}
+
+/// Asserts that `file` has at least these details, and exactly these unread parts.
+#[track_caller]
+fn assert_holds(file: &[u8], details: &[&str], unread: &[(&str, Reason)]) {
+    let report = report(file);
+    assert!(report.format.is_some());
+    let found = report.details.iter();
+    let found: Vec<_> =
+        found.map(|found| format!("{}: {}", found.kind.label(), found.value)).collect();
+    for detail in details {
+        assert!(found.iter().any(|found| found == detail), "no {detail:?} in {found:#?}");
+    }
+    let listed: Vec<_> = report.unread.iter().map(|part| (&*part.part, part.reason)).collect();
+    assert_eq!(listed, unread);
+}

@@ -1,0 +1,80 @@
+//! The summary of a folder, for people and as JSON.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use shelf_inspect::summary::{summarise, write_json};
+use shelf_sdk::source::Source;
+use tempfile::TempDir;
+
+use crate::{build::*, join};
+
+/// A folder of 250 positions, one author, and files that cannot be fully checked.
+fn folder() -> (TempDir, Source) {
+    let above = tempfile::tempdir().unwrap();
+    let folder = above.path().join("leak");
+    fs::create_dir(&folder).unwrap();
+    for number in 0..250 {
+        let file = png(&[(b"tEXt", format!("GPSPosition\0{number} N").as_bytes())]);
+        fs::write(folder.join(format!("{number:03}.png")), file).unwrap();
+    }
+    let memo = pdf("<</Author(Clerk)>>");
+    let extra = join![memo, b"secret"];
+    for (name, bytes) in
+        [("a.pdf", &memo), ("b.pdf", &extra), ("c.txt", &b"c".into()), ("gone", &memo)]
+    {
+        fs::write(folder.join(name), bytes).unwrap();
+    }
+    let source = Source::survey(&folder, false).unwrap();
+    fs::remove_file(folder.join("gone")).unwrap();
+    (above, source)
+}
+
+fn text(lines_max: usize) -> String {
+    let mut out = Vec::new();
+    summarise(&folder().1, "reader".parse().unwrap(), lines_max, &mut out).unwrap();
+    String::from_utf8(out).unwrap()
+}
+
+#[test]
+fn a_short_summary_still_counts_every_kind() {
+    let text = text(20);
+    for lines in [
+        "\n  GPS position: 250 in 250 files\n",
+        "\n    and 230 more\n  author: 1 in 2 files\n    Clerk (in leak/a.pdf, leak/b.pdf)\n",
+        "(1 file):\n  leak/b.pdf: data after the end (in a format that is not checked)\n",
+        "\nFormats not checked (1 file):\n  leak/c.txt\n",
+        "\nCould not be read (1 file):\n  leak/gone: No such file",
+        "\nChecked in every part: 251 files.",
+    ] {
+        assert!(text.contains(lines), "no {lines:?} in {text}");
+    }
+}
+
+#[test]
+fn a_whole_summary_names_every_file() {
+    let text = text(usize::MAX);
+    assert!((0..250).all(|number| text.contains(&format!("{number} N (in leak/{number:03}.png)"))));
+    assert!(!text.contains(" more\n"), "{text}");
+}
+
+#[test]
+fn json_has_every_file_and_kind() {
+    let mut out = Vec::new();
+    write_json(&folder().1, "reader".parse().unwrap(), &mut out).unwrap();
+    let summary: Value = serde_json::from_slice(&out).unwrap();
+    let kinds = json!([
+        {"topic": "location", "kind": "GPS position", "values": 250, "files": 250},
+        {"topic": "person", "kind": "author", "values": 1, "files": 2},
+    ]);
+    assert_eq!(summary["kinds"], kinds);
+    let files = summary["files"].as_array().unwrap();
+    let coverage: Vec<_> = files[250..].iter().map(|file| &file["coverage"]).collect();
+    assert_eq!(coverage, ["checked", "partial", "not_checked", "unreadable"]);
+    let partial = json!({
+        "name": "leak/b.pdf", "coverage": "partial", "format": "PDF", "error": null,
+        "details": [{"topic": "person", "kind": "author", "value": "Clerk", "part": ""}],
+        "unread": [{"part": "data after the end", "reason": "unknown_format"}],
+    });
+    assert_eq!(files[251], partial);
+}

@@ -1,0 +1,44 @@
+# Making "checked" true
+
+Version 0.2 looked for known fields in four formats, and called a file checked if nothing went wrong. On 2,659 public files it called 1,239
+checked. In 100 of those it had left out 201 details that exiftool or a plain search of the XML found: 4 coordinates, 37 names, and 160
+folders, accounts or mail addresses. Another 1,391 files were not checked at all.
+
+## More fields, or a different default
+
+Adding the missed fields would have mended these files and no others. So the default is reversed: a reader must know a part by name to pass
+over it, and everything else is searched for shapes and listed as unread. That includes bytes that nothing points to, in Exif, zip and OLE.
+Likewise a field of metadata with an unknown name is shown, not dropped.
+
+The price is that 1,044 files are only partly checked, mostly for makers' notes, printer settings, macros and leftover sectors. The summary
+names the part, so the reporter can judge. The check is also slower: 7.5, 8.6 and 8.0 s for the 410 MB, against 0.5, 0.6 and 0.4 s, run
+alternately. That is still far faster than any lane uploads, so I left it on one core.
+
+## Libraries
+
+The check runs in the client, where a panic ends the process. A library had to keep to limits on memory, depth and time, and let us see what it skipped.
+
+| Job | Choice |
+|---|---|
+| zip, tar, gzip, xz, OLE, XML, mail headers, code pages | `zip`, `tar`, `flate2`, `lzma-rust2`, `cfb`, `quick-xml`, `mail-parser`, `encoding_rs`. Their input is metered, and the lists that `zip` and `cfb` load are capped |
+| ID3 | Built first on `id3`, in "Check every part of a file for identifying details". A 255 KB tag took it 761 MiB, and a 1.9 MB tag of 100,000 frames was stopped after 40 s. Our own reader, in the next commit, takes 4 MiB and 0.1 s |
+| Exif | Our own. `kamadak-exif`, which 0.2 used, needs a whole TIFF file in memory and does not say which bytes it passed over |
+| PDF | Our own reader of values. `lopdf` loads a document through its index, so it does not see the author of an earlier revision. Not built |
+| MIME's tree | Our own walk, with a limit on depth, over `mail-parser`'s headers and decoders |
+| bzip2, 7z | Left out. The licence of `bzip2`'s decoder is not on our list, and `sevenz-rust2` brings a second version of `lzma-rust2` |
+
+A child process would contain any library's faults, but an app that embeds the client has no copy of our program to start. Instead, 370,000
+runs on damaged copies of the real files, and 540,000 on the tests' samples, with overflow checks on, gave no panic.
+
+## How well it carries over
+
+I wrote the readers against 882 files, then ran 1,395 others, mostly Apache POI's. That first run printed five misses in checked files. All five were
+Japanese or Chinese names that the check had listed correctly and exiftool had printed as question marks, so I corrected the script. It also found
+a real miss in a partly checked file, a path with `Documents%20and%20Settings`, now fixed. A third set, 382 files from Debian, had no miss.
+Last, exiftool was told to write a position and three names into 419 of the files. Of the 2,365 details then in them, none was missed in a checked file, and 23
+in partly checked ones.
+
+## Wrong guesses
+
+- I charged work by bytes read. A document of tiny attributes then took 77 s, because each ran nine patterns. Charging for each search brought it to 4 s.
+- I took any decompression error for damage. PowerPoint leaves the streams of its embedded objects unfinished, so sound files were called damaged.
