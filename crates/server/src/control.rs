@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use shelf_net::{roster::House, rpc::Call};
 
-use crate::holder::DiskState;
+use crate::{holder::DiskState, repair::drain::DrainProgress};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
@@ -19,6 +19,8 @@ pub struct Status {
     pub publish_room: usize,
     pub disk: DiskState,
     pub retiring: bool,
+    /// Set while a guard still has blocks from version 0.2.
+    pub drain: Option<DrainProgress>,
 }
 
 /// Asks for the status, and the metrics as OpenMetrics text.

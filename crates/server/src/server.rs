@@ -18,7 +18,7 @@ use crate::{
     door::{self, Door},
     holder::{Holder, Space},
     relay::{Answers, Relay},
-    repair::Repair,
+    repair::{Repair, drain::Drainer},
 };
 
 pub struct Config {
@@ -39,6 +39,7 @@ struct Parts {
     holder: Arc<Holder>,
     courier: Arc<Courier>,
     repair: Arc<Repair>,
+    drainer: Arc<Drainer>,
     registry: Registry,
 }
 
@@ -67,13 +68,15 @@ impl Server {
         let courier = Courier::new(node.clone(), &mut registry);
         let relay = Relay::new(node.clone(), wrap(courier.clone()), &mut registry);
         let repair = Repair::start(node.clone(), holder.clone(), &mut router, &mut registry);
+        let drainer = Drainer::start(node.clone(), holder.store().clone(), &mut router);
         crate::gossip::start(&node, &mut router);
         let gatekeeper = node.clone();
         router.filter(move |peer, kind| door::allows(&gatekeeper, peer, kind));
 
         let router = Arc::new(router);
         node.peers.set_local(router.clone());
-        let parts = Arc::new(Parts { node: node.clone(), holder, courier, repair, registry });
+        let parts =
+            Arc::new(Parts { node: node.clone(), holder, courier, repair, drainer, registry });
         let door = Door::new(node, relay, router, parts.control());
         Self { parts, _door: host.spawn_owned(Pool::Work, door.run()) }
     }
@@ -126,6 +129,7 @@ impl Parts {
             publish_room: holder.room(Space::Open),
             disk: holder.disk_state(),
             retiring: holder.is_retiring(),
+            drain: self.drainer.progress(),
         }
     }
 
@@ -137,6 +141,6 @@ impl Parts {
 
     fn retire(&self) {
         self.holder.retire();
-        self.repair.drain();
+        self.repair.hand_over_all();
     }
 }

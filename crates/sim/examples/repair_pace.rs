@@ -1,11 +1,14 @@
 //! Times repair under the bandwidth cap, on the simulated clock, and prints a line a minute.
 //!
-//! `cargo run --release -p shelf-sim --example repair_pace -- even|house|wipe SERVERS STRIPES SEED`
+//! `cargo run --release -p shelf-sim --example repair_pace -- CASE SERVERS STRIPES SEED`
+//!
+//! A tenth of all servers is lost: `even` takes them at random, `holders` among the holders, and
+//! `house` among the middles. `wipe` empties one holder's disk.
 
 use std::time::Duration;
 
 use shelf_format::{BLOCK_BYTES, COLUMNS};
-use shelf_net::roster::House;
+use shelf_net::{placement::COPIES, roster::House};
 use shelf_server::Limits;
 use shelf_sim::{
     Cluster, Plan, World,
@@ -13,25 +16,25 @@ use shelf_sim::{
 };
 use tokio::time::sleep;
 
-/// 270 GB at 300 Mbit/s.
+/// A holder may move its own data in two hours.
 const SECONDS_FOR_ONE_DISK: usize = 7200;
 const STEP: Duration = Duration::from_secs(10);
 
 fn main() {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let numbers: Vec<usize> = arguments.iter().skip(1).filter_map(|it| it.parse().ok()).collect();
-    let (Some(case @ ("even" | "house" | "wipe")), &[servers, seed_stripes, seed]) =
+    let (Some(case @ ("even" | "holders" | "house" | "wipe")), &[servers, seed_stripes, seed]) =
         (arguments.first().map(String::as_str), &numbers[..])
     else {
-        eprintln!("usage: repair_pace even|house|wipe SERVERS STRIPES SEED");
+        eprintln!("usage: repair_pace even|holders|house|wipe SERVERS STRIPES SEED");
         std::process::exit(2);
     };
-    let blocks_each = seed_stripes * COLUMNS * 3 / servers;
+    let blocks_each = seed_stripes * COLUMNS * COPIES / (servers * 2 / 3);
     let repair_rate = Some((blocks_each * BLOCK_BYTES / SECONDS_FOR_ONE_DISK) as u64);
     let plan = Plan {
         servers,
         seed_stripes,
-        slots: blocks_each * 2,
+        slots: blocks_each * 3 / 2,
         grace: Duration::from_secs(300),
         limits: Limits { repair_rate, ..Limits::default() },
         ..Plan::default()
@@ -39,23 +42,31 @@ fn main() {
     World::run(seed as u64, async |world| {
         let cluster = Cluster::start(&world, plan);
         sleep(Duration::from_secs(60)).await;
-        match case {
-            "even" => cluster.servers[..servers / 10].iter().for_each(SimServer::kill),
-            "house" => cluster.house(House::Middle).take(servers / 10).for_each(SimServer::kill),
-            _ => {
-                cluster.servers[0].wipe();
-                cluster.servers[0].restart();
-            }
+        let mut victims = cluster.pick(servers);
+        victims.retain(|it| match case {
+            "even" => true,
+            "house" => it.member.house == House::Middle,
+            _ => it.member.house != House::Guard,
+        });
+        if case == "wipe" {
+            victims[0].wipe();
+            victims[0].restart();
+        } else {
+            victims[..servers / 10].iter().for_each(|it| it.kill());
         }
         let (start, lost) = (world.elapsed(), copies_short(&cluster));
         for step in 0.. {
             let (short, seconds) = (copies_short(&cluster), (world.elapsed() - start).as_secs());
             if step % 6 == 0 || short == 0 {
-                let [written, backlog, calls] =
-                    ["holder_repaired_blocks", "repair_backlog_blocks", "repair_calls"]
-                        .map(|name| cluster.metric(name));
+                let [written, decoded, backlog, calls] = [
+                    "holder_repaired_blocks",
+                    "repair_stripes_decoded",
+                    "repair_backlog_blocks",
+                    "repair_calls",
+                ]
+                .map(|name| cluster.metric(name));
                 println!(
-                    "{seconds:5} s: {short} of {lost} copies short, {written} written, {backlog} promised, {calls} calls"
+                    "{seconds:5} s: {short} of {lost} copies short, {written} written, {decoded} decoded, {backlog} promised, {calls} calls"
                 );
             }
             if short == 0 || seconds > 3600 {
@@ -70,5 +81,5 @@ fn copies_short(cluster: &Cluster) -> usize {
     let stores: Vec<_> = cluster.running().map(SimServer::store).collect();
     let blocks = cluster.seed_stripes.iter().copied().flat_map(addresses);
     let copies = |position| stores.iter().filter(|store| store.contains_at(position)).count();
-    blocks.map(|address| 3usize.saturating_sub(copies(address.position()))).sum()
+    blocks.map(|address| COPIES.saturating_sub(copies(address.position()))).sum()
 }

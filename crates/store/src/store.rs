@@ -132,6 +132,14 @@ impl Store {
         self.find(position, |_| true)
     }
 
+    /// Every intact block at `position`. Unlike [`Self::get_at`], it fails only if the disk does.
+    pub fn all_at(&self, position: u64) -> Result<Vec<CheckedBlock>, StoreError> {
+        let mut writer = self.writer.lock();
+        let slots = self.slots_at(position).into_iter();
+        let reads = slots.map(|slot| self.read_or_drop(&mut writer, position, slot));
+        reads.filter(|read| !matches!(read, Err(StoreError::Damaged))).collect()
+    }
+
     /// The address of the block at `position`. It reads one page, and does not check the data.
     pub fn address_at(&self, position: u64) -> Result<Option<BlockAddress>, StoreError> {
         let Some(&slot) = self.slots_at(position).first() else { return Ok(None) };
@@ -156,6 +164,18 @@ impl Store {
             }
         }
         Ok(self.release(&mut writer, &slots)?)
+    }
+
+    /// Unlists every block, durably. It does not erase them, so delete the file afterwards.
+    pub fn clear(&self) -> Result<(), StoreError> {
+        let mut writer = self.writer.lock();
+        for page in 0..self.layout.table_pages() {
+            self.volume().write_table_page(page, &[], &mut writer.rng)?;
+        }
+        self.disk.sync()?;
+        writer.free = (0..self.slots() as u32).collect();
+        *self.index.write() = Index::new(vec![FREE; self.slots()]);
+        Ok(())
     }
 
     /// One step of a search for the blocks whose next column lies where `wanted` says.

@@ -20,6 +20,7 @@ use shelf_server::{
     Status,
     control::{Inspect, Retire},
     holder::DiskState,
+    repair::drain::DrainProgress,
 };
 use shelf_store::SLOT_BYTES;
 use tokio::time::{Instant, sleep};
@@ -126,7 +127,7 @@ fn from_here(listen: SocketAddr) -> SocketAddr {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Status { house, roster_servers, blocks, slots, publish_room, disk, retiring } =
+        let Status { house, roster_servers, blocks, slots, publish_room, disk, retiring, drain } =
             self.status;
         let size = |blocks: usize| ByteSize(blocks as u64 * SLOT_BYTES as u64);
         writeln!(f, "Server   {}", self.id)?;
@@ -144,6 +145,19 @@ impl fmt::Display for Report {
                 (false, _) => "",
             }
         )?;
+        if let Some(DrainProgress { left, without_room }) = drain {
+            write!(
+                f,
+                "Upgrade  this guard keeps its blocks until each has three holders: {left} to go"
+            )?;
+            match without_room {
+                0 => writeln!(f)?,
+                _ => writeln!(
+                    f,
+                    ". The holders have no room for {without_room}, so the network needs more"
+                )?,
+            }
+        }
         let (sent, received) = (ByteSize(self.bytes_sent), ByteSize(self.bytes_received));
         writeln!(f, "Traffic  {sent} sent and {received} received since it started")?;
         let disk = match disk {

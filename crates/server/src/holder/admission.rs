@@ -49,30 +49,10 @@ impl Holder {
         self.write(block, reason.stage(), Space::Open, reason != Reason::WriteBack).await
     }
 
-    /// Stores a copy that repair got from `source`. `Ok` means that it is durable and saved.
-    ///
-    /// The reserve takes only stripes that other operators have saved, or a server with a pass
-    /// could fill it with new ones.
-    pub async fn keep_copy(
-        &self,
-        block: CheckedBlock,
-        source: ServerId,
-        space: Space,
-    ) -> Result<(), Refusal> {
-        let (roster, address) = (self.node.directory.current(), block.address);
-        self.check_placed(address.position())?;
-        let mut refusal = Refusal::BadPass;
-        // A guard may hand in only what holders have already (R10).
-        let is_holder = roster.admitted(&source).is_some_and(|it| it.house != House::Guard);
-        if is_holder && is_paid(&roster, &block) {
-            match self.write(block.clone(), Stage::Sealed, Space::Open, false).await {
-                Err(Refusal::Full) if space == Space::Reserve => refusal = Refusal::Full,
-                outcome => return outcome,
-            }
-        }
-        if !self.is_witnessed(&roster, address, source, Held::Saved).await {
-            return Err(refusal);
-        }
+    /// Stores a copy of a block that repair has found the network to know. `Ok` means that it is
+    /// durable and saved.
+    pub async fn keep_copy(&self, block: CheckedBlock, space: Space) -> Result<(), Refusal> {
+        self.check_placed(block.address.position())?;
         self.write(block, Stage::Sealed, space, false).await
     }
 

@@ -1,23 +1,28 @@
-//! What holders say to each other. `docs/repair.md` describes each call.
+//! What holders say to each other about copies. `docs/repair.md` describes each call.
 //!
-//! Blocks are named by ring position, which a server knows without reading its disk.
+//! Blocks are named by ring position, which a server knows without reading its disk. Only saved
+//! copies count. A list that is too long is cut to its limit.
 
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use shelf_format::{Block, BlockAddress, CheckedBlock};
 use shelf_net::{identity::ServerId, rpc::Call};
+use shelf_store::Summary;
 
-/// Ranges or positions in one call.
-pub const LIST_MAX: usize = 8192;
-/// Blocks in one [`Pull`].
-pub const PULL_MAX: usize = 16;
-/// Blocks in one [`Prove`].
-pub const PROVE_MAX: usize = 64;
+/// Positions or addresses in one call.
+pub const LIST_MAX: usize = 2048;
+/// Ranges in one [`Digest`].
+pub const RANGES_MAX: usize = 256;
+/// Blocks that one call carries.
+pub const BLOCKS_MAX: usize = 16;
+/// Blocks that one call asks to have proved.
+pub const PROOFS_MAX: usize = 64;
 
 /// How much a server will take. Past anything but `Open`, copies may lie with later candidates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Room {
+    /// It takes what it is offered.
     Open,
     /// It has lately turned blocks away, as it could not have fetched or written them in time.
     Crowded,
@@ -27,40 +32,43 @@ pub enum Room {
     Closed,
 }
 
-/// Why a copy is needed, most pressing first.
+/// Why a copy is needed, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Need {
+    /// No copy is left, so the block must be decoded. Only [`Rebuild`] asks for that.
+    FirstCopy,
+    /// One copy is left.
     SecondCopy,
+    /// Two copies are left.
     ThirdCopy,
     /// There are three copies, and one is in the wrong place.
     Move,
 }
 
+/// Whether a server has a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Possession {
+    /// It has no copy that others may count on.
     Lacks,
     /// It has promised to fetch the block, and not as a mere move.
     Awaits,
+    /// It has a saved copy.
     Holds,
 }
 
-/// The blocks that a server has in one range, in a few bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Summary {
-    pub held: u64,
-    pub digest: [u8; 8],
-    pub awaits_any: bool,
-}
-
-/// Asks for a [`Summary`] of each range. The ranges ascend and do not overlap.
+/// Asks for a summary of each range. The ranges ascend and do not overlap.
 #[derive(Serialize, Deserialize)]
 pub struct Digest(pub Vec<RangeInclusive<u64>>);
 
+/// The reply to [`Digest`].
 #[derive(Serialize, Deserialize)]
 pub struct Digests {
+    /// How much the server will take.
     pub room: Room,
+    /// Whether its whole store is empty.
     pub is_empty: bool,
-    pub summaries: Vec<Summary>,
+    /// For each range: what it holds there, and whether it has promised to fetch anything there.
+    pub summaries: Vec<(Summary, bool)>,
 }
 
 /// Asks about single blocks, where summaries differ.
@@ -71,19 +79,20 @@ pub struct Which(pub Vec<u64>);
 #[derive(Serialize, Deserialize)]
 pub struct Supply(pub Vec<(u64, Need)>);
 
-/// Fetches blocks from a server that offered to [`Supply`] them.
+/// "These have no copy left." The reply says which of them the receiver has or will decode.
+#[derive(Serialize, Deserialize)]
+pub struct Rebuild(pub Vec<BlockAddress>);
+
+/// Fetches blocks from a server that offered to [`Supply`] them. The reply covers as many of the
+/// first positions as the sender's cap allows.
 #[derive(Serialize, Deserialize)]
 pub struct Pull {
+    /// The blocks to send.
     pub positions: Vec<u64>,
+    /// Moves give way to missing copies.
     pub need: Need,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Pulled {
-    /// For as many of the first positions as the sender's allowance covers.
-    pub blocks: Vec<Option<Block>>,
-    /// When it is worth asking again.
-    pub rest_ms: u32,
+    /// How long the caller will wait for its turn. A sender that would be later sends nothing.
+    pub patience_ms: u32,
 }
 
 /// "Look at the copies of your blocks around these positions."
@@ -97,21 +106,35 @@ pub struct Refill;
 /// Asks for a [`proof`] of each block, read from disk now.
 #[derive(Serialize, Deserialize)]
 pub struct Prove {
+    /// The blocks to prove.
     pub addresses: Vec<BlockAddress>,
+    /// Fresh for each call.
     pub nonce: [u8; 32],
 }
 
-impl Summary {
-    pub fn of(positions: &[u64], awaits_any: bool) -> Self {
-        let bytes: Vec<u8> = positions.iter().flat_map(|position| position.to_le_bytes()).collect();
-        let [a, b, c, d, e, f, g, h, ..] = *blake3::hash(&bytes).as_bytes();
-        Self { held: positions.len() as u64, digest: [a, b, c, d, e, f, g, h], awaits_any }
-    }
-
-    pub fn lists(&self, positions: &[u64]) -> bool {
-        *self == Self::of(positions, self.awaits_any)
-    }
+/// From a guard that still has blocks from version 0.2: "store these, and then prove those".
+#[derive(Serialize, Deserialize)]
+pub struct Drain {
+    /// Blocks that the holder lacks.
+    pub blocks: Vec<Block>,
+    /// What to prove afterwards.
+    pub prove: Prove,
 }
+
+/// The reply to [`Drain`].
+#[derive(Serialize, Deserialize)]
+pub struct Drained {
+    /// As for [`Prove`].
+    pub proofs: Vec<Option<[u8; 32]>>,
+    /// Whether the holder has room outside its repair reserve.
+    pub has_room: bool,
+    /// Whether it takes no blocks for now, because repair needs its bandwidth.
+    pub is_busy: bool,
+}
+
+/// Asks a guard whether it still has blocks from version 0.2. It names no block.
+#[derive(Serialize, Deserialize)]
+pub struct IsDraining;
 
 /// Takes every byte of the block to make, and is worthless for another server or another time.
 pub fn proof(block: &CheckedBlock, prover: &ServerId, nonce: &[u8; 32]) -> [u8; 32] {
@@ -119,37 +142,24 @@ pub fn proof(block: &CheckedBlock, prover: &ServerId, nonce: &[u8; 32]) -> [u8; 
     hasher.update(nonce).update(prover.as_bytes()).update(&block.data).finalize().into()
 }
 
-impl Call for Digest {
-    const KIND: u8 = 50;
-    type Reply = Digests;
+macro_rules! calls {
+    ($($kind:literal: $call:ty => $reply:ty;)*) => {$(
+        impl Call for $call {
+            const KIND: u8 = $kind;
+            type Reply = $reply;
+        }
+    )*};
 }
 
-impl Call for Which {
-    const KIND: u8 = 51;
-    type Reply = (Room, Vec<Possession>);
-}
-
-impl Call for Supply {
-    const KIND: u8 = 52;
-    type Reply = Vec<bool>;
-}
-
-impl Call for Pull {
-    const KIND: u8 = 53;
-    type Reply = Pulled;
-}
-
-impl Call for Nudge {
-    const KIND: u8 = 54;
-    type Reply = ();
-}
-
-impl Call for Refill {
-    const KIND: u8 = 55;
-    type Reply = ();
-}
-
-impl Call for Prove {
-    const KIND: u8 = 56;
-    type Reply = Vec<Option<[u8; 32]>>;
+calls! {
+    50: Digest => Digests;
+    51: Which => (Room, Vec<Possession>);
+    52: Supply => Vec<bool>;
+    53: Pull => Vec<Option<Block>>;
+    54: Nudge => ();
+    55: Refill => ();
+    56: Prove => Vec<Option<[u8; 32]>>;
+    57: Drain => Drained;
+    58: IsDraining => bool;
+    59: Rebuild => Vec<bool>;
 }

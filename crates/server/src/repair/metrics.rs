@@ -5,13 +5,15 @@ use prometheus_client::{
     registry::Registry,
 };
 
+/// The counters and gauges whose names start with `repair_`.
 #[derive(Default)]
 pub struct Metrics {
     pub received: Counter,
     pub sent: Counter,
     pub decoded: Counter,
     pub beyond_repair: Counter,
-    pub shed: Counter,
+    pub surplus_removed: Counter,
+    pub failed_audits: Counter,
     pub scrubbed: Counter,
     pub rounds: Counter,
     pub calls: Counter,
@@ -27,16 +29,21 @@ impl Metrics {
             ("blocks_sent", "Blocks copied to other servers", &metrics.sent),
             ("stripes_decoded", "Stripes decoded because a block had no copy", &metrics.decoded),
             ("stripes_beyond_repair", "Times a stripe had too few columns", &metrics.beyond_repair),
-            ("surplus_removed", "Copies removed after three proofs", &metrics.shed),
+            ("surplus_removed", "Copies removed after three proofs", &metrics.surplus_removed),
+            (
+                "failed_audits",
+                "Times a server listed blocks that it could not prove",
+                &metrics.failed_audits,
+            ),
             ("blocks_scrubbed", "Blocks read to look for rot", &metrics.scrubbed),
-            ("rounds", "Surveys of blocks whose copies were in doubt", &metrics.rounds),
+            ("rounds", "Surveys of the copies of some blocks", &metrics.rounds),
             ("calls", "Calls made to find and offer blocks", &metrics.calls),
         ] {
             registry.register(name, help, counter.clone());
         }
         for (name, help, gauge) in [
             ("backlog_blocks", "Blocks that this server has promised to fetch", &metrics.backlog),
-            ("unsettled_segments", "Ring segments that need another round", &metrics.unsettled),
+            ("unsettled_segments", "Ring segments that wait for a survey", &metrics.unsettled),
         ] {
             registry.register(name, help, gauge.clone());
         }

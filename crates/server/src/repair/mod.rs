@@ -1,59 +1,53 @@
-//! Keeps three copies of every block, with no key and no reader. `docs/repair.md` has the whole.
+//! Keeps three copies of every saved block, with no key and no reader. `docs/repair.md` has the whole.
 //!
-//! A holder that has reason to doubt a block's other copies ([`events`], [`sweep`]) surveys the
-//! places where they belong ([`rounds`], [`plan`]) and offers the block to one that lacks it. That
-//! server queues the offers ([`wants`]) and fetches each block once ([`intake`]).
+//! The [`machine`] holds all state and decides what to do and when. This file runs it: one task
+//! feeds it events, and carries out its [`jobs`]. [`serve`] answers other servers. The rules for a
+//! single block are in [`plan`].
 
 pub mod calls;
-mod events;
-mod intake;
+pub mod drain;
+mod jobs;
+mod machine;
 mod metrics;
-mod pace;
 mod plan;
-mod rounds;
-mod scrub;
 mod serve;
-mod siblings;
-mod surplus;
 mod survey;
-mod sweep;
-mod wants;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+
+use futures::{
+    FutureExt, StreamExt,
+    stream::{self, FuturesUnordered},
 };
-
-use futures::FutureExt;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
-use shelf_format::{BLOCK_BYTES, BlockAddress};
 use shelf_net::{
     host::Pool,
     identity::ServerId,
-    rpc::{Peers, Router},
+    rpc::{Call, Peers, Router},
 };
-use shelf_store::Store;
-use tokio::{sync::Notify, time::Instant};
+use shelf_store::{Store, Summary};
+use tokio::{
+    sync::{Notify, Semaphore, mpsc},
+    time::{Instant, sleep_until},
+};
 
 use self::{
-    calls::{Need, Room},
+    calls::{LIST_MAX, Need, Possession, Room},
+    machine::{Event, Machine},
     metrics::Metrics,
-    pace::Pace,
-    rounds::Agenda,
-    siblings::Troubles,
-    wants::{BACKLOG_TIME, Wants},
 };
 use crate::{
     Node,
     courier::Gatherer,
-    holder::{DiskState, Holder, Space},
+    holder::{DiskState, Holder, Notice, Space},
 };
 
-/// What a server with no cap is assumed to manage: 300 Mbit/s.
-const USUAL_BYTES_PER_SECOND: u64 = 37_500_000;
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Peers that one job calls at once.
+const FAN_OUT: usize = 32;
 
+/// A holder's part in repair.
 pub struct Repair {
     node: Arc<Node>,
     holder: Arc<Holder>,
@@ -61,140 +55,177 @@ pub struct Repair {
     peers: Peers,
     gatherer: Gatherer,
     metrics: Metrics,
-
-    agenda: Mutex<Agenda>,
-    scheduled: Notify,
-    wants: Mutex<Wants>,
-    offered: Notify,
-    intake: Mutex<Pace>,
-    /// With the time until which moves must wait for missing copies.
-    output: Mutex<(Pace, Instant)>,
-    /// Surplus copies that are about to be removed.
-    leaving: Mutex<BTreeSet<u64>>,
-
-    troubles: Mutex<Troubles>,
-    troubled: Notify,
-    /// Blocks that may have no copy: when to ask next, and how often we have.
-    doubts: Mutex<BTreeMap<BlockAddress, (Instant, u32)>>,
-    doubted: Notify,
-    /// Peers that have asked for a refill.
-    refilling: Mutex<BTreeSet<ServerId>>,
-    refill_heard: Notify,
-    needs_refill: Notify,
-    roster_changed: Notify,
-    rot_found: Notify,
+    machine: Mutex<Machine>,
+    /// Wakes the task after someone else has changed the machine.
+    changed: Notify,
+    /// Repair's own jobs share one blocking thread, and its answers another. The rest are for reads.
+    job_thread: Semaphore,
 }
 
 impl Repair {
-    /// Adds repair's calls and metrics, and starts its tasks, which run as long as the host does.
+    /// Adds repair's calls and metrics, and starts its task, which runs as long as the host does.
     pub fn start(
         node: Arc<Node>,
         holder: Arc<Holder>,
         router: &mut Router,
         registry: &mut Registry,
     ) -> Arc<Self> {
-        let (rate, peers) = (node.limits.repair_budget(), node.peers.background());
-        let expected = rate.unwrap_or(u64::MAX).min(USUAL_BYTES_PER_SECOND);
-        let backlog_max = (expected * BACKLOG_TIME.as_secs()).div_ceil(BLOCK_BYTES as u64);
+        let (directory, peers) = (&node.directory, node.peers.background());
+        let (generation, roster, grace) =
+            (directory.generation(), directory.current(), directory.network().grace);
+        let rate = node.limits.repair_budget();
         let repair = Arc::new(Self {
+            machine: Mutex::new(Machine::new(
+                Instant::now(),
+                node.id,
+                roster,
+                grace,
+                rate,
+                node.host.rng(),
+            )),
             store: holder.store().clone(),
             gatherer: Gatherer::new(node.clone(), peers.clone()),
             metrics: Metrics::new(registry),
-            wants: Mutex::new(Wants::new(backlog_max as usize)),
-            intake: Mutex::new(Pace::new(rate)),
-            output: Mutex::new((Pace::new(rate), Instant::now())),
+            changed: Notify::new(),
+            job_thread: Semaphore::new(1),
             node,
             holder,
             peers,
-            agenda: Mutex::default(),
-            leaving: Mutex::default(),
-            troubles: Mutex::default(),
-            doubts: Mutex::default(),
-            refilling: Mutex::default(),
-            scheduled: Notify::new(),
-            offered: Notify::new(),
-            troubled: Notify::new(),
-            doubted: Notify::new(),
-            refill_heard: Notify::new(),
-            needs_refill: Notify::new(),
-            roster_changed: Notify::new(),
-            rot_found: Notify::new(),
         });
-        repair.routes(router);
-        for task in [
-            repair.clone().follow_roster().boxed(),
-            repair.clone().follow_refills().boxed(),
-            repair.clone().follow_disk(repair.holder.notices()).boxed(),
-            repair.clone().announce_refills().boxed(),
-            repair.clone().sweep().boxed(),
-            repair.clone().hold_rounds().boxed(),
-            repair.clone().take_in().boxed(),
-            repair.clone().check_siblings().boxed(),
-            repair.clone().resolve_doubts().boxed(),
-            repair.clone().scrub().boxed(),
-        ] {
-            repair.node.host.spawn(Pool::Work, task);
-        }
+        serve::add_routes(&repair, router);
+        repair.node.host.spawn(Pool::Work, repair.clone().run(generation, repair.holder.notices()));
         repair
     }
 
     /// Hands over the blocks of a holder that is retiring. Each is removed once three other servers
     /// have proved that they hold it, so an empty store means that it is safe to switch off.
-    pub fn drain(self: &Arc<Self>) {
-        let repair = self.clone();
-        self.node.host.spawn(Pool::Work, async move {
-            repair.blocking(|repair| repair.schedule([0..=u64::MAX], Duration::ZERO)).await;
-        });
+    pub fn hand_over_all(&self) {
+        self.handle(Event::Check([0..=u64::MAX].into()));
     }
 
-    /// Blocks that this server has promised to fetch.
-    pub fn backlog(&self) -> usize {
-        self.wants.lock().len()
+    async fn run(self: Arc<Self>, mut generation: u64, mut inbox: mpsc::Receiver<Notice>) {
+        let (mut jobs, mut notices) = (FuturesUnordered::new(), Vec::new());
+        loop {
+            let wake_at = {
+                let (now, mut machine) = (Instant::now(), self.machine.lock());
+                for notice in notices.drain(..) {
+                    let event = match notice {
+                        Notice::Saved { position } => Event::Saved(position),
+                        Notice::Lost { position } => Event::Damaged(position),
+                    };
+                    machine.handle(now, event);
+                }
+                while let Some(job) = machine.poll(now) {
+                    jobs.push(self.carry_out(job).boxed());
+                }
+                self.metrics.backlog.set(machine.queue.len() as i64);
+                self.metrics.unsettled.set(machine.unsettled() as i64);
+                machine.wake_at(now)
+            };
+            let event = tokio::select! {
+                biased;
+                next = self.node.directory.changed(generation) => {
+                    generation = next;
+                    Event::RosterChanged(self.node.directory.current())
+                }
+                Some(event) = jobs.next() => event,
+                1.. = inbox.recv_many(&mut notices, LIST_MAX) => continue,
+                () = self.changed.notified() => continue,
+                () = sleep_until(wake_at.unwrap_or_else(Instant::now)), if wake_at.is_some() => continue,
+            };
+            self.machine.lock().handle(Instant::now(), event);
+        }
+    }
+
+    fn handle(&self, event: Event) {
+        self.machine.lock().handle(Instant::now(), event);
+        self.changed.notify_one();
+    }
+
+    /// Runs disk work or a long computation of one of repair's own jobs.
+    async fn work<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let (_thread, repair) = (self.job_thread.acquire().await, self.clone());
+        self.node.host.blocking(move || work(&repair)).await
+    }
+
+    async fn call<C: Call>(&self, peer: ServerId, call: &C) -> Option<C::Reply> {
+        self.metrics.calls.inc();
+        self.call_within(peer, call, CALL_TIMEOUT).await
+    }
+
+    async fn call_within<C: Call>(
+        &self,
+        peer: ServerId,
+        call: &C,
+        limit: Duration,
+    ) -> Option<C::Reply> {
+        let contact = self.node.directory.current().admitted(&peer)?.contact;
+        self.peers.call(&contact, call, limit).await.ok()
+    }
+
+    /// Whether a saved copy is here. Repair neither counts nor sends any other (R17).
+    fn has_saved(&self, position: u64) -> bool {
+        self.store.contains_at(position) && !self.holder.is_unsaved(position)
+    }
+
+    /// Whether any block, saved or not, lies in `range`.
+    fn has_any(&self, range: &RangeInclusive<u64>) -> bool {
+        !self.store.positions_after(range.clone(), 1).is_empty()
+    }
+
+    /// What others may count on in `range`. For a retiring server, that is nothing.
+    fn summary(&self, range: &RangeInclusive<u64>) -> Summary {
+        if self.holder.is_retiring() {
+            return Summary::default();
+        }
+        self.store.summary(range).without(Summary::of(self.holder.unsaved_in(range.clone())))
+    }
+
+    /// What others may count on for each block.
+    fn possessions(&self, positions: &[u64]) -> Vec<Possession> {
+        let is_staying = !self.holder.is_retiring();
+        let saved: Vec<_> = positions.iter().map(|it| is_staying && self.has_saved(*it)).collect();
+        let machine = self.machine.lock();
+        let possession = |(position, is_saved): (&u64, bool)| match is_saved {
+            true if !machine.leaving.contains(position) => Possession::Holds,
+            false if machine.queue.awaits(*position) => Possession::Awaits,
+            _ => Possession::Lacks,
+        };
+        positions.iter().zip(saved).map(possession).collect()
     }
 
     fn room(&self) -> Room {
-        if self.refuses_writes() && !self.is_retiring() {
-            // Not `Closed`, so that the stand-ins keep trying until the disk is back.
+        if self.refuses_writes() && !self.holder.is_retiring() {
+            // Not `Closed`, so that the fallbacks keep trying until the disk is back.
             Room::Crowded
         } else if self.holder.room(Space::Reserve) == 0 {
             Room::Closed
         } else if self.holder.room(Space::Open) == 0 {
             Room::Reserve
-        } else if self.wants.lock().is_crowded() {
+        } else if self.machine.lock().queue.is_crowded(Instant::now()) {
             Room::Crowded
         } else {
             Room::Open
         }
     }
 
-    fn free_slots(&self, need: Need) -> usize {
-        // A disk whose last write failed is tried again with one move, on which nothing depends.
-        match (need, self.refuses_writes()) {
-            (Need::Move, false) => self.holder.room(Space::Open),
-            (Need::Move, true) => self.holder.room(Space::Open).min(1),
-            (_, false) => self.holder.room(Space::Reserve),
-            (_, true) => 0,
-        }
+    fn space_for(&self, need: Need) -> Space {
+        if self.machine.lock().may_use_reserve(need) { Space::Reserve } else { Space::Open }
     }
 
     fn refuses_writes(&self) -> bool {
         self.holder.disk_state() == DiskState::RefusingWrites
     }
+}
 
-    /// Repair neither shows nor sends a block before it is saved.
-    fn shows(&self, position: u64) -> bool {
-        self.store.contains_at(position) && !self.holder.is_unsaved(position)
-    }
-
-    fn is_retiring(&self) -> bool {
-        self.holder.is_retiring()
-    }
-
-    async fn blocking<T: Send + 'static>(
-        self: &Arc<Self>,
-        job: impl FnOnce(&Self) -> T + Send + 'static,
-    ) -> T {
-        let repair = self.clone();
-        self.node.host.blocking(move || job(&repair)).await
-    }
+/// Runs a call for each item, a few at a time. The results come in no particular order.
+async fn each<T, F: Future>(
+    items: impl IntoIterator<Item = T>,
+    call: impl FnMut(T) -> F,
+) -> Vec<F::Output> {
+    let calls: Vec<F> = items.into_iter().map(call).collect();
+    stream::iter(calls).buffer_unordered(FAN_OUT).collect().await
 }

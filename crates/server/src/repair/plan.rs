@@ -1,221 +1,321 @@
 //! Decides, from what other servers have said so far, what a block needs next. No I/O.
 //!
-//! Every holder walks the same places in the same order, so two that notice the same gap offer
-//! the block to the same server, which fetches it once (R13).
+//! Every holder walks the same candidates in the same order. So two that notice one gap offer the
+//! block to the same server, which fetches it once (R13).
 
-use std::ops::RangeInclusive;
+use std::{
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
 
-use shelf_net::{placement::Placement, ring::Ring, roster::Member};
+use shelf_net::{
+    identity::ServerId,
+    placement::COPIES,
+    roster::{Member, Operator},
+};
 
 use super::calls::{Need, Possession, Room};
 
-pub const COPIES: usize = shelf_net::placement::COPIES;
-
-/// Blocks that share their candidates, and what is known of each candidate.
-pub struct Stretch<'ring> {
+/// Blocks that share their placement, and what is known of each candidate.
+pub struct Group {
+    /// The part of the ring that the blocks lie in.
     pub range: RangeInclusive<u64>,
-    pub positions: Vec<u64>,
-    /// All first choices, then all second choices, and so on.
-    pub places: Vec<Place<'ring>>,
+    /// The blocks, in order.
+    pub positions: Arc<[u64]>,
+    /// In the order of the placement.
+    pub candidates: Vec<Candidate>,
+    /// Whether a copy has been promised for too long. One promise or silence is then passed over.
+    pub is_overdue: bool,
 }
 
-pub struct Place<'ring> {
-    pub member: &'ring Member,
+/// A server that may hold a group's blocks.
+pub struct Candidate {
+    pub id: ServerId,
+    operator: Operator,
     pub answer: Answer,
 }
 
+/// What a candidate has said.
 pub enum Answer {
     NotAsked,
     /// Silence is no proof of loss (R5). Only leaving the roster starts repair.
     Silent,
-    /// One state for each of the stretch's positions.
+    /// One state for each of the group's blocks.
     Given(Room, Vec<State>),
 }
 
-/// One place's standing with one block.
+/// One candidate's standing with one block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
     Said(Possession),
-    /// It turned down our offer.
-    Refused,
-    /// It accepted our offer of a copy that was missing.
+    /// It accepted our offer of a missing copy.
     Accepted,
-    /// It has answered our offer of a move.
-    Invited,
+    /// It refused a missing copy, or has answered the offer of a move.
+    Offered,
 }
 
-/// Places are given by their index in [`Stretch::places`].
+/// The next step for a block that this server holds. Candidates are given by index.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Plan {
     Ask(Vec<usize>),
     Offer(Vec<usize>, Need),
-    /// No allowed server has or expects a copy. The place is the first that would take one.
-    Lost(Option<usize>),
-    /// Something is under way, or stuck for now.
-    Pending,
-    /// These three hold the block. If it is moving, one of them is only standing in.
+    /// It has fewer than three copies, and nothing more can be done for now.
+    Short,
+    /// These three hold it. If it is moving, an earlier candidate is to replace one of them.
     Kept {
         keepers: [usize; COPIES],
         is_moving: bool,
     },
 }
 
-/// The search for one of a block's three copies.
+/// The candidates at which a block's copies are, or would be put.
 #[derive(Default)]
-struct Search {
-    /// The place that holds the copy, awaits it or might hold it.
-    found: Option<usize>,
-    ask: Option<usize>,
-    /// Places passed that lack the block and might take it, in order.
-    vacancies: Vec<usize>,
-    ended: bool,
+struct Walk {
+    unasked: Vec<usize>,
+    /// Those that have promised a copy, or are silent.
+    expected: Vec<usize>,
+    /// Those that lack the block and are not closed.
+    vacant: Vec<usize>,
 }
 
-impl<'ring> Stretch<'ring> {
-    /// `range` must lie within one of the ring's segments.
-    pub fn new(ring: &'ring Ring, range: RangeInclusive<u64>, positions: Vec<u64>) -> Self {
-        let placement = Placement::of(ring, *range.start());
-        let ranked = placement.candidates().iter();
-        let places = ranked.map(|member| Place { member, answer: Answer::NotAsked }).collect();
-        Self { range, positions, places }
+impl Group {
+    /// A group about which nobody has been asked.
+    pub fn new<'a>(
+        range: RangeInclusive<u64>,
+        positions: Vec<u64>,
+        candidates: impl IntoIterator<Item = &'a Member>,
+    ) -> Self {
+        let candidates = candidates.into_iter().map(|member| Candidate {
+            id: member.id(),
+            operator: member.operator,
+            answer: Answer::NotAsked,
+        });
+        let (positions, candidates) = (positions.into(), candidates.collect());
+        Self { range, positions, candidates, is_overdue: false }
     }
 
+    /// Splits the blocks into runs that got the same answers, and so have the same plan.
+    pub fn runs(&self) -> Vec<Range<usize>> {
+        let answers: Vec<_> = self.candidates.iter().filter_map(Candidate::states).collect();
+        let differs = |block: &usize| answers.iter().any(|it| it[*block] != it[block - 1]);
+        let ends = (1..self.positions.len()).filter(differs).chain([self.positions.len()]);
+        ends.scan(0, |start, end| Some(std::mem::replace(start, end)..end)).collect()
+    }
+
+    /// What to do next for a block that this server holds.
     pub fn plan(&self, block: usize) -> Plan {
-        let searches = self.search(block);
-        let ask: Vec<_> = searches.iter().filter_map(|search| search.ask).collect();
-        if !ask.is_empty() {
-            return Plan::Ask(ask);
+        let walk = self.walk(block);
+        if !walk.unasked.is_empty() {
+            return Plan::Ask(walk.unasked);
         }
-        let state = |place: usize| self.places[place].state(block);
-        let count = |wanted: &[State]| {
-            let states = (0..self.places.len()).filter_map(state);
-            states.filter(|state| wanted.contains(state)).count()
+        let says = |it: &usize, said| self.state(*it, block) == Some(State::Said(said));
+        let holders = self.holders(block);
+        let Some(&keepers) = holders.first_chunk() else {
+            // A receiver that hears of every source can pick one that is not busy.
+            let awaiting = walk.expected.iter().filter(|it| says(it, Possession::Awaits));
+            let covered = self.one_per_operator(holders.iter().chain(&walk.expected).copied());
+            let willing = walk.vacant.iter().filter(|it| says(it, Possession::Lacks));
+            let filled = self.one_per_operator(covered.iter().chain(willing).copied());
+            let fillers = filled.iter().take(COPIES).skip(covered.len());
+            let offers: Vec<_> = awaiting.chain(fillers).copied().collect();
+            let need = if holders.len() < 2 { Need::SecondCopy } else { Need::ThirdCopy };
+            return if offers.is_empty() { Plan::Short } else { Plan::Offer(offers, need) };
         };
-        let held = count(&[State::Said(Possession::Holds)]);
-        let coming = count(&[State::Said(Possession::Awaits), State::Accepted]);
-        let need = if held < 2 { Need::SecondCopy } else { Need::ThirdCopy };
-
-        // A receiver that hears of every source can pick one that is not busy.
-        let found = searches.iter().filter_map(|search| search.found);
-        let mut offers: Vec<_> =
-            found.filter(|place| state(*place) == Some(State::Said(Possession::Awaits))).collect();
-        let willing = |place: &&usize| state(**place) == Some(State::Said(Possession::Lacks));
-        let gaps = searches.iter().filter(|search| search.found.is_none());
-        let fillers = gaps.filter_map(|gap| gap.vacancies.iter().find(willing));
-        offers.extend(fillers.take(COPIES.saturating_sub(held + coming)));
-        if !offers.is_empty() {
-            return Plan::Offer(offers, need);
-        }
-        if held < COPIES {
-            return Plan::Pending;
-        }
-
-        let better: Vec<_> = searches.iter().filter_map(|s| self.better_place(s)).collect();
-        let moves: Vec<_> = better.iter().filter(willing).copied().collect();
-        if !moves.is_empty() {
-            return Plan::Offer(moves, Need::Move);
-        }
-        let holds = |place: &usize| state(*place) == Some(State::Said(Possession::Holds));
-        match searches.map(|search| search.found.filter(holds)) {
-            [Some(a), Some(b), Some(c)] => {
-                Plan::Kept { keepers: [a, b, c], is_moving: !better.is_empty() }
-            }
-            _ => Plan::Pending,
-        }
-    }
-
-    /// Like [`Self::plan`], for a block that we do not hold: looks only until one copy shows.
-    pub fn plan_rescue(&self, block: usize) -> Option<Plan> {
-        let said = |place: &Place, it| place.state(block) == Some(State::Said(it));
-        if self.places.iter().any(|place| said(place, Possession::Holds)) {
-            return None;
-        }
-        let searches = self.search(block);
-        Some(if let Some(place) = searches.iter().find_map(|search| search.ask) {
-            Plan::Ask(vec![place])
-        } else if searches.iter().any(|search| search.found.is_some()) {
-            Plan::Pending
+        // A move never eats into the repair reserve.
+        let roomy = walk.vacant.iter().filter(|it| self.room(**it) < Some(Room::Reserve));
+        let mut best: Vec<_> = roomy.chain(&walk.expected).chain(&holders).copied().collect();
+        best.sort_unstable();
+        let mut better = self.one_per_operator(best);
+        better.truncate(COPIES);
+        better.retain(|it| !holders.contains(it));
+        let moves: Vec<_> =
+            better.iter().filter(|it| says(it, Possession::Lacks)).copied().collect();
+        if moves.is_empty() {
+            Plan::Kept { keepers, is_moving: !better.is_empty() }
         } else {
-            Plan::Lost(searches.iter().find_map(|search| search.vacancies.first().copied()))
-        })
+            Plan::Offer(moves, Need::Move)
+        }
     }
 
-    /// Looks for each copy with its rightful holder, and then among the fallbacks.
-    fn search(&self, block: usize) -> [Search; COPIES] {
-        let mut searches: [Search; COPIES] = Default::default();
-        for (copy, search) in searches.iter_mut().enumerate().take(self.places.len()) {
-            self.walk(search, block, std::iter::once(copy));
-        }
-        if searches.iter().any(|search| search.ask.is_some()) {
-            return searches;
-        }
-        for copy in 0..COPIES {
-            if searches[copy].ended {
+    /// Whom to ask next about a block that may have no copy. Two that hold it are enough.
+    pub fn plan_search(&self, block: usize) -> Plan {
+        let is_found = self.holders(block).len() >= 2;
+        Plan::Ask(if is_found { Vec::new() } else { self.walk(block).unasked })
+    }
+
+    /// The first candidate of each operator that says it holds the block.
+    pub fn holders(&self, block: usize) -> Vec<usize> {
+        let holds = |it: &usize| self.state(*it, block) == Some(State::Said(Possession::Holds));
+        self.one_per_operator((0..self.candidates.len()).filter(holds))
+    }
+
+    /// Whether a candidate has promised a copy, or is silent and may have one.
+    pub fn is_expected(&self, block: usize) -> bool {
+        !self.walk(block).expected.is_empty()
+    }
+
+    /// The candidates that could take a block with no copy, best first.
+    pub fn takers(&self, block: usize) -> Vec<ServerId> {
+        let Walk { expected, vacant, .. } = self.walk(block);
+        let mut takers = [expected, vacant].concat();
+        takers.sort_unstable();
+        takers.retain(|it| self.room(*it).is_some());
+        takers.into_iter().map(|it| self.candidates[it].id).collect()
+    }
+
+    /// Goes down the candidates until three operators have a copy, or would have taken one.
+    fn walk(&self, block: usize) -> Walk {
+        let (mut walk, mut operators) = (Walk::default(), Vec::with_capacity(COPIES));
+        let mut may_pass_over = self.is_overdue;
+        for (index, candidate) in self.candidates.iter().enumerate() {
+            if operators.len() == COPIES {
+                break;
+            } else if operators.contains(&candidate.operator) {
                 continue;
             }
-            let taken = searches.iter().filter(|it| it.ended);
-            let taken = taken.filter_map(|it| it.found.or(it.vacancies.last().copied()));
-            let operators: Vec<_> = taken.map(|it| self.places[it].member.operator).collect();
-            let fallbacks = (COPIES..self.places.len())
-                .filter(|it| !operators.contains(&self.places[*it].member.operator));
-            self.walk(&mut searches[copy], block, fallbacks);
-            // Which fallbacks are free for the next copy depends on this one.
-            if searches[copy].ask.is_some() {
-                break;
-            }
-        }
-        searches
-    }
-
-    fn walk(&self, search: &mut Search, block: usize, order: impl Iterator<Item = usize>) {
-        for place in order {
-            match &self.places[place].answer {
-                Answer::NotAsked => search.ask = Some(place),
-                Answer::Given(room, states) if states[block].is_vacant() => {
-                    search.vacancies.extend((*room != Room::Closed).then_some(place));
+            match (&candidate.answer, self.state(index, block)) {
+                (Answer::NotAsked, _) => walk.unasked.push(index),
+                (_, Some(State::Said(Possession::Holds))) => {}
+                (Answer::Given(room, _), Some(State::Said(Possession::Lacks) | State::Offered)) => {
+                    walk.vacant.extend((*room != Room::Closed).then_some(index));
                     // Nobody had a reason to go past a server that takes everything.
                     if *room != Room::Open {
                         continue;
                     }
                 }
-                Answer::Given(..) | Answer::Silent => search.found = Some(place),
+                _ if std::mem::take(&mut may_pass_over) => continue,
+                _ => walk.expected.push(index),
             }
-            search.ended = true;
-            return;
+            operators.push(candidate.operator);
         }
+        walk
     }
 
-    /// Where this copy belongs, if not where it is. A move never eats into the repair reserve.
-    fn better_place(&self, search: &Search) -> Option<usize> {
-        let has_room = |place: &usize| matches!(self.places[*place].answer, Answer::Given(room, _) if room < Room::Reserve);
-        search.vacancies.iter().copied().find(has_room)
+    fn one_per_operator(&self, candidates: impl IntoIterator<Item = usize>) -> Vec<usize> {
+        let (mut firsts, operator) = (Vec::new(), |it: usize| self.candidates[it].operator);
+        for candidate in candidates {
+            if firsts.iter().all(|first| operator(*first) != operator(candidate)) {
+                firsts.push(candidate);
+            }
+        }
+        firsts
     }
-}
 
-impl Place<'_> {
-    fn state(&self, block: usize) -> Option<State> {
-        match &self.answer {
-            Answer::Given(_, states) => Some(states[block]),
+    fn state(&self, candidate: usize, block: usize) -> Option<State> {
+        Some(self.candidates[candidate].states()?[block])
+    }
+
+    fn room(&self, candidate: usize) -> Option<Room> {
+        match self.candidates[candidate].answer {
+            Answer::Given(room, _) => Some(room),
             Answer::NotAsked | Answer::Silent => None,
         }
     }
+}
 
+impl Candidate {
     /// Records the reply to an offer.
-    pub fn offered(&mut self, block: usize, need: Need, accepted: bool) {
+    pub fn record_offer(&mut self, block: usize, need: Need, is_accepted: bool) {
         let Answer::Given(room, states) = &mut self.answer else { return };
-        states[block] = match (need, accepted) {
-            (Need::Move, _) => State::Invited,
-            (_, true) => State::Accepted,
-            (_, false) => {
-                *room = Room::Crowded.max(*room);
-                State::Refused
-            }
-        };
+        let is_missing = need != Need::Move;
+        states[block] = if is_missing && is_accepted { State::Accepted } else { State::Offered };
+        if is_missing && !is_accepted {
+            *room = Room::Crowded.max(*room);
+        }
+    }
+
+    fn states(&self) -> Option<&[State]> {
+        match &self.answer {
+            Answer::Given(_, states) => Some(states),
+            Answer::NotAsked | Answer::Silent => None,
+        }
     }
 }
 
-impl State {
-    fn is_vacant(self) -> bool {
-        matches!(self, Self::Said(Possession::Lacks) | Self::Refused | Self::Invited)
+#[cfg(test)]
+mod tests {
+    use shelf_format::signing::PublicKey;
+
+    use super::{Need::*, Plan::*, *};
+
+    /// One block, with a word for each candidate: its operator's digit, and what it said.
+    fn group(words: &str) -> Group {
+        let candidate = |word: &str| {
+            let given = |room, said| Answer::Given(room, vec![State::Said(said)]);
+            let answer = match &word[1..] {
+                "?" => Answer::NotAsked,
+                "silent" => Answer::Silent,
+                "holds" => given(Room::Open, Possession::Holds),
+                "awaits" => given(Room::Open, Possession::Awaits),
+                "open" => given(Room::Open, Possession::Lacks),
+                "crowded" => given(Room::Crowded, Possession::Lacks),
+                "reserve" => given(Room::Reserve, Possession::Lacks),
+                "closed" => given(Room::Closed, Possession::Lacks),
+                other => panic!("no such answer: {other}"),
+            };
+            let operator = Operator([word.as_bytes()[0]; 4]);
+            Candidate { id: ServerId(PublicKey([0; 32])), operator, answer }
+        };
+        Group {
+            candidates: words.split(' ').map(candidate).collect(),
+            ..Group::new(0..=0, vec![0], [])
+        }
+    }
+
+    #[test]
+    fn each_set_of_answers_has_its_next_step() {
+        let kept = |keepers| Kept { keepers, is_moving: false };
+        for (answers, plan) in [
+            ("1holds 2? 3? 4?", Ask(vec![1, 2])),
+            ("1holds 2holds 3holds 4?", kept([0, 1, 2])),
+            ("1holds 2holds 3open 4?", Offer(vec![2], ThirdCopy)),
+            ("1holds 2open 3open 4?", Offer(vec![1, 2], SecondCopy)),
+            ("1holds 2holds 3awaits 4?", Offer(vec![2], ThirdCopy)),
+            // Silence starts no repair.
+            ("1holds 2holds 3silent 4open", Short),
+            // Past a server that turned blocks away, the copy may be on its way to the next.
+            ("1holds 2holds 3crowded 4?", Ask(vec![3])),
+            ("1holds 2holds 3crowded 4awaits", Offer(vec![3], ThirdCopy)),
+            ("1holds 2holds 3reserve 4open", Offer(vec![2], ThirdCopy)),
+            ("1holds 2holds 3closed 1open 4open", Offer(vec![4], ThirdCopy)),
+            ("1holds 2holds 3closed 4closed", Short),
+            // Two servers of one operator are one copy.
+            ("1holds 2holds 3open 1holds", Offer(vec![2], ThirdCopy)),
+            ("1holds 2holds 3open 4holds", Offer(vec![2], Move)),
+            ("1holds 2holds 3reserve 4holds", kept([0, 1, 3])),
+            ("1holds 2holds 3silent 4holds", Kept { keepers: [0, 1, 3], is_moving: true }),
+            ("1holds 2holds 3holds 4holds", kept([0, 1, 2])),
+        ] {
+            assert_eq!(group(answers).plan(0), plan, "{answers}");
+        }
+    }
+
+    #[test]
+    fn a_refused_offer_goes_to_the_next_candidate_and_an_accepted_one_no_further() {
+        let mut group = group("1holds 2holds 3open 4open 5open");
+        group.candidates[2].record_offer(0, ThirdCopy, false);
+        assert_eq!(group.plan(0), Offer(vec![3], ThirdCopy));
+        group.candidates[3].record_offer(0, ThirdCopy, true);
+        assert_eq!(group.plan(0), Short);
+    }
+
+    #[test]
+    fn one_overdue_promise_is_passed_over() {
+        for (answers, offered) in
+            [("1holds 2holds 3awaits 4open", 3), ("1holds 2silent 3awaits 4open", 2)]
+        {
+            let group = Group { is_overdue: true, ..group(answers) };
+            assert!(matches!(group.plan(0), Offer(to, _) if to[0] == offered && to.contains(&3)));
+        }
+    }
+
+    #[test]
+    fn runs_end_where_any_answer_changes() {
+        use Possession::*;
+        let mut group = Group { positions: [1, 2, 3, 4].into(), ..group("1? 2? 3?") };
+        let given = |said: [Possession; 4]| Answer::Given(Room::Open, said.map(State::Said).into());
+        group.candidates[0].answer = given([Holds, Holds, Holds, Lacks]);
+        group.candidates[2].answer = given([Awaits, Lacks, Lacks, Lacks]);
+        assert_eq!(group.runs(), [0..1, 1..3, 3..4]);
     }
 }

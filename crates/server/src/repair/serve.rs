@@ -1,134 +1,237 @@
-//! Answers other servers' repair calls. An oversized or disordered call gets an empty reply.
+//! Answers other servers' repair calls.
+//!
+//! Every list has a limit, each peer has one call worked on at a time, and all peers take turns on
+//! one blocking thread. So nobody buys more than a share, and reads never wait for repair.
 
-use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use shelf_format::CheckedBlock;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use shelf_format::{Block, BlockAddress, CheckedBlock};
 use shelf_net::{
     identity::ServerId,
-    ring::DEPTH,
+    placement::{self, HOLDER_HOUSES},
     rpc::{Call, Router},
 };
-use tokio::time::Instant;
+use tokio::{
+    sync::{Mutex as Turn, OwnedMutexGuard, Semaphore},
+    time::{Instant, sleep_until},
+};
 
 use super::{
     Repair,
     calls::{
-        Digest, Digests, LIST_MAX, Need, Nudge, PROVE_MAX, PULL_MAX, Possession, Prove, Pull,
-        Pulled, Refill, Summary, Supply, Which, proof,
+        BLOCKS_MAX, Digest, Digests, Drain, Drained, LIST_MAX, Need, Nudge, PROOFS_MAX, Prove,
+        Pull, RANGES_MAX, Rebuild, Refill, Supply, Which, proof,
     },
+    machine::{Capacity, Event, FetchQueue},
 };
+use crate::holder::Space;
 
-/// Moves wait this long, or this many blocks' time, after a pull of a missing copy.
-const MOVES_YIELD: Duration = Duration::from_millis(500);
-const MOVES_YIELD_BLOCKS: u32 = 3;
+/// A guard gets its answer at a multiple of this after asking, so it cannot time the holder's disk.
+const DRAIN_TICK: Duration = Duration::from_millis(250);
 
-impl Repair {
-    pub(super) fn routes(self: &Arc<Self>, router: &mut Router) {
-        self.route(router, |repair, _, call| repair.digests(&call));
-        self.route(router, |repair, _, Which(positions)| {
-            let states = positions.iter().take(LIST_MAX).map(|it| repair.possession(*it));
-            (repair.room(), states.collect())
-        });
-        self.route(router, |repair, peer, call| repair.take_up(peer, &call));
-        self.route(router, |repair, _, call| repair.supply(&call));
-        self.route(router, |repair, _, call| repair.prove(&call));
-        self.route(router, |repair, _, Nudge(positions)| {
-            let roster = repair.node.directory.current();
-            let segments = positions.iter().take(LIST_MAX).map(|it| roster.ring().segment(*it));
-            repair.schedule(segments, Duration::ZERO);
-        });
-        self.route(router, |repair, peer, Refill| repair.note_refill(peer));
-    }
+struct Service {
+    repair: Arc<Repair>,
+    thread: Semaphore,
+    turns: Turns,
+    /// Pulls wait for the cap, which must not hold up the same peer's questions.
+    pull_turns: Turns,
+}
 
-    /// Answers read the disk or walk millions of positions, so none runs on a shared thread.
+/// Lets each peer in once at a time. The roster bounds its size.
+#[derive(Default)]
+struct Turns(Mutex<BTreeMap<ServerId, Arc<Turn<()>>>>);
+
+pub fn add_routes(repair: &Arc<Repair>, router: &mut Router) {
+    let (turns, pull_turns) = Default::default();
+    let service =
+        Arc::new(Service { repair: repair.clone(), thread: Semaphore::new(1), turns, pull_turns });
+    service.route(router, |repair, _, call| repair.digests(&call));
+    service.route(router, |repair, _, Which(positions)| {
+        (repair.room(), repair.possessions(at_most(&positions, LIST_MAX)))
+    });
+    service.route(router, |repair, peer, Supply(offers)| {
+        // Only `Rebuild` names the block that a decode needs.
+        let offers =
+            at_most(&offers, LIST_MAX).iter().map(|(at, need)| (*at, Need::SecondCopy.max(*need)));
+        repair.take_up(
+            offers,
+            |it| it.0,
+            |queue, now, offers, capacity| queue.offer(now, peer, offers, capacity),
+        )
+    });
+    service.route(router, |repair, peer, Rebuild(addresses)| {
+        let addresses = at_most(&addresses, LIST_MAX).iter().copied();
+        repair.take_up(addresses, BlockAddress::position, |queue, now, addresses, capacity| {
+            queue.offer_rebuilds(now, peer, addresses, capacity)
+        })
+    });
+    service.route(router, |repair, _, call| repair.prove(&call));
+    service.route(router, |repair, peer, Nudge(positions)| repair.nudged(&peer, &positions));
+    service.route(router, |repair, peer, Refill| repair.handle(Event::PeerWiped(peer)));
+    let own = service.clone();
+    router.route::<Pull>(move |peer, call| own.clone().pull(peer, call));
+    router.route::<Drain>(move |peer, call| service.clone().drain(peer, call));
+}
+
+impl Service {
     fn route<C: Call>(
         self: &Arc<Self>,
         router: &mut Router,
-        answer: fn(&Self, ServerId, C) -> C::Reply,
+        answer: fn(&Repair, ServerId, C) -> C::Reply,
     ) {
-        let repair = self.clone();
+        let service = self.clone();
         router.route::<C>(move |peer, call| {
-            let repair = repair.clone();
-            async move { repair.blocking(move |repair| answer(repair, peer, call)).await }
+            let service = service.clone();
+            async move {
+                let _turn = service.turns.wait(peer).await;
+                service.work(move |repair| answer(repair, peer, call)).await
+            }
         });
     }
 
-    /// What this server owns up to. A retiring one wants nobody to count on it.
-    pub(super) fn summary(&self, range: &RangeInclusive<u64>) -> Summary {
-        let mut positions = self.store.positions(range.clone());
-        positions.retain(|position| !self.is_retiring() && !self.holder.is_unsaved(*position));
-        Summary::of(&positions, self.wants.lock().awaits(range.clone()))
+    async fn work<T: Send + 'static>(&self, work: impl FnOnce(&Repair) -> T + Send + 'static) -> T {
+        let (_thread, repair) = (self.thread.acquire().await, self.repair.clone());
+        self.repair.node.host.blocking(move || work(&repair)).await
     }
 
-    pub(super) fn possession(&self, position: u64) -> Possession {
-        if !self.is_retiring() && self.shows(position) {
-            Possession::Holds
-        } else if self.wants.lock().awaits(position..=position) {
-            Possession::Awaits
-        } else {
-            Possession::Lacks
+    async fn pull(
+        self: Arc<Self>,
+        peer: ServerId,
+        Pull { mut positions, need, patience_ms }: Pull,
+    ) -> Vec<Option<Block>> {
+        let (repair, _turn) = (&self.repair, self.pull_turns.wait(peer).await);
+        positions.truncate(BLOCKS_MAX);
+        // Only blocks that are here count, or anyone could use up the cap at no cost.
+        let mut held: Vec<_> =
+            positions.into_iter().map(|it| repair.has_saved(it).then_some(it)).collect();
+        let patience = Duration::from_millis(patience_ms.into());
+        let (mut count, at) = repair.machine.lock().send_cap.book(
+            Instant::now(),
+            held.iter().flatten().count(),
+            need,
+            patience,
+        );
+        let covered = held.iter().take_while(|it| {
+            it.is_none() || count.checked_sub(1).map(|left| count = left).is_some()
+        });
+        held.truncate(covered.count());
+        if at > Instant::now() {
+            sleep_until(at).await;
+        }
+        self.work(move |repair| {
+            let read =
+                |at: Option<u64>| repair.store.get_at(at?).ok()?.map(CheckedBlock::into_inner);
+            let blocks: Vec<_> = held.into_iter().map(read).collect();
+            repair.metrics.sent.inc_by(blocks.iter().flatten().count() as u64);
+            blocks
+        })
+        .await
+    }
+
+    /// A guard's blocks get only the bandwidth and the room that repair does not need.
+    async fn drain(self: Arc<Self>, peer: ServerId, Drain { blocks, prove }: Drain) -> Drained {
+        let (repair, _turn) = (&self.repair, self.turns.wait(peer).await);
+        let (start, offered) = (Instant::now(), blocks.len().min(BLOCKS_MAX));
+        let spare = repair.machine.lock().queue.take_spare(start, offered);
+        let blocks = blocks.into_iter().take(spare.unwrap_or(0));
+        let mut blocks: Vec<_> = blocks.filter_map(|block| block.check().ok()).collect();
+        let unknown =
+            repair.unknown_to_others(blocks.iter().map(|it| it.address).collect(), peer).await;
+        repair.metrics.received.inc_by(blocks.len() as u64);
+        blocks.retain(|block| !unknown.contains(&block.address));
+        join_all(blocks.into_iter().map(|block| repair.holder.keep_copy(block, Space::Open))).await;
+        let proofs = self.work(move |repair| repair.prove(&prove)).await;
+        let ticks = start.elapsed().div_duration_f64(DRAIN_TICK) as u32 + 1;
+        sleep_until(start + DRAIN_TICK * ticks).await;
+        Drained {
+            proofs,
+            has_room: repair.holder.room(Space::Open) > 0,
+            is_busy: spare != Some(offered),
         }
     }
+}
 
+impl Turns {
+    async fn wait(&self, peer: ServerId) -> OwnedMutexGuard<()> {
+        let turn = self.0.lock().entry(peer).or_default().clone();
+        turn.lock_owned().await
+    }
+}
+
+impl Repair {
     fn digests(&self, Digest(ranges): &Digest) -> Digests {
-        let sound = ranges.len() <= LIST_MAX
-            && ranges.iter().all(|range| !range.is_empty())
-            && ranges.windows(2).all(|pair| pair[0].end() < pair[1].start());
-        let summaries = ranges.iter().filter(|_| sound).map(|range| self.summary(range)).collect();
+        // Ranges that overlap could make one call walk the same blocks many times.
+        let is_sound = ranges.iter().all(|range| !range.is_empty())
+            && ranges.is_sorted_by(|a, b| a.end() < b.start());
+        let summarise =
+            |range| (self.summary(range), self.machine.lock().queue.has_any(range.clone()));
+        let summaries =
+            ranges.iter().take(if is_sound { RANGES_MAX } else { 0 }).map(summarise).collect();
         Digests { room: self.room(), is_empty: self.store.is_empty(), summaries }
     }
 
-    fn take_up(&self, peer: ServerId, Supply(offers): &Supply) -> Vec<bool> {
+    /// Says for each item whether its block is here, or `enqueue` has accepted it.
+    fn take_up<T: Copy>(
+        &self,
+        items: impl Iterator<Item = T>,
+        position: impl Fn(&T) -> u64,
+        enqueue: impl FnOnce(&mut FetchQueue, Instant, &[T], &Capacity) -> Vec<bool>,
+    ) -> Vec<bool> {
+        let (roster, mut wanted) = (self.node.directory.current(), Vec::new());
+        let settle = |item: T| match position(&item) {
+            at if self.has_saved(at) => Some(!self.holder.is_retiring()),
+            at if !placement::allows(roster.ring(), at, &self.node.id) => Some(false),
+            _ => {
+                wanted.push(item);
+                None
+            }
+        };
+        let settled: Vec<_> = items.map(settle).collect();
+        let slots = [Need::FirstCopy, Need::SecondCopy, Need::ThirdCopy, Need::Move].map(|need| {
+            // A disk whose last write failed is tried again with one move, on which nothing depends.
+            let most =
+                if self.refuses_writes() { usize::from(need == Need::Move) } else { usize::MAX };
+            self.holder.room(self.space_for(need)).min(most)
+        });
+        let holders = HOLDER_HOUSES.iter().map(|house| roster.house(*house).len()).sum();
+        let queued = enqueue(
+            &mut self.machine.lock().queue,
+            Instant::now(),
+            &wanted,
+            &Capacity { slots, holders },
+        );
+        self.changed.notify_one();
+        let mut queued = queued.into_iter();
+        settled.into_iter().filter_map(|it| it.or_else(|| queued.next())).collect()
+    }
+
+    /// A peer can cause surveys only where it may hold blocks itself.
+    fn nudged(&self, peer: &ServerId, positions: &[u64]) {
         let roster = self.node.directory.current();
-        let Some(me) = roster.member(&self.node.id) else { return Vec::new() };
-        let decide = |&(position, need): &(u64, Need)| {
-            let mut allowed = roster.ring().candidates(position, me.house).take(DEPTH);
-            if self.shows(position) {
-                return !self.is_retiring();
-            }
-            let free_slots = self.free_slots(need);
-            allowed.any(|member| member == me)
-                && self.wants.lock().accept(peer, position, need, free_slots)
-        };
-        let taken = offers.iter().take(LIST_MAX).map(decide).collect();
-        self.offered.notify_one();
-        taken
+        let own = at_most(positions, LIST_MAX)
+            .iter()
+            .filter(|it| placement::allows(roster.ring(), **it, peer));
+        let segments = own.map(|position| placement::segment(roster.ring(), *position));
+        self.handle(Event::Check(segments.filter(|segment| self.has_any(segment)).collect()));
     }
 
-    fn supply(&self, pull: &Pull) -> Pulled {
-        let now = Instant::now();
-        // Only blocks that we have count, or anyone could use up the allowance at no cost.
-        let asked = pull.positions.iter().take(PULL_MAX);
-        let held: Vec<_> = asked.map(|it| self.shows(*it).then_some(*it)).collect();
-        let mut output = self.output.lock();
-        let (pace, moves_wait_until) = &mut *output;
-        if pull.need != Need::Move && held.iter().any(Option::is_some) {
-            *moves_wait_until = now + MOVES_YIELD.max(pace.block_time() * MOVES_YIELD_BLOCKS);
-        }
-        let barred = moves_wait_until.saturating_duration_since(now);
-        let (count, rest) = if pull.need == Need::Move && !barred.is_zero() {
-            (0, barred)
-        } else {
-            let count = pace.allowance(held.len());
-            pace.charge(held[..count].iter().flatten().count());
-            (count, pace.wait())
+    fn prove(&self, Prove { addresses, nonce }: &Prove) -> Vec<Option<[u8; 32]>> {
+        let prove = |address: &BlockAddress| {
+            // The mark is looked at before the block is read: see `jobs::surplus`.
+            let position = address.position();
+            let is_leaving =
+                self.holder.is_retiring() || self.machine.lock().leaving.contains(&position);
+            let block = (!is_leaving && self.has_saved(position))
+                .then(|| self.store.get(address))?
+                .ok()??;
+            self.holder.vouch(position).then(|| proof(&block, &self.node.id, nonce))
         };
-        drop(output);
-        let read = |at: &Option<u64>| self.store.get_at((*at)?).ok()?.map(CheckedBlock::into_inner);
-        let blocks: Vec<_> = held[..count].iter().map(read).collect();
-        self.metrics.sent.inc_by(blocks.iter().flatten().count() as u64);
-        Pulled { blocks, rest_ms: (rest.as_millis() + u128::from(!rest.is_zero())) as u32 }
+        at_most(addresses, PROOFS_MAX).iter().map(prove).collect()
     }
+}
 
-    fn prove(&self, call: &Prove) -> Vec<Option<[u8; 32]>> {
-        let prove = |address: &shelf_format::BlockAddress| {
-            // The order matters: see `surplus`.
-            if self.is_retiring() || self.leaving.lock().contains(&address.position()) {
-                return None;
-            }
-            let block = self.store.get(address).ok()??;
-            self.holder.vouch(address.position()).then(|| proof(&block, &self.node.id, &call.nonce))
-        };
-        call.addresses.iter().take(PROVE_MAX).map(prove).collect()
-    }
+fn at_most<T>(items: &[T], limit: usize) -> &[T] {
+    &items[..items.len().min(limit)]
 }

@@ -1,194 +1,183 @@
-//! Carries out plans for many stretches at once, with one call to each peer for each step.
+//! Asks and offers for many groups of blocks at once, with one exchange with each peer for each step.
 
-use std::{collections::BTreeMap, time::Duration};
-
-use futures::{StreamExt, stream};
-use shelf_net::{
-    identity::{Contact, ServerId},
-    roster::House,
-    rpc::Call,
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    sync::Arc,
 };
+
+use shelf_net::identity::ServerId;
+use shelf_store::Summary;
 
 use super::{
     Repair,
-    calls::{Digest, LIST_MAX, Need, Possession, Room, Supply, Which},
-    plan::{Answer, Plan, State, Stretch},
+    calls::{Digest, LIST_MAX, Need, Possession, RANGES_MAX, Room, Supply, Which},
+    each,
+    machine::Event,
+    plan::{Answer, Group, Plan, State},
 };
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(4);
-/// Peers that are being called at once.
-const FAN_OUT: usize = 32;
 /// A digest of fewer blocks would save nothing over naming them.
 const DIGEST_MIN: usize = 4;
-const LONG_STRETCH: usize = 64;
 
-/// A stretch and one of its places, by index.
-type Spot = (usize, usize);
+/// Gives the next step for one block of a group.
+type Planner = fn(&Group, usize) -> Plan;
 
-/// What to ask of and offer to one peer.
-struct Errands {
-    contact: Contact,
-    questions: Vec<Spot>,
-    offers: Vec<(Spot, usize, Need)>,
+/// What one step asks of one peer.
+#[derive(Default)]
+struct Request {
+    questions: Vec<Question>,
+    offers: Vec<Offer>,
 }
 
+struct Question {
+    group: usize,
+    candidate: usize,
+    range: RangeInclusive<u64>,
+    positions: Arc<[u64]>,
+}
+
+struct Offer {
+    group: usize,
+    candidate: usize,
+    block: usize,
+    position: u64,
+    need: Need,
+}
+
+/// An answer to each question, and whether each offer was accepted.
+type Reply = (Vec<Answer>, Vec<bool>);
+
 impl Repair {
-    /// Asks and offers until no plan calls for more. `stretches` ascend and do not overlap.
+    /// Asks and offers until no plan calls for more. `groups` ascend and do not overlap.
     pub(super) async fn survey(
-        &self,
-        stretches: &mut [Stretch<'_>],
-        plan: fn(&Stretch, usize) -> Option<Plan>,
-    ) {
-        for stretch in stretches.iter_mut() {
-            if let Some(me) = stretch.places.iter_mut().find(|it| it.member.id() == self.node.id) {
-                let states = stretch.positions.iter().map(|it| State::Said(self.possession(*it)));
-                me.answer = Answer::Given(self.room(), states.collect());
-            }
-        }
-        let (mut open, mut silent): (Vec<usize>, Vec<ServerId>) =
-            ((0..stretches.len()).collect(), Vec::new());
-        while !open.is_empty() {
-            let mut errands = BTreeMap::new();
-            for index in std::mem::take(&mut open) {
-                if list_errands(&stretches[index], index, plan, &mut errands) {
-                    open.push(index);
+        self: &Arc<Self>,
+        mut groups: Vec<Group>,
+        plan: Planner,
+    ) -> Vec<Group> {
+        let (mut replies, mut silent) = (Vec::new(), BTreeSet::new());
+        loop {
+            let requests;
+            let step = move |_: &Self| {
+                for (request, reply) in replies {
+                    record(&mut groups, request, reply);
                 }
-                give_way(&stretches[index]).await;
+                (next_requests(&groups, plan), groups)
+            };
+            (requests, groups) = self.work(step).await;
+            if requests.is_empty() {
+                return groups;
             }
-            let (known, view) = (&silent, &*stretches);
-            let replies = each(errands.into_values(), |errands| async move {
-                let reply = match known.contains(&errands.contact.id) {
-                    true => None,
-                    false => self.run_errands(&errands, view).await,
-                };
-                (errands, reply)
-            });
-            for (errands, reply) in replies.await {
-                silent.extend(reply.is_none().then_some(errands.contact.id));
-                record(stretches, errands, reply);
+            let known = &silent;
+            let send = |(peer, request)| async move {
+                let reply =
+                    if known.contains(&peer) { None } else { self.send(peer, &request).await };
+                (peer, request, reply)
+            };
+            replies = Vec::new();
+            for (peer, request, reply) in each(requests, send).await {
+                silent.extend(reply.is_none().then_some(peer));
+                replies.push((request, reply));
             }
         }
     }
 
-    pub(super) async fn call<C: Call>(&self, to: &Contact, call: &C) -> Option<C::Reply> {
-        let roster = self.node.directory.current();
-        let is_guard = |id| roster.admitted(id).is_some_and(|it| it.house == House::Guard);
-        if is_guard(&self.node.id) || is_guard(&to.id) {
-            return None;
+    async fn send(&self, peer: ServerId, request: &Request) -> Option<Reply> {
+        let answers = self.ask(peer, &request.questions).await?;
+        let mut accepted = Vec::new();
+        for offers in request.offers.chunks(LIST_MAX) {
+            let call = Supply(offers.iter().map(|it| (it.position, it.need)).collect());
+            accepted.extend(self.call(peer, &call).await.filter(|it| it.len() == offers.len())?);
         }
-        self.metrics.calls.inc();
-        self.peers.call(to, call, CALL_TIMEOUT).await.ok()
-    }
-
-    async fn run_errands(
-        &self,
-        errands: &Errands,
-        stretches: &[Stretch<'_>],
-    ) -> Option<(Vec<Answer>, Vec<bool>)> {
-        let asked: Vec<_> = errands.questions.iter().map(|(index, _)| &stretches[*index]).collect();
-        let answers = self.question(&errands.contact, &asked).await?;
-        let mut taken = Vec::new();
-        for offers in errands.offers.chunks(LIST_MAX) {
-            let list =
-                offers.iter().map(|((it, _), at, need)| (stretches[*it].positions[*at], *need));
-            let reply = self.call(&errands.contact, &Supply(list.collect())).await?;
-            taken.extend((reply.len() == offers.len()).then_some(reply)?);
-        }
-        Some((answers, taken))
+        Some((answers, accepted))
     }
 
     /// Compares digests, and names single blocks only where they differ.
-    async fn question(&self, peer: &Contact, stretches: &[&Stretch<'_>]) -> Option<Vec<Answer>> {
-        let mut room = Room::Open;
-        let mut all_alike = vec![None; stretches.len()];
-        let long = (0..stretches.len()).filter(|it| stretches[*it].positions.len() >= DIGEST_MIN);
-        for chunk in long.collect::<Vec<_>>().chunks(LIST_MAX) {
-            let ranges = chunk.iter().map(|it| stretches[*it].range.clone()).collect();
+    async fn ask(&self, peer: ServerId, questions: &[Question]) -> Option<Vec<Answer>> {
+        let (mut room, mut for_all) = (Room::Open, vec![None; questions.len()]);
+        if self.machine.lock().distrusts(&peer) {
+            (room, for_all) = (Room::Closed, vec![Some(Possession::Lacks); questions.len()]);
+        }
+        let is_long =
+            |it: &usize| for_all[*it].is_none() && questions[*it].positions.len() >= DIGEST_MIN;
+        let long: Vec<_> = (0..questions.len()).filter(is_long).collect();
+        for chunk in long.chunks(RANGES_MAX) {
+            let ranges = chunk.iter().map(|it| questions[*it].range.clone()).collect();
             let reply = self.call(peer, &Digest(ranges)).await?;
             room = reply.room;
-            for (index, summary) in chunk.iter().zip(reply.summaries) {
-                if summary.lists(&stretches[*index].positions) {
-                    all_alike[*index] = Some(Possession::Holds);
-                } else if summary.held == 0 && !summary.awaits_any {
-                    all_alike[*index] = Some(Possession::Lacks);
+            for (&index, (theirs, awaits_any)) in chunk.iter().zip(reply.summaries) {
+                if theirs == Summary::of(questions[index].positions.iter().copied()) {
+                    for_all[index] = Some(Possession::Holds);
+                } else if theirs.count == 0 && !awaits_any {
+                    for_all[index] = Some(Possession::Lacks);
                 }
             }
         }
-        let mixed = stretches.iter().zip(&all_alike).filter(|(_, alike)| alike.is_none());
+        let mixed = questions.iter().zip(&for_all).filter(|(_, said)| said.is_none());
         let positions: Vec<u64> = mixed.flat_map(|(it, _)| it.positions.iter().copied()).collect();
         let mut singles = Vec::new();
         for chunk in positions.chunks(LIST_MAX) {
-            let reply = self.call(peer, &Which(chunk.to_vec())).await?;
-            room = reply.0;
-            singles.extend((reply.1.len() == chunk.len()).then_some(reply.1)?);
+            let said;
+            (room, said) = self.call(peer, &Which(chunk.to_vec())).await?;
+            singles.extend((said.len() == chunk.len()).then_some(said)?);
         }
-        self.troubles.lock().note_room(room);
+        if room >= Room::Reserve {
+            self.handle(Event::SawFullServer);
+        }
         let mut singles = singles.into_iter();
-        let answer = |(stretch, alike): (&&Stretch, Option<Possession>)| {
-            let said = stretch.positions.iter().filter_map(|_| alike.or_else(|| singles.next()));
+        let answer = |(question, said): (&Question, Option<Possession>)| {
+            let said = question.positions.iter().filter_map(|_| said.or_else(|| singles.next()));
             Answer::Given(room, said.map(State::Said).collect())
         };
-        Some(stretches.iter().zip(all_alike).map(answer).collect())
+        Some(questions.iter().zip(for_all).map(answer).collect())
     }
 }
 
-/// Planning a long stretch takes milliseconds, and reads share the thread.
-pub(super) async fn give_way(stretch: &Stretch<'_>) {
-    if stretch.positions.len() >= LONG_STRETCH {
-        tokio::task::yield_now().await;
-    }
-}
-
-/// Runs a call for each item, a few at a time. The results come in no particular order.
-pub(super) async fn each<T, F: Future>(
-    items: impl IntoIterator<Item = T>,
-    call: impl FnMut(T) -> F,
-) -> Vec<F::Output> {
-    let calls: Vec<F> = items.into_iter().map(call).collect();
-    stream::iter(calls).buffer_unordered(FAN_OUT).collect().await
-}
-
-/// Adds the stretch's next steps to `all`, and says whether there were any.
-fn list_errands(
-    stretch: &Stretch,
-    index: usize,
-    plan: fn(&Stretch, usize) -> Option<Plan>,
-    all: &mut BTreeMap<ServerId, Errands>,
-) -> bool {
-    let mut any = false;
-    for block in 0..stretch.positions.len() {
-        let (places, need) = match plan(stretch, block) {
-            Some(Plan::Ask(places)) => (places, None),
-            Some(Plan::Offer(places, need)) => (places, Some(need)),
-            _ => continue,
-        };
-        any = true;
-        for place in places {
-            let contact = stretch.places[place].member.contact;
-            let new = || Errands { contact, questions: Vec::new(), offers: Vec::new() };
-            let (errands, spot) = (all.entry(contact.id).or_insert_with(new), (index, place));
-            match need {
-                Some(need) => errands.offers.push((spot, block, need)),
-                None if errands.questions.last() == Some(&spot) => {}
-                None => errands.questions.push(spot),
+fn next_requests(groups: &[Group], plan: Planner) -> BTreeMap<ServerId, Request> {
+    let mut requests = BTreeMap::<_, Request>::new();
+    for (index, group) in groups.iter().enumerate() {
+        let mut to_ask = BTreeSet::new();
+        for run in group.runs() {
+            match plan(group, run.start) {
+                Plan::Ask(candidates) => to_ask.extend(candidates),
+                Plan::Offer(candidates, need) => {
+                    for candidate in candidates {
+                        let offer = |block| {
+                            let position = group.positions[block];
+                            Offer { group: index, candidate, block, position, need }
+                        };
+                        let request = requests.entry(group.candidates[candidate].id).or_default();
+                        request.offers.extend(run.clone().map(offer));
+                    }
+                }
+                Plan::Short | Plan::Kept { .. } => {}
             }
         }
+        for candidate in to_ask {
+            let (range, positions) = (group.range.clone(), group.positions.clone());
+            let request = requests.entry(group.candidates[candidate].id).or_default();
+            request.questions.push(Question { group: index, candidate, range, positions });
+        }
     }
-    any
+    // A receiver that can take only some should take the most urgent.
+    requests.values_mut().for_each(|request| request.offers.sort_by_key(|offer| offer.need));
+    requests
 }
 
-fn record(stretches: &mut [Stretch], errands: Errands, reply: Option<(Vec<Answer>, Vec<bool>)>) {
-    let Some((answers, taken)) = reply else {
-        let offered = errands.offers.iter().map(|(spot, ..)| spot);
-        for (index, place) in errands.questions.iter().chain(offered) {
-            stretches[*index].places[*place].answer = Answer::Silent;
+fn record(groups: &mut [Group], Request { questions, offers }: Request, reply: Option<Reply>) {
+    let Some((answers, accepted)) = reply else {
+        let asked = questions.iter().map(|it| (it.group, it.candidate));
+        for (group, candidate) in asked.chain(offers.iter().map(|it| (it.group, it.candidate))) {
+            groups[group].candidates[candidate].answer = Answer::Silent;
         }
         return;
     };
-    for ((index, place), answer) in errands.questions.into_iter().zip(answers) {
-        stretches[index].places[place].answer = answer;
+    for (question, answer) in questions.into_iter().zip(answers) {
+        groups[question.group].candidates[question.candidate].answer = answer;
     }
-    for (((index, place), block, need), taken) in errands.offers.into_iter().zip(taken) {
-        stretches[index].places[place].offered(block, need, taken);
+    for (Offer { group, candidate, block, need, .. }, is_accepted) in
+        offers.into_iter().zip(accepted)
+    {
+        groups[group].candidates[candidate].record_offer(block, need, is_accepted);
     }
 }

@@ -17,7 +17,7 @@ use shelf_server::{
     Node,
     courier::Courier,
     holder::calls::{Abandon, Claim, Confirm, Get, Has, Held, Offer, Promise, Put, Slots, Spare},
-    repair::calls::{Digest, Possession, Prove, Pull, Pulled, Room, Supply, Which},
+    repair::calls::{Digest, Possession, Prove, Pull, Room, Supply, Which},
 };
 use tokio::time::sleep;
 
@@ -181,9 +181,7 @@ fn sign_and_drop(node: &Arc<Node>, router: &mut Router) {
         .route::<Which>(|_, it: Which| ready((Room::Open, vec![Possession::Holds; it.0.len()])))
         .route::<Supply>(|_, it: Supply| ready(vec![true; it.0.len()]))
         .route::<Prove>(|_, it: Prove| ready(vec![Some([0; 32]); it.addresses.len()]))
-        .route::<Pull>(|_, it: Pull| {
-            ready(Pulled { blocks: vec![None; it.positions.len()], rest_ms: u32::MAX })
-        });
+        .route::<Pull>(|_, it: Pull| ready(vec![None; it.positions.len()]));
 }
 
 fn stall(router: &mut Router) {

@@ -1,0 +1,253 @@
+//! Hands the blocks that a guard stored under version 0.2 to the holders.
+//!
+//! The guard does all the calling, at its own pace, so nothing that it sees follows a read or a
+//! publish (R10). It keeps every block until three holders have proved each one, and only then
+//! empties its store. A kill at any moment therefore costs only the time to ask again.
+
+use std::{
+    collections::BTreeMap,
+    future::ready,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use shelf_format::CheckedBlock;
+use shelf_net::{
+    host::Pool,
+    identity::ServerId,
+    placement::{COPIES, Placement},
+    roster::{House, Member},
+    rpc::Router,
+};
+use shelf_store::{Store, StoreError};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::{
+    calls::{BLOCKS_MAX, Drain, IsDraining, PROOFS_MAX, Prove, proof},
+    each,
+    machine::{Cap, REPAIR_DEADLINE, back_off},
+};
+use crate::Node;
+
+/// Blocks in memory at once.
+const BATCH_BLOCKS: usize = 256;
+/// After this, a holder that is still silent or busy is passed over.
+const PATIENCE: Duration = Duration::from_secs(24 * 3600);
+const CALL_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// A guard's drain. It does nothing on a server of another house, or with an empty store.
+pub struct Drainer {
+    node: Arc<Node>,
+    store: Arc<Store>,
+    cap: Mutex<Cap>,
+    started: Instant,
+    left: AtomicUsize,
+    without_room: AtomicUsize,
+}
+
+/// How far a guard's drain has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DrainProgress {
+    /// Blocks that three holders have yet to prove.
+    pub left: usize,
+    /// Those of them that the holders had no room for, at the last try.
+    pub without_room: usize,
+}
+
+/// Where one holder stands with one block.
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    Proved,
+    /// It lacks the block and has room.
+    Wants,
+    /// It is busy or silent, and worth waiting for.
+    Later,
+    /// It has no room, or did not keep the block.
+    Refused,
+}
+
+/// A block, and what its candidates have said.
+type Pending = (CheckedBlock, BTreeMap<ServerId, Standing>);
+
+impl Drainer {
+    /// Answers [`IsDraining`], and starts the drain if there is anything to hand over.
+    pub fn start(node: Arc<Node>, store: Arc<Store>, router: &mut Router) -> Arc<Self> {
+        let (started, left) = (Instant::now(), store.len().into());
+        let cap = Mutex::new(Cap::new(started, node.limits.repair_budget()));
+        let drainer = Arc::new(Self { node, store, cap, started, left, without_room: 0.into() });
+        let own = drainer.clone();
+        router.route::<IsDraining>(move |_, _| ready(!own.store.is_empty()));
+        if !drainer.store.is_empty() {
+            drainer.node.host.spawn(Pool::Work, drainer.clone().run());
+        }
+        drainer
+    }
+
+    /// How far it has come, if this is a guard with blocks.
+    pub fn progress(&self) -> Option<DrainProgress> {
+        let (left, without_room) = (self.left.load(Relaxed), self.without_room.load(Relaxed));
+        (self.is_guard() && !self.store.is_empty()).then_some(DrainProgress { left, without_room })
+    }
+
+    fn is_guard(&self) -> bool {
+        self.node.house() == Some(House::Guard)
+    }
+
+    async fn run(self: Arc<Self>) {
+        let mut generation = self.node.directory.generation();
+        while !self.is_guard() {
+            generation = self.node.directory.changed(generation).await;
+        }
+        log::info!(
+            "this guard still has blocks from version 0.2, and is handing them to the holders"
+        );
+        let mut left = self.blocking(|store| store.positions(..)).await;
+        let (grace, mut tries) = (self.node.directory.network().grace, 0);
+        while !left.is_empty() {
+            let before = left.len();
+            if self.is_guard() {
+                match self.pass(&left).await {
+                    Ok(rest) => left = rest,
+                    Err(error) => {
+                        return log::error!(
+                            "ALARM: {error}. This guard keeps its blocks; restart it to try again"
+                        );
+                    }
+                }
+            }
+            tries = if left.len() < before { 0 } else { tries + 1 };
+            // A pass reads all that is left, so a large store rests for long after one that did nothing.
+            let rest = Duration::from_millis(if tries > 0 { left.len() as u64 * 10 } else { 0 });
+            sleep(back_off(grace, tries).max(rest.min(REPAIR_DEADLINE))).await;
+        }
+        match self.blocking(Store::clear).await {
+            Ok(()) => log::info!("every block has three holders, so this guard now stores none"),
+            Err(error) => log::error!(
+                "every block has three holders, but the store could not be emptied: {error}"
+            ),
+        }
+    }
+
+    /// Tries each block once, and returns those that still lack three holders.
+    async fn pass(&self, positions: &[u64]) -> Result<Vec<u64>, StoreError> {
+        let (mut left, mut without_room) = (Vec::new(), 0);
+        for (done, batch) in positions.chunks(BATCH_BLOCKS).enumerate() {
+            let batch = batch.to_vec();
+            let blocks = self.blocking(move |store| read(store, &batch)).await?;
+            for (position, is_worth_waiting) in self.hand_over(blocks).await {
+                left.push(position);
+                without_room += usize::from(!is_worth_waiting);
+            }
+            let untried = positions.len().saturating_sub((done + 1) * BATCH_BLOCKS);
+            self.left.store(left.len() + untried, Relaxed);
+        }
+        if self.without_room.swap(without_room, Relaxed) == 0 && without_room > 0 {
+            log::warn!(
+                "the holders have no room for {without_room} blocks. This guard keeps its store until room is added"
+            );
+        }
+        left.dedup();
+        Ok(left)
+    }
+
+    /// Returns the blocks that lack three holders, and for each whether it has three to wait for.
+    async fn hand_over(&self, blocks: Vec<CheckedBlock>) -> Vec<(u64, bool)> {
+        let roster = self.node.directory.current();
+        let mut pending: Vec<Pending> =
+            blocks.into_iter().map(|it| (it, BTreeMap::new())).collect();
+        let chosen = |(block, said): &Pending| {
+            let placement = Placement::of(roster.ring(), block.address.position());
+            placement.choose(|it| said.get(&it.id()) != Some(&Standing::Refused))
+        };
+        loop {
+            let mut requests = BTreeMap::<_, (&Member, Vec<_>)>::new();
+            for (index, item) in pending.iter().enumerate() {
+                for holder in chosen(item) {
+                    let standing = item.1.get(&holder.id());
+                    if matches!(standing, None | Some(Standing::Wants)) {
+                        let request = requests.entry(holder.id()).or_insert((holder, Vec::new()));
+                        request.1.push((index, item.0.clone(), standing.is_some()));
+                    }
+                }
+            }
+            if requests.is_empty() {
+                break;
+            }
+            for (holder, standings) in
+                each(requests.into_values(), |(to, blocks)| self.exchange(to, blocks)).await
+            {
+                for (index, standing) in standings {
+                    pending[index].1.insert(holder, standing);
+                }
+            }
+        }
+        let unfinished = |item: &Pending| {
+            let chosen = chosen(item);
+            let proofs = chosen.iter().filter(|it| item.1[&it.id()] == Standing::Proved).count();
+            (proofs < COPIES).then(|| (item.0.address.position(), chosen.len() == COPIES))
+        };
+        pending.iter().filter_map(unfinished).collect()
+    }
+
+    /// Asks one holder to prove as many blocks as fit in a call, after sending those that are marked.
+    async fn exchange(
+        &self,
+        holder: &Member,
+        mut items: Vec<(usize, CheckedBlock, bool)>,
+    ) -> (ServerId, Vec<(usize, Standing)>) {
+        let all: Vec<usize> = items.iter().map(|(index, ..)| *index).collect();
+        let mut sent = 0;
+        items.retain(|(.., is_sent)| {
+            sent += usize::from(*is_sent);
+            !is_sent || sent <= BLOCKS_MAX
+        });
+        items.truncate(PROOFS_MAX);
+        let blocks: Vec<_> =
+            items.iter().filter(|it| it.2).map(|it| it.1.clone().into_inner()).collect();
+        let paid_at = self.cap.lock().take(Instant::now(), blocks.len());
+        sleep_until(paid_at).await;
+        let (addresses, nonce) =
+            (items.iter().map(|it| it.1.address).collect(), self.node.host.random());
+        let call = Drain { blocks, prove: Prove { addresses, nonce } };
+        let reply = self.node.peers.background().call(&holder.contact, &call, CALL_TIMEOUT).await;
+        let is_patient = self.started.elapsed() < PATIENCE;
+        let later = if is_patient { Standing::Later } else { Standing::Refused };
+        let Ok(reply) = reply else {
+            return (holder.id(), all.into_iter().map(|it| (it, later)).collect());
+        };
+        let mut proofs = reply.proofs.into_iter();
+        let judge = |(index, block, is_sent): (usize, CheckedBlock, bool)| {
+            let standing = match proofs.next().flatten() {
+                Some(given) if given == proof(&block, &holder.id(), &nonce) => Standing::Proved,
+                _ if !reply.has_room => Standing::Refused,
+                _ if reply.is_busy => later,
+                _ if is_sent => Standing::Refused,
+                _ => Standing::Wants,
+            };
+            (index, standing)
+        };
+        (holder.id(), items.into_iter().map(judge).collect())
+    }
+
+    async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Store) -> T + Send + 'static,
+    ) -> T {
+        let store = self.store.clone();
+        self.node.host.blocking(move || work(&store)).await
+    }
+}
+
+/// The intact blocks at these positions. A slot that cannot be read may be intact, and is an error.
+fn read(store: &Store, positions: &[u64]) -> Result<Vec<CheckedBlock>, StoreError> {
+    let mut blocks = Vec::new();
+    for position in positions {
+        blocks.extend(store.all_at(*position)?);
+    }
+    Ok(blocks)
+}

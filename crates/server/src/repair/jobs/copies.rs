@@ -1,0 +1,145 @@
+//! Finds the blocks that a change affects, counts their copies, and offers those that are missing.
+
+use std::{ops::RangeInclusive, sync::Arc};
+
+use shelf_net::{
+    placement::{self, HOLDER_HOUSES, Placement},
+    roster::{Member, Roster},
+};
+use tokio::time::Instant;
+
+use crate::repair::{
+    Repair,
+    calls::Possession,
+    machine::{
+        Attempt, Event, Loss, REPAIR_DEADLINE, Ranges, Review, Risk, Surplus, Surveyed, Unsettled,
+    },
+    plan::{Answer, Group, Plan, State},
+};
+
+/// These bound a survey's memory.
+const GROUP_BLOCKS_MAX: usize = 16_384;
+const SURVEY_BLOCKS_MAX: usize = 262_144;
+const SURVEY_GROUPS_MAX: usize = 2048;
+
+type Due = Vec<(RangeInclusive<u64>, Attempt)>;
+
+impl Repair {
+    /// Finds where this store has blocks that gained or lost a candidate, and what may have no copy.
+    pub(super) fn review(&self, Review { now, old, new, wiped, mut losses }: Review) -> Event {
+        let (mut changed, mut lost) = (Ranges::new(), Vec::new());
+        if self.store.is_empty() {
+            return Event::Reviewed { changed, losses, risk: Risk::default() };
+        }
+        let mut note = |ranges: &[RangeInclusive<u64>]| {
+            changed.extend(ranges.iter().filter(|range| self.has_any(range)).cloned());
+        };
+        let left = changed_holders(&old, &new).map(|member| (member.id(), &old));
+        for (id, roster) in left.chain(wiped.into_iter().map(|id| (id, &new))) {
+            let loss = Loss::new(now, roster.ring(), &id);
+            note(&loss.held);
+            note(&loss.allowed);
+            losses.insert(id, Arc::new(loss));
+            lost.push(id);
+        }
+        for member in changed_holders(&new, &old) {
+            note(&placement::segments_of(new.ring(), &member.id()));
+        }
+        let risk = if lost.is_empty() {
+            Risk::default()
+        } else {
+            Risk::of(&losses, &lost, self.store.len())
+        };
+        Event::Reviewed { changed, losses, risk }
+    }
+
+    pub(super) async fn count_copies(self: &Arc<Self>, due: Due) -> Surveyed {
+        let now = Instant::now();
+        let (groups, postponed) = self.work(move |repair| repair.groups(now, due)).await;
+        let (groups, attempts): (Vec<_>, Vec<_>) = groups.into_iter().unzip();
+        self.metrics.rounds.inc_by((!groups.is_empty()).into());
+        let groups = self.survey(groups, Group::plan).await;
+        self.work(move |repair| {
+            let mut surveyed = Surveyed { postponed, ..Surveyed::default() };
+            for (group, attempt) in groups.iter().zip(attempts) {
+                repair.conclude(group, attempt, &mut surveyed);
+            }
+            surveyed
+        })
+        .await
+    }
+
+    /// As many of the saved blocks in `due` as one survey takes, in ring order, and what is left.
+    fn groups(&self, now: Instant, due: Due) -> (Vec<(Group, Attempt)>, Due) {
+        let roster = self.node.directory.current();
+        let (mut groups, mut postponed, mut blocks) = (Vec::new(), Vec::new(), 0);
+        for (range, attempt) in due {
+            let first_from = |from| self.store.positions_after(from..=*range.end(), 1).pop();
+            let mut from = Some(*range.start());
+            while let Some(start) = from.and_then(first_from) {
+                if blocks >= SURVEY_BLOCKS_MAX || groups.len() >= SURVEY_GROUPS_MAX {
+                    postponed.push((start..=*range.end(), attempt));
+                    break;
+                }
+                let mut end = *placement::segment(roster.ring(), start).end().min(range.end());
+                let mut positions = self.store.positions_after(start..=end, GROUP_BLOCKS_MAX);
+                if positions.len() == GROUP_BLOCKS_MAX {
+                    end = positions[GROUP_BLOCKS_MAX - 1];
+                }
+                from = end.checked_add(1);
+                blocks += positions.len();
+                let unsaved = self.holder.unsaved_in(start..=end);
+                positions.retain(|position| unsaved.binary_search(position).is_err());
+                if !positions.is_empty() {
+                    let mut group = self.own_group(&roster, start..=end, positions);
+                    group.is_overdue =
+                        attempt.short_since.is_some_and(|at| now > at + REPAIR_DEADLINE);
+                    groups.push((group, attempt));
+                }
+            }
+        }
+        groups.sort_by_key(|(group, _)| *group.range.start());
+        (groups, postponed)
+    }
+
+    /// A group of this server's blocks. It is a candidate too, if only the last, and needs no asking.
+    fn own_group(&self, roster: &Roster, range: RangeInclusive<u64>, positions: Vec<u64>) -> Group {
+        let mut candidates = Placement::of(roster.ring(), *range.start()).candidates().to_vec();
+        candidates.extend(roster.member(&self.node.id).filter(|me| !candidates.contains(me)));
+        let said = if self.holder.is_retiring() { Possession::Lacks } else { Possession::Holds };
+        let answer = Answer::Given(self.room(), vec![State::Said(said); positions.len()]);
+        let mut group = Group::new(range, positions, candidates);
+        if let Some(me) = group.candidates.iter_mut().find(|it| it.id == self.node.id) {
+            me.answer = answer;
+        }
+        group
+    }
+
+    fn conclude(&self, group: &Group, attempt: Attempt, surveyed: &mut Surveyed) {
+        let (mut is_short, mut is_settled) = (false, true);
+        for run in group.runs() {
+            let Plan::Kept { keepers, is_moving } = group.plan(run.start) else {
+                (is_short, is_settled) = (true, false);
+                continue;
+            };
+            let keepers = keepers.map(|keeper| group.candidates[keeper].id);
+            let is_surplus = !keepers.contains(&self.node.id);
+            is_settled &= !is_moving && !is_surplus;
+            if is_surplus {
+                surveyed
+                    .surplus
+                    .push(Surplus { positions: group.positions[run].to_vec(), keepers });
+            }
+        }
+        if !is_settled {
+            surveyed.unsettled.push(Unsettled { range: group.range.clone(), attempt, is_short });
+        }
+    }
+}
+
+/// The holders in `roster` that `other` lacks, or places differently.
+fn changed_holders<'a>(roster: &'a Roster, other: &'a Roster) -> impl Iterator<Item = &'a Member> {
+    let place = |member: &Member| (member.house, member.points, member.salt, member.operator);
+    let holders = HOLDER_HOUSES.iter().flat_map(|house| roster.house(*house));
+    holders.filter(move |member| other.member(&member.id()).map(place) != Some(place(member)))
+}

@@ -1,0 +1,28 @@
+//! Reads every block in turn, so that rot is found in blocks that nobody asks for (R12).
+
+use shelf_net::placement;
+
+use crate::repair::{Repair, machine::Event};
+
+const STEP_BLOCKS: usize = 64;
+
+impl Repair {
+    pub(super) fn scrub(&self, from: u64) -> Event {
+        let mut positions = self.store.positions_after(from.., STEP_BLOCKS);
+        positions.extend(self.store.positions_after(..from, STEP_BLOCKS - positions.len()));
+        self.metrics.scrubbed.inc_by(positions.len() as u64);
+        let (roster, mut next_columns) = (self.node.directory.current(), Vec::new());
+        for &position in &positions {
+            // The store drops and reports what fails its check.
+            let Ok(Some(block)) = self.store.get_at(position) else { continue };
+            // One check of each next column is enough, so the second and third holders make none.
+            let holders = placement::holders(roster.ring(), position);
+            if self.has_saved(position) && holders.iter().skip(1).all(|it| it.id() != self.node.id)
+            {
+                next_columns.push(block.address.next_column());
+            }
+        }
+        let next_from = positions.last().map_or(from, |last| last.wrapping_add(1));
+        Event::Scrubbed { next_from, read: positions.len(), held: self.store.len(), next_columns }
+    }
+}

@@ -1,0 +1,150 @@
+//! Finds blocks that have lost every copy, and asks each one's next holder to decode it.
+//!
+//! All who find one ask the same server, which queues it once (R13). Nobody takes a lock on the
+//! block, so nobody can keep others from rescuing it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use shelf_format::{BlockAddress, COLUMNS, DATA_COLUMNS, StripeName};
+use shelf_net::{identity::ServerId, placement::Placement};
+
+use crate::{
+    holder::calls::Get,
+    repair::{
+        Repair,
+        calls::{LIST_MAX, Rebuild},
+        each,
+        machine::{Event, SearchStep},
+        plan::Group,
+    },
+};
+
+/// Stripes whose columns are all looked up at once.
+const STRIPES_AT_ONCE: usize = 256;
+
+impl Repair {
+    pub(super) fn search(&self, step: SearchStep) -> Event {
+        let (own, next_slot) =
+            self.store.search_next_columns(step.from_slot, |it| step.ranges.contains(&it));
+        let saved = own.into_iter().filter(|address| self.has_saved(address.position()));
+        Event::Searched {
+            next_columns: saved.map(BlockAddress::next_column).collect(),
+            step,
+            next_slot,
+        }
+    }
+
+    pub(super) async fn rescue(self: &Arc<Self>, suspects: Vec<(BlockAddress, Duration)>) -> Event {
+        let grace = self.node.directory.network().grace.max(Duration::from_secs(1));
+        let waits = BTreeMap::from_iter(suspects);
+        // For one grace period, what others say is believed. After that, each one tries another taker.
+        let graces = |address: &BlockAddress| {
+            waits.get(address).map_or(0, |it| it.div_duration_f64(grace) as usize)
+        };
+        let is_lost = |address: &_, group: &Group| {
+            group.holders(0).is_empty() && (graces(address) > 0 || !group.is_expected(0))
+        };
+
+        let (mut settled, mut lost, mut unproven) = (Vec::new(), BTreeSet::new(), Vec::new());
+        for (address, group) in self.look_up(waits.keys().copied().collect()).await {
+            match group.holders(0).len() {
+                0 => lost.extend(is_lost(&address, &group).then_some(address)),
+                1 if graces(&address) == 0 => {}
+                1 => unproven.push((address, group.candidates[group.holders(0)[0]].id)),
+                _ => settled.push(address),
+            }
+        }
+        // A copy that stays alone for so long may be a lie, so it has to be shown.
+        let find = |(address, holder)| async move {
+            let block = self.call(holder, &Get { address }).await.flatten();
+            (address, block.is_some_and(|it| it.address == address && it.check().is_ok()))
+        };
+        for (address, is_found) in each(unproven, find).await {
+            settled.extend(is_found.then_some(address));
+            lost.extend((!is_found).then_some(address));
+        }
+
+        let mut stripes: Vec<_> = lost.iter().map(|address| address.stripe).collect();
+        stripes.dedup();
+        let mut takers = BTreeMap::new();
+        for stripes in stripes.chunks(STRIPES_AT_ONCE) {
+            let groups = self.look_up(stripes.iter().copied().flat_map(columns).collect()).await;
+            for stripe in stripes.iter().copied() {
+                let is_gone = |it: &BlockAddress| {
+                    let group = &groups[it];
+                    is_lost(it, group)
+                        || lost.contains(it) && graces(it) > 0 && group.holders(0).len() == 1
+                };
+                let gone: Vec<_> = columns(stripe).filter(is_gone).collect();
+                if gone.len() > COLUMNS - DATA_COLUMNS {
+                    // What is left of it stays (R6), since the missing servers may come back.
+                    self.metrics.beyond_repair.inc();
+                    settled.extend(gone);
+                    continue;
+                }
+                for address in gone {
+                    let mut order = groups[&address].takers(0);
+                    let passed_over = graces(&address).saturating_sub(1) % order.len().max(1);
+                    order.rotate_left(passed_over);
+                    takers.insert(address, order);
+                }
+            }
+        }
+        let lost = takers.keys().filter(|it| !waits.contains_key(it)).copied().collect();
+        self.request_rebuilds(takers).await;
+        Event::Rescued { settled, lost }
+    }
+
+    /// Asks who holds each block.
+    pub(super) async fn look_up(
+        self: &Arc<Self>,
+        mut addresses: Vec<BlockAddress>,
+    ) -> BTreeMap<BlockAddress, Group> {
+        let prepare = move |repair: &Self| {
+            let roster = repair.node.directory.current();
+            addresses.sort_by_cached_key(BlockAddress::position);
+            let group = |at| {
+                Group::new(
+                    at..=at,
+                    vec![at],
+                    Placement::of(roster.ring(), at).candidates().to_vec(),
+                )
+            };
+            (addresses.iter().map(BlockAddress::position).map(group).collect(), addresses)
+        };
+        let (groups, addresses) = self.work(prepare).await;
+        addresses.into_iter().zip(self.survey(groups, Group::plan_search).await).collect()
+    }
+
+    /// Asks each block's takers in turn, until one accepts.
+    async fn request_rebuilds(&self, mut takers: BTreeMap<BlockAddress, Vec<ServerId>>) {
+        for turn in 0.. {
+            takers.retain(|_, order| turn < order.len());
+            let mut requests = BTreeMap::<_, Vec<_>>::new();
+            for (address, order) in &takers {
+                requests.entry(order[turn]).or_default().push(*address);
+            }
+            if requests.is_empty() {
+                return;
+            }
+            let request = |(taker, mut addresses): (_, Vec<_>)| async move {
+                addresses.truncate(LIST_MAX);
+                let call = Rebuild(addresses);
+                let accepted = self.call(taker, &call).await.unwrap_or_default();
+                call.0.into_iter().zip(accepted).filter(|(_, is_accepted)| *is_accepted)
+            };
+            for (address, _) in each(requests, request).await.into_iter().flatten() {
+                takers.remove(&address);
+            }
+        }
+    }
+}
+
+/// Every block of a stripe.
+pub fn columns(stripe: StripeName) -> impl Iterator<Item = BlockAddress> + Clone {
+    (0..COLUMNS as u8).map(move |column| BlockAddress { stripe, column })
+}

@@ -1,0 +1,108 @@
+//! Removes a copy once three other servers have proved that they hold the block (R6).
+//!
+//! Servers with different rosters could each think the other rightful. So a server first marks
+//! the block as leaving, and proves nothing that it has marked. Whoever marks last then has three
+//! proofs from servers that still hold the block and have not marked it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use shelf_format::CheckedBlock;
+use shelf_net::{
+    identity::ServerId,
+    placement::{self, COPIES},
+};
+
+use crate::repair::{
+    Repair,
+    calls::{PROOFS_MAX, Possession, Prove, Which, proof},
+    each,
+    machine::{Event, Ranges, Surplus},
+};
+
+impl Repair {
+    /// Returns the segments in which copies went.
+    pub(super) async fn remove_surplus(self: &Arc<Self>, surplus: Vec<Surplus>) -> Ranges {
+        let copies = surplus.iter().flat_map(|it| it.positions.iter().map(|at| (*at, it.keepers)));
+        let mut copies: Vec<_> = copies.collect();
+        let (roster, mut emptied) = (self.node.directory.current(), Ranges::new());
+        while !copies.is_empty() {
+            let batch = copies.split_off(copies.len().saturating_sub(PROOFS_MAX));
+            self.machine.lock().leaving.extend(batch.iter().map(|(position, _)| *position));
+            let read = move |repair: &Self| -> Vec<_> {
+                let read = |(at, keepers)| Some((repair.store.get_at(at).ok()??, keepers));
+                batch.into_iter().filter_map(read).collect()
+            };
+            let blocks = self.work(read).await;
+            let mut by_keeper = BTreeMap::<_, Vec<_>>::new();
+            for (block, keepers) in &blocks {
+                keepers.iter().for_each(|it| by_keeper.entry(*it).or_default().push(block.clone()));
+            }
+            let audit = |(keeper, blocks): (_, Vec<_>)| async move {
+                (keeper, self.audit(keeper, &blocks).await, blocks)
+            };
+            let (mut proofs, mut useless) = (BTreeMap::<_, usize>::new(), BTreeSet::new());
+            for (keeper, proven, blocks) in each(by_keeper, audit).await {
+                useless.extend((!proven.contains(&true)).then_some(keeper));
+                for (block, is_proven) in blocks.iter().zip(proven) {
+                    *proofs.entry(block.address).or_default() += usize::from(is_proven);
+                }
+            }
+            let gone: Vec<_> =
+                proofs.into_iter().filter(|it| it.1 == COPIES).map(|it| it.0).collect();
+            let gone = self.work(move |repair| repair.store.remove_all(&gone).map(|()| gone)).await;
+            self.machine.lock().leaving.clear();
+            let Ok(gone) = gone else { break };
+            self.metrics.surplus_removed.inc_by(gone.len() as u64);
+            emptied.extend(gone.iter().map(|it| placement::segment(roster.ring(), it.position())));
+            if !useless.is_empty() {
+                copies.retain(|(_, keepers)| keepers.iter().all(|it| !useless.contains(it)));
+            }
+        }
+        emptied
+    }
+
+    /// Says which of `blocks` the peer proves, and reports it if it goes on listing one that it does not.
+    ///
+    /// An honest server stops listing a block that it fails to read, or is about to remove.
+    pub(super) async fn audit(&self, peer: ServerId, blocks: &[CheckedBlock]) -> Vec<bool> {
+        let proven = self.proven(peer, blocks).await;
+        let mut unproven: Vec<_> =
+            blocks.iter().zip(&proven).filter(|it| !it.1).map(|it| it.0.clone()).collect();
+        // The block may come or go between two calls, so only a second failure counts.
+        unproven = self.listed(peer, unproven).await;
+        if !unproven.is_empty() {
+            let mut again = self.proven(peer, &unproven).await.into_iter();
+            unproven.retain(|_| again.next() == Some(false));
+            if !self.listed(peer, unproven).await.is_empty() {
+                log::warn!(
+                    "a server lists blocks that it cannot prove; its copies will be replaced"
+                );
+                self.metrics.failed_audits.inc();
+                self.handle(Event::Cheated(peer));
+            }
+        }
+        proven
+    }
+
+    async fn proven(&self, peer: ServerId, blocks: &[CheckedBlock]) -> Vec<bool> {
+        let (addresses, nonce) =
+            (blocks.iter().map(|it| it.address).collect(), self.node.host.random());
+        let mut proofs = self.call(peer, &Prove { addresses, nonce }).await.into_iter().flatten();
+        blocks
+            .iter()
+            .map(|block| proofs.next() == Some(Some(proof(block, &peer, &nonce))))
+            .collect()
+    }
+
+    async fn listed(&self, peer: ServerId, mut blocks: Vec<CheckedBlock>) -> Vec<CheckedBlock> {
+        if !blocks.is_empty() {
+            let call = Which(blocks.iter().map(|it| it.address.position()).collect());
+            let mut said = self.call(peer, &call).await.into_iter().flat_map(|(_, said)| said);
+            blocks.retain(|_| said.next() == Some(Possession::Holds));
+        }
+        blocks
+    }
+}

@@ -1,0 +1,194 @@
+//! Works out from recent losses where a block may have lost every copy.
+//!
+//! Such a block is in nobody's digest. But a run of lost columns always follows one that survives,
+//! so each holder searches its store for the blocks whose next column lay there.
+
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
+
+use rangemap::RangeInclusiveSet;
+use shelf_net::{
+    identity::ServerId,
+    placement::{self, COPIES},
+    ring::{DEPTH, Ring},
+};
+use tokio::time::Instant;
+
+/// Losses further apart than this are repaired one by one, and cannot add up to a lost block.
+pub const LOSSES_KEPT_FOR: Duration = Duration::from_secs(3600);
+/// A search that is expected to find fewer blocks than this is always worth making.
+const CHEAP_SEARCH_BLOCKS: f64 = 4096.0;
+
+/// A set of ring positions.
+pub type Ranges = RangeInclusiveSet<u64>;
+
+/// The latest loss of each server.
+pub type Losses = BTreeMap<ServerId, Arc<Loss>>;
+
+/// A server that left the roster, or lost blocks.
+pub struct Loss {
+    pub at: Instant,
+    /// Where it was a rightful holder.
+    pub held: Vec<RangeInclusive<u64>>,
+    /// Where it was a candidate, and may have held a copy for another.
+    pub allowed: Vec<RangeInclusive<u64>>,
+}
+
+/// Where new losses, with earlier ones, may have taken every copy.
+#[derive(Default)]
+pub struct Risk {
+    /// All three rightful holders were lost.
+    likely: Ranges,
+    /// Three candidates were lost. That matters only where copies lie with fallbacks.
+    possible: Ranges,
+    is_possible_cheap: bool,
+}
+
+/// The searches of the store that are under way or waiting: the likely one, then the possible one.
+#[derive(Default)]
+pub struct Searches {
+    running: [Option<(Arc<Ranges>, usize)>; 2],
+    waiting: [Ranges; 2],
+    /// The possible search runs only until then: an hour after a sign that it is worth its cost.
+    possible_until: Option<Instant>,
+}
+
+/// One step of a search.
+pub struct SearchStep {
+    /// Which of the two searches it belongs to.
+    pub search: usize,
+    pub ranges: Arc<Ranges>,
+    pub from_slot: usize,
+}
+
+impl Loss {
+    /// The loss of `id`, which `ring` still has.
+    pub fn new(at: Instant, ring: &Ring, id: &ServerId) -> Self {
+        Self { at, held: placement::segments_of(ring, id), allowed: ring.arcs(id, DEPTH) }
+    }
+}
+
+impl Risk {
+    /// What the `new` ones among `losses` put at risk, for a server with this many blocks.
+    pub fn of(losses: &Losses, new: &[ServerId], blocks: usize) -> Self {
+        let overlap = |part: fn(&Loss) -> &[RangeInclusive<u64>]| {
+            overlap(losses.iter().map(|(id, loss)| (part(loss), new.contains(id))))
+        };
+        let (likely, mut possible) = (overlap(|it| &it.held), overlap(|it| &it.allowed));
+        likely.iter().for_each(|range| possible.remove(range.clone()));
+        let share: f64 =
+            possible.iter().map(|it| (it.end() - it.start()) as f64 / u64::MAX as f64).sum();
+        Self { likely, possible, is_possible_cheap: share * (blocks as f64) < CHEAP_SEARCH_BLOCKS }
+    }
+}
+
+impl Searches {
+    /// Has these ranges searched, after any search that is under way.
+    pub fn add(&mut self, now: Instant, risk: Risk) {
+        if risk.is_possible_cheap {
+            return self.waiting[0].extend(risk.likely.into_iter().chain(risk.possible));
+        }
+        if self.possible_until.is_none_or(|until| until <= now) {
+            self.waiting[1].clear();
+        }
+        self.waiting[0].extend(risk.likely);
+        self.waiting[1].extend(risk.possible);
+    }
+
+    /// Notes that a server is full, so copies do lie with fallbacks.
+    pub fn saw_full_server(&mut self, now: Instant) {
+        self.possible_until = Some(now + LOSSES_KEPT_FOR);
+    }
+
+    /// The next step of the most urgent search.
+    pub fn next(&mut self, now: Instant) -> Option<SearchStep> {
+        let may_start = [true, self.possible_until.is_some_and(|until| now < until)];
+        (0..2).find_map(|search| {
+            if self.running[search].is_none()
+                && may_start[search]
+                && !self.waiting[search].is_empty()
+            {
+                self.running[search] =
+                    Some((Arc::new(std::mem::take(&mut self.waiting[search])), 0));
+            }
+            let (ranges, from_slot) = self.running[search].clone()?;
+            Some(SearchStep { search, ranges, from_slot })
+        })
+    }
+
+    /// Ends a step. The search goes on from `next_slot`, if there is one.
+    pub fn finish(&mut self, step: SearchStep, next_slot: Option<usize>) {
+        self.running[step.search] = next_slot.map(|slot| (step.ranges, slot));
+    }
+}
+
+/// The positions that three of the lists cover, one of them new. No list overlaps itself.
+fn overlap<'a>(lists: impl Iterator<Item = (&'a [RangeInclusive<u64>], bool)>) -> Ranges {
+    // An edge is a position, whether a range ends there, and whether that range is new.
+    let mut edges = Vec::new();
+    for (ranges, is_new) in lists {
+        edges.extend(
+            ranges.iter().flat_map(|it| [(*it.start(), false, is_new), (*it.end(), true, is_new)]),
+        );
+    }
+    edges.sort_unstable();
+    let (mut all, mut new, mut start, mut overlap) = (0, 0, None, Ranges::new());
+    for (position, is_end, is_new) in edges {
+        let step = if is_end { -1 } else { 1 };
+        (all, new) = (all + step, new + step * i32::from(is_new));
+        if all >= COPIES as i32 && new > 0 {
+            start.get_or_insert(position);
+        } else if let Some(start) = start.take() {
+            overlap.insert(start..=position);
+        }
+    }
+    overlap
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    #[test]
+    fn the_overlap_agrees_with_counting_at_every_position() {
+        let mut rng = StdRng::seed_from_u64(3);
+        for _ in 0..200 {
+            let mut range =
+                |from: u64| from + rng.random_range(0..10)..=from + rng.random_range(9..20);
+            let lists =
+                [false, false, false, true, true].map(|new| ([0, 20, 40].map(&mut range), new));
+            let overlap = overlap(lists.iter().map(|(ranges, is_new)| (&ranges[..], *is_new)));
+            for position in 0..61 {
+                let covering =
+                    lists.iter().filter(|it| it.0.iter().any(|it| it.contains(&position)));
+                let expected = covering.clone().count() >= 3 && covering.clone().any(|it| it.1);
+                assert_eq!(overlap.contains(&position), expected);
+            }
+        }
+    }
+
+    #[test]
+    fn a_new_loss_never_restarts_a_search_and_a_costly_one_needs_a_full_server() {
+        let (now, mut searches) = (Instant::now(), Searches::default());
+        let risk = |at| Risk {
+            likely: [at..=at].into(),
+            possible: [50..=99].into(),
+            is_possible_cheap: false,
+        };
+        let step = |searches: &mut Searches, next_slot| {
+            let step = searches.next(now)?;
+            let seen = (*step.ranges.first()?.start(), step.from_slot);
+            searches.finish(step, next_slot);
+            Some(seen)
+        };
+        searches.add(now, risk(1));
+        assert_eq!(step(&mut searches, Some(7)), Some((1, 0)));
+        searches.add(now, risk(2));
+        assert_eq!(step(&mut searches, None), Some((1, 7)));
+        assert_eq!(step(&mut searches, None), Some((2, 0)));
+        assert_eq!(step(&mut searches, None), None);
+        searches.saw_full_server(now);
+        assert_eq!(step(&mut searches, None), Some((50, 0)));
+    }
+}

@@ -1,0 +1,492 @@
+//! The blocks that this server has promised to fetch, who offered each, and whom to ask next.
+//!
+//! It promises only what it can fetch in time, and the rest goes to fallbacks. Sources take turns,
+//! and none gets more than a share of the promises, because an offer costs its sender nothing.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    time::Duration,
+};
+
+use arrayvec::ArrayVec;
+use shelf_format::{BLOCK_BYTES, BlockAddress, DATA_COLUMNS};
+use shelf_net::identity::ServerId;
+use tokio::time::Instant;
+
+use super::{REPAIR_DEADLINE, cap::Cap};
+use crate::repair::calls::{BLOCKS_MAX, Need};
+
+/// What a server with no cap is assumed to manage: 300 Mbit/s.
+const USUAL_BYTES_PER_SECOND: u64 = 37_500_000;
+/// However long it has been busy, it promises this much work. Offers are repeated sooner than that.
+const PROMISE_MIN: Duration = Duration::from_secs(180);
+/// Each idle second makes up for this many busy ones.
+const IDLE_CREDIT: u32 = 2;
+/// Fallbacks hold what was turned away, so others must keep looking past this server for a time.
+const CROWDED_FOR: Duration = Duration::from_secs(3600);
+/// Enough to fill 300 Mbit/s across a continent.
+const FETCHES_MAX: usize = 24;
+/// A fetch waits for this much of the cap, so that a fast cap does not mean many small calls.
+const BATCH_TIME: Duration = Duration::from_millis(50);
+/// After this many fetches in a row that brought nothing, a source's offers are dropped.
+const FAILURES_MAX: u32 = 4;
+const FAILURES_KEPT_FOR: Duration = Duration::from_secs(600);
+/// The share of such a source until it delivers, and the least share of any other.
+const SHARE_MIN: usize = 8;
+/// Bounds the search for third copies to give up.
+const SEARCH_MAX: usize = 8192;
+
+/// The queue of one server.
+pub struct FetchQueue {
+    blocks: BTreeMap<u64, Entry>,
+    /// The addresses of the blocks that are to be decoded.
+    addresses: BTreeMap<u64, BlockAddress>,
+    sources: Vec<Source>,
+    source_numbers: BTreeMap<ServerId, u16>,
+    load: Load,
+    cap: Cap,
+    /// The time that a block is expected to take.
+    block_time: Duration,
+    /// The work that it promises after a rest.
+    promise: Duration,
+    /// How long copies have been missing, as of `updated_at`.
+    busy_for: Duration,
+    updated_at: Instant,
+    turned_away_at: Option<Instant>,
+    /// When moves last had their turn.
+    moved_at: Instant,
+    fetches: usize,
+    /// The `served` of the source that was asked last.
+    round: u64,
+}
+
+/// What limits the offers that can be accepted now.
+pub struct Capacity {
+    /// Free slots for a block of each [`Need`].
+    pub slots: [usize; 4],
+    /// The holders in the network. Each may fill four times an even share, or an eighth.
+    pub holders: usize,
+}
+
+/// One pull or decode, which must be given back to [`FetchQueue::finish`].
+#[derive(Debug)]
+pub struct Fetch {
+    pub source: ServerId,
+    pub need: Need,
+    pub positions: Vec<u64>,
+    /// For each block, another source that has offered it.
+    pub seconders: Vec<Option<ServerId>>,
+    /// Set if the block is to be decoded.
+    pub address: Option<BlockAddress>,
+    /// Whether these are moves that have waited so long that they no longer give way.
+    pub is_overdue: bool,
+    /// How long to wait for a turn at the source.
+    pub patience: Duration,
+}
+
+/// What became of one block of a [`Fetch`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delivery {
+    /// It is stored here.
+    Kept,
+    /// The source sent it, and this server would not admit it.
+    Rejected,
+    /// The source sent it, and there is no room.
+    NoRoom,
+    /// The source does not have it.
+    Absent,
+}
+
+#[derive(Default)]
+struct Entry {
+    /// By source number. The first source is charged for the entry.
+    offers: ArrayVec<(u16, Need), 4>,
+    is_fetching: bool,
+}
+
+struct Source {
+    id: ServerId,
+    offers: BTreeSet<(Need, u64)>,
+    load: Load,
+    /// `None` while a fetch is under way.
+    free_at: Option<Instant>,
+    /// Blocks asked of it, for fair turns.
+    served: u64,
+    failures: u32,
+}
+
+/// How many blocks there are of each [`Need`].
+#[derive(Default)]
+struct Load([usize; 4]);
+
+impl FetchQueue {
+    /// `promise` is the time within which accepted blocks should be fetched.
+    pub fn new(now: Instant, bytes_per_second: Option<u64>, promise: Duration) -> Self {
+        let expected = bytes_per_second.unwrap_or(u64::MAX).clamp(1, USUAL_BYTES_PER_SECOND);
+        Self {
+            blocks: BTreeMap::new(),
+            addresses: BTreeMap::new(),
+            sources: Vec::new(),
+            source_numbers: BTreeMap::new(),
+            load: Load::default(),
+            cap: Cap::new(now, bytes_per_second),
+            block_time: Duration::from_secs_f64(BLOCK_BYTES as f64 / expected as f64),
+            promise,
+            busy_for: Duration::ZERO,
+            updated_at: now,
+            turned_away_at: None,
+            moved_at: now,
+            fetches: 0,
+            round: 0,
+        }
+    }
+
+    /// How many blocks are promised.
+    pub fn len(&self) -> usize {
+        self.blocks.len()
+    }
+
+    /// Whether it has lately turned blocks away.
+    pub fn is_crowded(&self, now: Instant) -> bool {
+        self.turned_away_at.is_some_and(|at| now < at + CROWDED_FOR)
+    }
+
+    /// Whether a missing copy of this block is on its way.
+    pub fn awaits(&self, position: u64) -> bool {
+        self.need(position).is_some_and(|need| need != Need::Move)
+    }
+
+    /// Whether any block in `range` is promised.
+    pub fn has_any(&self, range: RangeInclusive<u64>) -> bool {
+        self.blocks.range(range).next().is_some()
+    }
+
+    /// Takes up each offer, unless the block would come too late or not fit.
+    pub fn offer(
+        &mut self,
+        now: Instant,
+        from: ServerId,
+        offers: &[(u64, Need)],
+        capacity: &Capacity,
+    ) -> Vec<bool> {
+        self.update(now);
+        let Some(source) = self.source_number(now, from) else { return vec![false; offers.len()] };
+        let (limit, before) =
+            (self.blocks_in(self.promise.saturating_sub(self.busy_for)), self.load.missing());
+        if before >= limit {
+            self.cut_to_share(capacity.share_of(limit));
+        }
+        let accept = |&(position, need): &(u64, Need)| {
+            let is_known =
+                self.need(position).is_some_and(|known| known != Need::Move || need == Need::Move);
+            let is_accepted = is_known || self.fits(source, need, limit, capacity);
+            if is_accepted {
+                self.edit(position, |offers| match offers.iter_mut().find(|it| it.0 == source) {
+                    Some(offer) => offer.1 = need.min(offer.1),
+                    None => drop(offers.try_push((source, need))),
+                });
+            }
+            is_accepted
+        };
+        let accepted: Vec<bool> = offers.iter().map(accept).collect();
+        let excess = self.load.missing().saturating_sub(limit.max(before));
+        self.give_up_third_copies(excess, offers.first().map_or(0, |it| it.0));
+        if excess > 0 || accepted.contains(&false) {
+            self.turned_away_at = Some(now);
+        }
+        accepted
+    }
+
+    /// Like [`Self::offer`], for blocks that `from` found to have no copy.
+    pub fn offer_rebuilds(
+        &mut self,
+        now: Instant,
+        from: ServerId,
+        addresses: &[BlockAddress],
+        capacity: &Capacity,
+    ) -> Vec<bool> {
+        let offers: Vec<_> = addresses.iter().map(|it| (it.position(), Need::FirstCopy)).collect();
+        let accepted = self.offer(now, from, &offers, capacity);
+        for ((position, _), address) in offers.into_iter().zip(addresses) {
+            if self.blocks.contains_key(&position) {
+                self.addresses.insert(position, *address);
+            }
+        }
+        accepted
+    }
+
+    /// Takes up to `blocks` of the cap that no missing copy needs, and says how many it got.
+    pub fn take_spare(&mut self, now: Instant, blocks: usize) -> Option<usize> {
+        let spare = self.cap.available(now).min(blocks);
+        (self.load.missing() == 0).then(|| {
+            self.cap.take(now, spare);
+            spare
+        })
+    }
+
+    /// The next fetch that the cap allows: the most urgent blocks of the source whose turn it is.
+    pub fn next(&mut self, now: Instant) -> Option<Fetch> {
+        self.update(now);
+        if self.ready_at(now)? > now {
+            return None;
+        }
+        let free =
+            self.sources_with_work(now).filter(|(it, _)| self.sources[*it].free_at <= Some(now));
+        let (number, need) =
+            free.min_by_key(|(it, need)| (self.sources[*it].served.max(self.round), *need))?;
+        let source = &self.sources[number];
+        let most =
+            if need == Need::FirstCopy { 1 } else { self.cap.available(now).min(BLOCKS_MAX) };
+        let alike = self.waiting(source).take_while(|offer| offer.0 == need).take(most);
+        let positions: Vec<u64> = alike.map(|(_, position)| position).collect();
+        let seconder = |position| {
+            let others =
+                self.blocks[position].offers.iter().map(|it| self.sources[usize::from(it.0)].id);
+            others.into_iter().find(|other| *other != source.id)
+        };
+        let fetch = Fetch {
+            seconders: positions.iter().map(seconder).collect(),
+            source: source.id,
+            need,
+            address: self.addresses.get(&positions[0]).copied().filter(|_| need == Need::FirstCopy),
+            is_overdue: need == Need::Move && self.are_moves_overdue(now),
+            patience: (Duration::from_secs(1) + 3 * self.block_time) * (1 << source.failures),
+            positions,
+        };
+        self.cap.take(now, fetch.cost());
+        self.fetches += 1;
+        let source = &mut self.sources[number];
+        self.round = self.round.max(source.served);
+        (source.served, source.free_at) = (self.round + fetch.cost() as u64, None);
+        self.set_fetching(&fetch, true);
+        Some(fetch)
+    }
+
+    /// When [`Self::next`] has a fetch, if nothing else happens.
+    pub fn wake_at(&self, now: Instant) -> Option<Instant> {
+        let free_at =
+            self.sources_with_work(now).filter_map(|(it, _)| self.sources[it].free_at).min();
+        Some(free_at?.max(self.ready_at(now)?))
+    }
+
+    /// Ends a fetch. `deliveries` cover its first blocks, and `received` blocks crossed the network.
+    pub fn finish(
+        &mut self,
+        now: Instant,
+        fetch: &Fetch,
+        deliveries: &[Delivery],
+        received: usize,
+    ) {
+        self.update(now);
+        self.fetches -= 1;
+        self.cap.refund(fetch.cost().saturating_sub(received));
+        self.set_fetching(fetch, false);
+        let number = self.source_numbers[&fetch.source];
+        for (&position, delivery) in fetch.positions.iter().zip(deliveries) {
+            match delivery {
+                Delivery::Kept | Delivery::NoRoom => self.edit(position, ArrayVec::clear),
+                Delivery::Rejected | Delivery::Absent => self.withdraw(number, position),
+            }
+        }
+        if deliveries.contains(&Delivery::NoRoom) {
+            // Those who made the offers will notice, and look elsewhere.
+            let hopeless = self.blocks.iter().filter(|(_, it)| it.need() >= Some(fetch.need));
+            for position in hopeless.map(|(position, _)| *position).collect::<Vec<_>>() {
+                self.edit(position, ArrayVec::clear);
+            }
+            self.turned_away_at = Some(now);
+        }
+        let has_delivered = deliveries.iter().any(|it| *it != Delivery::Absent);
+        let gives_way = fetch.need == Need::Move && !fetch.is_overdue;
+        let (source, rest) =
+            (&mut self.sources[usize::from(number)], Duration::from_millis(250) + self.block_time);
+        if has_delivered {
+            (source.failures, source.free_at) = (0, Some(now));
+            self.moved_at = if gives_way { now } else { self.moved_at };
+        } else if gives_way {
+            source.free_at = Some(now + 4 * rest);
+        } else {
+            source.free_at = Some(now + rest * (1 << source.failures));
+            source.failures = FAILURES_MAX.min(source.failures + 1);
+            if source.failures == FAILURES_MAX {
+                for (_, position) in source.offers.clone() {
+                    self.withdraw(number, position);
+                }
+            }
+        }
+    }
+
+    /// Accounts for the time since the last call.
+    fn update(&mut self, now: Instant) {
+        let passed = now.saturating_duration_since(std::mem::replace(&mut self.updated_at, now));
+        // The promise shrinks as the time passes: a queue that was topped up would finish last.
+        self.busy_for = match self.load.missing() {
+            0 => self.busy_for.saturating_sub(passed * IDLE_CREDIT),
+            _ => (self.busy_for + passed).min(self.promise),
+        };
+        if self.load.of(Need::Move) == 0 {
+            self.moved_at = now;
+        }
+    }
+
+    fn blocks_in(&self, time: Duration) -> usize {
+        time.max(PROMISE_MIN).div_duration_f64(self.block_time).ceil() as usize
+    }
+
+    fn fits(&self, source: u16, need: Need, limit: usize, capacity: &Capacity) -> bool {
+        let source = &self.sources[usize::from(source)];
+        let share = |limit| match source.failures {
+            FAILURES_MAX => SHARE_MIN,
+            _ => capacity.share_of(limit),
+        };
+        let (slots, moves) = (capacity.slots[need as usize], self.load.of(Need::Move));
+        if need == Need::Move {
+            let limit = self.blocks_in(self.promise);
+            return self.len() < slots && moves < limit && source.load.of(need) < share(limit);
+        }
+        // The first two copies may take the place of third ones.
+        let yielding = if need == Need::ThirdCopy { 0 } else { self.load.of(Need::ThirdCopy) };
+        self.len() - moves < slots
+            && self.load.missing() - yielding < limit
+            && source.load.missing() < share(limit)
+    }
+
+    /// Withdraws the least urgent offers of each source that has more than `share`.
+    fn cut_to_share(&mut self, share: usize) {
+        for number in 0..self.sources.len() {
+            let source = &self.sources[number];
+            let missing = source.offers.range(..(Need::Move, 0)).rev().map(|offer| offer.1);
+            let charged = missing.filter(|it| usize::from(self.blocks[it].offers[0].0) == number);
+            // One decode may take a source past its share.
+            let excess = source.load.missing().saturating_sub(share + DATA_COLUMNS);
+            for position in charged.take(excess).collect::<Vec<_>>() {
+                self.withdraw(number as u16, position);
+            }
+        }
+    }
+
+    fn give_up_third_copies(&mut self, count: usize, near: u64) {
+        let around = self.blocks.range(near..).chain(self.blocks.range(..near)).take(SEARCH_MAX);
+        let thirds = around.filter(|(_, it)| it.need() == Some(Need::ThirdCopy) && !it.is_fetching);
+        for position in thirds.map(|(position, _)| *position).take(count).collect::<Vec<_>>() {
+            self.edit(position, ArrayVec::clear);
+        }
+    }
+
+    fn ready_at(&self, now: Instant) -> Option<Instant> {
+        let batch = self.cap.blocks_in(BATCH_TIME).clamp(1, BLOCKS_MAX);
+        (self.fetches < FETCHES_MAX).then(|| self.cap.ready_at(now, batch))
+    }
+
+    /// The sources that have a block to fetch, with the need of the first. Moves go last.
+    fn sources_with_work(&self, now: Instant) -> impl Iterator<Item = (usize, Need)> {
+        let may_move = self.load.missing() == 0 || self.are_moves_overdue(now);
+        let idle = self.sources.iter().enumerate().filter(|(_, it)| it.free_at.is_some());
+        let first = idle.filter_map(|(number, it)| Some((number, self.waiting(it).next()?.0)));
+        first.filter(move |(_, need)| may_move || *need != Need::Move)
+    }
+
+    /// Moves that have given way for a whole repair get equal turns for as long, so that a peer
+    /// which always claims to be urgent cannot stop them.
+    fn are_moves_overdue(&self, now: Instant) -> bool {
+        (now - self.moved_at).as_secs() / REPAIR_DEADLINE.as_secs() % 2 == 1
+    }
+
+    fn waiting(&self, source: &Source) -> impl Iterator<Item = (Need, u64)> {
+        source.offers.iter().copied().filter(|(_, position)| !self.blocks[position].is_fetching)
+    }
+
+    fn need(&self, position: u64) -> Option<Need> {
+        self.blocks.get(&position)?.need()
+    }
+
+    fn set_fetching(&mut self, fetch: &Fetch, is_fetching: bool) {
+        for position in &fetch.positions {
+            self.blocks.entry(*position).and_modify(|entry| entry.is_fetching = is_fetching);
+        }
+    }
+
+    fn source_number(&mut self, now: Instant, id: ServerId) -> Option<u16> {
+        let next = u16::try_from(self.sources.len()).ok();
+        let number = self.source_numbers.get(&id).copied().or(next)?;
+        if self.source_numbers.insert(id, number).is_none() {
+            let (offers, load) = Default::default();
+            self.sources.push(Source {
+                id,
+                offers,
+                load,
+                free_at: Some(now),
+                served: 0,
+                failures: 0,
+            });
+        }
+        let source = &mut self.sources[usize::from(number)];
+        if source.free_at.is_some_and(|at| now > at + FAILURES_KEPT_FOR) {
+            source.failures = 0;
+        }
+        Some(number)
+    }
+
+    fn withdraw(&mut self, source: u16, position: u64) {
+        self.edit(position, |offers| offers.retain(|offer| offer.0 != source));
+    }
+
+    /// Changes the offers for one block, and keeps every count and list in step.
+    fn edit(&mut self, position: u64, change: impl FnOnce(&mut ArrayVec<(u16, Need), 4>)) {
+        let mut entry = self.blocks.remove(&position).unwrap_or_default();
+        if let Some(need) = entry.need() {
+            self.load.0[need as usize] -= 1;
+            self.sources[usize::from(entry.offers[0].0)].load.0[need as usize] -= 1;
+        }
+        for (source, need) in &entry.offers {
+            self.sources[usize::from(*source)].offers.remove(&(*need, position));
+        }
+        change(&mut entry.offers);
+        for (source, need) in &entry.offers {
+            self.sources[usize::from(*source)].offers.insert((*need, position));
+        }
+        let Some(need) = entry.need() else {
+            self.addresses.remove(&position);
+            return;
+        };
+        self.load.0[need as usize] += 1;
+        self.sources[usize::from(entry.offers[0].0)].load.0[need as usize] += 1;
+        self.blocks.insert(position, entry);
+    }
+}
+
+impl Capacity {
+    fn share_of(&self, limit: usize) -> usize {
+        (limit / 8).max(4 * limit / self.holders.max(1)).max(SHARE_MIN)
+    }
+}
+
+impl Fetch {
+    /// The blocks that it takes of the cap.
+    fn cost(&self) -> usize {
+        if self.address.is_some() { DATA_COLUMNS } else { self.positions.len() }
+    }
+}
+
+impl Entry {
+    fn need(&self) -> Option<Need> {
+        self.offers.iter().map(|(_, need)| *need).min()
+    }
+}
+
+impl Load {
+    fn of(&self, need: Need) -> usize {
+        self.0[need as usize]
+    }
+
+    /// The blocks that must be received to make the missing copies.
+    fn missing(&self) -> usize {
+        DATA_COLUMNS * self.of(Need::FirstCopy)
+            + self.of(Need::SecondCopy)
+            + self.of(Need::ThirdCopy)
+    }
+}
+
+#[cfg(test)]
+mod tests;
