@@ -7,21 +7,21 @@ use shelf_format::STRIPE_DATA_BYTES;
 
 use crate::{
     circuit::{mux, onion::TAG_BYTES, window::ACK_BYTES},
-    link::frame,
+    link::{
+        frame,
+        schedule::{Beat, Mode},
+    },
 };
 
 /// Circuits that run side by side on one client link.
 pub const CIRCUITS_PER_LINK: usize = 2;
 /// With one, a raid that takes the active guard finds the warm one useless too often.
 pub const WARM_LINKS: usize = 2;
-/// A warm link carries no running circuit, only keep-alives and the handshakes of spares.
-pub const WARM_TICK: Duration = Duration::from_millis(400);
-pub const WARM_BATCH_BYTES: usize = 320;
 
 /// The longest read request with its flow tag. It must fit in one cell on every lane.
 const READ_REQUEST_BYTES: usize = 106;
 /// Room on a client link beyond its cells, without which one stall would delay it for ever.
-const SLACK_PERCENT: usize = 3;
+const SLACK_PERCENT: usize = 2;
 /// The frames that wake a warm link and run its circuits. Without room for them, the first cell
 /// of a new circuit would end a tick late.
 const SLACK_BYTES_MIN: usize = (1 + CIRCUITS_PER_LINK) * frame::HEADER_BYTES + 1;
@@ -29,6 +29,8 @@ const KIB: u64 = 1024;
 const MIB: u64 = 1024 * KIB;
 
 /// A fixed rate in each direction, chosen before a client starts.
+///
+/// The variants are in the order of their bytes on the wire, which is not that of their rates.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -39,6 +41,7 @@ pub enum Lane {
     Desk,
     Newsroom,
     Archive,
+    Pocket,
 }
 
 /// Up is from the client towards the courier.
@@ -48,40 +51,54 @@ pub enum Direction {
     Down,
 }
 
+/// A name that is no lane's.
 #[derive(Debug, thiserror::Error)]
-#[error("the lanes are reader, desk, newsroom and archive")]
+#[error("the lanes are pocket, reader, desk, newsroom and archive")]
 pub struct UnknownLane;
 
 impl Lane {
-    pub const ALL: [Self; 4] = [Self::Reader, Self::Desk, Self::Newsroom, Self::Archive];
+    /// Slowest first.
+    pub const ALL: [Self; 5] =
+        [Self::Pocket, Self::Reader, Self::Desk, Self::Newsroom, Self::Archive];
 
     /// The inverse of `lane as u8`.
     pub fn from_byte(byte: u8) -> Option<Self> {
-        Self::ALL.get(usize::from(byte)).copied()
+        Self::ALL.into_iter().find(|lane| *lane as u8 == byte)
     }
 
+    /// As users write it.
     pub const fn name(self) -> &'static str {
-        ["reader", "desk", "newsroom", "archive"][self as usize]
+        ["reader", "desk", "newsroom", "archive", "pocket"][self as usize]
     }
 
     /// File bytes a second.
     pub const fn down_rate(self) -> u64 {
-        [32 * KIB, 512 * KIB, 8 * MIB, 96 * MIB][self as usize]
+        [32 * KIB, 512 * KIB, 8 * MIB, 96 * MIB, 4 * KIB][self as usize]
     }
 
     /// File bytes a second.
     pub const fn up_rate(self) -> u64 {
-        [2 * KIB, 512 * KIB, 8 * MIB, 8 * MIB][self as usize]
+        [2 * KIB, 512 * KIB, 8 * MIB, 8 * MIB, 320][self as usize]
     }
 
     /// How many guards carry the lane at once.
     pub const fn links(self) -> usize {
-        [1, 1, 1, 8][self as usize]
+        [1, 1, 1, 8, 1][self as usize]
     }
 
     /// The time between a client link's batches, and between a circuit's cells.
     pub const fn tick(self) -> Duration {
-        Duration::from_millis([100, 50, 40, 40][self as usize])
+        Duration::from_millis([100, 50, 40, 40, 625][self as usize])
+    }
+
+    /// Whether it is one of the costly lanes, which give way to readers when servers are full.
+    pub const fn is_fast(self) -> bool {
+        self.down_rate() > Self::Reader.down_rate()
+    }
+
+    /// The longer of `span` and so many `ticks`, for timers that must also suit a slow tick.
+    pub fn longer_of(self, span: Duration, ticks: u32) -> Duration {
+        span.max(self.tick() * ticks)
     }
 
     /// Whole ticks in `span`, rounded up.
@@ -119,15 +136,16 @@ impl Lane {
         cells + if slack < SLACK_BYTES_MIN { SLACK_BYTES_MIN } else { slack }
     }
 
-    /// The size of every batch on a client link, active or warm.
-    pub const fn link_batch_bytes(self, direction: Direction, active: bool) -> usize {
-        if active { self.batch_bytes(direction) } else { WARM_BATCH_BYTES }
+    /// Bytes a second in one direction of an active client link, with TLS.
+    pub const fn link_rate(self, direction: Direction) -> u64 {
+        Beat::steady(self, Mode::Active, direction).rate()
     }
 
-    /// Bytes a second in one direction of an active client link, with room for TLS.
-    pub const fn link_rate(self, direction: Direction) -> u64 {
-        let batch = self.batch_bytes(direction) as u64;
-        (batch + batch / 512 + 22) * 1000 / self.tick().as_millis() as u64
+    /// What a client sends and receives in 30 days, before TCP and IP add their headers.
+    pub const fn monthly_bytes(self) -> u64 {
+        let active = self.link_rate(Direction::Up) + self.link_rate(Direction::Down);
+        let warm = 2 * Beat::steady(self, Mode::Warm, Direction::Up).rate();
+        (self.links() as u64 * active + WARM_LINKS as u64 * warm) * 30 * 24 * 3600
     }
 
     /// The most that one running circuit adds to a link between relays, whose rate is rounded up.
@@ -137,12 +155,12 @@ impl Lane {
 
     /// The most errands that one circuit may have unanswered.
     pub const fn errands_max(self) -> usize {
-        [256, 1024, 4096, 4096][self as usize]
+        [256, 1024, 4096, 4096, 256][self as usize]
     }
 
     /// Errands that a courier starts each tick: several times what it takes to fill the lane.
     pub const fn errands_per_tick(self) -> u32 {
-        [2, 8, 32, 32][self as usize]
+        [2, 8, 32, 32, 4][self as usize]
     }
 
     /// The most bytes that unanswered errands may add up to.
@@ -197,6 +215,11 @@ mod tests {
             let row = format!("| `{lane}` | {links} | {tick} ms | {payload} | {batch} |");
             assert!(table.contains(&row), "{row}");
         }
+    }
+
+    #[test]
+    fn a_month_on_pocket_fits_13_gb() {
+        assert!((10_600_000_000..13_000_000_000).contains(&Lane::Pocket.monthly_bytes()));
     }
 
     #[test]

@@ -80,7 +80,7 @@ impl Status {
                 || roster.len() < CROWD_SERVERS_MIN
                 || operators.len() < CROWD_OPERATORS_MIN,
             clock_wrong: clock_wrong(carrier.host().unix_time(), directory.signed_at(), caught_up),
-            needs_bbr: settings.lane != Lane::Reader
+            needs_bbr: settings.lane.is_fast()
                 && !directory.network().private
                 && !congestion::is_bbr_allowed(),
         }

@@ -39,6 +39,8 @@ struct Args {
     servers: usize,
     #[arg(long, default_value_t = 240)]
     clients: usize,
+    #[arg(long, default_value = "reader")]
+    lane: Lane,
     /// Between any two machines
     #[arg(long, default_value_t = 0)]
     round_trip_ms: u64,
@@ -144,7 +146,8 @@ fn run(seed: u64, args: &Args) -> Outcome {
             raid.frozen.iter().for_each(|id| cluster.server(id).machine.pause());
         };
         let outcome = RefCell::default();
-        let readers = (0..args.clients).map(|_| read(seed, &cluster, &files, &raid, &outcome));
+        let readers =
+            (0..args.clients).map(|_| read(seed, args.lane, &cluster, &files, &raid, &outcome));
         tokio::join!(join_all(readers), strike);
         outcome.into_inner()
     })
@@ -186,6 +189,7 @@ fn lose_packets(world: &World, round_trip: Duration, loss: f64) -> Tap {
 /// One reader, who rests a second on average and fetches the file of rank R with weight 1/R.
 async fn read(
     seed: u64,
+    lane: Lane,
     cluster: &Cluster,
     files: &[(FileKey, usize)],
     raid: &Raid,
@@ -193,7 +197,7 @@ async fn read(
 ) {
     let mut rng = cluster.world.rng();
     sleep(Duration::from_millis(rng.random_range(0..2000))).await;
-    let client = cluster.reader();
+    let client = cluster.start_client(cluster.world.machine(None), lane, None);
     sleep_until(raid.at - CALM).await;
     let popularity = WeightedIndex::new((1..=FILES).map(|rank| 1.0 / rank as f64)).expect("sound");
     let fetch = async {
@@ -217,7 +221,7 @@ async fn read(
             () if began > raid.at + AFTERMATH => ("later", 0.0),
             () => (hit, left),
         };
-        let added = (ended - began).as_secs_f64() - size as f64 / Lane::Reader.down_rate() as f64;
+        let added = (ended - began).as_secs_f64() - size as f64 / lane.down_rate() as f64;
         let began = (began - raid.at).as_secs_f64() - (raid.at - began).as_secs_f64();
         outcome.borrow_mut().fetches.push(Fetch { seed, hit, size, began, added, left });
     }

@@ -42,14 +42,19 @@ async fn read(carrier: &Carrier, stripe: &Stripe, bytes: usize) -> Duration {
 
 #[test]
 fn every_lane_runs_at_its_rate() {
-    for (lane, bytes) in Lane::ALL.into_iter().zip([300_000, 3_000_000, 12_000_000, 40_000_000]) {
+    for (lane, bytes) in
+        Lane::ALL.into_iter().zip([100_000, 300_000, 3_000_000, 12_000_000, 40_000_000])
+    {
         World::run(1, async |world| {
             let (_cluster, carrier, stripe) = start(&world, lane).await;
             println!("{lane} ready after {:?}", world.elapsed());
             for bytes in [10_000, bytes] {
                 let added = read(&carrier, &stripe, bytes).await;
                 println!("{added:?}");
-                assert!(added < Duration::from_millis(700), "{lane}, {bytes} bytes: {added:?}");
+                assert!(
+                    added < lane.longer_of(Duration::from_millis(700), 2),
+                    "{lane}, {bytes} bytes: {added:?}"
+                );
             }
         });
     }

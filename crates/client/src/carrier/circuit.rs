@@ -9,35 +9,34 @@ use shelf_net::{
     circuit::{
         DRAIN,
         onion::{Altered, Handshake, Layer},
-        window::{WINDOW_MAX, Window},
+        window::{Window, round_trip_max},
     },
     identity::ServerId,
     lane::{Direction, Lane},
     link::{
         Outbox,
         frame::{CircuitId, Frame, Kind},
+        schedule::Schedule,
     },
 };
 use tokio::time::Instant;
 
-use super::{Shared, paths::Path, pipe::PipeEnd};
+use super::{
+    Shared,
+    paths::{PATHS_PER_GUARD, Path},
+    pipe::PipeEnd,
+};
 
-/// One circuit of a link lasts long enough for an upload on the slowest lane.
-const LONG_LIFETIME: Range<Duration> = Duration::from_secs(30 * 60)..Duration::from_secs(45 * 60);
-/// The other goes round the link's paths, busy or idle. A client whose two couriers both withhold
-/// a file cannot react without showing its guard that it wants one, so the timer does it.
-const SHORT_LIFETIME: Range<Duration> = Duration::from_secs(25)..Duration::from_secs(35);
 const DISTRUST_DELAY: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(10);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
 /// In link ticks. After this long a handshake no longer holds up the building of other circuits.
 const HANDSHAKE_SLOW_TICKS: u32 = 10;
 /// Added to the patience for a circuit's first cell, which takes a round trip.
-const FIRST_CELL: Duration = Duration::from_millis(700);
-/// With no spare, waiting is quicker than building, up to a point.
-const SILENCE_MAX: Duration = WINDOW_MAX;
+const FIRST_CELL: Duration = Duration::from_millis(800);
 /// How far a circuit may fall behind two thirds of its rate.
 const DEFICIT_MAX: Duration = Duration::from_secs(4);
 
+/// One circuit, in whichever stage.
 pub struct Circuit {
     pub path: Path,
     lane: Lane,
@@ -82,8 +81,9 @@ impl Circuit {
         }
     }
 
-    pub fn is_being_built(&self, link_tick: Duration) -> bool {
-        self.handshake.is_some() && !self.stalled && self.silence < link_tick * HANDSHAKE_SLOW_TICKS
+    pub fn is_being_built(&self, link: &Schedule) -> bool {
+        let slow_after = link.reply_time().max(link.tick() * HANDSHAKE_SLOW_TICKS);
+        self.handshake.is_some() && !self.stalled && self.silence < slow_after
     }
 
     pub fn is_spare(&self) -> bool {
@@ -123,8 +123,7 @@ impl Circuit {
         now: Instant,
     ) {
         let mut rng = shared.host.rng();
-        let retire_at =
-            now + rng.random_range(if is_long_lived { LONG_LIFETIME } else { SHORT_LIFETIME });
+        let retire_at = now + rng.random_range(lifetime(self.lane, is_long_lived));
         let hops = [guard, self.path.middle, self.path.courier];
         self.silence = Duration::ZERO;
         self.running = Some(Running {
@@ -153,17 +152,30 @@ impl Circuit {
         std::mem::take(&mut self.gap)
     }
 
-    pub fn has_failed(&self, patience: Duration, has_spare: bool) -> bool {
-        let Some(running) = &self.running else { return self.silence > HANDSHAKE_TIMEOUT };
+    /// Starts a handshake's clock again, since the link's new beat allows it a different time.
+    pub fn restart_clock(&mut self) {
+        self.silence = Duration::ZERO;
+    }
+
+    /// Whether to close it. `patience` is for how long its cells may be missing.
+    pub fn has_failed(&self, link: &Schedule, patience: Duration, has_spare: bool) -> bool {
+        let Some(running) = &self.running else {
+            // The replies for all other paths, and a piece of the roster, may be ahead of its own.
+            let queue = link.reply_time() * (PATHS_PER_GUARD as u32 + 1);
+            return self.silence > HANDSHAKE_TIMEOUT.max(queue);
+        };
         let limit = match running.has_served {
             _ if running.draining == Some(0) => return true,
             _ if running.draining.is_some() => patience,
-            _ if !has_spare => SILENCE_MAX,
+            // With no spare, waiting is quicker than building, up to a point.
+            _ if !has_spare => round_trip_max(self.lane),
+            true if self.stalled => patience * 3 / 4,
             true => patience,
-            false if self.stalled => Duration::ZERO,
-            false => patience + FIRST_CELL,
+            false if self.stalled => return true,
+            false => patience + self.lane.longer_of(FIRST_CELL, 3),
         };
-        self.silence > limit || running.deficit > DEFICIT_MAX
+        let missing_for = self.silence.saturating_sub(self.lane.tick());
+        missing_for > limit || running.deficit > self.lane.longer_of(DEFICIT_MAX, 12)
     }
 
     pub fn should_retire(&mut self, now: Instant) -> bool {
@@ -228,6 +240,22 @@ impl Circuit {
         }
         Ok(())
     }
+}
+
+/// How long a circuit runs before a timer replaces it.
+///
+/// One circuit of a link lasts long enough to upload a stripe. The other goes round the link's
+/// paths, busy or idle: a client whose two couriers both withhold a file cannot react without
+/// showing its guard that it wants one, so the timer does it. On `pocket` the handshakes for one
+/// circuit take most of a minute.
+fn lifetime(lane: Lane, is_long_lived: bool) -> Range<Duration> {
+    let (from, to) = match (is_long_lived, lane) {
+        (true, Lane::Pocket) => (150 * 60, 210 * 60),
+        (true, _) => (30 * 60, 45 * 60),
+        (false, Lane::Pocket) => (90, 120),
+        (false, _) => (25, 35),
+    };
+    Duration::from_secs(from)..Duration::from_secs(to)
 }
 
 fn wrap(layers: &mut [Layer], body: &mut Vec<u8>) {

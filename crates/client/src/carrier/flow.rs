@@ -28,9 +28,9 @@ pub struct Flow {
     state: Arc<FlowState>,
 }
 
-/// A running circuit that a timer will soon replace, busy or idle.
+/// A running circuit, for flows that must keep to one.
 #[derive(Clone)]
-pub struct ShortLived {
+pub struct CircuitHandle {
     pub(super) carrier: Carrier,
     pub(super) pipe: Arc<Pipe>,
 }
@@ -87,7 +87,7 @@ pub enum Question {
     Whole { message: Bytes, is_upload: bool },
 }
 
-impl ShortLived {
+impl CircuitHandle {
     /// A number that no other circuit of this carrier has had.
     pub fn serial(&self) -> u64 {
         self.pipe.serial

@@ -4,10 +4,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use shelf_net::{
     identity::ServerId,
-    lane::{CIRCUITS_PER_LINK, Direction, WARM_TICK},
+    lane::{CIRCUITS_PER_LINK, Direction},
     link::{
         Endpoint, LinkError, Outbox,
         frame::{CircuitId, Frame, Kind, NO_CIRCUIT},
+        schedule::{Mode, Schedule},
     },
     roster::UPDATE_BYTES_MAX,
     wire,
@@ -18,11 +19,12 @@ use super::{
     Shared,
     circuit::Circuit,
     guard_set::{LinkHealth, Role},
+    liveness::Liveness,
     paths::{self, Guard, PATHS_PER_GUARD, Path},
 };
 
 /// Every path has a circuit, so that no working one is found out only when it is needed. With
-/// this many that work, one that has failed is tried again at leisure.
+/// this many that work, one that has failed is tried again only later.
 const CIRCUITS_ENOUGH: usize = 4;
 /// More at once would only delay the first of them on a slow uplink.
 const BUILDING_MAX: usize = 2;
@@ -34,17 +36,16 @@ const HANDSHAKE_ROOM_MIN: usize = 128;
 const RETRY_STEP: Duration = Duration::from_secs(2);
 const RETRY_STEPS_MAX: u32 = 5;
 /// A handshake takes half of a reader's uplink for two seconds.
-const RETRY_AT_LEISURE: Duration = Duration::from_secs(30);
+const RETRY_WITH_ENOUGH: Duration = Duration::from_secs(30);
 const DISTRUST_FOR: Duration = Duration::from_secs(600);
 
+/// One link, warm or active.
 pub struct GuardLink {
     shared: Arc<Shared>,
     guard: Guard,
     outbox: Outbox,
-    /// When the link became active. `None` while it is warm.
-    active_since: Option<Instant>,
-    silence: Duration,
-    heard_at: Instant,
+    schedule: Schedule,
+    liveness: Liveness,
     circuits: BTreeMap<CircuitId, Circuit>,
     last_id: CircuitId,
     slots: Vec<Slot>,
@@ -66,13 +67,13 @@ struct Slot {
 
 impl GuardLink {
     pub fn new(shared: Arc<Shared>, guard: Guard) -> Self {
+        let (lane, now) = (shared.lane, Instant::now());
         let mut link = Self {
             shared,
             guard,
             outbox: Outbox::default(),
-            active_since: None,
-            silence: Duration::ZERO,
-            heard_at: Instant::now(),
+            schedule: Schedule::new(lane, Mode::Warm, now),
+            liveness: Liveness::new(lane, now),
             circuits: BTreeMap::new(),
             last_id: NO_CIRCUIT,
             slots: Vec::new(),
@@ -80,10 +81,36 @@ impl GuardLink {
             batches: 0,
             update: Vec::new(),
         };
-        link.rephase(Instant::now());
+        link.rephase(now);
         let versions = wire::encode(&link.shared.directory.versions());
         link.outbox.push(Kind::Roster, NO_CIRCUIT, &[&versions]);
         link
+    }
+
+    fn is_active(&self) -> bool {
+        self.schedule.mode() == Mode::Active
+    }
+
+    fn set_mode(&mut self, mode: Mode, now: Instant) {
+        self.schedule = Schedule::new(self.shared.lane, mode, now);
+        self.liveness.set_mode(mode, now);
+        self.close_where(now, false, |it| it.is_running() || it.is_draining());
+        self.circuits.values_mut().for_each(Circuit::restart_clock);
+        self.outbox.push(Kind::Mode, NO_CIRCUIT, &[&[self.is_active().into()]]);
+        self.run_spares(now);
+    }
+
+    /// Ages the circuits by a tick, and closes those that have failed.
+    fn judge_circuits(&mut self, now: Instant) {
+        let (interval, uplink_free) = (self.interval(), self.outbox.bulk_bytes() == 0);
+        let gaps = self.circuits.values_mut().map(|circuit| circuit.age(interval, uplink_free));
+        let patience = {
+            let patience = &mut self.shared.guards.lock().circuit_patience;
+            patience.observe(gaps.max().unwrap_or_default(), now);
+            patience.limit()
+        };
+        let (link, has_spare) = (self.schedule, self.count(Circuit::is_spare) > 0);
+        self.close_where(now, true, |circuit| circuit.has_failed(&link, patience, has_spare));
     }
 
     fn count(&self, test: impl Fn(&Circuit) -> bool) -> usize {
@@ -161,7 +188,7 @@ impl GuardLink {
 
     /// Puts spares to work until the link runs its share.
     fn run_spares(&mut self, now: Instant) {
-        while self.active_since.is_some() && self.count(Circuit::is_running) < CIRCUITS_PER_LINK {
+        while self.is_active() && self.count(Circuit::is_running) < CIRCUITS_PER_LINK {
             let is_long_lived = self.count(Circuit::is_long_lived) == 0;
             let spares = self.circuits.iter().filter(|(_, circuit)| circuit.is_spare());
             let best = spares.min_by_key(|(_, spare)| self.objections(&spare.path, now));
@@ -199,13 +226,13 @@ impl GuardLink {
     }
 
     fn build(&mut self, now: Instant) {
-        let building = self.count(|circuit| circuit.is_being_built(self.interval()));
+        let building = self.count(|circuit| circuit.is_being_built(&self.schedule));
         if self.outbox.bulk_bytes() > 0 || building >= BUILDING_MAX {
             return;
         }
         let has_enough = self.count(Circuit::is_usable) + building >= CIRCUITS_ENOUGH;
         let is_due = |slot: &&Slot| {
-            slot.retry_at + RETRY_AT_LEISURE * u32::from(has_enough && slot.failures > 0) <= now
+            slot.retry_at + RETRY_WITH_ENOUGH * u32::from(has_enough && slot.failures > 0) <= now
         };
         let free = self.slots.iter().filter(|slot| self.count(|used| used.path == slot.path) == 0);
         let best = free.filter(is_due).min_by_key(|slot| {
@@ -234,22 +261,6 @@ impl GuardLink {
         }
         Ok(())
     }
-
-    fn report(&self, now: Instant) {
-        let mut guards = self.shared.guards.lock();
-        // The guard keeps the warm beat until it has heard that the link is active.
-        let settled = self.count(Circuit::has_served) > 0
-            || self.active_since.is_some_and(|since| now - since > 3 * WARM_TICK);
-        // Whole warm ticks can be nearly one short of the real silence.
-        let silent = match settled {
-            true => self.silence >= guards.patience(),
-            false => {
-                (now - self.heard_at).min(self.silence + WARM_TICK) >= guards.patience() + WARM_TICK
-            }
-        };
-        let circuits = self.count(Circuit::is_usable).min(CIRCUITS_PER_LINK);
-        guards.report(&self.guard, LinkHealth { silent, circuits }, now);
-    }
 }
 
 impl Endpoint for GuardLink {
@@ -258,55 +269,49 @@ impl Endpoint for GuardLink {
     }
 
     fn interval(&self) -> Duration {
-        if self.active_since.is_some() { self.shared.lane.tick() } else { WARM_TICK }
+        self.schedule.tick()
     }
 
     fn rephase(&mut self, now: Instant) -> Option<Duration> {
-        let active = self.shared.guards.lock().role(&self.guard) == Role::Active;
-        if active == self.active_since.is_some() {
+        let (role, should_ping) = {
+            let mut guards = self.shared.guards.lock();
+            (guards.role(&self.guard), guards.take_ping(&self.guard))
+        };
+        let mode = if role == Role::Active { Mode::Active } else { Mode::Warm };
+        if mode != self.schedule.mode() {
+            self.set_mode(mode, now);
+            return self.is_active().then_some(FIRST_TICK);
+        }
+        if !should_ping || self.is_active() {
             return None;
         }
-        self.active_since = active.then_some(now);
-        self.close_where(now, false, |it| it.is_running() || it.is_draining());
-        self.outbox.push(Kind::Mode, NO_CIRCUIT, &[&[active.into()]]);
-        self.run_spares(now);
-        active.then_some(FIRST_TICK)
+        self.outbox.push(Kind::Ping, NO_CIRCUIT, &[]);
+        self.liveness.pinged(now);
+        Some(Duration::ZERO)
     }
 
     fn handle_tick(&mut self, now: Instant, silence: Duration) -> Result<(), LinkError> {
         if self.shared.guards.lock().role(&self.guard) == Role::Unneeded {
             return Err(LinkError::Unused);
         }
-        if silence >= DEAD_AFTER {
+        if self.liveness.lateness(now) >= DEAD_AFTER {
             return Err(LinkError::Silent);
         }
-        let last_silence = std::mem::replace(&mut self.silence, silence);
+        self.schedule.advance(now);
         // While the guard itself is silent, its circuits are not to blame.
         if silence.is_zero() {
-            let (interval, uplink_free) = (self.interval(), self.outbox.bulk_bytes() == 0);
-            let gaps = self.circuits.values_mut().map(|circuit| circuit.age(interval, uplink_free));
-            let link_gap = if self.active_since.is_some() { last_silence } else { Duration::ZERO };
-            let gap = gaps.fold(link_gap, Duration::max);
-            let patience = {
-                let mut guards = self.shared.guards.lock();
-                guards.survived(gap, now);
-                guards.patience()
-            };
-            let has_spare = self.count(Circuit::is_spare) > 0;
-            self.close_where(now, true, |circuit| circuit.has_failed(patience, has_spare));
+            self.judge_circuits(now);
             self.retire_one(now);
         }
         self.draw_paths(now);
         self.run_spares(now);
         self.build(now);
-        self.report(now);
         Ok(())
     }
 
     fn fill(&mut self, _now: Instant, batch: &mut Vec<u8>) {
-        let lane = self.shared.lane;
-        let size = lane.link_batch_bytes(Direction::Up, self.active_since.is_some());
-        let slack = size.saturating_sub(CIRCUITS_PER_LINK * lane.cell_bytes(Direction::Up, 2));
+        let size = self.schedule.beat(Direction::Up).bytes;
+        let slack = self.schedule.spare_bytes(Direction::Up);
         // A new circuit's first cells carry the errands that its forerunner took with it.
         let is_starting = self.count(|it| it.is_running() && !it.has_served()) > 0
             && self.count(Circuit::is_spare) > 0;
@@ -348,8 +353,29 @@ impl Endpoint for GuardLink {
     }
 
     fn handle_bytes(&mut self, now: Instant, _count: usize) -> Result<(), LinkError> {
-        self.heard_at = now;
-        self.shared.guards.lock().heard(&self.guard, now);
+        let mut guards = self.shared.guards.lock();
+        if let Some(delay) = self.liveness.heard(now) {
+            guards.link_patience.observe(delay, now);
+        }
+        guards.heard(&self.guard, now);
         Ok(())
+    }
+
+    fn handle_pause(&mut self, pause: Duration) {
+        self.liveness.excuse(pause);
+    }
+
+    /// Reports the link's health. Halfway through the patience, the warm links are pinged, so that
+    /// one is known to work by the end of it.
+    fn check_deadlines(&mut self, now: Instant) -> Option<Instant> {
+        let circuits = self.count(Circuit::is_usable).min(CIRCUITS_PER_LINK);
+        let mut guards = self.shared.guards.lock();
+        let (due_at, patience) = (self.liveness.due_at(), guards.link_patience.limit());
+        let (overdue_at, silent_at) = (due_at + patience / 2, due_at + patience);
+        if now >= overdue_at {
+            guards.overdue(&self.guard, now);
+        }
+        guards.report(&self.guard, LinkHealth { silent: now >= silent_at, circuits }, now);
+        [overdue_at, silent_at].into_iter().find(|at| *at > now)
     }
 }

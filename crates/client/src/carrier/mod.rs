@@ -10,7 +10,9 @@ mod flow;
 mod guard_link;
 mod guard_set;
 mod guards;
+mod liveness;
 pub mod paths;
+mod patience;
 mod pipe;
 
 use std::{sync::Arc, time::Duration};
@@ -25,7 +27,7 @@ use shelf_net::{
 use tokio::time::{Instant, sleep};
 use zeroize::Zeroizing;
 
-pub use self::flow::{Delivered, Failure, Flow, Route, ShortLived};
+pub use self::flow::{Delivered, Failure, Flow, Route, CircuitHandle};
 use self::{
     dispatch::Dispatcher,
     guard_set::GuardSet,
@@ -89,7 +91,7 @@ impl Carrier {
             lane,
             directory,
             secret: Zeroizing::new(secret),
-            guards: Mutex::new(GuardSet::new(lane.links(), Instant::now())),
+            guards: Mutex::new(GuardSet::new(lane, Instant::now())),
             mailbox: mailbox.clone(),
             pipes: Pipes::new(),
         });
@@ -166,15 +168,24 @@ impl Carrier {
     }
 
     /// The running circuits that a timer will soon replace: one on each active link.
-    pub fn short_lived(&self) -> Vec<ShortLived> {
+    pub fn short_lived(&self) -> Vec<CircuitHandle> {
+        self.circuits(false)
+    }
+
+    /// The running circuits that last for half an hour or more: one on each active link.
+    pub fn long_lived(&self) -> Vec<CircuitHandle> {
+        self.circuits(true)
+    }
+
+    fn circuits(&self, long_lived: bool) -> Vec<CircuitHandle> {
         let pipes = self.shared.pipes.all().into_iter();
-        let open = pipes.filter(|pipe| !pipe.is_long_lived && pipe.owner.get().is_none());
-        open.map(|pipe| ShortLived { carrier: self.clone(), pipe }).collect()
+        let open = pipes.filter(|pipe| pipe.is_long_lived == long_lived && pipe.owner.get().is_none());
+        open.map(|pipe| CircuitHandle { carrier: self.clone(), pipe }).collect()
     }
 
     /// A flow that only takes the place of cover on `circuit`. Its errands ignore their route, are
     /// never asked elsewhere, and fail with [`Failure::CourierGone`] once the circuit is replaced.
-    pub fn flow_on(&self, circuit: &ShortLived) -> Flow {
+    pub fn flow_on(&self, circuit: &CircuitHandle) -> Flow {
         Flow::new(self.clone(), true, Some(circuit.serial()))
     }
 

@@ -8,14 +8,19 @@ use std::time::Duration;
 
 use crate::{lane::Lane, wire::Malformed};
 
+/// The count of received cells that starts every cell.
 pub const ACK_BYTES: usize = 2;
-/// The longest round trip at which a circuit still runs at full rate.
-pub const WINDOW_MAX: Duration = Duration::from_secs(3);
 
 const MARGIN: Duration = Duration::from_millis(500);
 /// A blocked end still sends one cell in this many, or two blocked ends would wait for each other.
 const TRICKLE: u32 = 4;
 
+/// The longest round trip at which a circuit on `lane` still runs at full rate.
+pub fn round_trip_max(lane: Lane) -> Duration {
+    lane.longer_of(Duration::from_secs(3), 9)
+}
+
+/// One end's counts of cells.
 pub struct Window {
     sent: u16,
     acked: u16,
@@ -27,7 +32,8 @@ pub struct Window {
 
 impl Window {
     pub fn new(lane: Lane) -> Self {
-        let (limit, margin) = (lane.ticks_in(WINDOW_MAX), lane.ticks_in(MARGIN));
+        let limit = lane.ticks_in(round_trip_max(lane));
+        let margin = lane.ticks_in(lane.longer_of(MARGIN, 3));
         Self { sent: 0, acked: 0, received: 0, limit, margin, skipped: 0 }
     }
 

@@ -19,6 +19,8 @@ use crate::{circuit::onion::HANDSHAKE_BYTES_MAX, host::Stream};
 
 /// Reads between two looks at the clock, so that a flood cannot starve the tick.
 const READS_PER_POLL: usize = 16;
+/// A timer that rings later than this shows that the process was not running.
+const PAUSE_MIN: Duration = Duration::from_millis(10);
 
 #[derive(Debug, thiserror::Error)]
 pub enum LinkError {
@@ -57,6 +59,15 @@ pub trait Endpoint {
     fn handle_bytes(&mut self, _now: Instant, _count: usize) -> Result<(), LinkError> {
         Ok(())
     }
+
+    /// This process did not run for `pause`, so the other end is not to blame for that time.
+    fn handle_pause(&mut self, _pause: Duration) {}
+
+    /// Judges the other end, after all that has arrived is read. Returns when to be called again
+    /// at the latest, if that may be before the next tick.
+    fn check_deadlines(&mut self, _now: Instant) -> Option<Instant> {
+        None
+    }
 }
 
 /// Runs `endpoint` over `stream` until the link ends. Waking `waker` makes it ask for a new phase.
@@ -74,15 +85,19 @@ pub async fn run<E: Endpoint>(
         heard: true,
     };
     let mut timer = pin!(sleep_until(Instant::now()));
-    let mut last_tick = timer.deadline();
+    let (mut last_tick, mut tick) = (timer.deadline(), timer.deadline());
     let mut silence = Duration::ZERO;
     let mut step = |cx: &mut Context<'_>| -> Result<(), LinkError> {
         waker.register(cx.waker());
         let now = Instant::now();
-        if timer.as_mut().poll(cx).is_ready() {
+        let overslept = now.saturating_duration_since(timer.deadline());
+        if overslept > PAUSE_MIN {
+            endpoint.handle_pause(overslept);
+        }
+        if now >= tick {
             // A tick that was brought forward stands for less than a whole interval.
-            let awake = endpoint.interval().min(timer.deadline() - last_tick);
-            last_tick = timer.deadline();
+            let awake = endpoint.interval().min(tick - last_tick);
+            last_tick = tick;
             let heard = std::mem::take(&mut wire.heard);
             silence = if heard { Duration::ZERO } else { silence + awake };
             endpoint.handle_tick(now, silence)?;
@@ -90,16 +105,20 @@ pub async fn run<E: Endpoint>(
             wire.write(cx)?;
             if wire.written.is_none() {
                 endpoint.fill(now, &mut wire.batch);
-                wire.stream.begin_batch(timer.deadline(), endpoint.interval(), wire.batch.len())?;
+                wire.stream.begin_batch(tick, endpoint.interval(), wire.batch.len())?;
                 wire.written = Some(0);
             }
-            let next = next_tick(timer.deadline(), endpoint.interval(), now);
-            timer.as_mut().reset(next);
+            tick = next_tick(tick, endpoint.interval(), now);
         }
         wire.write(cx)?;
         wire.read(cx, now, endpoint)?;
+        let deadline = endpoint.check_deadlines(now);
         if let Some(delay) = endpoint.rephase(now) {
-            timer.as_mut().reset(now + delay);
+            tick = now + delay;
+        }
+        let wake_at = deadline.map_or(tick, |deadline| deadline.min(tick));
+        if timer.deadline() != wake_at {
+            timer.as_mut().reset(wake_at);
         }
         if timer.as_mut().poll(cx).is_ready() {
             cx.waker().wake_by_ref();

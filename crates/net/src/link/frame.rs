@@ -37,6 +37,8 @@ pub enum Kind {
     Roster,
     /// Part of a second stream of frames, which only uses room that cells leave.
     Bulk,
+    /// Client to guard, on a warm link: send the next batch at once.
+    Ping,
 }
 
 pub struct Frame<'a> {
@@ -57,7 +59,7 @@ pub struct Deframer {
 impl Kind {
     fn from_byte(byte: u8) -> Option<Self> {
         use Kind::*;
-        let kinds = [Cell, Create, Extend, Created, Run, Close, Stalled, Mode, Roster, Bulk];
+        let kinds = [Cell, Create, Extend, Created, Run, Close, Stalled, Mode, Roster, Bulk, Ping];
         kinds.into_iter().find(|kind| *kind as u8 == byte)
     }
 }

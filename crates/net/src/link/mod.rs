@@ -3,6 +3,7 @@
 mod beat;
 pub mod frame;
 mod outbox;
+pub mod schedule;
 
 pub use beat::{Endpoint, LinkError, run};
 pub use outbox::Outbox;

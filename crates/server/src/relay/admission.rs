@@ -73,8 +73,12 @@ impl Admission {
 
     /// Promises `rate` bytes a second. Fast lanes leave a quarter of the budget for readers.
     pub fn rate(&self, lane: Lane, rate: u64) -> Option<Share> {
-        let kept_back = if lane == Lane::Reader { 0 } else { self.rate.limit / 4 };
+        let kept_back = if lane.is_fast() { self.rate.limit / 4 } else { 0 };
         self.rate.take_leaving(rate, kept_back)
+    }
+
+    pub fn promised_rate(&self) -> u64 {
+        self.rate.taken.get() as u64
     }
 
     pub fn relay_link(&self, peer: ServerId) -> Option<Share> {

@@ -3,10 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use shelf_net::{
-    lane::{CIRCUITS_PER_LINK, Direction, WARM_BATCH_BYTES, WARM_TICK},
+    lane::{CIRCUITS_PER_LINK, Direction},
     link::{
         Endpoint, LinkError,
         frame::{BULK_PART_BYTES_MAX, Frame, Kind, NO_CIRCUIT},
+        schedule::{Beat, Mode, Schedule},
     },
     wire,
 };
@@ -23,54 +24,88 @@ const BYTES_BURST: Duration = DEAD_AFTER;
 /// Frames other than cells cost the fleet more than their size, so they have a rate of their own.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 const REQUEST_BURST: Duration = Duration::from_secs(6);
-/// With the headers of TLS and TCP.
-const WARM_RATE: u64 = (WARM_BATCH_BYTES as u64 + 80) * 1000 / WARM_TICK.as_millis() as u64;
+/// Each answer to a ping is a batch beyond the link's rate, so only this many are given at once.
+const PINGS_BURST: u32 = 3;
 
+/// One client's link, warm or active.
 pub struct ClientLink {
     relay: Arc<Relay>,
     port: Arc<Port>,
+    schedule: Schedule,
     active: Option<(Share, Share)>,
     warm_rate: Option<Share>,
+    /// What the opening beat sends beyond the steady one.
+    opening_rate: Option<Share>,
     /// Ticks left before a refused link is dropped, which lets the refusal out.
     refused: Option<u8>,
     new_phase: Option<Duration>,
     bytes: Meter,
     requests: Meter,
+    pings: Meter,
     /// `None` until the client has said which lists it has.
     roster: Option<RosterFeed>,
 }
 
 impl ClientLink {
     pub fn new(relay: Arc<Relay>, port: Arc<Port>) -> Self {
+        let (lane, now) = (port.lane, Instant::now());
+        let warm_rate = Beat::steady(lane, Mode::Warm, Direction::Down).rate();
         let mut link = Self {
-            warm_rate: relay.admission.rate(port.lane, WARM_RATE),
+            warm_rate: relay.admission.rate(lane, warm_rate),
             relay,
             port,
+            schedule: Schedule::new(lane, Mode::Warm, now),
             active: None,
+            opening_rate: None,
             refused: None,
             new_phase: None,
-            bytes: Meter::new(Instant::now()),
-            requests: Meter::new(Instant::now()),
+            bytes: Meter::new(now),
+            requests: Meter::new(now),
+            pings: Meter::new(now),
             roster: None,
         };
-        if link.warm_rate.is_none() {
-            link.refuse();
+        match link.warm_rate {
+            Some(_) => link.open(Mode::Warm, now),
+            None => link.refuse(),
         }
         link
     }
 
-    fn set_active(&mut self, active: bool) {
-        if !active {
-            self.active = None;
-        } else if self.active.is_none() {
+    fn set_mode(&mut self, mode: Mode, now: Instant) {
+        if mode == self.schedule.mode() {
+            return;
+        }
+        (self.active, self.opening_rate) = (None, None);
+        if mode == Mode::Active {
             let (admission, lane) = (&self.relay.admission, self.port.lane);
             let rate = admission.rate(lane, lane.link_rate(Direction::Down));
             self.active = admission.clients.take(1).zip(rate);
-            match self.active {
-                // Just before the client's next tick, which gives answers the longest to arrive.
-                Some(_) => self.new_phase = Some(self.port.lane.tick() * 9 / 10),
-                None => self.refuse(),
+            if self.active.is_none() {
+                return self.refuse();
             }
+            // Just before the client's next tick, which gives answers the longest to arrive.
+            self.new_phase = Some(lane.tick() * 9 / 10);
+        }
+        self.open(mode, now);
+    }
+
+    /// Starts `mode` on its opening beat, or on the steady one if the guard has no room for more.
+    fn open(&mut self, mode: Mode, now: Instant) {
+        let lane = self.port.lane;
+        let [opening, steady] =
+            [Beat::opening, Beat::steady].map(|beat| beat(lane, mode, Direction::Down));
+        self.schedule = Schedule::new(lane, mode, now);
+        self.opening_rate = self.relay.admission.rate(lane, opening.rate() - steady.rate());
+        if self.opening_rate.is_none() {
+            self.schedule.end_opening();
+        }
+    }
+
+    fn answer_ping(&mut self, now: Instant) {
+        let tick = self.schedule.tick();
+        if self.schedule.mode() == Mode::Warm && self.pings.lead(now) < tick * PINGS_BURST {
+            self.pings.charge(now, tick);
+            self.new_phase = Some(Duration::ZERO);
         }
     }
 
@@ -103,14 +138,16 @@ impl Endpoint for ClientLink {
     }
 
     fn interval(&self) -> Duration {
-        if self.active.is_some() { self.port.lane.tick() } else { WARM_TICK }
+        self.schedule.tick()
     }
 
     fn rephase(&mut self, _now: Instant) -> Option<Duration> {
         self.new_phase.take()
     }
 
-    fn handle_tick(&mut self, _now: Instant, silence: Duration) -> Result<(), LinkError> {
+    fn handle_tick(&mut self, now: Instant, silence: Duration) -> Result<(), LinkError> {
+        self.schedule.advance(now);
+        self.opening_rate.take_if(|_| !self.schedule.is_opening());
         if let Some(ticks) = &mut self.refused {
             *ticks = ticks.checked_sub(1).ok_or(LinkError::Refused)?;
         }
@@ -119,18 +156,22 @@ impl Endpoint for ClientLink {
         let outbox = &self.port.queue.lock().outbox;
         let is_clogged =
             outbox.queued_bytes() > backlog_max || outbox.bulk_bytes() > BULK_BACKLOG_BYTES_MAX;
-        if silence >= DEAD_AFTER || is_clogged { Err(LinkError::Silent) } else { Ok(()) }
+        if silence >= DEAD_AFTER + self.interval() || is_clogged {
+            Err(LinkError::Silent)
+        } else {
+            Ok(())
+        }
     }
 
     fn fill(&mut self, now: Instant, batch: &mut Vec<u8>) {
-        let size = self.port.lane.link_batch_bytes(Direction::Down, self.active.is_some());
+        let size = self.schedule.beat(Direction::Down).bytes;
         self.port.queue.lock().release(now, size);
         self.feed_roster(size);
         self.port.queue.lock().outbox.fill(batch, size);
     }
 
     fn handle_bytes(&mut self, now: Instant, count: usize) -> Result<(), LinkError> {
-        let rate = 2 * self.port.lane.link_rate(Direction::Up);
+        let rate = 2 * Beat::opening(self.port.lane, Mode::Active, Direction::Up).rate();
         let lead = self.bytes.charge(now, Duration::from_secs_f64(count as f64 / rate as f64));
         if lead > BYTES_BURST { Err(LinkError::Violation) } else { Ok(()) }
     }
@@ -145,7 +186,8 @@ impl Endpoint for ClientLink {
             Kind::Mode if !frame.flag() && self.port.running() > 0 => {
                 return Err(LinkError::Violation);
             }
-            Kind::Mode => self.set_active(frame.flag()),
+            Kind::Mode => self.set_mode(if frame.flag() { Mode::Active } else { Mode::Warm }, now),
+            Kind::Ping => self.answer_ping(now),
             Kind::Roster if self.roster.is_none() => {
                 let versions = wire::decode(frame.body).map_err(|_| LinkError::Violation)?;
                 self.roster = Some(RosterFeed::new(versions));

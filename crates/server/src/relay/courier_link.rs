@@ -22,6 +22,9 @@ use tokio::time::Instant;
 
 use super::{Relay, admission::Share, errands::Errands, hop::End, pace::Pace};
 
+const PHASE_MAX: Duration = Duration::from_millis(150);
+
+/// The circuits that end at this courier, on one link.
 pub struct CourierLink {
     relay: Arc<Relay>,
     lane: Lane,
@@ -60,7 +63,7 @@ impl CourierLink {
 
     /// Long enough after the client's cell for most reads in it to be ready.
     fn phase(&self) -> Duration {
-        self.lane.tick() * 4 / 10
+        (self.lane.tick() * 4 / 10).min(PHASE_MAX)
     }
 
     fn try_frame(&mut self, now: Instant, frame: Frame<'_>) -> Result<(), End> {

@@ -13,7 +13,7 @@ use shelf_format::BLOCK_BYTES;
 use shelf_net::{
     circuit::{
         mux::{self, FlowTag, IDLE_FLOW, MessageId, REFUSED, Sender},
-        window::WINDOW_MAX,
+        window::round_trip_max,
     },
     errand::{Answer, Errand, Refusal},
     host::{Pool, Task},
@@ -33,7 +33,8 @@ const RUNNING_MAX: [usize; 3] = [64, 32, 32];
 const READS: usize = 0;
 const SLOWER: usize = 1;
 const IDLE: usize = 2;
-/// No errand starts while this much of the lane's time is already answered or being read.
+/// No errand starts while this much of the lane's time is already answered or being read. On a
+/// slow lane that is two blocks, so that one does not hold up every other flow.
 const ANSWERS_AHEAD: Duration = Duration::from_secs(4);
 /// A read of one byte loads three blocks, so errands have a rate of their own, and this burst.
 const STARTS_AHEAD: Duration = Duration::from_secs(2);
@@ -90,7 +91,8 @@ impl Errands {
             return Ok(());
         }
         let (cells, _) = self.worker.get_or_insert_with(|| {
-            let (cells, inbox) = mpsc::channel(2 * self.lane.ticks_in(WINDOW_MAX) as usize);
+            let (cells, inbox) =
+                mpsc::channel(2 * self.lane.ticks_in(round_trip_max(self.lane)) as usize);
             let worker = Worker::new(self.lane, relay.courier.clone(), self.answers.clone());
             (cells, relay.node.host.spawn_owned(Pool::Work, worker.run(inbox).map(drop)))
         });
@@ -183,7 +185,7 @@ impl Worker {
             IDLE => answers.idle_bytes() + self.reading_bytes[IDLE],
             _ => answers.queued_bytes() - answers.idle_bytes() + self.reading_bytes[READS],
         };
-        ahead < self.lane.circuit_bytes_in(Direction::Down, ANSWERS_AHEAD)
+        ahead < self.lane.circuit_bytes_in(Direction::Down, ANSWERS_AHEAD).max(2 * BLOCK_BYTES)
     }
 
     fn start_some(&mut self) {

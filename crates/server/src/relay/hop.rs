@@ -24,6 +24,7 @@ use super::{
 
 /// How far ahead of its rate a circuit may get: a full window, and the trickle of a long stall.
 const BURST_MAX: Duration = Duration::from_secs(5);
+const BURST_TICKS: u32 = 15;
 /// A lead of this many ticks is ordinary jitter. Cells beyond it yield to other circuits.
 const LEAD_TICKS: u32 = 3;
 
@@ -255,7 +256,9 @@ impl Hop {
         let meter = &mut state.running.as_mut().ok_or(End::Broken)?.cells[direction as usize];
         // A hundredth over the rate is allowed, for clocks that disagree.
         let lead = meter.charge(now, lane.tick() * 99 / 100);
-        if bytes != lane.cell_bytes(direction, layers) || lead > BURST_MAX {
+        if bytes != lane.cell_bytes(direction, layers)
+            || lead > lane.longer_of(BURST_MAX, BURST_TICKS)
+        {
             return Err(End::Broken);
         }
         Ok(now + lead - lane.tick() * LEAD_TICKS)

@@ -57,6 +57,11 @@ impl Relay {
         Arc::new(Self { node, courier, admission, onward: Mutex::default() })
     }
 
+    /// Bytes a second that are promised to lanes now.
+    pub fn lane_rate(&self) -> u64 {
+        self.admission.promised_rate()
+    }
+
     /// Serves a client as its guard.
     pub fn accept_client(self: &Arc<Self>, mut stream: Box<dyn Stream>) {
         if self.house() != Some(House::Guard) {
@@ -143,7 +148,7 @@ async fn read_lane(stream: &mut Box<dyn Stream>) -> io::Result<Lane> {
 }
 
 fn hold_from(slowest: Lane, lane: Lane, stream: &mut dyn Stream) {
-    if lane >= slowest {
+    if lane.down_rate() >= slowest.down_rate() {
         stream.hold_batches(FAST_BATCH_BYTES);
     }
 }

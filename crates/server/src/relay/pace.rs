@@ -16,11 +16,16 @@ const DEAD_AFTER: Duration = Duration::from_secs(4);
 const IDLE_TICK: Duration = Duration::from_millis(200);
 const IDLE_UP_EVERY: u64 = 5;
 const TICK_MIN: Duration = Duration::from_millis(20);
+const BATCHES_PER_TICK_MAX: u32 = 16;
 /// The rate steps down only at multiples of this.
 const PERIOD: Duration = Duration::from_secs(1);
 /// Rates have this many significant bits, so on a busy link one circuit more or less rarely shows.
-const STEP_BITS: u32 = 5;
-const SLACK_PERCENT: usize = 2;
+const STEP_BITS: u32 = 6;
+/// Room beyond the running circuits, before rounding up, so that queues drain.
+const SLACK_PERCENT: usize = 1;
+/// A `pocket` link has room for this many more circuits than it runs. Without them, a cell could
+/// wait most of the lane's long tick at each hop.
+const POCKET_SPARE_CIRCUITS: usize = 6;
 /// One more reader's cell in each batch going up. Where a link has few circuits, 2% is less than a
 /// `Run` frame, and cells that arrive together would queue for most of a tick.
 const UP_SLACK_BYTES: usize = 160;
@@ -57,7 +62,7 @@ impl Pace {
     }
 
     fn is_idle(&self) -> bool {
-        self.level() == 0
+        self.circuits() == 0
     }
 
     /// Raises the rate to carry `running` circuits. True if the link was idle until now.
@@ -75,7 +80,7 @@ impl Pace {
         outbox: &Outbox,
     ) -> Result<(), LinkError> {
         let backlog_max = self.frame_bytes * self.lane.ticks_in(BACKLOG_MAX) as usize;
-        let backlog_max = BACKLOG_BYTES_MIN + backlog_max * self.level().max(1);
+        let backlog_max = BACKLOG_BYTES_MIN + backlog_max * self.circuits().max(1);
         if silence >= DEAD_AFTER || outbox.queued_bytes() + outbox.bulk_bytes() > backlog_max {
             return Err(LinkError::Silent);
         }
@@ -93,17 +98,33 @@ impl Pace {
         hurry.then_some(Duration::ZERO)
     }
 
-    /// One cell's share of the lane's tick: faster would only cut cells in pieces.
+    /// The time between batches.
     pub fn interval(&self) -> Duration {
-        match self.level() {
-            0 => IDLE_TICK,
-            level => (self.lane.tick() / level as u32).max(TICK_MIN),
-        }
+        if self.is_idle() { IDLE_TICK } else { self.interval_for(self.circuits()) }
+    }
+
+    /// The time between batches once a first circuit runs.
+    pub fn lone_interval(&self) -> Duration {
+        self.interval_for(1)
+    }
+
+    /// One cell's share of the lane's tick: faster would only cut cells in pieces.
+    fn interval_for(&self, circuits: usize) -> Duration {
+        let share = self.lane.tick() / (circuits + self.spare_circuits()) as u32;
+        share.max(TICK_MIN).max(self.lane.tick() / BATCHES_PER_TICK_MAX)
+    }
+
+    fn spare_circuits(&self) -> usize {
+        if self.lane == Lane::Pocket { POCKET_SPARE_CIRCUITS } else { 0 }
     }
 
     /// The part of each batch that is for cells.
     pub fn cell_room(&self) -> usize {
-        let per_lane_tick = self.level() * self.frame_bytes * (100 + SLACK_PERCENT) / 100;
+        let circuits = self.circuits();
+        let hundredths =
+            (circuits * (100 + SLACK_PERCENT)).max((circuits + self.spare_circuits()) * 100);
+        let step = 1 << (usize::BITS - hundredths.leading_zeros()).saturating_sub(STEP_BITS);
+        let per_lane_tick = hundredths.next_multiple_of(step) * self.frame_bytes / 100;
         let share = per_lane_tick as u128 * self.interval().as_micros();
         let extra = if self.direction == Direction::Up { UP_SLACK_BYTES } else { 0 };
         share.div_ceil(self.lane.tick().as_micros()) as usize + extra
@@ -124,9 +145,9 @@ impl Pace {
         outbox.fill(batch, room + units.min(HANDSHAKE_UNITS_MAX) * HANDSHAKE_UNIT_BYTES);
     }
 
-    fn level(&self) -> usize {
-        let peak = self.peaks[0].max(self.peaks[1]);
-        peak.next_multiple_of(1 << (usize::BITS - peak.leading_zeros()).saturating_sub(STEP_BITS))
+    /// The most circuits that have run lately.
+    fn circuits(&self) -> usize {
+        self.peaks[0].max(self.peaks[1])
     }
 }
 
@@ -142,7 +163,8 @@ mod tests {
                 pace.reserve(running);
                 let offered = pace.cell_room() as f64 / pace.interval().as_secs_f64();
                 let needed = (running * pace.frame_bytes) as f64 / lane.tick().as_secs_f64();
-                assert!((1.015..1.09).contains(&(offered / needed)), "{lane} with {running}");
+                let most = 1.05 * (running + pace.spare_circuits()) as f64 / running as f64;
+                assert!((1.009..most).contains(&(offered / needed)), "{lane} with {running}");
             }
         }
     }

@@ -35,7 +35,7 @@ pub struct RelayLink {
 impl RelayLink {
     pub fn inbound(relay: Arc<Relay>, port: Arc<Port>) -> Self {
         let pace = Pace::new(port.lane, Direction::Down, 2);
-        Self { inbound: Some(relay), phase: port.lane.tick() * 6 / 10, ..Self::new(port, pace) }
+        Self { inbound: Some(relay), phase: pace.lone_interval() * 6 / 10, ..Self::new(port, pace) }
     }
 
     pub fn outbound(port: Arc<Port>, layers: usize) -> Self {
@@ -44,7 +44,7 @@ impl RelayLink {
     }
 
     fn new(port: Arc<Port>, pace: Pace) -> Self {
-        let phase = port.lane.tick() / 20;
+        let phase = pace.lone_interval() / 20;
         Self { inbound: None, port, pace, phase, stalled: false, used_at: Instant::now() }
     }
 }

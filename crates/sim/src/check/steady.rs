@@ -1,13 +1,14 @@
 //! P6: every write on a client's link has its lane's size and keeps its lane's tick, both ways.
 //!
 //! Links may open, pause or change between warm and active only at times that the scenario
-//! excuses, such as while a guard has a fault (R7).
+//! excuses, such as while a guard has a fault (R7). An opening beat must end on time.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use shelf_net::{
     host::Purpose,
-    lane::{Direction, Lane, WARM_TICK},
+    lane::{Direction, Lane},
+    link::schedule::{Beat, Mode, OPENING},
 };
 
 use super::Verdict;
@@ -16,11 +17,19 @@ use crate::{Packet, world::MachineId};
 #[derive(Default)]
 pub struct Watch {
     lanes: BTreeMap<MachineId, Lane>,
-    /// The time and size of the last write, for each connection and direction.
-    last: BTreeMap<(u64, bool), (Duration, usize)>,
+    /// The last write, for each connection and direction.
+    last: BTreeMap<(u64, bool), Write>,
     breaks: Vec<Break>,
     /// When the links of one client, or of all, may change.
     excuses: Vec<(Option<MachineId>, Range<Duration>)>,
+}
+
+#[derive(Clone, Copy)]
+struct Write {
+    at: Duration,
+    size: usize,
+    /// When the link began to write this size.
+    since: Duration,
 }
 
 struct Break {
@@ -47,17 +56,33 @@ impl Watch {
         };
         let Some(&lane) = self.lanes.get(&client) else { return };
         let (at, size) = (packet.at + packet.delay, packet.bytes.len());
-        let is_active = size == lane.link_batch_bytes(direction, true);
-        let is_batch = is_active || size == lane.link_batch_bytes(direction, false);
-        let tick = if is_active { lane.tick() } else { WARM_TICK };
-        let last = self.last.insert((packet.connection, packet.from_dialler), (at, size));
-        let (excusable, what) = match last {
+        let beats = [Mode::Warm, Mode::Active].map(|mode| {
+            (Beat::opening(lane, mode, direction), Beat::steady(lane, mode, direction))
+        });
+        let beat = beats.iter().flat_map(|(one, other)| [one, other]).find(|it| it.bytes == size);
+        let key = (packet.connection, packet.from_dialler);
+        let last = self.last.get(&key).copied();
+        let since = last.filter(|last| last.size == size).map_or(at, |last| last.since);
+        self.last.insert(key, Write { at, size, since });
+        let ends_opening = |last: Write| {
+            beats.iter().any(|(opening, steady)| {
+                (opening.bytes, steady.bytes) == (last.size, size)
+                    && at == last.at + opening.tick
+                    && (at - last.since).abs_diff(OPENING) <= opening.tick
+            })
+        };
+        let is_overlong = |(opening, steady): &(Beat, Beat)| {
+            opening != steady && opening.bytes == size && at - since > OPENING
+        };
+        let (excusable, what) = match (last, beat) {
             _ if packet.purpose != Some(Purpose::ClientLink) => (false, "made a call".to_owned()),
-            None => (true, "opened".to_owned()),
-            Some((_, before)) if before != size => (true, format!("went to {size} bytes")),
-            Some(_) if !is_batch => (false, format!("wrote {size} bytes twice")),
-            Some((before, _)) if at == before + tick => return,
-            Some((before, _)) => (true, format!("waited {:?}", at.saturating_sub(before))),
+            (None, _) => (true, "opened".to_owned()),
+            (Some(last), _) if last.size != size && ends_opening(last) => return,
+            (Some(last), _) if last.size != size => (true, format!("went to {size} bytes")),
+            (_, None) => (false, format!("wrote {size} bytes twice")),
+            _ if beats.iter().any(is_overlong) => (true, "kept its opening beat".to_owned()),
+            (Some(last), Some(beat)) if at == last.at + beat.tick => return,
+            (Some(last), _) => (true, format!("waited {:?}", at.saturating_sub(last.at))),
         };
         let what = format!("a {lane} link of machine {}, {direction:?}, {what}", client.0);
         self.breaks.push(Break { client, at: packet.at, excusable, what });

@@ -43,7 +43,8 @@ impl Cluster {
         self.start_client(self.world.machine(None), Lane::Reader, None)
     }
 
-    fn start_client(&self, machine: Machine, lane: Lane, pass: Option<Pass>) -> SimClient {
+    /// Starts a client with the roster of the founding, and does not wait for it.
+    pub fn start_client(&self, machine: Machine, lane: Lane, pass: Option<Pass>) -> SimClient {
         let host = machine.host();
         let settings =
             Settings { lane, directory: self.network.directory(), secret: host.random() };

@@ -36,14 +36,20 @@ impl Dispatcher {
         let flows = waiting.max(reading).max(1) as u32;
         for flow in turns {
             let Some(mut queue) = self.queues.remove(&flow) else { continue };
-            let ahead =
-                if queue.flow.idle { IDLE_AHEAD } else { FLOW_AHEAD.min(LANE_AHEAD / flows) };
+            let ahead = match queue.flow.idle {
+                true => self.lane.longer_of(IDLE_AHEAD, 5),
+                false => self.flow_ahead().min(self.lane.longer_of(LANE_AHEAD, 12) / flows),
+            };
             self.assign_calls(&mut queue, now);
             self.assign_reads(&mut queue, ahead);
             if !queue.reads.is_empty() || !queue.calls.is_empty() {
                 self.queues.insert(flow, queue);
             }
         }
+    }
+
+    fn flow_ahead(&self) -> Duration {
+        self.lane.longer_of(FLOW_AHEAD, 8)
     }
 
     fn assign_calls(&mut self, queue: &mut Queue, now: Instant) {
@@ -73,6 +79,7 @@ impl Dispatcher {
 
     fn assign_reads(&mut self, queue: &mut Queue, ahead: Duration) {
         let (lane, flow) = (self.lane, &*queue.flow);
+        let flow_ahead = self.flow_ahead();
         let allowance = lane.circuit_bytes_in(Direction::Down, ahead).max(AHEAD_BYTES_MIN);
         // Less than this is not worth a slice of its own.
         let sliver = lane.payload_bytes(Direction::Down) / 4;
@@ -108,8 +115,8 @@ impl Dispatcher {
             // Two couriers would each fetch the blocks of a cut read, so cut only near the end.
             let far_from_end = load.reading(flow) + part.range.len() + allowance / 2 <= even;
             let whole = part.range.len() < room + sliver
-                || far_from_end && ahead == FLOW_AHEAD
-                || flow.pinned_to.is_some();
+                || far_from_end && ahead == flow_ahead
+                || flow.pinned_to.is_some() && part.range.len() <= 2 * allowance;
             let len = if whole { part.range.len() } else { room } as u32;
             let offset = part.range.start;
             let read = Errand::Read { stripes: stripes.clone(), column: *column, offset, len };

@@ -145,7 +145,12 @@ impl Dispatcher {
             Question::Whole { .. } => 0..0,
         };
         let (serial, missing) = (self.mailbox.serial(), range.len());
-        let part = Part { job: serial, range, patience: READ_PATIENCE, slow: None };
+        let part = Part {
+            job: serial,
+            range,
+            patience: self.lane.longer_of(READ_PATIENCE, 7),
+            slow: None,
+        };
         queue_of(&mut self.queues, &job.flow, &part).push_back(part);
         self.jobs.insert(serial, Pending { job, bytes: Vec::new(), missing, couriers: Vec::new() });
     }

@@ -240,11 +240,11 @@ fn idle_answers_do_not_excuse_a_courier_that_withholds_an_ordinary_read() {
     let mut rig = Rig::new();
     let ordinary = rig.flow.clone();
     rig.flow = FlowState::new(rig.dispatcher.mailbox.serial(), true, Some(rig.pipes[0].serial));
-    let _ahead = rig.read(0..100_000, Route::Any);
+    let _ahead = rig.read(0..32_768, Route::Any);
     let idle = rig.asked(0)[0].0;
     rig.flow = ordinary;
     let _outcome = rig.read(0..100, Route::Any);
     assert_eq!(rig.asked(0).len(), 1);
-    rig.answer(0, idle, content(0..100_000), LANE.ticks_in(READ_PATIENCE) as usize);
+    rig.answer(0, idle, content(0..32_768), LANE.ticks_in(READ_PATIENCE) as usize);
     assert_eq!(rig.asked(1).len(), 1);
 }

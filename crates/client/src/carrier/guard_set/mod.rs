@@ -8,10 +8,10 @@ mod tests;
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use futures::task::AtomicWaker;
-use shelf_net::lane::{CIRCUITS_PER_LINK, WARM_LINKS};
+use shelf_net::lane::{CIRCUITS_PER_LINK, Lane, WARM_LINKS};
 use tokio::time::Instant;
 
-use super::paths::Guard;
+use super::{paths::Guard, patience::Patience};
 
 /// How long a dial holds up the guards after it in the list.
 const DIAL_HEAD_START: Duration = Duration::from_millis(1500);
@@ -22,24 +22,24 @@ const RETURN_AFTER: Duration = Duration::from_secs(60);
 const STARVED_AFTER: [Duration; CIRCUITS_PER_LINK] =
     [Duration::from_millis(1500), Duration::from_secs(10)];
 /// A link with no circuit for this long no longer counts as one of those to keep.
-const BARREN_AFTER: Duration = Duration::from_secs(15);
-/// While the active links are sound, a warm one gets time to try all its paths, at 7 s a circuit.
+const NO_CIRCUIT_TIMEOUT: Duration = Duration::from_secs(15);
+/// While the active links are sound, a warm one gets time to try all its paths.
 /// Otherwise one middle's crash could open a link (R7).
-const BARREN_AT_LEISURE: Duration = Duration::from_secs(60);
-/// Bytes this soon after an active link's last ones prove nothing: they were already on the way.
-const SAME_MOMENT: Duration = Duration::from_millis(120);
+const WARM_NO_CIRCUIT_TIMEOUT: Duration = Duration::from_secs(60);
+/// A new link gets this long to build its first circuits, before a quicker one may take its place.
+const FIRST_CIRCUITS_TIME: Duration = Duration::from_secs(6);
 const BUSY_FOR: Duration = Duration::from_secs(30);
-const PATIENCE_MIN: Duration = Duration::from_millis(400);
-const PATIENCE_MAX: Duration = Duration::from_secs(2);
-const PATIENCE_MEMORY: Duration = Duration::from_secs(30);
 
+/// The client's guards, and the state of its link to each.
 pub struct GuardSet {
     active_wanted: usize,
     /// In the order of the guard list.
     entries: Vec<Entry>,
     refused_at: Option<Instant>,
-    /// The longest recent silence that turned out to be no failure, and when.
-    worst_gap: (Duration, Instant),
+    /// For the batches of active links.
+    pub link_patience: Patience,
+    /// For the cells of running circuits.
+    pub circuit_patience: Patience,
 }
 
 struct Entry {
@@ -61,7 +61,11 @@ struct Link {
     since: Instant,
     /// When the link was last silent, or last took part in a failover.
     calm_since: Instant,
+    opened_at: Instant,
     heard: Instant,
+    /// Since when its next batch has been overdue.
+    overdue_since: Option<Instant>,
+    should_ping: bool,
     waker: Arc<AtomicWaker>,
 }
 
@@ -80,12 +84,13 @@ pub struct LinkHealth {
 }
 
 impl GuardSet {
-    pub fn new(active_wanted: usize, now: Instant) -> Self {
+    pub fn new(lane: Lane, now: Instant) -> Self {
         Self {
-            active_wanted,
+            active_wanted: lane.links(),
             entries: Vec::new(),
             refused_at: None,
-            worst_gap: (Duration::ZERO, now),
+            link_patience: Patience::new(lane, now),
+            circuit_patience: Patience::new(lane, now),
         }
     }
 
@@ -104,8 +109,8 @@ impl GuardSet {
         let (mut promising, mut sound, mut dials) = (0, 0, Vec::new());
         let wanted = self.active_wanted + WARM_LINKS;
         let working = self.links(Role::Active).filter(|(_, link)| link.is_sound()).count();
-        let barren_after =
-            if working < self.active_wanted { BARREN_AFTER } else { BARREN_AT_LEISURE };
+        let timeout =
+            if working < self.active_wanted { NO_CIRCUIT_TIMEOUT } else { WARM_NO_CIRCUIT_TIMEOUT };
         for entry in &mut self.entries {
             match &mut entry.state {
                 Connection::Down { retry_at } if promising < wanted && *retry_at <= now => {
@@ -119,8 +124,8 @@ impl GuardSet {
                     link.set_role(Role::Unneeded, now);
                 }
                 Connection::Linked(link) => {
-                    let barren = link.health.circuits == 0 && now - link.since >= barren_after;
-                    promising += usize::from(!link.health.silent && !barren);
+                    let is_useless = link.health.circuits == 0 && now - link.since >= timeout;
+                    promising += usize::from(!link.health.silent && !is_useless);
                     sound += usize::from(link.is_sound());
                 }
             }
@@ -132,7 +137,17 @@ impl GuardSet {
     pub fn linked(&mut self, guard: &Guard, waker: Arc<AtomicWaker>, now: Instant) {
         if let Some(entry) = self.entry(guard) {
             let (role, health) = (Role::Warm, LinkHealth::default());
-            let link = Link { role, health, since: now, calm_since: now, heard: now, waker };
+            let link = Link {
+                role,
+                health,
+                since: now,
+                calm_since: now,
+                opened_at: now,
+                heard: now,
+                overdue_since: None,
+                should_ping: false,
+                waker,
+            };
             entry.state = Connection::Linked(link);
         }
         self.assign_roles(now);
@@ -153,12 +168,28 @@ impl GuardSet {
 
     pub fn heard(&mut self, guard: &Guard, now: Instant) {
         if let Some(Connection::Linked(link)) = self.entry(guard).map(|entry| &mut entry.state) {
-            link.heard = now;
+            (link.heard, link.overdue_since) = (now, None);
             // A silent active link may be waiting for just this.
             if link.role == Role::Warm {
                 self.assign_roles(now);
             }
         }
+    }
+
+    /// Notes that a batch is late. If its link is active, each warm link is asked to ping its guard.
+    pub fn overdue(&mut self, guard: &Guard, now: Instant) {
+        let Some(link) = self.link_mut(guard).filter(|link| link.overdue_since.is_none()) else {
+            return;
+        };
+        link.overdue_since = Some(now);
+        if link.role == Role::Active {
+            self.ping_warm_links();
+        }
+    }
+
+    /// Whether the link should ping its guard now. True once for each request.
+    pub fn take_ping(&mut self, guard: &Guard) -> bool {
+        self.link_mut(guard).is_some_and(|link| std::mem::take(&mut link.should_ping))
     }
 
     pub fn report(&mut self, guard: &Guard, health: LinkHealth, now: Instant) {
@@ -168,11 +199,11 @@ impl GuardSet {
             }
             if link.health != health {
                 (link.health, link.since) = (health, now);
-            } else if link.is_sound() && now - link.since >= BARREN_AFTER {
+                self.assign_roles(now);
+            } else if link.is_sound() && now - link.since >= NO_CIRCUIT_TIMEOUT {
                 *failures = 0;
             }
         }
-        self.assign_roles(now);
     }
 
     pub fn role(&mut self, guard: &Guard) -> Role {
@@ -187,20 +218,24 @@ impl GuardSet {
         self.refused_at.is_some_and(|at| now - at < BUSY_FOR)
     }
 
-    /// Notes a silence that ended by itself, so that a rough network is not taken for a raid.
-    pub fn survived(&mut self, gap: Duration, now: Instant) {
-        if gap >= self.worst_gap.0 || now - self.worst_gap.1 > PATIENCE_MEMORY {
-            self.worst_gap = (gap, now);
+    fn entry(&mut self, guard: &Guard) -> Option<&mut Entry> {
+        self.entries.iter_mut().find(|entry| entry.guard == *guard)
+    }
+
+    fn link_mut(&mut self, guard: &Guard) -> Option<&mut Link> {
+        match &mut self.entry(guard)?.state {
+            Connection::Linked(link) => Some(link),
+            _ => None,
         }
     }
 
-    /// How long an active link or a running circuit may be silent before it is replaced.
-    pub fn patience(&self) -> Duration {
-        (self.worst_gap.0 * 2).clamp(PATIENCE_MIN, PATIENCE_MAX)
-    }
-
-    fn entry(&mut self, guard: &Guard) -> Option<&mut Entry> {
-        self.entries.iter_mut().find(|entry| entry.guard == *guard)
+    fn ping_warm_links(&mut self) {
+        for entry in &mut self.entries {
+            if let Connection::Linked(link @ Link { role: Role::Warm, .. }) = &mut entry.state {
+                link.should_ping = true;
+                link.waker.wake();
+            }
+        }
     }
 
     fn links(&self, role: Role) -> impl DoubleEndedIterator<Item = (usize, &Link)> {
@@ -275,10 +310,12 @@ impl Link {
     fn yields_to(&self, warm: &Self, warm_is_preferred: bool, now: Instant) -> bool {
         if self.health.silent {
             // Otherwise it may be our own network that is down.
-            return warm.heard > self.heard + SAME_MOMENT;
+            return self.overdue_since.is_some_and(|since| warm.heard > since);
         }
         if let Some(limit) = STARVED_AFTER.get(self.health.circuits) {
-            return now - self.since >= *limit && warm.health.circuits > self.health.circuits;
+            let has_had_time =
+                now - self.since >= *limit && now - self.opened_at >= FIRST_CIRCUITS_TIME;
+            return has_had_time && warm.health.circuits > self.health.circuits;
         }
         let calm = now - self.calm_since.max(warm.calm_since);
         warm_is_preferred && warm.is_sound() && calm >= RETURN_AFTER
@@ -289,7 +326,7 @@ impl Link {
     }
 
     fn set_role(&mut self, role: Role, now: Instant) {
-        (self.role, self.since) = (role, now);
+        (self.role, self.since, self.overdue_since) = (role, now, None);
         self.waker.wake();
     }
 }

@@ -17,7 +17,7 @@ fn guard(rank: u8) -> Guard {
 /// Five guards, of which the first three are being dialled.
 fn dialling() -> (GuardSet, Instant) {
     let now = Instant::now();
-    let mut guards = GuardSet::new(1, now);
+    let mut guards = GuardSet::new(Lane::Reader, now);
     guards.set_guards((0..5).map(guard).collect(), now);
     assert_eq!(guards.dial(now), [0, 1, 2].map(guard));
     (guards, now)
@@ -51,7 +51,9 @@ fn a_slow_dial_holds_up_worse_guards_only_briefly() {
 #[test]
 fn a_silent_guard_is_left_only_once_another_is_heard() {
     let (mut guards, now) = settled();
-    guards.heard(&guard(2), now + SAME_MOMENT);
+    guards.heard(&guard(2), now + SECOND / 2);
+    guards.overdue(&guard(0), now + SECOND / 2);
+    assert_eq!([0, 1, 2, 2].map(|rank| guards.take_ping(&guard(rank))), [false, true, true, false]);
     guards.report(&guard(0), SILENT, now + SECOND);
     assert_eq!(active(&mut guards), [0]);
     guards.heard(&guard(2), now + SECOND);
@@ -62,7 +64,8 @@ fn a_silent_guard_is_left_only_once_another_is_heard() {
 #[test]
 fn a_starved_link_gives_way_sooner_the_fewer_circuits_it_has() {
     for (circuits, limit) in STARVED_AFTER.into_iter().enumerate() {
-        let (mut guards, now) = settled();
+        let (mut guards, start) = settled();
+        let now = start + FIRST_CIRCUITS_TIME;
         guards.report(&guard(0), LinkHealth { circuits, ..SOUND }, now);
         guards.dial(now + limit * 9 / 10);
         assert_eq!(active(&mut guards), [0]);
@@ -103,18 +106,6 @@ fn endless_refusals_lead_only_round_the_list_and_ever_more_slowly() {
 }
 
 #[test]
-fn patience_grows_with_harmless_silences_and_forgets_them() {
-    let (mut guards, now) = settled();
-    guards.survived(SECOND / 2, now);
-    guards.survived(Duration::ZERO, now + PATIENCE_MEMORY);
-    assert_eq!(guards.patience(), SECOND);
-    guards.survived(Duration::ZERO, now + PATIENCE_MEMORY + SECOND);
-    assert_eq!(guards.patience(), PATIENCE_MIN);
-    guards.survived(9 * SECOND, now + PATIENCE_MEMORY + SECOND);
-    assert_eq!(guards.patience(), PATIENCE_MAX);
-}
-
-#[test]
 fn neither_a_middles_crash_nor_a_step_on_the_way_puts_off_the_return() {
     let (mut guards, now) = settled();
     guards.report(&guard(1), LinkHealth { circuits: 1, ..SOUND }, now);
@@ -135,6 +126,7 @@ fn a_guard_that_fell_silent_or_starved_waits_its_minute_again() {
     for trouble in [SILENT, LinkHealth { circuits: 0, ..SOUND }] {
         let (mut guards, start) = settled();
         let now = start + RETURN_AFTER;
+        guards.overdue(&guard(0), now - SECOND);
         guards.heard(&guard(1), now);
         guards.report(&guard(0), trouble, now);
         let back = now + 2 * SECOND;
@@ -149,7 +141,8 @@ fn a_guard_that_fell_silent_or_starved_waits_its_minute_again() {
 
 #[test]
 fn a_warm_link_without_circuits_is_replaced_early_only_in_need() {
-    for (circuits, limit) in [(CIRCUITS_PER_LINK, BARREN_AT_LEISURE), (1, BARREN_AFTER)] {
+    for (circuits, limit) in [(CIRCUITS_PER_LINK, WARM_NO_CIRCUIT_TIMEOUT), (1, NO_CIRCUIT_TIMEOUT)]
+    {
         let (mut guards, now) = settled();
         guards.report(&guard(0), LinkHealth { circuits, ..SOUND }, now);
         (1..3).for_each(|rank| guards.report(&guard(rank), LinkHealth::default(), now));
@@ -161,6 +154,7 @@ fn a_warm_link_without_circuits_is_replaced_early_only_in_need() {
 #[test]
 fn a_silent_guard_is_not_left_for_a_link_without_circuits_while_a_better_one_may_answer() {
     let (mut guards, now) = settled();
+    guards.overdue(&guard(0), now);
     guards.report(&guard(0), SILENT, now + SECOND);
     guards.linked(&guard(3), Arc::default(), now + SECOND);
     assert_eq!(active(&mut guards), [0]);
@@ -168,6 +162,7 @@ fn a_silent_guard_is_not_left_for_a_link_without_circuits_while_a_better_one_may
     assert_eq!(active(&mut guards), [2]);
 
     let later = now + 2 * SECOND;
+    guards.overdue(&guard(2), now + SECOND);
     guards.heard(&guard(3), later);
     guards.report(&guard(2), SILENT, later);
     assert_eq!(active(&mut guards), [2]);

@@ -1,0 +1,78 @@
+//! How late a batch or a cell may be before its link or circuit is replaced.
+//!
+//! It grows with delays that ended by themselves, so that a rough network is not taken for a raid.
+
+use std::time::Duration;
+
+use shelf_net::lane::Lane;
+use tokio::time::Instant;
+
+/// A delay is remembered for one to two periods of this many ticks, or 30 s if that is longer.
+const MEMORY_TICKS: u32 = 300;
+const MEMORY_MIN: Duration = Duration::from_secs(30);
+
+/// Twice the longest recent delay, within limits that suit the lane.
+pub struct Patience {
+    lane: Lane,
+    /// The longest delay in the last period, and in this one.
+    worst: [Duration; 2],
+    period_start: Instant,
+}
+
+impl Patience {
+    pub fn new(lane: Lane, now: Instant) -> Self {
+        Self { lane, worst: [Duration::ZERO; 2], period_start: now }
+    }
+
+    /// Notes that something came `delay` after it was due. Call it for punctual arrivals too.
+    pub fn observe(&mut self, delay: Duration, now: Instant) {
+        if now - self.period_start >= self.lane.longer_of(MEMORY_MIN, MEMORY_TICKS) {
+            (self.worst, self.period_start) = ([self.worst[1], Duration::ZERO], now);
+        }
+        // No patience would have covered a longer one, so it was an outage.
+        if delay < self.max() {
+            self.worst[1] = self.worst[1].max(delay);
+        }
+    }
+
+    /// The longest delay that is not yet a failure.
+    pub fn limit(&self) -> Duration {
+        (2 * self.worst[0].max(self.worst[1])).clamp(self.min(), self.max())
+    }
+
+    fn min(&self) -> Duration {
+        match self.lane {
+            // A lost packet comes again this late, since no other follows it soon.
+            Lane::Pocket => self.lane.tick(),
+            Lane::Reader => Duration::from_millis(200),
+            // A needless change would lose the uploads that are under way.
+            _ => Duration::from_millis(360),
+        }
+    }
+
+    fn max(&self) -> Duration {
+        self.lane.longer_of(Duration::from_secs(2), 4)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_grows_with_harmless_delays_forgets_them_and_learns_nothing_from_an_outage() {
+        let (start, ms) = (Instant::now(), Duration::from_millis);
+        let mut patience = Patience::new(Lane::Reader, start);
+        for (delay, at, limit) in [
+            (500, 0, 1000),
+            (0, 30_000, 1000),
+            (0, 59_000, 1000),
+            (0, 60_000, 200),
+            (9000, 60_000, 200),
+            (1900, 60_000, 2000),
+        ] {
+            patience.observe(ms(delay), start + ms(at));
+            assert_eq!(patience.limit(), ms(limit), "at {at} ms");
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! The size and tick of a client link's batches. They follow from its lane, its mode and the time
+//! since that mode began, and from nothing else (R7).
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::frame::HEADER_BYTES;
+use crate::{
+    circuit::onion::HANDSHAKE_BYTES_MAX,
+    lane::{CIRCUITS_PER_LINK, Direction, Lane},
+};
+
+/// For this long after it opens or changes mode, a slow link has room to build all its circuits.
+pub const OPENING: Duration = Duration::from_secs(12);
+
+const WARM_OPENING: Beat = Beat { tick: Duration::from_millis(400), bytes: 800 };
+/// What an active `pocket` link adds to each batch while it opens: about one handshake.
+const POCKET_OPENING_BYTES: usize = 1300;
+/// What TLS adds to a record, which holds 16 KiB at most.
+const RECORD_BYTES: usize = 22;
+
+/// A batch of `bytes` on every `tick`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Beat {
+    pub tick: Duration,
+    pub bytes: usize,
+}
+
+/// Whether a client link carries running circuits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// It carries only keep-alives and the handshakes of spare circuits.
+    Warm,
+    Active,
+}
+
+/// Which beat one client link is on.
+#[derive(Clone, Copy)]
+pub struct Schedule {
+    lane: Lane,
+    mode: Mode,
+    opening_until: Option<Instant>,
+}
+
+impl Beat {
+    /// The beat of a link that has finished opening.
+    pub const fn steady(lane: Lane, mode: Mode, direction: Direction) -> Self {
+        match (mode, lane) {
+            (Mode::Active, _) => Self { tick: lane.tick(), bytes: lane.batch_bytes(direction) },
+            (Mode::Warm, Lane::Pocket) => Self { tick: Duration::from_secs(5), bytes: 80 },
+            (Mode::Warm, _) => Self { tick: Duration::from_secs(2), bytes: 400 },
+        }
+    }
+
+    /// The beat of a link's first [`OPENING`] in `mode`.
+    pub const fn opening(lane: Lane, mode: Mode, direction: Direction) -> Self {
+        let steady = Self::steady(lane, mode, direction);
+        match (mode, lane) {
+            (Mode::Warm, _) => WARM_OPENING,
+            (Mode::Active, Lane::Pocket) => {
+                Self { bytes: steady.bytes + POCKET_OPENING_BYTES, ..steady }
+            }
+            (Mode::Active, _) => steady,
+        }
+    }
+
+    /// Bytes a second, with TLS.
+    pub const fn rate(self) -> u64 {
+        let bytes = self.bytes + self.bytes.div_ceil(16 * 1024) * RECORD_BYTES;
+        (bytes as u64 * 1000).div_ceil(self.tick.as_millis() as u64)
+    }
+}
+
+impl Schedule {
+    /// The schedule of a link that enters `mode` at `now`.
+    pub fn new(lane: Lane, mode: Mode, now: Instant) -> Self {
+        Self { lane, mode, opening_until: Some(now + OPENING) }
+    }
+
+    /// The mode that the link is in.
+    pub fn mode(&self) -> Mode {
+        self.mode
+    }
+
+    /// Whether the link is still on its opening beat.
+    pub fn is_opening(&self) -> bool {
+        self.opening_until.is_some()
+    }
+
+    /// Goes to the steady beat at once.
+    pub fn end_opening(&mut self) {
+        self.opening_until = None;
+    }
+
+    /// Goes to the steady beat if it is time. Call it on each tick.
+    pub fn advance(&mut self, now: Instant) {
+        self.opening_until.take_if(|until| now >= *until);
+    }
+
+    /// The present beat.
+    pub fn beat(&self, direction: Direction) -> Beat {
+        let beat = if self.is_opening() { Beat::opening } else { Beat::steady };
+        beat(self.lane, self.mode, direction)
+    }
+
+    /// The time between batches, which is the same both ways.
+    pub fn tick(&self) -> Duration {
+        self.beat(Direction::Up).tick
+    }
+
+    /// Bytes of each batch that running circuits leave free.
+    pub fn spare_bytes(&self, direction: Direction) -> usize {
+        let circuits = if self.mode == Mode::Active { CIRCUITS_PER_LINK } else { 0 };
+        self.beat(direction).bytes - circuits * (HEADER_BYTES + self.lane.cell_bytes(direction, 2))
+    }
+
+    /// How long a handshake's reply takes to come down in the spare bytes.
+    pub fn reply_time(&self) -> Duration {
+        let ticks = HANDSHAKE_BYTES_MAX.div_ceil(self.spare_bytes(Direction::Down) - HEADER_BYTES);
+        self.tick() * ticks as u32
+    }
+}
