@@ -46,8 +46,6 @@ pub struct Circuit {
     running: Option<Running>,
     /// Time without an answer or a cell, counted while the link itself works.
     silence: Duration,
-    /// The longest silence that a cell has ended since the last tick.
-    gap: Duration,
     /// A relay has said that its next link is silent.
     stalled: bool,
 }
@@ -57,6 +55,8 @@ struct Running {
     pipe: PipeEnd,
     is_long_lived: bool,
     has_served: bool,
+    /// Cells that have come since it was last aged.
+    new_cells: u32,
     deficit: Duration,
     retire_at: Instant,
     distrust_delay: Duration,
@@ -76,7 +76,6 @@ impl Circuit {
             handshake: Some(handshake),
             running: None,
             silence: Duration::ZERO,
-            gap: Duration::ZERO,
             stalled: false,
         }
     }
@@ -131,6 +130,7 @@ impl Circuit {
             pipe: PipeEnd::open(shared.clone(), hops, retire_at, is_long_lived),
             is_long_lived,
             has_served: false,
+            new_cells: 0,
             deficit: Duration::ZERO,
             retire_at,
             distrust_delay: rng.random_range(DISTRUST_DELAY),
@@ -139,17 +139,20 @@ impl Circuit {
         });
     }
 
-    /// Counts one tick of a working link. Returns the longest silence that ended during it.
-    pub fn age(&mut self, link_tick: Duration, uplink_free: bool) -> Duration {
-        match &mut self.running {
-            Some(running) => {
-                self.silence += link_tick;
-                running.deficit += link_tick;
-            }
-            None if self.handshake.is_some() && uplink_free => self.silence += link_tick,
-            None => {}
+    /// Counts `time` of the guard's batches. Returns the silence that a cell in them ended, if any.
+    pub fn age(&mut self, time: Duration, uplink_free: bool) -> Duration {
+        let Some(running) = &mut self.running else {
+            self.silence += time * u32::from(self.handshake.is_some() && uplink_free);
+            return Duration::ZERO;
+        };
+        let cells = std::mem::take(&mut running.new_cells);
+        running.deficit = (running.deficit + time).saturating_sub(self.lane.tick() * cells * 3 / 2);
+        if cells == 0 {
+            self.silence += time;
+            return Duration::ZERO;
         }
-        std::mem::take(&mut self.gap)
+        let gap = std::mem::take(&mut self.silence);
+        gap * u32::from(std::mem::replace(&mut running.has_served, true))
     }
 
     /// Starts a handshake's clock again, since the link's new beat allows it a different time.
@@ -174,8 +177,7 @@ impl Circuit {
             false if self.stalled => return true,
             false => patience + self.lane.longer_of(FIRST_CELL, 3),
         };
-        let missing_for = self.silence.saturating_sub(self.lane.tick());
-        missing_for > limit || running.deficit > self.lane.longer_of(DEFICIT_MAX, 12)
+        self.silence > limit || running.deficit > self.lane.longer_of(DEFICIT_MAX, 12)
     }
 
     pub fn should_retire(&mut self, now: Instant) -> bool {
@@ -230,11 +232,7 @@ impl Circuit {
                 let payload = unwrap(&mut self.layers, frame.body)?;
                 running.pipe.deliver(running.window.receive(payload).map_err(|_| Altered)?);
                 running.draining = running.draining.map(|cells| cells.saturating_sub(1));
-                running.deficit = running.deficit.saturating_sub(self.lane.tick() * 3 / 2);
-                let silence = std::mem::take(&mut self.silence);
-                if std::mem::replace(&mut running.has_served, true) {
-                    self.gap = self.gap.max(silence.saturating_sub(self.lane.tick()));
-                }
+                running.new_cells += 1;
             }
             _ => return Err(Altered),
         }

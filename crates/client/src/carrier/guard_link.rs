@@ -52,6 +52,8 @@ pub struct GuardLink {
     /// The roster's generation and the day that `slots` were drawn for.
     drawn_for: Option<(u64, u64)>,
     batches: usize,
+    /// What has come of the guard's batches since the circuits were last judged.
+    unjudged_bytes: usize,
     /// The pieces so far of a roster update.
     update: Vec<u8>,
 }
@@ -79,6 +81,7 @@ impl GuardLink {
             slots: Vec::new(),
             drawn_for: None,
             batches: 0,
+            unjudged_bytes: 0,
             update: Vec::new(),
         };
         link.rephase(now);
@@ -100,10 +103,19 @@ impl GuardLink {
         self.run_spares(now);
     }
 
-    /// Ages the circuits by a tick, and closes those that have failed.
+    /// Ages the circuits by the guard's batches that have come, and replaces those that are due.
+    ///
+    /// So circuits are not blamed for their guard's silence. And this is between two ticks, which
+    /// lets the dispatcher put errands in a new circuit's first cell.
     fn judge_circuits(&mut self, now: Instant) {
-        let (interval, uplink_free) = (self.interval(), self.outbox.bulk_bytes() == 0);
-        let gaps = self.circuits.values_mut().map(|circuit| circuit.age(interval, uplink_free));
+        let beat = self.schedule.beat(Direction::Down);
+        let batches = self.unjudged_bytes / beat.bytes;
+        if batches == 0 {
+            return;
+        }
+        self.unjudged_bytes %= beat.bytes;
+        let (time, uplink_free) = (beat.tick * batches as u32, self.outbox.bulk_bytes() == 0);
+        let gaps = self.circuits.values_mut().map(|circuit| circuit.age(time, uplink_free));
         let patience = {
             let patience = &mut self.shared.guards.lock().circuit_patience;
             patience.observe(gaps.max().unwrap_or_default(), now);
@@ -111,6 +123,8 @@ impl GuardLink {
         };
         let (link, has_spare) = (self.schedule, self.count(Circuit::is_spare) > 0);
         self.close_where(now, true, |circuit| circuit.has_failed(&link, patience, has_spare));
+        self.retire_one(now);
+        self.run_spares(now);
     }
 
     fn count(&self, test: impl Fn(&Circuit) -> bool) -> usize {
@@ -290,7 +304,7 @@ impl Endpoint for GuardLink {
         Some(Duration::ZERO)
     }
 
-    fn handle_tick(&mut self, now: Instant, silence: Duration) -> Result<(), LinkError> {
+    fn handle_tick(&mut self, now: Instant, _silence: Duration) -> Result<(), LinkError> {
         if self.shared.guards.lock().role(&self.guard) == Role::Unneeded {
             return Err(LinkError::Unused);
         }
@@ -298,11 +312,6 @@ impl Endpoint for GuardLink {
             return Err(LinkError::Silent);
         }
         self.schedule.advance(now);
-        // While the guard itself is silent, its circuits are not to blame.
-        if silence.is_zero() {
-            self.judge_circuits(now);
-            self.retire_one(now);
-        }
         self.draw_paths(now);
         self.run_spares(now);
         self.build(now);
@@ -352,7 +361,8 @@ impl Endpoint for GuardLink {
         Ok(())
     }
 
-    fn handle_bytes(&mut self, now: Instant, _count: usize) -> Result<(), LinkError> {
+    fn handle_bytes(&mut self, now: Instant, count: usize) -> Result<(), LinkError> {
+        self.unjudged_bytes += count;
         let mut guards = self.shared.guards.lock();
         if let Some(delay) = self.liveness.heard(now) {
             guards.link_patience.observe(delay, now);
@@ -368,6 +378,7 @@ impl Endpoint for GuardLink {
     /// Reports the link's health. Halfway through the patience, the warm links are pinged, so that
     /// one is known to work by the end of it.
     fn check_deadlines(&mut self, now: Instant) -> Option<Instant> {
+        self.judge_circuits(now);
         let circuits = self.count(Circuit::is_usable).min(CIRCUITS_PER_LINK);
         let mut guards = self.shared.guards.lock();
         let (due_at, patience) = (self.liveness.due_at(), guards.link_patience.limit());

@@ -27,7 +27,7 @@ use shelf_net::{
 use tokio::time::{Instant, sleep};
 use zeroize::Zeroizing;
 
-pub use self::flow::{Delivered, Failure, Flow, Route, CircuitHandle};
+pub use self::flow::{CircuitHandle, Delivered, Failure, Flow, Route};
 use self::{
     dispatch::Dispatcher,
     guard_set::GuardSet,
@@ -179,7 +179,8 @@ impl Carrier {
 
     fn circuits(&self, long_lived: bool) -> Vec<CircuitHandle> {
         let pipes = self.shared.pipes.all().into_iter();
-        let open = pipes.filter(|pipe| pipe.is_long_lived == long_lived && pipe.owner.get().is_none());
+        let open =
+            pipes.filter(|pipe| pipe.is_long_lived == long_lived && pipe.owner.get().is_none());
         open.map(|pipe| CircuitHandle { carrier: self.clone(), pipe }).collect()
     }
 

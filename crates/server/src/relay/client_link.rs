@@ -83,8 +83,9 @@ impl ClientLink {
             if self.active.is_none() {
                 return self.refuse();
             }
-            // Just before the client's next tick, which gives answers the longest to arrive.
-            self.new_phase = Some(lane.tick() * 9 / 10);
+            // Shortly before the client's next tick: answers get the longest to arrive, and the
+            // client has time to act on a missing cell.
+            self.new_phase = Some(lane.tick() * 8 / 10);
         }
         self.open(mode, now);
     }

@@ -6,6 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use shelf_format::BLOCK_BYTES;
 use shelf_net::{
     circuit::mux::{MessageId, REFUSED},
     lane::{Direction, Lane},
@@ -75,7 +76,8 @@ pub struct Sent {
     /// The cover at which a read is asked again elsewhere.
     overdue_at: Option<Duration>,
     overdue: bool,
-    has_begun: bool,
+    /// Bytes of its answer that have come.
+    received: usize,
 }
 
 impl Load {
@@ -164,7 +166,7 @@ impl Load {
             message_bytes,
             reading,
             overdue: false,
-            has_begun: false,
+            received: 0,
         };
         self.sent.insert(id, sent);
         self.pipe.outgoing.lock().push(tag, id, message);
@@ -173,7 +175,7 @@ impl Load {
     /// Counts `bytes` of an answer, and returns what it answers.
     pub fn receive(&mut self, id: MessageId, bytes: usize) -> Option<&mut Sent> {
         let sent = self.sent.get_mut(&id)?;
-        sent.has_begun = true;
+        sent.received += bytes;
         sent.release(bytes, &mut self.reading);
         Some(sent)
     }
@@ -244,9 +246,9 @@ impl Load {
             self.oldest_for += self.lane.tick();
         }
         let cells = |bytes: usize, direction| (bytes / self.lane.payload_bytes(direction)) as u32;
-        let ahead =
-            cells(self.reading[..=class].iter().flat_map(BTreeMap::values).sum(), Direction::Down)
-                + cells(self.sent.len() * SMALL_BYTES_MAX, Direction::Up);
+        let owed: usize = self.reading[..=class].iter().flat_map(BTreeMap::values).sum();
+        let ahead = cells(owed + oldest.received.min(BLOCK_BYTES), Direction::Down)
+            + cells(self.sent.len() * SMALL_BYTES_MAX, Direction::Up);
         self.oldest_for.saturating_sub(self.lane.tick() * ahead * 2)
     }
 
@@ -255,7 +257,7 @@ impl Load {
         let coming = self.lane.circuit_bytes_in(Direction::Down, self.lane.tick() * cells);
         let share = coming / self.flows().max(1);
         let mut in_turn: Vec<_> = self.sent.values_mut().collect();
-        in_turn.sort_by_key(|sent| (!sent.has_begun, sent.order));
+        in_turn.sort_by_key(|sent| (sent.received == 0, sent.order));
         let (mut rooms, mut moved) = (BTreeMap::new(), Vec::new());
         for sent in in_turn {
             let Some(part) = &mut sent.part else { continue };
