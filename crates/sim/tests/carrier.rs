@@ -36,7 +36,8 @@ async fn read(carrier: &Carrier, stripe: &Stripe, bytes: usize) -> Duration {
     join_all(reads).await;
     let wait = began.elapsed();
     let floor = Duration::from_secs_f64(bytes as f64 / carrier.lane().down_rate() as f64);
-    assert!(wait + carrier.lane().tick() >= floor, "faster than the lane");
+    // Cells hold up to 0.2% more than the rate, for the headers of fragments.
+    assert!(wait + carrier.lane().tick() >= floor.div_f64(1.002), "faster than the lane");
     wait.saturating_sub(floor)
 }
 
@@ -151,5 +152,20 @@ fn a_middle_that_ignores_drains_holds_up_no_read_and_keeps_no_place() {
         assert!(read(&carrier, &stripe, 12_000_000).await < Duration::from_secs(4));
         // Three links with six circuits each, at three hops.
         assert!((6.0..=54.0).contains(&cluster.metric("circuits")));
+    });
+}
+
+#[test]
+fn a_pocket_client_publishes_and_fetches() {
+    World::run(4, async |world| {
+        let cluster = Cluster::start(&world, Plan::default());
+        let client = cluster.client(Lane::Pocket).await;
+        for (bytes, minutes_max) in [(500, 6), (200_000, 30)] {
+            let (content, began) = (world.random_bytes(bytes), Instant::now());
+            let key = client.publish_bytes("memo", content.clone()).await.unwrap();
+            println!("{bytes} bytes in {:?}", began.elapsed());
+            assert!(began.elapsed() < Duration::from_secs(60 * minutes_max));
+            assert!(client.fetch_bytes(&key).await.unwrap() == content);
+        }
     });
 }
