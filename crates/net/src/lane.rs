@@ -17,6 +17,10 @@ use crate::{
 pub const CIRCUITS_PER_LINK: usize = 2;
 /// With one, a raid that takes the active guard finds the warm one useless too often.
 pub const WARM_LINKS: usize = 2;
+/// The tick of a warm link that has finished opening, on every lane but `pocket`.
+pub const WARM_TICK: Duration = Duration::from_secs(1);
+/// The size of its batches.
+pub const WARM_BATCH_BYTES: usize = 200;
 
 /// The longest read request with its flow tag. It must fit in one cell on every lane.
 const READ_REQUEST_BYTES: usize = 106;

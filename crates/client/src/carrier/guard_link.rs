@@ -26,7 +26,7 @@ use super::{
 /// Every path has a circuit, so that no working one is found out only when it is needed. With
 /// this many that work, one that has failed is tried again only later.
 const CIRCUITS_ENOUGH: usize = 4;
-/// More at once would only delay the first of them on a slow uplink.
+/// More at once would only delay the first of them on a slow uplink, once it has opened.
 const BUILDING_MAX: usize = 2;
 const DEAD_AFTER: Duration = Duration::from_secs(6);
 /// Long enough for the dispatcher to put waiting errands in the first cells.
@@ -239,10 +239,12 @@ impl GuardLink {
         self.close_where(now, false, |circuit| revoked(circuit.path));
     }
 
-    fn build(&mut self, now: Instant) {
+    /// Starts a circuit on a path that lacks one, if it is time to.
+    fn build_one(&mut self, now: Instant) -> Option<()> {
         let building = self.count(|circuit| circuit.is_being_built(&self.schedule));
-        if self.outbox.bulk_bytes() > 0 || building >= BUILDING_MAX {
-            return;
+        let is_busy = self.outbox.bulk_bytes() > 0 || building >= BUILDING_MAX;
+        if is_busy && !self.schedule.is_opening() {
+            return None;
         }
         let has_enough = self.count(Circuit::is_usable) + building >= CIRCUITS_ENOUGH;
         let is_due = |slot: &&Slot| {
@@ -253,12 +255,12 @@ impl GuardLink {
             let sharing = self.shared.pipes.sharing(&slot.path);
             (slot.distrusted_until.max(now), slot.retry_at, sharing)
         });
-        let Some(path) = best.map(|slot| slot.path) else { return };
+        let path = best?.path;
         let id = self.last_id.checked_add(1).unwrap_or(1);
         self.last_id = id;
-        if !self.circuits.contains_key(&id) && self.circuits.len() < PATHS_PER_GUARD {
+        (!self.circuits.contains_key(&id) && self.circuits.len() < PATHS_PER_GUARD).then(|| {
             self.circuits.insert(id, Circuit::create(path, self.shared.lane, id, &mut self.outbox));
-        }
+        })
     }
 
     /// A bad update ends the link, and the next link tells the guard afresh what we have.
@@ -314,7 +316,7 @@ impl Endpoint for GuardLink {
         self.schedule.advance(now);
         self.draw_paths(now);
         self.run_spares(now);
-        self.build(now);
+        while self.build_one(now).is_some() && self.schedule.is_opening() {}
         Ok(())
     }
 

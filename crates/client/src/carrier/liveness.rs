@@ -86,9 +86,9 @@ mod tests {
         link.set_mode(Mode::Warm, start + ms(900));
         assert_eq!(link.heard(start + ms(1000)), Some(ms(300)));
 
-        assert_eq!(link.lateness(start + ms(3000)), Duration::ZERO);
-        link.pinged(start + ms(2000));
-        assert_eq!(link.lateness(start + ms(3000)), ms(1000) - ROUND_TRIP);
-        assert_eq!(link.heard(start + ms(3000)), None);
+        assert_eq!(link.lateness(start + ms(2000)), Duration::ZERO);
+        link.pinged(start + ms(1500));
+        assert_eq!(link.lateness(start + ms(2000)), ms(500) - ROUND_TRIP);
+        assert_eq!(link.heard(start + ms(2000)), None);
     }
 }

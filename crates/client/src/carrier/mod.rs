@@ -22,6 +22,7 @@ use shelf_net::{
     host::{Host, Pool, Task},
     identity::ServerId,
     lane::{CIRCUITS_PER_LINK, Lane},
+    link::schedule::opening_time,
     roster::Directory,
 };
 use tokio::time::{Instant, sleep};
@@ -107,7 +108,7 @@ impl Carrier {
         let mut usable_for = Duration::ZERO;
         loop {
             let status = self.status();
-            if status.circuits >= self.lane().links() * CIRCUITS_PER_LINK
+            if status.circuits >= self.lane().links() * CIRCUITS_PER_LINK && !self.is_opening()
                 || status.ready && usable_for >= FULL_RATE_WAIT
             {
                 return;
@@ -117,6 +118,13 @@ impl Carrier {
         }
     }
 
+    /// Whether a slow lane's links still send more than their steady rate, to build circuits.
+    fn is_opening(&self) -> bool {
+        let opened = self.shared.guards.lock().last_opened().filter(|_| !self.lane().is_fast());
+        opened.is_some_and(|at| at.elapsed() < opening_time(self.lane()))
+    }
+
+    /// How the links are doing now.
     pub fn status(&self) -> Status {
         let now = Instant::now();
         let (circuits, changed_at) = self.shared.pipes.count();

@@ -32,7 +32,7 @@ pub struct StartArgs {
     /// The network's network.toml; needed the first time
     #[arg(long, value_name = "FILE")]
     network: Option<PathBuf>,
-    /// The fixed rate of the link: reader, desk, newsroom or archive [default: reader]
+    /// The fixed rate of the link: pocket, reader, desk, newsroom or archive [default: reader]
     #[arg(long)]
     lane: Option<Lane>,
     /// The pass that lets this client publish

@@ -8,15 +8,11 @@ use tokio::time::Instant;
 use super::frame::HEADER_BYTES;
 use crate::{
     circuit::onion::HANDSHAKE_BYTES_MAX,
-    lane::{CIRCUITS_PER_LINK, Direction, Lane},
+    lane::{CIRCUITS_PER_LINK, Direction, Lane, WARM_BATCH_BYTES, WARM_TICK},
 };
 
-/// For this long after it opens or changes mode, a slow link has room to build all its circuits.
-pub const OPENING: Duration = Duration::from_secs(12);
-
-const WARM_OPENING: Beat = Beat { tick: Duration::from_millis(400), bytes: 800 };
-/// What an active `pocket` link adds to each batch while it opens: about one handshake.
-const POCKET_OPENING_BYTES: usize = 1300;
+/// While it opens, a slow link has room for one handshake in each of these.
+const HANDSHAKE_BEAT: Beat = Beat { tick: Duration::from_millis(100), bytes: 1300 };
 /// What TLS adds to a record, which holds 16 KiB at most.
 const RECORD_BYTES: usize = 22;
 
@@ -43,25 +39,32 @@ pub struct Schedule {
     opening_until: Option<Instant>,
 }
 
+/// For this long after it opens or changes mode, a link has room to build all its circuits. After
+/// that it needs room only to replace them.
+pub fn opening_time(lane: Lane) -> Duration {
+    lane.longer_of(Duration::from_secs(2), 6)
+}
+
 impl Beat {
     /// The beat of a link that has finished opening.
     pub const fn steady(lane: Lane, mode: Mode, direction: Direction) -> Self {
         match (mode, lane) {
             (Mode::Active, _) => Self { tick: lane.tick(), bytes: lane.batch_bytes(direction) },
             (Mode::Warm, Lane::Pocket) => Self { tick: Duration::from_secs(5), bytes: 80 },
-            (Mode::Warm, _) => Self { tick: Duration::from_secs(2), bytes: 400 },
+            (Mode::Warm, _) => Self { tick: WARM_TICK, bytes: WARM_BATCH_BYTES },
         }
     }
 
-    /// The beat of a link's first [`OPENING`] in `mode`.
+    /// The beat of a link's first [`opening_time`] in `mode`.
     pub const fn opening(lane: Lane, mode: Mode, direction: Direction) -> Self {
         let steady = Self::steady(lane, mode, direction);
-        match (mode, lane) {
-            (Mode::Warm, _) => WARM_OPENING,
-            (Mode::Active, Lane::Pocket) => {
-                Self { bytes: steady.bytes + POCKET_OPENING_BYTES, ..steady }
+        match mode {
+            Mode::Warm => HANDSHAKE_BEAT,
+            Mode::Active if lane.is_fast() => steady,
+            Mode::Active => {
+                let handshakes = lane.tick().as_millis() / HANDSHAKE_BEAT.tick.as_millis();
+                Self { bytes: steady.bytes + handshakes as usize * HANDSHAKE_BEAT.bytes, ..steady }
             }
-            (Mode::Active, _) => steady,
         }
     }
 
@@ -75,7 +78,7 @@ impl Beat {
 impl Schedule {
     /// The schedule of a link that enters `mode` at `now`.
     pub fn new(lane: Lane, mode: Mode, now: Instant) -> Self {
-        Self { lane, mode, opening_until: Some(now + OPENING) }
+        Self { lane, mode, opening_until: Some(now + opening_time(lane)) }
     }
 
     /// The mode that the link is in.

@@ -23,6 +23,8 @@ pub struct Admission {
     pub clients: Quota,
     pub circuits: Quota,
     pub refusals: Counter,
+    /// Bytes a second that opening links send beyond their steady beat.
+    pub openings: Quota,
     rate: Quota,
     neighbours: Mutex<BTreeMap<ServerId, Quota>>,
 }
@@ -63,6 +65,7 @@ impl Admission {
                 rate,
                 Gauge::default(),
             ),
+            openings: Quota::new(rate / 16),
             refusals: Counter::default(),
             neighbours: Mutex::default(),
         };

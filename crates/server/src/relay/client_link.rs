@@ -96,7 +96,7 @@ impl ClientLink {
         let [opening, steady] =
             [Beat::opening, Beat::steady].map(|beat| beat(lane, mode, Direction::Down));
         self.schedule = Schedule::new(lane, mode, now);
-        self.opening_rate = self.relay.admission.rate(lane, opening.rate() - steady.rate());
+        self.opening_rate = self.relay.admission.openings.take(opening.rate() - steady.rate());
         if self.opening_rate.is_none() {
             self.schedule.end_opening();
         }

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use shelf_net::{
     host::Purpose,
     lane::{Direction, Lane},
-    link::schedule::{Beat, Mode, OPENING},
+    link::schedule::{Beat, Mode, opening_time},
 };
 
 use super::Verdict;
@@ -68,11 +68,11 @@ impl Watch {
             beats.iter().any(|(opening, steady)| {
                 (opening.bytes, steady.bytes) == (last.size, size)
                     && at == last.at + opening.tick
-                    && (at - last.since).abs_diff(OPENING) <= opening.tick
+                    && (at - last.since).abs_diff(opening_time(lane)) <= opening.tick
             })
         };
         let is_overlong = |(opening, steady): &(Beat, Beat)| {
-            opening != steady && opening.bytes == size && at - since > OPENING
+            opening != steady && opening.bytes == size && at - since > opening_time(lane)
         };
         let (excusable, what) = match (last, beat) {
             _ if packet.purpose != Some(Purpose::ClientLink) => (false, "made a call".to_owned()),

@@ -206,6 +206,11 @@ impl GuardSet {
         }
     }
 
+    /// When the newest link was opened.
+    pub fn last_opened(&self) -> Option<Instant> {
+        self.entries.iter().filter_map(|entry| Some(entry.link()?.opened_at)).max()
+    }
+
     pub fn role(&mut self, guard: &Guard) -> Role {
         self.entry(guard).and_then(|entry| entry.link()).map_or(Role::Unneeded, |link| link.role)
     }
