@@ -25,11 +25,9 @@ pub use shelf_format::FileKey;
 pub use shelf_runtime::{Machine, files::read_network};
 pub use status::{State, Status};
 
-use shelf_net::lane::{Direction, Lane, WARM_BATCH_BYTES, WARM_LINKS, WARM_TICK};
+use shelf_net::lane::Lane;
 
 /// What a client sends and receives in 30 days, before TCP and IP add their headers.
 pub fn monthly_bytes(lane: Lane) -> u64 {
-    let link = lane.link_rate(Direction::Up) + lane.link_rate(Direction::Down);
-    let warm = 2 * (WARM_LINKS * WARM_BATCH_BYTES) as u64 * 1000 / WARM_TICK.as_millis() as u64;
-    (lane.links() as u64 * link + warm) * 30 * 24 * 3600
+    lane.monthly_bytes()
 }
