@@ -1,16 +1,9 @@
-//! What commands and the running client say to each other, over a Unix socket in the home.
+//! What commands and the running client say to each other, over a local socket.
 //!
 //! A connection carries one [`Request`], then [`Reply::Progress`] until a final reply. Closing it
 //! cancels the request. Each message is a 4-byte length, then its encoding.
 
-use std::{
-    ffi::OsString,
-    fs::File,
-    io::{self, Read, Write},
-    os::{fd::AsRawFd, unix::net::UnixStream},
-    path::Path,
-    time::Duration,
-};
+use std::{ffi::OsString, io, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
@@ -18,19 +11,25 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use shelf_client::Health;
 use shelf_format::folder::MANIFEST_BYTES_MAX;
 use shelf_net::wire;
+use shelf_runtime::local;
 use shelf_sdk::{
     Status,
     home::{Home, SOCKET},
     source::CHUNK_BYTES,
 };
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf},
+    runtime::{Builder, Runtime},
+    sync::Mutex,
+    time::timeout,
+};
+use tokio_util::sync::CancellationToken;
 use zeroize::Zeroizing;
 
 /// Sent first, so that a client left running across an upgrade says so.
 pub const VERSION: u8 = 2;
 pub const REQUEST_BYTES_MAX: usize = 2 * CHUNK_BYTES;
 const REPLY_BYTES_MAX: usize = 32 * MANIFEST_BYTES_MAX;
-/// The shortest limit on a socket's path among the systems we run on.
-const SOCKET_PATH_BYTES_MAX: usize = 103;
 /// A working client reports several times a second.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
 
@@ -94,40 +93,44 @@ pub fn frame(message: &impl Serialize) -> Zeroizing<Vec<u8>> {
     Zeroizing::new([&(body.len() as u32).to_le_bytes()[..], &body].concat())
 }
 
-/// A buffer for the message that `header` announces.
-pub fn body_buffer(header: [u8; 4], bytes_max: usize) -> io::Result<Zeroizing<Vec<u8>>> {
-    let length = u32::from_le_bytes(header) as usize;
+/// Reads one message's bytes.
+pub async fn receive(
+    socket: &mut (impl AsyncRead + Unpin),
+    bytes_max: usize,
+) -> io::Result<Zeroizing<Vec<u8>>> {
+    let length = socket.read_u32_le().await? as usize;
     if length > bytes_max {
         return Err(io::ErrorKind::InvalidData.into());
     }
-    Ok(Zeroizing::new(vec![0; length]))
+    let mut body = Zeroizing::new(vec![0; length]);
+    socket.read_exact(&mut body).await?;
+    Ok(body)
 }
 
 pub fn decode<T: DeserializeOwned>(body: &[u8]) -> io::Result<T> {
     wire::decode(body).map_err(|_| io::ErrorKind::InvalidData.into())
 }
 
-/// Calls `open` with a path to the home's socket that is short enough to bind or connect to.
-pub fn at_socket<T>(home: &Home, open: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
-    let path = home.path().join(SOCKET);
-    if path.as_os_str().len() <= SOCKET_PATH_BYTES_MAX {
-        return open(&path);
-    }
-    if cfg!(target_os = "linux") {
-        let folder = File::open(home.path())?;
-        return open(Path::new(&format!("/proc/self/fd/{}/{SOCKET}", folder.as_raw_fd())));
-    }
-    let shortcut = tempfile::tempdir_in("/tmp")?;
-    std::os::unix::fs::symlink(home.path(), shortcut.path().join("home"))?;
-    open(&shortcut.path().join("home").join(SOCKET))
+/// A command's end of one request.
+pub struct Connection {
+    replies: ReadHalf<local::Connected>,
+    uploader: Uploader,
 }
 
-/// A command's end of one request.
-pub struct Connection(UnixStream);
+/// The sending half of a [`Connection`], for a publish's chunks. Another thread may use it.
+#[derive(Clone)]
+pub struct Uploader {
+    socket: Arc<Mutex<WriteHalf<local::Connected>>>,
+    aborted: CancellationToken,
+    /// A blocking pipe on Windows could not send while it waits for a reply.
+    runtime: Arc<Runtime>,
+}
 
 impl Connection {
+    /// Sends `request` to the client of `home`.
     pub fn open(home: &Home, request: &Request) -> Result<Self> {
-        let socket = at_socket(home, |path| UnixStream::connect(path)).map_err(|error| {
+        let runtime = Arc::new(Builder::new_current_thread().enable_all().build()?);
+        let socket = runtime.block_on(local::connect(home.path(), SOCKET)).map_err(|error| {
             let home = home.path().display();
             match error.kind() {
                 io::ErrorKind::NotFound | io::ErrorKind::ConnectionRefused => anyhow!(
@@ -136,41 +139,56 @@ impl Connection {
                 _ => anyhow!("cannot reach the client in {home}: {error}. Check --home"),
             }
         })?;
-        socket.set_read_timeout(Some(SILENCE_MAX))?;
+        let (replies, socket) = tokio::io::split(socket);
+        let (socket, aborted) = (Arc::new(Mutex::new(socket)), CancellationToken::new());
+        let uploader = Uploader { socket, aborted, runtime };
         // If the client refuses and hangs up, its reply says why.
-        let _ = (&socket).write_all(&frame(&(VERSION, request)));
-        Ok(Self(socket))
+        let _ = uploader.write(&frame(&(VERSION, request)));
+        Ok(Self { replies, uploader })
     }
 
-    /// A second handle, for a publish's chunks.
-    pub fn uploader(&self) -> io::Result<UnixStream> {
-        self.0.try_clone()
+    /// A handle that sends on this connection.
+    pub fn uploader(&self) -> Uploader {
+        self.uploader.clone()
     }
 
     /// Waits for the final reply.
     pub fn finish(mut self, mut progress: impl FnMut(Step)) -> Result<Reply> {
+        let Uploader { aborted, runtime, .. } = &self.uploader;
         loop {
-            match self.receive() {
-                Ok(Reply::Progress(step)) => progress(step),
-                Ok(Reply::Failed(reason)) => bail!(reason),
-                Ok(reply) => return Ok(reply),
-                Err(_) => bail!(
+            let next =
+                async { timeout(SILENCE_MAX, receive(&mut self.replies, REPLY_BYTES_MAX)).await? };
+            let body = runtime.block_on(aborted.run_until_cancelled(next));
+            match body.and_then(|body| decode(&body.ok()?).ok()) {
+                Some(Reply::Progress(step)) => progress(step),
+                Some(Reply::Failed(reason)) => bail!(reason),
+                Some(reply) => return Ok(reply),
+                None => bail!(
                     "the client stopped or does not answer. Run `lanternshelf client stop`, then \
                      `lanternshelf client start`, and repeat this command to resume"
                 ),
             }
         }
     }
+}
 
-    fn receive(&mut self) -> io::Result<Reply> {
-        let mut header = [0; 4];
-        self.0.read_exact(&mut header)?;
-        let mut body = body_buffer(header, REPLY_BYTES_MAX)?;
-        self.0.read_exact(&mut body)?;
-        decode(&body)
+impl Uploader {
+    /// Sends one chunk of the source. An empty one ends it.
+    pub fn send(&self, chunk: Vec<u8>) -> io::Result<()> {
+        self.write(&frame(&Bytes::from(chunk)))
+    }
+
+    /// Makes [`Connection::finish`] fail at once.
+    pub fn abort(&self) {
+        self.aborted.cancel();
+    }
+
+    fn write(&self, bytes: &[u8]) -> io::Result<()> {
+        self.runtime.block_on(async { self.socket.lock().await.write_all(bytes).await })
     }
 }
 
+/// Asks the client of `home` how it is doing.
 pub fn status(home: &Home) -> Result<Status> {
     match Connection::open(home, &Request::Status)?.finish(drop)? {
         Reply::Status(status) => Some(status),

@@ -57,9 +57,10 @@ pub fn run(args: Args) -> Result<()> {
         "{} already exists. Choose another --output, or add --force to replace it",
         printable_path(&output)
     );
+    // The client has the umask of whoever started it, so it is told this command's.
+    let umask = shelf_runtime::disk::umask();
     let only = args.only.map(OsString::into_encoded_bytes);
-    let request =
-        Request::Fetch { key, output: output.into(), only, replace: args.force, umask: umask() };
+    let request = Request::Fetch { key, output: output.into(), only, replace: args.force, umask };
     let bar = Bar::new("Fetching", None);
     let Reply::Fetched(renamed) =
         Connection::open(&home, &request)?.finish(|step| bar.show(step))?
@@ -72,13 +73,6 @@ pub fn run(args: Args) -> Result<()> {
         renamed.iter().for_each(|line| eprintln!("  {line}"));
     }
     Ok(())
-}
-
-/// The client has the umask of whoever started it, so it is told this command's.
-fn umask() -> u32 {
-    let mask = rustix::process::umask(rustix::fs::Mode::all());
-    rustix::process::umask(mask);
-    mask.bits()
 }
 
 /// One line for each file: its size in bytes, a tab, and its path. Subfolders end in `/`.

@@ -2,12 +2,13 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use shelf_runtime::disk;
 use shelf_sdk::home::Home;
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct HomeArg {
-    /// The client's own folder [default: ~/.local/share/lanternshelf]
+    /// The client's own folder [default: lanternshelf, in this user's folder for app data]
     #[arg(long, value_name = "FOLDER")]
     pub home: Option<PathBuf>,
 }
@@ -15,8 +16,19 @@ pub struct HomeArg {
 impl HomeArg {
     /// The named home, or this user's usual one.
     pub fn locate(&self) -> Result<Home> {
-        let path = self.home.clone().or_else(Home::usual_path);
-        let path = path.context("this user has no home folder. Name a folder with --home")?;
+        let path = self.home.clone().map_or_else(usual_path, Ok)?;
         Home::at(&path).context("--home needs a folder")
     }
+}
+
+fn usual_path() -> Result<PathBuf> {
+    let path = Home::usual_path().context("this user has no home folder. Name one with --home")?;
+    // `sudo` can keep the user's HOME, and a home that root made there would be closed to them.
+    let nearest = path.ancestors().find(|folder| folder.exists()).filter(|folder| **folder != path);
+    ensure!(
+        !nearest.is_some_and(disk::belongs_to_lesser_user),
+        "root would make {} in another user's folder. Run this as that user, or give --home",
+        path.display()
+    );
+    Ok(path)
 }

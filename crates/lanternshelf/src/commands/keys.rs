@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal, Read};
 
 use anyhow::{Context, Result, ensure};
 use shelf_format::FileKey;
-use shelf_runtime::files;
+use shelf_runtime::{files, terminal::has_input};
 use zeroize::Zeroizing;
 
 const INPUT_BYTES_MAX: u64 = 16 << 20;
@@ -43,9 +43,8 @@ pub fn read_all() -> Result<Zeroizing<String>> {
 }
 
 fn more_typed() -> bool {
-    let waiting = || rustix::io::ioctl_fionread(io::stdin()).is_ok_and(|bytes| bytes > 0);
-    waiting() || {
+    has_input() || {
         std::thread::sleep(std::time::Duration::from_millis(50));
-        waiting()
+        has_input()
     }
 }

@@ -2,17 +2,13 @@
 
 use std::{
     ffi::OsString,
-    fs::File,
     io::{self, Write},
-    net::Shutdown,
-    os::{fd::AsFd, unix::net::UnixStream},
     path::PathBuf,
     sync::{Arc, mpsc},
     thread,
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use bytes::Bytes;
 use shelf_client::PublishError;
 use shelf_format::layout::NAME_BYTES_MAX;
 use shelf_inspect::summary;
@@ -118,7 +114,7 @@ fn survey(args: &Args) -> Result<Source> {
 /// The file is out, and this is its only key. So if standard output fails, the error carries it.
 fn print_key(key: &str) -> Result<()> {
     let print = || {
-        let mut out = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+        let mut out = shelf_runtime::terminal::stdout_file()?;
         out.write_all(Zeroizing::new(format!("{key}\n")).as_bytes())?;
         // Some disks report that they are full only when flushed.
         if out.metadata()?.is_file() { out.sync_data() } else { Ok(()) }
@@ -135,16 +131,17 @@ fn publish(home: &Home, source: Arc<Source>) -> Result<Zeroizing<String>> {
     let request =
         Request::Publish { name: source.name.clone(), folder: source.folder().is_some(), ticket };
     let connection = Connection::open(home, &request)?;
-    let (socket, reading) = (connection.uploader()?, source.clone());
+    let (uploader, reading) = (connection.uploader(), source.clone());
     let (report, source_error) = mpsc::channel();
     // Never joined: a pipe may stay silent after the client has refused.
     thread::spawn(move || {
+        let end = |()| uploader.send(Vec::new()).map_err(SourceError::Cancelled);
         // A failure to send is the client's to explain.
-        if let Err(error) = upload(&reading, &socket)
+        if let Err(error) = reading.read_chunks(|chunk| uploader.send(chunk)).and_then(end)
             && !matches!(error, SourceError::Cancelled(_))
         {
             let _ = report.send(error);
-            let _ = socket.shutdown(Shutdown::Both);
+            uploader.abort();
         }
     });
     let bar = Bar::new("Publishing", source.size());
@@ -156,10 +153,4 @@ fn publish(home: &Home, source: Arc<Source>) -> Result<Zeroizing<String>> {
     let Reply::Published(key) = reply? else { bail!(UNEXPECTED) };
     source.ensure_unchanged()?;
     Ok(key)
-}
-
-fn upload(source: &Source, mut socket: &UnixStream) -> Result<(), SourceError> {
-    let mut send = |chunk: Vec<u8>| socket.write_all(&control::frame(&Bytes::from(chunk)));
-    source.read_chunks(&mut send)?;
-    send(Vec::new()).map_err(SourceError::Cancelled)
 }

@@ -2,8 +2,7 @@
 
 use std::{
     fs::File,
-    io::{self, BufRead, BufReader, IsTerminal, Write},
-    os::fd::AsFd,
+    io::{BufRead, BufReader, IsTerminal, Write},
 };
 
 use anyhow::{Context, Result};
@@ -22,22 +21,22 @@ pub fn write_qr(key: &str, out: &mut (impl Write + IsTerminal)) -> Result<()> {
 }
 
 /// The user's terminal itself. Standard input may be a pipe, and standard error a file.
-pub struct Terminal(File);
+pub struct Terminal {
+    input: File,
+    output: File,
+}
 
 impl Terminal {
     /// `None` if this process has no terminal.
     pub fn open() -> Option<Self> {
-        let own = File::options().read(true).write(true).open("/dev/tty");
-        // A program that drives us may have connected a terminal without making it ours.
-        let input = io::stdin().as_fd().try_clone_to_owned().map(File::from);
-        own.or(input).ok().filter(File::is_terminal).map(Self)
+        shelf_runtime::terminal::open().map(|(input, output)| Self { input, output })
     }
 
     /// Shows `text`, which ends in a question, and waits for a yes or anything else.
     pub fn confirm(mut self, text: &str) -> Result<bool> {
         let mut answer = Vec::new();
-        write!(self.0, "{text} [y/N] ")
-            .and_then(|()| BufReader::new(self.0).read_until(b'\n', &mut answer))
+        shelf_runtime::terminal::show(&mut self.output, &format!("{text} [y/N] "))
+            .and_then(|()| BufReader::new(self.input).read_until(b'\n', &mut answer))
             .context("cannot ask on this terminal. Add --yes")?;
         Ok(matches!(&answer.trim_ascii().to_ascii_lowercase()[..], b"y" | b"yes"))
     }

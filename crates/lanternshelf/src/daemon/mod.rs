@@ -4,21 +4,16 @@
 
 mod socket;
 
-use std::{
-    fs::{self, Permissions},
-    os::unix::fs::PermissionsExt,
-};
-
 use anyhow::{Context, Result};
 use futures::future::join3;
-use shelf_runtime::{Threads, logging, process};
+use shelf_runtime::{Threads, disk, logging, process};
 use shelf_sdk::{Service, home::Home};
 
 /// Runs the client in this process until it is told to stop.
 pub fn run(home: Home) -> Result<()> {
     home.network()?.context("this home has no network. Use `client start`")?;
     let _claim = process::PidFile::claim(home.path())?;
-    fs::set_permissions(home.path().join("pid"), Permissions::from_mode(0o600))?;
+    disk::make_private(&home.path().join("pid"))?;
     logging::use_file(&home.log_path(), log::LevelFilter::Warn)?;
     // A second worker keeps a small fetch moving while a fast lane keeps the first one busy.
     let is_fast = home.settings()?.lane.down_rate() > 1 << 20;

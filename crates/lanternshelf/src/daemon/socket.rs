@@ -1,12 +1,6 @@
 //! The running client's end of the control socket.
 
-use std::{
-    fs::{self, Permissions},
-    io,
-    os::unix::fs::PermissionsExt,
-    sync::Arc,
-    time::Duration,
-};
+use std::{io, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
@@ -14,15 +8,17 @@ use futures::{StreamExt, stream};
 use shelf_client::{Kind, Progress};
 use shelf_format::FileKey;
 use shelf_net::host::Pool;
-use shelf_sdk::{home::Home, saving::Destination};
+use shelf_runtime::local::{Accepted, Listener};
+use shelf_sdk::{
+    home::{Home, SOCKET},
+    saving::Destination,
+};
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
-    net::{UnixListener, UnixStream, unix::OwnedReadHalf},
+    io::{AsyncRead, AsyncWriteExt, ReadHalf},
     sync::{Semaphore, oneshot},
     time::{sleep, timeout},
 };
 use tokio_util::io::StreamReader;
-use zeroize::Zeroizing;
 
 use crate::control::{self, REQUEST_BYTES_MAX, Reply, Request, Step};
 use shelf_format::printable::printable_path;
@@ -34,35 +30,24 @@ const REQUEST_PATIENCE: Duration = Duration::from_secs(60);
 /// Also how soon a killed command is noticed.
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
-pub fn bind(home: &Home) -> Result<UnixListener> {
-    control::at_socket(home, |path| {
-        // We hold the home's lock, so a socket that is there is a dead client's.
-        let _ = fs::remove_file(path);
-        let listener = UnixListener::bind(path)?;
-        fs::set_permissions(path, Permissions::from_mode(0o600))?;
-        Ok(listener)
-    })
-    .with_context(|| {
+pub fn bind(home: &Home) -> Result<Listener> {
+    Listener::bind(home.path(), SOCKET).with_context(|| {
         format!("cannot make a socket in {}. Use another --home", home.path().display())
     })
 }
 
-pub async fn serve(listener: UnixListener, service: Arc<Service>) {
+pub async fn serve(mut listener: Listener, service: Arc<Service>) {
     let room = Arc::new(Semaphore::new(COMMANDS_MAX));
     let page = Arc::new(Page::default());
-    let me = rustix::process::geteuid().as_raw();
     loop {
-        let Ok((socket, _)) = listener.accept().await else {
+        let Ok(mut socket) = listener.accept().await else {
             sleep(REPORT_INTERVAL).await;
             continue;
         };
-        if !socket.peer_cred().is_ok_and(|peer| [me, 0].contains(&peer.uid())) {
-            continue;
-        }
         let Ok(place) = room.clone().try_acquire_owned() else {
             let refusal = "the client is serving too many commands. Wait for some to finish";
-            let _ = socket.writable().await;
-            let _ = socket.try_write(&control::frame(&Reply::Failed(refusal.into())));
+            let refusal = control::frame(&Reply::Failed(refusal.into()));
+            let _ = timeout(REPORT_INTERVAL, socket.write_all(&refusal)).await;
             continue;
         };
         let answering = answer(socket, service.clone(), page.clone());
@@ -74,8 +59,8 @@ pub async fn serve(listener: UnixListener, service: Arc<Service>) {
 }
 
 /// Fails, and so drops the work, as soon as the command is gone.
-async fn answer(socket: UnixStream, service: Arc<Service>, page: Arc<Page>) -> io::Result<()> {
-    let (reader, mut writer) = socket.into_split();
+async fn answer(socket: Accepted, service: Arc<Service>, page: Arc<Page>) -> io::Result<()> {
+    let (reader, mut writer) = tokio::io::split(socket);
     let progress = Progress::default();
     let (finish, mut finished) = oneshot::channel();
     let work = async {
@@ -100,12 +85,13 @@ async fn answer(socket: UnixStream, service: Arc<Service>, page: Arc<Page>) -> i
 }
 
 async fn perform(
-    mut reader: OwnedReadHalf,
+    mut reader: ReadHalf<Accepted>,
     service: &Arc<Service>,
     page: &Page,
     progress: &Progress,
 ) -> Result<Reply> {
-    let body = timeout(REQUEST_PATIENCE, receive(&mut reader)).await??;
+    let body =
+        timeout(REQUEST_PATIENCE, control::receive(&mut reader, REQUEST_BYTES_MAX)).await??;
     let Some((&control::VERSION, request)) = body.split_first() else {
         bail!("the running client is another version of Lanternshelf. Stop it and start it again");
     };
@@ -157,18 +143,11 @@ async fn fetch(
 }
 
 /// The source of a publish. Only an empty chunk ends it, so a killed command publishes nothing.
-fn chunks(reader: OwnedReadHalf) -> impl AsyncRead + Unpin + Send {
+fn chunks(reader: ReadHalf<Accepted>) -> impl AsyncRead + Unpin + Send {
     let chunks = stream::try_unfold(reader, |mut reader| async move {
-        let chunk: Bytes = control::decode(&receive(&mut reader).await?)?;
+        let chunk: Bytes =
+            control::decode(&control::receive(&mut reader, REQUEST_BYTES_MAX).await?)?;
         io::Result::Ok((!chunk.is_empty()).then_some((chunk, reader)))
     });
     StreamReader::new(chunks.fuse().boxed())
-}
-
-async fn receive(reader: &mut OwnedReadHalf) -> io::Result<Zeroizing<Vec<u8>>> {
-    let mut header = [0; 4];
-    reader.read_exact(&mut header).await?;
-    let mut body = control::body_buffer(header, REQUEST_BYTES_MAX)?;
-    reader.read_exact(&mut body).await?;
-    Ok(body)
 }

@@ -3,15 +3,13 @@
 use std::{
     ffi::OsStr,
     fs,
-    io::Write,
     os::unix::{ffi::OsStrExt, fs::symlink, net::UnixListener},
 };
 
 use crate::support::{Home, Net, contents, noise, program};
-use bytes::Bytes;
 use lanternshelf::{
     commands::HomeArg,
-    control::{self, Connection, Reply, Request},
+    control::{Connection, Reply, Request},
 };
 
 #[test]
@@ -79,7 +77,7 @@ fn publish_as_folder(client: &Home<'_>, records: &[u8]) -> String {
     let request = Request::Publish { name: "../x".into(), folder: true, ticket: None };
     let connection = Connection::open(&home, &request).unwrap();
     for chunk in [[&[1, records.len() as u8, 0, 0, 0], records].concat(), Vec::new()] {
-        connection.uploader().unwrap().write_all(&control::frame(&Bytes::from(chunk))).unwrap();
+        connection.uploader().send(chunk).unwrap();
     }
     let Reply::Published(key) = connection.finish(drop).unwrap() else { panic!("no key") };
     key.to_string()
@@ -112,7 +110,7 @@ fn the_summary_names_details_time_and_unchecked_formats() {
     {
         assert!(summary.contains(part), "{summary}");
     }
-    let command = program("publish --dry-run --json --home");
+    let command = program("publish --dry-run --home");
     let summary = command.arg(folder.path().join("none")).arg(folder.path()).json();
     assert_eq!(summary["files"][0]["details"][0]["value"], r"Clerk \u{1b}[2J");
     assert_eq!(summary["files"][1]["coverage"], "not_checked");

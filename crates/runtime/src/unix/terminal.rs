@@ -24,3 +24,8 @@ pub fn has_input() -> bool {
 pub fn stdout_file() -> io::Result<File> {
     io::stdout().as_fd().try_clone_to_owned().map(File::from)
 }
+
+/// Writes `text` to the output that [`open`] gave.
+pub fn show(output: &mut File, text: &str) -> io::Result<()> {
+    io::Write::write_all(output, text.as_bytes())
+}

@@ -6,7 +6,9 @@ use std::{
     os::windows::io::{AsHandle, AsRawHandle},
 };
 
-use windows_sys::Win32::System::Console::{INPUT_RECORD, KEY_EVENT, PeekConsoleInputW};
+use windows_sys::Win32::System::Console::{
+    INPUT_RECORD, KEY_EVENT, PeekConsoleInputW, WriteConsoleW,
+};
 
 const EVENTS_MAX: usize = 64;
 
@@ -31,4 +33,16 @@ pub fn has_input() -> bool {
 
 pub fn stdout_file() -> io::Result<File> {
     io::stdout().as_handle().try_clone_to_owned().map(File::from)
+}
+
+/// Written as bytes, the text would be read in the console's own code page.
+pub fn show(output: &mut File, text: &str) -> io::Result<()> {
+    text.split_inclusive('\n').try_for_each(|line| {
+        let (units, mut written): (Vec<u16>, _) = (line.encode_utf16().collect(), 0);
+        let (console, count) = (output.as_raw_handle(), units.len() as u32);
+        // SAFETY: `units` has `count` units, and the last argument must be null.
+        super::check(unsafe {
+            WriteConsoleW(console, units.as_ptr(), count, &raw mut written, std::ptr::null())
+        })
+    })
 }

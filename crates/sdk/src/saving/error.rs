@@ -16,6 +16,9 @@ pub enum SaveError {
     /// The output's path ends in no name.
     #[error("the output needs the name of a new file or folder")]
     NoName,
+    /// The disk refuses the output's name.
+    #[error("this disk does not allow the name {}. Save it under another", printable_path(.0))]
+    BadName(PathBuf),
     /// The part that was asked for is not in the folder.
     #[error("the folder has no such file or subfolder. Look at its list of files")]
     NoSuchEntry,

@@ -1,7 +1,11 @@
 //! The hidden folder of one running fetch, and the rename that ends it.
 
 use std::{
-    fs, io,
+    fs,
+    io::{
+        self,
+        ErrorKind::{InvalidFilename, InvalidInput, NotFound},
+    },
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -93,6 +97,11 @@ impl Partial {
         } else {
             disk::rename_new(finished, output).or_else(|error| {
                 ensure_free(output, false)?;
+                // Disks refuse a name with many codes, but the folder and the file are there.
+                let is_name = matches!(error.kind(), NotFound | InvalidInput | InvalidFilename);
+                if is_name && finished.exists() {
+                    return Err(SaveError::BadName(output.clone()).into());
+                }
                 Err(error)
             })?;
         }
