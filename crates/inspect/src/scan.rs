@@ -88,6 +88,7 @@ impl<'a> Scan<'a> {
                 self.add(Kind::Position, &format!("{name} {value}"))
             }
             Some(kind) => self.add(kind, value),
+            None if ["true", "false"].iter().any(|flag| value.eq_ignore_ascii_case(flag)) => {}
             None if value.contains(char::is_alphabetic) => {
                 self.add(Kind::Text, &format!("{}: {}", cut(name, 40), cut(value.trim(), 200)));
             }

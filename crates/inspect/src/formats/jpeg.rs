@@ -7,6 +7,7 @@ use crate::{
     input::{Input, Result},
     metadata::{exif, icc, photoshop, text, xml},
     scan::Scan,
+    sweep,
 };
 
 const END_OF_IMAGE: u8 = 0xd9;
@@ -15,7 +16,7 @@ const JOINED_BYTES_MAX: usize = 8 << 20;
 
 /// Checks a file. Phones append further pictures, such as a depth map, and then a video.
 pub fn scan(mut input: Input, scan: &mut Scan) -> Result {
-    picture(&mut input, scan)?;
+    picture(&mut input, scan).inspect_err(|_| scan.part("", |scan| sweep::bytes(input, scan)))?;
     scan.part("data after the picture", |scan| {
         loop {
             let data = input.search(1, |bytes| bytes.iter().position(|&byte| byte != 0))?;

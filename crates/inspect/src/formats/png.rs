@@ -7,6 +7,7 @@ use crate::{
     input::{Input, Result},
     metadata::{exif, hex, icc, photoshop, text, xml},
     scan::Scan,
+    sweep,
 };
 
 /// A file's first bytes.
@@ -21,7 +22,7 @@ const PIXELS: [&[u8; 4]; 23] = [
 
 /// Checks a file. A cropped screenshot may be followed by the rest of the original.
 pub fn scan(mut input: Input, scan: &mut Scan) -> Result {
-    picture(&mut input, scan)?;
+    picture(&mut input, scan).inspect_err(|_| scan.part("", |scan| sweep::bytes(input, scan)))?;
     scan.file("data after the picture", input);
     Ok(())
 }

@@ -128,6 +128,7 @@ fn a_motion_photo_gives_its_videos_position() {
     assert_holds(&join![jpeg(b""), video], &[MOVIE_POSITION], &[]);
     assert_holds(&join![jpeg(b""), photo(), video], &[POSITION, MOVIE_POSITION], &[]);
     assert_holds(&join![heic(b"grid", b""), boxed(b"mpvd", &video)], &[MOVIE_POSITION], &[]);
+    assert_holds(&join![b"\xff\xd8\xff\xd0junk", video], &[MOVIE_POSITION], &[("", Damaged)]);
     // Samsung wraps the video in a layout of its own.
     let wrapped = join![jpeg(b""), b"MotionPhoto_Data", video, b"SEFH"];
     assert_holds(&wrapped, &[MOVIE_POSITION], &[("data after the picture", UnknownFormat)]);
