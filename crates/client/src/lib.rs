@@ -1,11 +1,13 @@
 //! The client: padded links, circuits, fetching and publishing.
 //!
 //! [`carrier`] keeps the links and circuits running at their fixed rate. [`Client`] fetches and
-//! publishes through it.
+//! publishes through it, and [`Feeds`] follows and posts to feeds.
 
 pub mod carrier;
+pub mod feeds;
 mod transfer;
 
+pub use feeds::Feeds;
 pub use shelf_format::layout::{About, Kind};
 pub use transfer::{
     Checkpoint, Client, Draft, FetchError, Health, PUBLISH_BYTES_MAX, Progress, Publication,

@@ -26,6 +26,8 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 use zeroize::Zeroizing;
 
+use crate::commands::feeds::messages::{FeedReply, FeedRequest};
+
 /// Sent first, so that a client left running across an upgrade says so.
 pub const VERSION: u8 = 2;
 pub const REQUEST_BYTES_MAX: usize = 2 * CHUNK_BYTES;
@@ -61,6 +63,7 @@ pub enum Request {
     Page {
         downloads: OsString,
     },
+    Feed(FeedRequest),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -79,6 +82,7 @@ pub enum Reply {
     Checked(Health),
     Published(KeyText),
     Page(Zeroizing<String>),
+    Feed(FeedReply),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -11,6 +11,8 @@ use crate::{
     receipt::Nonce,
 };
 
+use crate::notices::FeedErrand;
+
 /// The most stripes that one [`Errand::Read`] combines: a stack.
 pub const READ_STRIPES_MAX: usize = 3;
 /// The most names that one [`Errand::Pick`] asks for.
@@ -42,6 +44,8 @@ pub enum Errand {
     Abandon { name: StripeName, permit: Permit },
     /// Asks whether a publish fits. Answer: a [`RoomAnswer`].
     Room { request: RoomRequest, permit: Permit },
+    /// Anything about feeds. Each kind names its answer.
+    Feed(FeedErrand),
 }
 
 /// The room that one publish needs.
@@ -108,7 +112,7 @@ impl Errand {
     /// The permit that the errand carries, and what it must be for.
     pub fn permit(&self) -> Option<(&Permit, Step<'_>)> {
         match self {
-            Self::Read { .. } | Self::Store { .. } | Self::Check { .. } => None,
+            Self::Read { .. } | Self::Store { .. } | Self::Check { .. } | Self::Feed(_) => None,
             Self::Pick { permit, .. } => Some((permit, Step::Pick)),
             Self::Seal { name, nonce, permit } => Some((permit, Step::Seal(name, nonce))),
             Self::Abandon { name, permit } => Some((permit, Step::Abandon(name))),
@@ -124,6 +128,7 @@ impl Errand {
             Self::Store { .. } => "store",
             Self::Seal { .. } => "seal",
             Self::Check { .. } => "check",
+            Self::Feed(_) => "feed",
             Self::Abandon { .. } => "abandon",
             Self::Room { .. } => "room",
         }

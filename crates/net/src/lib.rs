@@ -6,6 +6,7 @@ pub mod host;
 pub mod identity;
 pub mod lane;
 pub mod link;
+pub mod notices;
 pub mod permit;
 pub mod placement;
 pub mod receipt;

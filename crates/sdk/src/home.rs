@@ -17,6 +17,7 @@ const SETTINGS: &str = "client.toml";
 const NETWORK: &str = "saved-network.toml";
 const SECRET: &str = "secret";
 const PASS: &str = "saved.pass";
+const FOLLOWS: &str = "kept-follows";
 const LOG: &str = "client.log";
 const CHECKPOINTS: &str = "saved-progress";
 /// The name of the control socket.
@@ -25,8 +26,19 @@ const SAVE_FOLDERS: &str = "save-folders.toml";
 const SAVE_FOLDERS_MAX: usize = 8;
 /// All that a client writes in its home. The settings come last, so that an interrupted erase can
 /// be run again.
-pub(crate) const OWN_FILES: &[&str] =
-    &[PASS, SECRET, CHECKPOINTS, NETWORK, SAVE_FOLDERS, LOG, SOCKET, "pid", "lock", SETTINGS];
+pub(crate) const OWN_FILES: &[&str] = &[
+    PASS,
+    SECRET,
+    FOLLOWS,
+    CHECKPOINTS,
+    NETWORK,
+    SAVE_FOLDERS,
+    LOG,
+    SOCKET,
+    "pid",
+    "lock",
+    SETTINGS,
+];
 
 type Result<T> = std::result::Result<T, HomeError>;
 
@@ -73,12 +85,19 @@ pub struct Settings {
     version: u32,
     pub lane: Lane,
     pub socks5: Option<String>,
+    /// Whether to follow the feed that the network names as its front page.
+    #[serde(default = "yes")]
+    pub front_page: bool,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { version: VERSION, lane: Lane::Reader, socks5: None }
+        Self { version: VERSION, lane: Lane::Reader, socks5: None, front_page: true }
     }
+}
+
+fn yes() -> bool {
+    true
 }
 
 /// A client's own folder.
@@ -110,6 +129,11 @@ impl Home {
     /// Where a background client logs its warnings.
     pub fn log_path(&self) -> PathBuf {
         self.path.join(LOG)
+    }
+
+    /// Where follows are kept, encrypted, if the reader has asked for that.
+    pub fn follows_path(&self) -> PathBuf {
+        self.path.join(FOLLOWS)
     }
 
     pub(crate) fn checkpoints_path(&self) -> PathBuf {

@@ -10,7 +10,9 @@
 mod checkpoint;
 mod entrance;
 mod error;
+mod feed_secret;
 pub mod home;
+mod keeping;
 mod publishing;
 pub mod saving;
 mod service;
@@ -19,9 +21,13 @@ mod status;
 
 pub use entrance::Entrance;
 pub use error::Error;
+pub use feed_secret::{FeedFileError, write_feed_secret};
+pub use keeping::KeepError;
 pub use service::Service;
+pub use shelf_client::{Feeds, feeds};
 pub use shelf_client::{FetchError, Progress, PublishError};
 pub use shelf_format::FileKey;
+pub use shelf_format::feed::{Address, FeedSecret};
 pub use shelf_runtime::{Machine, files::read_network};
 pub use status::{State, Status};
 

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use shelf_client::{Client, FetchError, Kind, Publication, PublishError, carrier};
+use shelf_client::{Client, Feeds, FetchError, Kind, Publication, PublishError, carrier, feeds};
 use shelf_format::{PassKey, folder::Manifest};
 use shelf_net::host::Host;
 use shelf_runtime::{Machine, Reach};
@@ -15,6 +15,7 @@ use zeroize::Zeroizing;
 use crate::{
     Error, Status, checkpoint,
     home::{Home, HomeError, Settings},
+    keeping::Keeper,
 };
 
 /// Enough for most manifests, and no more than one verified piece anyway.
@@ -26,6 +27,8 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(60);
 /// A running client and its home.
 pub struct Service {
     client: Client,
+    feeds: Feeds,
+    pub(crate) keeper: Keeper,
     home: Home,
     settings: Settings,
     pass: Option<PassKey>,
@@ -44,8 +47,21 @@ impl Service {
         let carrier = carrier::Settings { lane: settings.lane, directory, secret: *secret };
         let pass_key = pass.as_ref().map(|pass| pass.key());
         let client = Client::start(machine.client_host(reach), carrier, pass);
-        let (settled_at, stop) = Default::default();
-        Ok(Arc::new(Self { client, home, settings, pass: pass_key, secret, settled_at, stop }))
+        let ahead = feeds::Settings::for_lane(settings.lane);
+        let feeds =
+            Feeds::start(&client, feeds::Settings { front_page: settings.front_page, ..ahead });
+        let (settled_at, stop, keeper) = Default::default();
+        Ok(Arc::new(Self {
+            client,
+            feeds,
+            keeper,
+            home,
+            settings,
+            pass: pass_key,
+            secret,
+            settled_at,
+            stop,
+        }))
     }
 
     /// Waits until the lane is up in full.
@@ -54,9 +70,13 @@ impl Service {
         self.settled_at.get_or_init(Instant::now);
     }
 
-    /// Saves new lists and drops old checkpoints, for ever. A timer drives it, so that file times
-    /// show no demand.
+    /// Saves new lists and kept follows, and drops old checkpoints, for ever. Timers drive it, so
+    /// that file times show no demand.
     pub async fn maintain(&self) {
+        tokio::join!(self.keep_roster_saved(), self.keep_follows_saved());
+    }
+
+    async fn keep_roster_saved(&self) {
         let directory = self.client.carrier().directory();
         let mut saved = directory.revision();
         loop {
@@ -82,6 +102,12 @@ impl Service {
     /// For what needs neither the disk nor the home.
     pub fn client(&self) -> &Client {
         &self.client
+    }
+
+    /// The followed feeds, and posting. Change follows with [`follow`](Self::follow) and
+    /// [`unfollow`](Self::unfollow), which also save kept ones.
+    pub fn feeds(&self) -> &Feeds {
+        &self.feeds
     }
 
     /// Asks whoever runs this client to stop it.

@@ -8,6 +8,7 @@ mod expiring;
 pub mod gossip;
 pub mod holder;
 mod node;
+pub mod notices;
 pub mod relay;
 pub mod repair;
 mod server;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use shelf_net::{
     host::Host,
@@ -10,7 +11,7 @@ use shelf_net::{
     rpc::Peers,
 };
 
-use crate::throttle::Throttle;
+use crate::{notices::Board, throttle::Throttle};
 
 /// On a 1 Gbit/s port: over 2,000 readers, and still all that repair may take.
 const LANE_PERCENT: u64 = 70;
@@ -27,6 +28,8 @@ pub struct Node {
     pub circuits: Gauge,
     /// Holds all calls, outgoing and answered, to [`Limits::call_budget`].
     pub(crate) throttle: Throttle,
+    /// The notices of feeds, which the holder keeps and the courier reads.
+    pub(crate) board: Mutex<Board>,
 }
 
 /// What the volunteer allows. Rates are bytes sent each second, and `None` is no limit.
@@ -60,6 +63,7 @@ impl Node {
             limits,
             circuits: Gauge::default(),
             throttle,
+            board: Mutex::default(),
         })
     }
 

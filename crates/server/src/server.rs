@@ -9,7 +9,7 @@ use shelf_net::{
     roster::Directory,
     rpc::Router,
 };
-use shelf_store::Store;
+use shelf_store::{Records, Store};
 
 use crate::{
     Limits, Node,
@@ -25,6 +25,8 @@ pub struct Config {
     pub identity: Arc<Identity>,
     pub directory: Directory,
     pub store: Arc<Store>,
+    /// Where the notices of feeds are kept.
+    pub notices: Records,
     pub limits: Limits,
 }
 
@@ -60,7 +62,7 @@ impl Server {
         mut registry: Registry,
         wrap: impl FnOnce(Arc<Courier>) -> Arc<dyn Answers>,
     ) -> Self {
-        let Config { identity, directory, store, limits } = config;
+        let Config { identity, directory, store, notices, limits } = config;
         let node = Node::new(host.clone(), identity, directory, limits);
         let mut router = Router::new();
         let holder = Holder::new(node.clone(), store, &mut registry);
@@ -69,6 +71,7 @@ impl Server {
         let relay = Relay::new(node.clone(), wrap(courier.clone()), &mut registry);
         let repair = Repair::start(node.clone(), holder.clone(), &mut router, &mut registry);
         let drainer = Drainer::start(node.clone(), holder.store().clone(), &mut router);
+        crate::notices::start(&node, notices, &mut router, &mut registry);
         crate::gossip::start(&node, &mut router);
         let gatekeeper = node.clone();
         router.filter(move |peer, kind| door::allows(&gatekeeper, peer, kind));

@@ -81,7 +81,10 @@ impl Folder {
         let path = self.file(&settings.blocks);
         match FileDisk::open(&path).and_then(|_locked| fs::remove_file(&path)) {
             Err(error) if error.kind() != ErrorKind::NotFound => Err(explain(&path, error.into())),
-            _ => self.create_store(&settings, &identity),
+            _ => {
+                let _ = fs::remove_file(self.file(super::notices::NOTICES));
+                self.create_store(&settings, &identity)
+            }
         }
     }
 

@@ -31,6 +31,7 @@ pub fn run(folder: &Folder) -> Result<()> {
     let identity = Arc::new(folder.identity()?);
     let directory = folder.directory(&settings)?;
     let store = Arc::new(folder.open_store(&settings, &identity)?);
+    let notices = folder.open_notices(&settings, &identity)?;
 
     shelf_runtime::run(settings.threads(), |machine| async move {
         let metrics_listener = metrics::listen(settings.metrics).await?;
@@ -39,7 +40,7 @@ pub fn run(folder: &Folder) -> Result<()> {
         let mut registry = Registry::with_prefix(metrics::PREFIX);
         machine.traffic().register(&mut registry);
         let limits = settings.limits();
-        let config = Config { identity, directory: directory.clone(), store, limits };
+        let config = Config { identity, directory: directory.clone(), store, notices, limits };
         let server = Arc::new(Server::start_with(host.clone(), config, registry));
         if folder.file(RETIRING).exists() {
             server.retire();

@@ -66,14 +66,15 @@ impl ReadAhead {
 }
 
 impl<'a> Reading<'a> {
-    /// Reads `span` for as long as the transfer makes progress, from `ahead` if that covers it.
+    /// Reads `span`, from `ahead` if that covers it.
     pub(super) fn of_span(
         session: &'a Session,
         span: &'a Span,
         ahead: Option<&'a ReadAhead>,
+        failures_max: u32,
     ) -> Self {
         let ahead = ahead.filter(|ahead| ahead.span.stack == span.stack);
-        Self { ahead, ..Self::new(session, span.stack.stripes(), span.bytes.clone(), u32::MAX) }
+        Self { ahead, ..Self::new(session, span.stack.stripes(), span.bytes.clone(), failures_max) }
     }
 
     pub(super) fn new(

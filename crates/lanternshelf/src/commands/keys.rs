@@ -12,24 +12,32 @@ const INPUT_BYTES_MAX: u64 = 16 << 20;
 const PASTED_LINES_MAX: usize = 1000;
 
 pub fn read_one() -> Result<FileKey> {
+    read_pasted("file key", FileKey::find)
+}
+
+/// The one thing that `find` finds in standard input. A terminal is asked for `what`.
+pub fn read_pasted<T, E>(what: &str, find: fn(&str) -> Result<T, E>) -> Result<T>
+where
+    anyhow::Error: From<E>,
+{
     if !io::stdin().is_terminal() {
-        return Ok(FileKey::find(&read_all()?)?);
+        return Ok(find(&read_all()?)?);
     }
-    eprint!("Paste the file key, and press Enter: ");
+    eprint!("Paste the {what}, and press Enter: ");
     let mut text = Zeroizing::new(String::with_capacity(4096));
     // Read every pasted line: what is left would go to the shell, and into its history.
     for line in 1.. {
         let ended = io::stdin().read_line(&mut text).context("cannot read the key")? == 0;
         let more = more_typed();
         let blank = text.lines().last().is_none_or(|last| last.trim().is_empty());
-        if ended || line == PASTED_LINES_MAX || !more && (blank || FileKey::find(&text).is_ok()) {
+        if ended || line == PASTED_LINES_MAX || !more && (blank || find(&text).is_ok()) {
             break;
         }
         if !more {
-            eprint!("The key is damaged or not all here. Paste the rest, or press Enter: ");
+            eprint!("The {what} is damaged or not all here. Paste the rest, or press Enter: ");
         }
     }
-    Ok(FileKey::find(&text)?)
+    Ok(find(&text)?)
 }
 
 pub fn read_all() -> Result<Zeroizing<String>> {

@@ -2,6 +2,7 @@
 
 mod bar;
 mod check;
+pub mod feeds;
 mod fetch;
 mod home;
 mod keys;
@@ -29,6 +30,8 @@ pub enum Command {
     Check(check::Args),
     /// Show a key as a QR code. The key is read from standard input
     Qr,
+    #[command(flatten)]
+    Feeds(feeds::Command),
 }
 
 pub fn run(command: Command) -> Result<()> {
@@ -38,6 +41,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Fetch(args) => fetch::run(args),
         Command::List(args) => fetch::list(args),
         Command::Check(args) => check::run(args),
+        Command::Feeds(command) => feeds::run(command),
         Command::Qr => terminal::write_qr(&keys::read_one()?.expose_text(), &mut std::io::stdout()),
     }
 }

@@ -47,6 +47,12 @@ pub struct StartArgs {
     /// Forget the remembered proxy
     #[arg(long, conflicts_with = "socks5")]
     no_socks5: bool,
+    /// Do not follow the feed that the network names as its front page
+    #[arg(long)]
+    no_front_page: bool,
+    /// Follow the front page again
+    #[arg(long, conflicts_with = "no_front_page")]
+    front_page: bool,
 }
 
 /// Starts the client unless it runs with these settings already, and waits until it is ready.
@@ -68,6 +74,7 @@ pub fn start(args: &StartArgs) -> Result<Status> {
     let mut settings = old.clone();
     settings.lane = args.lane.unwrap_or(old.lane);
     settings.socks5 = args.socks5.clone().or(old.socks5.clone()).filter(|_| !args.no_socks5);
+    settings.front_page = (old.front_page || args.front_page) && !args.no_front_page;
     // What is given replaces what is remembered, even if that is damaged.
     let old_network =
         home.network().or_else(|error| given_network.as_ref().map(|_| None).ok_or(error))?;
@@ -86,11 +93,15 @@ pub fn start(args: &StartArgs) -> Result<Status> {
     } else {
         child = Some(launch(&home, &settings, &network, pass.as_ref())?);
     }
+    let was_stopped = child.is_some();
     let status = wait_until_ready(&home, child.as_mut()).inspect_err(|_| {
         // A command that failed must not leave the computer talking to the network.
         child.map(|mut child| child.kill().and_then(|()| child.wait()));
     })?;
     warn(&status);
+    if was_stopped && home.follows_path().exists() {
+        eprintln!("This home has kept follows. `lanternshelf keep` brings them back.");
+    }
     Ok(status)
 }
 

@@ -28,6 +28,7 @@ pub fn run(home: Home) -> Result<()> {
             () = service.stop_requested() => {}
             _ = join3(service.ready(), commands, service.maintain()) => {}
         }
+        service.save_follows().await?;
         Ok(service.save_roster()?)
     })
 }

@@ -120,6 +120,9 @@ async fn perform(
             let key = service.publish(name, kind, ticket, chunks(reader), progress).await?;
             Reply::Published(key.expose_text())
         }
+        Request::Feed(request) => {
+            Reply::Feed(crate::commands::feeds::messages::answer(service, request).await?)
+        }
         Request::Page { downloads } => Reply::Page(page.link(service, downloads.into()).await?),
     })
 }

@@ -2,6 +2,7 @@
 
 mod client;
 mod faults;
+mod feeds;
 mod files;
 mod folders;
 mod founding;

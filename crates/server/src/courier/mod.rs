@@ -104,6 +104,7 @@ impl Courier {
             Errand::Pick { count, permit } => {
                 questions.run(survey::pick(gatherer, count, permit)).await
             }
+            Errand::Feed(errand) => crate::notices::answer(&self.gatherer.node, errand).await,
             Errand::Check { name } => questions.run(survey::check(gatherer, name)).await,
             Errand::Abandon { name, permit } => questions.run(writer.abandon(name, permit)).await,
             Errand::Room { request, permit } => {

@@ -4,6 +4,7 @@ use std::{ops::Deref, sync::Arc};
 
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
+use rand::{SeedableRng, rngs::StdRng};
 use shelf_format::CheckedBlock;
 use shelf_net::{
     errand::{Answer, Errand},
@@ -15,13 +16,16 @@ use shelf_net::{
 use shelf_server::{
     Config, Limits, Node, Server, Status, courier::Courier, gossip, relay::Answers,
 };
-use shelf_store::{Disk, Store, StoreError, StoreKey, disk_bytes_for};
+use shelf_store::{Disk, Records, Store, StoreError, StoreKey, disk_bytes_for};
 
 use super::Plan;
 use crate::{
     Machine, World,
     world::{Power, SimDisk, Snapshot},
 };
+
+/// Room for about 450 feeds.
+const NOTICE_DISK_BYTES: u64 = 512 << 10;
 
 /// A handle that lasts through the server's restarts.
 #[derive(Clone)]
@@ -31,6 +35,8 @@ pub struct Site {
     /// Pause, isolate or slow the server here. To stop or start it, use [`SimServer`]'s verbs.
     pub machine: Machine,
     pub disk: Arc<SimDisk>,
+    /// Holds the notices of feeds.
+    pub notice_disk: Arc<SimDisk>,
     pub identity: Arc<Identity>,
     pub member: Member,
     /// Applies from the next start.
@@ -83,10 +89,20 @@ impl SimServer {
         let disk = SimDisk::new(Snapshot::blank(disk_bytes_for(plan.slots)), world.rng());
         let store = format(&disk, &identity, &machine.host());
         let state = Mutex::new(State { directory: network.directory(), store, server: None });
+        let notice_rng = StdRng::from_seed(*member.id().as_bytes());
+        let notice_disk = SimDisk::new(Snapshot::blank(NOTICE_DISK_BYTES), notice_rng);
         let limits = Mutex::new(plan.limits);
         let courier_lie = Arc::default();
-        let server =
-            Self(Arc::new(Site { machine, disk, identity, member, limits, courier_lie, state }));
+        let server = Self(Arc::new(Site {
+            machine,
+            disk,
+            notice_disk,
+            identity,
+            member,
+            limits,
+            courier_lie,
+            state,
+        }));
         server.restart();
         server
     }
@@ -107,6 +123,7 @@ impl SimServer {
     pub fn lose_power(&self) {
         self.machine.power_off();
         self.disk.lose_power();
+        self.notice_disk.lose_power();
     }
 
     /// Loses power in the middle of a coming write, after `skip` more syncs.
@@ -120,6 +137,7 @@ impl SimServer {
         self.kill();
         self.disk.power_on();
         self.disk.set_read_only(false);
+        self.notice_disk.restore(Snapshot::blank(NOTICE_DISK_BYTES));
         self.state.lock().store = format(&self.disk, &self.identity, &self.machine.host());
     }
 
@@ -157,7 +175,10 @@ impl SimServer {
             Err(error) => panic!("the store does not open: {error}"),
         };
         let directory = self.directory().to_file().directory();
+        self.notice_disk.power_on();
+        let notices = Records::open(self.notice_disk.clone(), &self.store_key(), host.random());
         let config = Config {
+            notices: notices.expect("no newer program has used the disk"),
             identity: self.identity.clone(),
             directory: directory.clone(),
             store: store.clone(),

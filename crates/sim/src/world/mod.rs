@@ -84,6 +84,11 @@ impl World {
         self.0.trace.began.elapsed()
     }
 
+    /// A number for the calling task. A courier runs each circuit's errands in one task.
+    pub fn running_task(&self) -> u64 {
+        *self.0.scheduler.running.lock()
+    }
+
     /// Equal for two runs only if they took the same course so far.
     pub fn digest(&self) -> u64 {
         self.0.trace.digest()

@@ -32,6 +32,8 @@ pub(super) struct Scheduler {
     ready: Arc<Ready>,
     alarms: Mutex<BTreeMap<Instant, Vec<Waker>>>,
     trace: Arc<Trace>,
+    /// The task that is being polled.
+    pub running: Mutex<u64>,
 }
 
 #[derive(Default)]
@@ -77,7 +79,8 @@ impl Ready {
 
 impl Scheduler {
     pub fn new(trace: Arc<Trace>) -> Self {
-        Self { tasks: Mutex::default(), ready: Arc::default(), alarms: Mutex::default(), trace }
+        let (tasks, ready, alarms, running) = Default::default();
+        Self { tasks, ready, alarms, trace, running }
     }
 
     pub fn begin_life(&self) -> Life {
@@ -145,6 +148,7 @@ impl Scheduler {
                     polls += 1;
                     assert!(polls < POLLS_PER_INSTANT_MAX, "a task spins without ever waiting");
                     self.trace.note(id);
+                    *self.running.lock() = id;
                     if id != MAIN_TASK {
                         self.poll_task(id);
                     } else if let done @ Poll::Ready(_) =

@@ -13,11 +13,11 @@ use shelf_format::{
     layout::{FANOUT, Head, Node, OpenError, PIECE_BYTES, Piece},
 };
 
-use super::{FetchError, Publication, Sink, verified};
+use super::{FetchError, Publication, Sink};
 use crate::transfer::{
     budget::{Allowance, RESERVE_BYTES, Room},
     progress::Progress,
-    reading::{ReadAhead, Reading},
+    reading::ReadAhead,
     session::Session,
 };
 
@@ -218,8 +218,8 @@ impl Job {
         span: &Span,
         open: impl Fn(&[u8]) -> Result<T, OpenError>,
     ) -> Result<T, FetchError> {
-        let reading = Reading::of_span(&self.session, span, self.ahead.as_ref());
-        verified(reading, FetchError::Malformed, open).await
+        let origin = &self.publication.0.origin;
+        origin.read(&self.session, span, self.ahead.as_ref(), FetchError::Malformed, open).await
     }
 }
 

@@ -1,5 +1,6 @@
 //! Fetching: from a key to verified bytes.
 
+mod ahead;
 mod job;
 mod sink;
 
@@ -13,23 +14,30 @@ use futures::{
 use lru::LruCache;
 use parking_lot::Mutex;
 use shelf_format::{
-    FileKey, Stack,
+    FileKey, Span, Stack,
     layout::{About, Head, Node, OpenError},
 };
 use shelf_net::errand::Refusal;
 
+pub(crate) use self::ahead::Prefetched;
 pub use self::sink::Sink;
-pub(super) use self::{job::Job, sink::MemorySink};
+pub(super) use self::{
+    ahead::{Limited, PrefetchIndex},
+    job::Job,
+    sink::MemorySink,
+};
 use super::{
     budget::Budget,
     progress::Progress,
     reading::{ReadAhead, Reading},
     session::{Session, Trouble},
 };
-use crate::carrier::Carrier;
+use crate::carrier::{Carrier, Flow};
 
 /// Nodes of the index that are kept, so that seeking in a video seldom waits for one.
 const NODES_KEPT: NonZeroUsize = NonZeroUsize::new(4).expect("not zero");
+/// Failures of one read, after which a fetch that nobody waits for gives up.
+const BACKGROUND_FAILURES_MAX: u32 = 2;
 
 #[derive(Debug, thiserror::Error)]
 pub enum FetchError {
@@ -55,9 +63,20 @@ pub enum FetchError {
 #[derive(Clone)]
 pub struct Publication(Arc<Opened>);
 
+/// Where a fetch gets its bytes and its memory.
+#[derive(Clone)]
+pub(super) struct Origin {
+    pub(super) carrier: Carrier,
+    pub(super) budget: Arc<Budget>,
+    /// What has been fetched ahead of this file.
+    pub(super) prefetched: Option<Arc<Prefetched>>,
+    /// Set if nobody waits for the file: the only flow to use. Such a fetch gives up early, and
+    /// adds what it reads to `prefetched`.
+    pub(super) background: Option<Flow>,
+}
+
 struct Opened {
-    carrier: Carrier,
-    budget: Arc<Budget>,
+    origin: Origin,
     head: Head,
     /// By the level and number of the piece that each came from.
     nodes: Mutex<LruCache<(u8, u64), Arc<Node>>>,
@@ -97,35 +116,31 @@ impl Publication {
     }
 
     pub(super) fn carrier(&self) -> &Carrier {
-        &self.0.carrier
+        &self.0.origin.carrier
     }
 
-    pub(super) async fn open(
-        carrier: &Carrier,
-        budget: &Arc<Budget>,
-        key: &FileKey,
-    ) -> Result<Self, FetchError> {
-        let _running = budget.admit().await;
-        Self::read_head(&Session::new(carrier), budget, key, None).await
+    pub(super) async fn open(origin: Origin, key: &FileKey) -> Result<Self, FetchError> {
+        let _running = origin.budget.admit().await;
+        Self::read_head(&origin.session(), origin, key, None).await
     }
 
     pub(super) async fn fetch_whole(
-        carrier: &Carrier,
-        budget: &Arc<Budget>,
+        origin: Origin,
         key: &FileKey,
         sink: Arc<dyn Sink>,
         progress: &Progress,
     ) -> Result<About, FetchError> {
-        let allowance = budget.admit().await;
-        let session = Session::new(carrier);
+        let allowance = origin.budget.admit().await;
+        let session = origin.session();
         // The whole root stack is asked for before the head says what is in it, so a memo takes
         // one round trip. A resumed fetch may have most of it already.
         let root = key.root_span();
+        let is_new = !sink.resumes() && origin.prefetched.iter().all(|held| held.is_empty());
         let ahead = match allowance.spare_room(root.bytes.end) {
-            Some(room) if !sink.resumes() => Some(ReadAhead::start(&session, root, room).await),
+            Some(room) if is_new => Some(ReadAhead::start(&session, root, room).await),
             _ => None,
         };
-        let this = Self::read_head(&session, budget, key, ahead.as_ref()).await?;
+        let this = Self::read_head(&session, origin, key, ahead.as_ref()).await?;
         let size = this.about().size;
         // What is on its way already is taken first.
         let tail = this.tail_start();
@@ -136,20 +151,13 @@ impl Publication {
 
     async fn read_head(
         session: &Session,
-        budget: &Arc<Budget>,
+        origin: Origin,
         key: &FileKey,
         ahead: Option<&ReadAhead>,
     ) -> Result<Self, FetchError> {
-        let span = key.head_span();
-        let reading = Reading::of_span(session, &span, ahead);
-        let head =
-            verified(reading, FetchError::DamagedKey, |bytes| Head::open(key, bytes)).await?;
-        Ok(Self(Arc::new(Opened {
-            carrier: session.carrier.clone(),
-            budget: budget.clone(),
-            head,
-            nodes: Mutex::new(LruCache::new(NODES_KEPT)),
-        })))
+        let (span, open) = (key.head_span(), |bytes: &[u8]| Head::open(key, bytes));
+        let head = origin.read(session, &span, ahead, FetchError::DamagedKey, open).await?;
+        Ok(Self(Arc::new(Opened { origin, head, nodes: Mutex::new(LruCache::new(NODES_KEPT)) })))
     }
 
     /// Where the content in the root stack starts, as far as the head tells.
@@ -161,31 +169,54 @@ impl Publication {
     }
 
     async fn job(&self) -> Arc<Job> {
-        let allowance = self.0.budget.admit().await;
-        Job::new(self.clone(), Session::new(&self.0.carrier), allowance, None)
+        let allowance = self.0.origin.budget.admit().await;
+        Job::new(self.clone(), self.0.origin.session(), allowance, None)
     }
 }
 
-/// Reads until `open` takes the bytes. Fails with `never_right` if no courier's bytes will do.
-async fn verified<T>(
-    mut reading: Reading<'_>,
-    never_right: FetchError,
-    open: impl Fn(&[u8]) -> Result<T, OpenError>,
-) -> Result<T, FetchError> {
-    loop {
-        let bytes = match reading.next().await {
-            Ok(bytes) => bytes,
-            Err(Trouble::Wrong) => return Err(never_right),
-            Err(trouble) => return Err(trouble.into()),
-        };
-        match open(&bytes) {
-            Ok(opened) => {
-                reading.accept();
-                return Ok(opened);
+impl Origin {
+    fn session(&self) -> Session {
+        let mut session = Session::new(&self.carrier);
+        if let Some(flow) = &self.background {
+            session.flow = flow.clone();
+        }
+        session
+    }
+
+    /// Reads `span` until `open` takes the bytes. Fails with `never_right` if no courier's will do.
+    async fn read<T>(
+        &self,
+        session: &Session,
+        span: &Span,
+        ahead: Option<&ReadAhead>,
+        never_right: FetchError,
+        open: impl Fn(&[u8]) -> Result<T, OpenError>,
+    ) -> Result<T, FetchError> {
+        let held = self.prefetched.as_ref().and_then(|prefetched| prefetched.get(span));
+        if let Some(Ok(opened)) = held.map(|bytes| open(&bytes)) {
+            return Ok(opened);
+        }
+        let is_background = self.background.is_some();
+        let failures_max = if is_background { BACKGROUND_FAILURES_MAX } else { u32::MAX };
+        let mut reading = Reading::of_span(session, span, ahead, failures_max);
+        loop {
+            let bytes = match reading.next().await {
+                Ok(bytes) => bytes,
+                Err(Trouble::Wrong) => return Err(never_right),
+                Err(trouble) => return Err(trouble.into()),
+            };
+            match open(&bytes) {
+                Ok(opened) => {
+                    reading.accept();
+                    if let Some(prefetched) = self.prefetched.as_ref().filter(|_| is_background) {
+                        prefetched.insert(span, &bytes);
+                    }
+                    return Ok(opened);
+                }
+                Err(OpenError::Wrong) => {}
+                Err(OpenError::Malformed) => return Err(FetchError::Malformed),
+                Err(OpenError::Newer) => return Err(FetchError::Newer),
             }
-            Err(OpenError::Wrong) => {}
-            Err(OpenError::Malformed) => return Err(FetchError::Malformed),
-            Err(OpenError::Newer) => return Err(FetchError::Newer),
         }
     }
 }

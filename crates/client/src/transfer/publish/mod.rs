@@ -11,11 +11,11 @@ mod source;
 mod staging;
 mod stock;
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use shelf_format::{
-    FileKey, Pass,
+    FileKey, Pass, StripeName,
     layout::{Kind, NAME_BYTES_MAX},
 };
 use shelf_net::{
@@ -63,12 +63,20 @@ pub struct Draft {
     /// The least that the content takes once compressed, or 0 if that is not known. With it, a
     /// large publish that cannot fit is refused at its start.
     pub stored_bytes_min: u64,
+    /// Stripes that are used as randomizers only if the network offers no others.
+    pub avoid: BTreeSet<StripeName>,
 }
 
 impl Draft {
     /// A draft that cannot be resumed, and whose size is not known.
     pub fn new(name: impl Into<String>, kind: Kind) -> Self {
-        Self { name: name.into(), kind, checkpoint: None, stored_bytes_min: 0 }
+        Self {
+            name: name.into(),
+            kind,
+            checkpoint: None,
+            stored_bytes_min: 0,
+            avoid: BTreeSet::new(),
+        }
     }
 }
 
@@ -134,7 +142,7 @@ impl Publisher {
 
     pub(super) async fn publish(
         &self,
-        draft: Draft,
+        mut draft: Draft,
         reader: Reader<'_>,
         progress: &Progress,
     ) -> Result<FileKey, PublishError> {
@@ -142,10 +150,11 @@ impl Publisher {
             return Err(PublishError::NameTooLong);
         }
         self.check_pass().await?;
+        let avoid = std::mem::take(&mut draft.avoid);
         let (mut source, log) = Source::open(self, draft, reader).await?;
         let (room, began) = (Room::new(&self.carrier, self.pass.clone()), Instant::now());
         source.size_up(&room).await?;
-        let staging = Staging::new(self, log, &room, progress);
+        let staging = Staging::new(self, log, avoid, &room, progress);
         let (key, stripes) = tokio::select! {
             biased;
             staged = staging.run(&mut source) => staged?,

@@ -95,6 +95,11 @@ impl Picker {
         drawn.used.extend(stack.iter().filter(|name| **name != own));
     }
 
+    /// Counts `names` as used already.
+    pub(super) fn avoid(&self, names: BTreeSet<StripeName>) {
+        self.drawn.lock().used.extend(names);
+    }
+
     /// Downloads two given stripes again. `None` if either is not to be had.
     pub(super) async fn pair_named(&self, names: [StripeName; 2]) -> Result<Option<Pair>, Trouble> {
         let [first, second] = names.map(|name| self.read(name));

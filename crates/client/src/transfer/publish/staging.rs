@@ -5,6 +5,7 @@
 
 use futures::{FutureExt, SinkExt, StreamExt, TryStreamExt, channel::mpsc, stream};
 use shelf_format::{FileKey, STRIPE_DATA_BYTES, Stack, Stripe, StripeName, xor_into};
+use std::collections::BTreeSet;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{
@@ -51,10 +52,12 @@ impl<'a> Staging<'a> {
     pub(super) fn new(
         publisher: &'a Publisher,
         log: Log,
+        avoid: BTreeSet<StripeName>,
         room: &'a Room,
         progress: &'a Progress,
     ) -> Self {
         let picker = Picker::new(Session::new(&publisher.carrier), publisher.stock.clone());
+        picker.avoid(avoid);
         Self { publisher, picker, log, room, progress }
     }
 

@@ -1,0 +1,233 @@
+//! Following feeds, fetching their stories ahead in place of cover, and posting to them.
+//!
+//! [`news`] hears the notices of all feeds, so it shows no interest in any. [`library`] holds what
+//! is known of the followed ones, and says what to fetch next. [`worker`] fetches that, one feed
+//! to a short-lived circuit (R20). [`post`] adds entries.
+
+mod backoff;
+mod feed;
+mod library;
+mod news;
+mod post;
+mod snapshot;
+mod worker;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use shelf_format::{
+    FileKey,
+    feed::{Address, FeedSecret},
+};
+use shelf_net::{
+    errand::Errand,
+    host::{Pool, Task},
+    lane::Lane,
+    notices::FeedErrand,
+    wire,
+};
+use tokio::sync::watch;
+
+use self::{library::Library, post::Poster};
+pub use self::{
+    post::{Post, PostError, Posted},
+    snapshot::Snapshot,
+};
+use crate::{
+    Client,
+    carrier::{Flow, Route},
+};
+
+/// The most feeds that one client follows. Each needs a circuit of its own to catch up.
+pub const FOLLOWS_MAX: usize = 256;
+/// The most entries that a client keeps of one feed: the newest.
+pub const ENTRIES_MAX: usize = 1000;
+
+/// How new entries are found.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Discovery {
+    /// Every client is sent every notice.
+    #[default]
+    Notices,
+    /// Each short-lived circuit asks about one followed feed, in turn.
+    Polling,
+}
+
+/// What to follow by default, and how much to fetch ahead.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// Whether to follow the feed that the roster names.
+    pub front_page: bool,
+    /// A longer story is fetched only when the reader asks.
+    pub story_bytes_max: u64,
+    /// For all stories together. The newest are kept.
+    pub memory_bytes: u64,
+    pub discovery: Discovery,
+}
+
+/// A client's feeds. It stops when the last clone is dropped.
+#[derive(Clone)]
+pub struct Feeds {
+    shared: Arc<Shared>,
+    poster: Arc<Poster>,
+    _tasks: Arc<[Task; 2]>,
+}
+
+/// A feed that is followed. Its name is any text at all: not yet safe for a page or a terminal.
+#[derive(Clone)]
+pub struct Followed {
+    pub address: Address,
+    /// Known once a page has been read.
+    pub name: Option<String>,
+    pub is_front_page: bool,
+    /// Its owner has closed it, so nothing more will come.
+    pub closed: bool,
+    /// It has shown two different entries under one number, or has dropped one.
+    pub forked: bool,
+    /// Its newest entries have not been read yet.
+    pub checking: bool,
+}
+
+/// One entry of a followed feed. `feed` and `title` are any text at all.
+#[derive(Clone)]
+pub struct Story {
+    /// The feed's name.
+    pub feed: String,
+    pub address: Address,
+    pub number: u64,
+    pub title: String,
+    /// The copy that has arrived, or else the next to try.
+    pub key: FileKey,
+    /// Every copy. Only the feed says that they are alike, so a fetch never swaps them by itself.
+    pub keys: Vec<FileKey>,
+    pub size: u64,
+    /// When it appeared, in seconds since 1970.
+    pub edition: u64,
+    /// Whether fetching `key` needs no network.
+    pub ready: bool,
+    pub replaces: Option<u64>,
+    /// The newest entry that corrects this one.
+    pub replaced_by: Option<u64>,
+    /// The feed was closed, and its owner does not stand by this entry.
+    pub disowned: bool,
+    /// The feed has shown another entry under the same number.
+    pub forked: bool,
+}
+
+/// A client follows as many feeds as it can.
+#[derive(Debug, thiserror::Error)]
+#[error("a client can follow {FOLLOWS_MAX} feeds. Unfollow one first")]
+pub struct FollowError;
+
+struct Shared {
+    client: Client,
+    settings: Settings,
+    library: Mutex<Library>,
+    /// Counts the changes to `library`.
+    changes: watch::Sender<u64>,
+}
+
+impl Settings {
+    /// The defaults: stories that half of `lane` brings in half an hour, up to 32 MiB.
+    pub fn for_lane(lane: Lane) -> Self {
+        Self {
+            front_page: true,
+            story_bytes_max: (lane.down_rate() / 2 * 30 * 60).min(32 << 20),
+            memory_bytes: 128 << 20,
+            discovery: Discovery::default(),
+        }
+    }
+}
+
+impl Feeds {
+    /// Starts to listen for notices. Every client does, whether or not it follows anything.
+    pub fn start(client: &Client, settings: Settings) -> Self {
+        let library = Mutex::new(Library::new(client.clone(), settings));
+        let changes = watch::Sender::new(0);
+        let shared = Arc::new(Shared { client: client.clone(), settings, library, changes });
+        let host = client.carrier().host();
+        let tasks = [
+            host.spawn_owned(Pool::Work, news::listen(shared.clone())),
+            host.spawn_owned(Pool::Work, worker::supervise(shared.clone())),
+        ];
+        Self { shared, poster: Arc::new(Poster::new(client.clone())), _tasks: Arc::new(tasks) }
+    }
+
+    /// Follows a feed until [`Self::unfollow`]. Following it again changes nothing.
+    pub fn follow(&self, address: &Address) -> Result<(), FollowError> {
+        self.shared.change(|library| library.follow(address))
+    }
+
+    /// Forgets a feed and its stories. Says whether it was followed.
+    pub fn unfollow(&self, address: &Address) -> bool {
+        self.shared.change(|library| library.unfollow(address))
+    }
+
+    /// The feeds that are followed.
+    pub fn feeds(&self) -> Vec<Followed> {
+        self.shared.library.lock().followed()
+    }
+
+    /// The entries of all followed feeds, newest first, corrected ones included.
+    pub fn stories(&self) -> Vec<Story> {
+        self.shared.library.lock().stories(None)
+    }
+
+    /// The entries that list `key`.
+    pub fn stories_with(&self, key: &FileKey) -> Vec<Story> {
+        self.shared.library.lock().stories(Some(key))
+    }
+
+    /// Changes whenever [`Self::feeds`] or [`Self::stories`] may have.
+    pub fn changes(&self) -> watch::Receiver<u64> {
+        self.shared.changes.subscribe()
+    }
+
+    /// The follows and their entries, for a reader who asks to keep them. It is not encrypted.
+    pub fn snapshot(&self) -> Snapshot {
+        self.shared.library.lock().snapshot()
+    }
+
+    /// Follows what `snapshot` holds, and catches up from there.
+    pub fn restore(&self, snapshot: Snapshot) -> Result<(), FollowError> {
+        self.shared.change(|library| library.restore(snapshot))
+    }
+
+    /// Adds an entry, and returns once it is saved. It appears at the feed's next edition.
+    pub async fn post(&self, secret: &FeedSecret, post: Post) -> Result<Posted, PostError> {
+        self.post_all(secret, vec![post]).await
+    }
+
+    /// Adds up to 20 entries in one step, and returns the number of the first.
+    pub async fn post_all(
+        &self,
+        secret: &FeedSecret,
+        posts: Vec<Post>,
+    ) -> Result<Posted, PostError> {
+        self.poster.post(secret, posts).await
+    }
+
+    /// Ends a feed for good. Readers are told to distrust the entries after number `trusted`,
+    /// which is the newest unless given. Returns that number, and the edition.
+    pub async fn close(
+        &self,
+        secret: &FeedSecret,
+        trusted: Option<u64>,
+    ) -> Result<Posted, PostError> {
+        self.poster.close(secret, trusted).await
+    }
+}
+
+impl Shared {
+    fn change<T>(&self, change: impl FnOnce(&mut Library) -> T) -> T {
+        let outcome = change(&mut self.library.lock());
+        self.changes.send_modify(|count| *count += 1);
+        outcome
+    }
+}
+
+/// One try of an errand on a pinned flow.
+async fn ask<T: DeserializeOwned>(flow: &Flow, errand: FeedErrand) -> Option<T> {
+    wire::decode(&flow.call(Errand::Feed(errand), Route::Any).await.ok()?.bytes).ok()
+}

@@ -1,0 +1,77 @@
+//! Listens to the notices of all feeds, in the same way whatever the client follows.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use shelf_net::{
+    lane::Lane,
+    notices::{FeedErrand, NEWS_WINDOW, News, Since},
+};
+use tokio::time::sleep;
+
+use super::{Discovery, Shared, ask};
+use crate::carrier::CircuitHandle;
+
+/// Each moment's notices are asked of this many circuits in turn, since a courier can hide one.
+const OVERLAP: usize = 3;
+/// How far back a circuit's first request may reach, in seconds. An exact span would link the
+/// circuit to those before it.
+const SPANS: [u64; 3] = [80, 320, NEWS_WINDOW.as_secs()];
+const POLL_TICKS: u32 = 24;
+const POLL_INTERVAL_MIN: Duration = Duration::from_secs(2);
+const CIRCUIT_CHECK: Duration = Duration::from_millis(250);
+
+/// Runs for as long as the client does.
+pub(super) async fn listen(shared: Arc<Shared>) {
+    if shared.settings.discovery == Discovery::Polling {
+        return;
+    }
+    let carrier = shared.client.carrier();
+    // By the wall clock, which goes on while a laptop sleeps.
+    let now = || carrier.host().unix_time().as_secs();
+    // When each of the last circuits that answered began to, and when one last did.
+    let (mut starts, mut heard_at) = (VecDeque::from([now()]), now());
+    loop {
+        let Some(circuit) = carrier.short_lived().into_iter().next() else {
+            sleep(CIRCUIT_CHECK).await;
+            continue;
+        };
+        let (start, mut cursor) = (now(), None);
+        while circuit.is_running() {
+            let needed = now().abs_diff(starts[0]);
+            let span = SPANS.into_iter().find(|span| *span >= needed).unwrap_or(SPANS[2]);
+            let since = cursor.map_or(Since::SecondsAgo(span as u32), Since::Cursor);
+            if let Some(next) = poll(&shared, &circuit, since).await {
+                if now().abs_diff(heard_at) > NEWS_WINDOW.as_secs() / 2 {
+                    shared.change(|library| library.catch_up());
+                }
+                heard_at = now();
+                if cursor.replace(next).is_none() {
+                    starts.push_back(start);
+                    starts.drain(..starts.len().saturating_sub(OVERLAP - 1));
+                }
+            }
+            if circuit.is_running() {
+                sleep(interval(carrier.lane())).await;
+            }
+        }
+    }
+}
+
+/// Hears all that a courier has since `since`, and returns the cursor for the next time.
+async fn poll(shared: &Shared, circuit: &CircuitHandle, mut since: Since) -> Option<u64> {
+    let flow = shared.client.carrier().flow_on(circuit);
+    loop {
+        let News { notices, next, more } = ask(&flow, FeedErrand::News(since)).await?;
+        if shared.library.lock().hear(&notices) {
+            shared.change(|_| ());
+        }
+        if !more {
+            return Some(next);
+        }
+        since = Since::Cursor(next);
+    }
+}
+
+fn interval(lane: Lane) -> Duration {
+    POLL_INTERVAL_MIN.max(lane.tick() * POLL_TICKS)
+}

@@ -1,0 +1,254 @@
+//! Posting: publish a page that adds the entry, then have the witnesses agree on its notice.
+//!
+//! A poster that loses a race builds on the winner's page and tries again. So machines that post
+//! at once get different numbers, and neither entry is lost.
+
+mod copies;
+mod proposer;
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use shelf_format::{
+    FileKey,
+    feed::{
+        COPIES_MAX, Entry, FeedId, FeedSecret, Keys, Link, PAGE_ENTRIES_MAX, Page, Pointer,
+        TITLE_BYTES_MAX,
+    },
+};
+
+use self::proposer::Proposer;
+use super::worker::read_page;
+use crate::{Client, FetchError, PublishError};
+
+/// A poster that has lost this many races in a row gives up.
+const ATTEMPTS_MAX: u32 = 64;
+/// Tries at each copy of a page.
+const PAGE_TRIES: usize = 3;
+
+/// An entry to add.
+#[derive(Clone)]
+pub struct Post {
+    pub title: String,
+    pub key: FileKey,
+    /// The number of an earlier entry that this one corrects.
+    pub replaces: Option<u64>,
+    /// With more than 1, the story is published again until it has so many independent copies.
+    pub copies: usize,
+}
+
+/// An entry that is saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Posted {
+    pub number: u64,
+    /// When readers will see it, in seconds since 1970.
+    pub edition: u64,
+}
+
+/// Why a post or a closing failed.
+#[derive(Debug, thiserror::Error)]
+pub enum PostError {
+    #[error("a title must not be empty or longer than {TITLE_BYTES_MAX} bytes")]
+    Title,
+    #[error("a story can have 1 to {COPIES_MAX} copies")]
+    Copies,
+    #[error("one step can add 1 to {PAGE_ENTRIES_MAX} entries")]
+    Entries,
+    #[error("the feed has no entry {0}")]
+    NoSuchEntry(u64),
+    #[error("the feed is closed. Create a new one")]
+    Closed,
+    #[error(
+        "someone else with the feed's secret has made it unusable. Close it, and create a new one"
+    )]
+    Spoiled,
+    #[error("the feed was last written by a newer Lanternshelf. Update the program")]
+    Newer,
+    #[error("too few of the network's servers answer, so nothing was posted. Try again later")]
+    NoQuorum,
+    #[error("too many machines are posting to this feed, so nothing was posted. Try again")]
+    Contended,
+    #[error("the servers have no room for another feed. Tell a steward")]
+    Full,
+    #[error(
+        "the servers did not confirm it, but it may still appear. Look at the feed after its next \
+         edition before you try again"
+    )]
+    Unconfirmed,
+    #[error("cannot read the story")]
+    Story(#[from] FetchError),
+    #[error(transparent)]
+    Publish(#[from] PublishError),
+}
+
+pub(super) struct Poster {
+    client: Client,
+    /// One client's posts to a feed take turns, so that they do not race each other.
+    turns: Mutex<BTreeMap<FeedId, Weak<tokio::sync::Mutex<()>>>>,
+}
+
+/// One post's tries.
+struct Attempts<'a> {
+    client: &'a Client,
+    secret: &'a FeedSecret,
+    entries: Vec<Entry>,
+    /// The page that was last published, and the state that it builds on.
+    draft: Option<(Link, Pointer)>,
+    /// The lowest number that the first entry has been announced under.
+    announced_from: Option<u64>,
+}
+
+impl Poster {
+    pub(super) fn new(client: Client) -> Self {
+        Self { client, turns: Mutex::default() }
+    }
+
+    pub(super) async fn post(
+        &self,
+        secret: &FeedSecret,
+        posts: Vec<Post>,
+    ) -> Result<Posted, PostError> {
+        let client = &self.client;
+        if !(1..=PAGE_ENTRIES_MAX).contains(&posts.len()) {
+            return Err(PostError::Entries);
+        }
+        posts.iter().try_for_each(Post::check)?;
+        let mut proposer = Proposer::new(client, secret)?;
+        if posts.iter().any(|post| post.copies > 1) {
+            // Copies cost room for good, so a post that is sure to fail must fail first.
+            let _turn = self.turn(secret).lock_owned().await;
+            let last = proposer.claim().await?.last();
+            check_corrections(posts.iter().map(|post| post.replaces), last)?;
+        }
+        let entries = stream::iter(posts).map(|post| self.entry(post)).buffered(PAGE_ENTRIES_MAX);
+        let entries = entries.try_collect().await?;
+
+        let _turn = self.turn(secret).lock_owned().await;
+        let mut attempts = Attempts { client, secret, entries, draft: None, announced_from: None };
+        let outcome = attempts.run(&mut proposer).await;
+        outcome.map_err(|error| match error {
+            PostError::Closed => error,
+            _ if proposer.may_have_announced() => PostError::Unconfirmed,
+            _ => error,
+        })
+    }
+
+    pub(super) async fn close(
+        &self,
+        secret: &FeedSecret,
+        trusted: Option<u64>,
+    ) -> Result<Posted, PostError> {
+        Proposer::new(&self.client, secret)?.close(trusted).await
+    }
+
+    async fn entry(&self, post: Post) -> Result<Entry, PostError> {
+        let Post { title, key, replaces, copies } = post;
+        let (keys, size) = copies::of_story(&self.client, key, copies).await?;
+        Ok(Entry {
+            id: self.client.carrier().host().random(),
+            title,
+            keys,
+            size,
+            replaces,
+            edition: 0,
+        })
+    }
+
+    fn turn(&self, secret: &FeedSecret) -> Arc<tokio::sync::Mutex<()>> {
+        let (mut turns, feed) = (self.turns.lock(), secret.address().id());
+        turns.retain(|_, turn| turn.strong_count() > 0);
+        let turn = turns.get(&feed).and_then(Weak::upgrade).unwrap_or_default();
+        turns.insert(feed, Arc::downgrade(&turn));
+        turn
+    }
+}
+
+impl Post {
+    fn check(&self) -> Result<(), PostError> {
+        if self.title.trim().is_empty() || self.title.len() > TITLE_BYTES_MAX {
+            return Err(PostError::Title);
+        }
+        if (1..=COPIES_MAX).contains(&self.copies) { Ok(()) } else { Err(PostError::Copies) }
+    }
+}
+
+impl Attempts<'_> {
+    async fn run(&mut self, proposer: &mut Proposer<'_>) -> Result<Posted, PostError> {
+        for _ in 0..ATTEMPTS_MAX {
+            let pointer = proposer.claim().await?;
+            let edition = proposer.edition();
+            let (next, posted) = match &self.draft {
+                Some((page, base)) if *base == pointer => {
+                    let posted = Posted { number: pointer.last() + 1, edition };
+                    (pointer.advanced(Link { edition, ..page.clone() }), posted)
+                }
+                // It got in although the answer was lost, but perhaps with too few witnesses.
+                _ if let Some(posted) = self.find_own(&pointer).await? => (pointer, posted),
+                _ => {
+                    // This takes long, so the claim is made again afterwards.
+                    self.draft = Some((self.publish_page(&pointer).await?, pointer));
+                    continue;
+                }
+            };
+            self.announced_from = Some(posted.number.min(self.announced_from.unwrap_or(u64::MAX)));
+            if proposer.announce(edition, None, &next).await? {
+                return Ok(posted);
+            }
+        }
+        Err(PostError::Contended)
+    }
+
+    /// Looks for the first entry in the pages that an earlier announcement could have reached.
+    async fn find_own(&self, pointer: &Pointer) -> Result<Option<Posted>, PostError> {
+        let Some(from) = self.announced_from else { return Ok(None) };
+        let mut next = pointer.newest.clone();
+        while let Some(link) = next.filter(|link| link.number >= from) {
+            let page = self.read(&link).await.ok_or(PostError::Unconfirmed)?;
+            if let Some((number, own)) = page.numbered().find(|it| it.1.id == self.entries[0].id) {
+                return Ok(Some(Posted { number, edition: own.edition }));
+            }
+            next = page.earlier.filter(|_| page.first > from);
+        }
+        Ok(None)
+    }
+
+    /// Publishes the page that adds the entries to `pointer`. Its link has no edition yet.
+    async fn publish_page(&self, pointer: &Pointer) -> Result<Link, PostError> {
+        check_corrections(self.entries.iter().map(|entry| entry.replaces), pointer.last())?;
+        // If the newest page cannot be found, the new one only links to it. Otherwise whoever
+        // took that page's holders would stop the feed for good.
+        let newest = match &pointer.newest {
+            Some(link) => self.read(link).await,
+            None => None,
+        };
+        let page = Page::after(self.secret.name(), pointer, newest, &self.entries);
+        // It is the only way to the mirrored pages before it, so it has as many copies.
+        let copies = self.entries.iter().map(|entry| &entry.keys);
+        let copies = copies.chain(page.mirrored.iter().map(|link| &link.keys)).map(|it| it.len());
+        let keys: Keys = copies::of_page(self.client, &page, copies.max().unwrap_or(1)).await?;
+        Ok(Link { number: page.last(), edition: 0, keys })
+    }
+
+    async fn read(&self, link: &Link) -> Option<Page> {
+        for key in link.keys.iter().cycle().take(PAGE_TRIES * link.keys.len()) {
+            let page = read_page(self.client, link, key, self.client.carrier().flow()).await;
+            if page.is_some() {
+                return page;
+            }
+        }
+        None
+    }
+}
+
+/// Refuses a correction of an entry that would not come before it.
+fn check_corrections(
+    replaces: impl Iterator<Item = Option<u64>>,
+    last: u64,
+) -> Result<(), PostError> {
+    let missing = |(before, old): (u64, Option<u64>)| old.filter(|old| !(1..=before).contains(old));
+    (last..).zip(replaces).find_map(missing).map_or(Ok(()), |old| Err(PostError::NoSuchEntry(old)))
+}

@@ -1,0 +1,194 @@
+//! The proposer of Paxos: claims a ballot from a feed's witnesses, and announces a notice under it.
+
+use std::time::Duration;
+
+use rand::Rng;
+use shelf_format::{
+    Pass,
+    feed::{Ballot, FeedSecret, NOTICE_BYTES_MAX, Pointer},
+    layout::OpenError,
+};
+use shelf_net::{
+    errand::{Errand, Refusal},
+    lane::Direction,
+    notices::{Editions, FeedErrand, LEAD_MAX, Proposal, Step, Verdict, Votes},
+    wire,
+};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{PostError, Posted};
+use crate::{
+    Client, PublishError,
+    carrier::{Failure, Flow, Route, State},
+};
+
+/// A step fails after this long without a quorum's answer.
+const STEP_TIMEOUT: Duration = Duration::from_secs(60);
+/// Beyond its upload, one try may take this long before another courier is asked.
+const TRY_TIMEOUT: Duration = Duration::from_secs(15);
+const RETRY_WAIT: Duration = Duration::from_millis(250);
+/// A refusal that waiting does not mend is believed once it has come this often in a row.
+const REFUSALS_MIN: usize = 4;
+const CLAIMS_MAX: u32 = 64;
+/// The least time between the witnesses' clock and the edition. It doubles with each lost race.
+const LEAD_MIN: Duration = Duration::from_secs(3);
+
+pub(super) struct Proposer<'a> {
+    client: &'a Client,
+    secret: &'a FeedSecret,
+    pass: &'a Pass,
+    flow: Flow,
+    ballot: Ballot,
+    /// The witnesses' time, and when they gave it.
+    clock: (u64, Instant),
+    /// Announcements that were not agreed.
+    losses: u32,
+    may_have_announced: bool,
+}
+
+impl<'a> Proposer<'a> {
+    pub(super) fn new(client: &'a Client, secret: &'a FeedSecret) -> Result<Self, PostError> {
+        Ok(Self {
+            client,
+            secret,
+            pass: client.pass()?,
+            flow: client.carrier().flow(),
+            ballot: Ballot { round: 0, draw: [0; 8] },
+            clock: (0, Instant::now()),
+            losses: 0,
+            may_have_announced: false,
+        })
+    }
+
+    /// Whether a notice has left this client, so that it may yet appear.
+    pub(super) fn may_have_announced(&self) -> bool {
+        self.may_have_announced
+    }
+
+    /// Wins a ballot, and returns the feed's state.
+    pub(super) async fn claim(&mut self) -> Result<Pointer, PostError> {
+        for lost in 0..CLAIMS_MAX {
+            // A rival's ballot is not known, so the steps grow until they pass it.
+            let verdict = self.try_claim(1 << (lost / 2).min(16)).await?;
+            match verdict.newest {
+                Some(newest) if newest.closed.is_some() => return Err(PostError::Closed),
+                Some(newest) if newest.ballot.round == u64::MAX => return Err(PostError::Spoiled),
+                Some(newest) if newest.ballot >= self.ballot => {
+                    self.ballot.round = newest.ballot.round;
+                }
+                _ if !verdict.agreed => self.pause(lost).await,
+                None => return Ok(Pointer::default()),
+                Some(newest) => {
+                    return newest.open(&self.secret.address()).map_err(|error| match error {
+                        OpenError::Newer => PostError::Newer,
+                        OpenError::Wrong | OpenError::Malformed => PostError::Spoiled,
+                    });
+                }
+            }
+        }
+        Err(PostError::Contended)
+    }
+
+    /// The first edition that a notice sent now is sure to be in time for.
+    pub(super) fn edition(&self) -> u64 {
+        let lead = LEAD_MAX.min(LEAD_MIN * (1 << self.losses.min(8)));
+        let (time, heard_at) = self.clock;
+        let network = self.client.carrier().directory().network();
+        let editions = Editions::of(&network, self.secret.address().id());
+        editions.next(time + (heard_at.elapsed() + lead).as_secs())
+    }
+
+    /// Announces a notice under the last ballot. Says whether a quorum has saved it.
+    pub(super) async fn announce(
+        &mut self,
+        edition: u64,
+        closed: Option<u64>,
+        pointer: &Pointer,
+    ) -> Result<bool, PostError> {
+        let notice = self.secret.notice(self.ballot, edition, closed, pointer);
+        self.may_have_announced = true;
+        let agreed = self.propose(Step::Announce(notice)).await?.agreed;
+        if !agreed {
+            self.losses += 1;
+            self.pause(self.losses).await;
+        }
+        Ok(agreed)
+    }
+
+    /// Closes the feed. It needs no ballot, and takes whatever state a thief has left.
+    pub(super) async fn close(mut self, trusted: Option<u64>) -> Result<Posted, PostError> {
+        for _ in 0..CLAIMS_MAX {
+            let newest = self.try_claim(1).await?.newest;
+            // A claim is told only what has appeared, until it is above that.
+            let round = newest.as_ref().map_or(0, |newest| newest.ballot.round);
+            if round >= self.ballot.round && self.ballot.round < u64::MAX {
+                self.ballot.round = round;
+                continue;
+            }
+            let pointer = newest.as_ref().and_then(|it| it.open(&self.secret.address()).ok());
+            let pointer = pointer.unwrap_or_default();
+            // No later closing may stand by more than an earlier one did.
+            let most = newest.and_then(|it| it.closed).unwrap_or(u64::MAX);
+            let number = trusted.unwrap_or(pointer.last()).min(most);
+            let edition = self.edition();
+            if self.announce(edition, Some(number), &pointer).await? {
+                return Ok(Posted { number, edition });
+            }
+        }
+        Err(PostError::Unconfirmed)
+    }
+
+    async fn try_claim(&mut self, step: u64) -> Result<Verdict, PostError> {
+        let draw = self.client.carrier().host().random();
+        self.ballot = Ballot { round: self.ballot.round.saturating_add(step), draw };
+        self.propose(Step::Claim(self.secret.claim(self.ballot))).await
+    }
+
+    /// Asks couriers in turn, until one brings a quorum's votes.
+    async fn propose(&mut self, step: Step) -> Result<Verdict, PostError> {
+        let carrier = self.client.carrier();
+        let stamp = self.pass.stamp(&step.subject());
+        let proposal = Proposal { step, stamp, nonce: carrier.host().random() };
+        let errand = Errand::Feed(FeedErrand::Propose(Box::new(proposal.clone())));
+        let uplink = carrier.lane().circuit_bytes_in(Direction::Up, Duration::from_secs(1));
+        let patience = TRY_TIMEOUT + Duration::from_secs((NOTICE_BYTES_MAX / uplink.max(1)) as u64);
+
+        let (started, mut route, mut refusals) = (Instant::now(), Route::Any, Vec::new());
+        while started.elapsed() < STEP_TIMEOUT {
+            let couriers = match timeout(patience, self.flow.call(errand.clone(), route)).await {
+                Ok(Ok(delivered)) => {
+                    let roster = carrier.directory().current();
+                    let votes = wire::decode::<Votes>(&delivered.bytes).unwrap_or_default();
+                    if let Some(verdict) = votes.count(&proposal, &roster) {
+                        self.clock = (verdict.time, Instant::now());
+                        return Ok(verdict);
+                    }
+                    delivered.couriers
+                }
+                Ok(Err(Failure::Refused { refusal, courier })) => {
+                    refusals.push(refusal);
+                    vec![courier]
+                }
+                Ok(Err(Failure::CourierGone)) | Err(_) => Vec::new(),
+            };
+            match refusals.last_chunk::<REFUSALS_MIN>().filter(|it| it.iter().all(|r| *r == it[0]))
+            {
+                Some([Refusal::BadPass, ..]) => return Err(PublishError::PassRefused.into()),
+                Some([Refusal::Full, ..]) => return Err(PostError::Full),
+                _ => sleep(RETRY_WAIT).await,
+            }
+            route = Route::Avoid(couriers);
+        }
+        Err(match carrier.status().state {
+            State::Online | State::Busy => PostError::NoQuorum,
+            State::Connecting | State::Offline => PublishError::Offline.into(),
+        })
+    }
+
+    /// Waits a random while, so that rivals do not keep outbidding each other.
+    async fn pause(&self, losses: u32) {
+        let most = self.client.carrier().lane().tick() * (4 << losses.min(5));
+        let wait = self.client.carrier().host().rng().random_range(Duration::ZERO..most);
+        sleep(wait).await;
+    }
+}

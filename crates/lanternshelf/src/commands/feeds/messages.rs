@@ -1,0 +1,132 @@
+//! The control socket's messages about feeds, and how the running client answers them.
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use shelf_client::feeds::{Followed, Post, Posted, Story};
+use shelf_format::{
+    FileKey,
+    feed::{Address, FeedSecret},
+};
+use shelf_sdk::Service;
+use zeroize::Zeroizing;
+
+type Secret = Zeroizing<String>;
+
+#[derive(Serialize, Deserialize)]
+pub enum FeedRequest {
+    Follow(Address),
+    Unfollow(Address),
+    Follows,
+    Stories,
+    Post { feed: Secret, title: String, key: Secret, replaces: Option<u64>, copies: usize },
+    Close { feed: Secret, trusted: Option<u64> },
+    Keep { passphrase: Secret },
+    Forget,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum FeedReply {
+    Done,
+    Follows(Vec<FollowRow>),
+    Stories(Vec<StoryRow>),
+    Posted { number: u64, edition: u64 },
+}
+
+/// An item of `follows --json`.
+#[derive(Serialize, Deserialize)]
+pub struct FollowRow {
+    pub name: Option<String>,
+    pub fingerprint: String,
+    pub address: Secret,
+    pub front_page: bool,
+    pub closed: bool,
+    pub forked: bool,
+    pub checking: bool,
+}
+
+/// An item of `stories --json`.
+#[derive(Serialize, Deserialize)]
+pub struct StoryRow {
+    pub feed: String,
+    pub fingerprint: String,
+    pub number: u64,
+    pub title: String,
+    pub key: Secret,
+    pub other_keys: Vec<Secret>,
+    pub size: u64,
+    pub edition: u64,
+    pub ready: bool,
+    pub replaces: Option<u64>,
+    pub replaced_by: Option<u64>,
+    pub disowned: bool,
+    pub forked: bool,
+}
+
+/// Carries out `request` in the running client.
+pub async fn answer(service: &Service, request: FeedRequest) -> Result<FeedReply> {
+    let feeds = service.feeds();
+    match request {
+        FeedRequest::Follow(address) => service.follow(&address).await?,
+        FeedRequest::Unfollow(address) => ensure!(
+            service.unfollow(&address).await?,
+            "no feed with this address is followed. `lanternshelf follows` lists those that are"
+        ),
+        FeedRequest::Keep { passphrase } => service.keep_follows(&passphrase).await?,
+        FeedRequest::Forget => service.forget_follows().await?,
+        FeedRequest::Follows => {
+            return Ok(FeedReply::Follows(feeds.feeds().into_iter().map(Into::into).collect()));
+        }
+        FeedRequest::Stories => {
+            return Ok(FeedReply::Stories(feeds.stories().into_iter().map(Into::into).collect()));
+        }
+        FeedRequest::Post { feed, title, key, replaces, copies } => {
+            let post = Post { title, key: FileKey::find(&key)?, replaces, copies };
+            return Ok(feeds.post(&FeedSecret::parse(&feed)?, post).await?.into());
+        }
+        FeedRequest::Close { feed, trusted } => {
+            return Ok(feeds.close(&FeedSecret::parse(&feed)?, trusted).await?.into());
+        }
+    }
+    Ok(FeedReply::Done)
+}
+
+impl From<Posted> for FeedReply {
+    fn from(Posted { number, edition }: Posted) -> Self {
+        Self::Posted { number, edition }
+    }
+}
+
+impl From<Followed> for FollowRow {
+    fn from(feed: Followed) -> Self {
+        Self {
+            name: feed.name,
+            fingerprint: feed.address.fingerprint(),
+            address: feed.address.expose_text(),
+            front_page: feed.is_front_page,
+            closed: feed.closed,
+            forked: feed.forked,
+            checking: feed.checking,
+        }
+    }
+}
+
+impl From<Story> for StoryRow {
+    fn from(story: Story) -> Self {
+        let others = story.keys.iter().filter(|key| **key != story.key);
+        Self {
+            feed: story.feed,
+            fingerprint: story.address.fingerprint(),
+            number: story.number,
+            title: story.title,
+            key: story.key.expose_text(),
+            other_keys: others.map(FileKey::expose_text).collect(),
+            size: story.size,
+            edition: story.edition,
+            ready: story.ready,
+            replaces: story.replaces,
+            replaced_by: story.replaced_by,
+            disowned: story.disowned,
+            forked: story.forked,
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! The commands for feeds, and what they say to the running client.
+
+mod following;
+mod keep;
+pub mod messages;
+mod posting;
+
+use anyhow::{Result, bail};
+use shelf_sdk::home::Home;
+
+use self::messages::{FeedReply, FeedRequest};
+use super::HomeArg;
+use crate::control::{Connection, Reply, Request, UNEXPECTED};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Create a feed, post to it or close it
+    #[command(subcommand)]
+    Feed(posting::Command),
+    /// Follow a feed, so that its stories arrive unasked. The address is read from standard input
+    Follow(HomeArg),
+    /// Stop following a feed, and forget its stories. The address is read from standard input
+    Unfollow(HomeArg),
+    /// List the feeds that are followed
+    Follows(following::ListArgs),
+    /// List the stories of the followed feeds, newest first
+    Stories(following::ListArgs),
+    /// Keep follows across restarts, under a passphrase, or bring kept ones back
+    Keep(keep::Args),
+}
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Feed(command) => posting::run(command),
+        Command::Follow(home) => following::follow(&home.locate()?),
+        Command::Unfollow(home) => following::unfollow(&home.locate()?),
+        Command::Follows(args) => following::follows(args),
+        Command::Stories(args) => following::stories(args),
+        Command::Keep(args) => keep::run(args),
+    }
+}
+
+fn ask(home: &Home, request: FeedRequest) -> Result<FeedReply> {
+    match Connection::open(home, &Request::Feed(request))?.finish(drop)? {
+        Reply::Feed(reply) => Ok(reply),
+        _ => bail!(UNEXPECTED),
+    }
+}
+
+/// An edition for people, in UTC.
+fn date(edition: u64) -> String {
+    // The end of the year 9999, which is the last that can be written.
+    let time = std::time::UNIX_EPOCH + std::time::Duration::from_secs(edition.min(253_402_300_799));
+    humantime::format_rfc3339_seconds(time).to_string()
+}

@@ -1,0 +1,144 @@
+//! A reporter's commands: `feed create`, `address`, `post` and `close`.
+
+use std::{
+    io::{self, Write},
+    path::PathBuf,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use shelf_format::{
+    feed::FeedSecret,
+    printable::{printable, printable_path},
+};
+use shelf_net::lane::Lane;
+use shelf_runtime::files;
+use shelf_sdk::home::Home;
+use zeroize::Zeroizing;
+
+use super::{
+    ask, date,
+    messages::{FeedReply, FeedRequest},
+};
+use crate::{
+    commands::{HomeArg, keys, terminal::Terminal},
+    control::{self, UNEXPECTED},
+};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Write a new feed's secret to a file, and print its address. It needs no network
+    Create {
+        /// Where to keep the secret. Whoever has this file can post
+        #[arg(long, short, value_name = "FILE")]
+        output: PathBuf,
+        /// The name that followers see
+        #[arg(long, allow_hyphen_values = true)]
+        name: String,
+    },
+    /// Print a feed's address again
+    Address(FeedArg),
+    /// Add a story to a feed, and print its number. The file key is read from standard input
+    Post {
+        #[command(flatten)]
+        home: HomeArg,
+        #[command(flatten)]
+        feed: FeedArg,
+        /// The title that followers see
+        #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+        title: String,
+        /// The number of an earlier entry that this one corrects
+        #[arg(long, value_name = "N")]
+        replaces: Option<u64>,
+        /// Publish the story again until it has this many independent copies, up to 24, so that
+        /// taking some servers cannot hide it
+        #[arg(long, value_name = "N", default_value_t = 1)]
+        copies: usize,
+    },
+    /// End a feed for good, as when its secret was stolen
+    Close {
+        #[command(flatten)]
+        home: HomeArg,
+        #[command(flatten)]
+        feed: FeedArg,
+        /// The last entry that is yours. Followers are told to distrust the later ones
+        #[arg(long, value_name = "N")]
+        after: Option<u64>,
+        /// Do not ask first
+        #[arg(long, short)]
+        yes: bool,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct FeedArg {
+    /// The file that `feed create` wrote
+    #[arg(long, value_name = "FILE")]
+    feed: PathBuf,
+}
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Create { output, name } => {
+            let secret = FeedSecret::new(shelf_runtime::random(), &name)?;
+            shelf_sdk::write_feed_secret(&output, &secret)?;
+            eprintln!("Give readers this address. Keep {} secret.", printable_path(&output));
+            write_address(&secret)
+        }
+        Command::Address(feed) => write_address(&feed.read()?),
+        Command::Post { home, feed, title, replaces, copies } => {
+            let (home, feed) = (home.locate()?, feed.read()?.expose_text());
+            check_client(&home)?;
+            let key = keys::read_one()?.expose_text();
+            let post = FeedRequest::Post { feed, title, key, replaces, copies };
+            let (number, edition) = posted(ask(&home, post)?)?;
+            eprintln!("Saved. Followers will see it at {}.", date(edition));
+            Ok(writeln!(io::stdout(), "{number}")?)
+        }
+        Command::Close { home, feed, after, yes } => {
+            let (home, secret) = (home.locate()?, feed.read()?);
+            check_client(&home)?;
+            if !yes {
+                let terminal = Terminal::open().context("closing cannot be undone. Add --yes")?;
+                let question = format!("Close \"{}\" for good?", printable(secret.name()));
+                ensure!(terminal.confirm(&question)?, "the feed was not closed");
+            }
+            let close = FeedRequest::Close { feed: secret.expose_text(), trusted: after };
+            let (last, edition) = posted(ask(&home, close)?)?;
+            eprintln!("Closed after entry {last}. Followers will see that at {}.", date(edition));
+            Ok(())
+        }
+    }
+}
+
+impl FeedArg {
+    fn read(&self) -> Result<FeedSecret> {
+        let text: Zeroizing<String> = files::read_text(&self.feed)?;
+        FeedSecret::parse(&text)
+            .with_context(|| format!("cannot use {} as the feed", printable_path(&self.feed)))
+    }
+}
+
+fn check_client(home: &Home) -> Result<()> {
+    let status = control::status(home)?;
+    ensure!(
+        status.can_publish,
+        "posting needs a current pass. Stop the client, and start it with --pass FILE"
+    );
+    if status.lane != Lane::Reader {
+        eprintln!(
+            "warning: few clients use the {} lane, and a feed links its posts. The reader lane \
+             hides you among more people",
+            status.lane
+        );
+    }
+    Ok(())
+}
+
+fn write_address(secret: &FeedSecret) -> Result<()> {
+    Ok(writeln!(io::stdout(), "{}", *secret.address().expose_text())?)
+}
+
+fn posted(reply: FeedReply) -> Result<(u64, u64)> {
+    let FeedReply::Posted { number, edition } = reply else { bail!(UNEXPECTED) };
+    Ok((number, edition))
+}

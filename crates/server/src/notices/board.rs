@@ -1,0 +1,307 @@
+//! The notices that one server knows. It touches no disk or socket, and reads no clock.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shelf_format::{
+    Stamp,
+    feed::{Ballot, FeedId, Notice},
+};
+use shelf_net::{
+    notices::{CLAIM_LIFETIME, NEWS_WINDOW, News, Since},
+    wire,
+};
+use shelf_store::RecordId;
+
+/// Feeds fall into buckets by the first byte of their id.
+pub const BUCKETS: usize = 256;
+
+/// Notices of one feed that wait for different editions.
+const WAITING_MAX: usize = 4;
+/// Fifty times what the target's 20,000 posts a day leave in the window.
+const LOG_MAX: usize = 16_384;
+/// An answer ends once it has passed this size.
+const NEWS_BYTES: usize = 8 * 1024;
+
+/// A notice with the stamp that let it in, so that no server can make up feeds by itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stamped {
+    pub notice: Notice,
+    pub stamp: Stamp,
+}
+
+/// A witness's word to take no notice of a lower ballot.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Promise {
+    pub feed: FeedId,
+    pub ballot: Ballot,
+    /// In seconds since 1970.
+    pub lapses_at: u64,
+}
+
+/// What is kept on the disk.
+#[derive(Clone, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are notices")]
+pub enum Record {
+    Notice(Stamped),
+    Promise(Promise),
+}
+
+/// The start of a notice's digest.
+pub type ShortDigest = [u8; 8];
+
+/// Each feed's notice that has appeared, those that wait for their edition, and its promise.
+#[derive(Default)]
+pub struct Board {
+    feeds: BTreeMap<FeedId, Feed>,
+    /// When a notice appears or a promise lapses.
+    due: BTreeSet<(u64, FeedId)>,
+    /// When each recent notice appeared here, oldest first.
+    log: VecDeque<(u64, FeedId, ShortDigest)>,
+    /// The cursor of the first item in `log`.
+    log_start: u64,
+    /// The digests of the buckets that have not changed since they were last asked for.
+    digests: BTreeMap<u8, ShortDigest>,
+    bytes: usize,
+    /// Records that the disk need not keep.
+    outdated: Vec<RecordId>,
+    /// Notices that have appeared, and have not been passed on.
+    unsent: Vec<Stamped>,
+    /// Whether this server has compared its notices with others' since it started.
+    pub is_caught_up: bool,
+}
+
+#[derive(Default)]
+struct Feed {
+    shown: Option<Stamped>,
+    /// Rising in both rank and edition.
+    waiting: Vec<Stamped>,
+    promise: Option<Promise>,
+}
+
+impl Record {
+    pub fn feed(&self) -> FeedId {
+        match self {
+            Self::Notice(stamped) => stamped.notice.feed(),
+            Self::Promise(promise) => promise.feed,
+        }
+    }
+
+    pub fn encode(&self) -> Bytes {
+        wire::encode(self).into()
+    }
+}
+
+impl Stamped {
+    pub fn digest(&self) -> ShortDigest {
+        *self.notice.digest().first_chunk().expect("a digest has 32 bytes")
+    }
+}
+
+impl Board {
+    /// The size of all records.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn feeds(&self) -> usize {
+        self.feeds.len()
+    }
+
+    pub fn knows(&self, feed: &FeedId) -> bool {
+        self.feeds.contains_key(feed)
+    }
+
+    /// The notice that anyone may see.
+    pub fn shown(&self, feed: &FeedId) -> Option<&Notice> {
+        Some(&self.feeds.get(feed)?.shown.as_ref()?.notice)
+    }
+
+    /// The notice of the highest rank, even before its edition.
+    pub fn newest(&self, feed: &FeedId) -> Option<&Notice> {
+        let feed = self.feeds.get(feed)?;
+        Some(&feed.waiting.last().or(feed.shown.as_ref())?.notice)
+    }
+
+    pub fn promised(&self, feed: &FeedId) -> Option<Ballot> {
+        Some(self.feeds.get(feed)?.promise?.ballot)
+    }
+
+    /// Whether `notice` outranks everything that appears as soon as it does.
+    pub fn wants(&self, notice: &Notice) -> bool {
+        let Some(feed) = self.feeds.get(&notice.feed()) else { return true };
+        let as_soon = feed.waiting.iter().filter(|it| it.notice.edition <= notice.edition);
+        feed.shown.iter().chain(as_soon).all(|it| it.notice.rank() < notice.rank())
+    }
+
+    /// Takes a checked record. If `is_news`, a notice that appears now is listed and passed on.
+    pub fn insert(&mut self, record: Record, now: u64, is_news: bool) {
+        let encoded = record.encode();
+        // Discarding a second copy would have the disk forget the first.
+        if self.feeds.get(&record.feed()).is_some_and(|feed| feed.holds(&encoded)) {
+            return;
+        }
+        self.bytes += encoded.len();
+        let id = match record {
+            Record::Notice(stamped) if !self.wants(&stamped.notice) => {
+                return self.discard(Record::Notice(stamped));
+            }
+            Record::Notice(stamped) => {
+                let id = stamped.notice.feed();
+                self.due.insert((stamped.notice.edition, id));
+                self.feeds.entry(id).or_default().waiting.push(stamped);
+                id
+            }
+            Record::Promise(new) if self.promised(&new.feed) >= Some(new.ballot) => {
+                return self.discard(Record::Promise(new));
+            }
+            Record::Promise(new) => {
+                self.due.insert((new.lapses_at, new.feed));
+                if let Some(old) = self.feeds.entry(new.feed).or_default().promise.replace(new) {
+                    self.discard(Record::Promise(old));
+                }
+                new.feed
+            }
+        };
+        self.settle(id, now, is_news);
+    }
+
+    /// When [`Self::advance`] next has work.
+    pub fn next_due(&self) -> Option<u64> {
+        self.due.first().map(|(time, _)| *time)
+    }
+
+    /// Shows the notices whose edition has come, and ends the promises that have lapsed.
+    pub fn advance(&mut self, now: u64) {
+        while let Some(&(time, id)) = self.due.first()
+            && time <= now
+        {
+            self.due.pop_first();
+            self.settle(id, now, true);
+        }
+    }
+
+    pub fn take_outdated(&mut self) -> Vec<RecordId> {
+        std::mem::take(&mut self.outdated)
+    }
+
+    pub fn take_unsent(&mut self) -> Vec<Stamped> {
+        std::mem::take(&mut self.unsent)
+    }
+
+    /// The notices that have appeared here since `since`, and are still their feed's newest.
+    pub fn news(&self, since: Since, now: u64) -> News {
+        let start = match since {
+            Since::Cursor(cursor) => cursor.saturating_sub(self.log_start) as usize,
+            Since::SecondsAgo(ago) => {
+                self.log.partition_point(|(time, ..)| time + u64::from(ago) < now)
+            }
+        };
+        let (mut at, mut bytes, mut notices) = (start.min(self.log.len()), 0, Vec::new());
+        while bytes < NEWS_BYTES
+            && let Some((_, id, digest)) = self.log.get(at)
+        {
+            at += 1;
+            let shown = self.feeds.get(id).and_then(|feed| feed.shown.as_ref());
+            if let Some(Stamped { notice, .. }) = shown.filter(|it| it.digest() == *digest) {
+                bytes += wire::encode(notice).len();
+                notices.push(notice.clone());
+            }
+        }
+        News { notices, next: self.log_start + at as u64, more: at < self.log.len() }
+    }
+
+    /// The notices that have appeared, of the feeds in one bucket.
+    pub fn bucket(&self, bucket: u8) -> impl Iterator<Item = &Stamped> {
+        let bound = |rest| FeedId(std::array::from_fn(|at| if at == 0 { bucket } else { rest }));
+        self.feeds.range(bound(0)..=bound(u8::MAX)).filter_map(|(_, feed)| feed.shown.as_ref())
+    }
+
+    /// A digest of each bucket.
+    pub fn summary(&mut self) -> Vec<ShortDigest> {
+        let digest = |bucket| {
+            if !self.digests.contains_key(&bucket) {
+                let all: Vec<_> = self.bucket(bucket).map(Stamped::digest).collect();
+                let hash = blake3::hash(all.as_flattened());
+                let short = hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
+                self.digests.insert(bucket, *short);
+            }
+            self.digests[&bucket]
+        };
+        (0..=u8::MAX).map(digest).collect()
+    }
+
+    /// Shows what is due of one feed, and drops what that outdates.
+    fn settle(&mut self, id: FeedId, now: u64, is_news: bool) {
+        let Some(mut feed) = self.feeds.remove(&id) else { return };
+        let mut candidates = std::mem::take(&mut feed.waiting);
+        candidates.sort_by_key(|it| it.notice.rank());
+        let mut has_shown = false;
+        for stamped in candidates.into_iter().rev() {
+            let edition = stamped.notice.edition;
+            let is_overtaken = feed.waiting.first().is_some_and(|it| it.notice.edition <= edition);
+            if has_shown || is_overtaken {
+                self.discard(Record::Notice(stamped));
+            } else if edition > now {
+                feed.waiting.insert(0, stamped);
+            } else {
+                has_shown = true;
+                self.show(&stamped, now, is_news);
+                if let Some(old) = feed.shown.replace(stamped) {
+                    self.discard(Record::Notice(old));
+                }
+            }
+        }
+        // The first and the last stay, so that a busy feed is neither held up nor cut short.
+        while feed.waiting.len() > WAITING_MAX {
+            self.discard(Record::Notice(feed.waiting.remove(1)));
+        }
+        let newest = feed.waiting.last().or(feed.shown.as_ref()).map(|it| it.notice.ballot);
+        let is_over = |it: &mut Promise| it.lapses_at <= now || Some(it.ballot) <= newest;
+        if let Some(promise) = feed.promise.take_if(is_over) {
+            self.due.remove(&(promise.lapses_at, id));
+            self.discard(Record::Promise(promise));
+        }
+        if newest.is_some() || feed.promise.is_some() {
+            self.feeds.insert(id, feed);
+        }
+    }
+
+    fn show(&mut self, stamped: &Stamped, now: u64, is_news: bool) {
+        let id = stamped.notice.feed();
+        self.digests.remove(&id.0[0]);
+        if is_news {
+            // A clock that jumps back must not put the log out of order.
+            let now = self.log.back().map_or(now, |(last, ..)| now.max(*last));
+            self.log.push_back((now, id, stamped.digest()));
+            self.unsent.push(stamped.clone());
+        }
+        let is_old = |time: u64| time + NEWS_WINDOW.as_secs() < now;
+        while self.log.len() > LOG_MAX || self.log.front().is_some_and(|(time, ..)| is_old(*time)) {
+            self.log.pop_front();
+            self.log_start += 1;
+        }
+    }
+
+    fn discard(&mut self, record: Record) {
+        let record = record.encode();
+        self.bytes -= record.len();
+        self.outdated.push(RecordId::of(&record));
+    }
+}
+
+impl Feed {
+    fn holds(&self, encoded: &Bytes) -> bool {
+        let notices = self.shown.iter().chain(&self.waiting).cloned().map(Record::Notice);
+        notices.chain(self.promise.map(Record::Promise)).any(|it| it.encode() == *encoded)
+    }
+}
+
+impl Promise {
+    /// A promise made at `now`. Its end is rounded, so that a disk does not time a post.
+    pub fn new(feed: FeedId, ballot: Ballot, now: u64) -> Self {
+        let lifetime = CLAIM_LIFETIME.as_secs();
+        Self { feed, ballot, lapses_at: (now + lifetime).next_multiple_of(lifetime) }
+    }
+}

@@ -1,0 +1,154 @@
+//! The notices of feeds, which every holder keeps (R19). `docs/feeds.md` specifies the calls.
+//!
+//! [`board`] is what this server knows, [`witness`] votes on posts, [`spread`] exchanges notices
+//! with other holders, and [`errands`] answers clients.
+
+mod board;
+mod errands;
+mod spread;
+mod witness;
+
+use std::{
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use prometheus_client::{
+    metrics::{counter::Counter, gauge::Gauge},
+    registry::Registry,
+};
+use shelf_net::{
+    host::Pool,
+    notices::{Editions, NEWS_WINDOW, subject},
+    roster::PassState,
+    rpc::Router,
+    wire,
+};
+use shelf_store::{RECORD_BYTES_MAX, Records, StoreError};
+use tokio::sync::Notify;
+
+use self::board::Record;
+pub(crate) use self::{board::Board, errands::answer};
+pub use self::{
+    board::Stamped,
+    spread::{Pull, Summary, Tell},
+    witness::Propose,
+};
+use crate::Node;
+
+/// A witness takes no new feed past this share of its room, so that known ones can go on.
+const NEW_FEEDS_PERCENT: usize = 80;
+/// The same for feeds that others pass on. It is higher, since witnesses have promised those.
+const PASSED_ON_PERCENT: usize = 90;
+
+const _: () = assert!(shelf_format::feed::NOTICE_BYTES_MAX + 128 <= RECORD_BYTES_MAX);
+
+struct Notices {
+    node: Arc<Node>,
+    records: Arc<Mutex<Records>>,
+    /// Held from deciding on a change until it is on the disk and on the board.
+    writing: tokio::sync::Mutex<()>,
+    capacity_bytes: usize,
+    /// False until this server knows all that it may have voted for.
+    may_vote: AtomicBool,
+    /// Wakes the task that shows and passes on notices.
+    changed: Notify,
+    feeds: Gauge,
+    refused: Counter,
+}
+
+/// Loads the notices from `records`, answers calls about them, and starts to exchange them.
+pub fn start(node: &Arc<Node>, records: Records, router: &mut Router, registry: &mut Registry) {
+    let stored: Vec<Record> = records.iter().filter_map(|it| wire::decode(it).ok()).collect();
+    let notices = Arc::new(Notices {
+        node: node.clone(),
+        capacity_bytes: records.capacity_bytes(),
+        records: Arc::new(Mutex::new(records)),
+        writing: tokio::sync::Mutex::new(()),
+        may_vote: AtomicBool::new(false),
+        changed: Notify::new(),
+        feeds: Gauge::default(),
+        refused: Counter::default(),
+    });
+    registry.register("feeds", "Feeds whose notices this server keeps", notices.feeds.clone());
+    registry.register("notices_refused", "Notices that found no room", notices.refused.clone());
+    notices.add(stored, false);
+    witness::routes(&notices, router);
+    spread::routes(&notices, router);
+    node.host.spawn(Pool::Work, notices.clone().push());
+    node.host.spawn(Pool::Work, notices.reconcile());
+}
+
+impl Notices {
+    fn now(&self) -> u64 {
+        self.node.host.unix_time().as_secs()
+    }
+
+    fn period(&self) -> Duration {
+        Editions::period(&self.node.directory.network())
+    }
+
+    /// Checks and keeps notices from another holder. Those that cannot be written are still shown.
+    async fn take_in(self: &Arc<Self>, mut offered: Vec<Stamped>, is_news: bool) {
+        offered.retain(|stamped| self.node.board.lock().wants(&stamped.notice));
+        if offered.is_empty() {
+            return;
+        }
+        let this = self.clone();
+        let check = move || offered.into_iter().filter(|it| this.is_genuine(it)).collect();
+        let genuine: Vec<Stamped> = self.node.host.blocking(check).await;
+
+        let _writing = self.writing.lock().await;
+        let mut added_bytes = 0;
+        let wanted = genuine.into_iter().filter(|it| self.node.board.lock().wants(&it.notice));
+        let fits = |record: &Record| self.has_room(record, PASSED_ON_PERCENT, &mut added_bytes);
+        let records: Vec<_> = wanted.map(Record::Notice).filter(fits).collect();
+        if self.write(&records).await.is_err() {
+            self.refused.inc_by(records.len() as u64);
+        }
+        self.add(records, is_news);
+    }
+
+    fn is_genuine(&self, Stamped { notice, stamp }: &Stamped) -> bool {
+        let directory = &self.node.directory;
+        notice.edition <= Editions::of(&directory.network(), notice.feed()).horizon(self.now())
+            && directory.current().pass(&stamp.pass) != PassState::Unknown
+            && stamp.covers(&subject(notice))
+            && notice.is_signed()
+    }
+
+    /// Whether `record` fits beside `added_bytes` that are not on the board yet, which it joins.
+    fn has_room(&self, record: &Record, new_percent: usize, added_bytes: &mut usize) -> bool {
+        let (board, bytes) = (self.node.board.lock(), record.encode().len());
+        let percent = if board.knows(&record.feed()) { 100 } else { new_percent };
+        let fits = board.bytes() + *added_bytes + bytes <= self.capacity_bytes * percent / 100;
+        *added_bytes += bytes * usize::from(fits);
+        self.refused.inc_by((!fits).into());
+        fits
+    }
+
+    /// Returns once `records` are durable. The caller holds `writing`.
+    async fn write(&self, records: &[Record]) -> Result<(), StoreError> {
+        let outdated = self.node.board.lock().take_outdated();
+        let (disk, new) = (self.records.clone(), records.iter().map(Record::encode).collect());
+        let write = move || {
+            let mut disk = disk.lock();
+            outdated.iter().for_each(|id| disk.forget(id));
+            disk.put(new)
+        };
+        self.node.host.blocking(write).await
+    }
+
+    /// Puts checked records on the board. A notice of a recent edition is always news.
+    fn add(&self, records: Vec<Record>, is_news: bool) {
+        let (mut board, now) = (self.node.board.lock(), self.now());
+        for record in records {
+            let is_recent = matches!(&record, Record::Notice(it)
+                if it.notice.edition.saturating_add(NEWS_WINDOW.as_secs()) >= now);
+            board.insert(record, now, is_news || is_recent);
+        }
+        self.feeds.set(board.feeds() as i64);
+        self.changed.notify_one();
+    }
+}

@@ -1,0 +1,213 @@
+//! Brings every notice to every holder: pushed when it appears, and compared now and then.
+
+use std::{
+    collections::BTreeSet,
+    future::ready,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use futures::{StreamExt, future::join_all, stream};
+use rand::{Rng, seq::IndexedRandom};
+use serde::{Deserialize, Serialize};
+use shelf_net::{
+    host::Pool,
+    identity::{Contact, ServerId},
+    notices::holders,
+    roster::House,
+    rpc::{Call, CallError, Router},
+};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep, timeout},
+};
+
+use super::{
+    Notices, Stamped,
+    board::{BUCKETS, ShortDigest},
+};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Lets notices travel together, and bounds the rate of calls.
+const PUSH_INTERVAL: Duration = Duration::from_millis(100);
+/// Calls that wait for a silent server. Past this, comparing makes up for what is not pushed.
+const PUSHES_MAX: usize = 256;
+/// The wall clock can jump, so it is read at least this often while something is due.
+const CLOCK_CHECK: Duration = Duration::from_secs(5);
+const COMPARE_INTERVAL_MAX: Duration = Duration::from_secs(60);
+/// A server that has just started compares with this many before it answers.
+const CATCH_UP_PEERS: usize = 3;
+const CATCH_UP_RETRY: Duration = Duration::from_millis(500);
+const PULLS_AT_ONCE: usize = 4;
+/// In one call. A bucket of the fullest board has about 220.
+const NOTICES_MAX: usize = 512;
+
+/// Hands over notices that have just appeared.
+#[derive(Serialize, Deserialize)]
+pub struct Tell(pub Vec<Stamped>);
+
+/// Asks for a digest of each bucket.
+#[derive(Serialize, Deserialize)]
+pub struct Summary;
+
+/// Asks for the notices of one bucket, apart from those that the caller has.
+#[derive(Serialize, Deserialize)]
+pub struct Pull {
+    pub bucket: u8,
+    pub known: BTreeSet<ShortDigest>,
+}
+
+impl Call for Tell {
+    const KIND: u8 = 61;
+    type Reply = ();
+}
+
+impl Call for Summary {
+    const KIND: u8 = 62;
+    type Reply = Vec<ShortDigest>;
+}
+
+impl Call for Pull {
+    const KIND: u8 = 63;
+    type Reply = Vec<Stamped>;
+}
+
+pub(super) fn routes(notices: &Arc<Notices>, router: &mut Router) {
+    let this = notices.clone();
+    router.route::<Tell>(move |_, Tell(mut offered)| {
+        let this = this.clone();
+        offered.truncate(NOTICES_MAX);
+        async move { this.take_in(offered, true).await }
+    });
+    let node = notices.node.clone();
+    router.route::<Summary>(move |_, Summary| ready(node.board.lock().summary()));
+    let node = notices.node.clone();
+    router.route::<Pull>(move |_, Pull { bucket, known }| {
+        let board = node.board.lock();
+        let lacking = board.bucket(bucket).filter(|it| !known.contains(&it.digest()));
+        ready(lacking.take(NOTICES_MAX).cloned().collect::<Vec<_>>())
+    });
+}
+
+impl Notices {
+    /// Shows each notice at its edition, and passes on each that appears.
+    pub(super) async fn push(self: Arc<Self>) {
+        let pushes = Arc::new(Semaphore::new(PUSHES_MAX));
+        loop {
+            let (unsent, next_due) = {
+                let mut board = self.node.board.lock();
+                board.advance(self.now());
+                (board.take_unsent(), board.next_due())
+            };
+            for batch in unsent.chunks(NOTICES_MAX) {
+                self.tell_neighbours(Arc::new(Tell(batch.to_vec())), &pushes);
+            }
+            if !unsent.is_empty() {
+                sleep(PUSH_INTERVAL).await;
+            }
+            let wait = next_due.map_or(Duration::MAX, |due| {
+                Duration::from_secs(due).saturating_sub(self.node.host.unix_time()).min(CLOCK_CHECK)
+            });
+            let _ = timeout(wait, self.changed.notified()).await;
+        }
+    }
+
+    /// Compares with a random holder about once a period, and with several after a start.
+    pub(super) async fn reconcile(self: Arc<Self>) {
+        let (mut rng, started) = (self.node.host.rng(), Instant::now());
+        let was_empty = self.node.board.lock().feeds() == 0;
+        self.catch_up().await;
+        self.node.board.lock().is_caught_up = true;
+        // An erased disk may have held notices that wait for their edition. Nobody passes those on.
+        if was_empty && self.node.board.lock().feeds() > 0 {
+            tokio::time::sleep_until(started + self.period() * 3 / 2).await;
+            self.catch_up().await;
+        }
+        self.may_vote.store(true, Relaxed);
+
+        let interval = self.period().min(COMPARE_INTERVAL_MAX);
+        loop {
+            sleep(rng.random_range(interval / 2..interval * 3 / 2)).await;
+            if let Some(peer) = self.others().choose(&mut rng) {
+                // The next round makes up for a failure.
+                let _ = self.pull_from(peer).await;
+            }
+        }
+    }
+
+    async fn catch_up(self: &Arc<Self>) {
+        let (mut rng, mut heard) = (self.node.host.rng(), BTreeSet::<ServerId>::new());
+        loop {
+            let generation = self.node.directory.generation();
+            let mut others = self.others();
+            let needed = CATCH_UP_PEERS.min(others.len());
+            if others.is_empty() {
+                self.node.directory.changed(generation).await;
+                continue;
+            } else if heard.len() >= needed {
+                return;
+            }
+            others.retain(|peer| !heard.contains(&peer.id));
+            // A few more than needed, so that one silent server does not hold up the start.
+            let chosen: Vec<_> = others.choose_multiple(&mut rng, 2 * needed).copied().collect();
+            let pull = |peer: Contact| async move { self.pull_from(&peer).await.map(|()| peer.id) };
+            let mut pulls = stream::iter(chosen).map(pull).buffer_unordered(2 * needed);
+            while heard.len() < needed
+                && let Some(outcome) = pulls.next().await
+            {
+                heard.extend(outcome);
+            }
+            if heard.len() < needed {
+                sleep(CATCH_UP_RETRY).await;
+            }
+        }
+    }
+
+    async fn pull_from(self: &Arc<Self>, peer: &Contact) -> Result<(), CallError> {
+        let (peers, board) = (&self.node.peers, &self.node.board);
+        let theirs = peers.call(peer, &Summary, CALL_TIMEOUT).await?;
+        if theirs.len() != BUCKETS {
+            return Err(CallError::Malformed);
+        }
+        let ours = board.lock().summary();
+        let differing: Vec<u8> =
+            (0..=u8::MAX).filter(|at| ours[usize::from(*at)] != theirs[usize::from(*at)]).collect();
+        for buckets in differing.chunks(PULLS_AT_ONCE) {
+            let pull = |bucket: &u8| {
+                let known = board.lock().bucket(*bucket).map(Stamped::digest).collect();
+                let pull = Pull { bucket: *bucket, known };
+                async move { peers.call(peer, &pull, CALL_TIMEOUT).await }
+            };
+            let mut found = Vec::new();
+            for reply in join_all(buckets.iter().map(pull)).await {
+                found.extend(reply?.into_iter().take(NOTICES_MAX));
+            }
+            let is_news = board.lock().is_caught_up;
+            self.take_in(found, is_news).await;
+        }
+        Ok(())
+    }
+
+    /// The holders 1, 2, 4 and so on places further in the roster. So a notice reaches all in few
+    /// steps and by many ways, over connections that stay open.
+    fn tell_neighbours(self: &Arc<Self>, tell: Arc<Tell>, pushes: &Arc<Semaphore>) {
+        let all = holders(&self.node.directory.current());
+        let own = all.iter().position(|member| member.id() == self.node.id).unwrap_or(0);
+        for step in (0..usize::BITS).map(|bit| 1 << bit).take_while(|step| *step < all.len()) {
+            let Ok(turn) = pushes.clone().try_acquire_owned() else { return };
+            let (this, tell, to) = (self.clone(), tell.clone(), all[(own + step) % all.len()]);
+            self.node.host.spawn(Pool::Work, async move {
+                let _ = this.node.peers.call(&to.contact, &*tell, CALL_TIMEOUT).await;
+                drop(turn);
+            });
+        }
+    }
+
+    /// The other present holders. A guard calls none (R10).
+    fn others(&self) -> Vec<Contact> {
+        let roster = self.node.directory.current();
+        let is_holder = roster.admitted(&self.node.id).is_some_and(|me| me.house != House::Guard);
+        let all = holders(&roster).into_iter().map(|member| member.contact);
+        all.filter(|peer| is_holder && peer.id != self.node.id).collect()
+    }
+}

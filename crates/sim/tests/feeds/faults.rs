@@ -1,0 +1,209 @@
+//! No entry is forged, lost or reordered, whatever fails and whoever lies (R18).
+
+use std::sync::Arc;
+
+use futures::{FutureExt, future::join_all};
+use parking_lot::Mutex;
+use rand::{Rng, seq::IndexedRandom};
+use shelf_client::feeds::Story;
+use shelf_format::feed::{FeedSecret, Notice};
+use shelf_net::{
+    errand::{Errand, Refusal},
+    lane::Lane,
+    notices::{FeedErrand, News, Vote},
+    roster::House,
+    wire,
+};
+use shelf_server::notices::{Propose, Pull, Summary, Tell};
+use shelf_sim::{
+    Cluster, World,
+    cluster::{Lie, SimServer},
+};
+use tokio::time::sleep;
+
+use crate::{
+    SECOND, User,
+    ledger::{Ledger, Violation},
+    new_feed, post, start, wait_for,
+};
+
+/// Hides, replays and alters notices, and drops proposals or their votes.
+fn lying_courier(world: &World) -> Lie {
+    let (rng, seen) = (Mutex::new(world.rng()), Arc::new(Mutex::new(Vec::<Notice>::new())));
+    Arc::new(move |honest, errand| {
+        let (lie, seen) = (rng.lock().random_range(0..3), seen.clone());
+        let Errand::Feed(asked) = errand.clone() else {
+            return async move { honest.answer(errand).await }.boxed();
+        };
+        async move {
+            if matches!(asked, FeedErrand::Propose(_)) && lie == 0 {
+                return Err(Refusal::Unreachable);
+            }
+            let answer = honest.answer(errand).await?;
+            let mut seen = seen.lock();
+            let (mut altered, oldest) = (seen.last().cloned(), seen.first().cloned());
+            altered.iter_mut().for_each(|notice| notice.ballot.round += 1000);
+            let told = [None, oldest, altered][lie].clone();
+            Ok(match asked {
+                FeedErrand::Lookup(_) => wire::encode(&told).into(),
+                FeedErrand::News(_) => {
+                    let news: News = wire::decode(&answer).unwrap();
+                    seen.extend(news.notices);
+                    wire::encode(&News { notices: Vec::from_iter(told), ..news }).into()
+                }
+                FeedErrand::Propose(_) => answer.slice(..answer.len() / lie),
+            })
+        }
+        .boxed()
+    })
+}
+
+/// Agrees to everything, keeps nothing, and says that there are no notices.
+fn make_lying_holder(server: &SimServer) {
+    server.restart_answering(|node, router| {
+        let node = node.clone();
+        router.route::<Propose>(move |_, Propose(proposal)| {
+            std::future::ready(Ok(Vote::sign(&node.identity, &proposal, true, 0, None)))
+        });
+        router.route::<Tell>(async |_, _| ());
+        router.route::<Summary>(async |_, _| vec![[0; 8]; 256]);
+        router.route::<Pull>(async |_, _| Vec::new());
+    });
+}
+
+/// Three machines race to post while liars lie and honest servers fail, one at a time.
+async fn race_through_faults(world: World) -> (Ledger, Vec<Story>) {
+    let (cluster, feed, mut rng) = (start(&world, 30), new_feed(&world, "Lantern"), world.rng());
+    let reporters = join_all([Lane::Desk; 3].map(|lane| User::reporter(&cluster, lane))).await;
+    let (reader, key) = (User::reader(&cluster).await, reporters[0].publish(&world, 1000).await);
+    reader.follow(&feed);
+    let liars: Vec<_> = cluster.house(House::Middle).take(2).collect();
+    liars.iter().for_each(|liar| make_lying_holder(liar));
+    // One of them is on the reader's path from the start.
+    for courier in [
+        reader.client.carrier().short_lived()[0].courier(),
+        reporters[0].client.carrier().couriers()[0],
+    ] {
+        cluster.server(&courier).set_courier_lie(Some(lying_courier(&world)));
+    }
+
+    let ledger = Mutex::new(Ledger::default());
+    let report = async |(machine, reporter): (usize, &User)| {
+        for round in 0..4 {
+            let title = format!("Story {machine}.{round}");
+            ledger.lock().begin(&title, &key);
+            if let Ok(posted) = reporter.feeds.post(&feed, post(&title, &key)).await {
+                ledger.lock().confirm(&title, posted.number);
+            }
+            sleep(SECOND * world.rng().random_range(0..15)).await;
+        }
+    };
+    let honest: Vec<_> =
+        cluster.servers.iter().filter(|it| liars.iter().all(|liar| liar.id() != it.id())).collect();
+    let faults = async {
+        loop {
+            let victim = honest.choose(&mut rng).unwrap();
+            [SimServer::kill, SimServer::lose_power, SimServer::wipe].choose(&mut rng).unwrap()(
+                victim,
+            );
+            victim.restart();
+            sleep(SECOND * rng.random_range(1..12)).await;
+            assert_eq!(ledger.lock().check_partial(&reader.feeds.stories()), Ok(()));
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = join_all(reporters.iter().enumerate().map(report)) => {}
+        () = faults => {}
+    }
+
+    let (ledger, newcomer) = (ledger.into_inner(), User::reader(&cluster).await);
+    newcomer.follow(&feed);
+    for user in [&reader, &newcomer] {
+        let check = || ledger.check_whole(&user.feeds.stories());
+        wait_for("catching up", 240 * SECOND, || !matches!(check(), Err(Violation::Lost(_)))).await;
+        assert_eq!(check(), Ok(()));
+    }
+    (ledger, reader.feeds.stories())
+}
+
+fn sweep(seeds: std::ops::Range<u64>) {
+    for seed in seeds {
+        eprintln!("seed {seed}");
+        let (ledger, _) = World::run(seed, race_through_faults);
+        assert_eq!(ledger.confirmed(), 12, "seed {seed}");
+    }
+}
+
+#[test]
+fn entries_survive_races_faults_and_liars() {
+    sweep(1..4);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn entries_survive_races_faults_and_liars_on_many_seeds() {
+    sweep(4..204);
+}
+
+#[test]
+fn the_ledger_catches_a_forged_a_lost_and_a_reordered_entry() {
+    let (ledger, stories) = World::run(0, race_through_faults);
+    let planted = |bug: fn(&mut Vec<Story>)| {
+        let mut stories = stories.clone();
+        bug(&mut stories);
+        ledger.check_whole(&stories).unwrap_err()
+    };
+    assert_eq!(planted(|stories| stories[3].title.push('!')), Violation::Forged);
+    assert_eq!(planted(|stories| drop(stories.remove(3))), Violation::Lost(9));
+    assert_eq!(planted(|stories| stories.swap(3, 4)), Violation::Reordered(9));
+    assert_eq!(planted(|stories| stories[0].number += 1), Violation::Reordered(13));
+}
+
+async fn assert_newcomer_reads(cluster: &Cluster, feed: &FeedSecret, count: usize) {
+    let reader = User::reader(cluster).await;
+    reader.follow(feed);
+    wait_for("every story", 120 * SECOND, || reader.ready().len() == count).await;
+}
+
+#[test]
+fn entries_outlive_a_power_cut_of_the_whole_fleet_and_three_losses_of_a_tenth() {
+    World::run(1, async |world| {
+        let (cluster, feed) = (start(&world, 60), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        let key = reporter.publish(&world, 1000).await;
+        reporter.wait_for_edition(reporter.post(&feed, "Shown", &key).await).await;
+        // Only the witnesses have this one, and its edition is long past when they return.
+        reporter.post(&feed, "Waiting", &key).await;
+        cluster.servers.iter().for_each(SimServer::lose_power);
+        for server in &cluster.servers {
+            server.machine.jump_clock(7200);
+            server.restart();
+        }
+        assert_newcomer_reads(&cluster, &feed, 2).await;
+
+        for number in 3..6 {
+            assert_eq!(reporter.post(&feed, "Before a loss", &key).await.number, number);
+            cluster.crash_fraction(0.1);
+            sleep(3 * cluster.plan.grace).await;
+        }
+        assert_newcomer_reads(&cluster, &feed, 5).await;
+    });
+}
+
+#[test]
+fn taking_every_witness_hides_nothing_and_only_delays_the_next_post() {
+    World::run(2, async |world| {
+        let (cluster, feed) = (start(&world, 150), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        let key = reporter.publish(&world, 1000).await;
+        reporter.wait_for_edition(reporter.post(&feed, "First", &key).await).await;
+        sleep(3 * SECOND).await;
+        let roster = reporter.client.carrier().directory().current();
+        for witness in shelf_net::notices::witnesses(&roster, feed.address().id()) {
+            cluster.server(&witness.id()).kill();
+        }
+        assert_newcomer_reads(&cluster, &feed, 1).await;
+        assert_eq!(reporter.post(&feed, "Second", &key).await.number, 2);
+    });
+}

@@ -1,0 +1,111 @@
+//! A guard follows a feed, holds up its clients' uplinks, and tries to tell which of them posts.
+//!
+//! It gives each client a random schedule of stalls. One client posts 20 times. The guard then
+//! ranks that client's schedule among 1,000 others by how well each fits what it saw.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use rand::Rng;
+use shelf_net::{lane::Lane, notices::witnesses, rpc::Call};
+use shelf_server::notices::Propose;
+use shelf_sim::{Cluster, Plan, World};
+use tokio::time::sleep;
+
+use crate::{SECOND, User, new_feed};
+
+const POSTS: usize = 20;
+const DECOYS: u64 = 1000;
+/// Longer stalls drive a client to another guard.
+const STALL: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Spy {
+    /// Sees only the editions. In half of them it stalls a client for two seconds in every three.
+    Alone,
+    /// Also runs one of the feed's witnesses, which sees each step of a post as it is made. It
+    /// stalls a client in half of all two-second slots.
+    WithWitness,
+}
+
+/// A client's schedule: a coin for each slot of time.
+fn coin(schedule: u64, slot: u64) -> bool {
+    blake3::hash(&[schedule.to_le_bytes(), slot.to_le_bytes()].concat()).as_bytes()[0] & 1 == 1
+}
+
+/// The share of the decoys that the poster's schedule outranks, and whether the poster stayed.
+async fn trial(world: World, spy: Spy, period: Duration) -> (f64, bool) {
+    let cluster = Cluster::start(&world, Plan { grace: period, slots: 1000, ..Plan::default() });
+    let (feed, mut rng) = (new_feed(&world, "Lantern"), world.rng());
+    let reporter = User::reporter(&cluster, Lane::Reader).await;
+    let key = cluster.publish(&world.random_bytes(1000)).await.unwrap();
+    let first = reporter.post(&feed, "Before", &key).await.edition;
+
+    let guard = || cluster.server(&reporter.client.carrier().paths()[0][0]).machine.id();
+    let witness =
+        witnesses(&reporter.client.carrier().directory().current(), feed.address().id())[0];
+    let (spying, witness) = (guard(), cluster.server(&witness.id()).machine.id());
+    let (suspect, schedule, start) =
+        (reporter.client.machine.id(), rng.random::<u64>(), reporter.now() - world.elapsed());
+    // An edition takes the posts from three seconds before the last one.
+    let edition_of = move |time: u64| (time + 3 + period.as_secs() - first) / period.as_secs();
+    let slots = Arc::new(Mutex::new(Vec::new()));
+    let seen = slots.clone();
+    let _tap = world.tap(move |packet| {
+        let time = start + packet.at;
+        let (slot, is_uplink) =
+            (time.as_secs() / STALL.as_secs(), (packet.from, packet.to) == (suspect, spying));
+        let cycle = time.as_secs() / 3 * 3;
+        let stalled_until = match spy {
+            Spy::Alone => coin(schedule, edition_of(time.as_secs()))
+                .then(|| Duration::from_secs(cycle) + STALL),
+            Spy::WithWitness => (slot % 2 == u64::from(coin(schedule, slot / 2)))
+                .then(|| Duration::from_secs((slot + 1) * STALL.as_secs())),
+        };
+        if is_uplink {
+            packet.delay += stalled_until.unwrap_or(time).saturating_sub(time);
+        } else if packet.to == witness && packet.call_kind() == Some(Propose::KIND) {
+            seen.lock().push(slot);
+        }
+    });
+
+    let mut editions = Vec::new();
+    for _ in 0..POSTS {
+        sleep(rng.random_range(period / 2..period * 2)).await;
+        editions.push(edition_of(reporter.post(&feed, "Story", &key).await.edition - 4));
+    }
+    // A post should come more often where the client was left alone.
+    let fit = |schedule: u64| match spy {
+        Spy::Alone => editions.iter().filter(|edition| !coin(schedule, **edition)).count(),
+        Spy::WithWitness => slots
+            .lock()
+            .iter()
+            .filter(|slot| **slot % 2 != u64::from(coin(schedule, **slot / 2)))
+            .count(),
+    };
+    let wins = (0..DECOYS).map(|decoy| (fit(schedule).cmp(&fit(decoy)) as i32 + 1) as f64 / 2.0);
+    (wins.sum::<f64>() / DECOYS as f64, guard() == spying)
+}
+
+/// The mean of the trials' shares: 0.5 is chance.
+fn play(spy: Spy, period: Duration, seeds: std::ops::Range<u64>) -> f64 {
+    let trials: Vec<_> =
+        seeds.map(|seed| World::run(seed, async |world| trial(world, spy, period).await)).collect();
+    let auc = trials.iter().map(|trial| trial.0).sum::<f64>() / trials.len() as f64;
+    println!("{spy:?}, editions {period:?} apart: AUC {auc:.3} from {trials:.2?}");
+    assert!(trials.iter().all(|(_, stayed)| *stayed), "the stalls drove the poster away");
+    auc
+}
+
+/// The control. It is also a limit that the threat model states.
+#[test]
+fn a_guard_with_one_of_the_feeds_witnesses_finds_the_poster() {
+    assert!(play(Spy::WithWitness, 20 * SECOND, 0..1) > 0.99);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn a_guard_alone_gains_nothing_at_a_real_networks_periods() {
+    // Chance passes this 99 times in 100.
+    assert!(play(Spy::Alone, 300 * SECOND, 0..24) < 0.64);
+}
