@@ -1,0 +1,86 @@
+//! Draws one page of a hostile PDF as a picture, from as few of the file's bytes as it can.
+//!
+//! All parsing and drawing happen in a worker process that has limits on memory and time, and
+//! talks only to its parent. [`Worker`] is the parent's side, and [`serve`] is the worker's.
+
+mod confine;
+mod excerpt;
+mod needs;
+mod objects;
+mod page_tree;
+mod render;
+mod sparse;
+mod text;
+mod worker;
+mod xref;
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub use self::{
+    render::draw,
+    worker::{Worker, serve},
+};
+
+/// The most of a file that is fetched for one page.
+pub const FETCH_BYTES_MAX: u64 = 128_000_000;
+
+/// Which page to draw.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Request {
+    /// The length of the whole PDF.
+    pub file_bytes: u64,
+    /// Counts from 0.
+    pub page: u32,
+    /// The picture's width in pixels. A very tall page comes out narrower.
+    pub width: u16,
+}
+
+/// A drawn page.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Page {
+    /// How many pages the PDF has.
+    pub count: u32,
+    /// The picture.
+    pub png: Bytes,
+    /// The page's characters, in the order that they are drawn.
+    pub text: String,
+    /// Whether a font, a picture or some content had to be left out.
+    pub incomplete: bool,
+}
+
+/// What a drawing asks for next.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Step {
+    /// It cannot go on without these bytes of the file.
+    Fetch(Vec<Range<u64>>),
+    /// It is finished.
+    Done(Page),
+}
+
+/// Some bytes of the file, after their offset.
+pub type Chunk = (u64, Bytes);
+
+/// Why a page was not drawn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    /// No page can be found in it.
+    #[error("this cannot be shown here: it is damaged, or is not a PDF")]
+    Damaged,
+    /// It is encrypted, and not with the empty password.
+    #[error("this PDF needs a password. Save it, and open it offline in another program")]
+    Locked,
+    /// The request is past the last page.
+    #[error("the PDF has no such page")]
+    NoSuchPage,
+    /// The page is past a limit, or the worker died of it.
+    #[error(
+        "this page is too large or too complex to show here. Try another page, or save the file"
+    )]
+    TooMuch,
+    /// The worker did not start, or could not confine itself.
+    #[error("PDFs cannot be shown safely on this computer. Restart the client, or save the file")]
+    NoWorker,
+}

@@ -1,0 +1,71 @@
+//! From a request to a picture.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use hayro::{
+    PixmapSettings, RenderCache, RenderSettings,
+    hayro_interpret::InterpreterSettings,
+    hayro_syntax::{
+        object::{Array, Stream},
+        page,
+    },
+    vello_cpu::color::palette::css::WHITE,
+};
+
+use crate::{
+    Error, Page, Request,
+    excerpt::{Excerpt, Fetch},
+    needs, page_tree, text,
+};
+
+const WIDTH_MAX: u16 = 3000;
+const HEIGHT_MAX: f32 = 6000.0;
+
+/// Draws in this process, with no limits. Use a [`Worker`](crate::Worker) for a stranger's file.
+pub fn draw(request: Request, fetch: Fetch<'_>) -> Result<Page, Error> {
+    let mut excerpt = Excerpt::new(request.file_bytes, fetch);
+    match from_excerpt(&mut excerpt, request) {
+        Err(Error::Damaged) => {
+            let pdf = excerpt.whole()?;
+            let lacking = if pdf.pages().is_empty() { Error::Damaged } else { Error::NoSuchPage };
+            let page = pdf.pages().get(request.page as usize).ok_or(lacking)?;
+            render(page, pdf.pages().len() as u32, request.width)
+        }
+        result => result,
+    }
+}
+
+fn from_excerpt(excerpt: &mut Excerpt<'_>, request: Request) -> Result<Page, Error> {
+    let catalog = excerpt.start()?;
+    let (count, path) = page_tree::find(excerpt, catalog, request.page)?;
+    needs::gather(excerpt, catalog, &path)?;
+    let (pdf, id) = (excerpt.open(Some(catalog))?, path.last().map(|id| (*id).into()));
+    let page = pdf.pages().iter().find(|page| page.raw().obj_id() == id);
+    render(page.ok_or(Error::Damaged)?, count, request.width)
+}
+
+fn render(page: &page::Page<'_>, count: u32, pixels: u16) -> Result<Page, Error> {
+    let (width, height) = page.render_dimensions();
+    let scale = (f32::from(pixels.min(WIDTH_MAX)) / width).min(HEIGHT_MAX / height);
+    let incomplete = Arc::new(AtomicBool::new(has_broken_content(page)));
+    let flag = incomplete.clone();
+    let settings = InterpreterSettings {
+        warning_sink: Arc::new(move |_| flag.store(true, Relaxed)),
+        ..Default::default()
+    };
+    let size = PixmapSettings { x_scale: scale, y_scale: scale, bg_color: WHITE };
+    let picture =
+        hayro::render(page, &RenderCache::new(), &settings, &RenderSettings::default(), &size);
+    let png = picture.into_png().map_err(|_| Error::Damaged)?.into();
+    Ok(Page { count, png, text: text::of(page), incomplete: incomplete.load(Relaxed) })
+}
+
+/// The renderer skips content that does not unpack, and would show a blank page with no warning.
+fn has_broken_content(page: &page::Page<'_>) -> bool {
+    let parts = page.raw().get::<Array<'_>>("Contents");
+    let parts = parts.iter().flat_map(Array::filter_iter::<Stream<'_>>);
+    parts.chain(page.raw().get("Contents")).any(|part| part.decoded().is_err())
+}

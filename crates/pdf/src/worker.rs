@@ -1,0 +1,96 @@
+//! The worker process, and its parent's hold on it.
+//!
+//! They take turns over the worker's standard input and output. Each message is a 32-bit length
+//! and that many bytes of postcard. The parent sends a [`Request`], and then [`Chunk`]s whenever
+//! the worker answers with [`Step::Fetch`].
+
+use std::{
+    io::{self, Read, Write},
+    process::Stdio,
+    time::Duration,
+};
+
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    process::{Child, Command},
+    time::{Instant, timeout},
+};
+
+use crate::{Chunk, Error, Request, Step, confine, draw};
+
+/// For one page, not counting the waits for the network.
+const WORK_TIME_MAX: Duration = Duration::from_secs(20);
+const REPLY_BYTES_MAX: u32 = 64 << 20;
+
+/// A process that draws one page. Dropping this kills it.
+pub struct Worker {
+    child: Child,
+    time_left: Duration,
+}
+
+impl Worker {
+    /// Runs `command`, which must call [`serve`], and gives its first step.
+    pub async fn start(
+        command: std::process::Command,
+        request: Request,
+    ) -> Result<(Self, Step), Error> {
+        let mut command = Command::from(command);
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
+        let child = command.kill_on_drop(true).spawn().map_err(|_| Error::NoWorker)?;
+        let mut worker = Self { child, time_left: WORK_TIME_MAX };
+        let step = worker.turn(&request).await?;
+        Ok((worker, step))
+    }
+
+    /// Answers a [`Step::Fetch`], and gives the next step.
+    pub async fn supply(&mut self, chunks: Vec<Chunk>) -> Result<Step, Error> {
+        self.turn(&chunks).await
+    }
+
+    async fn turn(&mut self, message: &impl Serialize) -> Result<Step, Error> {
+        let start = Instant::now();
+        let reply = timeout(self.time_left, self.exchange(frame(message))).await;
+        self.time_left = self.time_left.saturating_sub(start.elapsed());
+        reply.ok().flatten().unwrap_or(Err(Error::TooMuch))
+    }
+
+    async fn exchange(&mut self, frame: Vec<u8>) -> Option<Result<Step, Error>> {
+        self.child.stdin.as_mut()?.write_all(&frame).await.ok()?;
+        let output = self.child.stdout.as_mut()?;
+        let length = output.read_u32().await.ok().filter(|length| *length <= REPLY_BYTES_MAX)?;
+        let mut reply = vec![0; length as usize];
+        output.read_exact(&mut reply).await.ok()?;
+        postcard::from_bytes(&reply).ok()
+    }
+}
+
+/// The worker's whole life: confines the process, draws one page, and returns.
+pub fn serve() -> io::Result<()> {
+    let request = receive()?;
+    let mut fetch = |ranges| {
+        send(&Ok(Step::Fetch(ranges))).and_then(|()| receive()).map_err(|_| Error::NoWorker)
+    };
+    let confined = confine::this_process().ok_or(Error::NoWorker);
+    send(&confined.and_then(|()| draw(request, &mut fetch)).map(Step::Done))
+}
+
+fn send(step: &Result<Step, Error>) -> io::Result<()> {
+    io::stdout().write_all(&frame(step))?;
+    io::stdout().flush()
+}
+
+fn receive<T: DeserializeOwned>() -> io::Result<T> {
+    let mut length = [0; 4];
+    io::stdin().read_exact(&mut length)?;
+    let mut message = vec![0; u32::from_be_bytes(length) as usize];
+    io::stdin().read_exact(&mut message)?;
+    postcard::from_bytes(&message).map_err(io::Error::other)
+}
+
+fn frame(message: &impl Serialize) -> Vec<u8> {
+    let mut frame = postcard::to_extend(message, vec![0; 4]).expect("a vector takes any message");
+    let length = (frame.len() - 4) as u32;
+    frame[..4].copy_from_slice(&length.to_be_bytes());
+    frame
+}

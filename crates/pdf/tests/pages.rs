@@ -1,0 +1,185 @@
+//! Draws pages of small made-up PDFs, and checks which of their bytes were fetched.
+//!
+//! `examples/compare.rs` does the same with real files.
+
+use std::{fmt::Write, ops::Range};
+
+use bytes::Bytes;
+use shelf_pdf::{Error, Page, Request, draw};
+
+const FONT: &str = "<</Type/Font/Subtype/Type1/BaseFont/Helvetica>>";
+/// Far more than one page needs.
+const BALLAST_BYTES: usize = 100_000;
+
+/// A PDF that is written one update at a time.
+struct File {
+    text: String,
+    /// Each object's number, its kind of entry, and that entry's two fields.
+    entries: Vec<(usize, u8, usize, usize)>,
+    previous: String,
+}
+
+impl File {
+    /// Five pages in an uneven tree, each saying its own number. They share a list of resources
+    /// with a large picture that none of them draws.
+    fn sample() -> Self {
+        let mut file = Self { text: "%PDF-1.5\n".into(), entries: vec![], previous: "".into() };
+        file.object(1, "<</Type/Catalog/Pages 2 0 R>>");
+        let shared = "/MediaBox[0 0 200 100]\
+            /Resources<</Font<</F 4 0 R>>/XObject<</Big 5 0 R/Form 6 0 R>>>>";
+        file.object(2, &format!("<</Type/Pages/Count 5/Kids[10 0 R 3 0 R 14 0 R]{shared}>>"));
+        file.object(3, "<</Type/Pages/Count 3/Kids[11 0 R 12 0 R 13 0 R]>>");
+        file.object(4, FONT);
+        file.stream(5, "/Subtype/Image", &" ".repeat(BALLAST_BYTES));
+        file.stream(6, "/Subtype/Form/BBox[0 0 200 100]", &saying("a form"));
+        for page in 0..5 {
+            file.object(10 + page, &format!("<</Type/Page/Contents {} 0 R>>", 20 + page));
+            file.stream(20 + page, "", &saying(&format!("page {page}")));
+        }
+        file
+    }
+
+    fn object(&mut self, number: usize, body: &str) {
+        self.entries.push((number, 1, self.text.len(), 0));
+        writeln!(self.text, "{number} 0 obj {body} endobj").unwrap();
+    }
+
+    fn stream(&mut self, number: usize, keys: &str, data: &str) {
+        self.object(number, &format!("<<{keys}/Length {}>>stream\n{data}\nendstream", data.len()));
+    }
+
+    fn end_with_table(&mut self) -> &mut Self {
+        let start = self.text.len();
+        self.text += "xref\n";
+        for (number, _, offset, _) in self.entries.drain(..) {
+            write!(self.text, "{number} 1\n{offset:010} 00000 n \n").unwrap();
+        }
+        writeln!(self.text, "trailer<</Size 99/Root 1 0 R{}>>", self.previous).unwrap();
+        self.end(start)
+    }
+
+    fn end_with_stream(&mut self) -> &mut Self {
+        let (start, mut index, mut rows) = (self.text.len(), String::new(), String::new());
+        for (number, kind, first, second) in self.entries.drain(..) {
+            write!(index, "{number} 1 ").unwrap();
+            write!(rows, "{kind:02x}{first:08x}{second:02x}").unwrap();
+        }
+        let keys = format!("/Type/XRef/Size 99/W[1 4 1]/Index[{index}]/Root 1 0 R/Filter/AHx");
+        self.stream(98, &format!("{keys}{}", self.previous), &rows);
+        self.end(start)
+    }
+
+    fn end(&mut self, start: usize) -> &mut Self {
+        write!(self.text, "startxref\n{start}\n%%EOF\n").unwrap();
+        self.previous = format!("/Prev {start}");
+        self
+    }
+
+    /// The page, and how many bytes were fetched for it.
+    fn draw(&self, page: u32) -> (Result<Page, Error>, usize) {
+        let (file, mut fetched) = (Bytes::from(self.text.clone()), 0);
+        let mut fetch = |ranges: Vec<Range<u64>>| {
+            let chunk = |range: Range<u64>| {
+                fetched += (range.end - range.start) as usize;
+                (range.start, file.slice(range.start as usize..range.end as usize))
+            };
+            Ok(ranges.into_iter().map(chunk).collect())
+        };
+        (draw(Request { file_bytes: file.len() as u64, page, width: 200 }, &mut fetch), fetched)
+    }
+
+    /// The page's text, which must have come without the ballast.
+    fn read(&self, page: u32) -> String {
+        let (drawn, fetched) = self.draw(page);
+        assert!(fetched < BALLAST_BYTES / 10, "{fetched} bytes were fetched");
+        drawn.unwrap().text
+    }
+}
+
+fn saying(words: &str) -> String {
+    format!("BT /F 12 Tf 10 50 Td ({words}) Tj ET")
+}
+
+#[test]
+fn each_page_comes_without_the_rest_of_the_file() {
+    for end in [File::end_with_table, File::end_with_stream] {
+        let mut file = File::sample();
+        end(&mut file);
+        for page in 0..5 {
+            assert_eq!(file.read(page), format!("page {page}"));
+        }
+        let first = file.draw(0).0.unwrap();
+        assert!(first.count == 5 && first.png.starts_with(b"\x89PNG") && !first.incomplete);
+        assert_ne!(first.png, file.draw(1).0.unwrap().png);
+        assert_eq!(file.draw(5).0.unwrap_err(), Error::NoSuchPage);
+    }
+}
+
+#[test]
+fn the_newest_update_wins_also_from_an_object_stream() {
+    let mut file = File::sample();
+    file.end_with_table().stream(20, "", &saying("redacted"));
+    file.end_with_table().stream(30, "/Type/ObjStm/N 1/First 5", "11 0 <</Contents 24 0 R>>");
+    file.entries.push((11, 2, 30, 0));
+    file.end_with_stream();
+    assert_eq!([0, 1, 2].map(|page| file.read(page)), ["redacted", "page 4", "page 2"]);
+}
+
+#[test]
+fn forms_and_annotations_are_drawn_and_links_are_not_followed() {
+    let mut file = File::sample();
+    file.end_with_table().stream(20, "", "/Form Do");
+    let stamp = "<</Subtype/Stamp/Rect[0 0 200 100]/AP<</N 6 0 R>>/Dest[5 0 R]>>";
+    file.object(11, &format!("<</Type/Page/Annots[{stamp}]>>"));
+    file.end_with_table();
+    assert_eq!([0, 1].map(|page| file.read(page)), ["a form", "a form"]);
+}
+
+#[test]
+fn content_that_does_not_unpack_is_not_passed_off_as_a_blank_page() {
+    let mut file = File::sample();
+    file.end_with_table().stream(20, "/Filter/RunLengthDecode", "");
+    assert!(file.end_with_table().draw(0).0.unwrap().incomplete);
+}
+
+#[test]
+fn a_length_may_be_wrong_or_elsewhere() {
+    for length in ["7", "99999999999", "31 0 R", "20 0 R", "-1"] {
+        let (mut file, content) = (File::sample(), saying("found"));
+        file.end_with_table().object(31, &content.len().to_string());
+        file.object(20, &format!("<</Length {length}>>stream\n{content}\nendstream"));
+        assert_eq!(file.end_with_table().read(0), "found", "{length}");
+    }
+}
+
+#[test]
+fn a_file_with_a_wrong_index_is_fetched_whole() {
+    let mut file = File::sample();
+    file.end_with_table().text.insert_str(0, "A mail program's line\n");
+    let (page, fetched) = file.draw(3);
+    assert!(page.unwrap().text == "page 3" && fetched > BALLAST_BYTES);
+}
+
+#[test]
+fn loops_and_other_formats_are_refused() {
+    let mut file = File::sample();
+    file.end_with_table().object(2, "<</Type/Pages/Count 1/Kids[2 0 R]>>");
+    file.previous = format!("/Prev {}", file.text.len());
+    assert_eq!(file.end_with_table().draw(0).0.unwrap_err(), Error::Damaged);
+    for text in [String::new(), "<html>".repeat(BALLAST_BYTES)] {
+        file.text = text;
+        let (page, fetched) = file.draw(0);
+        assert!(page.unwrap_err() == Error::Damaged && fetched < 10_000);
+    }
+}
+
+#[cfg(unix)]
+#[tokio::test(start_paused = true)]
+async fn a_worker_that_hangs_or_dies_is_given_up() {
+    for program in ["sleep", "false"] {
+        let mut command = std::process::Command::new(program);
+        command.arg("1000");
+        let request = Request { file_bytes: 1, page: 0, width: 1 };
+        assert_eq!(shelf_pdf::Worker::start(command, request).await.err(), Some(Error::TooMuch));
+    }
+}
