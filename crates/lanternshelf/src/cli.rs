@@ -34,6 +34,9 @@ enum Command {
     Completions { shell: clap_complete::Shell },
     /// Write the manual pages into a folder
     Manual { folder: PathBuf },
+    /// Draw one page of a PDF for the client that started this process
+    #[command(name = shelf_web::WORKER_COMMAND, hide = true)]
+    DrawPdf,
 }
 
 /// Runs the command that the program's arguments name.
@@ -60,6 +63,7 @@ fn run(command: Command) -> Result<()> {
         Command::Testnet(command) => shelf_testnet::command::run(command),
         Command::Demo(args) => shelf_testnet::demo::run(args),
         Command::Bench(args) => shelf_testnet::bench::run(*args),
+        Command::DrawPdf => Ok(shelf_web::serve_as_worker()?),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "lanternshelf", &mut script);

@@ -27,7 +27,12 @@ export async function call(name, body = {}, options = {}) {
   }
   const countersign = sessionStorage.getItem("countersign");
   if (countersign && response.headers.get("countersign") !== countersign) throw lock(STOPPED);
-  if (response.ok) return response.json();
+  if (response.ok) {
+    const reply = await response.json();
+    // A reply that was on its way must not make a stopped client look alive.
+    if (locked) throw locked;
+    return reply;
+  }
   const reason = await reasonOf(response);
   throw response.status === 401 ? lock(reason) : new Error(reason);
 }
@@ -38,6 +43,7 @@ export async function reasonOf(response) {
   return reply?.error ?? "the client did not understand. Run `lanternshelf open` again";
 }
 
+/** Ends this tab's use of the client for good. */
 export function lock(reason) {
   locked ??= new Locked(reason);
   sessionStorage.clear();
@@ -54,9 +60,4 @@ export async function enter() {
     sessionStorage.setItem("token", token);
     sessionStorage.setItem("countersign", countersign);
   }
-}
-
-/** Asks for the state now, instead of at the next poll. */
-export function refresh() {
-  dispatchEvent(new Event("refresh"));
 }

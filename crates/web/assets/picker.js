@@ -1,26 +1,46 @@
 // A dialog for choosing a file or folder on this computer.
 
 import { call } from "/api.js";
-import { attempt, byId, bytes, latest, make, number, setText } from "/view.js";
+import { bytes, number } from "/format.js";
+import { arrowKeys, onEnter } from "/input.js";
+import { refresh } from "/state.js";
+import { attempt, byId, foreign, latest, make, quiet, setText } from "/view.js";
 
 const dialog = byId("picker");
 const nextVisit = latest();
 let here = null;
 let chosen = null;
-let takesFiles = true;
+let takes = {};
 
-/** Resolves to the chosen place, or to null. */
-export function pick(title, { files }) {
+/** Resolves to the chosen `{ place, shown }`, or to null. `kinds` says whether `files` and `folders` will do. */
+export function pick(title, kinds) {
   chosen = null;
-  takesFiles = files;
+  takes = kinds;
   setText(byId("picker-title"), title);
+  byId("picker-here").hidden = !takes.folders;
+  byId("picker-path").value = "";
+  byId("picker-entries").replaceChildren();
   dialog.showModal();
-  visit({ place: here?.place });
-  return new Promise((resolve) => (dialog.onclose = () => resolve(chosen)));
+  // The folder may have gone since it was last shown.
+  visit({ place: here?.place }).then(() => byId("picker-error").textContent && visit({}));
+  return new Promise((resolve) => {
+    dialog.onclose = () => {
+      nextVisit();
+      resolve(chosen);
+    };
+  });
 }
 
-function choose(place) {
-  chosen = place;
+/** Asks where to save from now on. Resolves to whether a folder was chosen. */
+export async function pickSaveFolder() {
+  const folder = await pick("Save files in", { folders: true });
+  if (folder) await call("save-in", folder.place);
+  refresh();
+  return Boolean(folder);
+}
+
+function choose({ place, shown }) {
+  chosen = { place, shown };
   dialog.close();
 }
 
@@ -28,25 +48,27 @@ function visit(where, then = show) {
   return attempt("picker-error", async () => {
     const found = await call("browse", where, { signal: nextVisit() });
     if (found.folder) return then(found);
-    if (!takesFiles) throw new Error("that is a file. Choose a folder");
-    choose(found.place);
+    if (!takes.files) throw new Error("that is a file. Choose a folder");
+    choose(found);
   });
 }
 
 function show(folder) {
   here = folder;
-  const hadFocus = byId("picker-entries").contains(document.activeElement);
+  const list = byId("picker-entries");
+  const hadFocus = list.contains(document.activeElement);
   byId("picker-path").value = folder.shown;
-  byId("picker-up").disabled = !folder.parent;
-  const rows = folder.entries.filter((entry) => entry.folder || takesFiles).map(row);
+  // A disabled button would drop the focus.
+  byId("picker-up").ariaDisabled = String(!folder.parent);
+  const rows = folder.entries.filter((entry) => entry.folder || takes.files).map(row);
   if (folder.more > 0) rows.push(make("li", { className: "quiet" }, `And ${number(folder.more)} more. Type a path to reach them.`));
-  byId("picker-entries").replaceChildren(...rows);
-  if (hadFocus) (byId("picker-entries").querySelector("button") ?? byId("picker-here")).focus();
+  list.replaceChildren(...rows);
+  list.scrollTop = 0;
+  if (hadFocus) (list.querySelector("button") ?? byId("picker-up")).focus();
 }
 
 function row({ name, place, folder, size }) {
-  const kind = make("span", { className: "quiet" }, folder ? "Folder" : bytes(size ?? 0));
-  return make("li", {}, make("button", { onclick: () => visit({ place }) }, make("bdi", {}, name), kind));
+  return make("li", {}, make("button", { onclick: () => visit({ place }) }, foreign(name), quiet(folder ? "Folder" : bytes(size ?? 0))));
 }
 
 /** What the path box means. Left as it was, it means the folder shown, whose name may not be text. */
@@ -55,12 +77,9 @@ function typed() {
   return { place: here?.place, typed: text === here?.shown ? "" : text };
 }
 
+arrowKeys(byId("picker-entries"));
+onEnter(byId("picker-path"), () => visit(typed()));
 byId("picker-go").onclick = () => visit(typed());
-byId("picker-path").onkeydown = (event) => {
-  if (event.key !== "Enter") return;
-  event.preventDefault();
-  visit(typed());
-};
-byId("picker-up").onclick = () => visit({ place: here?.parent });
-byId("picker-here").onclick = () => visit(typed(), (folder) => choose(folder.place));
+byId("picker-up").onclick = () => here?.parent && visit({ place: here.parent });
+byId("picker-here").onclick = () => visit(typed(), choose);
 byId("picker-cancel").onclick = () => dialog.close();

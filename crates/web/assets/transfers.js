@@ -1,91 +1,102 @@
-// The list of saves and publishes. Rows are updated in place, so that focus stays where it is.
+// The list of saves and publishes.
 
-import { call, refresh } from "/api.js";
-import { announce, attempt, byId, bytes, duration, make, sentence, setText } from "/view.js";
+import { call } from "/api.js";
+import { bytes, duration, moment, sentence } from "/format.js";
+import { arrowKeys } from "/input.js";
+import { keyBox } from "/key.js";
+import { pickSaveFolder } from "/picker.js";
+import { reviewAgain } from "/publish.js";
+import { ask } from "/question.js";
+import { isMoving, onState, refresh } from "/state.js";
+import { longList } from "/summary.js";
+import { showCard } from "/tabs.js";
+import { announce, attempt, byId, foreign, keyedRows, make, relabel, setText } from "/view.js";
 
-const SVG = "http://www.w3.org/2000/svg";
-const QR_MARGIN = 4;
 /** The time left follows the speed over this long. */
 const SPEED_WINDOW_MS = 30_000;
 const SPEED_SETTLE_MS = 2000;
 
-const rows = new Map();
-let firstShowing = true;
-
-export function showTransfers(transfers) {
-  byId("transfers-card").hidden = transfers.length === 0;
-  const listed = new Set(transfers.map(({ id }) => id));
-  for (const [id, row] of rows) {
-    if (listed.has(id)) continue;
-    const hadFocus = row.element.contains(document.activeElement);
-    row.element.remove();
-    rows.delete(id);
-    if (hadFocus) (transfers.length > 0 ? byId("transfers-title") : document.querySelector("[aria-selected=true]")).focus();
-  }
-  for (const transfer of transfers) {
-    const isNew = !rows.has(transfer.id);
-    const row = rows.get(transfer.id) ?? new Row(transfer);
-    rows.set(transfer.id, row);
-    if (isNew) byId("transfers").prepend(row.element);
-    row.show(transfer);
-    if (isNew && !firstShowing) row.element.scrollIntoView({ block: "nearest" });
-  }
-  firstShowing = false;
-}
+const act = (work) => () => attempt("transfers-error", work);
 
 class Row {
   samples = [];
 
   constructor(transfer) {
-    this.transfer = transfer;
-    this.toggle = make("button", { onclick: () => this.steer(this.isMoving() ? "pause" : "resume") });
-    this.remove = make("button", { onclick: () => this.mayRemove() && this.steer("remove") });
+    this.main = make("button", { onclick: act(() => this.proceed()) });
+    this.elsewhere = make("button", { onclick: act(async () => (await pickSaveFolder()) && this.steer("resume")) });
+    this.remove = make("button", { onclick: act(() => (this.transfer.phase === "done" ? this.clear() : this.cancel())) });
+    this.origin = make("p", { className: "origin quiet" });
     this.bar = make("progress", { max: Math.max(transfer.size, 1), ariaLabel: transfer.name });
     this.detail = make("p");
-    this.warning = make("p", { className: "notice", role: "alert", hidden: true });
-    const name = make("bdi", { className: "name" }, transfer.name);
-    this.element = make("li", {}, name, this.toggle, this.remove, this.bar, this.detail, this.warning);
+    this.name = foreign("", "name");
+    const controls = make("span", { className: "controls" }, this.elsewhere, this.main, this.remove);
+    this.element = make("li", {}, this.name, controls, this.origin, this.bar, this.detail);
   }
 
-  isMoving() {
-    return this.transfer.phase === "running" || this.transfer.phase === "sealing";
+  /** Tells this row from others of the same name. */
+  about() {
+    const { name, folder, started } = this.transfer;
+    return `${name} in ${folder}, ${moment(started, "medium")}`;
   }
 
-  mayRemove() {
-    const { kind, phase, done } = this.transfer;
-    if (phase === "done") return kind === "save" || confirm("Forget this key? Without a copy of it, nobody can get the file.");
-    return kind === "publish" || done < 1e6 || confirm(`Delete the ${bytes(done)} fetched so far?`);
+  async steer(action) {
+    await call("steer", { transfer: this.transfer.id, action });
+    refresh();
   }
 
-  steer(action) {
-    return attempt("transfers-error", async () => {
-      await call("steer", { transfer: this.transfer.id, action });
-      refresh();
-    });
+  async proceed() {
+    const { outdated } = this.transfer;
+    if (!outdated) return this.steer(isMoving(this.transfer) ? "pause" : "resume");
+    await this.steer("cancel");
+    await reviewAgain(outdated);
+  }
+
+  async cancel() {
+    const { kind, done, phase } = this.transfer;
+    const loss = kind === "save" ? `The ${bytes(done)} fetched so far will be deleted.` : "It will have no key, so nobody can read what has gone up.";
+    const isHarmless = phase === "failed" && (kind === "publish" || done === 0);
+    if (isHarmless || (await ask(`Cancel this ${kind}?`, { yes: `Cancel the ${kind}`, no: "Go on with it" }, foreign(this.about()), loss))) {
+      await this.steer("cancel");
+    }
+  }
+
+  async clear() {
+    const loss = "Without a copy of it, nobody can get the file.";
+    if (!this.transfer.key || (await ask("Forget this key?", { yes: "Forget the key", no: "Keep it" }, foreign(this.about()), loss))) {
+      await this.steer("clear");
+    }
   }
 
   show(transfer) {
     this.transfer = transfer;
-    const { kind, name, phase } = transfer;
+    const { kind, name, folder, size, started } = transfer;
     this.bar.value = transfer.done;
+    setText(this.name, name);
+    const origin = `${bytes(size)} · ${moment(started, "medium")} · ${kind === "save" ? "to" : "from"} ${folder}`;
+    setText(this.origin, origin);
     setText(this.detail, this.describe());
-    this.warning.hidden = !transfer.warning;
-    setText(this.warning, transfer.warning ? sentence(transfer.warning) : "");
-    const before = this.element.dataset.phase;
-    if (phase === before) return;
+    if (transfer.phase !== this.element.dataset.phase) this.enterPhase();
+  }
+
+  enterPhase() {
+    const { kind, name, phase, key, outdated, renamed } = this.transfer;
+    if (this.element.dataset.phase && !isMoving(this.transfer)) announce(`${name}: ${this.detail.textContent}`);
     this.element.dataset.phase = phase;
     this.detail.className = `detail ${phase === "failed" ? "error" : "quiet"}`;
-    const label = (button, text) => Object.assign(button, { textContent: text, ariaLabel: `${text} ${name}` });
-    label(this.toggle, { paused: "Resume", failed: "Try again" }[phase] ?? "Pause");
-    label(this.remove, phase === "done" ? "Clear" : "Cancel");
-    if (phase === "done" && document.activeElement === this.toggle) this.remove.focus();
-    this.toggle.hidden = this.bar.hidden = phase === "done";
-    if (before && !this.isMoving()) announce(`${name}: ${this.detail.textContent}`);
-    if (phase === "done" && kind === "publish") attempt("transfers-error", () => this.showKey());
+    relabel(this.main, outdated ? "Review again" : ({ paused: "Resume", failed: "Try again" }[phase] ?? "Pause"), this.about());
+    relabel(this.elsewhere, "Save elsewhere", this.about());
+    relabel(this.remove, phase === "done" ? "Clear" : "Cancel", this.about());
+    const focused = document.activeElement;
+    this.main.hidden = this.bar.hidden = phase === "done";
+    this.elsewhere.hidden = kind !== "save" || phase !== "failed";
+    // Not the button beside it, which a key press meant for this one would then set off.
+    if (focused.hidden) byId("transfers-title").focus({ preventScroll: true });
+    if (key) this.element.append(keyBox(key, this.about()));
+    if (renamed?.length > 0) this.element.append(longList("Names that had to be changed", renamed, (line) => foreign(line)));
   }
 
   describe() {
-    const { kind, phase, done, size, folder, error } = this.transfer;
+    const { kind, phase, done, size, error } = this.transfer;
     const amount = `${bytes(done)} of ${bytes(size)}`;
     if (phase !== "running") this.samples = [];
     switch (phase) {
@@ -98,42 +109,28 @@ class Row {
       case "failed":
         return `Failed; ${kind === "save" ? "no file was saved" : "there is no key"}.\n${sentence(error)}`;
       default:
-        return kind === "save" ? `Verified and saved in ${folder} (${bytes(size)}).` : "Published. Every block is on three servers.";
+        return kind === "save" ? "Verified and saved." : "Published. Every block is on three servers.";
     }
   }
 
+  /** The speed counts only what crosses the network, and not what an earlier try had kept. */
   timeLeft() {
-    const now = { at: performance.now(), done: this.transfer.done };
-    this.samples = [...this.samples.filter(({ at }) => now.at - at < SPEED_WINDOW_MS), now];
-    const [first] = this.samples;
+    const { size, done, moved } = this.transfer;
+    const now = { at: performance.now(), moved };
+    // Until the first bytes arrive, the wait says nothing about the speed.
+    this.samples = moved === 0 ? [] : [...this.samples.filter(({ at }) => now.at - at < SPEED_WINDOW_MS), now];
+    const [first = now] = this.samples;
     if (now.at - first.at < SPEED_SETTLE_MS) return "";
-    if (now.done === first.done) return ", waiting for the network";
-    const rate = (1000 * (now.done - first.done)) / (now.at - first.at);
-    return `, about ${duration((this.transfer.size - now.done) / rate)} left`;
-  }
-
-  async showKey() {
-    const { key, qr } = await call("key", { id: this.transfer.id });
-    const code = make("code", {}, key);
-    const copy = make("button", { className: "primary" }, "Copy the key");
-    copy.onclick = () => {
-      getSelection().selectAllChildren(code);
-      navigator.clipboard.writeText(key).then(
-        () => setText(copy, "Copied"),
-        () => setText(copy, "Press Ctrl+C to copy"),
-      );
-    };
-    const advice = make("p", { className: "quiet" }, "Keep this key somewhere safe. It is not stored, and nobody can make it again.");
-    this.element.append(make("div", { className: "key" }, make("div", {}, code, advice, copy), qrCode(qr)));
+    if (moved === first.moved) return ", waiting for the network";
+    const rate = (1000 * (moved - first.moved)) / (now.at - first.at);
+    return `, about ${duration((size - done) / rate)} left`;
   }
 }
 
-function qrCode(modules) {
-  const [image, path] = ["svg", "path"].map((tag) => document.createElementNS(SVG, tag));
-  const side = modules.length + 2 * QR_MARGIN;
-  image.setAttribute("viewBox", `${-QR_MARGIN} ${-QR_MARGIN} ${side} ${side}`);
-  Object.assign(image, { role: "img", ariaLabel: "The key as a QR code" });
-  path.setAttribute("d", modules.flatMap((row, y) => row.map((dark, x) => (dark ? `M${x} ${y}h1v1h-1z` : ""))).join(""));
-  image.append(path);
-  return image;
-}
+const showRows = keyedRows(byId("transfers"), (transfer) => new Row(transfer), () => byId("transfers-title"));
+
+arrowKeys(byId("transfers"));
+onState(({ transfers }) => {
+  showCard(byId("transfers-card"), transfers.length > 0);
+  showRows(transfers.toReversed());
+});

@@ -1,6 +1,11 @@
 // Building blocks of the page. Text only ever becomes text nodes, never markup.
 
 import { Locked } from "/api.js";
+import { sentence } from "/format.js";
+
+const TOAST_MS = 5000;
+
+let toastTimer;
 
 export const byId = (id) => document.getElementById(id);
 
@@ -10,9 +15,20 @@ export function make(tag, properties = {}, ...children) {
   return element;
 }
 
+/** A stranger's text, isolated so that its direction of writing cannot reorder ours. */
+export const foreign = (text, className = "") => make("bdi", { className }, text);
+
+export const quiet = (...children) => make("span", { className: "quiet" }, ...children);
+
 /** `about` tells a screen reader which row the button belongs to. */
 export function button(label, about, onclick) {
-  return make("button", { ariaLabel: `${label} ${about}`, onclick }, label);
+  return relabel(make("button", { onclick }), label, about);
+}
+
+export function relabel(element, label, about) {
+  setText(element, label);
+  element.ariaLabel = `${label} ${about}`;
+  return element;
 }
 
 /** Leaves equal text alone, so that a screen reader does not repeat it and a selection survives. */
@@ -20,24 +36,22 @@ export function setText(element, text) {
   if (element.textContent !== text) element.textContent = text;
 }
 
+/** Shows and speaks a short message, without moving anything on the page. */
 export function announce(text) {
-  byId("announcer").textContent = text;
-}
-
-/** The client's messages are written to follow "error: ". */
-export function sentence(message) {
-  const line = (text) => text.charAt(0).toUpperCase() + text.slice(1) + (/[.?]$/.test(text) ? "" : ".");
-  return message.split("\n").map(line).join("\n");
+  byId("toast").textContent = text;
+  clearTimeout(toastTimer);
+  toastTimer = setTimeout(() => (byId("toast").textContent = ""), TOAST_MS);
 }
 
 /** Runs `work`, and shows its failure in the element `errorId`. */
 export async function attempt(errorId, work) {
-  byId(errorId).textContent = "";
+  const line = byId(errorId);
+  line.textContent = "";
   try {
     await work();
   } catch (error) {
     if (error instanceof Locked || error.name === "AbortError") return;
-    byId(errorId).textContent = sentence(error.message);
+    line.textContent = sentence(error.message);
   }
 }
 
@@ -51,19 +65,27 @@ export function latest() {
   };
 }
 
-export const number = (value) => value.toLocaleString("en");
-export const counted = (count, noun) => `${number(count)} ${noun}${count === 1 ? "" : "s"}`;
-
-export function bytes(count) {
-  if (count < 1000) return counted(count, "byte");
-  const rounded = Number(count.toPrecision(3));
-  const power = Math.min(Math.floor(Math.log10(rounded) / 3), 4);
-  return `${number(rounded / 1000 ** power)} ${"kMGT"[power - 1]}B`;
-}
-
-export function duration(seconds) {
-  if (seconds < 90) return counted(Math.max(1, Math.round(seconds)), "second");
-  if (seconds < 90 * 60) return counted(Math.round(seconds / 60), "minute");
-  if (seconds < 48 * 3600) return counted(Math.round(seconds / 3600), "hour");
-  return counted(Math.round(seconds / 86400), "day");
+/**
+ * Returns a function that makes `list` show some values, each with an `id`. `makeRow` gives an
+ * object with an `element` and `show(value)`. Rows are kept between calls, so focus stays on them;
+ * when a row goes with the focus in it, that moves to `fallback()`.
+ */
+export function keyedRows(list, makeRow, fallback) {
+  const rows = new Map();
+  return (values) => {
+    const hadFocus = list.contains(document.activeElement);
+    const ids = new Set(values.map(({ id }) => id));
+    for (const [id, row] of rows) {
+      if (ids.has(id)) continue;
+      row.element.remove();
+      rows.delete(id);
+    }
+    values.forEach((value, index) => {
+      if (!rows.has(value.id)) rows.set(value.id, makeRow(value));
+      const row = rows.get(value.id);
+      if (list.children[index] !== row.element) list.insertBefore(row.element, list.children[index] ?? null);
+      row.show(value);
+    });
+    if (hadFocus && !list.contains(document.activeElement)) fallback().focus({ preventScroll: true });
+  };
 }

@@ -14,7 +14,8 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{
-    Site, assets, gate, overview, peer::Caller, picker, publishing, shelf, stream, transfers,
+    Site, assets, gate, listing, overview, pdf, peer::Caller, picker, publishing, shelf, stream,
+    transfers, unfinished,
 };
 
 /// Room for a whole pasted message.
@@ -30,16 +31,20 @@ pub fn routes(site: &Arc<Site>) -> Router {
     Router::new()
         .route("/api/state", post(overview::state))
         .route("/api/stop", post(overview::stop))
+        .route("/api/find", post(shelf::find))
         .route("/api/open", post(shelf::open))
         .route("/api/close", post(shelf::close))
-        .route("/api/files", post(shelf::files))
+        .route("/api/files", post(listing::files))
+        .route("/api/pdf", post(pdf::page))
         .route("/api/save", post(transfers::save))
         .route("/api/steer", post(transfers::steer))
+        .route("/api/unfinished", post(unfinished::list))
+        .route("/api/remove-unfinished", post(unfinished::remove))
         .route("/api/browse", post(picker::browse))
         .route("/api/save-in", post(picker::save_in))
         .route("/api/review", post(publishing::review))
         .route("/api/publish", post(publishing::publish))
-        .route("/api/key", post(publishing::key))
+        .route("/api/qr", post(publishing::qr))
         .route_layer(from_fn_with_state(site.clone(), gate::require_token))
         .route("/api/enter", post(enter))
         // A video element sends no token. The item's random id, which took one to get, stands in.

@@ -2,23 +2,25 @@
 
 use axum::{Router, http::header::CONTENT_TYPE, routing::get};
 
-const SCRIPT: &str = "text/javascript; charset=utf-8";
-
-const FILES: [(&str, &str, &str); 10] = [
-    ("/", "text/html; charset=utf-8", include_str!("../assets/index.html")),
-    ("/page.css", "text/css; charset=utf-8", include_str!("../assets/page.css")),
-    ("/lantern.svg", "image/svg+xml", include_str!("../assets/lantern.svg")),
-    ("/main.js", SCRIPT, include_str!("../assets/main.js")),
-    ("/api.js", SCRIPT, include_str!("../assets/api.js")),
-    ("/view.js", SCRIPT, include_str!("../assets/view.js")),
-    ("/fetch.js", SCRIPT, include_str!("../assets/fetch.js")),
-    ("/publish.js", SCRIPT, include_str!("../assets/publish.js")),
-    ("/picker.js", SCRIPT, include_str!("../assets/picker.js")),
-    ("/transfers.js", SCRIPT, include_str!("../assets/transfers.js")),
-];
+/// Each file's address and text.
+macro_rules! files {
+    ($($name:literal)*) => { [$((concat!("/", $name), include_str!(concat!("../assets/", $name)))),*] };
+}
 
 pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
-    FILES.into_iter().fold(Router::new(), |routes, (path, kind, text)| {
+    let files = files!(
+        "index.html" "page.css" "lantern.svg"
+        "api.js" "format.js" "input.js" "item.js" "key.js" "listing.js" "lookup.js" "main.js"
+        "pdf.js" "picker.js" "publish.js" "question.js" "state.js" "stop.js" "summary.js"
+        "tabs.js" "transfers.js" "unfinished.js" "view.js" "viewer.js"
+    );
+    files.into_iter().fold(Router::new(), |routes, (path, text)| {
+        let (path, kind) = match path.rsplit('.').next() {
+            Some("html") => ("/", "text/html; charset=utf-8"),
+            Some("css") => (path, "text/css; charset=utf-8"),
+            Some("svg") => (path, "image/svg+xml"),
+            _ => (path, "text/javascript; charset=utf-8"),
+        };
         routes.route(path, get(async move || ([(CONTENT_TYPE, kind)], text)))
     })
 }

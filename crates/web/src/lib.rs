@@ -5,20 +5,23 @@
 mod api;
 mod assets;
 mod gate;
+mod listing;
 mod names;
 mod overview;
+mod pdf;
 mod peer;
 mod picker;
 mod publishing;
 mod shelf;
 mod stream;
 mod transfers;
+mod unfinished;
 
 use std::{
     net::{Ipv4Addr, SocketAddr},
     path::PathBuf,
     sync::Arc,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, Result};
@@ -39,7 +42,11 @@ use tokio::{
 };
 use zeroize::Zeroizing;
 
-use self::{gate::Gate, peer::Caller, publishing::Reviewed, shelf::Shelf, transfers::Transfers};
+pub use self::pdf::{WORKER_COMMAND, serve_as_worker};
+use self::{
+    gate::Gate, pdf::Drawing, peer::Caller, publishing::Reviewed, shelf::Shelf,
+    transfers::Transfers,
+};
 
 /// Other users can connect too, and must not use up the client's descriptors.
 const CONNECTIONS_MAX: usize = 128;
@@ -58,8 +65,10 @@ struct Site {
     transfers: Transfers,
     /// What the user was last shown a summary of, and so may publish.
     reviewed: Mutex<Option<Reviewed>>,
-    /// Where saved files go.
-    downloads: Mutex<PathBuf>,
+    save_folder: Mutex<PathBuf>,
+    drawing: Drawing,
+    /// Each running download in the browser holds a clone.
+    browser_downloads: Arc<()>,
 }
 
 impl Page {
@@ -67,10 +76,10 @@ impl Page {
     pub async fn link(
         &self,
         service: &Arc<Service>,
-        downloads: PathBuf,
+        save_folder: PathBuf,
     ) -> Result<Zeroizing<String>> {
         let site = self.0.get_or_try_init(|| Site::start(service.clone())).await?;
-        *site.downloads.lock() = downloads;
+        site.save_in(save_folder).await;
         Ok(site.gate.link())
     }
 }
@@ -86,10 +95,20 @@ impl Site {
             shelf: Shelf::default(),
             transfers: Transfers::default(),
             reviewed: Mutex::default(),
-            downloads: Mutex::default(),
+            save_folder: Mutex::default(),
+            drawing: Drawing::default(),
+            browser_downloads: Arc::default(),
         });
         site.service.host().spawn(Pool::Work, site.clone().serve(listener, address));
         Ok(site)
+    }
+
+    /// The home remembers the folder, for the next start and for finding unfinished saves.
+    async fn save_in(&self, folder: PathBuf) {
+        self.save_folder.lock().clone_from(&folder);
+        let home = self.service.home().clone();
+        // A full home must not keep the user from choosing another disk.
+        let _ = self.service.host().blocking(move || home.choose_save_folder(&folder)).await;
     }
 
     async fn serve(self: Arc<Self>, listener: TcpListener, local: SocketAddr) {
@@ -117,4 +136,9 @@ impl Site {
 /// 128 random bits, for anything that the page names in a URL or a request.
 fn random_id() -> String {
     HEXLOWER.encode(&shelf_runtime::random::<16>())
+}
+
+/// A time as the page takes it.
+fn unix_seconds(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
 }

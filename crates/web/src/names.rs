@@ -5,8 +5,7 @@ use std::path::{Path, PathBuf};
 use serde::Serialize;
 use shelf_format::printable::{is_unprintable, printable_path};
 
-/// Leaves room for a number within the usual 255.
-const STEM_BYTES_MAX: usize = 200;
+const NAME_BYTES_MAX: usize = 255;
 const ENDING_BYTES_MAX: usize = 16;
 
 /// How the page may show a file. None of these can run a script.
@@ -16,6 +15,8 @@ pub enum Viewer {
     Video,
     Audio,
     Image,
+    /// As pictures of its pages, which the client draws.
+    Pdf,
     /// As characters, markup included.
     Text,
 }
@@ -26,7 +27,6 @@ pub fn save_name(published: &[u8]) -> String {
     let name = published.replace(|c| is_unprintable(c) || r#"/\:*?"<>|"#.contains(c), "_");
     let name = name.trim_start_matches(|c: char| c.is_whitespace() || ".-".contains(c));
     let (stem, ending) = split(name.trim_end_matches(|c: char| c.is_whitespace() || c == '.'));
-    let stem = &stem[..stem.floor_char_boundary(STEM_BYTES_MAX)];
     let first = stem.split('.').next().unwrap_or_default().trim_end().to_ascii_uppercase();
     let is_device = matches!(
         first.as_bytes(),
@@ -39,15 +39,16 @@ pub fn save_name(published: &[u8]) -> String {
     );
     match stem {
         "" => "untitled".into(),
-        _ if is_device => format!("_{stem}{ending}"),
-        _ => format!("{stem}{ending}"),
+        _ if is_device => fitted(&format!("_{stem}"), ending),
+        _ => fitted(stem, ending),
     }
 }
 
 /// `name` in `folder`, then `name (2)` and so on.
 pub fn numbered(folder: &Path, name: &str) -> impl Iterator<Item = PathBuf> {
     let (stem, ending) = split(name);
-    let later = (2..10_000).map(move |number| folder.join(format!("{stem} ({number}){ending}")));
+    let later =
+        (2..10_000).map(move |number| folder.join(fitted(stem, &format!(" ({number}){ending}"))));
     std::iter::once(folder.join(name)).chain(later)
 }
 
@@ -65,6 +66,7 @@ pub fn presentation(name: &str) -> (Option<Viewer>, &'static str) {
         ".png" => (Viewer::Image, "image/png"),
         ".gif" => (Viewer::Image, "image/gif"),
         ".webp" => (Viewer::Image, "image/webp"),
+        ".pdf" => (Viewer::Pdf, "application/octet-stream"),
         ".txt" | ".md" | ".csv" | ".tsv" | ".log" | ".json" | ".xml" | ".eml" | ".html"
         | ".htm" | ".svg" => (Viewer::Text, "application/octet-stream"),
         _ => return (None, "application/octet-stream"),
@@ -78,6 +80,11 @@ pub fn familiar(folder: &Path) -> String {
         Some(inside) => printable_path(&Path::new("~").join(inside)),
         None => printable_path(folder),
     }
+}
+
+/// Shortens the stem only if a disk would refuse the whole.
+fn fitted(stem: &str, ending: &str) -> String {
+    format!("{}{ending}", &stem[..stem.floor_char_boundary(NAME_BYTES_MAX - ending.len())])
 }
 
 fn split(name: &str) -> (&str, &str) {
@@ -105,7 +112,10 @@ mod tests {
             assert_eq!(save_name(published.as_bytes()), saved);
         }
         let long = save_name(format!("{}.pdf", "報".repeat(300)).as_bytes());
-        assert!(long.len() <= 204 && long.ends_with("報.pdf"));
+        assert!(long.len() <= 255 && long.ends_with("報.pdf"));
+        let legal = format!("{}.pdf", "a".repeat(251));
+        assert_eq!(save_name(legal.as_bytes()), legal);
+        assert!(numbered(Path::new(""), &legal).all(|path| path.as_os_str().len() == 255));
     }
 
     #[test]

@@ -1,7 +1,9 @@
 //! What the page asks for again and again: the connection, its cost and the transfers.
 
+use std::sync::Arc;
+
 use axum::Json;
-use rustix::process::{Signal, getpid, kill_process};
+use serde::Deserialize;
 use serde_json::{Value, json};
 use shelf_net::{host::Pool, lane::Lane};
 use shelf_sdk::monthly_bytes;
@@ -10,6 +12,14 @@ use super::{api::Shared, names};
 
 /// Lets the reply leave before the client ends.
 const STOP_DELAY: std::time::Duration = std::time::Duration::from_millis(200);
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Stopping {
+    /// The publishes whose keys were on the page when the user was asked.
+    #[serde(default)]
+    keys_seen: Vec<String>,
+}
 
 pub async fn state(site: Shared) -> Json<Value> {
     let status = site.service.status();
@@ -21,16 +31,22 @@ pub async fn state(site: Shared) -> Json<Value> {
         "lanes": Lane::ALL.map(lane),
         "proxied": status.socks5.is_some(),
         "hasPass": status.has_pass,
-        "downloads": names::familiar(&site.downloads.lock()),
+        "saveFolder": names::familiar(&site.save_folder.lock()),
+        "browserDownloads": Arc::strong_count(&site.browser_downloads) - 1,
+        "drawing": site.drawing.progress(),
         "transfers": site.transfers.views(),
     }))
 }
 
-/// Ends the client as `client stop` does.
-pub async fn stop(site: Shared) -> Json<()> {
-    site.service.host().spawn(Pool::Work, async {
-        tokio::time::sleep(STOP_DELAY).await;
-        let _ = kill_process(getpid(), Signal::TERM);
-    });
-    Json(())
+/// Ends the client as `client stop` does. Answers false instead if that would lose a key.
+pub async fn stop(site: Shared, Json(stopping): Json<Stopping>) -> Json<bool> {
+    let stops = site.transfers.halt(&stopping.keys_seen);
+    if stops {
+        let service = site.service.clone();
+        site.service.host().spawn(Pool::Work, async move {
+            tokio::time::sleep(STOP_DELAY).await;
+            service.request_stop();
+        });
+    }
+    Json(stops)
 }

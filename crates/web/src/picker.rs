@@ -4,9 +4,7 @@
 //! plain copy on the disk, and they could not be resumed.
 
 use std::{
-    ffi::OsString,
     fs, io,
-    os::unix::ffi::{OsStrExt, OsStringExt},
     path::{Path, PathBuf},
 };
 
@@ -15,7 +13,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use shelf_format::printable::printable_path;
 
-use super::api::{Answer, Refusal, Shared};
+use super::{
+    api::{Answer, Refusal, Shared},
+    listing::Natural,
+};
 
 /// The page says when there are more, and a path can always be typed.
 const ENTRIES_MAX: usize = 1000;
@@ -33,12 +34,12 @@ pub struct Visit {
 }
 
 impl Place {
-    fn of(path: &Path) -> Self {
-        Self(path.as_os_str().as_bytes().into())
+    pub fn of(path: &Path) -> Self {
+        Self(path.as_os_str().as_encoded_bytes().into())
     }
 
     pub fn into_path(self) -> PathBuf {
-        OsString::from_vec(self.0).into()
+        shelf_runtime::disk::name_from_bytes(&self.0).into()
     }
 }
 
@@ -61,7 +62,7 @@ pub async fn save_in(site: Shared, Json(place): Json<Place>) -> Answer<()> {
     if !folder.is_absolute() || !folder.is_dir() {
         return Err(Refusal::new("that is not a folder. Choose another"));
     }
-    *site.downloads.lock() = folder;
+    site.save_in(folder).await;
     Ok(Json(()))
 }
 
@@ -71,12 +72,12 @@ fn describe(path: &Path) -> io::Result<Value> {
     let (mut entries, mut count) = (Vec::new(), 0);
     for entry in is_folder.then(|| fs::read_dir(&path)).transpose()?.into_iter().flatten() {
         let (entry, name) = entry.map(|entry| (entry.file_type(), entry.file_name()))?;
-        if name.as_bytes().starts_with(b".") {
+        if name.as_encoded_bytes().starts_with(b".") {
             continue;
         }
         let is_file =
             !entry.is_ok_and(|it| it.is_dir() || it.is_symlink() && path.join(&name).is_dir());
-        entries.push((is_file, name.to_ascii_lowercase(), name));
+        entries.push((is_file, Natural::of(&name.to_string_lossy()), name));
         count += 1;
         if entries.len() == 2 * ENTRIES_MAX {
             keep_first(&mut entries);

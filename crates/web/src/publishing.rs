@@ -5,23 +5,27 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use axum::Json;
 use qrcode::{Color, EcLevel, QrCode};
-use serde::Deserialize;
-use serde_json::json;
-use shelf_sdk::source::Source;
+use serde::{Deserialize, Serialize};
+use serde_json::{json, value::RawValue};
+use shelf_format::{
+    folder::{Entry, Manifest},
+    printable::{printable, printable_path},
+};
+use shelf_sdk::source::{Source, SourceError};
 use zeroize::Zeroizing;
 
 use super::{
     api::{Answer, Refusal, Shared},
     picker::Place,
     random_id,
+    shelf::Pasted,
     transfers::Job,
 };
 
-const SUMMARY_LINES_MAX: usize = 200;
-
 pub struct Reviewed {
     id: String,
-    source: Source,
+    source: Arc<Source>,
+    hidden: bool,
 }
 
 #[derive(Deserialize)]
@@ -30,43 +34,69 @@ pub struct Selection {
     hidden: bool,
 }
 
+#[derive(Serialize)]
+pub struct Review {
+    id: String,
+    /// For a folder, each path that will go. A subfolder's ends in a slash.
+    paths: Option<Vec<String>>,
+    /// What `publish --json` prints.
+    summary: Box<RawValue>,
+}
+
 #[derive(Deserialize)]
 pub struct Named {
     id: String,
 }
 
-pub async fn review(site: Shared, Json(selection): Json<Selection>) -> Answer {
-    let status = site.service.status();
+pub async fn review(site: Shared, Json(selection): Json<Selection>) -> Answer<Review> {
+    let (status, hidden) = (site.service.status(), selection.hidden);
     let survey = move || -> Result<_> {
         ensure!(status.has_pass, "publishing needs a pass. Ask a steward for one");
-        let source = Source::survey(&selection.place.into_path(), selection.hidden)?;
+        let source = Source::survey(&selection.place.into_path(), hidden)?;
         source.size().context("that is neither a file nor a folder. Choose another")?;
         let mut summary = Vec::new();
-        shelf_inspect::summary::summarise(&source, status.lane, SUMMARY_LINES_MAX, &mut summary)?;
-        Ok((source, String::from_utf8(summary)?))
+        shelf_inspect::summary::write_json(&source, status.lane, &mut summary)?;
+        let summary = RawValue::from_string(String::from_utf8(summary)?)?;
+        let paths = source.folder().map(|survey| paths_in(&survey.manifest));
+        Ok((Arc::new(source), Review { id: random_id(), paths, summary }))
     };
     let surveyed = site.service.host().blocking(survey).await;
-    let (source, summary) = surveyed.map_err(|error| site.refusal(error))?;
-    let id = random_id();
-    let reply = json!({ "id": id, "summary": summary, "folder": source.folder().is_some() });
-    *site.reviewed.lock() = Some(Reviewed { id, source });
-    Ok(Json(reply))
+    let (source, review) = surveyed.map_err(|error| site.refusal(error))?;
+    *site.reviewed.lock() = Some(Reviewed { id: review.id.clone(), source, hidden });
+    Ok(Json(review))
 }
 
+/// Starts the publish, or names a file that has changed since the summary.
 pub async fn publish(site: Shared, Json(named): Json<Named>) -> Answer {
     let reviewed = site.reviewed.lock().take_if(|reviewed| reviewed.id == named.id);
-    let Reviewed { source, .. } =
+    let Reviewed { source, hidden, .. } =
         reviewed.ok_or(Refusal::new("this summary is old. Choose the file again"))?;
+    let surveyed = source.clone();
+    match site.service.host().blocking(move || surveyed.ensure_unchanged()).await {
+        Err(SourceError::Changed(path) | SourceError::Removed(path)) => {
+            return Ok(Json(json!({ "changed": printable_path(&path) })));
+        }
+        result => result.map_err(|error| site.refusal(error))?,
+    }
     let size = source.size().unwrap_or_default();
-    site.transfers.add(&site, Job::Publish(Arc::new(source)), size)
+    site.transfers.add(&site, Job::Publish { source, hidden }, size)?;
+    Ok(Json(json!({})))
 }
 
-/// A finished publish's key, as text and as the rows of a QR code.
-pub async fn key(site: Shared, Json(named): Json<Named>) -> Answer {
-    let key = site.transfers.key_of(&named.id).ok_or(Refusal::new("this transfer has no key"))?;
-    let text = key.expose_text();
-    let code = QrCode::with_error_correction_level(Zeroizing::new(text.to_uppercase()), EcLevel::M);
+/// A key or an address as the rows of a QR code.
+pub async fn qr(site: Shared, Json(pasted): Json<Pasted>) -> Answer {
+    // Capitals make a smaller code.
+    let text = Zeroizing::new(pasted.text.to_uppercase());
+    let code = QrCode::with_error_correction_level(text, EcLevel::M);
     let code = code.map_err(|error| site.refusal(error))?;
     let dark: Vec<_> = code.to_colors().into_iter().map(|colour| colour == Color::Dark).collect();
-    Ok(Json(json!({ "key": *text, "qr": dark.chunks(code.width()).collect::<Vec<_>>() })))
+    Ok(Json(json!(dark.chunks(code.width()).collect::<Vec<_>>())))
+}
+
+/// The check skips empty files and subfolders, but their names are published too.
+fn paths_in(manifest: &Manifest) -> Vec<String> {
+    let path = |entry: &Entry| {
+        printable(manifest.path(entry)) + if entry.size().is_some() { "" } else { "/" }
+    };
+    manifest.entries().iter().map(path).collect()
 }

@@ -5,46 +5,51 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 use axum::{Json, http::StatusCode};
 use parking_lot::Mutex;
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::json;
 use shelf_client::{Kind, Publication};
-use shelf_format::{
-    FileKey,
-    folder::{MANIFEST_BYTES_MAX, Manifest},
-    printable::printable,
-};
+use shelf_format::{FileKey, folder::MANIFEST_BYTES_MAX, printable::printable};
 use zeroize::Zeroizing;
 
 use super::{
     api::{Answer, Refusal, Shared},
+    listing::Listing,
     names, random_id,
 };
 
 const ITEMS_MAX: usize = 16;
-const FILES_PER_PAGE: usize = 100;
+/// More keys than this in one message are not offered.
+const KEYS_MAX: usize = 1000;
 
 /// Newest first.
 #[derive(Default)]
 pub struct Shelf(Mutex<VecDeque<Arc<Item>>>);
 
 pub struct Item {
-    id: String,
+    pub id: String,
     pub key: FileKey,
     pub publication: Publication,
     /// A folder's list, once the page has asked for it.
-    manifest: tokio::sync::OnceCell<Manifest>,
+    pub listing: tokio::sync::OnceCell<Listing>,
 }
 
 /// A whole publication, or one file of a folder.
 pub struct Part {
     /// The path inside the folder.
     pub only: Option<Vec<u8>>,
+    /// Its own name, as it was published.
+    pub name: Vec<u8>,
     pub save_name: String,
     pub range: Range<u64>,
 }
 
 #[derive(Deserialize)]
 pub struct Pasted {
-    text: Zeroizing<String>,
+    pub text: Zeroizing<String>,
+}
+
+#[derive(Deserialize)]
+pub struct Opening {
+    key: Zeroizing<String>,
 }
 
 #[derive(Deserialize)]
@@ -52,13 +57,6 @@ pub struct Choice {
     pub item: String,
     /// An index into a folder's list.
     pub entry: Option<usize>,
-}
-
-#[derive(Deserialize)]
-pub struct Search {
-    item: String,
-    filter: String,
-    skip: usize,
 }
 
 impl Shelf {
@@ -73,11 +71,11 @@ impl Shelf {
     }
 
     /// Closes the oldest items, past a count or past one largest folder's worth of lists.
-    fn trim(&self) {
+    pub fn trim(&self) {
         let (mut items, mut bytes) = (self.0.lock(), 0);
         items.truncate(ITEMS_MAX);
         items.retain(|item| {
-            bytes += item.manifest.get().map_or(0, |manifest| manifest.encoded().len());
+            bytes += item.listing.get().map_or(0, |listing| listing.manifest.encoded().len());
             bytes <= MANIFEST_BYTES_MAX
         });
     }
@@ -87,25 +85,50 @@ impl Item {
     pub fn part(&self, entry: Option<usize>) -> Result<Part, Refusal> {
         let about = self.publication.about();
         let Some(index) = entry else {
-            let save_name = names::save_name(about.name.as_bytes());
-            return Ok(Part { only: None, save_name, range: 0..about.size });
+            return Ok(Part::new(None, about.name.clone().into(), 0..about.size));
         };
-        let part = self.manifest.get().and_then(|manifest| {
+        let part = self.listing.get().and_then(|Listing { manifest, .. }| {
             let entry = manifest.entries().get(index).filter(|entry| entry.size().is_some())?;
             let path = manifest.path(entry);
-            let save_name = names::save_name(path.rsplit(|byte| *byte == b'/').next()?);
-            Some(Part { only: Some(path), save_name, range: manifest.range(entry) })
+            let name = path.rsplit(|byte| *byte == b'/').next()?.into();
+            Some(Part::new(Some(path), name, manifest.range(entry)))
         });
         part.ok_or_else(|| Refusal(StatusCode::NOT_FOUND, "the folder has no such file".into()))
     }
 }
 
+impl Part {
+    fn new(only: Option<Vec<u8>>, name: Vec<u8>, range: Range<u64>) -> Self {
+        Self { only, save_name: names::save_name(&name), name, range }
+    }
+}
+
+/// Each different key in a message, and how many more are damaged. Fails if there is none.
+pub async fn find(site: Shared, Json(pasted): Json<Pasted>) -> Answer {
+    let search = move || {
+        let (mut keys, mut damaged) = (Vec::new(), 0);
+        for found in FileKey::find_all(&pasted.text) {
+            match found.map(|key| key.expose_text()) {
+                Ok(key) if keys.contains(&key) => {}
+                Ok(key) if keys.len() < KEYS_MAX => keys.push(key),
+                Ok(_) => return Err(Refusal::new("that is over 1,000 keys. Paste fewer")),
+                Err(_) => damaged += 1,
+            }
+        }
+        if keys.is_empty() {
+            FileKey::find(&pasted.text).map_err(|error| Refusal::new(error.to_string()))?;
+        }
+        Ok(Json(json!({ "keys": keys, "damaged": damaged })))
+    };
+    site.service.host().blocking(search).await
+}
+
 /// Fetches only the head, so the user sees what a key is for before spending the lane on it.
-pub async fn open(site: Shared, Json(pasted): Json<Pasted>) -> Answer {
-    let key = FileKey::find(&pasted.text).map_err(|error| site.refusal(error))?;
+pub async fn open(site: Shared, Json(opening): Json<Opening>) -> Answer {
+    let key = FileKey::find(&opening.key).map_err(|error| site.refusal(error))?;
     let publication =
         site.service.client().open(&key).await.map_err(|error| site.refusal(error))?;
-    let item = Item { id: random_id(), key, publication, manifest: Default::default() };
+    let item = Item { id: random_id(), key, publication, listing: Default::default() };
     let about = item.publication.about();
     let folder = about.kind == Kind::Folder;
     let reply = json!({
@@ -122,33 +145,6 @@ pub async fn open(site: Shared, Json(pasted): Json<Pasted>) -> Answer {
 
 pub async fn close(site: Shared, Json(choice): Json<Choice>) -> Json<()> {
     site.shelf.0.lock().retain(|item| item.id != choice.item);
+    site.drawing.forget(&choice.item);
     Json(())
-}
-
-/// One page of a folder's files whose paths hold the filter, in any case.
-pub async fn files(site: Shared, Json(search): Json<Search>) -> Answer {
-    let item = site.shelf.find(&search.item)?;
-    let listed = item.manifest.get_or_try_init(|| site.service.manifest(&item.publication)).await;
-    listed.map_err(|error| site.refusal(error))?;
-    site.shelf.trim();
-    let list = move || item.manifest.get().map(|manifest| page_of(manifest, &search));
-    Ok(Json(site.service.host().blocking(list).await.unwrap_or_default()))
-}
-
-fn page_of(manifest: &Manifest, search: &Search) -> Value {
-    let filter = search.filter.trim().to_lowercase();
-    let (mut files, mut matches) = (Vec::new(), 0);
-    for (index, entry) in manifest.entries().iter().enumerate() {
-        let Some(size) = entry.size() else { continue };
-        let path = || printable(manifest.path(entry));
-        if !filter.is_empty() && !path().to_lowercase().contains(&filter) {
-            continue;
-        }
-        matches += 1;
-        if matches > search.skip && files.len() < FILES_PER_PAGE {
-            let viewer = names::presentation(&path()).0;
-            files.push(json!({ "entry": index, "name": path(), "size": size, "viewer": viewer }));
-        }
-    }
-    json!({ "files": files, "matches": matches })
 }

@@ -24,6 +24,9 @@ const FILE_POLICY: &str = "sandbox; default-src 'none'; frame-ancestors 'none'";
 #[derive(Deserialize)]
 pub struct Which {
     entry: Option<usize>,
+    /// Whether the browser is saving the file, and not showing it.
+    #[serde(default)]
+    download: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -57,6 +60,7 @@ pub async fn send(
         }
     };
 
+    let counted = which.download.then(|| site.browser_downloads.clone());
     let mut pieces =
         item.publication.read(part.range.start + range.start..part.range.start + range.end);
     let first = pieces.next().await.transpose();
@@ -73,6 +77,9 @@ pub async fn send(
     ];
     let extent = (status == StatusCode::PARTIAL_CONTENT).then(|| {
         [(header::CONTENT_RANGE, format!("bytes {}-{}/{size}", range.start, range.end - 1))]
+    });
+    let pieces = pieces.inspect(move |_| {
+        let _until_the_body_ends = &counted;
     });
     let body = Body::from_stream(stream::iter(first.map(Ok)).chain(pieces));
     Ok((status, described, extent, body).into_response())

@@ -22,7 +22,7 @@ const OPENER: &str = if cfg!(target_os = "macos") { "open" } else { "xdg-open" }
 pub struct Args {
     #[command(flatten)]
     start: StartArgs,
-    /// Where the page saves files [default: your Downloads folder]
+    /// Where the page saves files [default: the last choice, or your Downloads folder]
     #[arg(long, value_name = "FOLDER")]
     downloads: Option<PathBuf>,
     /// Only print the link
@@ -31,7 +31,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let downloads = std::path::absolute(args.downloads.map_or_else(usual_downloads, Ok)?)?;
+    let home = args.start.home.locate()?;
+    let last_choice = home.save_folders().into_iter().next().filter(|folder| folder.is_dir());
+    let downloads = args.downloads.or(last_choice).map_or_else(usual_downloads, Ok)?;
+    let downloads = std::path::absolute(downloads)?;
     ensure!(
         downloads.is_dir(),
         "{} is not a folder. Check --downloads",
@@ -39,7 +42,7 @@ pub fn run(args: Args) -> Result<()> {
     );
     start(&args.start)?;
     let request = Request::Page { downloads: downloads.into() };
-    let reply = Connection::open(&args.start.home.locate()?, &request)?.finish(drop)?;
+    let reply = Connection::open(&home, &request)?.finish(drop)?;
     let Reply::Page(link) = reply else { bail!(UNEXPECTED) };
     if args.no_browser || launch_browser(&link).is_err() {
         eprintln!("Open this link in a browser on this computer. It works once, for 10 minutes:");

@@ -8,7 +8,7 @@ use std::{
 
 use serde_json::{Value, json};
 
-use crate::support::{Net, eventually};
+use crate::support::{Net, eventually, process_status};
 
 struct Site {
     address: String,
@@ -65,9 +65,9 @@ fn the_page_lets_in_only_its_own_tab_and_serves_files_as_inert_ranges() {
     let mut site = Site::at(&link);
     assert!(site.address.starts_with("127.0.0.1:"));
     let ticket = site.token.clone();
-    for name in
-        "state stop open close files save steer browse save-in review publish key".split(' ')
-    {
+    let calls = "state stop find open close files pdf save steer unfinished remove-unfinished \
+        browse save-in review publish qr";
+    for name in calls.split(' ') {
         assert_eq!(site.request(&format!("POST /api/{name}"), &site.bearer(), "{}").0, 401);
     }
     site.enter();
@@ -82,7 +82,7 @@ fn the_page_lets_in_only_its_own_tab_and_serves_files_as_inert_ranges() {
     let original = net.file(700_000);
     let content = fs::read(&original).unwrap();
     let key = home.run("publish --yes").flag("--name", "../.a\r\nb.html").arg(&original).ok();
-    let item = site.call("open", json!({ "text": key }))["item"].clone();
+    let item = site.call("open", json!({ "key": key }))["item"].clone();
     let get = format!("GET /file/{}", item.as_str().unwrap());
     let (status, head, body) = site.request(&get, "Range: bytes=500000-600000\r\n", "");
     assert!(status == 206 && body == content[500_000..=600_000]);
@@ -105,4 +105,31 @@ fn the_page_lets_in_only_its_own_tab_and_serves_files_as_inert_ranges() {
     assert!(fs::read(downloads.join("_.a__b.html")).unwrap() == content);
     site.call("close", json!({ "item": item }));
     assert_eq!(site.request(&get, "", "").0, 404);
+}
+
+#[test]
+fn a_pdf_that_unpacks_without_end_costs_the_client_nothing() {
+    let net = Net::shared();
+    let home = net.publisher("--lane newsroom");
+    let mut site = Site::at(&home.run("open --no-browser").flag("--downloads", home.at("")).ok());
+    site.enter();
+    let draw = |layers: usize| {
+        // Each layer makes 64 times as many of the bytes 81, and passes on the end marks within it.
+        let filters = "/RunLengthDecode".repeat(layers);
+        let ends = (1..layers)
+            .fold("80".to_owned(), |ends, _| format!("{:02x}{ends}80", ends.len() / 2 - 1));
+        let pdf = format!(
+            "%PDF-1.4\n1 0 obj<</Type/Catalog/Pages 2 0 R>>endobj\n\
+             2 0 obj<</Type/Pages/Count 1/Kids[3 0 R]>>endobj\n\
+             3 0 obj<</Type/Page/Contents 4 0 R>>endobj\n\
+             4 0 obj<</Filter[/ASCIIHexDecode{filters}]>>stream\n8181{ends}\nendstream endobj\n"
+        );
+        home.write("sample.pdf", pdf);
+        let item = site.call("open", json!({ "key": home.publish(home.at("sample.pdf")) }));
+        site.call("pdf", json!({ "item": item["item"], "page": 0, "width": 100 }))
+    };
+    assert!(draw(7)["error"].as_str().unwrap().contains("too large or too complex"));
+    assert_eq!(draw(1)["count"], 1);
+    let peak = process_status(home.pid(), "VmHWM").unwrap();
+    assert!(peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() < 256 * 1024, "{peak}");
 }

@@ -1,0 +1,82 @@
+// The box for keys: finds the keys in a message, and looks one up.
+
+import { call } from "/api.js";
+import { counted } from "/format.js";
+import { arrowKeys, onEnter } from "/input.js";
+import { closeItem, focusItem, openItem } from "/item.js";
+import { attempt, button, byId, latest, make, setText } from "/view.js";
+
+/** Enough of a key's end to find it in the message. */
+const ENDING_CHARS = 8;
+
+const box = byId("key");
+const nextLookUp = latest();
+/** The text that is being looked up. */
+let pending = null;
+/** The text that is being pasted or dropped. */
+let arriving = null;
+
+const inTab = (work) => attempt("fetch-error", work);
+
+/** If `pasted` holds a key by itself it replaces what the box held. Else it may be a key's second half. */
+async function lookUp(pasted) {
+  const text = box.value;
+  if (text === pending || (text.trim() === "" && focusItem())) return;
+  await whileLooking(text, async (signal) => {
+    const find = (text) => call("find", { text }, { signal });
+    const alone = pasted && pasted !== text && (await find(pasted).catch(() => null));
+    if (alone) box.value = pending = pasted;
+    const { keys, damaged } = alone || (await find(text));
+    offer(keys, damaged);
+    if (keys.length > 1) closeItem();
+    else await open(keys[0], signal);
+    box.value = "";
+  });
+}
+
+async function whileLooking(text, work) {
+  const signal = nextLookUp();
+  showPending(text);
+  try {
+    await work(signal);
+  } finally {
+    if (!signal.aborted) showPending(null);
+  }
+}
+
+function showPending(text) {
+  pending = text;
+  setText(byId("looking"), text === null ? "" : "Looking…");
+  if (text === null && document.activeElement === byId("stop-looking")) box.focus();
+  byId("stop-looking").hidden = text === null;
+}
+
+function open(key, signal) {
+  return openItem(key, { into: byId("fetch"), signal, onClose: () => box.focus() });
+}
+
+function offer(keys, damaged) {
+  const row = (key, index) => {
+    const look = () => inTab(() => whileLooking(key, (signal) => open(key, signal)));
+    const name = make("span", { className: "name" }, `Key ${index + 1}, ending in `, make("code", {}, key.slice(-ENDING_CHARS)));
+    return make("li", {}, name, button("Look up", `key ${index + 1}`, look));
+  };
+  const several = keys.length > 1;
+  const counts = [several && `The message holds ${counted(keys.length, "key")}.`, damaged > 0 && `${counted(damaged, "more key is", "more keys are")} damaged or cut short.`];
+  setText(byId("keys-found"), counts.filter(Boolean).join(" "));
+  byId("keys").replaceChildren(...(several ? keys.map(row) : []));
+  byId("keys").querySelector("button")?.focus();
+}
+
+arrowKeys(byId("keys"));
+onEnter(box, () => inTab(lookUp));
+box.onpaste = box.ondrop = (event) => (arriving = (event.clipboardData ?? event.dataTransfer).getData("text/plain"));
+box.oninput = ({ inputType }) => {
+  if (inputType === "insertFromPaste" || inputType === "insertFromDrop") inTab(() => lookUp(arriving));
+  arriving = null;
+};
+byId("look-up").onclick = () => inTab(lookUp);
+byId("stop-looking").onclick = () => {
+  nextLookUp();
+  showPending(null);
+};

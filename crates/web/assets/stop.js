@@ -1,0 +1,47 @@
+// Stopping the client, and what the page shows once it has gone. A key on the page may be the only copy.
+
+import { call, lock } from "/api.js";
+import { counted, sentence } from "/format.js";
+import { ask } from "/question.js";
+import { refresh, state } from "/state.js";
+import { attempt, byId, make, setText } from "/view.js";
+
+async function stop() {
+  const { transfers, browserDownloads } = await call("state");
+  const unfinished = transfers.filter(({ phase }) => phase !== "done").length;
+  const keysSeen = state.transfers.filter(({ key }) => key).map(({ id }) => id);
+  const agreed = await ask(
+    "Stop the client?",
+    { yes: "Stop the client", no: "Keep it running" },
+    unfinished > 0 && `This ends ${counted(unfinished, "unfinished transfer")}. Each resumes if you start it again later.`,
+    browserDownloads > 0 && `This breaks ${counted(browserDownloads, "download")} in the browser, which cannot resume.`,
+    keysSeen.length > 0 && "The keys of what you published stay on this page only until you close it.",
+    "Commands that are using the client end too.",
+  );
+  if (!agreed) return;
+  if (await call("stop", { keysSeen })) {
+    lock("the client has stopped, and uses no more data. Run `lanternshelf open` to start it again");
+    return;
+  }
+  refresh();
+  byId("transfers-title").focus();
+  throw new Error("the client is still running, because a publish has just finished. Copy its key, then stop again");
+}
+
+function showLocked({ detail }) {
+  const rows = [...document.querySelectorAll("#transfers > li:has(.key)")];
+  for (const row of rows) {
+    row.querySelector(".controls").remove();
+    row.querySelectorAll("button").forEach((button) => (button.tabIndex = 0));
+  }
+  const keys = rows.length > 0 && make("ul", { id: "transfers", className: "rows card" }, ...rows);
+  const notice = make("p", { id: "locked", className: "notice", role: "alert", tabIndex: -1 }, sentence(detail));
+  document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
+  byId("page").replaceWith(make("main", {}, notice, keys));
+  byId("connection").dataset.state = "stopped";
+  setText(byId("connection"), "Not connected");
+  notice.focus();
+}
+
+byId("stop").onclick = () => attempt("transfers-error", stop);
+addEventListener("locked", showLocked, { once: true });

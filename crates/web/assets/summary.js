@@ -1,0 +1,66 @@
+// What a reporter reads before a publish. Every kind of detail and every file can be reached.
+
+import { bytes, counted, duration, number } from "/format.js";
+import { foreign, make, quiet } from "/view.js";
+
+const ROWS_PER_PAGE = 200;
+/** A list this short starts open. */
+const OPEN_ROWS_MAX = 5;
+const REASONS = {
+  unknown_format: "a format that is not known",
+  data_track: "a track of data",
+  too_large: "too large",
+  too_deep: "nested too deeply",
+  too_many: "too many details",
+};
+
+/** A list that opens under `title`, and makes its rows a page at a time. */
+export function longList(title, values, describe, className = "") {
+  const list = make("ul", { tabIndex: 0, ariaLabel: title });
+  const more = make("button", { onclick: () => addPage() });
+  const addPage = () => {
+    const shown = list.children.length;
+    list.append(...values.slice(shown, shown + ROWS_PER_PAGE).map((value) => make("li", {}, ...[describe(value)].flat())));
+    const left = values.length - list.children.length;
+    if (left === 0 && document.activeElement === more) list.focus();
+    more.hidden = left === 0;
+    more.textContent = `Show more of the other ${number(left)}`;
+  };
+  addPage();
+  const open = values.length <= OPEN_ROWS_MAX;
+  return make("details", { open, className: `long ${className}` }, make("summary", {}, title), list, more);
+}
+
+/** The summary's paragraphs and lists. */
+export function describe({ paths, summary: { name, bytes: size, seconds, skipped, kinds, files } }, lane) {
+  const strong = (...parts) => make("p", { className: "strong" }, ...parts);
+  const list = (title, values, row) => values.length > 0 && longList(`${title}: ${number(values.length)}`, values, row);
+  const covered = (...coverages) => files.filter(({ coverage }) => coverages.includes(coverage));
+  const count = paths ? `${counted(paths.filter((path) => !path.endsWith("/")).length, "file")}, ` : "";
+  return [
+    strong(`To publish: ${paths ? "the folder " : ""}“`, foreign(name), `”, ${count}${bytes(size)}`),
+    make("p", {}, `Time: about ${duration(seconds)} on the ${lane} lane.`),
+    kinds.length > 0 && make("p", {}, "These details could identify you or a source. They will be published as they are."),
+    ...detailLists(kinds, files),
+    list("Files only partly checked", covered("partial"), withGaps),
+    list("Files not checked", covered("not_checked", "unreadable"), withGaps),
+    list("Left out", skipped, ({ name, reason }) => [foreign(name), quiet(` (${reason})`)]),
+    paths && list("All files and folders to publish", paths, (path) => foreign(path)),
+    make("p", {}, "No check finds everything, and none reads what the documents say or show."),
+    strong("Publishing cannot be undone. Whoever has the key can read all this, names too."),
+  ].filter(Boolean);
+}
+
+function detailLists(kinds, files) {
+  const found = Map.groupBy(files.flatMap(({ name, details }) => details.map((detail) => ({ ...detail, name }))), ({ kind }) => kind);
+  const row = ({ value, name, part }) => [foreign(value), quiet(" in ", foreign(name), part && ", ", part && foreign(part))];
+  return kinds.map(({ kind, values, files }) => {
+    const title = `${kind[0].toUpperCase()}${kind.slice(1)}: ${number(values)} in ${counted(files, "file")}`;
+    return longList(title, found.get(kind) ?? [], row, "reveals");
+  });
+}
+
+function withGaps({ name, error, unread }) {
+  const gaps = [error, ...unread.map(({ part, reason }) => [part, REASONS[reason] ?? reason].filter(Boolean).join(": "))].filter(Boolean);
+  return [foreign(name), gaps.length > 0 && quiet(" (", foreign(gaps.join("; ")), ")")];
+}

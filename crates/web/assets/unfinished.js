@@ -1,0 +1,44 @@
+// What earlier saves have left on the disk, so that no piece of a document stays there unseen.
+
+import { call } from "/api.js";
+import { bytes, moment } from "/format.js";
+import { arrowKeys } from "/input.js";
+import { ask } from "/question.js";
+import { onState } from "/state.js";
+import { showCard } from "/tabs.js";
+import { attempt, button, byId, foreign, keyedRows, make, quiet, setText } from "/view.js";
+
+/** The list can change only when this does, or by a command. */
+let cause = null;
+
+const inCard = (work) => attempt("unfinished-error", work);
+const showRows = keyedRows(byId("unfinished"), row, () => byId("unfinished-title"));
+
+async function load() {
+  const saves = await call("unfinished");
+  showCard(byId("unfinished-card"), saves.length > 0);
+  showRows(saves);
+}
+
+function row({ place, folder, size, modified }) {
+  const about = `${bytes(size)} from ${moment(modified)} in ${folder}`;
+  const remove = async () => {
+    if (!(await ask("Remove this unfinished save?", { yes: "Remove it", no: "Keep it" }, foreign(about)))) return;
+    await call("remove-unfinished", place);
+    await load();
+  };
+  const amount = quiet();
+  const controls = make("span", { className: "controls" }, amount, button("Remove", about, () => inCard(remove)));
+  return {
+    element: make("li", {}, foreign(folder, "name"), controls),
+    show: ({ size, modified }) => setText(amount, `${bytes(size)} · ${moment(modified)}`),
+  };
+}
+
+arrowKeys(byId("unfinished"));
+onState(({ saveFolder, transfers }) => {
+  const now = JSON.stringify([saveFolder, transfers.map(({ id, phase, done }) => [id, phase, done > 0])]);
+  if (now !== cause) inCard(load);
+  cause = now;
+});
+addEventListener("focus", () => (cause = null));

@@ -1,0 +1,202 @@
+//! A PDF's pages as pictures. A confined worker draws each, and is given only the pieces it asks for.
+
+use std::{collections::BTreeSet, num::NonZeroUsize, ops::Range, process::Command};
+
+use axum::Json;
+use bytes::Bytes;
+use data_encoding::BASE64;
+use futures::{StreamExt, TryStreamExt, stream};
+use lru::LruCache;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use shelf_client::FetchError;
+use shelf_format::{layout::PIECE_BYTES, printable::is_unprintable};
+pub use shelf_pdf::serve as serve_as_worker;
+use shelf_pdf::{Chunk, Error, FETCH_BYTES_MAX, Request, Step, Worker};
+
+use super::{
+    api::{Answer, Refusal, Shared},
+    shelf::Item,
+};
+
+/// The argument with which this program must run [`serve_as_worker`].
+pub const WORKER_COMMAND: &str = "draw-pdf";
+
+const PIECE: u64 = PIECE_BYTES as u64;
+/// 32 MiB. Pages share the index and the fonts, so the next page is quicker than the first.
+const PIECES_KEPT: NonZeroUsize = NonZeroUsize::new(1024).expect("not zero");
+/// Separate reads that are on their way at once.
+const READS_MAX: usize = 8;
+
+/// What the page's PDF readers share.
+pub struct Drawing {
+    /// One page is drawn at a time, which bounds the memory.
+    turn: tokio::sync::Mutex<()>,
+    /// By item and piece number.
+    pieces: Mutex<LruCache<(String, u64), Bytes>>,
+    progress: Mutex<Fetched>,
+}
+
+/// The bytes that the current page has taken from the network, of those known to be needed.
+#[derive(Clone, Copy, Default, Serialize)]
+pub struct Fetched {
+    done: u64,
+    total: u64,
+}
+
+#[derive(Deserialize)]
+pub struct Wanted {
+    item: String,
+    entry: Option<usize>,
+    page: u32,
+    width: u16,
+}
+
+pub async fn page(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
+    let item = site.shelf.find(&wanted.item)?;
+    let file = item.part(wanted.entry)?.range;
+    let _turn = site.drawing.turn.lock().await;
+    *site.drawing.progress.lock() = Fetched::default();
+    let request =
+        Request { file_bytes: file.end - file.start, page: wanted.page, width: wanted.width };
+    let (mut worker, mut step) = Worker::start(worker_command()?, request).await?;
+    let mut allowance = FETCH_BYTES_MAX / PIECE;
+    loop {
+        match step {
+            Step::Fetch(ranges) => {
+                let numbers = pieces_under(&file, &ranges, &mut allowance)?;
+                let pieces = site.drawing.pieces(&item, numbers).await;
+                let pieces = pieces.map_err(|error| site.refusal(error))?;
+                step =
+                    worker.supply(pieces.into_iter().map(|it| clip(it, &file)).collect()).await?;
+            }
+            Step::Done(page) => {
+                let text = page.text.replace(|c| c != '\n' && is_unprintable(c), "");
+                return Ok(Json(json!({
+                    "count": page.count, "png": BASE64.encode(&page.png),
+                    "text": text, "incomplete": page.incomplete,
+                })));
+            }
+        }
+    }
+}
+
+impl Default for Drawing {
+    fn default() -> Self {
+        let (turn, progress) = Default::default();
+        Self { turn, pieces: Mutex::new(LruCache::new(PIECES_KEPT)), progress }
+    }
+}
+
+impl Drawing {
+    pub fn progress(&self) -> Fetched {
+        *self.progress.lock()
+    }
+
+    /// Drops what is kept of an item that has been closed.
+    pub fn forget(&self, item: &str) {
+        let mut pieces = self.pieces.lock();
+        let keys = pieces.iter().map(|(key, _)| key).filter(|(id, _)| id == item);
+        for key in keys.cloned().collect::<Vec<_>>() {
+            pieces.pop(&key);
+        }
+    }
+
+    /// The pieces with these numbers, at their offsets in the publication.
+    async fn pieces(&self, item: &Item, numbers: BTreeSet<u64>) -> Result<Vec<Chunk>, FetchError> {
+        let (mut chunks, mut runs) = (Vec::new(), Vec::<Range<u64>>::new());
+        for number in numbers {
+            let offset = number * PIECE;
+            if let Some(piece) = self.pieces.lock().get(&(item.id.clone(), number)) {
+                chunks.push((offset, piece.clone()));
+                continue;
+            }
+            self.progress.lock().total += PIECE;
+            match runs.last_mut() {
+                Some(run) if run.end == offset => run.end += PIECE,
+                _ => runs.push(offset..offset + PIECE),
+            }
+        }
+        let reads = stream::iter(runs).map(|run| self.read(item, run)).buffered(READS_MAX);
+        chunks.extend(reads.try_concat().await?);
+        Ok(chunks)
+    }
+
+    /// Keeps each piece as it comes, so that a reader who turns away and back loses nothing.
+    async fn read(&self, item: &Item, run: Range<u64>) -> Result<Vec<Chunk>, FetchError> {
+        let (mut offset, mut chunks) = (run.start, Vec::new());
+        let mut parts = item.publication.read(run);
+        // Each part is a whole number of pieces.
+        while let Some(part) = parts.try_next().await? {
+            for piece in part.chunks(PIECE_BYTES).map(Bytes::copy_from_slice) {
+                self.pieces.lock().put((item.id.clone(), offset / PIECE), piece.clone());
+                self.progress.lock().done += PIECE;
+                chunks.push((offset, piece));
+                offset += PIECE;
+            }
+        }
+        Ok(chunks)
+    }
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        Self::new(error.to_string())
+    }
+}
+
+fn worker_command() -> Result<Command, Error> {
+    // On Linux this still works after an upgrade has replaced the program's file.
+    let program = if cfg!(target_os = "linux") {
+        Ok("/proc/self/exe".into())
+    } else {
+        std::env::current_exe()
+    };
+    let mut command = Command::new(program.map_err(|_| Error::NoWorker)?);
+    command.arg(WORKER_COMMAND).env_clear();
+    Ok(command)
+}
+
+/// The publication's pieces that hold `ranges` of the PDF at `file`. The worker is not trusted.
+fn pieces_under(
+    file: &Range<u64>,
+    ranges: &[Range<u64>],
+    allowance: &mut u64,
+) -> Result<BTreeSet<u64>, Error> {
+    let within = |offset: u64| file.start.saturating_add(offset).min(file.end);
+    let mut ranges: Vec<_> = ranges.iter().map(|it| within(it.start)..within(it.end)).collect();
+    ranges.sort_by_key(|range| range.start);
+    let mut numbers = BTreeSet::new();
+    for range in ranges.iter().filter(|range| !range.is_empty()) {
+        let first = numbers.last().map_or(0, |last| last + 1).max(range.start / PIECE);
+        for number in first..range.end.div_ceil(PIECE) {
+            *allowance = allowance.checked_sub(1).ok_or(Error::TooMuch)?;
+            numbers.insert(number);
+        }
+    }
+    if numbers.is_empty() { Err(Error::Damaged) } else { Ok(numbers) }
+}
+
+/// The part of a piece that belongs to the PDF, at its offset there.
+fn clip((offset, piece): Chunk, file: &Range<u64>) -> Chunk {
+    let (start, end) = (offset.max(file.start), (offset + piece.len() as u64).min(file.end));
+    (start - file.start, piece.slice((start - offset) as usize..(end - offset) as usize))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_gets_only_its_own_file_and_only_so_much() {
+        let (file, mut allowance) = (PIECE + 10..4 * PIECE - 5, 4);
+        let numbers = pieces_under(&file, &[PIECE..u64::MAX, 0..1, 0..2], &mut allowance);
+        assert_eq!(numbers, Ok([1, 2, 3].into()));
+        assert_eq!(pieces_under(&file, &[0..1, 1..PIECE], &mut allowance), Err(Error::TooMuch));
+        let piece = Bytes::from(vec![0; PIECE_BYTES]);
+        let extent = |(offset, bytes): Chunk| (offset, bytes.len() as u64);
+        assert_eq!(extent(clip((PIECE, piece.clone()), &file)), (0, PIECE - 10));
+        assert_eq!(extent(clip((3 * PIECE, piece), &file)), (2 * PIECE - 10, PIECE - 5));
+    }
+}

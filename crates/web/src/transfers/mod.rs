@@ -1,0 +1,166 @@
+//! Saves and publishes that the page started. They run in the client, so they outlive the tab.
+//!
+//! Pausing cancels the work and resuming starts it again, by the same resume that the commands use.
+
+mod transfer;
+
+use std::{path::PathBuf, sync::Arc};
+
+use axum::Json;
+use parking_lot::Mutex;
+use serde::Deserialize;
+use serde_json::Value;
+use shelf_sdk::{Service, saving::Destination};
+
+pub use self::transfer::Job;
+use self::transfer::{Phase, Save, Transfer};
+use super::{
+    Site,
+    api::{Answer, Refusal, Shared},
+    names,
+    shelf::Choice,
+};
+
+const TRANSFERS_MAX: usize = 100;
+
+/// Oldest first.
+#[derive(Default)]
+pub struct Transfers(Mutex<Vec<Transfer>>);
+
+#[derive(Deserialize)]
+pub struct Steering {
+    transfer: String,
+    action: Action,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Action {
+    Pause,
+    Resume,
+    /// Ends an unfinished transfer, and deletes a save's pieces.
+    Cancel,
+    /// Forgets a finished one, and a publish's key with it.
+    Clear,
+}
+
+impl Transfers {
+    pub fn views(&self) -> Vec<Value> {
+        self.0.lock().iter().map(Transfer::view).collect()
+    }
+
+    /// Lists and starts a job.
+    pub fn add(&self, site: &Arc<Site>, job: Job, size: u64) -> Result<(), Refusal> {
+        let mut list = self.0.lock();
+        if list.len() >= TRANSFERS_MAX {
+            // Never a publish, whose key may be nowhere else.
+            let saved = list.iter().position(|it| matches!(it.phase, Phase::Saved { .. }));
+            list.remove(saved.ok_or(Refusal::new("the list of transfers is full. Clear some"))?);
+        }
+        let mut transfer = Transfer::new(job, size);
+        transfer.resume(site);
+        list.push(transfer);
+        Ok(())
+    }
+
+    /// Pauses everything, unless a publish has a key that is not among those `seen`.
+    pub fn halt(&self, seen: &[String]) -> bool {
+        let mut list = self.0.lock();
+        if list.iter().any(|it| matches!(it.phase, Phase::Published(_)) && !seen.contains(&it.id)) {
+            return false;
+        }
+        list.iter_mut().for_each(Transfer::pause);
+        true
+    }
+
+    /// Where the listed saves keep their pieces.
+    pub fn partial_paths(&self, service: &Service) -> Vec<PathBuf> {
+        let path = |save: &Save| service.partial_path(&save.key, &save.to).ok();
+        self.0.lock().iter().filter_map(Transfer::unfinished_save).filter_map(path).collect()
+    }
+
+    fn with<T>(&self, id: &str, change: impl FnOnce(&mut Transfer) -> T) -> Result<T, Refusal> {
+        let mut list = self.0.lock();
+        list.iter_mut().find(|it| it.id == id).map(change).ok_or_else(not_listed)
+    }
+
+    /// Removes a transfer if it is as the user saw it. One may finish while they are being asked.
+    fn take(&self, id: &str, is_finished: bool) -> Result<Transfer, Refusal> {
+        let mut list = self.0.lock();
+        let index = list.iter().position(|it| it.id == id).ok_or_else(not_listed)?;
+        if list[index].is_finished() != is_finished {
+            return Err(Refusal::new("it finished before it could be cancelled"));
+        }
+        Ok(list.remove(index))
+    }
+}
+
+/// Starts a save, or resumes the listed one that has the same content.
+pub async fn save(site: Shared, Json(choice): Json<Choice>) -> Answer<()> {
+    let item = site.shelf.find(&choice.item)?;
+    let part = item.part(choice.entry)?;
+    let is_same = |save: &Save| save.key == item.key && save.to.only == part.only;
+    let same = {
+        let list = site.transfers.0.lock();
+        list.iter().find(|it| it.unfinished_save().is_some_and(is_same)).map(|it| it.id.clone())
+    };
+    if let Some(id) = same {
+        return resume(&site, &id).await.map(Json);
+    }
+    let path = free_path(&site, part.save_name, None).await?;
+    let to = Destination { only: part.only, ..Destination::new(path) };
+    let job = Job::Save(Box::new(Save { key: item.key.clone(), name: part.name, to }));
+    site.transfers.add(&site, job, part.range.end - part.range.start).map(Json)
+}
+
+pub async fn steer(site: Shared, Json(steering): Json<Steering>) -> Answer<()> {
+    let id = &steering.transfer;
+    match steering.action {
+        Action::Pause => site.transfers.with(id, Transfer::pause)?,
+        Action::Resume => resume(&site, id).await?,
+        Action::Clear => drop(site.transfers.take(id, true)?),
+        Action::Cancel => {
+            // Dropping the transfer ends its work, which frees the pieces.
+            let save = site.transfers.take(id, false)?.unfinished_save().cloned();
+            if let Some(Save { key, to, .. }) = save {
+                site.service.discard(&key, &to).await.map_err(|error| site.refusal(error))?;
+            }
+        }
+    }
+    Ok(Json(()))
+}
+
+/// A failed save starts again in the folder that is chosen now, and takes its pieces along.
+async fn resume(site: &Arc<Site>, id: &str) -> Result<(), Refusal> {
+    let failed = site.transfers.with(id, |it| {
+        it.unfinished_save().filter(|_| matches!(it.phase, Phase::Failed { .. })).cloned()
+    })?;
+    let path = match failed {
+        Some(save) => Some(free_path(site, names::save_name(&save.name), Some(id)).await?),
+        None => None,
+    };
+    site.transfers.with(id, |it| {
+        if let (Job::Save(save), Phase::Failed { .. }, Some(path)) = (&mut it.job, &it.phase, path)
+        {
+            save.to.path = path;
+        }
+        it.resume(site);
+    })
+}
+
+/// A path in the save folder that no file has, and no transfer but `owner` is going to.
+async fn free_path(site: &Site, name: String, owner: Option<&str>) -> Result<PathBuf, Refusal> {
+    let folder = site.save_folder.lock().clone();
+    let taken: Vec<_> = {
+        let list = site.transfers.0.lock();
+        let others = list.iter().filter(|it| Some(it.id.as_str()) != owner);
+        others.filter_map(Transfer::unfinished_save).map(|save| save.to.path.clone()).collect()
+    };
+    let is_free = move |path: &PathBuf| !taken.contains(path) && path.symlink_metadata().is_err();
+    let path = site.service.host().blocking(move || names::numbered(&folder, &name).find(is_free));
+    path.await.ok_or(Refusal::new("too many files have this name. Save in another folder"))
+}
+
+fn not_listed() -> Refusal {
+    Refusal::new("this transfer is no longer listed")
+}

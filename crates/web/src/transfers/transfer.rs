@@ -1,0 +1,179 @@
+//! One save or publish, from its start to its outcome.
+
+use std::{path::Path, sync::Arc, time::SystemTime};
+
+use serde_json::{Value, json};
+use shelf_client::Progress;
+use shelf_format::{
+    FileKey,
+    printable::{printable, printable_path},
+};
+use shelf_net::host::{Pool, Task};
+use shelf_sdk::{
+    Error,
+    saving::{Destination, Renamed},
+    source::{Source, SourceError},
+};
+
+use crate::{Site, names, picker::Place, random_id, unix_seconds};
+
+/// A hostile folder can have a million names to change, and the list goes out with every poll.
+const RENAMED_MAX: usize = 1000;
+
+#[derive(Clone)]
+pub enum Job {
+    Save(Box<Save>),
+    Publish {
+        source: Arc<Source>,
+        /// Whether it was surveyed with its hidden files.
+        hidden: bool,
+    },
+}
+
+#[derive(Clone)]
+pub struct Save {
+    pub key: FileKey,
+    /// As it was published.
+    pub name: Vec<u8>,
+    pub to: Destination,
+}
+
+pub struct Transfer {
+    pub id: String,
+    pub job: Job,
+    pub phase: Phase,
+    size: u64,
+    started: SystemTime,
+    progress: Progress,
+    /// How far earlier runs got. A resumed run counts from zero again, quickly.
+    reached: u64,
+}
+
+pub enum Phase {
+    Running {
+        _task: Task,
+    },
+    Paused,
+    Failed {
+        message: String,
+        /// The source has changed, so trying again needs a new summary.
+        is_outdated: bool,
+    },
+    Saved {
+        /// A line for each name that the disk could not take.
+        renamed: Vec<String>,
+    },
+    Published(FileKey),
+}
+
+impl Transfer {
+    /// It starts out paused.
+    pub fn new(job: Job, size: u64) -> Self {
+        let (id, started, progress) = (random_id(), SystemTime::now(), Progress::default());
+        let phase = Phase::Paused;
+        Self { id, job, phase, size, started, progress, reached: 0 }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        matches!(self.phase, Phase::Saved { .. } | Phase::Published(_))
+    }
+
+    pub fn unfinished_save(&self) -> Option<&Save> {
+        match &self.job {
+            Job::Save(save) if !self.is_finished() => Some(save),
+            _ => None,
+        }
+    }
+
+    pub fn pause(&mut self) {
+        // Its output may already be taking its name, which a resume would find in its way.
+        let is_delivering =
+            self.unfinished_save().is_some() && self.progress.total() == Some(self.progress.done());
+        if matches!(self.phase, Phase::Running { .. }) && !is_delivering {
+            self.phase = Phase::Paused;
+        }
+    }
+
+    pub fn resume(&mut self, site: &Arc<Site>) {
+        if !matches!(self.phase, Phase::Paused | Phase::Failed { .. }) {
+            return;
+        }
+        (self.reached, self.progress) = (self.done(), Progress::default());
+        let (id, job, progress) = (self.id.clone(), self.job.clone(), self.progress.clone());
+        let (host, site) = (site.service.host(), site.clone());
+        let _task = host.spawn_owned(Pool::Work, async move {
+            let phase = job.run(&site, &progress).await.unwrap_or_else(|error| Phase::Failed {
+                is_outdated: matches!(
+                    error,
+                    Error::Source(SourceError::Changed(_) | SourceError::Removed(_))
+                ),
+                message: site.refusal(error).1,
+            });
+            let _ = site.transfers.with(&id, |transfer| transfer.phase = phase);
+        });
+        self.phase = Phase::Running { _task };
+    }
+
+    pub fn view(&self) -> Value {
+        let (kind, name, path) = match &self.job {
+            Job::Save(save) => ("save", file_name(&save.to.path), &*save.to.path),
+            Job::Publish { source, .. } => ("publish", printable(&source.name), source.path()),
+        };
+        let mut view = json!({
+            "id": self.id, "kind": kind, "name": name, "folder": path.parent().map(names::familiar),
+            "started": unix_seconds(self.started), "size": self.size, "done": self.done(),
+            "moved": self.progress.done().saturating_sub(self.progress.reused()),
+        });
+        view["phase"] = json!(match &self.phase {
+            Phase::Running { .. } if self.progress.sealing() => "sealing",
+            Phase::Running { .. } => "running",
+            Phase::Paused => "paused",
+            Phase::Failed { message, is_outdated } => {
+                view["error"] = json!(message);
+                if let (Job::Publish { hidden, .. }, true) = (&self.job, is_outdated) {
+                    view["outdated"] = json!({ "place": Place::of(path), "hidden": hidden });
+                }
+                "failed"
+            }
+            Phase::Saved { renamed } => {
+                view["renamed"] = json!(renamed);
+                "done"
+            }
+            Phase::Published(key) => {
+                view["key"] = json!(key.expose_text());
+                "done"
+            }
+        });
+        view
+    }
+
+    fn done(&self) -> u64 {
+        self.progress.done().max(self.reached).min(self.size)
+    }
+}
+
+impl Job {
+    async fn run(self, site: &Site, progress: &Progress) -> Result<Phase, Error> {
+        match self {
+            Self::Save(save) => {
+                let Save { key, name, to } = *save;
+                let saved = to.path.file_name().unwrap_or_default().to_owned();
+                let mut renamed = site.service.save(&key, to, progress).await?;
+                if saved.as_encoded_bytes() != name {
+                    renamed.insert(0, Renamed { published: name, saved: saved.into() });
+                }
+                let more = renamed.len().saturating_sub(RENAMED_MAX);
+                let lines = renamed.iter().take(RENAMED_MAX).map(Renamed::to_string);
+                let more = (more > 0).then(|| format!("and {more} more"));
+                Ok(Phase::Saved { renamed: lines.chain(more).collect() })
+            }
+            Self::Publish { source, .. } => {
+                site.service.publish_source(source, progress).await.map(Phase::Published)
+            }
+        }
+    }
+}
+
+fn file_name(path: &Path) -> String {
+    printable_path(path.file_name().unwrap_or_default().as_ref())
+}
