@@ -1,0 +1,1 @@
+"""Tests and timings of the local page, in real browsers."""

@@ -1,0 +1,92 @@
+"""Publishing. The desk has a pass, and is on `newsroom`."""
+
+from __future__ import annotations
+
+import os
+
+from testnet import run
+
+from .browser import every, query
+from .desk import NEWEST, Desk
+from .samples import page_saying, pdf
+
+
+def a_summary_shows_every_detail_and_file_then_a_key(desk: Desk) -> None:
+    tab = desk.tab
+    for number in range(230):
+        report = pdf([page_saying("Text")], author=f"Source {number}")
+        desk.write(f"leak/report {number}.pdf", report)
+    desk.write("leak/table.unknown", os.urandom(99))
+    desk.write("leak/call Ann", b"")
+    desk.write("leak/.notes", b"private")
+    desk.review(desk.files / "leak")
+    summary = tab.text("#summary")
+    for words in ("230 in 230 files", "cannot be undone", ".notes", "table.unknown"):
+        assert words in summary, words
+    tab.click("#summary .reveals summary")
+    tab.click("#summary .reveals button")
+    assert len(set(tab.texts("#summary .reveals li"))) == 230
+    assert "232 files" in summary and "All files and folders to publish: 232" in summary
+    tab.check_fit()
+    tab.check_accessibility()
+    key = desk.confirm()
+    tab.until(f"{query(f'{NEWEST} svg path')}?.getAttribute('d').length > 1000")
+    run("fetch", "--home", desk.publisher, "--output", desk.files / "copy", stdin=key)
+    assert len(os.listdir(desk.files / "copy")) == 232
+    assert (desk.files / "copy/report 229.pdf").read_bytes() == report
+
+
+def a_file_edited_after_its_summary_gets_a_new_one(desk: Desk) -> None:
+    path = desk.write("draft.pdf", pdf([b""], author="First Name"))
+    desk.review(path)
+    path.write_bytes(pdf([b""], author="Other Name"))
+    desk.tab.click("#confirm")
+    desk.tab.shows("#review-notice", "Nothing was sent")
+    assert "Other Name" in desk.tab.text("#summary") and not desk.tab.sees("#transfers")
+    key = desk.confirm()
+    run("fetch", "--home", desk.publisher, "--output", desk.files / "sent", stdin=key)
+    assert (desk.files / "sent").read_bytes() == path.read_bytes()
+
+
+def publishes_of_one_name_can_be_told_apart(desk: Desk) -> None:
+    tab = desk.tab
+    for size, day in enumerate(("Monday", "Tuesday", "Friday"), 1):
+        desk.review(desk.write(f"{day}/scan.pdf", os.urandom(size * 1000)))
+        desk.confirm()
+        assert all(
+            it in tab.text(f"{NEWEST} .origin") for it in (day, f"{size} kB", ":")
+        )
+    labels = tab.value(f"{every('#transfers button')}.map((it) => it.ariaLabel)")
+    assert len(set(labels)) == len(labels)
+    for row in (1, 2, 3):
+        copy = f"#transfers > li:nth-child({row}) .key button"
+        tab.click(copy)
+        tab.shows(copy, "Copied")
+        assert tab.text("#transfers").count("Copied") == 1
+    tab.check_fit()
+    tab.check_accessibility()
+
+
+def a_double_click_in_the_picker_opens_only_the_folder(desk: Desk) -> None:
+    tab = desk.tab
+    desk.review(desk.write("outer/inner/secret.txt", b"not this").parent.parent)
+    tab.click("#back")
+    tab.click("#choose")
+    tab.until(f"{query('#picker-path')}.value")
+    tab.fill("#picker-path", str(desk.files / "outer"))
+    tab.click("#picker-go")
+    tab.shows("#picker-entries", "inner")
+    tab.double_click("#picker-entries button", gap_s=0.35)
+    tab.shows("#picker-entries", "secret.txt")
+    tab.check_fit()
+    tab.check_accessibility()
+    assert tab.sees("#picker") and not tab.sees("#review")
+    tab.click("#picker-cancel")
+
+
+CASES = [
+    a_summary_shows_every_detail_and_file_then_a_key,
+    a_file_edited_after_its_summary_gets_a_new_one,
+    publishes_of_one_name_can_be_told_apart,
+    a_double_click_in_the_picker_opens_only_the_folder,
+]

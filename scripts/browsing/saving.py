@@ -1,0 +1,146 @@
+"""Saving, resuming and cancelling. The desk is on `desk`, and these restart its client."""
+
+from __future__ import annotations
+
+import os
+import re
+import time
+from pathlib import Path
+
+from .browser import query, wait_for
+from .desk import MEGABYTE, NEWEST, Desk
+
+RATE = 512 * 1024
+
+
+def hidden(folder: Path) -> list[Path]:
+    return list(folder.glob(".*"))
+
+
+def pause(desk: Desk) -> int:
+    desk.steer("Pause")
+    desk.tab.shows(NEWEST, "Paused")
+    return desk.progress()
+
+
+def moved(desk: Desk) -> int:
+    """The bytes that the newest transfer's last run took from the network."""
+    return int(desk.call("state")["transfers"][-1]["moved"])
+
+
+def a_second_click_does_nothing_and_cancelling_asks(desk: Desk) -> None:
+    tab = desk.tab
+    for name in "abcdefghijkl":
+        desk.write(f"bundle/{name}.bin", os.urandom(9 * MEGABYTE if name < "c" else 9))
+    desk.look_up(desk.publish(desk.files / "bundle"))
+    for name in "abc":
+        tab.double_click(f"[aria-label='Save {name}.bin']")
+        tab.shows(NEWEST, f"{name}.bin")
+    tab.shows(NEWEST, "Verified and saved")
+    tab.double_click(f"{NEWEST} [aria-label^=Clear]")
+    tab.shows(NEWEST, "b.bin")
+    assert not tab.sees("#question") and tab.text("#transfers").count("Fetching") == 2
+
+    tab.double_click(f"{NEWEST} [aria-label^=Cancel]")
+    tab.shows("#question", "b.bin")
+    tab.check_accessibility()
+    tab.click("#question-no")
+    assert len(tab.texts("#transfers > li")) == 2
+    for left in ("a.bin", None):
+        desk.steer("Cancel")
+        tab.double_click("#question-yes")
+        if left:
+            tab.shows(NEWEST, left)
+            assert not tab.sees("#question")
+    wait_for(lambda: os.listdir(desk.downloads) == ["c.bin"])
+
+
+def a_save_resumes_with_a_true_time_left(desk: Desk) -> None:
+    original = desk.write("large.bin", os.urandom(4 * MEGABYTE))
+    key = desk.publish(original)
+    desk.look_up(key)
+    desk.save_in(chosen := desk.subfolder("Stick"))
+    desk.start()
+    desk.reach(3 * MEGABYTE // 2)
+    paused_at = pause(desk)
+    time.sleep(1)
+    assert desk.progress() == paused_at and not (chosen / "large.bin").exists()
+
+    desk.reopen()
+    desk.tab.shows("#unfinished", "Stick")
+    desk.look_up(key)
+    assert "Stick" in desk.tab.text("#save-folder")
+    desk.start()
+    desk.tab.shows(NEWEST, "left")
+    detail, done = desk.tab.value(
+        f"[{query(f'{NEWEST} .detail')}.innerText, {query(f'{NEWEST} progress')}.value]"
+    )
+    # A busy machine can make the estimate long, but the lane's rate bounds it below.
+    seconds = re.search(r"(\d+) seconds? left", detail)
+    assert not seconds or int(seconds[1]) + 1 > 0.6 * (4 * MEGABYTE - done) / RATE
+    desk.tab.go(desk.tab.value("location.origin"))
+    desk.tab.shows(NEWEST, "Verified and saved")
+    assert moved(desk) <= 4 * MEGABYTE - paused_at
+    assert (chosen / "large.bin").read_bytes() == original.read_bytes()
+    assert not hidden(chosen) and not desk.tab.sees("#unfinished")
+
+
+def files_of_one_name_resume_in_any_order_or_are_removed(desk: Desk) -> None:
+    tab = desk.tab
+    contents = [os.urandom(size * MEGABYTE) for size in (2, 2, 9)]
+    keys = [desk.publish(desk.write("scan.bin", it)) for it in contents]
+    desk.look_up(keys[0])
+    desk.save_in(folder := desk.subfolder("Scans"))
+    kept = []
+    for key in keys:
+        desk.look_up(key)
+        desk.start()
+        desk.reach(1)
+        kept.append(pause(desk))
+
+    desk.reopen()
+    for index, name in [(1, "scan.bin"), (0, "scan (2).bin")]:
+        desk.look_up(keys[index])
+        desk.start()
+        desk.reach(kept[index] + 1)
+        pause(desk)
+        assert moved(desk) <= desk.progress() - kept[index] and name in tab.text(NEWEST)
+        desk.steer("Cancel")
+        tab.click("#question-yes")
+        wait_for(lambda: not tab.sees("#transfers"))
+        if index == 1:
+            (folder / "scan.bin").touch()
+    wait_for(lambda: len(tab.texts("#unfinished li")) == 1)
+    tab.check_fit()
+    tab.check_accessibility()
+    tab.click("#unfinished button")
+    tab.click("#question-yes")
+    wait_for(lambda: not hidden(folder) and not tab.sees("#unfinished"))
+
+
+def a_failed_save_tries_again_in_the_new_folder(desk: Desk) -> None:
+    desk.look_up(desk.publish(desk.write("note.txt", b"note")))
+    for label in ("Try again", "Save elsewhere"):
+        desk.save_in(gone := desk.subfolder("Unplugged"))
+        gone.rmdir()
+        desk.start()
+        desk.tab.shows(NEWEST, "no file was saved")
+        desk.tab.check_fit()
+        roomy = desk.subfolder(label)
+        if label == "Try again":
+            desk.save_in(roomy)
+            desk.steer(label)
+        else:
+            desk.pick(f"{NEWEST} [aria-label^={label!r}]", roomy)
+        desk.tab.shows(NEWEST, "Verified and saved")
+        assert (roomy / "note.txt").read_bytes() == b"note"
+    desk.save()
+    assert (roomy / "note (2).txt").read_bytes() == b"note"
+
+
+CASES = [
+    a_second_click_does_nothing_and_cancelling_asks,
+    a_failed_save_tries_again_in_the_new_folder,
+    a_save_resumes_with_a_true_time_left,
+    files_of_one_name_resume_in_any_order_or_are_removed,
+]
