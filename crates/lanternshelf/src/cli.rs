@@ -1,9 +1,16 @@
 //! The command line. Each command's arguments live beside its code.
 
-use std::{fs, io, path::PathBuf, process::ExitCode};
+use std::{
+    env, fs,
+    io::{self, IsTerminal},
+    path::PathBuf,
+    process::ExitCode,
+};
 
 use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser, Subcommand};
+
+use crate::commands::open;
 
 /// Publish and fetch files on an anonymous network
 #[derive(Parser)]
@@ -16,19 +23,24 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// Start the client if needed, and open its page in a browser
-    Open(crate::commands::open::Args),
+    Open(open::Args),
     #[command(flatten)]
     App(crate::commands::Command),
     /// Set up and run a volunteer's server
+    #[cfg(target_os = "linux")]
     Server(shelf_admin::volunteer::Args),
     /// Found a network, and admit and watch its servers
+    #[cfg(target_os = "linux")]
     Steward(shelf_admin::steward::Args),
     /// Run a whole network on this machine
     #[command(subcommand)]
+    #[cfg(target_os = "linux")]
     Testnet(shelf_testnet::command::Command),
     /// Publish and fetch a file on a throwaway network while a tenth of its servers die
+    #[cfg(target_os = "linux")]
     Demo(shelf_testnet::demo::Args),
     /// Measure what readers wait for, and what they cost the servers
+    #[cfg(target_os = "linux")]
     Bench(Box<shelf_testnet::bench::Args>),
     /// Print a shell's completion script
     Completions { shell: clap_complete::Shell },
@@ -41,14 +53,22 @@ enum Command {
 
 /// Runs the command that the program's arguments name.
 pub fn main() -> ExitCode {
-    let cli = Cli::parse();
+    let is_bare = env::args_os().len() == 1;
+    let double_click = is_bare.then(open::Args::for_double_click).flatten();
+    let is_double_click = double_click.is_some();
+    let command = double_click.map_or_else(|| Cli::parse().command, Command::Open);
     shelf_runtime::process::prepare();
     shelf_runtime::process::end_on_closed_output();
     shelf_runtime::logging::start();
-    match run(cli.command) {
+    match run(command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
+            // The window of a double click closes with the program.
+            if is_double_click && io::stdin().is_terminal() {
+                eprintln!("Press Enter to close.");
+                let _ = io::stdin().read_line(&mut String::new());
+            }
             ExitCode::FAILURE
         }
     }
@@ -56,12 +76,17 @@ pub fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<()> {
     match command {
-        Command::Open(args) => crate::commands::open::run(args),
+        Command::Open(args) => open::run(args),
         Command::App(command) => crate::commands::run(command),
+        #[cfg(target_os = "linux")]
         Command::Server(args) => shelf_admin::volunteer::run(args),
+        #[cfg(target_os = "linux")]
         Command::Steward(args) => shelf_admin::steward::run(args),
+        #[cfg(target_os = "linux")]
         Command::Testnet(command) => shelf_testnet::command::run(command),
+        #[cfg(target_os = "linux")]
         Command::Demo(args) => shelf_testnet::demo::run(args),
+        #[cfg(target_os = "linux")]
         Command::Bench(args) => shelf_testnet::bench::run(*args),
         Command::DrawPdf => Ok(shelf_web::serve_as_worker()?),
         Command::Completions { shell } => {

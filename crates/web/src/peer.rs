@@ -23,7 +23,7 @@ impl Caller {
     /// Whether the caller is this user or root, or the system cannot tell. Blocks.
     pub fn may_be_us(self) -> bool {
         match owner(self.remote, self.local) {
-            Some(owner) => [0, rustix::process::geteuid().as_raw()].contains(&owner),
+            Some(owner) => shelf_runtime::disk::is_trusted_user(owner),
             None => !lists_sockets(),
         }
     }

@@ -1,22 +1,20 @@
 //! `lanternshelf open`.
 
 use std::{
-    ffi::OsStr,
+    env,
     io::{self, Write},
-    os::unix::ffi::OsStrExt,
     path::PathBuf,
     process::{Command, Stdio},
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use shelf_format::printable::printable_path;
+use shelf_sdk::home::is_home;
 
 use crate::{
     commands::start::{StartArgs, start},
     control::{Connection, Reply, Request, UNEXPECTED},
 };
-
-const OPENER: &str = if cfg!(target_os = "macos") { "open" } else { "xdg-open" };
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,6 +26,18 @@ pub struct Args {
     /// Only print the link
     #[arg(long)]
     no_browser: bool,
+}
+
+impl Args {
+    /// What the program does with no arguments, if a `network.toml` lies beside it.
+    pub fn for_double_click() -> Option<Self> {
+        let beside = env::current_exe().ok()?.with_file_name("network.toml");
+        let mut start = StartArgs::default();
+        // Only the first time: a stray file must not move a client to another network.
+        let is_new = !start.home.locate().is_ok_and(|home| is_home(home.path()));
+        start.network = is_new.then(|| beside.clone());
+        beside.is_file().then_some(Self { start, downloads: None, no_browser: false })
+    }
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -53,10 +63,11 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn usual_downloads() -> Result<PathBuf> {
-    let home = std::env::home_dir();
+    let home = env::home_dir();
     // The desktop knows the folder's name in the user's language, and gives the home if not.
     let asked = Command::new("xdg-user-dir").arg("DOWNLOAD").output().ok();
-    let named = asked.map(|it| PathBuf::from(OsStr::from_bytes(it.stdout.trim_ascii_end())));
+    let named = asked
+        .map(|it| PathBuf::from(shelf_runtime::disk::name_from_bytes(it.stdout.trim_ascii_end())));
     let named = named.filter(|named| Some(named) != home.as_ref());
     let usual = [named, home.as_ref().map(|home| home.join("Downloads")), home];
     let found = usual.into_iter().flatten().find(|folder| folder.is_dir());
@@ -65,7 +76,12 @@ fn usual_downloads() -> Result<PathBuf> {
 
 /// Does not wait, since some openers run for as long as the browser does.
 fn launch_browser(link: &str) -> io::Result<()> {
-    let mut opener = Command::new(OPENER);
-    opener.arg(link).stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
-    opener.spawn().map(drop)
+    if !cfg!(target_os = "macos") {
+        return open::that_detached(link);
+    }
+    // Other users can read a program's arguments, and here the page cannot tell who is calling.
+    let mut script = Command::new("/usr/bin/osascript");
+    let mut script = script.arg("-").stdin(Stdio::piped()).stdout(Stdio::null()).spawn()?;
+    let mut input = script.stdin.take().expect("its input is piped");
+    writeln!(input, "open location \"{link}\"")
 }

@@ -1,7 +1,6 @@
 //! Starting the background client, for `client start` and `open`.
 
 use std::{
-    fs::File,
     path::PathBuf,
     process::Child,
     thread::sleep,
@@ -11,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use shelf_format::Pass;
 use shelf_net::{lane::Lane, roster::NetworkFile};
-use shelf_runtime::{files, process};
+use shelf_runtime::{disk::FolderLock, files, process};
 use shelf_sdk::{
     Status,
     home::{self, Home, Settings},
@@ -31,7 +30,7 @@ pub struct StartArgs {
     pub home: HomeArg,
     /// The network's network.toml; needed the first time
     #[arg(long, value_name = "FILE")]
-    network: Option<PathBuf>,
+    pub(super) network: Option<PathBuf>,
     /// The fixed rate of the link: pocket, reader, desk, newsroom or archive [default: reader]
     #[arg(long)]
     lane: Option<Lane>,
@@ -64,10 +63,14 @@ pub fn start(args: &StartArgs) -> Result<Status> {
     ensure!(home.exists() || given_network.is_some(), FIRST_TIME);
 
     // Starts take turns, so that two cannot mix their settings.
-    files::create_private_dir(home.path())?;
-    let turn = File::open(home.path())
-        .with_context(|| format!("cannot open {}", home.path().display()))?;
-    let _ = turn.lock();
+    let _turn = loop {
+        files::create_private_dir(home.path())?;
+        let turn = FolderLock::try_new(home.path());
+        match turn.with_context(|| format!("cannot open {}", home.path().display()))? {
+            Some(turn) => break turn,
+            None => sleep(POLL),
+        }
+    };
     home.create()?;
 
     let old = home.settings()?;

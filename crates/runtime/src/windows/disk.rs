@@ -174,3 +174,8 @@ fn long(path: &Path) -> io::Result<Vec<u16>> {
         None => wide(path),
     })
 }
+
+/// Windows' users have no such numbers.
+pub fn is_trusted_user(_: u32) -> bool {
+    false
+}
