@@ -13,7 +13,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{Node, relay::Relay, throttle::Throttle};
+use crate::{Node, gossip, relay::Relay, throttle::Throttle, visitors::Visitors};
 
 /// How long a caller may take to say what it wants.
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
@@ -52,6 +52,7 @@ pub struct Door {
     call_places: Semaphore,
     /// Stewards skip the queue for bandwidth, but not the limit.
     steward_throttle: Throttle,
+    visitors: Visitors,
 }
 
 impl Door {
@@ -64,6 +65,7 @@ impl Door {
         let steward_throttle = Throttle::new(node.limits.call_budget());
         let call_places = Semaphore::new(CALL_CONNECTIONS_MAX);
         Arc::new(Self {
+            visitors: gossip::visitors(&node.directory),
             node,
             relay,
             router,
@@ -103,13 +105,25 @@ impl Door {
         }
     }
 
-    /// Serves a steward, or a server for as long as it is admitted.
+    /// Serves a steward or a server for as long as it is one, and anyone else as a visitor.
     async fn serve_calls(self: Arc<Self>, stream: Box<dyn Stream>, peer: ServerId) {
         let Node { host, directory, throttle, .. } = &*self.node;
         // A steward that could not get through would drop this server from the roster.
         if directory.network().steward(&peer).is_some() {
             let stream = self.steward_throttle.stream(throttle.urgent_stream(stream));
-            return self.router.clone().serve(host.clone(), stream, peer).await;
+            let serve = self.router.clone().serve(host.clone(), stream, peer);
+            return self.node.while_admitted(&peer, serve).await;
+        }
+        if !directory.knows(&peer) {
+            // Once admitted, it dials afresh and gets every call.
+            let directory = directory.clone();
+            let admitted = async move {
+                let mut generation = directory.generation();
+                while !directory.knows(&peer) {
+                    generation = directory.changed(generation).await;
+                }
+            };
+            return self.visitors.serve_until(host, throttle.stream(stream), peer, admitted);
         }
         let Ok(_place) = self.call_places.try_acquire() else { return };
         let serve = self.router.clone().serve(host.clone(), throttle.stream(stream), peer);

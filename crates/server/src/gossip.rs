@@ -89,7 +89,7 @@ pub(crate) fn visitor_route(
 }
 
 /// A server tells outsiders only the chain, so that an old network file leads to today's stewards.
-pub fn visitors(directory: &Directory) -> Visitors {
+pub(crate) fn visitors(directory: &Directory) -> Visitors {
     let mut router = Router::new();
     visitor_route(directory, &mut router, |ours, theirs| Vec::from_iter(ours.chain_since(theirs)));
     Visitors::new(router, VISITOR_RATE)

@@ -8,9 +8,13 @@ use std::{future::ready, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shelf_net::rpc::{Call, Router};
+use shelf_store::SLOT_BYTES;
 use tokio::time::Instant;
 
-use crate::Node;
+use crate::{
+    Limits, Node,
+    holder::{Holder, Space},
+};
 
 /// An answer is repeated for this many grace periods: an hour by default.
 pub const RENEWAL_GRACES: u32 = 12;
@@ -30,7 +34,7 @@ pub struct Usage {
     /// The bytes of disk that publishes may fill.
     pub room: u64,
     pub room_percent: u8,
-    /// Of the bandwidth that it has for lanes.
+    /// Of the part of its admitted bandwidth that is for lanes.
     pub lanes_percent: u8,
 }
 
@@ -38,7 +42,7 @@ pub struct Usage {
 pub fn route(
     node: Arc<Node>,
     router: &mut Router,
-    measure: impl Fn() -> Option<Usage> + Send + Sync + 'static,
+    measure: impl Fn() -> Usage + Send + Sync + 'static,
 ) {
     let last = Mutex::new(None::<(Instant, Usage)>);
     let lifetime: Duration = node.directory.network().grace * RENEWAL_GRACES;
@@ -46,14 +50,31 @@ pub fn route(
         ready(node.directory.network().steward(&peer).and_then(|_| {
             let mut last = last.lock();
             if last.is_none_or(|(at, _)| at.elapsed() >= lifetime) {
-                *last = Some((Instant::now(), measure()?));
+                *last = Some((Instant::now(), measure()));
             }
             last.map(|(_, usage)| usage)
         }))
     });
 }
 
+impl Usage {
+    /// `lane_rate` is the bytes a second that the server has promised to lanes.
+    pub fn of(node: &Node, holder: &Holder, lane_rate: u64) -> Self {
+        let (used, free) = (holder.store().len() as u64, holder.room(Space::Open) as u64);
+        // Unrounded, the sum would follow the uploads that are under way.
+        let slots = holder.store().slots() as u64;
+        let room = slots * u64::from(percent(used + free, slots)) / 100;
+        let admitted = node.directory.current().admitted(&node.id).map(|it| it.bandwidth);
+        let budget = Limits { bandwidth: admitted, ..node.limits }.lane_budget();
+        Self {
+            room: room * SLOT_BYTES as u64,
+            room_percent: percent(used, room),
+            lanes_percent: percent(lane_rate, budget.unwrap_or(u64::MAX)),
+        }
+    }
+}
+
 /// `part` as the nearest whole percent of `whole`, at most 100.
-pub fn percent(part: u64, whole: u64) -> u8 {
+fn percent(part: u64, whole: u64) -> u8 {
     (part.saturating_mul(100).saturating_add(whole / 2) / whole.max(1)).min(100) as u8
 }

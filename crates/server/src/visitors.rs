@@ -17,7 +17,7 @@ const VISITORS_MAX: usize = 256;
 const VISIT_MAX: Duration = Duration::from_secs(30);
 
 /// The calls that anyone may make, and those who are making them.
-pub struct Visitors {
+pub(crate) struct Visitors {
     router: Arc<Router>,
     throttle: Throttle,
     visits: Mutex<VecDeque<Task>>,
@@ -32,8 +32,25 @@ impl Visitors {
 
     /// Starts to answer one connection.
     pub fn serve(&self, host: &Host, stream: Box<dyn Stream>, peer: ServerId) {
+        self.serve_until(host, stream, peer, std::future::pending());
+    }
+
+    /// Like [`Self::serve`], but closes the connection when `end` comes.
+    pub fn serve_until(
+        &self,
+        host: &Host,
+        stream: Box<dyn Stream>,
+        peer: ServerId,
+        end: impl Future<Output = ()> + Send + 'static,
+    ) {
         let serving = self.router.clone().serve(host.clone(), self.throttle.stream(stream), peer);
-        let visit = host.spawn_owned(Pool::Work, async { _ = timeout(VISIT_MAX, serving).await });
+        let visit = host.spawn_owned(Pool::Work, async {
+            tokio::select! {
+                biased;
+                () = end => {}
+                _ = timeout(VISIT_MAX, serving) => {}
+            }
+        });
         let mut visits = self.visits.lock();
         visits.push_back(visit);
         if visits.len() > VISITORS_MAX {

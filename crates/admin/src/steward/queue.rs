@@ -94,16 +94,18 @@ pub fn approve(remote: &Remote, args: &Approve) -> Result<()> {
     for Proposal { queued, member, .. } in proposals {
         if queued.application.capacity.is_none() && HOLDER_HOUSES.contains(&member.house) {
             diskless.push(queued.number.to_string());
+            continue;
         }
         decisions.push((format!("number {}", queued.number), Order::Approve(member)));
     }
+    orders::decide(remote, "Approved", decisions)?;
     ensure!(
         diskless.is_empty(),
-        "nothing was approved: number {} offers no disk, and so can only be a guard, but --house or \
-         its operator's other servers put it elsewhere. Leave it out, or reject it",
+        "number {} was left out. A server with no disk can only be a guard, but --house or its \
+         operator's other servers put it elsewhere",
         diskless.join(", ")
     );
-    orders::decide(remote, "Approved", decisions)
+    Ok(())
 }
 
 pub fn reject(remote: &Remote, numbers: &Numbers) -> Result<()> {

@@ -82,7 +82,7 @@ pub fn newer_decisions(
                 }
             }
             // Two stewards admitted it at once, or one has given it another house or operator.
-            Some(own) if is_later || !in_force(&own.member) => {
+            Some(own) if !in_force(&own.member) || (is_later && own.member.salt == member.salt) => {
                 add(
                     "change",
                     orders::differences(&own.member, &member, usual),

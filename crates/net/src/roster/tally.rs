@@ -170,6 +170,10 @@ pub(super) fn awaited(network: &Network, lists: &[SignedList]) -> impl Iterator<
 /// What a majority admit, given each list's entry for one server.
 fn agreed_member(votes: &[&Entry], majority: usize) -> Option<Member> {
     let votes = votes.iter().filter(|vote| vote.standing != Standing::Stranger);
+    // Nearly always a majority agree on every field, and that settles them all.
+    if let Some(member) = most_common(votes.clone().map(|vote| &vote.member), majority) {
+        return Some(*member);
+    }
     let backers_of =
         |member: Member| votes.clone().filter(move |vote| vote.member.is_same_admission(&member));
     let member =

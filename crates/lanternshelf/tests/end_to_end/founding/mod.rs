@@ -1,6 +1,9 @@
 //! Follows `docs/stewards.md` from nothing to a fetched file, with a process for every machine.
 
+mod years;
+
 use std::{
+    collections::BTreeMap,
     fs,
     path::PathBuf,
     process::{Child, Command, Stdio},
@@ -18,10 +21,15 @@ struct Coalition {
     /// Each machine gets an address of its own in this part of loopback.
     subnet: [u8; 2],
     machines: u8,
-    running: Vec<Child>,
+    running: BTreeMap<String, Child>,
 }
 
 impl Coalition {
+    fn new() -> Self {
+        let (root, subnet) = (tempfile::tempdir().unwrap(), shelf_runtime::random());
+        Self { root, subnet, machines: 0, running: BTreeMap::new() }
+    }
+
     fn path(&self, name: &str) -> PathBuf {
         self.root.path().join(name)
     }
@@ -42,7 +50,23 @@ impl Coalition {
     fn start(&mut self, role: &str, name: &str) {
         let mut command = Command::new(env!("CARGO_BIN_EXE_lanternshelf"));
         command.args([role, "run", "--dir"]).arg(self.path(name)).stderr(Stdio::null());
-        self.running.push(command.spawn().unwrap());
+        self.running.insert(name.into(), command.spawn().unwrap());
+    }
+
+    fn kill(&mut self, name: &str) {
+        let mut child = self.running.remove(name).unwrap();
+        child.kill().and_then(|()| child.wait()).unwrap();
+    }
+
+    fn server(&self, name: &str, words: &str) -> Run {
+        program(&format!("server {words}")).flag("--dir", self.path(name))
+    }
+
+    /// Replaces text in a settings file.
+    fn edit(&self, file: &str, old: &str, new: &str) {
+        let text = fs::read_to_string(self.path(file)).unwrap();
+        assert!(text.contains(old), "{text}");
+        fs::write(self.path(file), text.replace(old, new)).unwrap();
     }
 
     fn status(&self, name: &str) -> Value {
@@ -59,7 +83,8 @@ impl Coalition {
         });
     }
 
-    fn found(&mut self) {
+    /// Returns the stewards' cards.
+    fn found(&mut self, flags: &str) -> [String; 3] {
         let mut cards = STEWARDS.map(|name| {
             let address = self.next_address();
             self.steward(name, "init").flag("--address", address).ok()
@@ -67,7 +92,7 @@ impl Coalition {
         self.steward("ann", &format!("found {}", cards.concat())).fails_with(&["not a public"]);
         let fingerprints = STEWARDS.map(|name| {
             cards.rotate_left(1);
-            self.steward(name, &format!("found --private {}", cards.concat())).ok()
+            self.steward(name, &format!("found --private {flags} {}", cards.concat())).ok()
         });
         assert!(fingerprints.iter().all(|it| *it == fingerprints[0]));
         self.steward("ann", "status").fails_with(&["not running", "steward run"]);
@@ -75,6 +100,7 @@ impl Coalition {
         for name in STEWARDS {
             eventually("a steward catches up", || self.status(name)["caught_up"] == true);
         }
+        cards.map(|card| card.trim().into())
     }
 
     /// Returns the line that the volunteer sends to the stewards.
@@ -98,7 +124,7 @@ impl Coalition {
 impl Drop for Coalition {
     fn drop(&mut self) {
         self.client("client stop").output();
-        for child in &mut self.running {
+        for child in self.running.values_mut() {
             let _ = child.kill().and_then(|()| child.wait());
         }
     }
@@ -106,10 +132,8 @@ impl Drop for Coalition {
 
 #[test]
 fn stewards_found_a_network_replace_its_pass_and_revoke_a_server() {
-    let root = tempfile::tempdir().unwrap();
-    let mut net =
-        Coalition { root, subnet: shelf_runtime::random(), machines: 0, running: Vec::new() };
-    net.found();
+    let mut net = Coalition::new();
+    net.found("");
 
     let requests: Vec<_> = (0..12).map(|index| net.volunteer(&format!("s{index}"))).collect();
     for name in STEWARDS {

@@ -1,0 +1,199 @@
+//! What a coalition does after the founding: it takes applications, and its machines change.
+
+use shelf_format::feed::FeedSecret;
+
+use super::*;
+
+impl Coalition {
+    /// Makes and starts a server that applies. Returns its card.
+    fn applicant(&mut self, name: &str, flags: &str) -> String {
+        let address = self.next_address();
+        let init = self.server(name, &format!("init --operator {name} {flags}"));
+        let line =
+            init.flag("--network", self.path("founding.toml")).flag("--address", address).ok();
+        self.start("server", name);
+        line.split(' ').next().unwrap().into()
+    }
+
+    /// Makes and starts a steward that waits to be added. Returns its card.
+    fn candidate(&mut self, name: &str) -> String {
+        let address = self.next_address();
+        let card = self.steward(name, "init").flag("--address", address).ok();
+        fs::copy(self.path("founding.toml"), self.path(name).join("network.toml")).unwrap();
+        card.trim().into()
+    }
+
+    /// A network of 12 servers, of which `s0` has no disk. `founding.toml` is its first export.
+    fn with_fleet(flags: &str) -> (Self, [String; 3], Vec<String>) {
+        let mut net = Self::new();
+        let stewards = net.found(&format!("--usual-capacity 16MiB {flags}"));
+        net.steward("ann", "export").flag("--output", net.path("founding.toml")).ok();
+        let flags = |index| if index == 0 { "--bandwidth 500Mbit/s" } else { "--capacity 16MiB" };
+        let servers = (0..12).map(|it| net.applicant(&format!("s{it}"), flags(it))).collect();
+        net.steward("ann", "approve 1-12").ok();
+        eventually("bo hears of it", || net.status("bo")["servers"][11].is_object());
+        net.steward("bo", "approve 1,2-12").ok();
+        net.await_present(12);
+        let pass = net.steward("ann", "pass issue").flag("--output", net.path("pass")).ok();
+        net.steward("bo", &format!("pass accept {pass}")).ok();
+        eventually("the pass is current", || net.status("ann")["passes"][0]["state"] == "current");
+        net.steward("ann", "export").flag("--output", net.path("founding.toml")).ok();
+        (net, stewards, servers)
+    }
+
+    /// Seeds the network and publishes a file, with the first export. Returns the file's key.
+    fn publish(&self) -> String {
+        fs::copy(self.path("founding.toml"), self.path("network.toml")).unwrap();
+        let seed = program("steward seed --count 4").flag("--network", self.path("network.toml"));
+        seed.flag("--pass", self.path("pass")).ok();
+        self.start_client("pass");
+        fs::write(self.path("memo"), "the first file").unwrap();
+        self.client("publish --yes").arg(self.path("memo")).ok()
+    }
+
+    fn assert_fetches(&self, key: &str) {
+        self.client("fetch --force").flag("--output", self.path("copy")).input(key).ok();
+        assert_eq!(fs::read(self.path("copy")).unwrap(), b"the first file");
+    }
+
+    /// What a steward's status says of the server with this card's id.
+    fn listed(&self, steward: &str, card: &str) -> Value {
+        let servers = self.status(steward)["servers"].as_array().cloned().unwrap_or_default();
+        let is_it = |it: &Value| it["card"].as_str().unwrap()[..64] == card[..64];
+        servers.into_iter().find(is_it).unwrap_or_default()
+    }
+
+    fn check_says(&self, server: &str, words: &str) {
+        let output = self.server(server, "check").output();
+        let text = String::from_utf8(output.stdout).unwrap();
+        assert!(!output.status.success() && text.contains(words), "{text}");
+    }
+
+    fn approve_latest(&self) {
+        for name in ["ann", "bo"] {
+            let queue = self.steward(name, "queue").json();
+            let number = &queue.as_array().unwrap().last().unwrap()["number"];
+            self.steward(name, &format!("approve {number}")).ok();
+        }
+    }
+}
+
+#[test]
+fn volunteers_apply_and_their_servers_change_in_place() {
+    let (mut net, stewards, servers) = Coalition::with_fleet("");
+    let status = net.status("ann");
+    let houses = status["servers"].as_array().unwrap().iter().map(|it| it["house"].clone());
+    assert!(HOUSES.iter().all(|house| houses.clone().filter(|it| it == house).count() == 4));
+    let guard = net.listed("ann", &servers[0]);
+    assert!(guard["house"] == "guard" && guard["bandwidth"] == 62_500_000, "{guard}");
+    assert!(fs::metadata(net.path("s0/blocks")).unwrap().len() < 100_000);
+
+    assert!(net.steward("cy", "status").ok().contains("Review 12 applications"));
+    let second = format!("second {}", &stewards[0][..8]);
+    assert!(!net.steward("cy", &second).output().status.success());
+    assert_eq!(net.steward("cy", &format!("{second} --yes")).ok().lines().count(), 13);
+    assert_eq!(net.steward("cy", "queue").ok(), "");
+    net.kill("cy");
+
+    net.applicant("late", "--note \x1b[2Jhello");
+    net.steward("ann", "approve 13 --house middle").fails_with(&["no disk"]);
+    net.kill("ann");
+    net.start("steward", "ann");
+    eventually("ann is back", || net.status("ann")["caught_up"] == true);
+    let queue = net.steward("ann", "queue").ok();
+    assert!(queue.contains("hello") && !queue.contains('\x1b'), "{queue}");
+    net.steward("ann", "reject 13").ok();
+    net.steward("ann", "approve 13").fails_with(&["no application"]);
+
+    let key = net.publish();
+    let index = (1..12).find(|it| net.listed("ann", &servers[*it])["house"] == "middle").unwrap();
+    let (name, card) = (&format!("s{index}"), &servers[index]);
+    let settings = &format!("{name}/server.toml");
+    net.server(name, "check").ok();
+    net.edit(settings, "\"16 MiB\"", "\"256 MiB\"");
+    net.edit(settings, "1000 Mbit/s", "300 Mbit/s");
+    net.check_says(name, "count on a capacity of 16.0 MiB");
+    net.server(name, "resize").fails_with(&["Stop the server"]);
+    let before = net.server(name, "status").json();
+    let address = net.next_address();
+    net.kill(name);
+    net.server(name, "resize").ok();
+    net.edit(settings, &card[65..], &address);
+    net.start("server", name);
+    eventually("it runs", || net.server(name, "status").output().status.success());
+    let after = net.server(name, "status").json();
+    assert!(after["blocks"] == before["blocks"] && after["slots"].as_u64() > Some(4000), "{after}");
+    net.check_says(name, &format!("but it is at {address}"));
+    eventually("it is overdue", || net.listed("ann", card)["standing"] == "overdue");
+
+    net.server(name, "apply").ok();
+    net.approve_latest();
+    eventually("the stewards follow it", || {
+        let listed = net.listed("ann", card);
+        assert!(listed["standing"] == "present" || listed["standing"] == "overdue", "{listed}");
+        listed["card"].as_str().unwrap().ends_with(&address) && listed["standing"] == "present"
+    });
+    let listed = net.listed("ann", card);
+    assert!(listed["points"] == 4096 && listed["bandwidth"] == 37_500_000, "{listed}");
+    net.server(name, "check").ok();
+    net.assert_fetches(&key);
+}
+
+#[test]
+fn every_steward_is_replaced_and_the_first_export_still_works() {
+    let (mut net, [ann, bo, cy], servers) = Coalition::with_fleet("--grace 4s");
+    let key = net.publish();
+    net.client("client stop").ok();
+    let fingerprint = net.status("ann")["fingerprint"].clone();
+    let change = |net: &Coalition, voters: [&str; 2], words: String| {
+        for voter in voters {
+            net.steward(voter, &format!("change {words}")).ok();
+        }
+        let card = words.rsplit(' ').next().unwrap();
+        eventually("the change is in force", || {
+            voters.iter().all(|it| net.status(it)["steward_cards"].to_string().contains(card))
+        });
+        net.steward(voters[0], &format!("change {words}")).ok();
+    };
+
+    net.kill("cy");
+    let [dee, eli, fay] = ["dee", "eli", "fay"].map(|name| net.candidate(name));
+    net.steward("ann", &format!("change replace {cy} {dee}")).fails_with(&["does not answer"]);
+    net.steward("ann", &format!("change remove {bo}")).fails_with(&["too few"]);
+    ["dee", "eli"].into_iter().for_each(|name| net.start("steward", name));
+    eventually("dee waits", || net.status("dee")["is_steward"] == false);
+    change(&net, ["ann", "bo"], format!("replace {} {dee}", &cy[..8]));
+    net.kill("bo");
+    change(&net, ["ann", "dee"], format!("replace {bo} {eli}"));
+
+    net.kill("eli");
+    let moved = net.next_address();
+    net.edit("eli/steward.toml", &eli[65..], &moved);
+    net.start("steward", "eli");
+    change(&net, ["ann", "dee"], format!("move {}@{moved}", &eli[..64]));
+    net.kill("ann");
+    // This one starts when no steward in its file is left.
+    net.start("steward", "fay");
+    eventually("fay finds the stewards", || {
+        net.status("fay")["steward_cards"].to_string().contains(&moved)
+    });
+    change(&net, ["dee", "eli"], format!("replace {ann} {fay}"));
+    net.steward("dee", &format!("change add {ann}")).fails_with(&["only with a new key"]);
+    net.kill("dee");
+
+    let late = net.applicant("late", "--capacity 16MiB");
+    net.steward("eli", "approve 1").ok();
+    eventually("fay hears of it", || net.listed("fay", &late).is_object());
+    net.steward("fay", &format!("second {eli} --yes")).ok();
+    let front_page = FeedSecret::new([1; 32], "news").unwrap().address().expose_text();
+    for name in ["eli", "fay"] {
+        net.steward(name, "front-page").arg(&*front_page).ok();
+    }
+    eventually("it is admitted", || net.listed("fay", &late)["standing"] == "present");
+    eventually("there is a front page", || net.status("eli")["front_page"] == **front_page);
+    assert!(servers.iter().all(|card| net.listed("fay", card)["standing"] == "present"));
+    assert_eq!(net.status("fay")["fingerprint"], fingerprint);
+    net.start_client("pass");
+    eventually("the client follows", || net.client("client status").json()["servers"] == 13);
+    net.assert_fetches(&key);
+}
