@@ -19,6 +19,7 @@ use crate::{
     holder::{Holder, Space},
     relay::{Answers, Relay},
     repair::{Repair, drain::Drainer},
+    usage::{self, Usage},
 };
 
 pub struct Config {
@@ -73,6 +74,9 @@ impl Server {
         let drainer = Drainer::start(node.clone(), holder.store().clone(), &mut router);
         crate::notices::start(&node, notices, &mut router, &mut registry);
         crate::gossip::start(&node, &mut router);
+        let parts = (node.clone(), holder.clone(), relay.clone());
+        let measure = move || Usage::of(&parts.0, &parts.1, parts.2.lane_rate());
+        usage::route(node.clone(), &mut router, measure);
         let gatekeeper = node.clone();
         router.filter(move |peer, kind| door::allows(&gatekeeper, peer, kind));
 

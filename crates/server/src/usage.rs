@@ -39,7 +39,7 @@ pub struct Usage {
 }
 
 /// Answers [`AskUsage`] from `measure`.
-pub fn route(
+pub(crate) fn route(
     node: Arc<Node>,
     router: &mut Router,
     measure: impl Fn() -> Usage + Send + Sync + 'static,
@@ -59,7 +59,7 @@ pub fn route(
 
 impl Usage {
     /// `lane_rate` is the bytes a second that the server has promised to lanes.
-    pub fn of(node: &Node, holder: &Holder, lane_rate: u64) -> Self {
+    pub(crate) fn of(node: &Node, holder: &Holder, lane_rate: u64) -> Self {
         let (used, free) = (holder.store().len() as u64, holder.room(Space::Open) as u64);
         // Unrounded, the sum would follow the uploads that are under way.
         let slots = holder.store().slots() as u64;

@@ -190,6 +190,7 @@ fn every_steward_is_replaced_and_the_first_export_still_works() {
         net.steward(name, "front-page").arg(&*front_page).ok();
     }
     eventually("it is admitted", || net.listed("fay", &late)["standing"] == "present");
+    eventually("the fleet is measured", || net.status("fay")["room"]["free"].as_u64() > Some(0));
     eventually("there is a front page", || net.status("eli")["front_page"] == **front_page);
     assert!(servers.iter().all(|card| net.listed("fay", card)["standing"] == "present"));
     assert_eq!(net.status("fay")["fingerprint"], fingerprint);
