@@ -42,6 +42,7 @@ SECONDS_FOR_ONE_DISK = 7200
 P4_SECONDS = 30 * 60
 GRACE_SECONDS = 20
 PROMPT_SECONDS = 15
+LOSSES = ("even", "holders", "house", "wipe")
 
 misses: list[str] = []
 
@@ -81,19 +82,24 @@ def tenth(net: Network) -> list[int]:
     return random.sample(net.running(), round(len(net.running()) / 10))
 
 
+def holders(net: Network) -> list[int]:
+    """Servers 0, 3, 6 and so on are guards."""
+    return [index for index in net.running() if index % 3]
+
+
 def capped(loss: str) -> None:
     """Loses servers with repair slowed to the pace of the full fleet."""
+    # Only the 40 holders have a disk, and a cap.
     with network(60, "--grace", "5m") as net:
-        # Seals borrow room until a handover, and all 200 at once would need more than there is.
-        for files in (100, 60, 40):
-            net.fill([2 * MB] * files)
-        rate = net.census()["copies"] * BLOCK_BYTES // net.size // SECONDS_FOR_ONE_DISK
+        net.fill([2 * MB] * 200)
+        copies_each = net.census()["copies"] / len(holders(net))
+        rate = int(copies_each * BLOCK_BYTES / SECONDS_FOR_ONE_DISK)
         net.restart_all("--repair-rate", rate)
-        houses = [range(house, net.size, 3) for house in range(3)]
         victims = {
-            "even": [index for house in houses for index in random.sample(house, 2)],
-            "house": random.sample(random.choice(houses), 6),
-            "wipe": [random.randrange(net.size)],
+            "even": tenth(net),
+            "holders": random.sample(holders(net), 6),
+            "house": random.sample(range(random.choice([1, 2]), net.size, 3), 6),
+            "wipe": [random.choice(holders(net))],
         }[loss]
         # A publish restores its randomizers outside the cap, so there are few.
         with load(net, None, readers=0) if loss == "even" else load(net, 60) as record:
@@ -107,7 +113,7 @@ def capped(loss: str) -> None:
                 f"servers {victims} lost {lost} copies; the cap is {rate} bytes/s",
                 flush=True,
             )
-            report_healing(net, loss, start, P4_SECONDS, poll=15)
+            report_healing(net, loss, start, P4_SECONDS, poll=10)
         each, totals = net.metrics(), net.totals()
         # The allowance starts with two blocks in hand.
         allowed = round((time.monotonic() - start) * rate / BLOCK_BYTES) + 2
@@ -156,8 +162,7 @@ def storm() -> None:
             report_healing(net, "since the first loss", start, P4_SECONDS)
             readers = json.loads(bench.communicate()[0])
         totals, lost = net.totals() + gone - before, gone["holder_blocks"]
-        handed_over = COLUMNS * totals["holder_handed_over_stripes"]
-        written = totals["holder_repaired_blocks"] - handed_over
+        written = totals["holder_repaired_blocks"]
         report(
             f"{written} blocks written for {lost} copies lost: {written / lost:.3f} times; "
             f"{totals['repair_blocks_sent']} sent by repair, "
@@ -174,7 +179,7 @@ def storm() -> None:
 
 def thrice() -> None:
     """Loses a tenth of the servers three times, each after the repair of the last."""
-    with network(60, "--capacity", "32MiB") as net:
+    with network(60, "--capacity", "48MiB") as net:
         net.fill([MB] * 60)
         with load(net, 3) as record:
             for turn in (1, 2, 3):
@@ -225,7 +230,7 @@ def disks() -> None:
             now = net.totals([index])["holder_blocks"]
             report(f"{what}: it held {held} blocks, and now {now}", ok=now >= held)
 
-    with network(30, "--capacity", "32MiB") as net:
+    with network(30, "--capacity", "48MiB") as net:
         blocks = [net.server_dir(index) / "blocks" for index in range(net.size)]
         net.fill([MB] * 20)
         old = [
@@ -238,8 +243,8 @@ def disks() -> None:
             returns("old disk", 1, lambda: shutil.copyfile(old[1], blocks[1]))
             returns("rotted disk", 5, lambda: rot(blocks[5], 500))
             start = time.monotonic()
-            rot(blocks[3], 500)
-            report_healing(net, "rot under a running guard", start, 4 * GRACE_SECONDS)
+            rot(blocks[7], 500)
+            report_healing(net, "rot under a running holder", start, 4 * GRACE_SECONDS)
 
             def freeze() -> None:
                 shutil.copyfile(old[2], blocks[2])
@@ -255,19 +260,19 @@ def disks() -> None:
 
 
 def is_healed(net: Network, files: list[list[str] | None]) -> bool:
-    """A refused upload may leave hidden blocks, which repair passes over for an hour."""
+    """A refused upload may leave unsaved blocks, which repair passes over."""
     disks = evidence.of_each(list(map(net.server_dir, net.running())), "blocks")
-    holders = holders_in([{"disks": disks}])
+    found = holders_in([{"disks": disks}])
     stripes = {name for names in files for name in names or []}
-    copies = (len(holders[it, column]) for it in stripes for column in range(COLUMNS))
+    copies = (len(found[it, column]) for it in stripes for column in range(COLUMNS))
     if not all(files) or min(copies) < 3:
         return False
-    return net.census()["under_replicated"] <= net.totals()["holder_hidden_blocks"]
+    return net.census()["under_replicated"] <= net.totals()["holder_unsaved_blocks"]
 
 
 def full() -> None:
     """Offers three times what the fleet can hold, then loses a tenth of the servers."""
-    capacity = 16 << 20
+    capacity = 24 << 20
     with network(30, "--capacity", capacity) as net:
         publisher = net.client("newsroom")
 
@@ -280,7 +285,8 @@ def full() -> None:
             return "saved", 0
 
         # A byte of a file takes 4.5 on disk.
-        offers = in_parallel(offer, [MB] * round(3 * net.size * capacity / 4.5 / MB))
+        room = len(holders(net)) * capacity
+        offers = in_parallel(offer, [MB] * round(3 * room / 4.5 / MB))
         outcomes, slowest = Counter(it[0] for it in offers), max(it[1] for it in offers)
         clear = all(outcome == "saved" or "full" in outcome for outcome in outcomes)
         report(f"publishes {dict(outcomes)}, slowest refusal {slowest:.1f} s", ok=clear)
@@ -313,7 +319,7 @@ def blocks_short(net: Network) -> int:
 
 def outage() -> None:
     """Takes 30% and then 50% of the servers down for longer than the grace period."""
-    with network(60, "--capacity", "32MiB") as net:
+    with network(60, "--capacity", "48MiB") as net:
         net.fill([MB] * 60)
         failed = 0
         for percent in (30, 50):
@@ -324,7 +330,7 @@ def outage() -> None:
                 start = time.monotonic()
                 net.fault("restart", victims)
             report(f"{percent}% down: {record}", ok="wrong" not in record.fetches)
-            # `check` sees no guard's copy, and the census cannot tell a failed publish's stripe.
+            # The census cannot tell a failed publish's stripe.
             failed += record.publishes.total() - record.publishes["saved"]
             checker, saved = net.client("desk"), len(net.documents)
             while (healthy := checker.count_healthy(net.documents)) < saved:
@@ -347,15 +353,15 @@ def outage() -> None:
 
 def refill() -> None:
     """Wipes one of 12 servers with no cap, to see how fast repair can go."""
-    with network(12, "--capacity", "400MiB") as net:
+    with network(12, "--capacity", "600MiB") as net:
         net.fill([20 * MB] * 30)
-        held = net.totals([0])["holder_blocks"]
-        net.fault("kill", [0])
-        net.fault("wipe", [0])
+        held = net.totals([1])["holder_blocks"]
+        net.fault("kill", [1])
+        net.fault("wipe", [1])
         start = time.monotonic()
-        net.fault("restart", [0])
+        net.fault("restart", [1])
         while (
-            net.totals([0])["holder_blocks"] < held and time.monotonic() < start + 120
+            net.totals([1])["holder_blocks"] < held and time.monotonic() < start + 120
         ):
             time.sleep(0.1)
         rate = held * BLOCK_BYTES * 8 / MB / (time.monotonic() - start)
@@ -364,8 +370,8 @@ def refill() -> None:
 
 
 def scale(servers: int) -> None:
-    """Counts one server's repair calls at rest and after a loss, with 40 blocks on each."""
-    with network(servers, "--capacity", "4MiB") as net:
+    """Counts one server's repair calls at rest and after a loss, with 60 blocks on each holder."""
+    with network(servers, "--capacity", "6MiB") as net:
         net.fill([2 * MB] * (servers * 14 // 100))
         time.sleep(10)
         before = net.totals()
@@ -389,7 +395,7 @@ def scale(servers: int) -> None:
 
 
 CASES: dict[str, Callable[[], None]] = {
-    **{f"capped-{loss}": partial(capped, loss) for loss in ("even", "house", "wipe")},
+    **{f"capped-{loss}": partial(capped, loss) for loss in LOSSES},
     **{f"scale-{servers}": partial(scale, servers) for servers in (100, 300, 1000)},
     **{case.__name__: case for case in (storm, thrice, disks, full, outage, refill)},
 }

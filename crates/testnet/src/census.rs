@@ -1,4 +1,4 @@
-//! Counts the intact copies on the disks of the running servers.
+//! Counts the intact copies on the disks of the running holders. A guard's copy counts for nothing.
 
 use std::{collections::BTreeMap, fmt};
 
@@ -42,7 +42,8 @@ impl Testnet {
             copies.lock().add_server(held);
             Ok(())
         };
-        in_parallel(&running, scan)?;
+        let holders: Vec<_> = running.iter().copied().filter(|node| node.is_holder()).collect();
+        in_parallel(&holders, scan)?;
         Ok(Census { servers_running: running.len(), ..copies.into_inner().census() })
     }
 }

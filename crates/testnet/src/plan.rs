@@ -88,6 +88,11 @@ impl Plan {
 }
 
 impl Node {
+    /// Whether it stores blocks. Servers are guard, middle and courier by turns.
+    pub fn is_holder(self) -> bool {
+        matches!(self, Self::Server(index) if index % 3 != 0)
+    }
+
     /// Also the name of the command that runs it.
     pub fn role(self) -> &'static str {
         match self {

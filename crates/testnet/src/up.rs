@@ -23,7 +23,7 @@ use super::{Node, PLAN_FILE, Plan, Testnet, in_parallel};
 const SERVERS_MIN: usize = 12;
 const SERVERS_MAX: usize = 1000;
 const STEWARDS_USUAL: usize = 3;
-const CAPACITY_USUAL: ByteSize = ByteSize::mib(64);
+const CAPACITY_USUAL: ByteSize = ByteSize::mib(96);
 const GRACE_USUAL: Duration = Duration::from_secs(20);
 const SEED_STRIPES: usize = 16;
 /// Seen from a node's folder. One copy serves them all, however small their disks are.
@@ -35,7 +35,7 @@ pub struct Options {
     /// How many servers, from 12 to 1,000
     #[arg(long, value_name = "N")]
     pub servers: Option<usize>,
-    /// Each server's whole disk allowance [default: 64MiB]
+    /// Each holder's whole disk allowance [default: 96MiB]
     #[arg(long, value_name = "SIZE")]
     pub capacity: Option<ByteSize>,
     /// How long a server may be silent before repair starts [default: 20s]
@@ -67,7 +67,8 @@ impl Options {
         let stack = shelf_format::STRIPE_DATA_BYTES as u64;
         let stacks: u64 = sizes.into_iter().map(|size| size.div_ceil(stack) + 1).sum();
         // Parity and copies make 4.5 times the data. The rest is slot overhead, reserve and luck.
-        ByteSize::mib(16) + ByteSize(stacks * stack * 8 / servers.max(1) as u64)
+        let holders = (0..servers).filter(|index| Node::Server(*index).is_holder()).count();
+        ByteSize::mib(16) + ByteSize(stacks * stack * 8 / holders.max(1) as u64)
     }
 }
 
@@ -144,7 +145,8 @@ impl Testnet {
         }
         let disk = rustix::fs::statvfs(&self.dir)?;
         let free = ByteSize(disk.f_bavail * disk.f_frsize);
-        let needed = ByteSize(self.plan.capacity.saturating_mul(self.plan.servers as u64));
+        let holders = self.plan.nodes().filter(|node| node.is_holder()).count() as u64;
+        let needed = ByteSize(self.plan.capacity.saturating_mul(holders));
         ensure!(
             needed <= free,
             "the servers need {needed} of disk space, and {free} is free. Lower --capacity or --servers"
@@ -184,7 +186,8 @@ impl Testnet {
         let network = SHARED_NETWORK_FILE.into();
         match node {
             Node::Server(_) => {
-                let mut settings = volunteer::Settings::new(listen, self.plan.capacity);
+                let capacity = node.is_holder().then_some(self.plan.capacity);
+                let mut settings = volunteer::Settings::new(listen, capacity);
                 settings.network = network;
                 (settings.paced_threads, settings.work_threads) = (Some(1), Some(1));
                 volunteer::Folder::new(folder).create(&settings, identity)

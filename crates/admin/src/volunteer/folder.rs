@@ -126,7 +126,10 @@ impl Folder {
              one back. To shrink it, use `lanternshelf server resize`"
         );
         let slots_max = shelf_store::slots_in(settings.store_bytes());
-        if shelf_store::resized_slots(store.slots(), slots_max) > Some(store.slots()) {
+        // A guard's store has one slot, whatever its settings say.
+        if store.slots() > 1
+            && shelf_store::resized_slots(store.slots(), slots_max) > Some(store.slots())
+        {
             log::warn!("the larger capacity is unused until `lanternshelf server resize`");
         }
         Ok(store)

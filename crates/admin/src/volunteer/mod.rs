@@ -13,6 +13,7 @@ mod serve;
 mod settings;
 mod status;
 mod unit;
+mod upgrade;
 
 use std::{
     env, fs,
@@ -71,6 +72,8 @@ enum Command {
         #[arg(long)]
         yes: bool,
     },
+    /// Say whether a version 0.2 network has room for the upgrade, and how much to add if not
+    UpgradeCheck,
     /// Print a systemd user unit that keeps the server running
     Unit,
 }
@@ -95,6 +98,7 @@ pub fn run(args: Args) -> Result<()> {
         Command::Retire { cancel: true } => cancel_retirement(folder),
         Command::Resize => resize::run(folder),
         Command::Reset { yes } => reset(folder, yes),
+        Command::UpgradeCheck => upgrade::check(folder),
         Command::Unit => unit::text(folder).map(|text| print!("{text}")),
     }
 }

@@ -10,12 +10,16 @@ use std::{
 
 use anyhow::{Result, bail};
 use prometheus_client::registry::Registry;
-use shelf_net::{host::Host, roster::Directory};
+use shelf_net::{
+    host::Host,
+    roster::{Directory, House},
+};
 use shelf_runtime::{Reach, files, logging, process};
 use shelf_server::{Config, Server};
+use shelf_store::Store;
 use tokio::time::sleep;
 
-use super::{Folder, Settings, folder::RETIRING, metrics};
+use super::{Folder, Settings, folder::RETIRING, metrics, upgrade};
 
 /// The stewards' lists of one change arrive close together, and are saved together.
 const ROSTER_SAVE_DELAY: Duration = Duration::from_secs(10);
@@ -40,7 +44,13 @@ pub fn run(folder: &Folder) -> Result<()> {
         let mut registry = Registry::with_prefix(metrics::PREFIX);
         machine.traffic().register(&mut registry);
         let limits = settings.limits();
-        let config = Config { identity, directory: directory.clone(), store, notices, limits };
+        let config = Config {
+            identity,
+            directory: directory.clone(),
+            store: store.clone(),
+            notices,
+            limits,
+        };
         let server = Arc::new(Server::start_with(host.clone(), config, registry));
         if folder.file(RETIRING).exists() {
             server.retire();
@@ -50,10 +60,24 @@ pub fn run(folder: &Folder) -> Result<()> {
             eprintln!("Serving on {}. The log is {}", settings.listen, folder.log_path().display());
         }
         let blocks = folder.file(&settings.blocks);
+        let watch = async {
+            tokio::select! {
+                lost = watch_store(&host, &blocks) => return lost,
+                () = drained(&server, &store) => {}
+            }
+            let own = folder.clone();
+            match host.blocking(move || upgrade::free_disk(&own)).await {
+                Ok(()) => {
+                    log::info!("a guard stores no blocks, so the block store's space is free again")
+                }
+                Err(error) => log::warn!("the empty block store still takes its space: {error:#}"),
+            }
+            watch_store(&host, &blocks).await
+        };
         tokio::select! {
             biased;
             stopped = process::stop_requested() => stopped.inspect(|()| log::info!("stopped")),
-            lost = watch_store(&host, &blocks) => lost,
+            lost = watch => lost,
             failed = metrics::serve(metrics_listener, server.clone()) => failed,
             never = keep_roster_saved(&host, folder, &settings, &directory) => never,
         }
@@ -72,6 +96,19 @@ fn unless_unwritable<T>(outcome: Result<T>) -> Result<Option<T>> {
             Ok(None)
         }
         outcome => outcome.map(Some),
+    }
+}
+
+/// Returns once this is a guard whose store takes space and holds nothing.
+async fn drained(server: &Server, store: &Store) {
+    // A slot that cannot be read is not listed, but it is not free either.
+    let is_drained = || {
+        store.slots() > 1
+            && store.room() == store.slots()
+            && server.status().house == Some(House::Guard)
+    };
+    while !is_drained() {
+        sleep(STORE_CHECK_INTERVAL).await;
     }
 }
 

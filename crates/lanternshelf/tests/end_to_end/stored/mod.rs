@@ -1,26 +1,29 @@
 //! Networks that released versions stored, which every later version must open.
 //!
-//! Each archive here is a test network's folder, with a reporter's `home` and the `keys` of
-//! [`originals`] added. Never change or remove one: when a format changes, add another.
+//! Each archive here is a test network's folder, with a reporter's `home` and the `keys` of its
+//! files added. Never change or remove one: when a format changes, add another.
 
 mod making;
 
 use std::{
     fs::{self, File},
-    path::Path,
+    path::{Path, PathBuf},
+    sync::Arc,
     time::SystemTime,
 };
 
 use shelf_admin::volunteer::Folder;
+use shelf_format::{Pass, Stripe};
 use shelf_runtime::files;
+use shelf_store::{FileDisk, Store, StoreKey};
 use shelf_testnet::{Node, Plan, Testnet};
 
 use shelf_net::{
     identity::{Contact, ServerId},
-    roster::{Member, NetworkFile},
+    roster::{House, Member, NetworkFile},
 };
 
-use crate::support::{Home, Net, contents};
+use crate::support::{Home, Net, contents, eventually, program};
 
 const PUBLICATIONS: [&str; 4] = ["empty", "memo.txt", "ledger.csv", "leak"];
 
@@ -41,14 +44,83 @@ fn originals() -> [(&'static str, Vec<u8>); 6] {
 
 #[test]
 fn the_network_that_version_0_1_stored_gives_back_every_file() {
-    assert_opens(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/end_to_end/stored/0.1.zip"));
+    assert_opens(&archive("0.1"));
+}
+
+/// Version 0.2 was killed right after it returned the key of `late.txt`, whose new stripe is on no
+/// guard yet. Of the three older stripes one copy is kept, and every other column is on a guard.
+/// So nothing can be read unless the guards hand over what they have.
+#[test]
+fn the_network_that_version_0_2_stored_before_a_handover_survives_a_killed_upgrade() {
+    let net = Net::unmade();
+    let client = unpack(&archive("0.2"), &net);
+    let check = |server| program("server upgrade-check").flag("--dir", net.server(server));
+    assert!(check(0).ok().contains("enough room"));
+    move_to_free_addresses(&net);
+    net.testnet("up").ok();
+    net.fault("kill", 0..12);
+    net.fault("restart", 0..12);
+
+    let size = |guard| net.server(guard).join("blocks").metadata().unwrap().len();
+    eventually("guards free their disks", || (0..12).step_by(3).all(|it| size(it) < 100_000));
+    eventually("every block has three holders", || net.is_whole());
+    assert_eq!(net.census()["blocks"], 4 * shelf_format::COLUMNS);
+    // A guard starts again from what is left of its store.
+    net.testnet("down").ok();
+    net.testnet("up").ok();
+    client.start("").ok();
+    let late = "This was published a moment before the upgrade.";
+    for (name, text) in [("memo.txt", "The minister knew."), ("late.txt", late)] {
+        client.fetch(fs::read(net.dir().join("keys").join(name)).unwrap(), client.at(name)).ok();
+        assert_eq!(fs::read_to_string(client.at(name)).unwrap(), text);
+    }
+    let new = net.file(1000);
+    client.assert_fetches(&client.publish(&new), &new);
+}
+
+#[test]
+fn the_check_before_an_upgrade_says_how_much_room_to_add() {
+    let net = Net::unmade();
+    unpack(&archive("0.2"), &net);
+    let (folder, roster) =
+        (Folder::new(net.server(1)), stewards_file(&net, 0).directory().current());
+    let identity = folder.identity().unwrap();
+    let disk = Arc::new(FileDisk::open(&net.server(1).join("blocks")).unwrap());
+    let store = Store::open(disk, &StoreKey::derive(&identity), [1; 32]).unwrap();
+    let stripes = (0..).map(|filler| Stripe::padded(&[], &[filler; 32]));
+    let mut blocks = stripes.flat_map(|stripe| {
+        let stamp = Pass::from_seed([1; 32]).stamp(&stripe.name());
+        (0..shelf_format::COLUMNS as u8).map(move |column| stripe.block(column, stamp))
+    });
+    let mut fill_to = |percent| {
+        while 100 * store.len() < percent * store.slots() {
+            let block = blocks.next().unwrap();
+            let first = roster.ring().candidates(block.address.position(), House::Middle).next();
+            if first.unwrap().id() == ServerId::of(&identity) {
+                store.put(&[block]).unwrap();
+            }
+        }
+        program("server upgrade-check").flag("--dir", net.server(1))
+    };
+    assert!(fill_to(40).ok().contains("enough room"));
+    fill_to(70).fails_with(&["add 2", "MiB", "nothing is lost"]);
+}
+
+fn archive(version: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/end_to_end/stored/{version}.zip"))
+}
+
+/// Returns the reporter's home.
+fn unpack<'a>(archive: &Path, net: &'a Net) -> Home<'a> {
+    zip::ZipArchive::new(File::open(archive).unwrap()).unwrap().extract(net.dir()).unwrap();
+    let client = net.newcomer("home");
+    fs::rename(net.dir().join("home"), &client.path).unwrap();
+    client
 }
 
 fn assert_opens(archive: &Path) {
     let net = Net::unmade();
-    zip::ZipArchive::new(File::open(archive).unwrap()).unwrap().extract(net.dir()).unwrap();
-    let client = net.newcomer("home");
-    fs::rename(net.dir().join("home"), &client.path).unwrap();
+    let client = unpack(archive, &net);
     assert_blocks_are_where_the_ring_says(&net);
     move_to_free_addresses(&net);
     net.testnet("up").ok();
@@ -125,7 +197,9 @@ fn move_to_free_addresses(net: &Net) {
     fs::write(old.network_path(), NetworkFile { network, lists }.to_toml()).unwrap();
 }
 
-/// The lists that a steward has saved.
+/// The lists that a steward has saved, or else the founding ones.
 fn stewards_file(net: &Net, index: usize) -> NetworkFile {
-    files::read_network(&net.dir().join(format!("stewards/{index}/roster.toml"))).unwrap()
+    let saved = net.dir().join(format!("stewards/{index}/roster.toml"));
+    files::read_network(&if saved.exists() { saved } else { net.dir().join("network.toml") })
+        .unwrap()
 }
