@@ -12,7 +12,7 @@ use shelf_net::identity::ServerId;
 use tokio::time::Instant;
 
 use super::{
-    Discovery, FOLLOWS_MAX, FollowError, Followed, Settings, Story,
+    FOLLOWS_MAX, FollowError, Followed, Settings, Story,
     feed::{Feed, Item, Lookups, Place, Reason},
 };
 use crate::{Client, transfer::Prefetched};
@@ -138,7 +138,6 @@ impl Library {
         let is_due = lookups.due_at <= now && lookups.last_circuit != Some(circuit.serial);
         let lookup = is_due.then(|| match lookups.due_at {
             at if lookups.is_first() => Urgency::FirstLookup(at),
-            at if self.settings.discovery == Discovery::Polling => Urgency::OverdueLookup(at),
             at if at + LOOKUP_OVERDUE <= now => Urgency::OverdueLookup(at),
             at => Urgency::Lookup(at),
         });
@@ -177,12 +176,7 @@ impl Library {
 
     /// Takes a courier's answer to a lookup.
     pub(super) fn looked_up(&mut self, address: &Address, circuit: Circuit, found: Option<Notice>) {
-        let recheck = match self.settings.discovery {
-            Discovery::Notices => {
-                self.client.carrier().host().rng().random_range(RECHECK / 2..RECHECK * 3 / 2)
-            }
-            Discovery::Polling => Duration::ZERO,
-        };
+        let recheck = self.client.carrier().host().rng().random_range(RECHECK / 2..RECHECK * 3 / 2);
         if let Some(feed) = self.feeds.get_mut(address) {
             feed.lookups.answered(circuit.serial, Instant::now(), recheck);
         }

@@ -44,16 +44,6 @@ pub const FOLLOWS_MAX: usize = 256;
 /// The most entries that a client keeps of one feed: the newest.
 pub const ENTRIES_MAX: usize = 1000;
 
-/// How new entries are found.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Discovery {
-    /// Every client is sent every notice.
-    #[default]
-    Notices,
-    /// Each short-lived circuit asks about one followed feed, in turn.
-    Polling,
-}
-
 /// What to follow by default, and how much to fetch ahead.
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
@@ -63,7 +53,6 @@ pub struct Settings {
     pub story_bytes_max: u64,
     /// For all stories together. The newest are kept.
     pub memory_bytes: u64,
-    pub discovery: Discovery,
 }
 
 /// A client's feeds. It stops when the last clone is dropped.
@@ -122,7 +111,6 @@ pub struct FollowError;
 
 struct Shared {
     client: Client,
-    settings: Settings,
     library: Mutex<Library>,
     /// Counts the changes to `library`.
     changes: watch::Sender<u64>,
@@ -135,7 +123,6 @@ impl Settings {
             front_page: true,
             story_bytes_max: (lane.down_rate() / 2 * 30 * 60).min(32 << 20),
             memory_bytes: 128 << 20,
-            discovery: Discovery::default(),
         }
     }
 }
@@ -145,7 +132,7 @@ impl Feeds {
     pub fn start(client: &Client, settings: Settings) -> Self {
         let library = Mutex::new(Library::new(client.clone(), settings));
         let changes = watch::Sender::new(0);
-        let shared = Arc::new(Shared { client: client.clone(), settings, library, changes });
+        let shared = Arc::new(Shared { client: client.clone(), library, changes });
         let host = client.carrier().host();
         let tasks = [
             host.spawn_owned(Pool::Work, news::listen(shared.clone())),

@@ -8,7 +8,7 @@ use shelf_net::{
 };
 use tokio::time::sleep;
 
-use super::{Discovery, Shared, ask};
+use super::{Shared, ask};
 use crate::carrier::CircuitHandle;
 
 /// Each moment's notices are asked of this many circuits in turn, since a courier can hide one.
@@ -22,9 +22,6 @@ const CIRCUIT_CHECK: Duration = Duration::from_millis(250);
 
 /// Runs for as long as the client does.
 pub(super) async fn listen(shared: Arc<Shared>) {
-    if shared.settings.discovery == Discovery::Polling {
-        return;
-    }
     let carrier = shared.client.carrier();
     // By the wall clock, which goes on while a laptop sleeps.
     let now = || carrier.host().unix_time().as_secs();

@@ -5,7 +5,6 @@ use std::{collections::BTreeMap, time::Duration};
 use futures::{StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
 use rand::{Rng, seq::index::sample_weighted};
-use shelf_client::feeds::{Discovery, Settings};
 use shelf_format::{
     FileKey,
     feed::{Address, FeedSecret},
@@ -35,11 +34,11 @@ pub fn popularity(feed: usize) -> f64 {
 }
 
 impl Crowd {
-    pub async fn gather(world: &World, feeds: usize, readers: usize, settings: Settings) -> Self {
+    pub async fn gather(world: &World, feeds: usize, readers: usize) -> Self {
         let cluster = Cluster::start(world, Plan { servers: 30, slots: 3000, ..Plan::default() });
         let mut rng = world.rng();
         let reporter = User::reporter(&cluster, Lane::Newsroom).await;
-        let users = join_all((0..readers).map(|_| User::reader_with(&cluster, settings))).await;
+        let users = join_all((0..readers).map(|_| User::reader(&cluster))).await;
         let mut follows =
             || sample_weighted(&mut rng, feeds, popularity, FOLLOWS).unwrap().into_vec();
         let readers = users.into_iter().map(|user| (user, follows())).collect();
@@ -83,9 +82,8 @@ impl Crowd {
 
 /// The seconds from each story's edition until it was ready at each follower, less its size over
 /// half the lane's rate, sorted. A tenth of the servers fail halfway, half of them silently.
-async fn delays(world: World, discovery: Discovery, gap: Duration) -> Vec<f64> {
-    let settings = Settings { discovery, ..Settings::for_lane(Lane::Reader) };
-    let crowd = Crowd::gather(&world, 200, 40, settings).await;
+async fn delays(world: World, gap: Duration) -> Vec<f64> {
+    let crowd = Crowd::gather(&world, 200, 40).await;
     crowd.open_feeds().await;
     let mut delays = BTreeMap::<(usize, Address, u64), f64>::new();
     let watch = async {
@@ -126,30 +124,23 @@ async fn delays(world: World, discovery: Discovery, gap: Duration) -> Vec<f64> {
     delays
 }
 
-fn report(discovery: Discovery, gap: Duration) -> f64 {
-    let delays = World::run(1, async |world| delays(world, discovery, gap).await);
+/// Prints the delays when each reader gets a story every `interval`, and returns their p99.
+fn report(interval: Duration) -> f64 {
+    // A reader follows a twentieth of the feeds.
+    let delays = World::run(1, async |world| delays(world, interval / 20).await);
     let [median, p90, p99] = [50, 90, 99].map(|percent| delays[delays.len() * percent / 100]);
-    let (count, each) = (delays.len(), gap * 20);
-    println!(
-        "{discovery:?}, a story a reader every {each:?}: {median:.1} / {p90:.1} / {p99:.1} s of {count}"
-    );
+    println!("every {interval:?}: {median:.1} / {p90:.1} / {p99:.1} s of {}", delays.len());
     p99
 }
 
 #[test]
 #[ignore = "takes minutes"]
-fn from_edition_to_ready_by_notices() {
-    assert!(report(Discovery::Notices, 15 * SECOND) <= 60.0);
+fn from_edition_to_ready() {
+    assert!(report(300 * SECOND) <= 60.0);
 }
 
 #[test]
 #[ignore = "takes minutes"]
-fn from_edition_to_ready_by_notices_when_busy() {
-    report(Discovery::Notices, 5 * SECOND);
-}
-
-#[test]
-#[ignore = "takes minutes"]
-fn from_edition_to_ready_by_polling() {
-    report(Discovery::Polling, 15 * SECOND);
+fn from_edition_to_ready_when_feeds_queue_for_circuits() {
+    assert!(report(100 * SECOND) <= 180.0);
 }

@@ -7,11 +7,10 @@ use std::{
 
 use futures::{FutureExt, TryStreamExt, future::join_all};
 use parking_lot::Mutex;
-use shelf_client::{carrier::Route, feeds::Settings};
+use shelf_client::carrier::Route;
 use shelf_format::{StripeName, feed::FeedId};
 use shelf_net::{
     errand::Errand,
-    lane::Lane,
     notices::{FeedErrand, Since, Step},
     roster::House,
 };
@@ -80,7 +79,7 @@ async fn stack_owners(crowd: &Crowd, seen: &Seen) -> BTreeMap<Vec<StripeName>, u
 
 /// The readers' circuits while they catch up, and those that began during steady posting.
 async fn observe(world: World, feeds: usize, readers: usize, polls: bool) -> [Vec<Circuit>; 2] {
-    let crowd = Crowd::gather(&world, feeds, readers, Settings::for_lane(Lane::Reader)).await;
+    let crowd = Crowd::gather(&world, feeds, readers).await;
     let seen = Seen::default();
     for courier in crowd.cluster.house(House::Courier) {
         let (seen, world) = (seen.clone(), world.clone());
