@@ -157,6 +157,18 @@ fn a_hostile_page_is_refused() {
 }
 
 #[test]
+fn no_damage_to_a_page_makes_its_reader_panic() {
+    let bytes = post_all([entry("a", 2), entry("b", 1), entry("c", 3)]).0[2].encode();
+    for at in 0..bytes.len() {
+        assert!(Page::decode(&bytes[..at], &link(3, 1)).is_err());
+        for value in [0, 1, 0x7f, 0xff] {
+            let damaged = [&bytes[..at], &[value], &bytes[at + 1..]].concat();
+            assert!(Page::decode(&damaged, &link(3, 1)).iter().all(|page| page.last() == 3));
+        }
+    }
+}
+
+#[test]
 fn one_page_has_the_latest_twenty_and_a_walk_back_skips_the_pages_between() {
     let (pages, _) = post_all((1..=100).map(|number| entry(&format!("Story {number}"), 1)));
     assert_eq!(pages[99].first, 81);

@@ -10,6 +10,7 @@ use shelf_format::FileKey;
 use shelf_net::host::Pool;
 use shelf_runtime::local::{Accepted, Listener};
 use shelf_sdk::{
+    Error, FetchError,
     home::{Home, SOCKET},
     saving::Destination,
 };
@@ -134,15 +135,24 @@ async fn fetch(
     progress: &Progress,
 ) -> Result<Reply> {
     let kept = service.partial_path(key, &to)?;
-    Ok(match service.save(key, to, progress).await {
-        Ok(renamed) => Reply::Fetched(renamed.iter().map(ToString::to_string).collect()),
-        Err(error) if kept.exists() => Reply::Failed(format!(
-            "{}\nWhat arrived is in {}. Repeat the command to resume, or delete that",
-            service.explain(&error),
-            printable_path(&kept)
-        )),
-        Err(error) => return Err(error.into()),
-    })
+    let mut reason = match service.save(key, to, progress).await {
+        Ok(renamed) => {
+            return Ok(Reply::Fetched(renamed.iter().map(ToString::to_string).collect()));
+        }
+        Err(error @ Error::Fetch(FetchError::NotFound))
+            if service.feeds().stories_with(key).iter().any(|story| story.keys.len() > 1) =>
+        {
+            let copies = "A followed feed lists other copies, in `lanternshelf stories --json`";
+            format!("{}\n{copies}", service.explain(&error))
+        }
+        Err(error) => service.explain(&error),
+    };
+    if kept.exists() {
+        let kept = printable_path(&kept);
+        reason +=
+            &format!("\nWhat arrived is in {kept}. Repeat the command to resume, or delete that");
+    }
+    Ok(Reply::Failed(reason))
 }
 
 /// The source of a publish. Only an empty chunk ends it, so a killed command publishes nothing.

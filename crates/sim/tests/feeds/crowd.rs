@@ -35,7 +35,10 @@ pub fn popularity(feed: usize) -> f64 {
 
 impl Crowd {
     pub async fn gather(world: &World, feeds: usize, readers: usize) -> Self {
-        let cluster = Cluster::start(world, Plan { servers: 30, slots: 3000, ..Plan::default() });
+        let cluster = Cluster::start(
+            world,
+            Plan { servers: readers.clamp(12, 30), slots: 3000, ..Plan::default() },
+        );
         let mut rng = world.rng();
         let reporter = User::reporter(&cluster, Lane::Newsroom).await;
         let users = join_all((0..readers).map(|_| User::reader(&cluster))).await;

@@ -22,7 +22,7 @@ use shelf_sim::{
 use tokio::time::sleep;
 
 use crate::{
-    SECOND, User,
+    SECOND, User, for_seeds,
     ledger::{Ledger, Violation},
     new_feed, post, start, wait_for,
 };
@@ -128,22 +128,21 @@ async fn race_through_faults(world: World) -> (Ledger, Vec<Story>) {
 }
 
 fn sweep(seeds: std::ops::Range<u64>) {
-    for seed in seeds {
+    for_seeds(seeds, |seed| {
         eprintln!("seed {seed}");
-        let (ledger, _) = World::run(seed, race_through_faults);
-        assert_eq!(ledger.confirmed(), 12, "seed {seed}");
-    }
+        assert_eq!(World::run(seed, race_through_faults).0.confirmed(), 12, "seed {seed}");
+    });
 }
 
 #[test]
 fn entries_survive_races_faults_and_liars() {
-    sweep(1..4);
+    sweep(1..2);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn entries_survive_races_faults_and_liars_on_many_seeds() {
-    sweep(4..204);
+    sweep(2..202);
 }
 
 #[test]
@@ -194,7 +193,7 @@ fn entries_outlive_a_power_cut_of_the_whole_fleet_and_three_losses_of_a_tenth() 
 #[test]
 fn taking_every_witness_hides_nothing_and_only_delays_the_next_post() {
     World::run(2, async |world| {
-        let (cluster, feed) = (start(&world, 150), new_feed(&world, "Lantern"));
+        let (cluster, feed) = (start(&world, 75), new_feed(&world, "Lantern"));
         let reporter = User::reporter(&cluster, Lane::Desk).await;
         let key = reporter.publish(&world, 1000).await;
         reporter.wait_for_edition(reporter.post(&feed, "First", &key).await).await;

@@ -1,8 +1,9 @@
 //! Following: what arrives, in which order, and what it costs the reader.
 
 use shelf_client::{FetchError, feeds::Settings};
-use shelf_format::feed::PAGE_ENTRIES_MAX;
+use shelf_format::feed::{FeedSecret, PAGE_ENTRIES_MAX};
 use shelf_net::{errand::Errand, lane::Lane, notices::FeedErrand};
+use shelf_server::steward::Order;
 use shelf_sim::{Cluster, Plan, World};
 use tokio::time::{Instant, sleep};
 
@@ -193,5 +194,55 @@ fn a_story_falls_back_on_a_copy_but_a_fetch_never_swaps_keys() {
         wait_for("a copy", 60 * SECOND, || reader.ready().len() == 1).await;
         assert!(reader.client.fetch_bytes(&reader.ready()[0].key).await.unwrap() == content);
         assert!(matches!(reader.client.fetch_bytes(&key).await, Err(FetchError::NotFound)));
+    });
+}
+
+#[test]
+fn every_client_follows_the_front_page_unless_told_not_to() {
+    World::run(8, async |world| {
+        let cluster = start(&world, 12);
+        let [front, next, chosen] = ["Front", "Next", "Chosen"].map(|it| new_feed(&world, it));
+        let reporter = User::reporter(&cluster, Lane::Newsroom).await;
+        let (long, short) =
+            (reporter.publish(&world, 2_000_000).await, reporter.publish(&world, 1000).await);
+        for (feed, key) in [(&front, &long), (&next, &short), (&chosen, &short)] {
+            reporter.post(feed, feed.name(), key).await;
+        }
+        let name = |feed: &FeedSecret| Order::FrontPage(Some(feed.address().to_bytes().into()));
+        cluster.order(name(&front)).await;
+        sleep(30 * SECOND).await;
+
+        let reader = User::reader(&cluster).await;
+        let unwilling = Settings { front_page: false, ..Settings::for_lane(Lane::Reader) };
+        let unwilling = User::reader_with(&cluster, unwilling).await;
+        wait_for("the front page", 10 * SECOND, || reader.titles() == ["Front"]).await;
+        // It leaves the short-lived circuit free.
+        reader.follow(&chosen);
+        wait_for("the chosen feed", 3 * SECOND, || reader.ready().len() == 1).await;
+        wait_for("the long story", 150 * SECOND, || reader.ready().len() == 2).await;
+        assert!(unwilling.feeds.feeds().is_empty());
+
+        cluster.order(name(&next)).await;
+        let has = |title: &str| reader.titles().iter().any(|it| it == title);
+        wait_for("the next front page", 90 * SECOND, || has("Next") && !has("Front")).await;
+        assert!(reader.feeds.unfollow(&next.address()));
+        sleep(60 * SECOND).await;
+        assert_eq!(reader.titles(), ["Chosen"]);
+    });
+}
+
+#[test]
+fn a_pocket_client_posts_and_gets_a_story_that_takes_several_circuits() {
+    World::run(9, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let reader = cluster.start_client(world.machine(None), Lane::Pocket, None);
+        let reader = User::of(reader, Settings::for_lane(Lane::Pocket));
+        reader.follow(&feed);
+        let key = cluster.publish(&world.random_bytes(500_000)).await.unwrap();
+        let reporter = User::reporter(&cluster, Lane::Pocket).await;
+        reader.wait_for_edition(reporter.post(&feed, "Slowly", &key).await).await;
+        // At half the lane's rate it takes 244 s.
+        let took = wait_for("the story", 480 * SECOND, || reader.ready().len() == 1).await;
+        println!("{took:?}");
     });
 }

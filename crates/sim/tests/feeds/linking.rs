@@ -93,7 +93,7 @@ async fn observe(world: World, feeds: usize, readers: usize, polls: bool) -> [Ve
     let run = async {
         crowd.open_feeds().await;
         let last_early = *seen.lock().last_key_value().unwrap().0;
-        crowd.post_steadily(feeds as u32 * 3 / 4, SECOND * 1000 / feeds as u32).await;
+        crowd.post_steadily(feeds as u32 * 3 / 4, SECOND * 5).await;
         sleep(60 * SECOND).await;
         last_early
     };

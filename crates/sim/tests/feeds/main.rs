@@ -9,7 +9,7 @@ mod linking;
 mod own_guard;
 mod posting;
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -57,6 +57,19 @@ fn record_errands(cluster: &Cluster) -> Errands {
         })));
     }
     errands
+}
+
+/// Runs one world for each seed, on a few threads.
+fn for_seeds<T: Send>(seeds: Range<u64>, run: impl Fn(u64) -> T + Sync) -> Vec<T> {
+    let (seeds, run) = (Vec::from_iter(seeds), &run);
+    std::thread::scope(|scope| {
+        let share = |seeds: &[u64]| {
+            let seeds = seeds.to_vec();
+            scope.spawn(move || Vec::from_iter(seeds.into_iter().map(run)))
+        };
+        let threads: Vec<_> = seeds.chunks(seeds.len().div_ceil(3)).map(share).collect();
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    })
 }
 
 /// Waits until `holds`, and says how long that took.
