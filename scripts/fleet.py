@@ -1,8 +1,8 @@
 """A test network on several machines, founded with the commands that real operators use.
 
-Run the same command on every machine. `--hosts` lists them: the first third are guards, then
-middles, then couriers, and the first also runs the stewards. During `up` they swap cards, the
-network file and the pass over plain HTTP, so use it only on a private network of your own.
+Run the same command on every machine. The first of `--hosts` runs the stewards. The guards', the
+middles' and the couriers' machines follow, and any others are left for clients. They swap cards,
+the network file and the pass over plain HTTP, so use it only on a private network of your own.
 """
 
 from __future__ import annotations
@@ -10,47 +10,95 @@ from __future__ import annotations
 import argparse
 import functools
 import http.server
-import json
 import os
 import random
 import re
 import signal
 import socket
-import statistics
 import subprocess
 import threading
 import time
 import urllib.request
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from testnet import PROGRAM, CommandError, Usage, in_parallel, run
+from testnet import PROGRAM, CommandError, in_parallel, run
 
 HOUSES = ("guard", "middle", "courier")
 STEWARDS = 3
-SWAP_PORT, STEWARD_PORT, SERVER_PORT = 7300, 7310, 7400
-SWAP_SECONDS_MAX = 900
+SWAP_PORT, STEWARD_PORT, SERVER_PORT, METRICS_PORT = 7300, 7310, 7400, 9000
+SWAP_SECONDS_MAX = 600
+SEEDERS = 4
+
+
+@dataclass(frozen=True)
+class Server:
+    """One server of the fleet, on the machine at `place`."""
+
+    number: int
+    place: int
+    house: str
 
 
 @dataclass(frozen=True)
 class Machine:
+    """The plan of the whole fleet, and this machine's place in it."""
+
     hosts: list[str]
+    fleet: list[Server]
     place: int
-    servers_each: int
     folder: Path
+
+    @staticmethod
+    def add_options(parser: argparse.ArgumentParser) -> None:
+        parser.add_argument("--hosts", required=True, help="names, with commas between")
+        parser.add_argument(
+            "--me", required=True, help="this machine's name in --hosts"
+        )
+        parser.add_argument("--dir", type=Path, required=True)
+        for house in HOUSES:
+            parser.add_argument(f"--{house}s", required=True, metavar="MACHINESxEACH")
+
+    @staticmethod
+    def of(args: argparse.Namespace) -> Machine:
+        hosts, place = args.hosts.split(","), 0
+        fleet: list[Server] = []
+        for house in HOUSES:
+            machines, each = map(int, getattr(args, house + "s").split("x"))
+            for _ in range(machines):
+                place += 1
+                fleet += [Server(len(fleet) + it, place, house) for it in range(each)]
+        return Machine(hosts, fleet, hosts.index(args.me), args.dir.resolve())
+
+    def role(self) -> str:
+        if self.place == 0:
+            return "steward"
+        return self.servers()[0].house if self.servers() else "client"
 
     def address(self, port: int) -> str:
         return f"{socket.gethostbyname(self.hosts[self.place])}:{port}"
 
-    def house(self, place: int) -> str:
-        return HOUSES[place * len(HOUSES) // len(self.hosts)]
+    def servers(self) -> list[Server]:
+        return [it for it in self.fleet if it.place == self.place]
 
-    def servers(self) -> list[Path]:
-        return [self.folder / "servers" / str(it) for it in range(self.servers_each)]
+    def home(self, server: Server) -> Path:
+        return self.folder / "servers" / str(server.number)
 
     def stewards(self) -> list[Path]:
         count = STEWARDS if self.place == 0 else 0
         return [self.folder / "stewards" / str(it) for it in range(count)]
+
+    @contextmanager
+    def swapping(self) -> Iterator[None]:
+        """Lets the other machines `take` what this one will `offer`."""
+        (self.folder / "offered").mkdir(parents=True, exist_ok=True)
+        files = functools.partial(Files, directory=str(self.folder / "offered"))
+        with Swap((self.hosts[self.place], SWAP_PORT), files) as swap:
+            threading.Thread(target=swap.serve_forever, daemon=True).start()
+            yield
+            swap.shutdown()
 
     def offer(self, name: str, text: str) -> None:
         draft = self.folder / "draft"
@@ -59,7 +107,8 @@ class Machine:
 
     def take(self, place: int, name: str) -> Path:
         url = f"http://{self.hosts[place]}:{SWAP_PORT}/{name}"
-        for _ in range(SWAP_SECONDS_MAX):
+        deadline = time.monotonic() + SWAP_SECONDS_MAX
+        while time.monotonic() < deadline:
             try:
                 with urllib.request.urlopen(url, timeout=10) as reply:
                     (self.folder / name).write_bytes(reply.read())
@@ -69,6 +118,10 @@ class Machine:
         raise SystemExit(f"{url} never came")
 
 
+class Swap(http.server.ThreadingHTTPServer):
+    request_queue_size = 1024
+
+
 class Files(http.server.SimpleHTTPRequestHandler):
     def log_message(self, format: str, *args: object) -> None:
         pass
@@ -76,10 +129,10 @@ class Files(http.server.SimpleHTTPRequestHandler):
 
 def start(role: str, folder: Path) -> None:
     command = [PROGRAM, role, "run", "--dir", str(folder)]
-    quiet = subprocess.DEVNULL
-    child = subprocess.Popen(
-        command, stdout=quiet, stderr=quiet, start_new_session=True
-    )
+    with folder.with_suffix(".errors").open("a") as errors:
+        child = subprocess.Popen(
+            command, stdout=errors, stderr=errors, start_new_session=True
+        )
     folder.with_suffix(".pid").write_text(str(child.pid))
 
 
@@ -111,23 +164,50 @@ def found(machine: Machine, grace: str, capacity: str) -> None:
     machine.offer("first.toml", (stewards[0] / "network.toml").read_text())
 
 
-def admit(machine: Machine, capacity: str, seeds: int) -> None:
+def create(machine: Machine, args: argparse.Namespace, server: Server) -> str:
+    """Makes and starts a server, and returns the terms on which to admit it."""
+    home = machine.home(server)
+    terms = ["--bandwidth", args.bandwidth]
+    terms += ["--capacity", args.capacity] if server.house != "guard" else []
+    line = run(
+        *("server", "init", "--dir", home, *terms),
+        *("--network", machine.folder / "first.toml"),
+        *("--address", machine.address(SERVER_PORT + server.number)),
+        *("--metrics", f"127.0.0.1:{METRICS_PORT + server.number}"),
+    )
+    settings = (home / "server.toml").read_text()
+    settings = re.sub("(?m)^cache = .*", f'cache = "{args.cache}"', settings)
+    for pool in ("paced", "work") if args.threads else ():
+        settings += f"{pool}_threads = {args.threads}\n"
+    (home / "server.toml").write_text(settings)
+    start("server", home)
+    card = next(word for word in line.split() if "@" in word)
+    return " ".join([card, "--operator", card, "--house", server.house, *terms])
+
+
+def admit(machine: Machine, place: int) -> None:
+    for terms in machine.take(place, f"cards{place}").read_text().splitlines():
+        for it in machine.stewards():
+            run("steward", "admit", "--dir", it, *terms.split())
+
+
+def open_network(machine: Machine, seeds: int) -> None:
+    """Issues the pass and stores the seeds, once enough servers have heard the roster."""
     first, *others = machine.stewards()
-    for place in range(len(machine.hosts)):
-        terms = ["--house", machine.house(place), "--capacity", capacity]
-        for card in machine.take(place, "cards").read_text().split():
-            for it in (first, *others):
-                run("steward", "admit", "--dir", it, "--operator", card, card, *terms)
     network, secret = machine.folder / "exported.toml", machine.folder / "issued.pass"
     issued = run("steward", "pass", "issue", "--dir", first, "--output", secret)
     for it in others:
         run("steward", "pass", "accept", "--dir", it, issued.strip())
-    for attempt in reversed(range(30)):
+
+    def seed(count: int) -> None:
+        files = ["--network", network, "--pass", secret]
+        run("steward", "seed", "--dir", first, "--count", count, *files)
+
+    for attempt in reversed(range(10)):
         time.sleep(5)
         try:
             run("steward", "export", "--dir", first, "--output", network)
-            files = ["--network", network, "--pass", secret]
-            run("steward", "seed", "--dir", first, "--count", seeds, *files)
+            in_parallel(seed, [-(-seeds // SEEDERS)] * SEEDERS)
             break
         except CommandError as error:
             print(error, flush=True)
@@ -138,122 +218,89 @@ def admit(machine: Machine, capacity: str, seeds: int) -> None:
 
 
 def up(machine: Machine, args: argparse.Namespace) -> None:
-    offered = machine.folder / "offered"
-    for it in (offered, machine.folder / "servers", machine.folder / "stewards"):
-        it.mkdir(parents=True)
-    files = functools.partial(Files, directory=str(offered))
-    swap = http.server.ThreadingHTTPServer(
-        (machine.hosts[machine.place], SWAP_PORT), files
-    )
-    threading.Thread(target=swap.serve_forever, daemon=True).start()
-    if machine.place == 0:
-        found(machine, args.grace, args.capacity)
-    terms = ["--network", machine.take(0, "first.toml"), "--capacity", args.capacity]
-    terms += ["--bandwidth", args.bandwidth]
+    """Ends with network.toml and publish.pass in every machine's folder."""
+    for it in ("servers", "stewards"):
+        (machine.folder / it).mkdir(parents=True)
+    with machine.swapping():
+        if machine.place == 0:
+            found(machine, args.grace, args.capacity)
+            places = {it.place for it in machine.fleet}
+            in_parallel(functools.partial(admit, machine), places)
+            open_network(machine, args.seeds)
+        elif machine.servers():
+            machine.take(0, "first.toml")
+            make = functools.partial(create, machine, args)
+            cards = in_parallel(make, machine.servers())
+            machine.offer(f"cards{machine.place}", "\n".join(cards))
+        for name in ("network.toml", "publish.pass"):
+            machine.take(0, name)
+        if machine.place == 0:
+            time.sleep(10)
 
-    def create(server: Path) -> str:
-        address = machine.address(SERVER_PORT + int(server.name))
-        line = run("server", "init", "--dir", server, "--address", address, *terms)
-        settings = (server / "server.toml").read_text()
-        settings = re.sub("(?m)^cache = .*", f'cache = "{args.cache}"', settings)
-        for pool in ("paced", "work") if args.threads else ():
-            settings += f"{pool}_threads = {args.threads}\n"
-        (server / "server.toml").write_text(settings)
-        start("server", server)
-        return next(word for word in line.split() if "@" in word)
 
-    machine.offer("cards", "\n".join(in_parallel(create, machine.servers())))
-    if machine.place == 0:
-        admit(machine, args.capacity, args.seeds)
-    machine.take(0, "network.toml")
-    print("up", flush=True)
-    if machine.place == 0:
-        # The clients' machines need network.toml and publish.pass too.
-        time.sleep(args.offer_seconds)
+def fail_tenth(machine: Machine, at: int, houses: bool = False) -> dict[Server, bool]:
+    """Every machine draws the same tenth of the fleet, or of each house, and at that time kills
+    or freezes its own part of it. Returns whether each of those is frozen."""
+    groups = [[it for it in machine.fleet if it.house == name] for name in HOUSES]
+    draw = random.Random(at)
+    victims = [
+        victim
+        for group in (groups if houses else [machine.fleet])
+        for victim in draw.sample(group, round(len(group) / 10))
+    ]
+    mine = {
+        victim: turn % 2 == 1
+        for turn, victim in enumerate(victims)
+        if victim.place == machine.place
+    }
+    time.sleep(max(0, at - time.time()))
+    for victim, is_frozen in mine.items():
+        send(machine.home(victim), signal.SIGSTOP if is_frozen else signal.SIGKILL)
+    return mine
 
 
 def raid(machine: Machine, args: argparse.Namespace) -> None:
-    """Every machine draws the same tenth of the fleet, and acts on its own part of it."""
-    total = len(machine.hosts) * machine.servers_each
     for at in args.at:
-        victims = random.Random(at).sample(range(total), total // 10)
-        mine = {
-            machine.servers()[victim % machine.servers_each]: args.freeze or turn % 2
-            for turn, victim in enumerate(victims)
-            if victim // machine.servers_each == machine.place
-        }
-        time.sleep(max(0, at - time.time()))
-        for server, is_frozen in mine.items():
-            send(server, signal.SIGSTOP if is_frozen else signal.SIGKILL)
+        victims = fail_tenth(machine, at)
         time.sleep(args.seconds)
-        for server, is_frozen in mine.items():
+        for victim, is_frozen in victims.items():
             if is_frozen:
-                send(server, signal.SIGCONT)
+                send(machine.home(victim), signal.SIGCONT)
             else:
-                start("server", server)
-
-
-def meter(machine: Machine, args: argparse.Namespace) -> None:
-    pids = [pid for it in machine.servers() if (pid := pid_of(it))]
-    before = [Usage.of(pid) for pid in pids]
-    time.sleep(args.seconds)
-    alive = set(map(pid_of, machine.servers()))
-    pairs = [
-        (a, Usage.of(pid)) for a, pid in zip(before, pids, strict=True) if pid in alive
-    ]
-    columns = {
-        "cores": [(b.cpu_s - a.cpu_s) / args.seconds for a, b in pairs],
-        "sent_mbit_s": [(b.sent - a.sent) * 8e-6 / args.seconds for a, b in pairs],
-        "memory_mb": [b.memory / 1e6 for _, b in pairs],
-        "sockets": [float(b.sockets) for _, b in pairs],
-    }
-    figures = {
-        name: [round(it, 4) for it in (statistics.mean(values), max(values))]
-        for name, values in columns.items()
-    }
-    print(machine.house(machine.place), len(pids), "mean, max:", json.dumps(figures))
+                start("server", machine.home(victim))
 
 
 def down(machine: Machine, _: argparse.Namespace) -> None:
-    for it in machine.servers() + machine.stewards():
+    for it in [*map(machine.home, machine.servers()), *machine.stewards()]:
         send(it, signal.SIGKILL)
 
 
 def restart(machine: Machine, args: argparse.Namespace) -> None:
     down(machine, args)
     time.sleep(1)
-    for role, folders in ("server", machine.servers()), ("steward", machine.stewards()):
-        for it in folders:
-            start(role, it)
+    for server in machine.servers():
+        start("server", machine.home(server))
+    for it in machine.stewards():
+        start("steward", it)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--hosts", required=True, help="names, with commas between")
-    parser.add_argument("--me", required=True, help="this machine's name in --hosts")
-    parser.add_argument("--servers-each", type=int, required=True)
-    parser.add_argument("--dir", type=Path, required=True)
+    Machine.add_options(parser)
     verbs = parser.add_subparsers(required=True)
-    options = {
-        it: verbs.add_parser(it.__name__) for it in (up, raid, meter, down, restart)
-    }
+    options = {it: verbs.add_parser(it.__name__) for it in (up, raid, down, restart)}
     for verb, it in options.items():
         it.set_defaults(verb=verb)
-    options[up].add_argument("--capacity", default="64MiB")
+    options[up].add_argument("--capacity", default="256MiB")
     options[up].add_argument("--cache", default="256MiB")
-    options[up].add_argument("--bandwidth", default="100Gbit/s")
+    options[up].add_argument("--bandwidth", default="1Gbit/s")
     options[up].add_argument("--grace", default="5m")
     options[up].add_argument("--seeds", type=int, default=16)
     options[up].add_argument("--threads", type=int, help="in each of a server's pools")
-    options[up].add_argument("--offer-seconds", type=int, default=300)
     options[raid].add_argument("at", type=int, nargs="+", help="Unix times")
-    options[raid].add_argument("--freeze", action="store_true", help="kill none")
-    for timed in (raid, meter):
-        options[timed].add_argument("--seconds", type=float, required=True)
+    options[raid].add_argument("--seconds", type=float, required=True)
     args = parser.parse_args()
-    hosts = args.hosts.split(",")
-    place = hosts.index(args.me)
-    args.verb(Machine(hosts, place, args.servers_each, args.dir.resolve()), args)
+    args.verb(Machine.of(args), args)
 
 
 if __name__ == "__main__":

@@ -1,131 +1,230 @@
-"""The target's load in proportion, on all lanes, through the loss of a tenth of the servers.
+"""The large run, on a network from `fleet.py up`. Run the same command on every machine.
 
-With --network and --pass it only makes the load, for a network that `fleet.py` runs and raids.
+Readers join and follow feeds, and reporters publish and post. After a calm, everyone asks for one
+new file. In the middle of that rush a tenth of the servers fail for good, and repair runs. Each
+machine writes one file to `--output`, and `scale_report.py` adds them up.
 """
 
 from __future__ import annotations
 
 import argparse
-import random
-import statistics
+import gzip
+import json
+import os
 import subprocess
 import time
-from dataclasses import dataclass
+import urllib.request
+from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import Any
 
-from testnet import PROGRAM, Network, network
+from fleet import METRICS_PORT, Machine, Server, fail_tenth, pid_of
+from testnet import PROGRAM, Usage, run
 
-# 50,000 an hour on 3,000 servers.
-FETCHES_PER_SERVER_SECOND = 50_000 / 3600 / 3000
-CALM_SECONDS = 40
+METER_SECONDS = 10
+# From the end of the catalog's publishing until the first readers start.
+LEAD_SECONDS = 10
+# File bytes a second. Stories that are fetched ahead get half.
+RATES = {"pocket": 4 << 10, "reader": 32 << 10, "desk": 512 << 10}
+
+Json = dict[str, Any]
 
 
 @dataclass(frozen=True)
-class Crowd:
-    lane: str
-    clients_per_1000_servers: int
-    share_of_fetches: float
-    files: int
-    sizes: tuple[int, int]
-    rate: int
+class Schedule:
+    """Unix times, in order."""
+
+    join: int
+    calm: int
+    rush: int
+    raid: int
+    rush_end: int
+    end: int
 
 
-def crowds(readers: int) -> list[Crowd]:
-    return [
-        Crowd("reader", readers, 0.80, 100, (10**4, 10**6), 32 << 10),
-        Crowd("desk", 10, 0.14, 20, (10**5, 10**7), 512 << 10),
-        Crowd("newsroom", 1, 0.04, 6, (10**6, 3 * 10**7), 8 << 20),
-        Crowd("archive", 1, 0.02, 2, (10**7, 10**8), 96 << 20),
+def agree(machine: Machine, args: argparse.Namespace) -> Schedule:
+    """The first machine publishes the files and sets the times, and the others take both."""
+    name = f"{args.name}.catalog"
+    if machine.place == 0:
+        draft = machine.folder / "catalog"
+        options = ["--headline-size", args.headline, "--output", draft]
+        run("bench", "catalog", *entrance(machine), *options)
+        machine.offer(name, draft.read_text())
+        join = int(time.time()) + LEAD_SECONDS
+        rush = join + args.join + args.calm
+        raid, rush_end = rush + args.rush // 2, rush + args.rush
+        plan = Schedule(
+            join, join + args.join, rush, raid, rush_end, rush_end + args.after
+        )
+        machine.offer(f"{args.name}.times", json.dumps(asdict(plan)))
+    times = json.loads(machine.take(0, f"{args.name}.times").read_text())
+    machine.take(0, name)
+    return Schedule(**times)
+
+
+def entrance(machine: Machine) -> list[object]:
+    folder = machine.folder
+    return ["--network", folder / "network.toml", "--pass", folder / "publish.pass"]
+
+
+def commands(
+    machine: Machine, args: argparse.Namespace, times: Schedule
+) -> list[list[object]]:
+    """The parts of `lanternshelf bench` that this machine runs."""
+    catalog = ["--catalog", machine.folder / f"{args.name}.catalog"]
+    if machine.role() == "steward":
+        span = ["--from", times.calm, "--until", times.rush_end]
+        count = ["--count", args.reporters]
+        return [["reporters", *entrance(machine), *catalog, *count, *span]]
+    readers = [
+        *("readers", "--network", machine.folder / "network.toml", *catalog),
+        *("--clients", args.clients, "--follows", args.follows, "--rest", args.rest),
+        *("--join", times.join, times.calm, "--fetch", times.calm, times.rush_end),
+        *("--rush", times.rush, times.rush_end, "--end", times.end),
     ]
+    return [readers] * args.processes if machine.role() == "client" else []
 
 
-def start_load(args: argparse.Namespace, *where: object) -> list[subprocess.Popen[str]]:
-    """Returns once every crowd has begun to fetch. Each prints its report when it ends."""
-    benches = []
-    for crowd in crowds(args.readers):
-        clients = crowd.clients_per_1000_servers * args.servers // 1000
-        if clients == 0 or crowd.lane not in args.lanes:
-            continue
-        fetches = FETCHES_PER_SERVER_SECOND * args.servers * crowd.share_of_fetches
-        # A client rests only between fetches, so their own time is taken off, generously.
-        rest = max(0.1, clients / fetches - crowd.sizes[1] / 2 / crowd.rate)
-        options = {
-            "mode": "steady",
-            "lane": crowd.lane,
-            "clients": clients,
-            "files": crowd.files,
-            "size-min": crowd.sizes[0],
-            "size-max": crowd.sizes[1],
-            "rest": f"{rest * 1000:.0f}ms",
-            "duration": f"{args.seconds}s",
-            "publishers": clients // 5 if crowd.lane == "desk" else 0,
-            # Clients that share a thread wait for each other to take in a new roster.
-            "client-threads": 1 + clients // 75,
-        }
-        if args.samples:
-            options["samples"] = f"{args.samples}/{crowd.lane}.jsonl"
-        flags = [f"--{name}={value}" for name, value in options.items()]
-        command = [PROGRAM, "bench", *map(str, where), *flags]
-        benches.append(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
-    for bench in benches:
-        for line in bench.stderr or ():
-            print(line, end="", flush=True)
-            if line.startswith("measuring"):
-                break
-    return benches
+def machine_counters() -> Json:
+    """The whole machine's, so that the system's work and the test network's show too."""
+    ticks = [int(it) for it in Path("/proc/stat").read_text().split()[1:9]]
+    hertz, idle, stolen = os.sysconf("SC_CLK_TCK"), ticks[3] + ticks[4], ticks[7]
+    names, values = (
+        it.split()
+        for it in Path("/proc/net/snmp").read_text().splitlines()
+        if "Tcp" in it
+    )
+    tcp = dict(zip(names, values, strict=True))
+    return {
+        "cpu_s": (sum(ticks) - idle - stolen) / hertz,
+        "stolen_s": stolen / hertz,
+        "segments_sent": int(tcp["OutSegs"]),
+        "segments_resent": int(tcp["RetransSegs"]),
+    }
 
 
-def report_usage(net: Network) -> None:
-    before = [net.usage(it) for it in net.running()]
-    time.sleep(CALM_SECONDS)
-    pairs = list(zip(before, map(net.usage, net.running()), strict=True))
-    for name, values in {
-        "cpu, ms/s": [(b.cpu_s - a.cpu_s) * 1e3 / CALM_SECONDS for a, b in pairs],
-        "sent, KB/s": [(b.sent - a.sent) / 1e3 / CALM_SECONDS for a, b in pairs],
-        "memory, MB": [b.memory / 1e6 for _, b in pairs],
-        "sockets": [float(b.sockets) for _, b in pairs],
-    }.items():
-        print(f"{name}: mean {statistics.mean(values):.1f}, most {max(values):.1f}")
+def server_counters(server: Server) -> Json:
+    url = f"http://127.0.0.1:{METRICS_PORT + server.number}/metrics"
+    with urllib.request.urlopen(url, timeout=2) as reply:
+        lines = reply.read().decode().splitlines()
+    pairs = (it.rpartition(" ") for it in lines if it.startswith("lanternshelf_"))
+    return {
+        name.removeprefix("lanternshelf_").removesuffix("_total"): float(value)
+        for name, _, value in pairs
+        if "_bucket" not in name and float(value)
+    }
 
 
-def raid(net: Network) -> None:
-    victims = random.sample(range(net.size), net.size // 10)
-    start = time.monotonic()
-    net.fault("pause", victims[::2])
-    net.fault("kill", victims[1::2])
-    time.sleep(CALM_SECONDS)
-    # A census reads frozen servers' disks too.
-    net.fault("kill", victims[::2])
-    print(f"repaired by {net.seconds_to_heal(start, 300, poll=5)} s: {net.census()}")
+def meter(machine: Machine, parts: list[int], times: Schedule) -> dict[str, list[Json]]:
+    """Readings of the machine and of each process on it, on one grid for all machines."""
+    servers = {f"{it.house} {it.number}": it for it in machine.servers()}
+    pids = {name: pid_of(machine.home(it)) for name, it in servers.items()}
+    pids |= {f"steward {it.name}": pid_of(it) for it in machine.stewards()}
+    part = "readers" if machine.role() == "client" else "reporters"
+    pids |= {f"{part} {it}": it for it in parts}
+    readings = defaultdict(list)
+    for at in range(times.join, times.end, METER_SECONDS):
+        time.sleep(max(0, at - time.time()))
+        readings["machine"].append(
+            {"at": at, "time": time.time(), **machine_counters()}
+        )
+        for name, pid in pids.items():
+            # A process that has failed or ended gives no more readings.
+            with suppress(OSError):
+                usage = {"at": at, "time": time.time(), **asdict(Usage.of(pid or 0))}
+                more = server_counters(servers[name]) if name in servers else {}
+                readings[name].append(usage | more)
+    return readings
 
 
-def finish(benches: list[subprocess.Popen[str]]) -> None:
-    for bench in benches:
-        if complaint := bench.communicate()[1]:
-            print(complaint)
-        if bench.returncode != 0:
-            raise SystemExit("a benchmark failed")
+def condense(logs: list[Path]) -> Json:
+    """Shrinks the parts' lines, so that those of a million fetches are easy to move."""
+    waits: defaultdict[str, list[tuple[int, int, int]]] = defaultdict(list)
+    failures: defaultdict[str, list[tuple[int, int, str]]] = defaultdict(list)
+    followers: Counter[int] = Counter()
+    censuses, posts = defaultdict(list), []
+    for log in logs:
+        for line in map(json.loads, log.read_text().splitlines()):
+            if "follows" in line:
+                followers.update(line["follows"])
+            elif "edition" in line:
+                posts.append(line)
+            elif "online" in line:
+                censuses[log.stem].append(line)
+            elif line["failure"]:
+                span = int(line["start"]), int(line["end"])
+                failures[kind_of(line)].append((*span, line["failure"]))
+            else:
+                waits[kind_of(line)].append(wait_of(line))
+    return {
+        "waits": {kind: sorted(it) for kind, it in waits.items()},
+        "failures": failures,
+        "followers": followers,
+        "posts": posts,
+        "censuses": censuses,
+    }
+
+
+def kind_of(line: Json) -> str:
+    return f"{line['activity']} {line['lane']}"
+
+
+def wait_of(line: Json) -> tuple[int, int, int]:
+    """The second in which it began, its whole seconds, and its added wait in hundredths."""
+    rate = RATES[line["lane"]] / (2 if line["activity"] == "story" else 1)
+    plain = line["end"] - line["start"]
+    return int(line["start"]), int(plain), round((plain - line["size"] / rate) * 100)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("servers", type=int)
-    parser.add_argument("--readers", type=int, default=300, help="for 1,000 servers")
-    parser.add_argument("--lanes", default="reader,desk,newsroom,archive")
-    parser.add_argument("--seconds", type=int, default=180)
-    parser.add_argument("--samples", help="a folder for each lane's fetches")
-    parser.add_argument("--network")
-    parser.add_argument("--pass", dest="publish_pass")
+    Machine.add_options(parser)
+    parser.add_argument("--output", type=Path, required=True, help="a folder")
+    parser.add_argument("--name", default="run", help="a new one for each run")
+    parser.add_argument("--processes", type=int, default=4, help="on a client machine")
+    parser.add_argument("--clients", default="pocket=900,reader=100", help="in each")
+    parser.add_argument("--follows", type=int, default=10)
+    parser.add_argument("--reporters", type=int, default=20)
+    parser.add_argument("--headline", default="1MB")
+    parser.add_argument("--no-raid", action="store_true")
+    # 2 million readers make 50,000 fetches an hour, so each rests 40 hours.
+    seconds = {"rest": 144_000, "join": 120, "calm": 90, "rush": 600, "after": 280}
+    for name, default in seconds.items():
+        parser.add_argument(f"--{name}", type=int, default=default, help="seconds")
     args = parser.parse_args()
-    if args.network:
-        finish(start_load(args, "--network", args.network, "--pass", args.publish_pass))
-        return
-    with network(
-        args.servers, "--capacity", "16MiB" if args.servers >= 500 else "64MiB"
-    ) as net:
-        benches = start_load(args, "--dir", net.dir)
-        report_usage(net)
-        raid(net)
-        finish(benches)
+    machine = Machine.of(args)
+    with machine.swapping(), ThreadPoolExecutor() as pool:
+        times = agree(machine, args)
+        print(times, flush=True)
+        logs, parts = [], []
+        for number, words in enumerate(commands(machine, args, times)):
+            logs.append(machine.folder / f"{args.name}-{number}.jsonl")
+            with logs[-1].open("w") as log:
+                command = [PROGRAM, "bench", *map(str, words)]
+                parts.append(subprocess.Popen(command, stdout=log))
+        raid = (
+            None if args.no_raid else pool.submit(fail_tenth, machine, times.raid, True)
+        )
+        readings = meter(machine, [it.pid for it in parts], times)
+        victims = raid.result() if raid else {}
+        exits = [it.wait() for it in parts]
+    standing = [it for it in machine.servers() if it not in victims]
+    holders = [machine.home(it) for it in standing if it.house != "guard"]
+    result = {
+        "role": machine.role(),
+        "cores": os.cpu_count(),
+        "times": asdict(times),
+        "readings": readings,
+        "crashes": sum(it != 0 for it in exits)
+        + sum(pid_of(machine.home(it)) is None for it in standing),
+        "copies": Counter(run("bench", "copies", *holders).splitlines()),
+        **condense(logs),
+    }
+    path = args.output / f"{args.name}-{machine.place}.json.gz"
+    path.write_bytes(gzip.compress(json.dumps(result).encode()))
 
 
 if __name__ == "__main__":

@@ -10,17 +10,20 @@ use std::{
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use shelf_client::{About, Client, Draft, FetchError, Kind, Progress, Sink};
 use shelf_format::FileKey;
 use tokio::io::{AsyncRead, ReadBuf};
 
 /// A published file whose bytes grow from a seed.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Document {
+    #[serde(serialize_with = "write_key", deserialize_with = "read_key")]
     key: FileKey,
     content: Content,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Content {
     seed: [u8; 32],
     size: u64,
@@ -35,6 +38,21 @@ impl Document {
         Ok(Self { key, content })
     }
 
+    /// The story that a feed lists under a [`Self::title`].
+    pub fn titled(title: &str, key: FileKey, size: u64) -> Result<Self> {
+        let seed = blake3::Hash::from_hex(title)?.into();
+        Ok(Self { key, content: Content { seed, size } })
+    }
+
+    /// A title that tells a follower which bytes to expect.
+    pub fn title(&self) -> String {
+        blake3::Hash::from_bytes(self.content.seed).to_string()
+    }
+
+    pub fn key(&self) -> &FileKey {
+        &self.key
+    }
+
     pub fn size(&self) -> u64 {
         self.content.size
     }
@@ -47,6 +65,14 @@ impl Document {
         ensure!(outcome.is_err() || checker.is_whole(), "a fetch succeeded with bytes missing");
         Ok(outcome.map(drop))
     }
+}
+
+fn write_key<S: Serializer>(key: &FileKey, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(&key.expose_text())
+}
+
+fn read_key<'de, D: Deserializer<'de>>(deserializer: D) -> Result<FileKey, D::Error> {
+    FileKey::find(&String::deserialize(deserializer)?).map_err(de::Error::custom)
 }
 
 impl Content {

@@ -2,6 +2,7 @@
 
 mod crowd;
 mod document;
+mod fleet;
 mod meter;
 mod raid;
 mod report;
@@ -33,7 +34,10 @@ pub enum Mode {
 }
 
 #[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
 pub struct Args {
+    #[command(subcommand)]
+    part: Option<fleet::Part>,
     #[arg(long, value_enum, default_value = "raids")]
     mode: Mode,
     /// How many clients fetch
@@ -101,6 +105,9 @@ pub struct Args {
 const EXISTING: &str = "An existing network";
 
 pub fn run(args: Args) -> Result<()> {
+    if let Some(part) = args.part {
+        return fleet::run(part);
+    }
     ensure!(args.clients > 0 && args.files > 0, "--clients and --files must be at least 1");
     ensure!(args.size_min <= args.size_max, "--size-min must not be above --size-max");
     ensure!(

@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
 use shelf_client::Client;
 use shelf_net::lane::Lane;
@@ -48,19 +49,23 @@ pub async fn bench(machine: Machine, args: &Args) -> Result<Report> {
     measure(&machine, args, &sizes, &net.entrance()?, Some(&net)).await
 }
 
+fn sizes(args: &Args) -> Vec<u64> {
+    match args.mode {
+        Mode::Idle => Vec::new(),
+        Mode::Flash => vec![args.size_max.0],
+        Mode::Raids | Mode::Steady => log_sizes(args.size_min, args.size_max, args.files),
+    }
+}
+
 /// Sizes by rank. Steps of the golden ratio cover the log scale evenly at every length, so the
 /// mix is the same in each run and no size is tied to popularity.
-fn sizes(args: &Args) -> Vec<u64> {
-    let (min, max) = (args.size_min.0.max(1) as f64, args.size_max.0 as f64);
+pub fn log_sizes(min: ByteSize, max: ByteSize, count: usize) -> Vec<u64> {
+    let (min, max) = (min.0.max(1) as f64, max.0 as f64);
     let size = |rank: usize| {
         let place = (0.5 + rank as f64 * std::f64::consts::GOLDEN_RATIO).fract();
         (min * (max / min).powf(place)).round() as u64
     };
-    match args.mode {
-        Mode::Idle => Vec::new(),
-        Mode::Flash => vec![args.size_max.0],
-        Mode::Raids | Mode::Steady => (0..args.files).map(size).collect(),
-    }
+    (0..count).map(size).collect()
 }
 
 fn options(args: &Args, sizes: &[u64]) -> Options {
@@ -139,7 +144,11 @@ async fn measure(
 }
 
 /// The publisher leaves afterwards, so that its fast lane is not counted as a reader's cost.
-async fn publish(machine: &Machine, entrance: &Entrance, sizes: &[u64]) -> Result<Arc<[Document]>> {
+pub async fn publish(
+    machine: &Machine,
+    entrance: &Entrance,
+    sizes: &[u64],
+) -> Result<Arc<[Document]>> {
     if sizes.is_empty() {
         return Ok(Arc::default());
     }
