@@ -18,7 +18,7 @@ use tokio_rustls::TlsStream;
 
 use super::{
     read_ahead::ReadAhead,
-    timing::{gate::Gate, intake::Intake, window},
+    timing::{gate::Gate, intake::Intake, naps::ShortNaps, window},
 };
 
 /// Bytes on a process's connections, with TLS framing and without TCP and IP headers.
@@ -49,6 +49,7 @@ pub(super) struct Socket {
 struct Held {
     gate: Gate,
     intake: Intake,
+    _naps: ShortNaps,
 }
 
 impl Socket {
@@ -71,7 +72,11 @@ impl Socket {
         }
         let held = match &mut self.held {
             Some(held) => held,
-            none => none.insert(Box::new(Held { gate: Gate::new()?, intake: Intake::new(tcp)? })),
+            none => none.insert(Box::new(Held {
+                gate: Gate::new()?,
+                intake: Intake::new(tcp)?,
+                _naps: ShortNaps::new(),
+            })),
         };
         held.intake.is_fast = bytes >= FAST_BATCH_BYTES;
         held.gate.plan(tick, interval, bytes);
@@ -123,7 +128,7 @@ impl AsyncWrite for Socket {
         let tcp = tcp.as_mut().ok_or(io::ErrorKind::NotConnected)?;
         let written = match held.as_deref_mut() {
             None => Pin::new(tcp).poll_write_vectored(cx, bufs),
-            Some(Held { gate, intake }) => gate.poll_write(cx, bufs, |cx, piece| {
+            Some(Held { gate, intake, .. }) => gate.poll_write(cx, bufs, |cx, piece| {
                 let write = |tcp: &mut TcpStream| Pin::new(tcp).poll_write_vectored(cx, piece);
                 window::while_open(tcp, intake.is_fast, write)
             }),
