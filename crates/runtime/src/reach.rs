@@ -3,6 +3,7 @@
 use std::{
     io,
     net::{IpAddr, SocketAddr},
+    sync::LazyLock,
 };
 
 use shelf_net::roster::is_public;
@@ -32,16 +33,28 @@ impl Reach {
         let Some(proxy) = &self.socks5 else {
             return connect_directly(home, address).await;
         };
-        let tcp = TcpStream::connect(proxy.as_str()).await.map_err(|error| {
-            io::Error::new(error.kind(), format!("cannot reach the SOCKS5 proxy: {error}"))
-        })?;
-        let tunnel = Socks5Stream::connect_with_socket(tcp, address).await;
-        tunnel.map(Socks5Stream::into_inner).map_err(io::Error::other)
+        // Not the error's own kind: a refusal by the proxy's port says nothing about the server.
+        let tcp = TcpStream::connect(proxy.as_str())
+            .await
+            .map_err(|error| io::Error::other(format!("cannot reach the SOCKS5 proxy: {error}")))?;
+        let name = proxy_user(address);
+        let tunnel = Socks5Stream::connect_with_password_and_socket(tcp, address, &name, &name);
+        tunnel.await.map(Socks5Stream::into_inner).map_err(|error| match error {
+            tokio_socks::Error::ConnectionRefused => io::ErrorKind::ConnectionRefused.into(),
+            other => io::Error::other(other),
+        })
     }
 
     fn allows(&self, ip: IpAddr) -> bool {
         self.private || is_public(ip)
     }
+}
+
+/// Credentials for the proxy that differ for each server and each run. Tor keeps connections with
+/// different ones on different circuits, so that no exit sees all of a client's guards.
+fn proxy_user(address: SocketAddr) -> String {
+    static KEY: LazyLock<[u8; 32]> = LazyLock::new(crate::random);
+    blake3::keyed_hash(&KEY, address.to_string().as_bytes()).to_hex()[..32].to_owned()
 }
 
 /// On loopback a host dials from its own address, so that a firewall can tell hosts apart.

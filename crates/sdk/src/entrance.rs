@@ -35,8 +35,7 @@ impl Entrance {
     /// A new client with guards of its own, once it is ready.
     pub async fn join(&self, machine: &Machine, lane: Lane) -> Result<Client, Error> {
         let host = machine.client_host(Reach { private: self.file.network.private, socks5: None });
-        let settings =
-            Settings { lane, directory: self.file.directory(), secret: shelf_runtime::random() };
+        let settings = Settings::new(lane, self.file.directory(), shelf_runtime::random());
         let client = Client::start(host, settings, self.pass.clone());
         let ready = timeout(JOIN_PATIENCE, client.carrier().ready()).await;
         ready.map_err(|_| Error::NoCircuit)?;

@@ -16,6 +16,7 @@ const VERSION: u32 = 1;
 const SETTINGS: &str = "client.toml";
 const NETWORK: &str = "saved-network.toml";
 const SECRET: &str = "secret";
+pub(crate) const GUARDS: &str = "saved-guards.toml";
 const PASS: &str = "saved.pass";
 const FOLLOWS: &str = "kept-follows";
 const LOG: &str = "client.log";
@@ -29,6 +30,7 @@ const SAVE_FOLDERS_MAX: usize = 8;
 pub(crate) const OWN_FILES: &[&str] = &[
     PASS,
     SECRET,
+    GUARDS,
     FOLLOWS,
     CHECKPOINTS,
     NETWORK,
@@ -54,7 +56,7 @@ pub enum HomeError {
     /// A newer program made the home.
     #[error("another version of Lanternshelf made {}. Upgrade, or choose a new folder", .0.display())]
     Version(PathBuf),
-    /// The secret that pins the client's guards is damaged.
+    /// The secret or the list that pins the client's guards is damaged.
     #[error("{} is damaged. Delete it, and the client will choose new guards", .0.display())]
     DamagedSecret(PathBuf),
     /// A pass file holds no usable pass.
@@ -257,7 +259,7 @@ impl Home {
         Ok(())
     }
 
-    fn write_toml(&self, name: &str, value: &impl Serialize) -> Result<()> {
+    pub(crate) fn write_toml(&self, name: &str, value: &impl Serialize) -> Result<()> {
         let text = toml::to_string(value).with_context(|| format!("cannot write {name}"))?;
         Ok(files::write_secret(&self.path.join(name), text)?)
     }

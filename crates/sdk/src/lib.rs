@@ -11,6 +11,7 @@ mod checkpoint;
 mod entrance;
 mod error;
 mod feed_secret;
+mod guard_list;
 pub mod home;
 mod keeping;
 mod publishing;

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use shelf_client::{Client, Feeds, FetchError, Kind, Publication, PublishError, carrier, feeds};
+use shelf_client::{Client, Feeds, FetchError, Kind, Publication, PublishError, feeds};
 use shelf_format::{PassKey, folder::Manifest};
 use shelf_net::host::Host;
 use shelf_runtime::{Machine, Reach};
@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 use zeroize::Zeroizing;
 
 use crate::{
-    Error, Status, checkpoint,
+    Error, Status, checkpoint, guard_list,
     home::{Home, HomeError, Settings},
     keeping::Keeper,
 };
@@ -43,10 +43,10 @@ impl Service {
         let network = home.network()?.ok_or(HomeError::NoNetwork)?;
         let (settings, secret, pass) = (home.settings()?, home.secret()?, home.pass()?);
         let reach = Reach { private: network.network.private, socks5: settings.socks5.clone() };
-        let directory = network.directory();
-        let carrier = carrier::Settings { lane: settings.lane, directory, secret: *secret };
+        let carrier = guard_list::carrier_settings(&home, &settings, network.directory())?;
         let pass_key = pass.as_ref().map(|pass| pass.key());
         let client = Client::start(machine.client_host(reach), carrier, pass);
+        guard_list::save(&home, &settings, client.carrier().guards())?;
         let ahead = feeds::Settings::for_lane(settings.lane);
         let feeds =
             Feeds::start(&client, feeds::Settings { front_page: settings.front_page, ..ahead });
@@ -82,9 +82,11 @@ impl Service {
         loop {
             let (home, revision) = (self.home.clone(), directory.revision());
             let news = (revision != saved).then(|| directory.to_file());
+            let (settings, guards) = (self.settings.clone(), self.client.carrier().guards());
             let tidy = self.host().blocking(move || {
                 checkpoint::expire(&home);
-                news.map_or(Ok(()), |network| home.save_network(&network))
+                news.map_or(Ok(()), |network| home.save_network(&network))?;
+                guard_list::save(&home, &settings, guards)
             });
             match tidy.await {
                 Ok(()) => saved = revision,
@@ -94,9 +96,10 @@ impl Service {
         }
     }
 
-    /// Saves the newest roster in the home. Call it before stopping.
+    /// Saves the newest roster and list of guards in the home. Call it before stopping.
     pub fn save_roster(&self) -> Result<(), HomeError> {
-        self.home.save_network(&self.client.carrier().directory().to_file())
+        self.home.save_network(&self.client.carrier().directory().to_file())?;
+        guard_list::save(&self.home, &self.settings, self.client.carrier().guards())
     }
 
     /// For what needs neither the disk nor the home.
@@ -172,7 +175,14 @@ impl Service {
                     Some(Error::Fetch(FetchError::Offline) | Error::Publish(PublishError::Offline))
                 )
         };
-        if causes().any(is_offline) { self.status().explain(&message) } else { message }
+        let status = self.status();
+        match status.outage {
+            // The transfer knows only that nothing came, and the links know why.
+            Some(_) if !status.ready && causes().any(is_offline) => {
+                format!("nothing has come for 60 s; {}", status.trouble())
+            }
+            _ => message,
+        }
     }
 
     /// A value that only this home can compute from `parts`.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use shelf_client::carrier::{self, Carrier};
+use shelf_client::carrier::{self, Carrier, Outage};
 use shelf_net::{lane::Lane, roster::PassState};
 use shelf_runtime::congestion;
 
@@ -38,6 +38,8 @@ pub struct Status {
     pub settled: bool,
     pub state: State,
     pub circuits: usize,
+    /// Why the client lacks its lane, or part of it.
+    pub outage: Option<Outage>,
     pub servers: usize,
     pub socks5: Option<String>,
     pub has_pass: bool,
@@ -72,6 +74,7 @@ impl Status {
                 carrier::State::Busy => State::Busy,
             },
             circuits: link.circuits,
+            outage: link.outage,
             servers: roster.len(),
             socks5: settings.socks5.clone(),
             has_pass: pass.is_some(),
@@ -96,7 +99,7 @@ impl Status {
         let stale_pass = "the network does not accept this pass. Ask a steward for the current one";
         let trouble = self.trouble();
         [
-            (!self.ready && self.state != State::Connecting, trouble.as_str()),
+            (self.outage.is_some() && self.state != State::Connecting, trouble.as_str()),
             (self.too_small_to_hide_in, small.as_str()),
             (self.clock_wrong, CLOCK_WRONG),
             (self.needs_bbr, congestion::NO_BBR),
@@ -108,25 +111,37 @@ impl Status {
         .collect()
     }
 
-    /// Why a client that is not ready is not, with a next step.
+    /// Why a client lacks its lane, with a next step.
     pub fn trouble(&self) -> String {
-        let trouble = match (self.state, &self.socks5) {
-            (State::Busy, _) => {
-                "network busy: no guard has room on this lane. Try later, or use a slower lane"
+        let trouble = match self.outage {
+            Some(Outage::Full) if self.lane.is_fast() => {
+                "network busy: servers have no room for this lane, and fast lanes give way to \
+                 readers. Try later, or use a slower lane"
             }
-            (_, Some(_)) => {
-                "offline: no guard answers through the proxy. Check that the proxy works"
+            Some(Outage::Full) if self.lane == Lane::Pocket => {
+                "network busy: servers have no room for more clients. Try later"
             }
-            (_, None) => {
-                "offline: no guard answers. Check your connection; if the network is blocked here, \
-                 go through a proxy such as Tor"
+            Some(Outage::Full) => {
+                "network busy: servers have no room on this lane. Try later, or use a slower lane"
+            }
+            Some(Outage::NoPath) => {
+                "offline: your connection works and a guard answers, but no server behind it does. \
+                 Try later; if it lasts, tell a steward"
+            }
+            Some(Outage::GuardsGone) => {
+                "offline: the guards in your network file have gone or changed, or something turns \
+                 connections to them away. Try later, or get a newer network file"
+            }
+            _ if self.socks5.is_some() => {
+                "offline: no guard answers through the proxy. Check that the proxy works; if it \
+                 does, get a newer network file"
+            }
+            _ => {
+                "offline: no guard answers. If your connection works, the network may be blocked \
+                 here (go through a proxy such as Tor) or your network file may be too old"
             }
         };
-        self.explain(trouble)
-    }
-
-    /// Adds a wrong clock to a failure to connect. Lanternshelf does not mind one, but Tor does.
-    pub(super) fn explain(&self, trouble: &str) -> String {
+        // Lanternshelf does not mind a wrong clock, but Tor does.
         if self.clock_wrong { format!("{trouble}\n{CLOCK_WRONG}") } else { trouble.to_owned() }
     }
 }

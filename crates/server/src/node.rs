@@ -13,8 +13,11 @@ use shelf_net::{
 
 use crate::{notices::Board, throttle::Throttle};
 
-/// On a 1 Gbit/s port: over 2,000 readers, and still all that repair may take.
+/// What a holder gives to lanes. The rest is for calls, those of repair included.
 const LANE_PERCENT: u64 = 70;
+/// A guard makes hardly any calls. The rest is for opening links, and for TCP and IP headers.
+const GUARD_LANE_PERCENT: u64 = 90;
+const OPENING_PERCENT: u64 = 5;
 const REPAIR_PERCENT: u64 = 25;
 
 pub struct Node {
@@ -38,7 +41,7 @@ pub struct Limits {
     /// Everything together: cover, reads, publishes and repair.
     pub bandwidth: Option<u64>,
     pub repair_rate: Option<u64>,
-    /// Client links that a guard admits.
+    /// Clients that a guard admits. It takes a third more of those whose own guard has failed.
     pub clients_max: usize,
     /// Memory for a courier's cache.
     pub cache_bytes: usize,
@@ -90,8 +93,13 @@ impl Node {
 
 impl Limits {
     /// For padded links. It is a fixed share, since their rate must never follow demand (R7).
-    pub fn lane_budget(&self) -> Option<u64> {
-        self.share(LANE_PERCENT)
+    pub fn lane_budget(&self, house: House) -> Option<u64> {
+        self.share(if house == House::Guard { GUARD_LANE_PERCENT } else { LANE_PERCENT })
+    }
+
+    /// For what a guard's links send beyond their steady rate while they open.
+    pub fn opening_budget(&self) -> Option<u64> {
+        self.share(OPENING_PERCENT)
     }
 
     /// For all calls between servers, those of repair included.
@@ -111,6 +119,6 @@ impl Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { bandwidth: None, repair_rate: None, clients_max: 10_000, cache_bytes: 256 << 20 }
+        Self { bandwidth: None, repair_rate: None, clients_max: 25_000, cache_bytes: 256 << 20 }
     }
 }

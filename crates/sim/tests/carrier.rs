@@ -19,7 +19,7 @@ async fn start(world: &World, lane: Lane) -> (Cluster, Carrier, Stripe) {
     let stripe = Stripe::padded(&[], &[7; 32]);
     cluster.plant(&stripe);
     let host = world.machine(None).host();
-    let settings = Settings { lane, directory: cluster.network.directory(), secret: host.random() };
+    let settings = Settings::new(lane, cluster.network.directory(), host.random());
     let carrier = Carrier::start(host, settings);
     carrier.ready().await;
     (cluster, carrier, stripe)
@@ -168,4 +168,19 @@ fn a_pocket_client_publishes_and_fetches() {
             assert!(client.fetch_bytes(&key).await.unwrap() == content);
         }
     });
+}
+
+#[test]
+fn waiting_in_line_for_ones_own_lane_is_no_failure() {
+    for (lane, count) in [(Lane::Reader, 500), (Lane::Pocket, 100)] {
+        World::run(5, async |world| {
+            let cluster = Cluster::start(&world, Plan::default());
+            let content = world.random_bytes(10_000);
+            let key = cluster.publish(&content).await.unwrap();
+            let client = cluster.start_client(world.machine(None), lane, None);
+            for fetched in join_all((0..count).map(|_| client.fetch_bytes(&key))).await {
+                assert!(fetched.unwrap() == content, "{lane}");
+            }
+        });
+    }
 }

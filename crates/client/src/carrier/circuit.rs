@@ -28,6 +28,7 @@ use super::{
 };
 
 const DISTRUST_DELAY: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(10);
+const PROBE_WAIT: Duration = Duration::from_millis(800);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
 /// In link ticks. After this long a handshake no longer holds up the building of other circuits.
 const HANDSHAKE_SLOW_TICKS: u32 = 10;
@@ -48,6 +49,7 @@ pub struct Circuit {
     silence: Duration,
     /// A relay has said that its next link is silent.
     stalled: bool,
+    probed_at: Option<Instant>,
 }
 
 struct Running {
@@ -77,6 +79,7 @@ impl Circuit {
             running: None,
             silence: Duration::ZERO,
             stalled: false,
+            probed_at: None,
         }
     }
 
@@ -180,6 +183,21 @@ impl Circuit {
         self.silence > limit || running.deficit > self.lane.longer_of(DEFICIT_MAX, 12)
     }
 
+    /// Whether this spare's hops have lately had time to say that they lack room for it.
+    pub fn has_passed_probe(&self, now: Instant) -> bool {
+        let wait = self.lane.longer_of(PROBE_WAIT, 3);
+        self.probed_at.is_some_and(|at| (wait..3 * wait).contains(&(now - at)))
+    }
+
+    /// Asks this spare's hops whether they have room for it, unless an answer is still awaited.
+    pub fn probe(&mut self, id: CircuitId, outbox: &mut Outbox, now: Instant) {
+        if self.probed_at.is_none_or(|at| now - at >= self.lane.longer_of(PROBE_WAIT, 3)) {
+            self.probed_at = Some(now);
+            outbox.push(Kind::Probe, id, &[]);
+        }
+    }
+
+    /// Whether its timer, or distrust of its courier, says to replace it.
     pub fn should_retire(&mut self, now: Instant) -> bool {
         let Some(running) = &mut self.running else { return false };
         if running.pipe.is_distrusted() {

@@ -7,7 +7,7 @@ use shelf_net::{
     lane::{CIRCUITS_PER_LINK, Direction},
     link::{
         Endpoint, LinkError, Outbox,
-        frame::{CircuitId, Frame, Kind, NO_CIRCUIT},
+        frame::{CircuitId, Frame, Kind, MODE_ACTIVE, MODE_FAILOVER, MODE_WARM, NO_CIRCUIT},
         schedule::{Mode, Schedule},
     },
     roster::UPDATE_BYTES_MAX,
@@ -37,6 +37,9 @@ const RETRY_STEP: Duration = Duration::from_secs(2);
 const RETRY_STEPS_MAX: u32 = 5;
 /// A handshake takes half of a reader's uplink for two seconds.
 const RETRY_WITH_ENOUGH: Duration = Duration::from_secs(30);
+/// Stewards sign at least hourly, so this hides up to a few days.
+const VERSION_STEP: u64 = 64;
+const FULL_FOR: Duration = Duration::from_secs(120);
 const DISTRUST_FOR: Duration = Duration::from_secs(600);
 
 /// One link, warm or active.
@@ -65,6 +68,8 @@ struct Slot {
     failures: u32,
     /// Until then the path is built or run only when no other is free.
     distrusted_until: Instant,
+    /// A hop had no room. Until then the path is run only in place of one that has failed.
+    full_until: Instant,
 }
 
 impl GuardLink {
@@ -85,8 +90,9 @@ impl GuardLink {
             update: Vec::new(),
         };
         link.rephase(now);
-        let versions = wire::encode(&link.shared.directory.versions());
-        link.outbox.push(Kind::Roster, NO_CIRCUIT, &[&versions]);
+        let step = if link.shared.hides_last_visit { VERSION_STEP } else { 1 };
+        let versions = link.shared.directory.versions().rounded_down(step);
+        link.outbox.push(Kind::Roster, NO_CIRCUIT, &[&wire::encode(&versions)]);
         link
     }
 
@@ -99,7 +105,14 @@ impl GuardLink {
         self.liveness.set_mode(mode, now);
         self.close_where(now, false, |it| it.is_running() || it.is_draining());
         self.circuits.values_mut().for_each(Circuit::restart_clock);
-        self.outbox.push(Kind::Mode, NO_CIRCUIT, &[&[self.is_active().into()]]);
+        let body = match mode {
+            Mode::Warm => MODE_WARM,
+            Mode::Active if self.shared.guards.lock().is_failover(&self.guard, now) => {
+                MODE_FAILOVER
+            }
+            Mode::Active => MODE_ACTIVE,
+        };
+        self.outbox.push(Kind::Mode, NO_CIRCUIT, &[body]);
         self.run_spares(now);
     }
 
@@ -116,10 +129,14 @@ impl GuardLink {
         self.unjudged_bytes %= beat.bytes;
         let (time, uplink_free) = (beat.tick * batches as u32, self.outbox.bulk_bytes() == 0);
         let gaps = self.circuits.values_mut().map(|circuit| circuit.age(time, uplink_free));
+        let gap = gaps.max().unwrap_or_default();
         let patience = {
-            let patience = &mut self.shared.guards.lock().circuit_patience;
-            patience.observe(gaps.max().unwrap_or_default(), now);
-            patience.limit()
+            let mut guards = self.shared.guards.lock();
+            if self.count(Circuit::has_served) > 0 {
+                guards.served(now);
+            }
+            guards.circuit_patience.observe(gap, now);
+            guards.circuit_patience.limit()
         };
         let (link, has_spare) = (self.schedule, self.count(Circuit::is_spare) > 0);
         self.close_where(now, true, |circuit| circuit.has_failed(&link, patience, has_spare));
@@ -167,28 +184,38 @@ impl GuardLink {
         }
     }
 
-    /// Swaps a working circuit for a spare. Never without one: distrust follows from demand, so
-    /// it must not be able to starve the link and make the client change its guard (R7).
+    /// Swaps a working circuit for a spare whose hops have room. Never without one: distrust follows
+    /// from demand, so it must not be able to starve the link and make the client change its guard (R7).
     fn retire_one(&mut self, now: Instant) {
-        let couriers = |test: fn(&Circuit) -> bool| -> Vec<_> {
-            self.circuits.values().filter(|it| test(it)).map(|it| it.path.courier).collect()
-        };
-        let (spares, running) = (couriers(Circuit::is_spare), couriers(Circuit::is_running));
+        let mut running = self.circuits.values().filter(|it| it.is_running());
         // Publishing needs two different couriers.
-        let are_twins = matches!(running[..], [one, other] if one == other);
-        let mut newest_first = self.circuits.iter_mut().rev().filter(|(_, it)| it.is_running());
-        let retiring = newest_first.find_map(|(id, circuit)| {
-            let is_due = circuit.should_retire(now) || are_twins;
-            let has_other = spares.iter().any(|spare| *spare != circuit.path.courier);
-            (is_due && has_other).then_some((*id, circuit))
+        let are_twins = running
+            .next()
+            .zip(running.next())
+            .is_some_and(|(one, other)| one.path.courier == other.path.courier);
+        let newest_first = self.circuits.iter_mut().rev().filter(|(_, it)| it.is_running());
+        let due = newest_first.filter_map(|(id, it)| {
+            (it.should_retire(now) || are_twins).then_some((*id, it.path.courier))
         });
-        if let Some((id, circuit)) = retiring {
-            circuit.drain(id, &mut self.outbox);
-            let liar = circuit.liar();
-            self.remember_distrust(liar, now);
-        } else if are_twins && let Some(id) = self.spare_in_the_way(now) {
-            self.close(id, now, false);
+        let swap = Vec::from_iter(due).into_iter().find_map(|(id, courier)| {
+            let fits = |path: &Path| path.courier != courier && !self.was_full(path, now);
+            Some((id, self.best_spare(fits, now)?))
+        });
+        let Some((old, new)) = swap else {
+            if are_twins && let Some(id) = self.spare_in_the_way(now) {
+                self.close(id, now, false);
+            }
+            return;
+        };
+        let spare = self.circuits.get_mut(&new).expect("it was just found");
+        if !spare.has_passed_probe(now) {
+            return spare.probe(new, &mut self.outbox, now);
         }
+        let circuit = self.circuits.get_mut(&old).expect("it was just found");
+        circuit.drain(old, &mut self.outbox);
+        let liar = circuit.liar();
+        self.remember_distrust(liar, now);
+        self.run(new, now);
     }
 
     /// After an outage every circuit may end at one courier, which leaves no room to build another.
@@ -202,15 +229,24 @@ impl GuardLink {
 
     /// Puts spares to work until the link runs its share.
     fn run_spares(&mut self, now: Instant) {
-        while self.is_active() && self.count(Circuit::is_running) < CIRCUITS_PER_LINK {
-            let is_long_lived = self.count(Circuit::is_long_lived) == 0;
-            let spares = self.circuits.iter().filter(|(_, circuit)| circuit.is_spare());
-            let best = spares.min_by_key(|(_, spare)| self.objections(&spare.path, now));
-            let Some((&id, _)) = best else { return };
-            let circuit = self.circuits.get_mut(&id).expect("it was just found");
-            circuit.run(&self.shared, self.guard.contact.id, is_long_lived, now);
-            self.outbox.push(Kind::Run, id, &[]);
+        while self.is_active()
+            && self.count(Circuit::is_running) < CIRCUITS_PER_LINK
+            && let Some(id) = self.best_spare(|_| true, now)
+        {
+            self.run(id, now);
         }
+    }
+
+    fn run(&mut self, id: CircuitId, now: Instant) {
+        let is_long_lived = self.count(Circuit::is_long_lived) == 0;
+        let circuit = self.circuits.get_mut(&id).expect("the caller found it");
+        circuit.run(&self.shared, self.guard.contact.id, is_long_lived, now);
+        self.outbox.push(Kind::Run, id, &[]);
+    }
+
+    fn best_spare(&self, fits: impl Fn(&Path) -> bool, now: Instant) -> Option<CircuitId> {
+        let spares = self.circuits.iter().filter(|(_, it)| it.is_spare() && fits(&it.path));
+        spares.min_by_key(|(_, spare)| self.objections(&spare.path, now)).map(|(id, _)| *id)
     }
 
     /// What speaks against running `path`, weightiest first.
@@ -218,7 +254,11 @@ impl GuardLink {
         let is_twin = self.count(|it| it.is_running() && it.path.courier == path.courier) > 0;
         let is_distrusted =
             self.slots.iter().any(|it| it.path == *path && it.distrusted_until > now);
-        (is_twin, is_distrusted, self.shared.pipes.sharing(path))
+        (self.was_full(path, now), is_twin, is_distrusted, self.shared.pipes.sharing(path))
+    }
+
+    fn was_full(&self, path: &Path, now: Instant) -> bool {
+        self.slots.iter().any(|slot| slot.path == *path && slot.full_until > now)
     }
 
     fn draw_paths(&mut self, now: Instant) {
@@ -231,7 +271,8 @@ impl GuardLink {
         let roster = directory.current();
         let old = std::mem::take(&mut self.slots);
         for path in paths::paths(secret, &roster, &self.guard, draw.1) {
-            let fresh = Slot { path, retry_at: now, failures: 0, distrusted_until: now };
+            let fresh =
+                Slot { path, retry_at: now, failures: 0, distrusted_until: now, full_until: now };
             self.slots.push(old.iter().find(|slot| slot.path == path).copied().unwrap_or(fresh));
         }
         let revoked =
@@ -345,6 +386,10 @@ impl Endpoint for GuardLink {
         let id = frame.circuit;
         if frame.kind == Kind::Close && frame.flag() {
             self.shared.guards.lock().refused(now);
+            let path = self.circuits.get(&id).map(|circuit| circuit.path);
+            for slot in self.slots.iter_mut().filter(|slot| Some(slot.path) == path) {
+                slot.full_until = now + FULL_FOR;
+            }
         }
         match (frame.kind, self.circuits.get_mut(&id)) {
             (Kind::Close, _) if id == NO_CIRCUIT => return Err(LinkError::Refused),

@@ -1,11 +1,19 @@
 //! Dials the guards that [`GuardSet`](super::guard_set::GuardSet) asks for, and runs their links.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io::{
+        self,
+        ErrorKind::{ConnectionRefused, InvalidData},
+    },
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{StreamExt, stream::FuturesUnordered, task::AtomicWaker};
 use rand::Rng;
 use shelf_net::{
     host::Purpose,
+    identity::ServerId,
     link::{self, LinkError},
 };
 use tokio::{
@@ -16,39 +24,57 @@ use tokio::{
 use super::{
     Shared,
     guard_link::GuardLink,
+    guard_set::Loss,
     paths::{self, Guard},
 };
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+const SETTLED_REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 /// Generous, because a SOCKS5 proxy may have to build a circuit of its own first.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(15);
 
-pub async fn supervise(shared: Arc<Shared>) {
+/// Keeps the links. `generation` is that of the roster that the list of guards was made from.
+pub async fn supervise(shared: Arc<Shared>, mut generation: u64) {
     let mut links = FuturesUnordered::new();
-    let (mut generation, mut guards) = (None, Vec::new());
     loop {
         let now = Instant::now();
-        let current = Some(shared.directory.generation());
-        if generation != current {
-            generation = current;
-            guards =
-                paths::renewed(&guards, &shared.secret, &shared.directory.current(), shared.lane);
-            shared.guards.lock().set_guards(guards.clone(), now);
+        if generation != shared.directory.generation() {
+            generation = shared.directory.generation();
+            let old = shared.guards.lock().ids();
+            renew(&shared, &old);
         }
-        let dials = shared.guards.lock().dial(now);
+        let (dials, is_settled) = {
+            let mut guards = shared.guards.lock();
+            (guards.dial(now), guards.is_settled())
+        };
         links.extend(dials.into_iter().map(|guard| keep(&shared, guard)));
         tokio::select! {
             biased;
             Some(()) = links.next() => {}
-            () = sleep(REVIEW_INTERVAL) => {}
+            () = sleep(if is_settled { SETTLED_REVIEW_INTERVAL } else { REVIEW_INTERVAL }) => {}
         }
     }
 }
 
+/// Makes the list of guards from `old` and the present roster.
+pub fn renew(shared: &Shared, old: &[ServerId]) {
+    let guards = paths::renewed(old, &shared.secret, &shared.directory.current(), shared.lane);
+    shared.guards.lock().set_guards(guards, Instant::now());
+}
+
 async fn keep(shared: &Arc<Shared>, guard: Guard) {
     let Err(end) = dial_and_run(shared, guard).await;
-    let refused = matches!(end, LinkError::Refused);
-    shared.guards.lock().lost(&guard, refused, shared.host.rng().random(), Instant::now());
+    let loss = match end {
+        LinkError::Refused => Loss::Full,
+        // Nothing listens there, or TLS found another key.
+        LinkError::Io(error) if matches!(error.kind(), ConnectionRefused | InvalidData) => {
+            Loss::Gone
+        }
+        // It has the key, but is no guard now, or speaks another version.
+        LinkError::Io(_) if shared.guards.lock().is_unheard(&guard) => Loss::Gone,
+        _ => Loss::Other,
+    };
+    shared.guards.lock().lost(&guard, loss, shared.host.rng().random(), Instant::now());
 }
 
 async fn dial_and_run(
@@ -57,9 +83,9 @@ async fn dial_and_run(
 ) -> Result<std::convert::Infallible, LinkError> {
     let dial = shared.host.dial(&guard.contact, Purpose::ClientLink);
     let mut stream = timeout(DIAL_TIMEOUT, dial).await.map_err(io::Error::from)??;
-    stream.write_u8(shared.lane as u8).await?;
-    stream.hold_batches(0);
     let waker = Arc::new(AtomicWaker::new());
     shared.guards.lock().linked(&guard, waker.clone(), Instant::now());
+    stream.write_u8(shared.lane as u8).await?;
+    stream.hold_batches(0);
     Err(link::run(stream, &mut GuardLink::new(shared.clone(), guard), &waker).await)
 }

@@ -14,6 +14,8 @@ mod liveness;
 pub mod paths;
 mod patience;
 mod pipe;
+mod status;
+mod weights;
 
 use std::{sync::Arc, time::Duration};
 
@@ -28,42 +30,38 @@ use shelf_net::{
 use tokio::time::{Instant, sleep};
 use zeroize::Zeroizing;
 
-pub use self::flow::{CircuitHandle, Delivered, Failure, Flow, Route};
 use self::{
     dispatch::Dispatcher,
     guard_set::GuardSet,
     pipe::{Mailbox, Pipes},
 };
+pub use self::{
+    flow::{CircuitHandle, Delivered, Failure, Flow, Route},
+    status::{Outage, State, Status},
+};
 
 /// How long `ready` waits for the whole lane once part of it works.
 const FULL_RATE_WAIT: Duration = Duration::from_secs(4);
 const READY_POLL: Duration = Duration::from_millis(20);
-/// Without a circuit for this long, the client calls itself offline.
-const OFFLINE_AFTER: Duration = Duration::from_secs(15);
 
+/// What a carrier starts with.
 pub struct Settings {
     pub lane: Lane,
     pub directory: Directory,
-    /// Kept for months. It fixes the client's guards, and its paths through each.
+    /// Kept for months. It draws the client's guards, and its paths through each.
     pub secret: [u8; 32],
+    /// What [`Carrier::guards`] last gave, if anything. Guards stay for as long as they are admitted.
+    pub guards: Vec<ServerId>,
+    /// Whether to tell guards only roughly how old our roster is. The exact age could match this
+    /// client to the one that last left from the same home under another secret.
+    pub hides_last_visit: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Status {
-    /// Whether a fetch can make progress.
-    pub ready: bool,
-    pub state: State,
-    /// Circuits that are running now.
-    pub circuits: usize,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum State {
-    Connecting,
-    Online,
-    Offline,
-    /// Servers answer, but have no room for this lane.
-    Busy,
+impl Settings {
+    /// For a client that has never run.
+    pub fn new(lane: Lane, directory: Directory, secret: [u8; 32]) -> Self {
+        Self { lane, directory, secret, guards: Vec::new(), hides_last_visit: false }
+    }
 }
 
 /// Stops when the last clone, and the last [`Flow`], is dropped.
@@ -78,26 +76,31 @@ struct Shared {
     lane: Lane,
     directory: Directory,
     secret: Zeroizing<[u8; 32]>,
+    hides_last_visit: bool,
     guards: Mutex<GuardSet>,
     mailbox: Arc<Mailbox>,
     pipes: Pipes,
 }
 
 impl Carrier {
+    /// Starts to dial its guards, and does not wait for them.
     pub fn start(host: Host, settings: Settings) -> Self {
-        let Settings { lane, directory, secret } = settings;
+        let Settings { lane, directory, secret, guards, hides_last_visit } = settings;
         let (mailbox, inbox) = Mailbox::new();
         let shared = Arc::new(Shared {
             host: host.clone(),
             lane,
             directory,
             secret: Zeroizing::new(secret),
+            hides_last_visit,
             guards: Mutex::new(GuardSet::new(lane, Instant::now())),
             mailbox: mailbox.clone(),
             pipes: Pipes::new(),
         });
+        let generation = shared.directory.generation();
+        guards::renew(&shared, &guards);
         let tasks = [
-            host.spawn_owned(Pool::Paced, guards::supervise(shared.clone())),
+            host.spawn_owned(Pool::Paced, guards::supervise(shared.clone(), generation)),
             host.spawn_owned(Pool::Work, Dispatcher::new(lane, mailbox).run(inbox)),
         ];
         Self { shared, _tasks: Arc::new(tasks) }
@@ -124,27 +127,22 @@ impl Carrier {
         opened.is_some_and(|at| at.elapsed() < opening_time(self.lane()))
     }
 
-    /// How the links are doing now.
-    pub fn status(&self) -> Status {
-        let now = Instant::now();
-        let (circuits, changed_at) = self.shared.pipes.count();
-        let state = match circuits {
-            1.. => State::Online,
-            0 if self.shared.guards.lock().refused_lately(now) => State::Busy,
-            0 if now - changed_at < OFFLINE_AFTER => State::Connecting,
-            0 => State::Offline,
-        };
-        Status { ready: circuits > 0, state, circuits }
+    /// The client's guards, best first, to be kept for its next start. Never log them (R15).
+    pub fn guards(&self) -> Vec<ServerId> {
+        self.shared.guards.lock().ids()
     }
 
+    /// The lane that it was started on.
     pub fn lane(&self) -> Lane {
         self.shared.lane
     }
 
+    /// The roster, which guards keep up to date.
     pub fn directory(&self) -> &Directory {
         &self.shared.directory
     }
 
+    /// The machine that it runs on.
     pub fn host(&self) -> &Host {
         &self.shared.host
     }

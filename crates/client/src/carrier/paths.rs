@@ -9,6 +9,8 @@ use shelf_net::{
     roster::{House, Member, Roster},
 };
 
+use super::weights::Weights;
+
 /// Paths through each guard. With 10% of the fleet down, all six fail 5 times in 100,000.
 pub const PATHS_PER_GUARD: usize = 6;
 
@@ -22,6 +24,7 @@ pub struct Guard {
     pub repeat: u8,
 }
 
+/// The two hops after a guard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Path {
     pub middle: ServerId,
@@ -30,7 +33,10 @@ pub struct Path {
 
 /// The client's guards, best first. Silent ones keep their places.
 pub fn guards(secret: &[u8; 32], roster: &Roster, lane: Lane) -> Vec<Guard> {
-    let ranked = ranked(secret, b"guard", roster.admitted_in(House::Guard).to_vec());
+    let mut ranked = roster.admitted_in(House::Guard).to_vec();
+    let weights = Weights::of(&ranked);
+    // An exponential race: each guard comes first in proportion to its weight.
+    sort_by(&mut ranked, |it| -(-lot(secret, b"guard", it)).ln_1p() / weights.weight(it));
     let count = if lane.links() > 1 { 2 * lane.links() } else { GUARDS.min(ranked.len()) };
     let repeats = (0..=u8::MAX).flat_map(|repeat| {
         ranked.iter().map(move |member| Guard { contact: member.contact, repeat })
@@ -38,17 +44,20 @@ pub fn guards(secret: &[u8; 32], roster: &Roster, lane: Lane) -> Vec<Guard> {
     repeats.take(count).collect()
 }
 
-/// The list of a running client after the roster has changed. A newcomer only fills a gap, since
-/// moving to it would change the client's links with no fault of its guard (R7).
-pub fn renewed(old: &[Guard], secret: &[u8; 32], roster: &Roster, lane: Lane) -> Vec<Guard> {
+/// The list of a client whose guards were `old`, under today's roster. A newcomer only fills a gap.
+/// Otherwise every new guard would get a chance at every client, and change its links (R7, R9).
+pub fn renewed(old: &[ServerId], secret: &[u8; 32], roster: &Roster, lane: Lane) -> Vec<Guard> {
     let fresh = guards(secret, roster, lane);
-    let still_admitted = |guard: &Guard| {
-        let member = roster.admitted(&guard.contact.id)?;
-        (member.house == House::Guard).then_some(Guard { contact: member.contact, ..*guard })
-    };
-    let kept: Vec<_> = old.iter().filter_map(still_admitted).collect();
-    let newcomers = fresh.iter().filter(|guard| !kept.contains(guard));
-    kept.iter().chain(newcomers).copied().take(fresh.len()).collect()
+    let mut list: Vec<Guard> = Vec::new();
+    for member in old.iter().filter_map(|id| roster.admitted(id)) {
+        let repeat = list.iter().filter(|it| it.contact.id == member.id()).count() as u8;
+        let is_wanted = member.house == House::Guard && (repeat == 0 || lane.links() > 1);
+        list.extend(is_wanted.then_some(Guard { contact: member.contact, repeat }));
+    }
+    let newcomers: Vec<_> = fresh.iter().filter(|guard| !list.contains(guard)).collect();
+    list.extend(newcomers);
+    list.truncate(fresh.len());
+    list
 }
 
 /// Paths are drawn again once a day, at a moment that differs between clients.
@@ -60,11 +69,19 @@ pub fn day(secret: &[u8; 32], unix_time: Duration) -> u64 {
 pub fn paths(secret: &[u8; 32], roster: &Roster, guard: &Guard, day: u64) -> Vec<Path> {
     let draw = [b"path", &guard.contact.id.as_bytes()[..], &[guard.repeat], &day.to_le_bytes()];
     let draw = draw.concat();
-    let middles = ranked(secret, &draw, roster.neighbours(&guard.contact.id));
+    let weights =
+        [House::Middle, House::Courier].map(|house| Weights::of(roster.admitted_in(house)));
+    // Dividing by the weight puts each server among the first few about in proportion to it.
+    let ranked = |draw: &[u8], weights: &Weights, from: &ServerId| {
+        let mut members = roster.neighbours(from);
+        sort_by(&mut members, |it| lot(secret, draw, it) / weights.weight(it));
+        members
+    };
+    let middles = ranked(&draw, &weights[0], &guard.contact.id);
     let mut paths: Vec<Path> = Vec::new();
     for middle in middles.iter().map(Member::id).cycle().take(PATHS_PER_GUARD) {
         let draw = [&draw[..], middle.as_bytes()].concat();
-        let least_used = ranked(secret, &draw, roster.neighbours(&middle))
+        let least_used = ranked(&draw, &weights[1], &middle)
             .iter()
             .map(|courier| Path { middle, courier: courier.id() })
             .filter(|path| !paths.contains(path))
@@ -74,9 +91,14 @@ pub fn paths(secret: &[u8; 32], roster: &Roster, guard: &Guard, day: u64) -> Vec
     paths
 }
 
-fn ranked(secret: &[u8; 32], draw: &[u8], mut members: Vec<Member>) -> Vec<Member> {
-    members.sort_by_cached_key(|member| score(secret, draw, member.id().as_bytes()));
-    members
+/// Sorts by a key that is never negative, so that its bits are in the same order.
+fn sort_by(members: &mut [Member], key: impl Fn(&Member) -> f64) {
+    members.sort_by_cached_key(|member| key(member).to_bits());
+}
+
+/// A number from 0 to 1 that only this client can work out.
+fn lot(secret: &[u8; 32], draw: &[u8], member: &Member) -> f64 {
+    (score(secret, draw, member.id().as_bytes()) >> 11) as f64 / (1u64 << 53) as f64
 }
 
 fn score(secret: &[u8; 32], draw: &[u8], subject: &[u8]) -> u64 {
@@ -131,16 +153,27 @@ mod tests {
     }
 
     #[test]
-    fn a_running_client_takes_a_new_guard_only_to_fill_a_gap() {
+    fn a_client_takes_a_new_guard_only_to_fill_a_gap() {
         let (young, grown) = (roster(30, |_| false), roster(240, |_| false));
         let mine = guards(&SECRET, &young, Lane::Reader);
         assert_ne!(guards(&SECRET, &grown, Lane::Reader), mine);
-        assert_eq!(renewed(&mine, &SECRET, &grown, Lane::Reader), mine);
+        let mut ids: Vec<_> = mine.iter().map(|guard| guard.contact.id).collect();
+        assert_eq!(renewed(&ids, &SECRET, &grown, Lane::Reader), mine);
+        assert_eq!(renewed(&ids, &SECRET, &grown, Lane::Archive)[..GUARDS], mine);
 
-        let revoked = Guard { contact: contact(255), repeat: 0 };
-        let list = renewed(&[&[revoked], &mine[1..]].concat(), &SECRET, &grown, Lane::Reader);
+        ids[0] = contact(255).id;
+        let list = renewed(&ids, &SECRET, &grown, Lane::Reader);
         assert_eq!(list[..GUARDS - 1], mine[1..]);
-        assert!(list.len() == GUARDS && !list.contains(&revoked));
+        assert!(list.len() == GUARDS && list.iter().all(|guard| guard.contact.id != ids[0]));
+    }
+
+    #[test]
+    fn among_equal_servers_the_order_is_that_of_the_keyed_hash_as_in_older_homes() {
+        let roster = roster(90, |_| false);
+        let mut ids: Vec<_> = roster.house(House::Guard).iter().map(Member::id).collect();
+        ids.sort_by_key(|id| score(&SECRET, b"guard", id.as_bytes()));
+        let mine = guards(&SECRET, &roster, Lane::Reader);
+        assert!(mine.iter().map(|guard| &guard.contact.id).eq(&ids[..GUARDS]));
     }
 
     #[test]

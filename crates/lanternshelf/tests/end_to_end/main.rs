@@ -7,6 +7,7 @@ mod files;
 mod folders;
 mod founding;
 mod full_size;
+mod guards;
 mod messages;
 mod page;
 mod publishing;

@@ -1,6 +1,7 @@
 //! A SOCKS5 proxy that notes what an observer of a client's links would see.
 
 use std::{
+    collections::BTreeMap,
     io::{self, Read, Write},
     net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream},
     sync::Arc,
@@ -21,7 +22,11 @@ pub struct Record {
 
 type Records = Arc<Mutex<Vec<Record>>>;
 
+type Users = Arc<Mutex<BTreeMap<SocketAddr, Vec<u8>>>>;
+
 pub struct Proxy {
+    /// The name that was last given for each server.
+    pub users: Users,
     pub address: SocketAddr,
     records: Records,
 }
@@ -29,12 +34,16 @@ pub struct Proxy {
 impl Proxy {
     pub fn start() -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let proxy = Self { address: listener.local_addr().unwrap(), records: Records::default() };
-        let records = proxy.records.clone();
+        let proxy = Self {
+            address: listener.local_addr().unwrap(),
+            records: Records::default(),
+            users: Users::default(),
+        };
+        let (records, users) = (proxy.records.clone(), proxy.users.clone());
         thread::spawn(move || {
             for client in listener.incoming().flatten() {
-                let records = records.clone();
-                thread::spawn(move || tunnel(client, records));
+                let (records, users) = (records.clone(), users.clone());
+                thread::spawn(move || tunnel(client, records, users));
             }
         });
         proxy
@@ -48,17 +57,22 @@ impl Proxy {
     }
 }
 
-fn tunnel(mut client: TcpStream, records: Records) -> io::Result<()> {
+fn tunnel(mut client: TcpStream, records: Records, users: Users) -> io::Result<()> {
     let mut greeting = [0; 2];
     client.read_exact(&mut greeting)?;
     client.read_exact(&mut vec![0; greeting[1].into()])?;
-    client.write_all(&[5, 0])?;
+    // Like Tor, it takes any name and password.
+    client.write_all(&[5, 2])?;
+    client.read_exact(&mut [0])?;
+    let (user, _password) = (read_field(&mut client)?, read_field(&mut client)?);
+    client.write_all(&[1, 0])?;
     let mut request = [0; 10];
     client.read_exact(&mut request)?;
     let [5, 1, 0, 1, 127, b, c, d, high, low] = request else {
         panic!("the client asked for something other than a loopback address");
     };
     let address = (Ipv4Addr::new(127, b, c, d), u16::from_be_bytes([high, low])).into();
+    users.lock().insert(address, user);
     let server = TcpStream::connect(address)?;
     client.write_all(&[5, 0, 0, 1, 0, 0, 0, 0, 0, 0])?;
     thread::scope(|scope| {
@@ -81,6 +95,13 @@ fn tunnel(mut client: TcpStream, records: Records) -> io::Result<()> {
     Ok(())
 }
 
+fn read_field(from: &mut TcpStream) -> io::Result<Vec<u8>> {
+    let mut length = [0];
+    from.read_exact(&mut length)?;
+    let mut field = vec![0; length[0].into()];
+    from.read_exact(&mut field).map(|()| field)
+}
+
 fn forward(mut from: &TcpStream, mut to: &TcpStream, note: impl Fn(usize)) -> io::Result<()> {
     to.set_nodelay(true)?;
     loop {
@@ -95,7 +116,7 @@ fn forward(mut from: &TcpStream, mut to: &TcpStream, note: impl Fn(usize)) -> io
 
 /// The server that the most bytes went to or came from: the client's guard.
 pub fn busiest(records: &[Record]) -> SocketAddr {
-    let mut totals = std::collections::BTreeMap::<_, usize>::new();
+    let mut totals = BTreeMap::<_, usize>::new();
     for record in records {
         *totals.entry(record.server).or_default() += record.bytes;
     }

@@ -9,6 +9,13 @@ pub const NO_CIRCUIT: CircuitId = 0;
 /// The longest body of a `Bulk` frame.
 pub const BULK_PART_BYTES_MAX: usize = 48 * 1024;
 
+/// The body of a `Mode` frame that makes a link warm.
+pub const MODE_WARM: &[u8] = &[0];
+/// The body that makes it active.
+pub const MODE_ACTIVE: &[u8] = &[1];
+/// The body that makes it active in place of a link that failed, which may use the guard's reserve.
+pub const MODE_FAILOVER: &[u8] = &[2];
+
 const BUFFER_BYTES_MIN: usize = 1024;
 const READ_BYTES_MAX: usize = 64 * 1024;
 
@@ -31,7 +38,7 @@ pub enum Kind {
     Close,
     /// Down: a link further along this circuit went silent (1) or came back (0).
     Stalled,
-    /// Client to guard: this link is now active (1) or warm (0).
+    /// Client to guard: this link is now warm or active.
     Mode,
     /// Client to guard: the list versions that it has. Guard to client: an update.
     Roster,
@@ -39,6 +46,8 @@ pub enum Kind {
     Bulk,
     /// Client to guard, on a warm link: send the next batch at once.
     Ping,
+    /// Up: asks the middle and courier to close a spare circuit if they have no room to run it.
+    Probe,
 }
 
 pub struct Frame<'a> {
@@ -59,13 +68,14 @@ pub struct Deframer {
 impl Kind {
     fn from_byte(byte: u8) -> Option<Self> {
         use Kind::*;
-        let kinds = [Cell, Create, Extend, Created, Run, Close, Stalled, Mode, Roster, Bulk, Ping];
+        let kinds =
+            [Cell, Create, Extend, Created, Run, Close, Stalled, Mode, Roster, Bulk, Ping, Probe];
         kinds.into_iter().find(|kind| *kind as u8 == byte)
     }
 }
 
 impl Frame<'_> {
-    /// The body of a `Close`, `Stalled` or `Mode`.
+    /// The body of a `Close` or `Stalled`.
     pub fn flag(&self) -> bool {
         self.body == [1]
     }

@@ -130,8 +130,9 @@ mod tests {
         assert_eq!(batch, [&stalled[..], &bulk, &create, &[0, 0]].concat());
 
         use Kind::*;
-        let kinds = [Cell, Create, Extend, Created, Run, Close, Stalled, Mode, Roster, Bulk, Ping];
-        assert!(kinds.into_iter().map(|kind| kind as u8).eq(1..=11));
+        let kinds =
+            [Cell, Create, Extend, Created, Run, Close, Stalled, Mode, Roster, Bulk, Ping, Probe];
+        assert!(kinds.into_iter().map(|kind| kind as u8).eq(1..=12));
     }
 
     #[test]

@@ -68,6 +68,12 @@ impl Versions {
         self.lists.get(slot).copied().unwrap_or(0)
     }
 
+    /// Each list's version, rounded down to a multiple of `step`. Updates for that still apply.
+    pub fn rounded_down(mut self, step: u64) -> Self {
+        self.lists.iter_mut().for_each(|version| *version -= *version % step);
+        self
+    }
+
     /// Whether `other` holds more of the chain, or a newer version of any list.
     pub fn is_behind(&self, other: &Self) -> bool {
         self.amendments < other.amendments

@@ -9,23 +9,28 @@ use prometheus_client::{
 };
 use shelf_net::{identity::ServerId, lane::Lane};
 
+use super::bandwidth::{Bandwidth, Priority};
 use crate::Node;
 
-/// Every client keeps two warm links beside its active one; the rest is for those being refused.
-const LINKS_PER_CLIENT: u64 = 4;
-/// Running and spare circuits over all of a client's links, with room for rebuilding.
-const CIRCUITS_PER_CLIENT: u64 = 24;
+/// Every client keeps two warm links beside its active one; the rest is for those being refused,
+/// and for those whose own guard has failed.
+const LINKS_PER_CLIENT: u64 = 5;
+/// Running and spare circuits over all of a client's links, with the same room to spare.
+const CIRCUITS_PER_CLIENT: u64 = 30;
 /// One for each lane, and as many again that are dead but not yet noticed.
 const LINKS_PER_NEIGHBOUR: u64 = 2 * Lane::ALL.len() as u64;
 
+/// A server's quotas for links, circuits and bandwidth.
 pub struct Admission {
     pub client_links: Quota,
-    pub clients: Quota,
     pub circuits: Quota,
-    pub refusals: Counter,
+    pub bandwidth: Bandwidth,
     /// Bytes a second that opening links send beyond their steady beat.
     pub openings: Quota,
-    rate: Quota,
+    pub refusals: Counter,
+    clients: Quota,
+    /// The part of `clients` that is kept for those whose own guard has failed.
+    clients_reserved: u64,
     neighbours: Mutex<BTreeMap<ServerId, Quota>>,
 }
 
@@ -48,42 +53,39 @@ impl Admission {
             registry.register(name, help, taken.clone());
             Quota { taken, limit }
         };
-        let rate = node.limits.lane_budget().unwrap_or(u64::MAX);
         let (links, circuits) = (clients * LINKS_PER_CLIENT, clients * CIRCUITS_PER_CLIENT);
+        let (clients_reserved, active) = (clients.div_ceil(3), "Client links that are active");
         let admission = Self {
             client_links: quota("client_links", "Client links", links, Gauge::default()),
-            clients: quota("clients", "Client links that are active", clients, Gauge::default()),
+            clients: quota("clients", active, clients + clients_reserved, Gauge::default()),
+            clients_reserved,
             circuits: quota(
                 "circuits",
                 "Running and spare circuits",
                 circuits,
                 node.circuits.clone(),
             ),
-            rate: quota(
-                "lane_rate_bytes",
-                "Bytes a second promised to lanes",
-                rate,
-                Gauge::default(),
-            ),
-            openings: Quota::new(rate / 16),
+            bandwidth: Bandwidth::default(),
+            openings: Quota::new(node.limits.opening_budget().unwrap_or(u64::MAX)),
             refusals: Counter::default(),
             neighbours: Mutex::default(),
         };
+        let Bandwidth { promised, revocations, .. } = admission.bandwidth.clone();
+        registry.register("lane_rate_bytes", "Bytes a second promised to lanes", promised);
+        let help = "Links and circuits of fast lanes that gave way to readers";
+        registry.register("relay_revocations", help, revocations);
         let help = "Clients and circuits refused for lack of room";
         registry.register("relay_refusals", help, admission.refusals.clone());
         admission
     }
 
-    /// Promises `rate` bytes a second. Fast lanes leave a quarter of the budget for readers.
-    pub fn rate(&self, lane: Lane, rate: u64) -> Option<Share> {
-        let kept_back = if lane.is_fast() { self.rate.limit / 4 } else { 0 };
-        self.rate.take_leaving(rate, kept_back)
+    /// A place for one more active client link.
+    pub fn client(&self, priority: Priority) -> Option<Share> {
+        let kept_back = if priority == Priority::Newcomer { self.clients_reserved } else { 0 };
+        self.clients.take_leaving(1, kept_back)
     }
 
-    pub fn promised_rate(&self) -> u64 {
-        self.rate.taken.get() as u64
-    }
-
+    /// A place for one more link from the neighbour `peer`.
     pub fn relay_link(&self, peer: ServerId) -> Option<Share> {
         let mut neighbours = self.neighbours.lock();
         neighbours.retain(|_, quota| quota.taken.get() > 0);
@@ -96,6 +98,7 @@ impl Quota {
         Self { taken: Gauge::default(), limit }
     }
 
+    /// A share of `amount`, if that much is left.
     pub fn take(&self, amount: u64) -> Option<Share> {
         self.take_leaving(amount, 0)
     }

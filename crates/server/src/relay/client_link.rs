@@ -3,17 +3,27 @@
 use std::{sync::Arc, time::Duration};
 
 use shelf_net::{
-    lane::{CIRCUITS_PER_LINK, Direction},
+    lane::{CIRCUITS_PER_LINK, Direction, Lane},
     link::{
         Endpoint, LinkError,
-        frame::{BULK_PART_BYTES_MAX, Frame, Kind, NO_CIRCUIT},
+        frame::{
+            BULK_PART_BYTES_MAX, Frame, Kind, MODE_ACTIVE, MODE_FAILOVER, MODE_WARM, NO_CIRCUIT,
+        },
         schedule::{Beat, Mode, Schedule},
     },
     wire,
 };
 use tokio::time::Instant;
 
-use super::{Relay, admission::Share, hop::Hop, meter::Meter, port::Port, roster_feed::RosterFeed};
+use super::{
+    Relay,
+    admission::Share,
+    bandwidth::{Grant, Priority},
+    hop::Hop,
+    meter::Meter,
+    port::Port,
+    roster_feed::RosterFeed,
+};
 
 const DEAD_AFTER: Duration = Duration::from_secs(10);
 const CIRCUITS_MAX: usize = 8;
@@ -32,8 +42,8 @@ pub struct ClientLink {
     relay: Arc<Relay>,
     port: Arc<Port>,
     schedule: Schedule,
-    active: Option<(Share, Share)>,
-    warm_rate: Option<Share>,
+    active: Option<(Share, Grant)>,
+    warm_rate: Option<Grant>,
     /// What the opening beat sends beyond the steady one.
     opening_rate: Option<Share>,
     /// Ticks left before a refused link is dropped, which lets the refusal out.
@@ -51,7 +61,8 @@ impl ClientLink {
         let (lane, now) = (port.lane, Instant::now());
         let warm_rate = Beat::steady(lane, Mode::Warm, Direction::Down).rate();
         let mut link = Self {
-            warm_rate: relay.admission.rate(lane, warm_rate),
+            // A warm link costs as little as a reader's, whatever its lane.
+            warm_rate: relay.grant(Lane::Reader, warm_rate, Priority::Admitted),
             relay,
             port,
             schedule: Schedule::new(lane, Mode::Warm, now),
@@ -71,15 +82,15 @@ impl ClientLink {
         link
     }
 
-    fn set_mode(&mut self, mode: Mode, now: Instant) {
+    fn set_mode(&mut self, mode: Mode, priority: Priority, now: Instant) {
         if mode == self.schedule.mode() {
             return;
         }
         (self.active, self.opening_rate) = (None, None);
         if mode == Mode::Active {
-            let (admission, lane) = (&self.relay.admission, self.port.lane);
-            let rate = admission.rate(lane, lane.link_rate(Direction::Down));
-            self.active = admission.clients.take(1).zip(rate);
+            let (relay, lane) = (&self.relay, self.port.lane);
+            let rate = || relay.grant(lane, lane.link_rate(Direction::Down), priority);
+            self.active = relay.admission.client(priority).and_then(|place| Some((place, rate()?)));
             if self.active.is_none() {
                 return self.refuse();
             }
@@ -147,6 +158,9 @@ impl Endpoint for ClientLink {
     }
 
     fn handle_tick(&mut self, now: Instant, silence: Duration) -> Result<(), LinkError> {
+        if self.active.take_if(|(_, rate)| rate.is_revoked()).is_some() {
+            self.refuse();
+        }
         self.schedule.advance(now);
         self.opening_rate.take_if(|_| !self.schedule.is_opening());
         if let Some(ticks) = &mut self.refused {
@@ -183,11 +197,15 @@ impl Endpoint for ClientLink {
         }
         match frame.kind {
             _ if self.refused.is_some() => {}
-            // Its circuits would run on without the rate that was set aside for them.
-            Kind::Mode if !frame.flag() && self.port.running() > 0 => {
-                return Err(LinkError::Violation);
-            }
-            Kind::Mode => self.set_mode(if frame.flag() { Mode::Active } else { Mode::Warm }, now),
+            Kind::Mode => match &*frame.body {
+                // Running circuits would go on without the rate that was set aside for them.
+                MODE_WARM if self.port.running() == 0 => {
+                    self.set_mode(Mode::Warm, Priority::Admitted, now)
+                }
+                MODE_ACTIVE => self.set_mode(Mode::Active, Priority::Newcomer, now),
+                MODE_FAILOVER => self.set_mode(Mode::Active, Priority::Admitted, now),
+                _ => return Err(LinkError::Violation),
+            },
             Kind::Ping => self.answer_ping(now),
             Kind::Roster if self.roster.is_none() => {
                 let versions = wire::decode(frame.body).map_err(|_| LinkError::Violation)?;
@@ -199,7 +217,7 @@ impl Endpoint for ClientLink {
             Kind::Run if self.active.is_none() || self.port.running() >= CIRCUITS_PER_LINK => {
                 return Err(LinkError::Violation);
             }
-            Kind::Cell | Kind::Extend | Kind::Run | Kind::Close => {
+            Kind::Cell | Kind::Extend | Kind::Probe | Kind::Run | Kind::Close => {
                 if let Some(hop) = self.port.hop(frame.circuit) {
                     hop.forward(&self.relay, now, frame);
                 }

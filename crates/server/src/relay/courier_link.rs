@@ -20,7 +20,14 @@ use shelf_net::{
 };
 use tokio::time::Instant;
 
-use super::{Relay, admission::Share, errands::Errands, hop::End, pace::Pace};
+use super::{
+    Relay,
+    admission::Share,
+    bandwidth::{Grant, Priority},
+    errands::Errands,
+    hop::End,
+    pace::Pace,
+};
 
 const PHASE_MAX: Duration = Duration::from_millis(150);
 
@@ -45,7 +52,7 @@ struct CircuitEnd {
 struct Running {
     window: Window,
     errands: Errands,
-    _rate: Share,
+    rate: Grant,
 }
 
 impl CourierLink {
@@ -77,16 +84,24 @@ impl CourierLink {
                     .insert(frame.circuit, CircuitEnd { layer, running: None, _place: place });
                 self.outbox.push_by_kind(Kind::Created, frame.circuit, &[&reply]);
             }
+            (Kind::Probe, Some(CircuitEnd { running: None, .. })) => {
+                if !relay.has_room(lane, lane.relay_rate(Direction::Down)) {
+                    return Err(End::NoRoom);
+                }
+            }
             (Kind::Run, Some(CircuitEnd { running: running @ None, .. })) => {
-                let rate = relay.admission.rate(lane, lane.relay_rate(Direction::Down));
+                let rate = relay.grant(lane, lane.relay_rate(Direction::Down), Priority::Admitted);
                 *running = Some(Running {
-                    _rate: rate.ok_or(End::NoRoom)?,
+                    rate: rate.ok_or(End::NoRoom)?,
                     window: Window::new(lane),
                     errands: Errands::new(lane),
                 });
                 self.schedule(frame.circuit, first_due);
             }
             (Kind::Cell, Some(CircuitEnd { layer, running: Some(running), .. })) => {
+                if running.rate.is_revoked() {
+                    return Err(End::NoRoom);
+                }
                 let payload = layer.up.open(frame.body).map_err(|_| End::Broken)?;
                 let fragments = running.window.receive(payload).map_err(|_| End::Broken)?;
                 running.errands.receive(relay, fragments)?;

@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use super::{
     Relay,
     admission::Share,
+    bandwidth::{Grant, Priority},
     meter::Meter,
     pace::STALLED_AFTER,
     port::{Port, RunningSlot},
@@ -52,7 +53,7 @@ struct State {
 }
 
 struct Running {
-    room: Option<(Share, [RunningSlot; 2])>,
+    room: Option<(Grant, [RunningSlot; 2])>,
     /// No more cells may go up.
     draining: bool,
     /// By direction.
@@ -192,11 +193,19 @@ impl Hop {
                 state.replies_due += 1;
                 state.onward()?.send(Kind::Extend, &[request]);
             }
+            Kind::Probe if state.extended && state.running.is_none() => {
+                let rate = lane.relay_rate(Direction::Up) + lane.relay_rate(Direction::Down);
+                // At a guard, the circuit will get the room of the one that it replaces.
+                if state.layer.is_some() && !relay.has_room(lane, rate) {
+                    return Err(End::NoRoom);
+                }
+                state.onward()?.send(Kind::Probe, &[]);
+            }
             Kind::Run if state.extended && state.replies_due == 0 && state.running.is_none() => {
                 // What a guard sends down was promised when the client's link became active.
                 let down = if state.layer.is_some() { lane.relay_rate(Direction::Down) } else { 0 };
                 let rate = lane.relay_rate(Direction::Up) + down;
-                let Some(rate) = relay.admission.rate(lane, rate) else {
+                let Some(rate) = relay.grant(lane, rate, Priority::Admitted) else {
                     relay.admission.refusals.inc();
                     return Err(End::NoRoom);
                 };
@@ -253,7 +262,11 @@ impl Hop {
         layers: usize,
     ) -> Result<Instant, End> {
         let lane = self.back.port.lane;
-        let meter = &mut state.running.as_mut().ok_or(End::Broken)?.cells[direction as usize];
+        let running = state.running.as_mut().ok_or(End::Broken)?;
+        if running.room.as_ref().is_some_and(|(rate, _)| rate.is_revoked()) {
+            return Err(End::NoRoom);
+        }
+        let meter = &mut running.cells[direction as usize];
         // A hundredth over the rate is allowed, for clocks that disagree.
         let lead = meter.charge(now, lane.tick() * 99 / 100);
         if bytes != lane.cell_bytes(direction, layers)

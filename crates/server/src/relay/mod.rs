@@ -1,6 +1,7 @@
 //! A server's part in circuits: guard, middle or courier, as its house decides.
 
 mod admission;
+mod bandwidth;
 mod client_link;
 mod courier_link;
 mod errands;
@@ -31,7 +32,11 @@ use tokio::{
 
 pub use self::errands::Answers;
 use self::{
-    admission::Admission, client_link::ClientLink, courier_link::CourierLink, port::Port,
+    admission::Admission,
+    bandwidth::{Grant, Priority},
+    client_link::ClientLink,
+    courier_link::CourierLink,
+    port::Port,
     relay_link::RelayLink,
 };
 use crate::Node;
@@ -43,6 +48,7 @@ const LANE_TIMEOUT: Duration = Duration::from_secs(10);
 const GUARDS_HOLD_FROM: Lane = Lane::Desk;
 const RELAYS_HOLD_FROM: Lane = Lane::Newsroom;
 
+/// Carries the circuits that pass through one server.
 pub struct Relay {
     node: Arc<Node>,
     courier: Arc<dyn Answers>,
@@ -52,6 +58,7 @@ pub struct Relay {
 }
 
 impl Relay {
+    /// A relay with no links yet. `courier` runs the errands of circuits that end here.
     pub fn new(node: Arc<Node>, courier: Arc<dyn Answers>, registry: &mut Registry) -> Arc<Self> {
         let admission = Admission::new(&node, registry);
         Arc::new(Self { node, courier, admission, onward: Mutex::default() })
@@ -59,7 +66,7 @@ impl Relay {
 
     /// Bytes a second that are promised to lanes now.
     pub fn lane_rate(&self) -> u64 {
-        self.admission.promised_rate()
+        self.admission.bandwidth.promised.get() as u64
     }
 
     /// Serves a client as its guard.
@@ -101,6 +108,14 @@ impl Relay {
                 port.close();
             }
         });
+    }
+
+    fn grant(&self, lane: Lane, rate: u64, priority: Priority) -> Option<Grant> {
+        self.admission.bandwidth.grant(&self.node, lane, rate, priority)
+    }
+
+    fn has_room(&self, lane: Lane, rate: u64) -> bool {
+        self.admission.bandwidth.has_room(&self.node, lane, rate)
     }
 
     fn house(&self) -> Option<House> {

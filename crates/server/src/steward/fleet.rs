@@ -59,7 +59,7 @@ impl FleetUsage {
         }
         let limits = Limits { bandwidth: Some(member.bandwidth), ..Limits::default() };
         self.lanes[member.house.index()]
-            .add(limits.lane_budget().unwrap_or(0), usage.lanes_percent);
+            .add(limits.lane_budget(member.house).unwrap_or(0), usage.lanes_percent);
     }
 
     /// Makes this the entry for its day. Only its date is kept, so that no hour stands out later.

@@ -46,8 +46,7 @@ impl Cluster {
     /// Starts a client with the roster of the founding, and does not wait for it.
     pub fn start_client(&self, machine: Machine, lane: Lane, pass: Option<Pass>) -> SimClient {
         let host = machine.host();
-        let settings =
-            Settings { lane, directory: self.network.directory(), secret: host.random() };
+        let settings = Settings::new(lane, self.network.directory(), host.random());
         SimClient { client: Client::start(host, settings, pass), machine }
     }
 

@@ -69,6 +69,15 @@ impl Default for Plan {
 impl Cluster {
     /// Founds a network and starts it. No simulated time passes.
     pub fn start(world: &World, plan: Plan) -> Self {
+        Self::start_uneven(world, plan, |_| None)
+    }
+
+    /// As [`Self::start`]. Server `i` is admitted with, and limited to, `bandwidth(i)` if that is set.
+    pub fn start_uneven(
+        world: &World,
+        plan: Plan,
+        bandwidth: impl Fn(usize) -> Option<u64>,
+    ) -> Self {
         let mut rng = world.rng();
         let pass = Pass::from_seed(rng.random());
         let servers: Vec<_> =
@@ -76,6 +85,8 @@ impl Cluster {
         let stewards: Vec<_> = (0..plan.stewards).map(|_| named_machine(world)).collect();
         let members: Vec<_> = (servers.iter().zip(House::ALL.into_iter().cycle()))
             .map(|((machine, _), house)| Member::new(machine.contact(), house, rng.random()))
+            .enumerate()
+            .map(|(i, it)| Member { bandwidth: bandwidth(i).unwrap_or(it.bandwidth), ..it })
             .collect();
         let contacts = stewards.iter().map(|(machine, _)| machine.contact()).collect();
         let network = roster::found(
@@ -87,9 +98,13 @@ impl Cluster {
         )
         .expect("every server has an operator of its own");
 
-        let servers = servers.into_iter().zip(members).map(|((machine, identity), member)| {
-            SimServer::new(world, machine, identity, member, &network, &plan)
-        });
+        let servers = servers.into_iter().zip(members).enumerate().map(
+            |(i, ((machine, identity), member))| {
+                let limits =
+                    Limits { bandwidth: bandwidth(i).or(plan.limits.bandwidth), ..plan.limits };
+                SimServer::new(world, machine, identity, member, &network, &Plan { limits, ..plan })
+            },
+        );
         let servers = servers.collect();
         let stewards = stewards.into_iter();
         let stewards =

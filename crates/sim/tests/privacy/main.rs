@@ -30,7 +30,7 @@ fn client(
     pass: Option<Pass>,
 ) -> (Machine, Client) {
     let machine = cluster.world.machine(None);
-    let settings = Settings { lane, directory: cluster.network.directory(), secret };
+    let settings = Settings::new(lane, cluster.network.directory(), secret);
     (machine.clone(), Client::start(machine.host(), settings, pass))
 }
 

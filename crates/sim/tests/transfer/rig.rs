@@ -62,7 +62,7 @@ impl Rig {
     pub async fn client(&self, lane: Lane, pass: Option<&Pass>) -> Client {
         let (host, directory) =
             (self.cluster.world.machine(None).host(), self.cluster.network.directory());
-        let settings = Settings { lane, directory, secret: host.random() };
+        let settings = Settings::new(lane, directory, host.random());
         let client = Client::start(host, settings, pass.cloned());
         client.carrier().ready().await;
         client

@@ -49,6 +49,16 @@ pub struct Load {
     oldest_for: Duration,
     /// Of errands that have not left yet, when last seen.
     queued_bytes: usize,
+    /// The earliest errand that has had bytes of its answer since `served_since`.
+    served: Option<Turn>,
+    served_since: Instant,
+}
+
+/// An errand's place in the order in which a courier starts them.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Turn {
+    pub is_idle: bool,
+    order: u64,
 }
 
 /// What most of a cell held.
@@ -95,6 +105,8 @@ impl Load {
             oldest: 0,
             oldest_for: Duration::ZERO,
             queued_bytes: 0,
+            served: None,
+            served_since: Instant::now(),
         }
     }
 
@@ -176,10 +188,26 @@ impl Load {
     pub fn receive(&mut self, id: MessageId, bytes: usize) -> Option<&mut Sent> {
         let sent = self.sent.get_mut(&id)?;
         sent.received += bytes;
+        if bytes > 0 {
+            self.served = self.served.into_iter().chain([sent.turn()]).min();
+        }
         sent.release(bytes, &mut self.reading);
         Some(sent)
     }
 
+    /// Gives, once a second, the earliest errand whose answer has moved in that time.
+    pub fn take_served(&mut self, now: Instant) -> Option<Turn> {
+        let served = self.served.take_if(|_| now - self.served_since >= Duration::from_secs(1))?;
+        self.served_since = now;
+        Some(served)
+    }
+
+    /// The errands whose answers are still wanted.
+    pub fn wanted(&self) -> impl Iterator<Item = (Turn, &Part)> {
+        self.sent.values().filter_map(|sent| Some((sent.turn(), sent.part.as_ref()?)))
+    }
+
+    /// Forgets an errand whose answer is complete.
     pub fn answered(&mut self, id: MessageId) {
         let Some(mut sent) = self.sent.remove(&id) else { return };
         sent.release(usize::MAX, &mut self.reading);
@@ -285,6 +313,10 @@ impl Load {
 }
 
 impl Sent {
+    fn turn(&self) -> Turn {
+        Turn { is_idle: self.is_idle, order: self.order }
+    }
+
     fn release(&mut self, bytes: usize, reading: &mut [BTreeMap<Serial, usize>; 2]) {
         let reading = &mut reading[usize::from(self.is_idle)];
         let bytes = bytes.min(self.reading);

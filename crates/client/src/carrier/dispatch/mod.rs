@@ -6,7 +6,7 @@ mod load;
 mod tests;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
     sync::Arc,
     time::Duration,
@@ -24,7 +24,7 @@ use tokio::{
     time::Instant,
 };
 
-use self::load::{Filling, Load, Sent};
+use self::load::{Filling, Load, Sent, Turn};
 use super::{
     Delivered, Failure,
     flow::{FlowState, Question, Request},
@@ -130,7 +130,11 @@ impl Dispatcher {
                 if let Some(mut load) = self.circuits.remove(&serial) {
                     let filling = self.handle_cell(now, &mut load, &fragments, after_gap);
                     self.requeue(load.count_cell(filling));
+                    let served = load.take_served(now);
                     self.circuits.insert(serial, load);
+                    if let Some(served) = served {
+                        self.credit_waiting(now, serial, served);
+                    }
                 } else if let Some(mut load) = self.draining.remove(&serial) {
                     self.handle_cell(now, &mut load, &fragments, after_gap);
                     self.draining.insert(serial, load);
@@ -166,6 +170,20 @@ impl Dispatcher {
             }
             queue_of(&mut self.queues, &pending.job.flow, &part).push_front(part);
         }
+    }
+
+    /// Counts an answer on `circuit` as progress for the flows that are in line behind it, since
+    /// waiting for one's own lane is no failure. An errand that was passed over gets no credit.
+    fn credit_waiting(&self, now: Instant, circuit: Serial, served: Turn) {
+        let flow_of = |part: &Part| Some(&self.jobs.get(&part.job)?.job.flow);
+        let behind = self.circuits[&circuit].wanted().filter(|(turn, _)| *turn > served);
+        behind.filter_map(|(_, part)| flow_of(part)).for_each(|flow| flow.progressed(now));
+
+        let sent = self.circuits.values().flat_map(Load::wanted);
+        let asked: BTreeSet<_> = sent.filter_map(|(_, part)| Some(flow_of(part)?.serial)).collect();
+        let unsent = self.queues.values().filter(|queue| !asked.contains(&queue.flow.serial));
+        let unsent = unsent.filter(|queue| queue.flow.idle || !served.is_idle);
+        unsent.for_each(|queue| queue.flow.progressed(now));
     }
 
     /// Passes on the answers in a cell, and returns what filled most of it.

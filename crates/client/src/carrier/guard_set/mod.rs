@@ -8,10 +8,13 @@ mod tests;
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use futures::task::AtomicWaker;
-use shelf_net::lane::{CIRCUITS_PER_LINK, Lane, WARM_LINKS};
+use shelf_net::{
+    identity::ServerId,
+    lane::{CIRCUITS_PER_LINK, Lane, WARM_LINKS},
+};
 use tokio::time::Instant;
 
-use super::{paths::Guard, patience::Patience};
+use super::{Outage, paths::Guard, patience::Patience};
 
 /// How long a dial holds up the guards after it in the list.
 const DIAL_HEAD_START: Duration = Duration::from_millis(1500);
@@ -28,6 +31,10 @@ const NO_CIRCUIT_TIMEOUT: Duration = Duration::from_secs(15);
 const WARM_NO_CIRCUIT_TIMEOUT: Duration = Duration::from_secs(60);
 /// A new link gets this long to build its first circuits, before a quicker one may take its place.
 const FIRST_CIRCUITS_TIME: Duration = Duration::from_secs(6);
+/// A guard that had no room gets no place back for this long, since each try interrupts the lane.
+const RETURN_AFTER_REFUSAL: Duration = Duration::from_secs(30 * 60);
+/// For this long after its last cell, a client counts as one whose guard has failed.
+const SERVED_FOR: Duration = Duration::from_secs(120);
 const BUSY_FOR: Duration = Duration::from_secs(30);
 
 /// The client's guards, and the state of its link to each.
@@ -36,6 +43,8 @@ pub struct GuardSet {
     /// In the order of the guard list.
     entries: Vec<Entry>,
     refused_at: Option<Instant>,
+    /// When a cell last came.
+    served_at: Option<Instant>,
     /// For the batches of active links.
     pub link_patience: Patience,
     /// For the cells of running circuits.
@@ -46,6 +55,18 @@ struct Entry {
     guard: Guard,
     state: Connection,
     failures: u32,
+    /// Why its last link or dial ended, and when.
+    last_loss: Option<(Loss, Instant)>,
+}
+
+/// Why a link ended, or could not be made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    /// The guard has no room.
+    Full,
+    /// Something at its address answers, but not as this guard.
+    Gone,
+    Other,
 }
 
 enum Connection {
@@ -56,19 +77,22 @@ enum Connection {
 
 struct Link {
     role: Role,
+    /// Whether it got its role because another link failed.
+    is_failover: bool,
     health: LinkHealth,
     /// When the role, or the health as far as it matters, last changed.
     since: Instant,
     /// When the link was last silent, or last took part in a failover.
     calm_since: Instant,
     opened_at: Instant,
-    heard: Instant,
+    heard: Option<Instant>,
     /// Since when its next batch has been overdue.
     overdue_since: Option<Instant>,
     should_ping: bool,
     waker: Arc<AtomicWaker>,
 }
 
+/// What a link is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
     Active,
@@ -76,6 +100,7 @@ pub enum Role {
     Unneeded,
 }
 
+/// How a link is doing.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct LinkHealth {
     pub silent: bool,
@@ -89,17 +114,24 @@ impl GuardSet {
             active_wanted: lane.links(),
             entries: Vec::new(),
             refused_at: None,
+            served_at: None,
             link_patience: Patience::new(lane, now),
             circuit_patience: Patience::new(lane, now),
         }
     }
 
+    /// Replaces the list. Guards that stay on it keep their links.
     pub fn set_guards(&mut self, guards: Vec<Guard>, now: Instant) {
         let mut old = std::mem::take(&mut self.entries);
         self.entries.extend(guards.into_iter().map(|guard| {
             match old.iter().position(|entry| entry.guard == guard) {
                 Some(index) => old.swap_remove(index),
-                None => Entry { guard, state: Connection::Down { retry_at: now }, failures: 0 },
+                None => Entry {
+                    guard,
+                    state: Connection::Down { retry_at: now },
+                    failures: 0,
+                    last_loss: None,
+                },
             }
         }));
     }
@@ -134,16 +166,18 @@ impl GuardSet {
         dials
     }
 
+    /// Notes that a dial succeeded. `waker` is woken when the link has something new to do.
     pub fn linked(&mut self, guard: &Guard, waker: Arc<AtomicWaker>, now: Instant) {
         if let Some(entry) = self.entry(guard) {
             let (role, health) = (Role::Warm, LinkHealth::default());
             let link = Link {
                 role,
+                is_failover: false,
                 health,
                 since: now,
                 calm_since: now,
                 opened_at: now,
-                heard: now,
+                heard: None,
                 overdue_since: None,
                 should_ping: false,
                 waker,
@@ -154,21 +188,23 @@ impl GuardSet {
     }
 
     /// `spread`, from 0 to 1, keeps clients that lost a guard together from returning together.
-    pub fn lost(&mut self, guard: &Guard, refused: bool, spread: f64, now: Instant) {
-        if refused {
+    pub fn lost(&mut self, guard: &Guard, loss: Loss, spread: f64, now: Instant) {
+        if loss == Loss::Full {
             self.refused(now);
         }
         if let Some(entry) = self.entry(guard) {
             let delay = Duration::from_secs(1 << entry.failures.min(3)).mul_f64(1.0 + spread);
             entry.state = Connection::Down { retry_at: now + delay };
             entry.failures += 1;
+            entry.last_loss = Some((loss, now));
         }
         self.assign_roles(now);
     }
 
+    /// Notes that bytes came from the guard.
     pub fn heard(&mut self, guard: &Guard, now: Instant) {
         if let Some(Connection::Linked(link)) = self.entry(guard).map(|entry| &mut entry.state) {
-            (link.heard, link.overdue_since) = (now, None);
+            (link.heard, link.overdue_since) = (Some(now), None);
             // A silent active link may be waiting for just this.
             if link.role == Role::Warm {
                 self.assign_roles(now);
@@ -192,6 +228,7 @@ impl GuardSet {
         self.link_mut(guard).is_some_and(|link| std::mem::take(&mut link.should_ping))
     }
 
+    /// Takes in how a link is doing.
     pub fn report(&mut self, guard: &Guard, health: LinkHealth, now: Instant) {
         if let Some(Entry { state: Connection::Linked(link), failures, .. }) = self.entry(guard) {
             if link.health.silent {
@@ -211,14 +248,60 @@ impl GuardSet {
         self.entries.iter().filter_map(|entry| Some(entry.link()?.opened_at)).max()
     }
 
+    /// What a link should be doing.
     pub fn role(&mut self, guard: &Guard) -> Role {
         self.entry(guard).and_then(|entry| entry.link()).map_or(Role::Unneeded, |link| link.role)
     }
 
+    /// Whether an active link takes over a service that the client already had.
+    pub fn is_failover(&mut self, guard: &Guard, now: Instant) -> bool {
+        self.served_at.is_some_and(|at| now - at < SERVED_FOR)
+            && self.link_mut(guard).is_some_and(|link| link.is_failover)
+    }
+
+    /// Whether the guard took a connection, and has sent nothing on it.
+    pub fn is_unheard(&mut self, guard: &Guard) -> bool {
+        self.link_mut(guard).is_some_and(|link| link.heard.is_none())
+    }
+
+    /// Notes that a circuit is bringing cells.
+    pub fn served(&mut self, now: Instant) {
+        self.served_at = Some(now);
+    }
+
+    /// The list of guards, best first.
+    pub fn ids(&self) -> Vec<ServerId> {
+        self.entries.iter().map(|entry| entry.guard.contact.id).collect()
+    }
+
+    /// Whether every link that is wanted is there and sound.
+    pub fn is_settled(&self) -> bool {
+        let links = || self.entries.iter().filter_map(Entry::link);
+        let wanted = (self.active_wanted + WARM_LINKS).min(self.entries.len());
+        links().count() == wanted && links().all(Link::is_sound)
+    }
+
+    /// The likeliest reason why no circuit runs.
+    pub fn outage(&self, now: Instant) -> Outage {
+        let answers = |link: &Link| link.heard.is_some() && !link.health.silent;
+        let is_gone = |entry: &&Entry| matches!(entry.last_loss, Some((Loss::Gone, _)));
+        if self.refused_lately(now) {
+            Outage::Full
+        } else if self.entries.iter().filter_map(Entry::link).any(answers) {
+            Outage::NoPath
+        } else if 2 * self.entries.iter().filter(is_gone).count() >= self.entries.len() {
+            Outage::GuardsGone
+        } else {
+            Outage::NoGuardAnswers
+        }
+    }
+
+    /// Notes that a server had no room for a link or a circuit.
     pub fn refused(&mut self, now: Instant) {
         self.refused_at = Some(now);
     }
 
+    /// Whether one had none in the last half minute.
     pub fn refused_lately(&self, now: Instant) -> bool {
         self.refused_at.is_some_and(|at| now - at < BUSY_FOR)
     }
@@ -264,6 +347,7 @@ impl GuardSet {
     fn set_role(&mut self, rank: usize, role: Role, is_failover: bool, now: Instant) {
         if let Connection::Linked(link) = &mut self.entries[rank].state {
             link.set_role(role, now);
+            link.is_failover = is_failover;
             if is_failover {
                 link.calm_since = now;
             }
@@ -282,9 +366,10 @@ impl GuardSet {
         // A link that was only just dialled may be heard first, and would take seconds to start.
         let (_, best) = self.best_warm(|_, _| true)?;
         self.links(Role::Active).rev().find_map(|(active_rank, active)| {
-            let should_replace = |rank, warm: &Link| {
+            let should_replace = |rank: usize, warm: &Link| {
+                let is_preferred = rank < active_rank && !self.entries[rank].was_full_lately(now);
                 warm.health.circuits == best.health.circuits
-                    && active.yields_to(warm, rank < active_rank, now)
+                    && active.yields_to(warm, is_preferred, now)
             };
             Some((active_rank, self.best_warm(should_replace)?.0))
         })
@@ -298,6 +383,10 @@ impl GuardSet {
 }
 
 impl Entry {
+    fn was_full_lately(&self, now: Instant) -> bool {
+        matches!(self.last_loss, Some((Loss::Full, at)) if now - at < RETURN_AFTER_REFUSAL)
+    }
+
     fn has_head_start(&self, now: Instant) -> bool {
         matches!(self.state, Connection::Dialling { since } if now - since < DIAL_HEAD_START)
     }
@@ -315,7 +404,7 @@ impl Link {
     fn yields_to(&self, warm: &Self, warm_is_preferred: bool, now: Instant) -> bool {
         if self.health.silent {
             // Otherwise it may be our own network that is down.
-            return self.overdue_since.is_some_and(|since| warm.heard > since);
+            return self.overdue_since.is_some_and(|since| warm.heard > Some(since));
         }
         if let Some(limit) = STARVED_AFTER.get(self.health.circuits) {
             let has_had_time =

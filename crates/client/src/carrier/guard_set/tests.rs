@@ -1,7 +1,7 @@
 use std::net::SocketAddr;
 
 use shelf_format::signing::PublicKey;
-use shelf_net::identity::{Contact, ServerId};
+use shelf_net::identity::Contact;
 
 use super::*;
 
@@ -75,9 +75,9 @@ fn a_starved_link_gives_way_sooner_the_fewer_circuits_it_has() {
 }
 
 #[test]
-fn a_better_guard_returns_after_a_sound_minute_and_its_stand_in_is_dropped() {
+fn a_better_guard_returns_after_a_sound_minute_and_its_replacement_is_dropped() {
     let (mut guards, now) = settled();
-    guards.lost(&guard(0), false, 0.0, now);
+    guards.lost(&guard(0), Loss::Other, 0.0, now);
     assert_eq!((active(&mut guards), guards.dial(now)), (vec![1], vec![guard(3)]));
     link(&mut guards, 3, now);
 
@@ -97,7 +97,7 @@ fn endless_refusals_lead_only_round_the_list_and_ever_more_slowly() {
     for now in (0..100).map(|second| start + second * SECOND) {
         for guard in dialled {
             dials[usize::from(guard.contact.id.as_bytes()[0])] += 1;
-            guards.lost(&guard, true, 0.0, now);
+            guards.lost(&guard, Loss::Full, 0.0, now);
         }
         dialled = guards.dial(now);
         assert!(guards.refused_lately(now));
@@ -109,7 +109,7 @@ fn endless_refusals_lead_only_round_the_list_and_ever_more_slowly() {
 fn neither_a_middles_crash_nor_a_step_on_the_way_puts_off_the_return() {
     let (mut guards, now) = settled();
     guards.report(&guard(1), LinkHealth { circuits: 1, ..SOUND }, now);
-    guards.lost(&guard(0), false, 0.0, now);
+    guards.lost(&guard(0), Loss::Other, 0.0, now);
     assert_eq!(active(&mut guards), [2]);
     guards.report(&guard(1), SOUND, now + SECOND);
     link(&mut guards, 0, now + 3 * SECOND);
@@ -168,4 +168,20 @@ fn a_silent_guard_is_not_left_for_a_link_without_circuits_while_a_better_one_may
     assert_eq!(active(&mut guards), [2]);
     guards.report(&guard(1), SILENT, later);
     assert_eq!(active(&mut guards), [3]);
+}
+
+#[test]
+fn a_guard_that_had_no_room_is_not_returned_to_for_half_an_hour_and_then_as_a_newcomer() {
+    let (mut guards, now) = settled();
+    guards.served(now);
+    guards.lost(&guard(0), Loss::Full, 0.0, now);
+    assert!(guards.is_failover(&guard(1), now) && !guards.is_failover(&guard(1), now + SERVED_FOR));
+    link(&mut guards, 0, now + SECOND);
+    guards.dial(now + RETURN_AFTER_REFUSAL - SECOND);
+    assert_eq!(active(&mut guards), [1]);
+
+    let later = now + RETURN_AFTER_REFUSAL;
+    guards.served(later);
+    guards.dial(later);
+    assert!(active(&mut guards) == [0] && !guards.is_failover(&guard(0), later));
 }

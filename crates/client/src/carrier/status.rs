@@ -1,0 +1,66 @@
+//! Whether a carrier has its lane, and if not, why.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shelf_net::lane::CIRCUITS_PER_LINK;
+use tokio::time::Instant;
+
+use super::Carrier;
+
+/// Without a circuit for this long, the client calls itself offline.
+const OFFLINE_AFTER: Duration = Duration::from_secs(15);
+
+/// How a carrier's links are doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// Whether a fetch can make progress.
+    pub ready: bool,
+    pub state: State,
+    /// Circuits that are running now.
+    pub circuits: usize,
+    /// Why none runs, or [`Outage::Full`] if servers have room for only part of the lane.
+    pub outage: Option<Outage>,
+}
+
+/// A carrier's status in one word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    Connecting,
+    Online,
+    Offline,
+    /// Servers answer, but have no room for this lane.
+    Busy,
+}
+
+/// The likeliest reason why a carrier lacks circuits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Outage {
+    /// Nothing comes back from any guard's address.
+    NoGuardAnswers,
+    /// The roster has no guard, or most of the addresses answer but no longer as guards.
+    GuardsGone,
+    /// A guard answers, but no middle and courier behind it do.
+    NoPath,
+    /// Servers have no room for this lane, or have given its room to slower ones.
+    Full,
+}
+
+impl Carrier {
+    /// How the links are doing now.
+    pub fn status(&self) -> Status {
+        let now = Instant::now();
+        let (circuits, changed_at) = self.shared.pipes.count();
+        let outage = self.shared.guards.lock().outage(now);
+        let state = match circuits {
+            1.. => State::Online,
+            0 if outage == Outage::Full => State::Busy,
+            0 if now - changed_at < OFFLINE_AFTER => State::Connecting,
+            0 => State::Offline,
+        };
+        let is_short = circuits < self.lane().links() * CIRCUITS_PER_LINK;
+        let outage = (circuits == 0 || is_short && outage == Outage::Full).then_some(outage);
+        Status { ready: circuits > 0, state, circuits, outage }
+    }
+}

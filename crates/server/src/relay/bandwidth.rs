@@ -1,0 +1,189 @@
+//! Shares out a server's bandwidth for lanes, and keeps some back for the day that others fail.
+//!
+//! Guards admit newcomers only while the fleet could still carry them with a tenth of its servers
+//! down. Clients that were already served may use the rest, and then the room of fast lanes.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+use shelf_net::{
+    lane::Lane,
+    roster::{House, Roster},
+};
+
+use crate::{Limits, Node};
+
+/// The share of a house that newcomers leave free: a tenth, and some for uneven luck.
+const RESERVE: f64 = 0.15;
+/// A house of at least this many servers also keeps back the share of one.
+const SMALL_HOUSE_MIN: usize = 4;
+/// The share of what newcomers may take that is open to fast lanes.
+const FAST_SHARE: f64 = 0.75;
+
+/// Who asks for bandwidth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// A client that has no service yet, or that has it through another guard.
+    Newcomer,
+    /// A client that some guard has already admitted.
+    Admitted,
+}
+
+/// One server's books. Rates are bytes sent each second.
+#[derive(Clone, Default)]
+pub struct Bandwidth {
+    pub promised: Gauge,
+    /// Counts the grants that fast lanes gave up for slower ones.
+    pub revocations: Counter,
+    books: Arc<Mutex<Books>>,
+}
+
+#[derive(Default)]
+struct Books {
+    /// The grants of fast lanes, by rate and serial, each with its flag for being revoked.
+    fast: BTreeMap<(u64, u64), Arc<AtomicBool>>,
+    serials: u64,
+    /// The budget, and the roster's generation that it was worked out for.
+    budget: Option<(u64, Budget)>,
+}
+
+#[derive(Clone, Copy)]
+struct Budget {
+    total: u64,
+    newcomers: u64,
+}
+
+/// A promised rate, given back on drop.
+pub struct Grant {
+    bandwidth: Bandwidth,
+    /// Its rate and serial.
+    key: (u64, u64),
+    is_revoked: Option<Arc<AtomicBool>>,
+}
+
+impl Bandwidth {
+    /// Promises `rate` to a client of `lane`, if there is room for its priority.
+    pub fn grant(&self, node: &Node, lane: Lane, rate: u64, priority: Priority) -> Option<Grant> {
+        self.grant_within(self.budget(node), lane.is_fast(), rate, priority)
+    }
+
+    /// Whether an admitted client of `lane` would be granted `rate` now.
+    pub fn has_room(&self, node: &Node, lane: Lane, rate: u64) -> bool {
+        let total = self.budget(node).total;
+        let books = self.books.lock();
+        let revocable = books.fast.keys().filter(|_| !lane.is_fast()).map(|(rate, _)| rate);
+        self.promised.get() as u64 - revocable.sum::<u64>() + rate <= total
+    }
+
+    fn budget(&self, node: &Node) -> Budget {
+        let generation = node.directory.generation();
+        let cached = &mut self.books.lock().budget;
+        cached.take_if(|(seen, _)| *seen != generation);
+        cached.get_or_insert_with(|| (generation, Budget::of(node))).1
+    }
+
+    fn grant_within(
+        &self,
+        budget: Budget,
+        is_fast: bool,
+        rate: u64,
+        priority: Priority,
+    ) -> Option<Grant> {
+        let limit = match priority {
+            Priority::Newcomer if is_fast => (budget.newcomers as f64 * FAST_SHARE) as u64,
+            Priority::Newcomer => budget.newcomers,
+            Priority::Admitted => budget.total,
+        };
+        let books = &mut *self.books.lock();
+        while self.promised.get() as u64 + rate > limit {
+            if is_fast || priority == Priority::Newcomer {
+                return None;
+            }
+            let ((largest, _), is_revoked) = books.fast.pop_last()?;
+            is_revoked.store(true, Relaxed);
+            self.promised.dec_by(largest as i64);
+            self.revocations.inc();
+        }
+        self.promised.inc_by(rate as i64);
+        books.serials += 1;
+        let (key, is_revoked) = ((rate, books.serials), is_fast.then(Arc::default));
+        books.fast.extend(is_revoked.clone().map(|flag| (key, flag)));
+        Some(Grant { bandwidth: self.clone(), key, is_revoked })
+    }
+}
+
+impl Grant {
+    /// Whether a slower lane has taken its room. Its owner must then stop sending.
+    pub fn is_revoked(&self) -> bool {
+        self.is_revoked.as_ref().is_some_and(|flag| flag.load(Relaxed))
+    }
+}
+
+impl Drop for Grant {
+    fn drop(&mut self) {
+        let mut books = self.bandwidth.books.lock();
+        if self.is_revoked.is_none() || books.fast.remove(&self.key).is_some() {
+            self.bandwidth.promised.dec_by(self.key.0 as i64);
+        }
+    }
+}
+
+impl Budget {
+    /// Only guards can tell newcomers from others, so they keep the whole fleet's reserve.
+    fn of(node: &Node) -> Self {
+        let roster = node.directory.current();
+        let house = roster.admitted(&node.id).map_or(House::Middle, |member| member.house);
+        let Some(total) = node.limits.lane_budget(house) else {
+            return Self { total: u64::MAX, newcomers: u64::MAX };
+        };
+        let share = if house == House::Guard { newcomers_share(&roster) } else { 1.0 };
+        Self { total, newcomers: (total as f64 * share) as u64 }
+    }
+}
+
+/// How full guards can be, so that the narrowest house still has its reserve.
+fn newcomers_share(roster: &Roster) -> f64 {
+    let budget = |house| -> f64 {
+        let limits = |bandwidth| Limits { bandwidth: Some(bandwidth), ..Limits::default() };
+        let members = roster.house(house).iter();
+        members.filter_map(|it| limits(it.bandwidth).lane_budget(house)).sum::<u64>() as f64
+    };
+    let usable = |house| match roster.house(house).len() {
+        servers @ SMALL_HOUSE_MIN.. => budget(house) * (1.0 - RESERVE.max(1.0 / servers as f64)),
+        _ => budget(house) * (1.0 - RESERVE),
+    };
+    let narrowest = House::ALL.map(usable).into_iter().fold(f64::INFINITY, f64::min);
+    narrowest / budget(House::Guard).max(1.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Priority::*, *};
+
+    #[test]
+    fn admitted_readers_get_the_reserve_and_then_the_room_of_the_largest_fast_lane() {
+        let (bandwidth, budget) = (Bandwidth::default(), Budget { total: 100, newcomers: 80 });
+        let ask = |is_fast, rate, priority| bandwidth.grant_within(budget, is_fast, rate, priority);
+        let fast = [40, 20].map(|rate| ask(true, rate, Newcomer).unwrap());
+        assert!(ask(true, 1, Newcomer).is_none() && ask(true, 41, Admitted).is_none());
+        let mut slow = vec![ask(false, 20, Newcomer).unwrap()];
+        assert!(ask(false, 1, Newcomer).is_none());
+
+        slow.push(ask(false, 20, Admitted).unwrap());
+        assert_eq!(fast.each_ref().map(Grant::is_revoked), [false, false]);
+        slow.push(ask(false, 40, Admitted).unwrap());
+        assert_eq!(fast.each_ref().map(Grant::is_revoked), [true, false]);
+        drop(fast);
+        assert_eq!(bandwidth.promised.get(), 80);
+        assert!(ask(false, 21, Admitted).is_none());
+        drop(slow);
+        assert_eq!(bandwidth.promised.get(), 0);
+    }
+}
