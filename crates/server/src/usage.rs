@@ -64,8 +64,10 @@ impl Usage {
         // Unrounded, the sum would follow the uploads that are under way.
         let slots = holder.store().slots() as u64;
         let room = slots * u64::from(percent(used + free, slots)) / 100;
-        let admitted = node.directory.current().admitted(&node.id).map(|it| it.bandwidth);
-        let budget = Limits { bandwidth: admitted, ..node.limits }.lane_budget();
+        let admitted = node.directory.current().admitted(&node.id).copied();
+        let budget = admitted.and_then(|it| {
+            Limits { bandwidth: Some(it.bandwidth), ..node.limits }.lane_budget(it.house)
+        });
         Self {
             room: room * SLOT_BYTES as u64,
             room_percent: percent(used, room),

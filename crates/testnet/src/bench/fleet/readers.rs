@@ -128,7 +128,7 @@ impl Audience {
         let start = moment_in(&self.args.join, &mut rng);
         sleep_until(start).await;
         let (directory, secret) = (self.directory.clone(), shelf_runtime::random());
-        let settings = carrier::Settings { lane, directory, secret };
+        let settings = carrier::Settings::new(lane, directory, secret);
         let client = Client::start(self.host.clone(), settings, None);
         self.started.lock().push((client.clone(), None));
         let feeds = Feeds::start(&client, feeds::Settings::for_lane(lane));
