@@ -168,7 +168,8 @@ impl Poster {
 }
 
 impl Post {
-    fn check(&self) -> Result<(), PostError> {
+    /// Refuses what can be refused without the network.
+    pub fn check(&self) -> Result<(), PostError> {
         if self.title.trim().is_empty() || self.title.len() > TITLE_BYTES_MAX {
             return Err(PostError::Title);
         }

@@ -100,13 +100,17 @@ impl Job {
             stream::iter(parts).flatten().try_buffer_unordered(window).boxed();
         let mut arrivals = parts.try_ready_chunks(WRITE_BATCHES_MAX);
         while let Some(parts) = arrivals.try_next().await.map_err(|error| error.1)? {
-            let (sink, bytes) = (sink.clone(), parts.iter().map(|p| p.bytes.len() as u64).sum());
+            let bytes = |kept| {
+                parts.iter().filter(|it| it.kept == kept).map(|it| it.bytes.len() as u64).sum()
+            };
+            let (sink, kept, new) = (sink.clone(), bytes(true), bytes(false));
             let write = move || {
                 let mut new = parts.iter().filter(|part| !part.kept);
                 new.try_for_each(|part| sink.write_at(part.offset, &part.bytes))
             };
             host.blocking(write).await.map_err(FetchError::Output)?;
-            progress.advance(bytes);
+            progress.reuse(kept);
+            progress.advance(new);
         }
         Ok(())
     }
