@@ -8,104 +8,101 @@ from __future__ import annotations
 
 import argparse
 import os
+import shutil
 import tempfile
 import traceback
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from browsing import interruptions, publishing, reading, saving, waits
+from browsing import interruptions, publishing, reading, saving, stories, waits
 from browsing.browser import NARROW, browser
-from browsing.desk import MEGABYTE, Desk
+from browsing.desk import MEGABYTE, Case, Desk, Suite
 from browsing.line import line
 from browsing.samples import page_saying, pdf
 from selenium.common.exceptions import WebDriverException
 from testnet import CommandError, Network, network
 
 BROWSERS = ["chromium", "firefox"]
-Case = Callable[[Desk], None]
-NewDesk = Callable[..., Desk]
-
-failures: list[str] = []
+# The longest come first.
+SUITES = [
+    *interruptions.SUITES,
+    *stories.SUITES,
+    *saving.SUITES,
+    *reading.SUITES,
+    *publishing.SUITES,
+]
 
 
 @contextmanager
-def desks(net: Network, name: str) -> Iterator[NewDesk]:
-    """Gives a way to make desks in one browser. Afterwards no key may be on the disk."""
+def desks(net: Network, publisher: Path, name: str) -> Iterator[Callable[..., Desk]]:
+    """Gives a way to make desks in a new browser. Afterwards no key may be on the disk."""
     made: list[Desk] = []
-    publisher, folder = net.client("newsroom").home, net.folder / name
-    with browser(name, folder) as driver:
+    folder = Path(tempfile.mkdtemp(dir=net.folder, prefix=name))
+    with ExitStack() as cleanup:
+        driver = cleanup.enter_context(browser(name, folder))
 
-        def new_desk(lane: str, *options: object) -> Desk:
-            with_pass = ["--pass", net.dir / "publish.pass"]
-            made.append(Desk(net, driver, publisher, lane, *with_pass, *options))
+        def new_desk(lane: str, can_be_cut: bool = False) -> Desk:
+            proxy = cleanup.enter_context(line()) if can_be_cut else None
+            made.append(Desk(net, driver, publisher, lane, proxy))
+            cleanup.callback(made[-1].stop)
             return made[-1]
 
         yield new_desk
     folders = [folder / "profile", *(desk.home for desk in made)]
     interruptions.no_key_is_left_in(folders, [key for it in made for key in it.keys])
+    shutil.rmtree(folder)
 
 
-def run_case(name: str, desk: Desk, case: Case) -> None:
-    tab, label = desk.tab, f"{desk.tab.driver.name}: {name}"
+def run_case(case: Case, desk: Desk) -> bool:
+    """Says whether it passed. The page must have thrown nothing, and had nothing blocked."""
+    tab, label = desk.tab, f"{desk.tab.driver.name}-{case.__name__}"
     try:
+        desk.tidy()
         seconds = waits.timed(case, desk)
         troubles = tab.value("window.troubles")
         assert not troubles, troubles
     except (AssertionError, CommandError, OSError, WebDriverException):
-        picture = Path(tempfile.gettempdir()) / f"{tab.driver.name}-{name}.png"
+        picture = Path(tempfile.gettempdir()) / f"{label}.png"
         tab.driver.save_screenshot(str(picture))
         page = " | ".join(filter(None, tab.text().split("\n")))[:2000]
         print(f"FAILED {label}\n{traceback.format_exc()}{picture}: {page}", flush=True)
-        failures.append(label)
-    else:
-        print(f"ok {seconds:5.1f} s  {label}", flush=True)
-
-
-def run_cases(new_desk: NewDesk, lane: str, cases: Sequence[Case], only: str) -> None:
-    """Runs those whose names hold `only`, on one new desk."""
-    cases = [case for case in cases if only in case.__name__]
-    if not cases:
-        return
-    desk = new_desk(lane)
-    for case in cases:
-        desk.tidy()
-        run_case(case.__name__, desk, case)
-    desk.leave()
-
-
-def check_in(net: Network, name: str, only: str) -> None:
-    outage = interruptions.an_outage_shows_as_errors_that_can_be_retried
-    with desks(net, name) as new_desk, line() as connection:
-        cut_off = only in outage.__name__ and new_desk(
-            "desk", "--socks5", connection.address
-        )
-        stages = outage(cut_off, connection) if cut_off else iter(())
-
-        def next_stage() -> None:
-            if cut_off:
-                run_case(outage.__name__, cut_off, lambda _: next(stages, None))
-
-        next_stage()
-        run_cases(new_desk, "reader", reading.CASES, only)
-        run_cases(new_desk, "desk", saving.CASES, only)
-        next_stage()
-        run_cases(new_desk, "newsroom", publishing.CASES, only)
-        run_cases(new_desk, "desk", interruptions.CASES, only)
-        next_stage()
+        return False
+    print(f"ok {seconds:5.1f} s  {label}", flush=True)
+    return True
 
 
 def check(arguments: argparse.Namespace) -> None:
-    with network(12, "--capacity", "96MiB") as net, ThreadPoolExecutor() as pool:
-        names = [arguments.browser] if arguments.browser else BROWSERS
-        list(pool.map(lambda name: check_in(net, name, arguments.only), names))
+    """Each suite has a browser and a client of its own. They mostly wait, so they run together."""
+
+    def run_suite(name: str, suite: Suite) -> int:
+        cases = [it for it in suite.cases if arguments.only in it.__name__]
+        if not cases:
+            return 0
+        with desks(net, publisher, name) as new_desk:
+            desk = new_desk(suite.lane, suite.can_be_cut)
+            return [run_case(case, desk) for case in cases].count(False)
+
+    names = [arguments.browser] if arguments.browser else BROWSERS
+    runs = [(name, suite) for suite in SUITES for name in names]
+    with (
+        network(12, "--capacity", "192MiB") as net,
+        ThreadPoolExecutor(2 * len(os.sched_getaffinity(0))) as pool,
+    ):
+        publisher = net.client("newsroom").home
+        failures = sum(pool.map(lambda run: run_suite(*run), runs))
     if failures:
-        raise SystemExit("\n".join(["These cases failed:", *failures]))
+        raise SystemExit(f"{failures} cases failed")
 
 
 def time_all(arguments: argparse.Namespace) -> None:
-    with network(12, "--capacity", "192MiB") as net, desks(net, "chromium") as new_desk:
+    with (
+        network(12, "--capacity", "192MiB") as net,
+        desks(
+            net, net.client("newsroom").home, arguments.browser or "chromium"
+        ) as new_desk,
+    ):
         if arguments.pdfs:
             return waits.of_pdfs(new_desk("reader"), arguments.pdfs)
         waits.of_file(new_desk("reader"), 10_000)
@@ -121,7 +118,12 @@ def shoot(arguments: argparse.Namespace) -> None:
         desk.tab.screenshot(arguments.folder / f"{name}-narrow.png")
         desk.tab.resize(*size)
 
-    with network(12) as net, desks(net, arguments.browser or "chromium") as new_desk:
+    with (
+        network(12) as net,
+        desks(
+            net, net.client("newsroom").home, arguments.browser or "chromium"
+        ) as new_desk,
+    ):
         desk = new_desk("desk")
         statement = pdf([page_saying(f"An example, page {it}") for it in (1, 2, 3)])
         desk.write("Harbour inquiry/summary.txt", b"An example file.\n" * 900)
@@ -138,6 +140,16 @@ def shoot(arguments: argparse.Namespace) -> None:
         desk.confirm()
         desk.review(desk.files / "Harbour inquiry")
         capture("publish")
+        desk.tidy()
+        stories.fill_room(desk)
+        capture("page")
+        desk.tab.click("#feeds .doubtful button")
+        desk.tab.shows("#viewer")
+        capture("story")
+        desk.tab.click("#post-tab")
+        desk.pick("#choose-feed", next(desk.files.glob("*.feed")))
+        desk.tab.click("#feed-address summary")
+        capture("post")
 
 
 def main() -> None:

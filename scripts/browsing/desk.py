@@ -6,6 +6,9 @@ import json
 import os
 import subprocess
 import tempfile
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +17,7 @@ from selenium.webdriver.remote.webdriver import WebDriver
 from testnet import PROGRAM, Network, run
 
 from .browser import Tab, every, query
+from .line import Line
 
 NEWEST = "#transfers > li:first-child"
 MEGABYTE = 1_000_000
@@ -26,17 +30,20 @@ class Desk:
         driver: WebDriver,
         publisher: Path,
         lane: str,
-        *options: object,
+        proxy: Line | None,
     ) -> None:
-        """`publisher` is the home of a fast client. `options` go to `open`."""
-        self.net, self.publisher = net, publisher
+        """`publisher` is the home of a fast client. The desk's own goes through `proxy`."""
+        self.publisher, self.proxy = publisher, proxy
         self.folder = Path(tempfile.mkdtemp(dir=net.folder, prefix="desk"))
         self.home, self.files = self.folder / "home", self.folder / "in"
         self.downloads = self.subfolder("Downloads")
         self.keys: list[str] = []
-        net.cleanup.callback(run, "client", "stop", "--home", self.home)
-        joining = ["--network", net.dir / "network.toml", "--lane", lane]
-        self.first_link = self.link(*joining, "--downloads", self.downloads, *options)
+        net.cleanup.callback(self.stop)
+        self.first_link = self.link(
+            *("--network", net.dir / "network.toml", "--lane", lane),
+            *("--pass", net.dir / "publish.pass", "--downloads", self.downloads),
+            *(("--socks5", proxy.address) if proxy else ()),
+        )
         self.origin = self.first_link.partition("/#")[0]
         self.tab = Tab(driver, self.first_link)
         self.tab.shows("#connection", "Connected")
@@ -51,12 +58,12 @@ class Desk:
             text=True,
         ).strip()
 
-    def reopen(self) -> None:
-        """Stops the client, and opens it again with no options."""
-        run("client", "stop", "--home", self.home)
+    def reopen(self, lane: str) -> None:
+        """Stops the client, and opens it again without naming a save folder."""
+        self.stop()
         self.tab.shows("#locked")
         self.tab.go("about:blank")
-        self.tab.go(self.link())
+        self.tab.go(self.link("--lane", lane))
         self.tab.shows("#connection", "Connected")
 
     def call(self, name: str, **body: object) -> Any:
@@ -76,10 +83,18 @@ class Desk:
         self.tab.go(self.tab.value("location.origin"))
         self.tab.shows("#connection", "Connected")
 
-    def leave(self) -> None:
-        """Frees the machine for other desks."""
-        self.tab.go("about:blank")
+    def stop(self) -> None:
         run("client", "stop", "--home", self.home)
+
+    @contextmanager
+    def cut_off(self) -> Iterator[None]:
+        """Drops the client's connection. Transfers wait for 60 s before they fail."""
+        assert self.proxy
+        self.proxy.is_cut = True
+        try:
+            yield
+        finally:
+            self.proxy.is_cut = False
 
     def subfolder(self, name: str) -> Path:
         (self.folder / name).mkdir()
@@ -147,3 +162,15 @@ class Desk:
         self.tab.shows(f"{NEWEST} code")
         self.keys.append(self.tab.text(f"{NEWEST} code"))
         return self.keys[-1]
+
+
+Case = Callable[[Desk], None]
+
+
+@dataclass
+class Suite:
+    """Cases that run in turn at one desk."""
+
+    lane: str
+    cases: Sequence[Case]
+    can_be_cut: bool = False

@@ -4,57 +4,50 @@ from __future__ import annotations
 
 import base64
 import os
-from collections.abc import Iterator
 from pathlib import Path
 
 from testnet import CommandError, run
 
 from .browser import Tab, query, wait_for
-from .desk import MEGABYTE, NEWEST, Desk
-from .line import Line
+from .desk import MEGABYTE, NEWEST, Desk, Suite
 
 
-def an_outage_shows_as_errors_that_can_be_retried(
-    desk: Desk, line: Line
-) -> Iterator[None]:
-    """Yields while the client waits out its 60 s, so that other cases can run meanwhile."""
+def an_outage_shows_as_errors_that_can_be_retried(desk: Desk) -> None:
     tab, original = desk.tab, desk.write("video.bin", os.urandom(3 * MEGABYTE))
-    for _ in range(9000):
+    for _ in range(1500):
         desk.write(f"many/{base64.urlsafe_b64encode(os.urandom(180)).decode()}", b"")
     video, folder = desk.publish(original), desk.publish(desk.files / "many")
     desk.look_up(video)
     desk.start()
     desk.reach(1)
     desk.look_up(folder)
-    tab.shows("#matches", "Fetching")
-    line.is_cut = True
-    other = Tab(tab.driver, desk.link())
-    other.click("#fetch-tab")
-    other.paste("#key", video)
-    other.click("#stop-looking")
-    assert other.text("#looking") == "" and other.has_focus("#key")
-    other.click("#look-up")
-    yield
+    with desk.cut_off():
+        tab.shows("#matches", "Fetching")
+        tab.shows("#connection", "Offline")
+        other = Tab(tab.driver, desk.link())
+        other.paste("#key", video)
+        other.click("#stop-looking")
+        assert other.text("#looking") == "" and other.has_focus("#key")
+        other.click("#look-up")
+        other.shows("#fetch-error", "Offline")
+        tab.activate()
+        tab.shows("#listing-error", "Offline")
+        tab.shows(NEWEST, "Failed; no file was saved")
+        assert "Fetching" not in tab.text("main")
 
-    other.activate()
-    other.shows("#fetch-error", "Offline")
-    tab.activate()
-    tab.shows("#connection", "Offline")
-    tab.shows("#listing-error", "Offline")
-    tab.shows(NEWEST, "Failed; no file was saved")
-    assert "Fetching" not in tab.text("main")
-    line.is_cut = False
     tab.shows("#connection", "Connected")
-    tab.click("#list-again")
-    desk.steer("Try again")
     other.activate()
     other.paste("#key", desk.publish(desk.write("good.txt", b"good")))
     other.shows("#item-name", "good.txt")
-    yield
-
     tab.activate()
-    tab.shows("#matches", "9,000 files")
-    tab.shows(NEWEST, "Verified and saved")
+    tab.click("#list-again")
+    tab.shows("#matches", "1,500 files")
+    reached = desk.progress()
+    desk.steer("Try again")
+    desk.reach(reached + 1)
+    desk.reopen("desk")
+    desk.look_up(video)
+    desk.save()
     assert (desk.downloads / "video.bin").read_bytes() == original.read_bytes()
 
 
@@ -81,10 +74,11 @@ def a_link_works_once_and_keys_are_kept_nowhere(desk: Desk) -> None:
 
 
 def a_file_edited_while_it_goes_up_can_be_reviewed_again(desk: Desk) -> None:
-    path = desk.write("growing.bin", os.urandom(600_000))
+    path = desk.write("growing.bin", os.urandom(1000))
     desk.review(path)
-    desk.start("#confirm")
-    path.write_bytes(b"redacted")
+    with desk.cut_off():
+        desk.start("#confirm")
+        path.write_bytes(b"redacted")
     desk.tab.shows(NEWEST, "there is no key")
     desk.steer("Review again")
     desk.tab.shows("#summary", "8 bytes")
@@ -93,9 +87,10 @@ def a_file_edited_while_it_goes_up_can_be_reviewed_again(desk: Desk) -> None:
 def stopping_asks_and_loses_no_key(desk: Desk) -> None:
     tab = desk.tab
     desk.review(desk.write("late.txt", b"the last word"))
-    desk.start("#confirm")
-    tab.click("#stop")
-    tab.shows("#question", "1 unfinished transfer")
+    with desk.cut_off():
+        desk.start("#confirm")
+        tab.click("#stop")
+        tab.shows("#question", "1 unfinished transfer")
     tab.shows(f"{NEWEST} code")
     tab.click("#question-yes")
     tab.shows("#transfers-error", "still running")
@@ -105,13 +100,14 @@ def stopping_asks_and_loses_no_key(desk: Desk) -> None:
     desk.look_up(desk.publish(desk.write("film.bin", os.urandom(9 * MEGABYTE))))
     tab.click("#download")
     wait_for(lambda: desk.call("state")["browserDownloads"] == 1)
-    desk.review(desk.write("slow.bin", os.urandom(3 * MEGABYTE)))
-    desk.start("#confirm")
-    tab.click("#stop")
-    tab.shows("#question", "1 download")
-    tab.click("#question-yes")
-    tab.shows("#locked", "has stopped")
-    wait_for(lambda: not is_running(desk))
+    with desk.cut_off():
+        desk.review(desk.write("slow.bin", os.urandom(MEGABYTE)))
+        desk.start("#confirm")
+        tab.click("#stop")
+        tab.shows("#question", "1 download")
+        tab.click("#question-yes")
+        tab.shows("#locked", "has stopped")
+        wait_for(lambda: not is_running(desk))
     assert tab.text("#connection") == "Not connected"
     assert tab.texts("code") == [key] and not tab.value(f"Boolean({query('#key')})")
     tab.check_accessibility()
@@ -134,9 +130,15 @@ def no_key_is_left_in(folders: list[Path], keys: list[str]) -> None:
             assert not any(piece in content for piece in pieces), f"a key is in {path}"
 
 
-# The last one stops the client.
-CASES = [
-    a_link_works_once_and_keys_are_kept_nowhere,
-    a_file_edited_while_it_goes_up_can_be_reviewed_again,
-    stopping_asks_and_loses_no_key,
+SUITES = [
+    Suite("reader", [an_outage_shows_as_errors_that_can_be_retried], can_be_cut=True),
+    Suite(
+        "desk",
+        [
+            a_link_works_once_and_keys_are_kept_nowhere,
+            a_file_edited_while_it_goes_up_can_be_reviewed_again,
+            stopping_asks_and_loses_no_key,
+        ],
+        can_be_cut=True,
+    ),
 ]

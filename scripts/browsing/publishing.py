@@ -1,4 +1,4 @@
-"""Publishing. The desk has a pass, and is on `newsroom`."""
+"""Publishing."""
 
 from __future__ import annotations
 
@@ -7,7 +7,7 @@ import os
 from testnet import run
 
 from .browser import every, query
-from .desk import NEWEST, Desk
+from .desk import NEWEST, Desk, Suite
 from .samples import page_saying, pdf
 
 
@@ -26,7 +26,7 @@ def a_summary_shows_every_detail_and_file_then_a_key(desk: Desk) -> None:
     tab.click("#summary .reveals summary")
     tab.click("#summary .reveals button")
     assert len(set(tab.texts("#summary .reveals li"))) == 230
-    assert "232 files" in summary and "All files and folders to publish: 232" in summary
+    assert "232 files" in summary and "Files and folders: 232" in summary
     tab.check_fit()
     tab.check_accessibility()
     key = desk.confirm()
@@ -84,9 +84,14 @@ def a_double_click_in_the_picker_opens_only_the_folder(desk: Desk) -> None:
     tab.click("#picker-cancel")
 
 
-CASES = [
-    a_summary_shows_every_detail_and_file_then_a_key,
-    a_file_edited_after_its_summary_gets_a_new_one,
-    publishes_of_one_name_can_be_told_apart,
-    a_double_click_in_the_picker_opens_only_the_folder,
+SUITES = [
+    Suite(
+        "newsroom",
+        [
+            a_summary_shows_every_detail_and_file_then_a_key,
+            a_file_edited_after_its_summary_gets_a_new_one,
+            publishes_of_one_name_can_be_told_apart,
+            a_double_click_in_the_picker_opens_only_the_folder,
+        ],
+    )
 ]

@@ -1,4 +1,4 @@
-"""Looking keys up, listing folders and viewing files. The desk is on `reader`."""
+"""Looking keys up, listing folders and viewing files."""
 
 from __future__ import annotations
 
@@ -10,7 +10,7 @@ import unicodedata
 from selenium.webdriver.common.keys import Keys
 
 from .browser import every, query
-from .desk import Desk
+from .desk import Desk, Suite
 from .samples import page_saying, pdf, write_noise
 
 FILES = "#files .name"
@@ -185,13 +185,18 @@ def fetched_files_never_run_or_call_out(desk: Desk) -> None:
     assert all(not it.startswith(".") for it in os.listdir(desk.downloads))
 
 
-CASES = [
-    keys_work_as_mail_delivers_them,
-    a_message_with_several_keys_offers_each,
-    a_folder_is_sorted_searched_and_saved,
-    a_long_list_suits_the_keyboard_and_a_phone,
-    a_text_in_another_encoding_says_so,
-    a_player_seeks_without_fetching_what_lies_between,
-    a_long_pdf_opens_at_its_first_page,
-    fetched_files_never_run_or_call_out,
+SUITES = [
+    Suite(
+        "reader",
+        [
+            keys_work_as_mail_delivers_them,
+            a_message_with_several_keys_offers_each,
+            a_folder_is_sorted_searched_and_saved,
+            a_long_list_suits_the_keyboard_and_a_phone,
+            a_text_in_another_encoding_says_so,
+            a_player_seeks_without_fetching_what_lies_between,
+            a_long_pdf_opens_at_its_first_page,
+            fetched_files_never_run_or_call_out,
+        ],
+    )
 ]

@@ -1,4 +1,4 @@
-"""Saving, resuming and cancelling. The desk is on `desk`, and these restart its client."""
+"""Saving, resuming and cancelling. The lane is slow, so that no save ends before its test is ready."""
 
 from __future__ import annotations
 
@@ -8,9 +8,9 @@ import time
 from pathlib import Path
 
 from .browser import query, wait_for
-from .desk import MEGABYTE, NEWEST, Desk
+from .desk import MEGABYTE, NEWEST, Desk, Suite
 
-RATE = 512 * 1024
+RATE = 32 * 1024
 
 
 def hidden(folder: Path) -> list[Path]:
@@ -31,7 +31,7 @@ def moved(desk: Desk) -> int:
 def a_second_click_does_nothing_and_cancelling_asks(desk: Desk) -> None:
     tab = desk.tab
     for name in "abcdefghijkl":
-        desk.write(f"bundle/{name}.bin", os.urandom(9 * MEGABYTE if name < "c" else 9))
+        desk.write(f"bundle/{name}.bin", os.urandom(4 * MEGABYTE if name < "c" else 9))
     desk.look_up(desk.publish(desk.files / "bundle"))
     for name in "abc":
         tab.double_click(f"[aria-label='Save {name}.bin']")
@@ -61,12 +61,12 @@ def a_save_resumes_with_a_true_time_left(desk: Desk) -> None:
     desk.look_up(key)
     desk.save_in(chosen := desk.subfolder("Stick"))
     desk.start()
-    desk.reach(3 * MEGABYTE // 2)
+    desk.reach(250_000)
     paused_at = pause(desk)
     time.sleep(1)
     assert desk.progress() == paused_at and not (chosen / "large.bin").exists()
 
-    desk.reopen()
+    desk.reopen("reader")
     desk.tab.shows("#unfinished", "Stick")
     desk.look_up(key)
     assert "Stick" in desk.tab.text("#save-folder")
@@ -76,8 +76,14 @@ def a_save_resumes_with_a_true_time_left(desk: Desk) -> None:
         f"[{query(f'{NEWEST} .detail')}.innerText, {query(f'{NEWEST} progress')}.value]"
     )
     # A busy machine can make the estimate long, but the lane's rate bounds it below.
-    seconds = re.search(r"(\d+) seconds? left", detail)
-    assert not seconds or int(seconds[1]) + 1 > 0.6 * (4 * MEGABYTE - done) / RATE
+    left = re.search(r"(\d+) (second|minute|hour)s? left", detail)
+    assert left, detail
+    seconds = int(left[1]) * {"second": 1, "minute": 60, "hour": 3600}[left[2]]
+    assert seconds > 0.5 * (4 * MEGABYTE - done) / RATE, detail
+
+    desk.reopen("newsroom")
+    desk.look_up(key)
+    desk.start()
     desk.tab.go(desk.tab.value("location.origin"))
     desk.tab.shows(NEWEST, "Verified and saved")
     assert moved(desk) <= 4 * MEGABYTE - paused_at
@@ -87,7 +93,7 @@ def a_save_resumes_with_a_true_time_left(desk: Desk) -> None:
 
 def files_of_one_name_resume_in_any_order_or_are_removed(desk: Desk) -> None:
     tab = desk.tab
-    contents = [os.urandom(size * MEGABYTE) for size in (2, 2, 9)]
+    contents = [os.urandom(size * MEGABYTE) for size in (2, 2, 3)]
     keys = [desk.publish(desk.write("scan.bin", it)) for it in contents]
     desk.look_up(keys[0])
     desk.save_in(folder := desk.subfolder("Scans"))
@@ -98,7 +104,7 @@ def files_of_one_name_resume_in_any_order_or_are_removed(desk: Desk) -> None:
         desk.reach(1)
         kept.append(pause(desk))
 
-    desk.reopen()
+    desk.reopen("reader")
     for index, name in [(1, "scan.bin"), (0, "scan (2).bin")]:
         desk.look_up(keys[index])
         desk.start()
@@ -138,9 +144,14 @@ def a_failed_save_tries_again_in_the_new_folder(desk: Desk) -> None:
     assert (roomy / "note (2).txt").read_bytes() == b"note"
 
 
-CASES = [
-    a_second_click_does_nothing_and_cancelling_asks,
-    a_failed_save_tries_again_in_the_new_folder,
-    a_save_resumes_with_a_true_time_left,
-    files_of_one_name_resume_in_any_order_or_are_removed,
+SUITES = [
+    Suite(
+        "reader",
+        [
+            a_second_click_does_nothing_and_cancelling_asks,
+            a_failed_save_tries_again_in_the_new_folder,
+            files_of_one_name_resume_in_any_order_or_are_removed,
+            a_save_resumes_with_a_true_time_left,
+        ],
+    )
 ]

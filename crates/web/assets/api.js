@@ -23,6 +23,7 @@ export async function call(name, body = {}, options = {}) {
     });
   } catch (error) {
     if (error.name === "AbortError") throw error;
+    // A reload breaks requests too, so the token stays for the next page.
     throw lock(STOPPED);
   }
   const countersign = sessionStorage.getItem("countersign");
@@ -34,7 +35,9 @@ export async function call(name, body = {}, options = {}) {
     return reply;
   }
   const reason = await reasonOf(response);
-  throw response.status === 401 ? lock(reason) : new Error(reason);
+  if (response.status !== 401) throw new Error(reason);
+  sessionStorage.clear();
+  throw lock(reason);
 }
 
 export async function reasonOf(response) {
@@ -46,7 +49,6 @@ export async function reasonOf(response) {
 /** Ends this tab's use of the client for good. */
 export function lock(reason) {
   locked ??= new Locked(reason);
-  sessionStorage.clear();
   dispatchEvent(new CustomEvent("locked", { detail: locked.message }));
   return locked;
 }

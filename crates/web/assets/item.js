@@ -1,30 +1,36 @@
 // The publication that is open: its facts, and the ways to save or view it.
 
 import { call } from "/api.js";
-import { bytes, duration } from "/format.js";
+import { bytes, duration, moment } from "/format.js";
 import { clearListing, showListing } from "/listing.js";
 import { pickSaveFolder } from "/picker.js";
 import { onState, refresh, state } from "/state.js";
-import { announce, attempt, byId, setText } from "/view.js";
+import { cautions, fingerprint } from "/story.js";
+import { announce, attempt, byId, foreign, make, onChange, setText } from "/view.js";
 import { VERBS, closeViewer, view } from "/viewer.js";
 
 /** What a fetch takes beyond its size over the lane's rate. */
 const ADDED_SECONDS = 0.5;
 
-/** The client's description, and who to tell when the user closes it. */
+/** The client's description, with the key and the options that it was opened with. */
 let item = null;
 
 const inItem = (work) => attempt("item-error", work);
 
-/** Fetches the head of `key`'s publication, and shows it at the end of the element `into`. */
-export async function openItem(key, { into, signal, onClose }) {
+/**
+ * Fetches the head of `key`'s publication, and shows it at the end of the element `into`.
+ * `onClose` runs when the user closes it. `copies` are the keys of a story's copies.
+ */
+export async function openItem(key, { into, signal, onClose, copies = [] }) {
   closeItem();
   const found = await call("open", { key }, { signal });
+  const stories = await call("item-stories", { item: found.item }, { signal });
   closeItem();
-  item = { ...found, onClose };
+  item = { ...found, key, into, onClose, copies, changes: state.feeds.changes };
+  showStories(stories);
   setText(byId("item-name"), item.name || "Untitled");
   setText(byId("item-size"), bytes(item.size));
-  setText(byId("item-wait"), `about ${duration(item.size / state.lane.rate + ADDED_SECONDS)}`);
+  byId("other-copy").hidden = copies.length < 2;
   setText(byId("save"), item.folder ? "Save the whole folder" : "Save");
   setText(byId("view"), VERBS[item.viewer] ?? "");
   byId("view").hidden = !item.viewer;
@@ -33,9 +39,42 @@ export async function openItem(key, { into, signal, onClose }) {
   into.append(byId("item"));
   byId("item").hidden = false;
   focusItem();
+  // A story takes the place of the list, which may have been scrolled far down.
+  if (byId("item-name").getBoundingClientRect().top < 0) scrollTo(0, 0);
   if (item.folder) showListing(item.item, { save: (file) => inItem(() => save(file)), view: (file) => inItem(() => view(file)) });
-  // Its first page costs a few seconds of the lane, and is what the reader came for.
-  if (item.viewer === "pdf") inItem(() => view(item));
+  // These cost a few seconds of the lane at most, and are what the reader came for.
+  const isQuiet = item.viewer === "text" || item.viewer === "image";
+  if (item.viewer === "pdf" || (isQuiet && stories.some(({ ready }) => ready))) inItem(() => view(item));
+}
+
+/** Opens another publication in the place of this one. */
+function replaceItem(key, copies) {
+  const { into, onClose } = item;
+  const errorId = into.querySelector(".error").id;
+  return attempt(errorId, () => openItem(key, { into, onClose, copies }));
+}
+
+const showPosts = onChange((stories) => {
+  const post = (story) => [
+    make("p", {}, "Posted by ", make("strong", {}, foreign(story.feed)), " ", fingerprint(story.fingerprint), ` as no. ${story.number} on ${moment(story.edition)}: `, foreign(story.title)),
+    ...cautions(story, ({ keys }) => replaceItem(keys[0], keys)),
+  ];
+  const nobody = make("p", { className: "quiet" }, "No feed that you follow lists this key, so nothing here says who published it.");
+  byId("item-posts").replaceChildren(...(stories.length > 0 ? stories.flatMap(post) : [nobody]));
+});
+
+function showStories(stories) {
+  const isReady = stories.some(({ ready }) => ready);
+  setText(byId("item-wait"), isReady ? "None: it has arrived" : `about ${duration(item.size / state.lane.rate + ADDED_SECONDS)}`);
+  showPosts(stories);
+}
+
+/** A correction can come while the story is open. */
+async function updateStories({ changes }) {
+  if (!item || item.changes === changes) return;
+  const asked = Object.assign(item, { changes });
+  const stories = await call("item-stories", { item: item.item }).catch(() => null);
+  if (stories && item === asked) showStories(stories);
 }
 
 /** False if nothing is open. */
@@ -60,7 +99,11 @@ async function save({ item, entry, name }) {
   refresh();
 }
 
-onState(({ saveFolder }) => setText(byId("save-folder"), saveFolder));
+onState(({ saveFolder, feeds }) => {
+  setText(byId("save-folder"), saveFolder);
+  updateStories(feeds);
+});
+byId("other-copy").onclick = () => replaceItem(item.copies[(item.copies.indexOf(item.key) + 1) % item.copies.length], item.copies);
 byId("save").onclick = () => inItem(() => save(item));
 byId("view").onclick = () => inItem(() => view(item));
 byId("save-in").onclick = () => inItem(pickSaveFolder);

@@ -1,4 +1,4 @@
-// A new key, as text to copy and as a QR code.
+// A key or a feed's address, as text to copy and as a QR code.
 
 import { call } from "/api.js";
 import { make, relabel } from "/view.js";
@@ -10,7 +10,7 @@ const QR_MARGIN = 4;
 let uncopy = () => {};
 
 /** A button that copies the text of the element `code`. */
-export function copyButton(code, label, about) {
+function copyButton(code, label, about) {
   const copy = relabel(make("button", { className: "primary" }), label, about);
   copy.onclick = async () => {
     getSelection().selectAllChildren(code);
@@ -22,22 +22,21 @@ export function copyButton(code, label, about) {
   return copy;
 }
 
-/** `about` says which publication the key is for. */
-export function keyBox(key, about) {
+/** `what` is "key" or "address", and `about` says whose it is. */
+export function keyBox(key, about, what, advice, ...buttons) {
   const code = make("code", {}, key);
-  const advice = make("p", { className: "quiet" }, "Keep this key somewhere safe. It is not stored, and nobody can make it again.");
-  const actions = make("p", { className: "actions" }, copyButton(code, "Copy the key", `of ${about}`));
-  const box = make("div", { className: "key" }, make("div", {}, code, advice, actions));
+  const actions = make("p", { className: "actions" }, copyButton(code, `Copy the ${what}`, `of ${about}`), ...buttons);
+  const box = make("div", { className: "key" }, make("div", {}, code, make("p", { className: "quiet" }, advice), actions));
   // The key is on the page by now, so nothing is lost if the client has gone.
-  call("qr", { text: key }).then((modules) => box.append(qrCode(modules)), () => {});
+  call("qr", { text: key }).then((modules) => box.append(qrCode(modules, what)), () => {});
   return box;
 }
 
-function qrCode(modules) {
+function qrCode(modules, what) {
   const [image, path] = ["svg", "path"].map((tag) => document.createElementNS(SVG, tag));
   const side = modules.length + 2 * QR_MARGIN;
   image.setAttribute("viewBox", `${-QR_MARGIN} ${-QR_MARGIN} ${side} ${side}`);
-  Object.assign(image, { role: "img", ariaLabel: "The key as a QR code" });
+  Object.assign(image, { role: "img", ariaLabel: `The ${what} as a QR code` });
   path.setAttribute("d", modules.flatMap((row, y) => row.map((dark, x) => (dark ? `M${x} ${y}h1v1h-1z` : ""))).join(""));
   image.append(path);
   return image;

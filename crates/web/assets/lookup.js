@@ -4,6 +4,7 @@ import { call } from "/api.js";
 import { counted } from "/format.js";
 import { arrowKeys, onEnter } from "/input.js";
 import { closeItem, focusItem, openItem } from "/item.js";
+import { offerToFollow } from "/stories.js";
 import { attempt, button, byId, latest, make, setText } from "/view.js";
 
 /** Enough of a key's end to find it in the message. */
@@ -26,9 +27,10 @@ async function lookUp(pasted) {
     const find = (text) => call("find", { text }, { signal });
     const alone = pasted && pasted !== text && (await find(pasted).catch(() => null));
     if (alone) box.value = pending = pasted;
-    const { keys, damaged } = alone || (await find(text));
+    const { keys = [], damaged, address } = alone || (await find(text));
     offer(keys, damaged);
-    if (keys.length > 1) closeItem();
+    if (address) offerToFollow(address);
+    else if (keys.length > 1) closeItem();
     else await open(keys[0], signal);
     box.value = "";
   });

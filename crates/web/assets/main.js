@@ -2,10 +2,14 @@
 
 import { Locked, enter, lock } from "/api.js";
 import { bytes, sentence } from "/format.js";
+import "/keeping.js";
 import "/lookup.js";
+import "/post.js";
 import "/publish.js";
-import { onState, poll } from "/state.js";
+import { onState, poll, refresh } from "/state.js";
 import "/stop.js";
+import "/stories.js";
+import { showPanel } from "/tabs.js";
 import "/transfers.js";
 import "/unfinished.js";
 import { byId, make, setText } from "/view.js";
@@ -38,7 +42,10 @@ onState((state) => {
   if (!byId("page").hidden) return;
   showLane(state);
   byId("page").hidden = false;
-  byId("key").focus();
+  const hasStories = state.feeds.count > 0 || state.feeds.kept === "locked";
+  showPanel(hasStories ? "stories" : "fetch");
+  byId(hasStories ? "stories-tab" : "key").focus();
+  refresh();
 });
 // A new link, pasted into this tab, differs only after the # and so would not load by itself.
 addEventListener("hashchange", () => location.reload());

@@ -7,8 +7,8 @@ import { refresh, state } from "/state.js";
 import { attempt, byId, make, setText } from "/view.js";
 
 async function stop() {
-  const { transfers, browserDownloads } = await call("state");
-  const unfinished = transfers.filter(({ phase }) => phase !== "done").length;
+  const { transfers, browserDownloads, feeds } = await call("state");
+  const unfinished = transfers.filter(({ kind, phase }) => kind !== "post" && phase !== "done").length;
   const keysSeen = state.transfers.filter(({ key }) => key).map(({ id }) => id);
   const agreed = await ask(
     "Stop the client?",
@@ -16,6 +16,8 @@ async function stop() {
     unfinished > 0 && `This ends ${counted(unfinished, "unfinished transfer")}. Each resumes if you start it again later.`,
     browserDownloads > 0 && `This breaks ${counted(browserDownloads, "download")} in the browser, which cannot resume.`,
     keysSeen.length > 0 && "The keys of what you published stay on this page only until you close it.",
+    transfers.some(({ kind, phase }) => kind === "post" && phase === "running") && "A post that is under way may or may not appear.",
+    feeds.count > 0 && feeds.kept !== "yes" && "The feeds that you follow are forgotten.",
     "Commands that are using the client end too.",
   );
   if (!agreed) return;
@@ -31,7 +33,7 @@ async function stop() {
 function showLocked({ detail }) {
   const rows = [...document.querySelectorAll("#transfers > li:has(.key)")];
   for (const row of rows) {
-    row.querySelector(".controls").remove();
+    row.querySelectorAll(".controls, .to-feed").forEach((it) => it.remove());
     row.querySelectorAll("button").forEach((button) => (button.tabIndex = 0));
   }
   const keys = rows.length > 0 && make("ul", { id: "transfers", className: "rows card" }, ...rows);

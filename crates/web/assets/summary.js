@@ -45,7 +45,7 @@ export function describe({ paths, summary: { name, bytes: size, seconds, skipped
     list("Files only partly checked", covered("partial"), withGaps),
     list("Files not checked", covered("not_checked", "unreadable"), withGaps),
     list("Left out", skipped, ({ name, reason }) => [foreign(name), quiet(` (${reason})`)]),
-    paths && list("All files and folders to publish", paths, (path) => foreign(path)),
+    paths && list("Files and folders", paths, (path) => foreign(path)),
     make("p", {}, "No check finds everything, and none reads what the documents say or show."),
     strong("Publishing cannot be undone. Whoever has the key can read all this, names too."),
   ].filter(Boolean);

@@ -26,10 +26,11 @@ function select(tab) {
   tab.focus();
 }
 
-tabs.forEach((tab, index) => {
+tabs.forEach((tab) => {
   tab.onclick = () => select(tab);
   tab.onkeydown = ({ key }) => {
     const step = { ArrowLeft: -1, ArrowRight: 1 }[key];
-    if (step) select(tabs.at((index + step) % tabs.length));
+    const shown = tabs.filter(({ hidden }) => !hidden);
+    if (step) select(shown.at((shown.indexOf(tab) + step) % shown.length));
   };
 });

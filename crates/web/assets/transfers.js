@@ -1,20 +1,24 @@
-// The list of saves and publishes.
+// The list of saves, publishes and posts.
 
 import { call } from "/api.js";
 import { bytes, duration, moment, sentence } from "/format.js";
 import { arrowKeys } from "/input.js";
 import { keyBox } from "/key.js";
 import { pickSaveFolder } from "/picker.js";
+import { draftPost } from "/post.js";
 import { reviewAgain } from "/publish.js";
 import { ask } from "/question.js";
 import { isMoving, onState, refresh } from "/state.js";
 import { longList } from "/summary.js";
 import { showCard } from "/tabs.js";
-import { announce, attempt, byId, foreign, keyedRows, make, relabel, setText } from "/view.js";
+import { announce, attempt, button, byId, foreign, keyedRows, make, relabel, setText } from "/view.js";
 
 /** The time left follows the speed over this long. */
 const SPEED_WINDOW_MS = 30_000;
 const SPEED_SETTLE_MS = 2000;
+
+const KEY_ADVICE = "Keep this key somewhere safe. It is not stored, and nobody can make it again.";
+const FAILURES = { save: "no file was saved", publish: "there is no key", post: "the post is not confirmed" };
 
 const act = (work) => () => attempt("transfers-error", work);
 
@@ -35,8 +39,8 @@ class Row {
 
   /** Tells this row from others of the same name. */
   about() {
-    const { name, folder, started } = this.transfer;
-    return `${name} in ${folder}, ${moment(started, "medium")}`;
+    const { name, where, started } = this.transfer;
+    return `${name} in ${where}, ${moment(started, "medium")}`;
   }
 
   async steer(action) {
@@ -53,8 +57,12 @@ class Row {
 
   async cancel() {
     const { kind, done, phase } = this.transfer;
-    const loss = kind === "save" ? `The ${bytes(done)} fetched so far will be deleted.` : "It will have no key, so nobody can read what has gone up.";
-    const isHarmless = phase === "failed" && (kind === "publish" || done === 0);
+    const loss = {
+      save: `The ${bytes(done)} fetched so far will be deleted.`,
+      publish: "It will have no key, so nobody can read what has gone up.",
+      post: "If the servers have it already, it will still appear.",
+    }[kind];
+    const isHarmless = phase === "failed" && (kind !== "save" || done === 0);
     if (isHarmless || (await ask(`Cancel this ${kind}?`, { yes: `Cancel the ${kind}`, no: "Go on with it" }, foreign(this.about()), loss))) {
       await this.steer("cancel");
     }
@@ -69,11 +77,11 @@ class Row {
 
   show(transfer) {
     this.transfer = transfer;
-    const { kind, name, folder, size, started } = transfer;
+    const { kind, name, where, size, started } = transfer;
     this.bar.value = transfer.done;
     setText(this.name, name);
-    const origin = `${bytes(size)} · ${moment(started, "medium")} · ${kind === "save" ? "to" : "from"} ${folder}`;
-    setText(this.origin, origin);
+    const facts = [kind !== "post" && bytes(size), moment(started, "medium"), `${kind === "publish" ? "from" : "to"} ${where}`];
+    setText(this.origin, facts.filter(Boolean).join(" · "));
     setText(this.detail, this.describe());
     if (transfer.phase !== this.element.dataset.phase) this.enterPhase();
   }
@@ -87,28 +95,34 @@ class Row {
     relabel(this.elsewhere, "Save elsewhere", this.about());
     relabel(this.remove, phase === "done" ? "Clear" : "Cancel", this.about());
     const focused = document.activeElement;
-    this.main.hidden = this.bar.hidden = phase === "done";
+    this.main.hidden = phase === "done" || (kind === "post" && phase !== "failed");
+    this.bar.hidden = phase === "done" || kind === "post";
     this.elsewhere.hidden = kind !== "save" || phase !== "failed";
     // Not the button beside it, which a key press meant for this one would then set off.
     if (focused.hidden) byId("transfers-title").focus({ preventScroll: true });
-    if (key) this.element.append(keyBox(key, this.about()));
+    if (key) {
+      const toFeed = Object.assign(button("Post to a feed", this.about(), () => draftPost(key)), { className: "to-feed" });
+      this.element.append(keyBox(key, this.about(), "key", KEY_ADVICE, toFeed));
+    }
     if (renamed?.length > 0) this.element.append(longList("Names that had to be changed", renamed, (line) => foreign(line)));
   }
 
   describe() {
-    const { kind, phase, done, size, error } = this.transfer;
+    const { kind, phase, done, size, error, posted } = this.transfer;
     const amount = `${bytes(done)} of ${bytes(size)}`;
     if (phase !== "running") this.samples = [];
     switch (phase) {
       case "running":
+        if (kind === "post") return "Posting. On a slow lane this takes a minute or more.";
         return `${kind === "save" ? "Fetching" : "Publishing"}: ${amount}${this.timeLeft()}`;
       case "sealing":
         return "Collecting the servers' receipts…";
       case "paused":
         return `Paused at ${amount}.`;
       case "failed":
-        return `Failed; ${kind === "save" ? "no file was saved" : "there is no key"}.\n${sentence(error)}`;
+        return `Failed; ${FAILURES[kind]}.\n${sentence(error)}`;
       default:
+        if (posted) return `Posted as no. ${posted.number}. Followers will see it at ${moment(posted.edition)}.`;
         return kind === "save" ? "Verified and saved." : "Published. Every block is on three servers.";
     }
   }

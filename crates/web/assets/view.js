@@ -89,3 +89,13 @@ export function keyedRows(list, makeRow, fallback) {
     if (hadFocus && !list.contains(document.activeElement)) fallback().focus({ preventScroll: true });
   };
 }
+
+/** Returns a function that passes a value to `show`, unless it equals the last one. */
+export function onChange(show) {
+  let last;
+  return (value) => {
+    const now = JSON.stringify(value);
+    if (now !== last) show(value);
+    last = now;
+  };
+}

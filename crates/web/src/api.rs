@@ -14,8 +14,8 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{
-    Site, assets, gate, listing, overview, pdf, peer::Caller, picker, publishing, shelf, stream,
-    transfers, unfinished,
+    Site, assets, gate, listing, overview, pdf, peer::Caller, picker, posting, publishing, shelf,
+    stories, stream, transfers, unfinished,
 };
 
 /// Room for a whole pasted message.
@@ -45,6 +45,14 @@ pub fn routes(site: &Arc<Site>) -> Router {
         .route("/api/review", post(publishing::review))
         .route("/api/publish", post(publishing::publish))
         .route("/api/qr", post(publishing::qr))
+        .route("/api/stories", post(stories::list))
+        .route("/api/item-stories", post(stories::of_item))
+        .route("/api/follow", post(stories::follow))
+        .route("/api/unfollow", post(stories::unfollow))
+        .route("/api/keep", post(stories::keep))
+        .route("/api/feed", post(posting::describe))
+        .route("/api/create-feed", post(posting::create))
+        .route("/api/post", post(posting::post))
         .route_layer(from_fn_with_state(site.clone(), gate::require_token))
         .route("/api/enter", post(enter))
         // A video element sends no token. The item's random id, which took one to get, stands in.

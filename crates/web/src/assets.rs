@@ -13,6 +13,7 @@ pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "api.js" "format.js" "input.js" "item.js" "key.js" "listing.js" "lookup.js" "main.js"
         "pdf.js" "picker.js" "publish.js" "question.js" "state.js" "stop.js" "summary.js"
         "tabs.js" "transfers.js" "unfinished.js" "view.js" "viewer.js"
+        "keeping.js" "post.js" "stories.js" "story.js"
     );
     files.into_iter().fold(Router::new(), |routes, (path, text)| {
         let (path, kind) = match path.rsplit('.').next() {

@@ -24,7 +24,14 @@ pub struct Stopping {
 pub async fn state(site: Shared) -> Json<Value> {
     let status = site.service.status();
     let lane = |lane: Lane| json!({ "name": lane, "rate": lane.down_rate(), "monthlyBytes": monthly_bytes(lane) });
+    let feeds = site.service.feeds();
+    let kept = match (site.service.is_keeping_follows().await, site.service.has_kept_follows()) {
+        (true, _) => "yes",
+        (false, true) => "locked",
+        (false, false) => "no",
+    };
     Json(json!({
+        "feeds": { "changes": *feeds.changes().borrow(), "count": feeds.feeds().len(), "kept": kept },
         "state": status.state,
         "warnings": status.warnings(),
         "lane": lane(status.lane),

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::json;
 use shelf_client::{Kind, Publication};
-use shelf_format::{FileKey, folder::MANIFEST_BYTES_MAX, printable::printable};
+use shelf_format::{FileKey, feed::Address, folder::MANIFEST_BYTES_MAX, printable::printable};
 use zeroize::Zeroizing;
 
 use super::{
@@ -103,7 +103,7 @@ impl Part {
     }
 }
 
-/// Each different key in a message, and how many more are damaged. Fails if there is none.
+/// Each different key in a message, and how many more are damaged. Else a feed's address.
 pub async fn find(site: Shared, Json(pasted): Json<Pasted>) -> Answer {
     let search = move || {
         let (mut keys, mut damaged) = (Vec::new(), 0);
@@ -116,6 +116,9 @@ pub async fn find(site: Shared, Json(pasted): Json<Pasted>) -> Answer {
             }
         }
         if keys.is_empty() {
+            if let Ok(address) = Address::find(&pasted.text) {
+                return Ok(Json(json!({ "address": address.expose_text() })));
+            }
             FileKey::find(&pasted.text).map_err(|error| Refusal::new(error.to_string()))?;
         }
         Ok(Json(json!({ "keys": keys, "damaged": damaged })))

@@ -12,7 +12,7 @@ use shelf_format::printable::printable_path;
 use shelf_sdk::home::is_home;
 
 use crate::{
-    commands::start::{StartArgs, start},
+    commands::start::{StartArgs, start_until},
     control::{Connection, Reply, Request, UNEXPECTED},
 };
 
@@ -50,7 +50,8 @@ pub fn run(args: Args) -> Result<()> {
         "{} is not a folder. Check --downloads",
         printable_path(&downloads)
     );
-    start(&args.start)?;
+    // A client that has since gone offline still has its stories and its transfers to show.
+    start_until(&args.start, |status| status.settled)?;
     let request = Request::Page { downloads: downloads.into() };
     let reply = Connection::open(&home, &request)?.finish(drop)?;
     let Reply::Page(link) = reply else { bail!(UNEXPECTED) };

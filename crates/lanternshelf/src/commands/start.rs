@@ -56,6 +56,11 @@ pub struct StartArgs {
 
 /// Starts the client unless it runs with these settings already, and waits until it is ready.
 pub fn start(args: &StartArgs) -> Result<Status> {
+    start_until(args, |status| status.ready && status.settled)
+}
+
+/// As [`start`], but returns as soon as the client's status `will_do`.
+pub fn start_until(args: &StartArgs, will_do: fn(&Status) -> bool) -> Result<Status> {
     let home = args.home.locate()?;
     let given_network = args.network.as_deref().map(files::read_network).transpose()?;
     let given_pass = args.pass.as_deref().map(home::read_pass).transpose()?;
@@ -97,7 +102,7 @@ pub fn start(args: &StartArgs) -> Result<Status> {
         child = Some(launch(&home, &settings, &network, pass.as_ref())?);
     }
     let was_stopped = child.is_some();
-    let status = wait_until_ready(&home, child.as_mut()).inspect_err(|_| {
+    let status = wait_until(&home, child.as_mut(), will_do).inspect_err(|_| {
         // A command that failed must not leave the computer talking to the network.
         child.map(|mut child| child.kill().and_then(|()| child.wait()));
     })?;
@@ -137,12 +142,16 @@ fn launch(
     )
 }
 
-fn wait_until_ready(home: &Home, mut child: Option<&mut Child>) -> Result<Status> {
+fn wait_until(
+    home: &Home,
+    mut child: Option<&mut Child>,
+    will_do: fn(&Status) -> bool,
+) -> Result<Status> {
     let deadline = Instant::now() + START_PATIENCE;
     let mut first_refused = None;
     loop {
         match control::status(home) {
-            Ok(status) if status.ready && status.settled => return Ok(status),
+            Ok(status) if will_do(&status) => return Ok(status),
             Ok(status) if Instant::now() > deadline => bail!("{}\n{OPTIONS}", status.trouble()),
             Ok(status) if status.state == shelf_sdk::State::Busy => {
                 let since = first_refused.get_or_insert_with(Instant::now);

@@ -1,4 +1,4 @@
-//! Saves and publishes that the page started. They run in the client, so they outlive the tab.
+//! Saves, publishes and posts that the page started. They run in the client, and outlive the tab.
 //!
 //! Pausing cancels the work and resuming starts it again, by the same resume that the commands use.
 

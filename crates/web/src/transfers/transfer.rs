@@ -1,11 +1,15 @@
-//! One save or publish, from its start to its outcome.
+//! One save, publish or post, from its start to its outcome.
 
 use std::{path::Path, sync::Arc, time::SystemTime};
 
 use serde_json::{Value, json};
-use shelf_client::Progress;
+use shelf_client::{
+    Progress,
+    feeds::{Post, Posted},
+};
 use shelf_format::{
     FileKey,
+    feed::FeedSecret,
     printable::{printable, printable_path},
 };
 use shelf_net::host::{Pool, Task};
@@ -27,6 +31,10 @@ pub enum Job {
         source: Arc<Source>,
         /// Whether it was surveyed with its hidden files.
         hidden: bool,
+    },
+    Post {
+        feed: Arc<FeedSecret>,
+        post: Box<Post>,
     },
 }
 
@@ -64,6 +72,7 @@ pub enum Phase {
         renamed: Vec<String>,
     },
     Published(FileKey),
+    Posted(Posted),
 }
 
 impl Transfer {
@@ -75,7 +84,7 @@ impl Transfer {
     }
 
     pub fn is_finished(&self) -> bool {
-        matches!(self.phase, Phase::Saved { .. } | Phase::Published(_))
+        matches!(self.phase, Phase::Saved { .. } | Phase::Published(_) | Phase::Posted(_))
     }
 
     pub fn unfinished_save(&self) -> Option<&Save> {
@@ -89,7 +98,9 @@ impl Transfer {
         // Its output may already be taking its name, which a resume would find in its way.
         let is_delivering =
             self.unfinished_save().is_some() && self.progress.total() == Some(self.progress.done());
-        if matches!(self.phase, Phase::Running { .. }) && !is_delivering {
+        // A post that began again could appear twice.
+        let is_post = matches!(self.job, Job::Post { .. });
+        if matches!(self.phase, Phase::Running { .. }) && !is_delivering && !is_post {
             self.phase = Phase::Paused;
         }
     }
@@ -104,8 +115,8 @@ impl Transfer {
         let _task = host.spawn_owned(Pool::Work, async move {
             let phase = job.run(&site, &progress).await.unwrap_or_else(|error| Phase::Failed {
                 is_outdated: matches!(
-                    error,
-                    Error::Source(SourceError::Changed(_) | SourceError::Removed(_))
+                    error.downcast_ref(),
+                    Some(Error::Source(SourceError::Changed(_) | SourceError::Removed(_)))
                 ),
                 message: site.refusal(error).1,
             });
@@ -115,12 +126,16 @@ impl Transfer {
     }
 
     pub fn view(&self) -> Value {
-        let (kind, name, path) = match &self.job {
-            Job::Save(save) => ("save", file_name(&save.to.path), &*save.to.path),
-            Job::Publish { source, .. } => ("publish", printable(&source.name), source.path()),
+        let folder = |path: &Path| path.parent().map(names::familiar).unwrap_or_default();
+        let (kind, name, place) = match &self.job {
+            Job::Save(save) => ("save", file_name(&save.to.path), folder(&save.to.path)),
+            Job::Publish { source, .. } => {
+                ("publish", printable(&source.name), folder(source.path()))
+            }
+            Job::Post { feed, post } => ("post", printable(&post.title), printable(feed.name())),
         };
         let mut view = json!({
-            "id": self.id, "kind": kind, "name": name, "folder": path.parent().map(names::familiar),
+            "id": self.id, "kind": kind, "name": name, "where": place,
             "started": unix_seconds(self.started), "size": self.size, "done": self.done(),
             "moved": self.progress.done().saturating_sub(self.progress.reused()),
         });
@@ -130,13 +145,18 @@ impl Transfer {
             Phase::Paused => "paused",
             Phase::Failed { message, is_outdated } => {
                 view["error"] = json!(message);
-                if let (Job::Publish { hidden, .. }, true) = (&self.job, is_outdated) {
-                    view["outdated"] = json!({ "place": Place::of(path), "hidden": hidden });
+                if let (Job::Publish { source, hidden }, true) = (&self.job, is_outdated) {
+                    view["outdated"] =
+                        json!({ "place": Place::of(source.path()), "hidden": hidden });
                 }
                 "failed"
             }
             Phase::Saved { renamed } => {
                 view["renamed"] = json!(renamed);
+                "done"
+            }
+            Phase::Posted(Posted { number, edition }) => {
+                view["posted"] = json!({ "number": number, "edition": edition });
                 "done"
             }
             Phase::Published(key) => {
@@ -153,7 +173,7 @@ impl Transfer {
 }
 
 impl Job {
-    async fn run(self, site: &Site, progress: &Progress) -> Result<Phase, Error> {
+    async fn run(self, site: &Site, progress: &Progress) -> anyhow::Result<Phase> {
         match self {
             Self::Save(save) => {
                 let Save { key, name, to } = *save;
@@ -168,7 +188,10 @@ impl Job {
                 Ok(Phase::Saved { renamed: lines.chain(more).collect() })
             }
             Self::Publish { source, .. } => {
-                site.service.publish_source(source, progress).await.map(Phase::Published)
+                Ok(Phase::Published(site.service.publish_source(source, progress).await?))
+            }
+            Self::Post { feed, post } => {
+                Ok(Phase::Posted(site.service.feeds().post(&feed, *post).await?))
             }
         }
     }

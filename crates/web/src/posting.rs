@@ -1,0 +1,85 @@
+//! Making a feed and posting to it. Its secret stays in its file, and never reaches the browser.
+
+use std::{path::Path, sync::Arc};
+
+use anyhow::{Context, Result};
+use axum::Json;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use shelf_client::feeds::Post;
+use shelf_format::{
+    FileKey,
+    feed::FeedSecret,
+    printable::{printable, printable_path},
+};
+use zeroize::Zeroizing;
+
+use super::{
+    Site,
+    api::{Answer, Refusal, Shared},
+    names,
+    picker::Place,
+    transfers::Job,
+};
+
+#[derive(Deserialize)]
+pub struct NewFeed {
+    name: String,
+    folder: Place,
+}
+
+#[derive(Deserialize)]
+pub struct Draft {
+    feed: Place,
+    title: String,
+    key: Zeroizing<String>,
+    replaces: Option<u64>,
+    copies: usize,
+}
+
+/// Writes a new feed's secret in the chosen folder, under a name that is free.
+pub async fn create(site: Shared, Json(new): Json<NewFeed>) -> Answer {
+    let create = move || -> Result<_> {
+        let secret = FeedSecret::new(shelf_runtime::random(), new.name.trim())?;
+        let name = names::save_name(format!("{}.feed", secret.name()).as_bytes());
+        let folder = new.folder.into_path();
+        let path = names::numbered(&folder, &name).find(|path| path.symlink_metadata().is_err());
+        let path = path.context("too many files have this name. Choose another folder")?;
+        shelf_sdk::write_feed_secret(&path, &secret)?;
+        Ok(view(&path, &secret))
+    };
+    site.service.host().blocking(create).await.map(Json).map_err(|error| site.refusal(error))
+}
+
+/// What may be shown of the feed whose secret is at `place`.
+pub async fn describe(site: Shared, Json(place): Json<Place>) -> Answer {
+    let path = place.into_path();
+    Ok(Json(view(&path, &read(&site, &path).await?)))
+}
+
+/// Starts the post as a transfer, so that it outlives the tab.
+pub async fn post(site: Shared, Json(draft): Json<Draft>) -> Answer<()> {
+    let Draft { feed, title, key, replaces, copies } = draft;
+    let key = FileKey::find(&key).map_err(|error| site.refusal(error))?;
+    let post = Post { title: title.trim().into(), key, replaces, copies };
+    post.check().map_err(|error| site.refusal(error))?;
+    let feed = Arc::new(read(&site, &feed.into_path()).await?);
+    site.transfers.add(&site, Job::Post { feed, post: post.into() }, 0).map(Json)
+}
+
+async fn read(site: &Site, path: &Path) -> Result<FeedSecret, Refusal> {
+    let path = path.to_owned();
+    let read = move || {
+        let parse =
+            || -> Result<_> { Ok(FeedSecret::parse(&shelf_runtime::files::read_text(&path)?)?) };
+        parse().with_context(|| format!("cannot use {} as the feed", printable_path(&path)))
+    };
+    site.service.host().blocking(read).await.map_err(|error| site.refusal(error))
+}
+
+fn view(path: &Path, secret: &FeedSecret) -> Value {
+    json!({
+        "place": Place::of(path), "file": names::familiar(path), "name": printable(secret.name()),
+        "address": secret.address().expose_text(), "fingerprint": secret.address().fingerprint(),
+    })
+}
