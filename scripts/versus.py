@@ -1,6 +1,7 @@
 """Our side of the comparison with Tor and Tahoe-LAFS, and the large transfers. Prints JSON lines.
 
-Times are of the whole `fetch` command. The bytes are checked afterwards.
+Times are of the whole command. The bytes are checked afterwards. With `--gigabyte` it only
+publishes 1 GB on `newsroom`, which needs 20 GB in TMPDIR.
 """
 
 from __future__ import annotations
@@ -11,12 +12,13 @@ import os
 import random
 import signal
 import statistics
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-from testnet import Client, Document, Network, network, run
+from testnet import Client, Document, Network, in_parallel, network, run
 
 SERVERS, RUNS = 60, 5
 HOUSES = ("guard", "middle", "courier")
@@ -37,6 +39,43 @@ def timed_fetch(client: Client, document: Document) -> float:
         raise SystemExit("a fetch returned wrong bytes")
     path.unlink()
     return seconds
+
+
+def timed_publish(client: Client, size: int) -> tuple[float, Document]:
+    path, data = client.home.parent / "published", os.urandom(size)
+    path.write_bytes(data)
+    start = time.monotonic()
+    key = run("publish", "--home", client.home, "--yes", path).strip()
+    seconds = time.monotonic() - start
+    path.unlink()
+    return seconds, Document(key, size, hashlib.sha256(data).hexdigest())
+
+
+def seed(net: Network, stripes: int) -> None:
+    """Stores enough that a publish need not repeat a randomizer, as on a real network."""
+    files = ["--network", net.dir / "network.toml", "--pass", net.dir / "publish.pass"]
+    command = ["steward", "seed", *files, "--count", stripes // 8]
+    in_parallel(lambda _: run(*command), range(8))
+
+
+def round_trips(net: Network, lane: str, size: int, runs: int) -> Document:
+    """Publishes after a rest, and fetches each file back on the same lane."""
+    client, publishes, fetches = net.client(lane), [], []
+    for _ in range(runs):
+        time.sleep(SETTLE_SECONDS)
+        seconds, document = timed_publish(client, size)
+        publishes.append(seconds)
+        fetches.append(timed_fetch(client, document))
+    run("client", "stop", "--home", client.home)
+    report(f"publish_{size}_bytes_{lane}_s", publishes)
+    report(f"fetch_{size}_bytes_{lane}_s", fetches)
+    return document
+
+
+def gigabyte() -> None:
+    with network(SERVERS, "--capacity", "448MiB", "--grace", "5m") as net:
+        seed(net, 4096)
+        round_trips(net, "newsroom", 10**9, runs=1)
 
 
 @contextmanager
@@ -96,8 +135,11 @@ def idle_memory(net: Network, name: str) -> None:
 
 
 def main() -> None:
-    with network(SERVERS, "--capacity", "128MiB", "--grace", "5m") as net:
+    with network(SERVERS, "--capacity", "160MiB", "--grace", "5m") as net:
         idle_memory(net, "idle_memory_mb")
+        seed(net, 400)
+        round_trips(net, "newsroom", 10**8, runs=1)
+        filing = round_trips(net, "desk", 10**6, runs=3)
         client = net.client("archive")
         memo, film, large = map(client.publish, (10**4, 10**8, 3 * 10**8))
         time.sleep(SETTLE_SECONDS)
@@ -116,10 +158,11 @@ def main() -> None:
         client = net.client("reader")
         time.sleep(SETTLE_SECONDS)
         report("fetch_10kb_s", [timed_fetch(client, memo) for _ in range(RUNS)])
+        report("fetch_1mb_s", [timed_fetch(client, filing)])
         with_relay_frozen(net, client, memo, after=0)
         run("client", "stop", "--home", client.home)
         idle_memory(net, "idle_memory_after_work_mb")
 
 
 if __name__ == "__main__":
-    main()
+    gigabyte() if sys.argv[1:] == ["--gigabyte"] else main()
