@@ -55,9 +55,19 @@ impl FileDisk {
         Ok(Self { len: file.metadata()?.len(), file, read_only: true })
     }
 
+    /// Drops the file's cached pages and turns read-ahead off. Linux caches bulk writes and reads in
+    /// units of a megabyte or more, and would walk a whole unit for each page that a put changes.
+    fn for_random_access(self) -> Self {
+        #[cfg(target_os = "linux")]
+        for advice in [rustix::fs::Advice::DontNeed, rustix::fs::Advice::Random] {
+            let _ = rustix::fs::fadvise(&self.file, 0, None, advice);
+        }
+        self
+    }
+
     fn locked(self) -> io::Result<Self> {
         match self.file.try_lock() {
-            Ok(()) => Ok(self),
+            Ok(()) => Ok(self.for_random_access()),
             Err(TryLockError::WouldBlock) => Err(ErrorKind::ResourceBusy.into()),
             Err(TryLockError::Error(error)) => Err(error),
         }
