@@ -4,6 +4,7 @@
 //! feeds it events, and carries out its [`jobs`]. [`serve`] answers other servers. The rules for a
 //! single block are in [`plan`].
 
+mod admission;
 pub mod calls;
 pub mod drain;
 mod jobs;
@@ -60,6 +61,8 @@ pub struct Repair {
     changed: Notify,
     /// Repair's own jobs share one blocking thread, and its answers another. The rest are for reads.
     job_thread: Semaphore,
+    /// Picks the columns that [`admission`] samples.
+    secret: [u8; 32],
 }
 
 impl Repair {
@@ -88,6 +91,7 @@ impl Repair {
             metrics: Metrics::new(registry),
             changed: Notify::new(),
             job_thread: Semaphore::new(1),
+            secret: node.host.random(),
             node,
             holder,
             peers,

@@ -137,10 +137,10 @@ impl Service {
         let spare = repair.machine.lock().queue.take_spare(start, offered);
         let blocks = blocks.into_iter().take(spare.unwrap_or(0));
         let mut blocks: Vec<_> = blocks.filter_map(|block| block.check().ok()).collect();
-        let unknown =
-            repair.unknown_to_others(blocks.iter().map(|it| it.address).collect(), peer).await;
+        let invented =
+            repair.invented(blocks.iter().map(|it| (it.address, None)).collect(), peer).await;
         repair.metrics.received.inc_by(blocks.len() as u64);
-        blocks.retain(|block| !unknown.contains(&block.address));
+        blocks.retain(|block| !invented.contains(&block.address));
         join_all(blocks.into_iter().map(|block| repair.holder.keep_copy(block, Space::Open))).await;
         let proofs = self.work(move |repair| repair.prove(&prove)).await;
         let ticks = start.elapsed().div_duration_f64(DRAIN_TICK) as u32 + 1;

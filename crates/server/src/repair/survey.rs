@@ -6,7 +6,8 @@ use std::{
     sync::Arc,
 };
 
-use shelf_net::identity::ServerId;
+use shelf_format::BlockAddress;
+use shelf_net::{identity::ServerId, placement::Placement, roster::Member};
 use shelf_store::Summary;
 
 use super::{
@@ -80,6 +81,27 @@ impl Repair {
                 replies.push((request, reply));
             }
         }
+    }
+
+    /// Asks who holds each block, among the candidates that `select` leaves.
+    pub(super) async fn look_up(
+        self: &Arc<Self>,
+        mut addresses: Vec<BlockAddress>,
+        select: impl for<'a> Fn(&[&'a Member]) -> Vec<&'a Member> + Send + 'static,
+    ) -> BTreeMap<BlockAddress, Group> {
+        if addresses.is_empty() {
+            return BTreeMap::new();
+        }
+        let prepare = move |repair: &Self| {
+            let roster = repair.node.directory.current();
+            addresses.sort_by_cached_key(BlockAddress::position);
+            let group = |at| {
+                Group::new(at..=at, vec![at], select(Placement::of(roster.ring(), at).candidates()))
+            };
+            (addresses.iter().map(BlockAddress::position).map(group).collect(), addresses)
+        };
+        let (groups, addresses) = self.work(prepare).await;
+        addresses.into_iter().zip(self.survey(groups, Group::plan_search).await).collect()
     }
 
     async fn send(&self, peer: ServerId, request: &Request) -> Option<Reply> {

@@ -4,6 +4,7 @@ mod capped;
 mod healing;
 mod rogues;
 mod upgrade;
+mod witnesses;
 
 use std::time::Duration;
 

@@ -1,17 +1,15 @@
 //! Pulls or decodes the blocks that this server has promised to take, and stores them.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use shelf_format::{BlockAddress, COLUMNS, CheckedBlock, DATA_COLUMNS};
-use shelf_net::{errand::Refusal, identity::ServerId, roster::House};
+use shelf_net::errand::Refusal;
 
-use super::siblings::columns;
 use crate::repair::{
     Repair,
     calls::{Need, Pull},
     machine::{Delivery, Event, Fetch},
-    plan::Group,
 };
 
 /// The time that a pull gets on top of its wait for a turn.
@@ -70,16 +68,12 @@ impl Repair {
         blocks: Vec<Option<CheckedBlock>>,
         fetch: &Fetch,
     ) -> Vec<Delivery> {
-        // The offer of a second operator is proof enough that the network knows a block.
-        let is_seconded = |seconder: &Option<ServerId>| {
-            seconder.is_some_and(|it| !self.share_operator(it, fetch.source))
-        };
-        let unseconded = blocks.iter().zip(&fetch.seconders).filter(|(_, it)| !is_seconded(it));
-        let unseconded = unseconded.filter_map(|(block, _)| Some(block.as_ref()?.address));
-        let unknown = &self.unknown_to_others(unseconded.collect(), fetch.source).await;
+        let offered = blocks.iter().zip(&fetch.seconders);
+        let offered = offered.filter_map(|(block, other)| Some((block.as_ref()?.address, *other)));
+        let invented = &self.invented(offered.collect(), fetch.source).await;
         let keep = async |block: Option<CheckedBlock>| match block {
             None => Delivery::Absent,
-            Some(block) if unknown.contains(&block.address) => Delivery::Rejected,
+            Some(block) if invented.contains(&block.address) => Delivery::Rejected,
             Some(block) => match self.holder.keep_copy(block, self.space_for(fetch.need)).await {
                 Ok(()) => Delivery::Kept,
                 Err(Refusal::Full) => Delivery::NoRoom,
@@ -87,47 +81,5 @@ impl Repair {
             },
         };
         join_all(blocks.into_iter().map(keep)).await
-    }
-
-    /// Those of these blocks that `source` may have invented, so that repair must not store them.
-    ///
-    /// A block is known if another operator holds it, or if its stripe can be decoded and other
-    /// operators hold half of the columns that takes. A guard may have the other half itself.
-    pub(in crate::repair) async fn unknown_to_others(
-        self: &Arc<Self>,
-        mut addresses: Vec<BlockAddress>,
-        source: ServerId,
-    ) -> Vec<BlockAddress> {
-        let is_with_others = |group: &Group| {
-            group.holders(0).iter().any(|it| !self.share_operator(group.candidates[*it].id, source))
-        };
-        if !addresses.is_empty() {
-            let groups = self.look_up(addresses.clone()).await;
-            addresses.retain(|address| !is_with_others(&groups[address]));
-        }
-        if !addresses.is_empty() {
-            let stripes = BTreeSet::from_iter(addresses.iter().map(|address| address.stripe));
-            let groups = self.look_up(stripes.into_iter().flat_map(columns).collect()).await;
-            let is_guard = self
-                .node
-                .directory
-                .current()
-                .admitted(&source)
-                .is_some_and(|it| it.house == House::Guard);
-            addresses.retain(|address| {
-                let held = columns(address.stripe)
-                    .map(|it| &groups[&it])
-                    .filter(|it| !it.holders(0).is_empty());
-                held.clone().filter(|it| is_with_others(it)).count() < DATA_COLUMNS / 2
-                    || !is_guard && held.count() < DATA_COLUMNS
-            });
-        }
-        addresses
-    }
-
-    fn share_operator(&self, one: ServerId, other: ServerId) -> bool {
-        let roster = self.node.directory.current();
-        let operator = |id| roster.admitted(&id).map(|member| member.operator);
-        operator(one) == operator(other)
     }
 }

@@ -10,6 +10,7 @@ mod sweep;
 
 use std::sync::Arc;
 
+pub(super) use self::siblings::columns;
 use super::{
     Repair,
     machine::{Event, Job},

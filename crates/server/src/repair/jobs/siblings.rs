@@ -10,7 +10,7 @@ use std::{
 };
 
 use shelf_format::{BlockAddress, COLUMNS, DATA_COLUMNS, StripeName};
-use shelf_net::{identity::ServerId, placement::Placement};
+use shelf_net::identity::ServerId;
 
 use crate::{
     holder::calls::Get,
@@ -50,7 +50,9 @@ impl Repair {
         };
 
         let (mut settled, mut lost, mut unproven) = (Vec::new(), BTreeSet::new(), Vec::new());
-        for (address, group) in self.look_up(waits.keys().copied().collect()).await {
+        for (address, group) in
+            self.look_up(waits.keys().copied().collect(), |all| all.to_vec()).await
+        {
             match group.holders(0).len() {
                 0 => lost.extend(is_lost(&address, &group).then_some(address)),
                 1 if graces(&address) == 0 => {}
@@ -72,7 +74,9 @@ impl Repair {
         stripes.dedup();
         let mut takers = BTreeMap::new();
         for stripes in stripes.chunks(STRIPES_AT_ONCE) {
-            let groups = self.look_up(stripes.iter().copied().flat_map(columns).collect()).await;
+            let groups = self
+                .look_up(stripes.iter().copied().flat_map(columns).collect(), |all| all.to_vec())
+                .await;
             for stripe in stripes.iter().copied() {
                 let is_gone = |it: &BlockAddress| {
                     let group = &groups[it];
@@ -97,27 +101,6 @@ impl Repair {
         let lost = takers.keys().filter(|it| !waits.contains_key(it)).copied().collect();
         self.request_rebuilds(takers).await;
         Event::Rescued { settled, lost }
-    }
-
-    /// Asks who holds each block.
-    pub(super) async fn look_up(
-        self: &Arc<Self>,
-        mut addresses: Vec<BlockAddress>,
-    ) -> BTreeMap<BlockAddress, Group> {
-        let prepare = move |repair: &Self| {
-            let roster = repair.node.directory.current();
-            addresses.sort_by_cached_key(BlockAddress::position);
-            let group = |at| {
-                Group::new(
-                    at..=at,
-                    vec![at],
-                    Placement::of(roster.ring(), at).candidates().to_vec(),
-                )
-            };
-            (addresses.iter().map(BlockAddress::position).map(group).collect(), addresses)
-        };
-        let (groups, addresses) = self.work(prepare).await;
-        addresses.into_iter().zip(self.survey(groups, Group::plan_search).await).collect()
     }
 
     /// Asks each block's takers in turn, until one accepts.
@@ -145,6 +128,6 @@ impl Repair {
 }
 
 /// Every block of a stripe.
-pub fn columns(stripe: StripeName) -> impl Iterator<Item = BlockAddress> + Clone {
+pub fn columns(stripe: StripeName) -> impl Iterator<Item = BlockAddress> {
     (0..COLUMNS as u8).map(move |column| BlockAddress { stripe, column })
 }

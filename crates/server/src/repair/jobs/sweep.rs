@@ -31,13 +31,12 @@ struct Visit {
 
 impl Repair {
     pub(super) async fn sweep(self: &Arc<Self>, sweep: Sweep) -> Swept {
-        let own = sweep.clone();
+        let (own, is_store_empty) = (sweep.clone(), self.store.is_empty());
         let (next, peers, mut differing) = self.work(move |repair| repair.next_peers(&own)).await;
         let last_peer = next.last().map_or(sweep.after, |(peer, _)| *peer);
         let visits = each(next, |shared| self.visit(shared, &sweep)).await;
         let visits: Vec<_> = visits.into_iter().flatten().collect();
         differing.extend(visits.iter().flat_map(|visit| visit.differing.clone()));
-        let is_store_empty = self.store.is_empty();
         Swept {
             last_peer,
             peers,

@@ -146,6 +146,7 @@ pub struct Swept {
     pub differing: Ranges,
     /// Whether a co-holder has more blocks than this server where both were holders at the start.
     pub lacks_blocks: bool,
+    /// Whether this server had no block when the step began.
     pub is_store_empty: bool,
     /// Whether those that answered are as empty as this server, as in a new network.
     pub is_network_empty: bool,

@@ -99,6 +99,8 @@ pub struct Machine {
     searches: Searches,
     suspects: Suspects,
     damaged: Vec<u64>,
+    /// When this server found that its store was empty, and should not have been.
+    wiped_at: Option<Instant>,
     sweep: Sweep,
     sweep_steps: u32,
     scrub_from: u64,
@@ -178,6 +180,7 @@ impl Machine {
             suspects: Suspects::default(),
             damaged: Vec::new(),
             sweep: Sweep::first(me, roster.clone()),
+            wiped_at: None,
             sweep_steps: 0,
             // A server that restarts often must not read the same blocks each time.
             scrub_from: rng.random(),
@@ -310,6 +313,11 @@ impl Machine {
         need < Need::ThirdCopy || need == Need::ThirdCopy && self.are_guards_draining == Some(false)
     }
 
+    /// Whether this server has lately started with an empty store where it should have had blocks.
+    pub fn was_wiped(&self, now: Instant) -> bool {
+        self.wiped_at.is_some_and(|at| now < at + LOSSES_KEPT_FOR)
+    }
+
     /// Whether a peer has lately listed blocks that it could not prove.
     pub fn distrusts(&self, peer: &ServerId) -> bool {
         self.distrusted.contains_key(peer)
@@ -392,6 +400,9 @@ impl Machine {
         self.sweep_steps += 1;
         if swept.lacks_blocks && self.sweep.started_with.take().is_some() {
             self.request(Duty::Announce, now);
+        }
+        if swept.lacks_blocks && swept.is_store_empty {
+            self.wiped_at.get_or_insert(now);
         }
         self.sweep.visited += swept.answered;
         self.sweep.is_first_pass &= self.sweep.visited < swept.peers && !swept.is_network_empty;
