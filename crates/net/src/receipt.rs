@@ -6,7 +6,7 @@ use shelf_format::{BlockAddress, COLUMNS, DATA_COLUMNS, StripeName, signing::Sig
 use crate::{
     identity::{Identity, ServerId},
     placement::{COPIES, Placement},
-    roster::{Member, Roster},
+    roster::Roster,
 };
 
 /// It bounds the signatures that a courier can make a client check.
@@ -100,7 +100,7 @@ impl StripeReceipts {
         for column in 0..COLUMNS as u8 {
             let address = BlockAddress { stripe: *stripe, column };
             let placement = Placement::of(roster.ring(), address.position());
-            let signers = placement.choose(|member| self.has(member, &address, nonce, stage));
+            let signers = placement.choose(|member| self.has(&member.id(), &address, nonce, stage));
             if signers.len() < COPIES {
                 return Err(Shortfall::TooFewCopies { got: signers.len() });
             }
@@ -109,8 +109,15 @@ impl StripeReceipts {
         if well_placed < DATA_COLUMNS { Err(Shortfall::Misplaced) } else { Ok(()) }
     }
 
-    fn has(&self, member: &Member, address: &BlockAddress, nonce: &Nonce, stage: Stage) -> bool {
-        let server = member.id();
+    /// Whether one of these is `server`'s receipt for this block, nonce and stage.
+    pub fn has(
+        &self,
+        server: &ServerId,
+        address: &BlockAddress,
+        nonce: &Nonce,
+        stage: Stage,
+    ) -> bool {
+        let server = *server;
         let mut theirs =
             self.0.iter().filter(|it| it.column == address.column && it.hint == hint(&server));
         theirs.any(|it| Receipt { server, signature: it.signature }.holds(address, nonce, stage))

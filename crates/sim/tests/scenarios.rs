@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use shelf_sim::{
-    Conditions, Plan,
+    Cluster, Conditions, Plan, World,
+    check::{reclaimed, saved},
+    cluster::addresses,
     scenario::{Bug, Scenario, Story},
 };
 
@@ -33,14 +35,31 @@ fn each_checker_catches_its_planted_bug() {
     let calm = |story: Story, bug| {
         // More than the story uses as randomizers, whose fourth copies would make up for a loss.
         let seed_stripes = if story == Story::Raids { 12 } else { 4 };
-        let plan = Plan { slots: story.fleet_slots() / 12, seed_stripes, ..Plan::default() };
+        let plan = Plan { slots: story.slots(12), seed_stripes, ..Plan::default() };
         Scenario { seed: 1, story, plan, weather: Conditions::default(), bug }.run().violations
     };
     assert_eq!([calm(Story::Raids, None), calm(Story::Flood, None)], [[], []]);
     for (bug, promise) in Bug::ALL {
-        let found = calm(if bug == Bug::Evicts { Story::Flood } else { Story::Raids }, Some(bug));
+        let found = calm(if bug.needs_flood() { Story::Flood } else { Story::Raids }, Some(bug));
         assert!(found.iter().any(|it| it.promise == promise), "{bug:?} gave only {found:?}");
     }
+}
+
+#[test]
+fn harmed_servers_excuse_only_the_copies_that_they_signed_for() {
+    World::run(1, async |world| {
+        let cluster = Cluster::start(&world, Plan::default());
+        let key = cluster.publish(&"memo".into()).await.unwrap();
+        let mut receipts = reclaimed::Watch::default();
+        receipts.look(&cluster, &BTreeSet::new()).unwrap();
+        let block = addresses(key.root_span().stack.stripes()[0]).last().unwrap();
+        let (holders, others): (Vec<_>, Vec<_>) =
+            cluster.servers.iter().partition(|it| it.store().contains(&block));
+        holders[0].store().remove(&block).unwrap();
+        let others = others.iter().map(|it| it.id()).collect();
+        assert!(saved::check(&cluster, &key, &others, &receipts).is_err());
+        assert!(saved::check(&cluster, &key, &[holders[0].id()].into(), &receipts).is_ok());
+    });
 }
 
 #[test]

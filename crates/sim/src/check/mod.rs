@@ -3,6 +3,7 @@
 pub mod exact;
 pub mod kept;
 pub mod noise;
+pub mod reclaimed;
 pub mod repaired;
 pub mod saved;
 pub mod steady;
@@ -26,6 +27,8 @@ pub enum Promise {
     P6,
     /// Nothing is evicted, and a full network says so.
     P7,
+    /// Sealed copies never give way, and the remains of other uploads do.
+    R17,
     /// Not promised, but expected: clients start and publishes succeed under the faults of P3.
     Service,
 }

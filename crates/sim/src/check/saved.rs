@@ -12,14 +12,16 @@ use shelf_format::{
 use shelf_net::identity::ServerId;
 use shelf_store::Store;
 
+use super::reclaimed;
 use crate::{Cluster, cluster::addresses, world::SimDisk};
 
-/// Returns the file's stripes. Servers that were `harmed` meanwhile, or that lied, may have
-/// acknowledged a block that they do not have, so they count as holding everything.
+/// Returns the file's stripes. A server that was `harmed` meanwhile, or that lied, is credited with
+/// a block that it lacks only if it signed a sealed receipt for that very block.
 pub fn check(
     cluster: &Cluster,
     key: &FileKey,
     harmed: &BTreeSet<ServerId>,
+    receipts: &reclaimed::Watch,
 ) -> Result<BTreeSet<StripeName>, String> {
     let stores = cluster.servers.iter().map(|server| {
         let synced = SimDisk::new(server.disk.snapshot(), cluster.world.rng());
@@ -29,8 +31,9 @@ pub fn check(
     let stripes = stripes_of(&stores, key)?;
     for address in stripes.iter().copied().flat_map(addresses) {
         let holds = |store: &Store| matches!(store.get(&address), Ok(Some(_)));
-        let sound = stores.iter().filter(|(id, store)| !harmed.contains(id) && holds(store));
-        let copies = sound.count() + harmed.len();
+        let holders = stores.iter().filter(|(_, store)| holds(store)).map(|(id, _)| *id);
+        let excused = receipts.signers(&address).filter(|id| harmed.contains(id));
+        let copies = holders.chain(excused).collect::<BTreeSet<_>>().len();
         if copies < 3 {
             return Err(format!("a key came while column {} had {copies} copies", address.column));
         }

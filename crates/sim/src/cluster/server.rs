@@ -2,14 +2,16 @@
 
 use std::{ops::Deref, sync::Arc};
 
+use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::StdRng};
-use shelf_format::CheckedBlock;
+use shelf_format::{CheckedBlock, StripeName};
 use shelf_net::{
     errand::{Answer, Errand},
     host::{Host, Pool, Purpose},
     identity::{Identity, ServerId},
+    receipt::Nonce,
     roster::{Directory, Member, NetworkFile},
     rpc::Router,
 };
@@ -42,13 +44,18 @@ pub struct Site {
     /// Applies from the next start.
     pub limits: Mutex<Limits>,
     courier_lie: Arc<Mutex<Option<Lie>>>,
+    seals: Arc<Mutex<Vec<Seal>>>,
     state: Mutex<State>,
 }
 
 /// Answers an errand in a courier's place. It is given the honest courier too.
 pub type Lie = Arc<dyn Fn(Arc<Courier>, Errand) -> BoxFuture<'static, Answer> + Send + Sync>;
 
+/// A seal that a courier was asked for, and its answer once it has given one.
+pub type Seal = (StripeName, Nonce, Option<Bytes>);
+
 struct Turncoat {
+    seals: Arc<Mutex<Vec<Seal>>>,
     honest: Arc<Courier>,
     lie: Arc<Mutex<Option<Lie>>>,
 }
@@ -62,10 +69,16 @@ struct State {
 
 impl Answers for Turncoat {
     fn answer(&self, errand: Errand) -> BoxFuture<'_, Answer> {
-        match &*self.lie.lock() {
+        let seal =
+            if let Errand::Seal { name, nonce, .. } = errand { Some((name, nonce)) } else { None };
+        let note =
+            move |answer| self.seals.lock().extend(seal.map(|(name, nonce)| (name, nonce, answer)));
+        note(None);
+        let answer = match &*self.lie.lock() {
             Some(lie) => lie(self.honest.clone(), errand),
             None => self.honest.answer(errand).boxed(),
-        }
+        };
+        answer.inspect(move |answer| note(answer.clone().ok())).boxed()
     }
 }
 
@@ -92,7 +105,7 @@ impl SimServer {
         let notice_rng = StdRng::from_seed(*member.id().as_bytes());
         let notice_disk = SimDisk::new(Snapshot::blank(NOTICE_DISK_BYTES), notice_rng);
         let limits = Mutex::new(plan.limits);
-        let courier_lie = Arc::default();
+        let (courier_lie, seals) = Default::default();
         let server = Self(Arc::new(Site {
             machine,
             disk,
@@ -101,6 +114,7 @@ impl SimServer {
             member,
             limits,
             courier_lie,
+            seals,
             state,
         }));
         server.restart();
@@ -148,9 +162,9 @@ impl SimServer {
 
     /// Like [`Self::restart`], with a wrapped disk.
     pub fn restart_on(&self, disk: Arc<dyn Disk>) {
-        let lie = self.courier_lie.clone();
+        let (lie, seals) = (self.courier_lie.clone(), self.seals.clone());
         self.restart_as(disk, |host, config| {
-            let wrap = |honest| Arc::new(Turncoat { honest, lie }) as Arc<dyn Answers>;
+            let wrap = |honest| Arc::new(Turncoat { seals, honest, lie }) as Arc<dyn Answers>;
             Some(Server::start_answering(host, config, Default::default(), wrap))
         });
     }
@@ -158,6 +172,11 @@ impl SimServer {
     /// Puts `lie` between circuits and the courier, from now on. The circuits stay up.
     pub fn set_courier_lie(&self, lie: Option<Lie>) {
         *self.courier_lie.lock() = lie;
+    }
+
+    /// The seals that circuits have asked of this courier since the last call.
+    pub fn take_seals(&self) -> Vec<Seal> {
+        std::mem::take(&mut self.seals.lock())
     }
 
     /// Like [`Self::restart`], with a program of the test's own.

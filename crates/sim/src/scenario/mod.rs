@@ -59,7 +59,7 @@ impl Scenario {
             servers,
             newcomers: if story == Story::Turnover { rng.random_range(1..=4) } else { 0 },
             stewards: one_of(rng, &[1, 3, 3, 3, 5]),
-            slots: story.fleet_slots() / servers,
+            slots: story.slots(servers),
             grace: Duration::from_secs(one_of(rng, &[5, 5, 10, 20, 20, 20, 60, 300])),
             limits: Limits {
                 // A warm cache would hide the holders' faults from most fetches.

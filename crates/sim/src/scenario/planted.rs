@@ -10,8 +10,16 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::{FutureExt, future::ready};
 use shelf_client::FetchError;
-use shelf_net::{host::Purpose, rpc::Call};
+use shelf_net::{
+    errand::Errand,
+    host::Purpose,
+    receipt::{Receipt, Stage, StripeReceipts},
+    roster::House,
+    rpc::Call,
+    wire,
+};
 use shelf_server::{
     holder::calls::{Get, Has},
     repair::calls::Pull,
@@ -22,7 +30,7 @@ use tokio::time::sleep;
 use crate::{
     Cluster, Packet,
     check::Promise,
-    cluster::{SimServer, addresses},
+    cluster::{Lie, SimServer, addresses},
     world::{SimDisk, Tap},
 };
 
@@ -42,6 +50,12 @@ pub enum Bug {
     LateWhenBusy,
     /// A server that has filled half its disk makes room by dropping a saved block.
     Evicts,
+    /// As `LateWhenBusy`, while a guard that no client has met is down.
+    LateBesideDeadGuard,
+    /// Holders sign final receipts, and leave their copies marked as unsaved.
+    SealsInNameOnly,
+    /// Every upload is permanent at once.
+    KeepsRemains,
 }
 
 struct NeverSyncs(Arc<SimDisk>);
@@ -49,7 +63,7 @@ struct NeverSyncs(Arc<SimDisk>);
 struct NotesName(Arc<SimDisk>, [u8; 32]);
 
 impl Bug {
-    pub const ALL: [(Self, Promise); 7] = [
+    pub const ALL: [(Self, Promise); 10] = [
         (Self::SkipsSync, Promise::P1),
         (Self::Truncates, Promise::P2),
         (Self::SlowReads, Promise::P3),
@@ -57,7 +71,18 @@ impl Bug {
         (Self::NotesNames, Promise::P5),
         (Self::LateWhenBusy, Promise::P6),
         (Self::Evicts, Promise::P7),
+        (Self::LateBesideDeadGuard, Promise::P6),
+        (Self::SealsInNameOnly, Promise::R17),
+        (Self::KeepsRemains, Promise::R17),
     ];
+
+    /// Whether it shows only on a full network, or only before the first raid.
+    pub fn needs_flood(self) -> bool {
+        matches!(
+            self,
+            Self::Evicts | Self::LateBesideDeadGuard | Self::SealsInNameOnly | Self::KeepsRemains
+        )
+    }
 
     /// The bug lasts as long as the result.
     pub(super) fn plant(self, cluster: &Cluster) -> Option<Tap> {
@@ -82,7 +107,13 @@ impl Bug {
             Self::NeverRepairs => {
                 return Some(world.tap(|packet| packet.reset = is_call::<Pull>(packet)));
             }
-            Self::LateWhenBusy => {
+            Self::SealsInNameOnly => cluster
+                .house(House::Courier)
+                .for_each(|it| it.set_courier_lie(Some(signs_for_holders(cluster)))),
+            Self::KeepsRemains => cluster
+                .house(House::Courier)
+                .for_each(|it| it.set_courier_lie(Some(seals_each_upload(cluster)))),
+            Self::LateWhenBusy | Self::LateBesideDeadGuard => {
                 let busy = AtomicBool::new(false);
                 return Some(world.tap(move |packet| {
                     busy.fetch_or(
@@ -108,6 +139,42 @@ impl Bug {
 
 fn is_call<C: Call>(packet: &Packet) -> bool {
     packet.call_kind() == Some(C::KIND)
+}
+
+/// Answers a seal with the holders' own signatures, and tells them nothing.
+fn signs_for_holders(cluster: &Cluster) -> Lie {
+    let servers = cluster.servers.clone();
+    Arc::new(move |honest, errand| {
+        let Errand::Seal { name, nonce, .. } = errand else {
+            return async move { honest.answer(errand).await }.boxed();
+        };
+        let mut receipts = StripeReceipts::default();
+        for address in addresses(name) {
+            for holder in servers.iter().filter(|it| it.store().contains(&address)).take(3) {
+                let receipt = Receipt::sign(&holder.identity, &address, &nonce, Stage::Sealed);
+                receipts.add(address.column, receipt);
+            }
+        }
+        ready(Ok(wire::encode(&receipts).into())).boxed()
+    })
+}
+
+fn seals_each_upload(cluster: &Cluster) -> Lie {
+    let pass = cluster.pass.clone();
+    Arc::new(move |honest, errand| {
+        let seal = match errand {
+            Errand::Store { name, nonce, .. } => Some(Errand::seal(name, nonce, &pass)),
+            _ => None,
+        };
+        let answer = async move {
+            let answer = honest.answer(errand).await;
+            if let Some(seal) = seal {
+                honest.answer(seal).await?;
+            }
+            answer
+        };
+        answer.boxed()
+    })
 }
 
 /// The first middle drops one block. One with a fourth copy would be no eviction.

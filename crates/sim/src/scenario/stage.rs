@@ -15,10 +15,17 @@ use shelf_format::{FileKey, StripeName};
 use shelf_net::{identity::ServerId, lane::Lane};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Bug, Report, faults::Fault, guard_faults::GuardFaults, logs};
+use super::{
+    Bug, Report,
+    faults::{Fault, lose_for_good},
+    guard_faults::GuardFaults,
+    logs,
+};
 use crate::{
     Cluster,
-    check::{Promise, Verdict, Violation, exact, kept, noise, repaired, saved, steady, timely},
+    check::{
+        Promise, Verdict, Violation, exact, kept, noise, reclaimed, repaired, saved, steady, timely,
+    },
     cluster::{SimClient, SimServer},
     world::MachineId,
 };
@@ -63,6 +70,9 @@ struct Notes {
     /// Each with how long, in all, two of its couriers have been lying at once.
     clients: BTreeMap<MachineId, (SimClient, Duration)>,
     ill: BTreeMap<ServerId, Fault>,
+    /// Servers whose fault may have ended in a restart.
+    restarted: BTreeSet<ServerId>,
+    receipts: reclaimed::Watch,
 }
 
 impl Stage {
@@ -78,6 +88,9 @@ impl Stage {
     pub async fn perform(&self, story: impl Future<Output = ()>) -> Report {
         let (world, began) = (&self.cluster.world, Instant::now());
         let _planted = self.bug.map(|bug| bug.plant(&self.cluster));
+        if self.bug == Some(Bug::LateBesideDeadGuard) {
+            lose_for_good(self, &self.cluster.servers[0]);
+        }
         let (links, copies) = (self.links.clone(), self.copies.clone());
         let guard_faults = self.guard_faults.clone();
         let _tap = world.tap(move |packet| {
@@ -139,6 +152,9 @@ impl Stage {
     pub fn note_fault(&self, server: &SimServer, fault: Fault, lasting: Duration) {
         self.notes.borrow_mut().report.faults += 1;
         self.notes.borrow_mut().ill.insert(server.id(), fault);
+        if fault != Fault::Pause {
+            self.notes.borrow_mut().restarted.insert(server.id());
+        }
         let index = server.machine.id().0;
         let until = match lasting {
             Duration::MAX => ", for good".to_owned(),
@@ -248,6 +264,13 @@ impl Stage {
         }
     }
 
+    /// Call when the network has refused a small publish, with no other one under way.
+    pub fn check_full(&self) {
+        let restarted = self.notes.borrow().restarted.clone();
+        let verdict = self.notes.borrow_mut().receipts.check_full(&self.cluster, &restarted);
+        self.judge(Promise::R17, verdict);
+    }
+
     /// Waits until everything saved has three copies on the running servers.
     pub async fn repaired(&self, since: Instant) {
         let stripes = self.notes.borrow().stripes.clone();
@@ -278,7 +301,10 @@ impl Stage {
 
     fn note_key(&self, file: File, began: Duration) {
         let harmed = self.harmed_since(began);
-        match saved::check(&self.cluster, &file.key, &harmed) {
+        self.look_at_copies();
+        let checked =
+            saved::check(&self.cluster, &file.key, &harmed, &self.notes.borrow().receipts);
+        match checked {
             Ok(stripes) => self.note_saved(stripes),
             Err(detail) => self.judge(Promise::P1, Err(detail)),
         }
@@ -307,6 +333,8 @@ impl Stage {
         let harmed = self.harmed_since(Duration::ZERO);
         let verdict = self.copies.lock().look(&self.cluster, &harmed);
         self.judge(Promise::P7, verdict);
+        let verdict = self.notes.borrow_mut().receipts.look(&self.cluster, &harmed);
+        self.judge(Promise::R17, verdict);
     }
 
     /// Takes one server's disk, and everyone's logs and metrics.

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
-use futures::future::{join, join_all, join4};
+use futures::future::{join, join_all, join3, join4};
 use rand::{Rng, seq::IndexedRandom};
-use shelf_client::PublishError;
+use shelf_client::{Draft, Kind, Progress, PublishError};
 use shelf_format::{BLOCK_BYTES, COLUMNS, STRIPE_DATA_BYTES};
 use shelf_net::lane::Lane;
 use shelf_server::{Server, steward::Order};
-use tokio::time::{Instant, sleep};
+use tokio::{
+    io::AsyncReadExt,
+    time::{Instant, sleep, timeout},
+};
 
 use super::{
     faults::{self, Fault},
@@ -18,6 +21,7 @@ use super::{
 use crate::{check::Promise, cluster::SimClient};
 
 const STRIPE_SLOTS: usize = 3 * COLUMNS;
+const FLOOD_STRIPES: usize = 22;
 /// What the `reader` lane is given, which takes it 7 seconds.
 const SMALL_BYTES: usize = 220_000;
 
@@ -33,7 +37,8 @@ pub enum Story {
     Blackout,
     /// A tenth of the servers is lost for good, up to three times, while nobody reads.
     Raids,
-    /// Publishers offer three times the fleet's capacity, and then a tenth of it is lost.
+    /// Publishes are cancelled or killed amid faults. Others then offer twice the fleet's capacity,
+    /// and a tenth of it is lost.
     Flood,
 }
 
@@ -43,8 +48,9 @@ impl Story {
         [Churn, Churn, Churn, Churn, Turnover, Outage, Blackout, Blackout, Raids, Flood]
     };
 
-    pub fn fleet_slots(self) -> usize {
-        STRIPE_SLOTS * if self == Self::Flood { 12 } else { 40 }
+    /// The size of each disk, in a fleet of which two thirds are holders.
+    pub fn slots(self, servers: usize) -> usize {
+        STRIPE_SLOTS * if self == Self::Flood { FLOOD_STRIPES } else { 40 } / (servers * 2 / 3)
     }
 
     pub(super) async fn tell(self, stage: &Stage) {
@@ -182,8 +188,9 @@ async fn raids(stage: &Stage, desk: SimClient) {
 }
 
 async fn flood(stage: &Stage, desk: &SimClient) {
+    leave_remains(stage).await;
     // Each file takes one stripe, however small it is.
-    let offered = 3 * Story::Flood.fleet_slots() / STRIPE_SLOTS;
+    let offered = 2 * FLOOD_STRIPES;
     let publishers = one_of(&mut stage.cluster.world.rng(), &[1, 3]);
     let publish = async |_| {
         for _ in 0..offered / publishers {
@@ -194,7 +201,34 @@ async fn flood(stage: &Stage, desk: &SimClient) {
         }
     };
     join_all((0..publishers).map(publish)).await;
+    stage.check_full();
     raid(stage);
+}
+
+/// Starts publishes that never end, beside one that does, while servers restart and pause.
+async fn leave_remains(stage: &Stage) {
+    let (cluster, rng) = (&stage.cluster, &mut stage.cluster.world.rng());
+    let client = stage.client(Lane::Desk).await;
+    let (_open, stuck) = tokio::io::duplex(1);
+    let (content, progress) =
+        (cluster.world.random_bytes(9 * STRIPE_DATA_BYTES), Progress::default());
+    let unfinished =
+        client.publish(Draft::new("file", Kind::File), content[..].chain(stuck), &progress);
+    let strike = async {
+        let fault = one_of(rng, &[Fault::Kill, Fault::PowerCut, Fault::Pause]);
+        sleep(Duration::from_secs(rng.random_range(0..25))).await;
+        fault.strike(stage, cluster.pick(1)[0], Duration::from_secs(rng.random_range(1..8))).await;
+    };
+    let finished = stage.publish(&client, 1000, Must::Try);
+    let mut unfinished = Box::pin(unfinished);
+    let _ = join3(timeout(Duration::from_secs(25), &mut unfinished), finished, strike).await;
+    // A cancelled publish gives its room back, and a killed one cannot.
+    if cluster.world.rng().random() {
+        drop(unfinished);
+        sleep(Duration::from_secs(2)).await;
+    }
+    client.machine.kill();
+    sleep((2 * cluster.plan.grace).min(Duration::from_secs(60))).await;
 }
 
 /// Takes a tenth of the running servers for good.
