@@ -59,13 +59,15 @@ pub struct RoomRequest {
     pub stripes: u32,
 }
 
-/// Says that a publish fits. If it does not, the courier answers [`Refusal::Full`].
+/// Says that a publish fits. If it would not even by itself, the courier answers [`Refusal::Full`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RoomAnswer {
     /// So much is free that publishes need not take turns.
     Plenty,
     /// Room is short, and this much is kept from other publishes for [`ROOM_PROMISED_FOR`].
     Promised,
+    /// Other publishes asked first, and leave too little.
+    Taken,
 }
 
 /// Why a courier did not run an errand, or a holder did not take a block.

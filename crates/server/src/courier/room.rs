@@ -27,7 +27,7 @@ const SHORT_STRIPES: u64 = 4096;
 const KEEPER_LAG: Duration = Duration::from_millis(300);
 const KEEPER_CALL_MAX: Duration = Duration::from_secs(1);
 
-/// Succeeds if the publish fits beside those that asked before it.
+/// Whether the publish fits beside those that asked before it.
 pub async fn ask(
     gatherer: &Gatherer,
     request: RoomRequest,
@@ -46,7 +46,11 @@ pub async fn ask(
             .ok_or(Refusal::Full);
     }
     let call = Promise { request, permit, room: room.try_into().unwrap_or(u32::MAX) };
-    promise(gatherer, &roster, &call).await.map(|()| RoomAnswer::Promised)
+    match promise(gatherer, &roster, &call).await {
+        Ok(()) => Ok(RoomAnswer::Promised),
+        Err(_) if request.stripes <= call.room => Ok(RoomAnswer::Taken),
+        Err(refusal) => Err(refusal),
+    }
 }
 
 /// Two holders keep the promises, and either may grant one. The first decides the order. The

@@ -157,7 +157,8 @@ impl Holder {
         Ok(())
     }
 
-    fn upload_due(&self) -> Instant {
+    /// When a copy that is uploaded now may first give way.
+    pub(super) fn upload_due(&self) -> Instant {
         Instant::now() + upload_kept_for(self.node.directory.network().grace)
     }
 }

@@ -63,7 +63,10 @@ impl Holder {
         let _turn = self.shares.turn(peer, Work::Read).await;
         self.node.host.blocking_turn().await;
         self.metrics.touched.inc();
-        if self.is_unsaved(address.position()) { Held::Unsaved } else { Held::Saved }
+        // A resumed publish asks about its uploads, which should then not give way to its next ones.
+        let mut unsaved = self.unsaved.lock();
+        unsaved.renew(address, self.upload_due());
+        if unsaved.contains(address.position()) { Held::Unsaved } else { Held::Saved }
     }
 
     async fn put(self: Arc<Self>, peer: ServerId, call: Put) -> Result<Receipt, Refusal> {

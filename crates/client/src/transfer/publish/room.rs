@@ -9,7 +9,7 @@ use shelf_net::{
     errand::{Errand, ROOM_PROMISED_FOR, Refusal, RoomAnswer, RoomRequest},
     host::Pool,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     carrier::{Carrier, Route},
@@ -18,6 +18,9 @@ use crate::{
 
 /// Where there is plenty of room, a publish may grow by this much before it must ask again.
 const PLENTY_STRIPES: u32 = 1024;
+/// Others may be refused more and give their room back, so a publish waits this long for it.
+const TAKEN_WAIT: Duration = Duration::from_secs(4);
+const TAKEN_RETRY: Duration = Duration::from_millis(200);
 const ABANDONS_AT_ONCE: usize = 32;
 const GIVE_BACK_MAX: Duration = Duration::from_secs(60);
 
@@ -96,12 +99,24 @@ impl Room {
     }
 
     async fn ask(&self) -> Result<(), Trouble> {
-        let mut tries = self.session.tries_to_write();
+        let (mut tries, mut route) = (self.session.tries_to_write(), Route::Any);
+        let mut taken_since = None;
         loop {
             let request = self.state.lock().next_request();
-            let (errand, route) = (Errand::room(request, &self.pass), tries.route());
-            let Some((answer, _)) = tries.ask::<RoomAnswer>(errand, route).await? else { continue };
+            let errand = Errand::room(request, &self.pass);
+            let Some((answer, couriers)) = tries.ask::<RoomAnswer>(errand, route).await? else {
+                route = tries.route();
+                continue;
+            };
             self.session.succeeded();
+            if answer == RoomAnswer::Taken {
+                if taken_since.get_or_insert_with(Instant::now).elapsed() >= TAKEN_WAIT {
+                    return Err(Trouble::Refused(Refusal::Full));
+                }
+                route = Route::Avoid(couriers);
+                sleep(TAKEN_RETRY).await;
+                continue;
+            }
             let mut state = self.state.lock();
             state.is_short |= answer == RoomAnswer::Promised;
             let spare = if answer == RoomAnswer::Plenty { PLENTY_STRIPES } else { 0 };

@@ -1,0 +1,258 @@
+//! Publishing on a network that is short of room (R17).
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use rand::Rng;
+use shelf_client::{Checkpoint, Draft, Kind, Progress, PublishError};
+use shelf_format::{COLUMNS, FileKey, STRIPE_DATA_BYTES};
+use shelf_net::{errand::Refusal, lane::Lane, placement::Placement};
+use shelf_server::holder::calls::Promise;
+use shelf_sim::{Cluster, Plan, World, cluster::SimClient};
+use tokio::{
+    io::AsyncReadExt,
+    time::{Instant, sleep, timeout},
+};
+
+const MB: usize = 1_000_000;
+const SECOND: Duration = Duration::from_secs(1);
+const REFUSAL_MAX: Duration = Duration::from_secs(10);
+const SEEDS: usize = 8;
+
+#[derive(Default)]
+struct Record(Mutex<Vec<u8>>);
+
+impl Checkpoint for Record {
+    fn load(&self) -> std::io::Result<Vec<u8>> {
+        Ok(self.0.lock().clone())
+    }
+
+    fn append(&self, bytes: &[u8]) -> std::io::Result<()> {
+        self.0.lock().extend(bytes);
+        Ok(())
+    }
+}
+
+/// A network with room for `bytes` of files beside its seeds and its repair reserve.
+fn with_room(world: &World, servers: usize, bytes: usize, grace: u32) -> Cluster {
+    let copies = (bytes.div_ceil(STRIPE_DATA_BYTES) + SEEDS) * COLUMNS * 3;
+    let slots = copies * 5 / 4 / (servers * 2 / 3);
+    let plan =
+        Plan { servers, slots, seed_stripes: SEEDS, grace: grace * SECOND, ..Plan::default() };
+    Cluster::start(world, plan)
+}
+
+fn stripes_written(cluster: &Cluster) -> usize {
+    cluster.metric("holder_published_blocks") as usize / (3 * COLUMNS)
+}
+
+fn stacks(bytes: usize) -> usize {
+    (bytes + bytes / 500 + 200).div_ceil(STRIPE_DATA_BYTES)
+}
+
+/// Publishes once, with no second run. Only a quick "full" may keep it from giving a key.
+async fn try_publish(client: &SimClient, content: &[u8]) -> Option<FileKey> {
+    let (began, progress) = (Instant::now(), Progress::default());
+    match client.publish(Draft::new("file", Kind::File), content, &progress).await {
+        Ok(key) => Some(key),
+        Err(PublishError::NetworkFull) if began.elapsed() <= REFUSAL_MAX => None,
+        Err(error) => panic!("{error:?} after {:?}", began.elapsed()),
+    }
+}
+
+/// Uploads all but the end of `content`, and is then killed with its machine.
+async fn killed_publish(cluster: &Cluster, content: &[u8], record: Arc<Record>) {
+    let client = cluster.client(Lane::Newsroom).await;
+    let (_open, stuck) = tokio::io::duplex(1);
+    let (draft, progress) =
+        (Draft { checkpoint: Some(record), ..Draft::new("file", Kind::File) }, Progress::default());
+    let publish = client.publish(draft, content.chain(stuck), &progress);
+    let kill = async {
+        sleep(15 * SECOND).await;
+        client.machine.kill();
+    };
+    tokio::select! {
+        biased;
+        outcome = publish => panic!("{outcome:?}"),
+        () = kill => {}
+    }
+}
+
+/// Everyone publishes at once. Returns the share of `room` that was saved, and checks each file.
+async fn compete(cluster: &Cluster, lane: Lane, sizes: &[usize], room: usize) -> f64 {
+    let clients = join_all(sizes.iter().map(|_| cluster.client(lane))).await;
+    let publish = async |(client, size): (&SimClient, &usize)| {
+        let content = cluster.world.random_bytes(*size);
+        Some((try_publish(client, &content).await?, content))
+    };
+    let outcomes = join_all(clients.iter().zip(sizes).map(publish)).await;
+    let refused = sizes.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_none());
+    let smallest_refused = refused.map(|(size, _)| stacks(*size)).min().unwrap();
+    let saved: Vec<(FileKey, Bytes)> = outcomes.into_iter().flatten().collect();
+    clients.iter().for_each(|client| client.machine.kill());
+    let reader = cluster.client(Lane::Newsroom).await;
+    for (key, content) in &saved {
+        assert!(reader.fetch_bytes(key).await.unwrap() == content);
+    }
+    reader.machine.kill();
+    let used: usize = saved.iter().map(|(_, content)| stacks(content.len())).sum();
+    let share = used as f64 / room.div_ceil(STRIPE_DATA_BYTES) as f64;
+    println!("{} of {} saved, in {share:.3} of the room", saved.len(), sizes.len());
+    let left = room.div_ceil(STRIPE_DATA_BYTES) - used;
+    assert!(share >= 0.9 || smallest_refused > left, "{smallest_refused} stacks fitted in {left}");
+    share
+}
+
+#[test]
+fn a_file_that_cannot_fit_is_refused_before_it_uploads_and_leaves_the_room_free() {
+    World::run(1, async |world| {
+        let cluster = with_room(&world, 12, 61 * MB, 300);
+        let client = cluster.client(Lane::Newsroom).await;
+        assert!(try_publish(&client, &world.random_bytes(100 * MB)).await.is_none());
+        assert_eq!(stripes_written(&cluster), 0);
+        assert!(try_publish(&client, &world.random_bytes(10_000)).await.is_some());
+        // Its compressed size is what counts.
+        assert!(try_publish(&client, &vec![0; 100 * MB]).await.is_some());
+    });
+}
+
+#[test]
+fn a_slow_pipe_that_outgrows_the_room_gives_it_back_at_once() {
+    World::run(2, async |world| {
+        let cluster = with_room(&world, 12, 10 * MB, 300);
+        let client = cluster.client(Lane::Newsroom).await;
+        let (mut near, far) = tokio::io::duplex(MB);
+        let feed = async {
+            loop {
+                tokio::io::copy(&mut &world.random_bytes(MB)[..], &mut near).await.unwrap();
+                sleep(SECOND).await;
+            }
+        };
+        let progress = Progress::default();
+        tokio::select! {
+            biased;
+            outcome = client.publish(Draft::new("pipe", Kind::File), far, &progress) => {
+                assert!(matches!(outcome, Err(PublishError::NetworkFull)));
+            }
+            _ = feed => {}
+        }
+        assert!(stripes_written(&cluster) > 12);
+        sleep(SECOND).await;
+        assert!(try_publish(&client, &world.random_bytes(9 * MB)).await.is_some());
+    });
+}
+
+#[test]
+fn twenty_reporters_at_once_fill_nine_tenths_of_the_room() {
+    for grace in [5, 300] {
+        World::run(3, async |world| {
+            let cluster = with_room(&world, 12, 37 * MB, grace);
+            assert!(compete(&cluster, Lane::Desk, &[2 * MB; 20], 37 * MB).await >= 0.9);
+        });
+    }
+}
+
+#[test]
+fn a_mix_of_sizes_fills_nine_tenths_of_the_room_or_leaves_too_little_for_the_refused() {
+    for (seed, servers, largest) in [(4, 12, 2e7), (5, 60, 2e7), (6, 12, 3e6), (7, 60, 3e6)] {
+        World::run(seed, async |world| {
+            let (cluster, mut rng) = (with_room(&world, servers, 24 * MB, 20), world.rng());
+            let size = |_| rng.random_range(5e4f64.ln()..f64::ln(largest)).exp() as usize;
+            let sizes: Vec<_> = (0..36).map(size).collect();
+            let share = compete(&cluster, Lane::Newsroom, &sizes, 24 * MB).await;
+            // First come, first served may leave a gap that is too small for any refused file.
+            assert!(share >= 0.9 || largest > 3e6);
+        });
+    }
+}
+
+#[test]
+fn a_burst_of_publishes_hears_full_only_when_the_network_is() {
+    World::run(6, async |world| {
+        let cluster = with_room(&world, 30, 40 * MB, 300);
+        let publish_until_full = async |_| {
+            let (client, mut saved) = (cluster.client(Lane::Newsroom).await, 0);
+            while try_publish(&client, &world.random_bytes(MB)).await.is_some() {
+                saved += 1;
+            }
+            saved
+        };
+        let saved: usize = join_all((0..4).map(publish_until_full)).await.into_iter().sum();
+        println!("{saved} files of 1 MB");
+        assert!(saved * stacks(MB) * STRIPE_DATA_BYTES >= 36 * MB);
+    });
+}
+
+#[test]
+fn remains_are_kept_for_resuming_until_their_room_is_needed() {
+    for grace in [5, 20] {
+        World::run(7, async |world| {
+            let cluster = with_room(&world, 12, 12 * MB, grace);
+            let (content, record) = (world.random_bytes(11 * MB), Arc::new(Record::default()));
+            killed_publish(&cluster, &content, record.clone()).await;
+            sleep(100 * SECOND).await;
+            assert_eq!(cluster.metric("holder_reclaimed_blocks"), 0.0);
+            let (client, first_run) =
+                (cluster.client(Lane::Newsroom).await, stripes_written(&cluster));
+            let draft = Draft { checkpoint: Some(record), ..Draft::new("file", Kind::File) };
+            let key = client.publish(draft, &content[..], &Progress::default()).await.unwrap();
+            assert!(first_run >= 18 && stripes_written(&cluster) <= stacks(content.len()) + 2);
+            assert!(client.fetch_bytes(&key).await.unwrap() == content);
+        });
+    }
+}
+
+#[test]
+fn remains_give_way_within_two_grace_periods_and_a_resumed_publish_uploads_them_again() {
+    World::run(8, async |world| {
+        let cluster = with_room(&world, 12, 20 * MB, 5);
+        let (content, record) = (world.random_bytes(8 * MB), Arc::new(Record::default()));
+        killed_publish(&cluster, &content, record.clone()).await;
+        killed_publish(&cluster, &world.random_bytes(12 * MB), Arc::default()).await;
+        sleep(2 * cluster.plan.grace).await;
+        let client = cluster.client(Lane::Newsroom).await;
+        assert!(try_publish(&client, &world.random_bytes(8 * MB)).await.is_some());
+        assert!(cluster.metric("holder_reclaimed_blocks") > 0.0);
+
+        let draft = Draft { checkpoint: Some(record), ..Draft::new("file", Kind::File) };
+        let key = client.publish(draft, &content[..], &Progress::default()).await.unwrap();
+        assert!(client.fetch_bytes(&key).await.unwrap() == content);
+    });
+}
+
+#[test]
+fn a_publish_whose_uploads_gave_way_while_it_slept_uploads_them_again() {
+    World::run(9, async |world| {
+        let cluster = with_room(&world, 12, 16 * MB, 5);
+        let (sleeper, content) = (cluster.client(Lane::Desk).await, world.random_bytes(5 * MB));
+        let (publisher, copy) = (sleeper.clone(), content.clone());
+        let publish =
+            sleeper.machine.spawn(async move { publisher.publish_bytes("file", copy).await });
+        sleep(16 * SECOND).await;
+        sleeper.machine.pause();
+        sleep(10 * SECOND).await;
+        killed_publish(&cluster, &world.random_bytes(16 * MB), Arc::default()).await;
+        assert!(cluster.metric("holder_reclaimed_blocks") > 0.0);
+        sleep(10 * SECOND).await;
+        sleeper.machine.resume();
+        let key = timeout(120 * SECOND, publish).await.unwrap().unwrap().unwrap();
+        assert!(sleeper.fetch_bytes(&key).await.unwrap() == content);
+    });
+}
+
+#[test]
+fn a_keeper_of_promises_that_refuses_all_stops_no_publish() {
+    for rank in 0..2 {
+        World::run(10, async |world| {
+            let cluster = with_room(&world, 12, 10 * MB, 20);
+            let roster = cluster.servers[0].directory().current();
+            let keeper = cluster.server(&Placement::of(roster.ring(), 0).holders()[rank].id());
+            keeper.restart_answering(|_, router| {
+                router.route::<Promise>(|_, _| std::future::ready(Err(Refusal::Full)));
+            });
+            cluster.publish(&world.random_bytes(MB)).await.unwrap();
+        });
+    }
+}
