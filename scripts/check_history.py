@@ -20,12 +20,12 @@ from history.judge import PROMISES, judge
 from history.load import Load, running
 from history.nemesis import VERBS, names
 from history.record import Recorder
+from history.timeline import SEED_STRIPES
 from testnet import PROGRAM, run
 
 LANES = ["reader"] * 6 + ["desk"] * 3 + ["newsroom"]
-CASES = ("raids", "handover", "crowd")
+CASES = ("raids", "ambush", "crowd")
 BREACHES_SHOWN = 8
-SEED_STRIPES = 16
 
 
 def parse() -> argparse.Namespace:
@@ -43,7 +43,7 @@ def parse() -> argparse.Namespace:
     it.add_argument("--faults", nargs="+", choices=VERBS, default=list(VERBS))
     it.add_argument("--raids", type=int, default=5)
     it.add_argument("--lanes", nargs="+", default=LANES, help="one for each reader")
-    it = command("handover", "record and judge faults between a key and its handover")
+    it = command("ambush", "record and judge faults aimed at a new file's holders")
     it.add_argument("--servers", type=int, default=60)
     it = command("crowd", "record and judge ten times more clients than fit")
     it.add_argument("--clients-max", type=int, default=5)
@@ -114,8 +114,8 @@ def main() -> None:
         case "raids":
             faults = args.faults, args.raids
             cases.raids(recorder, args.servers, args.capacity, *faults, args.lanes)
-        case "handover":
-            cases.handover(recorder, args.servers, LANES)
+        case "ambush":
+            cases.ambush(recorder, args.servers, LANES)
         case "crowd":
             cases.crowd(recorder, args.clients_max)
         case "load":

@@ -116,7 +116,7 @@ class Network:
     cleanup: ExitStack
     down: set[int] = field(default_factory=set)
     documents: list[Document] = field(default_factory=list)
-    # Held by a publish, whose blocks have two copies until it ends, and by a census.
+    # Held by a publish, whose blocks may lack copies until it ends, and by a census.
     publishing: threading.Lock = field(default_factory=threading.Lock)
 
     @property
@@ -141,19 +141,6 @@ class Network:
         client = self.client("newsroom")
         self.documents += in_parallel(client.publish, sizes)
         run("client", "stop", "--home", client.home)
-        self.await_handover()
-
-    def await_handover(self) -> None:
-        """Waits until the guards have their copies, and the stand-ins have shed theirs."""
-        quiet = 0
-        # The gauges are up to a second behind.
-        while quiet < 2:
-            time.sleep(1)
-            totals = self.totals()
-            is_busy = (
-                totals["holder_hidden_blocks"] + totals["repair_unsettled_segments"]
-            )
-            quiet = 0 if is_busy else quiet + 1
 
     def restart_all(self, *options: object) -> None:
         run("testnet", "down", "--dir", self.dir)

@@ -1,4 +1,4 @@
-"""Faults that land after a file's key, while its third copies are still on stand-ins."""
+"""Faults that land just after a file's key, on the servers that hold it."""
 
 from __future__ import annotations
 
@@ -8,36 +8,31 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from testnet import Document, Network
+from testnet import Network
 
 from history import evidence
-from history.judge import HEALING_SECONDS_MAX
+from history.judge import COPIES, HEALING_SECONDS_MAX
 from history.load import Load
 from history.nemesis import Nemesis
 from history.record import Recorder
-from history.timeline import COLUMNS, GUARDS, HOUSES, holders_in, house_of
+from history.timeline import COLUMNS, GUARDS, HOUSES, Block, holders_in
 
 FILE_BYTES = 2_000_000
 POLL_SECONDS = 3
 
-# Gets the holders of each block that no guard has yet, and the fleet's size.
+# Gets the holders of each of the file's blocks, and the fleet's size.
 Aim = Callable[[list[set[str]], int], list[str]]
 
 
-def stand_ins(waiting: list[set[str]], size: int) -> list[str]:
-    """The tenth that most often share a block with a server of their own house."""
-    counts = Counter(
-        server
-        for holders in waiting
-        for server in holders
-        if house_of(server) in map(house_of, holders - {server})
-    )
+def busiest(blocks: list[set[str]], size: int) -> list[str]:
+    """The tenth that hold most of the file."""
+    counts = Counter(server for holders in blocks for server in holders)
     return [server for server, _ in counts.most_common(size // 10)]
 
 
-def whole_blocks(waiting: list[set[str]], size: int) -> list[str]:
+def whole_blocks(blocks: list[set[str]], size: int) -> list[str]:
     """Every holder of some blocks, so that only parity is left of them."""
-    servers = (it for holders in random.sample(waiting, len(waiting)) for it in holders)
+    servers = (it for holders in random.sample(blocks, len(blocks)) for it in holders)
     return list(dict.fromkeys(servers))[: size // 10]
 
 
@@ -53,14 +48,14 @@ def everyone(_: list[set[str]], size: int) -> list[str]:
 class Ambush:
     kind: str
     aim: Aim
-    # None is for good. A handover comes within 15 s, and the grace period is 20.
+    # None is for good. The grace period is 20 s.
     seconds: float | None
 
 
 AMBUSHES = [
-    Ambush("kill", stand_ins, 16),
-    Ambush("freeze", stand_ins, 16),
-    Ambush("wipe", stand_ins, 0),
+    Ambush("kill", busiest, 16),
+    Ambush("freeze", busiest, 16),
+    Ambush("wipe", busiest, 0),
     Ambush("wipe", whole_blocks, 0),
     Ambush("kill", guards, 16),
     Ambush("kill", everyone, 0),
@@ -81,9 +76,10 @@ class Ambusher:
         if document is None:
             return  # The judge finds the failure in the record.
         reading = evidence.read_disks(self.record, self.net.dir, f"{name}: before")
-        holders = holders_in([reading]).values()
-        waiting = [it for it in holders if GUARDS not in map(house_of, it)]
-        victims = list(map(int, ambush.aim(waiting, self.net.size)))
+        (stripes,) = evidence.stripes(self.net.dir, [document])
+        blocks = [(it, column) for it in stripes or [] for column in range(COLUMNS)]
+        holders = holders_in([reading])
+        victims = list(map(int, ambush.aim([holders[it] for it in blocks], self.net.size)))
         self.nemesis.start(ambush.kind, "servers", victims)
         began = self.record.note("ambush", name=name, key=document.key)["end"]
         evidence.read_disks(self.record, self.net.dir, f"{name}: after")
@@ -92,18 +88,16 @@ class Ambusher:
         if ambush.seconds is not None:
             time.sleep(max(0, began + ambush.seconds - time.time()))
             self.nemesis.end(ambush.kind, "servers", victims)
-        self.await_houses(name, document, victims * (ambush.seconds is None))
+        self.await_copies(name, blocks, victims * (ambush.seconds is None))
 
-    def await_houses(self, name: str, document: Document, lost: list[int]) -> None:
+    def await_copies(self, name: str, blocks: list[Block], lost: list[int]) -> None:
         """Polls, so that the record shows when this file recovered, before the next fault."""
         start, gone = time.monotonic(), set(map(str, lost))
-        (stripes,) = evidence.stripes(self.net.dir, [document])
-        blocks = [(it, column) for it in stripes or [] for column in range(COLUMNS)]
         while (waited := time.monotonic() - start) < HEALING_SECONDS_MAX:
             round_name = f"{name}: {waited:.1f} s"
             holders = holders_in(
                 [evidence.read_disks(self.record, self.net.dir, round_name)]
             )
-            if all(set(map(house_of, holders[it] - gone)) == HOUSES for it in blocks):
+            if all(len(holders[it] - gone) >= COPIES for it in blocks):
                 return
             time.sleep(max(POLL_SECONDS, waited / 10))

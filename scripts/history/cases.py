@@ -13,7 +13,7 @@ from testnet import Network, in_parallel, network
 
 from history import evidence
 from history.ambush import AMBUSHES, Ambusher
-from history.judge import HEALING_SECONDS_MAX, PROMISES, housed, repaired
+from history.judge import HEALING_SECONDS_MAX, PROMISES, repaired
 from history.load import Load, running
 from history.nemesis import STEWARDS, Nemesis
 from history.record import Recorder, read
@@ -28,7 +28,7 @@ def stage(
     record: Recorder, promises: list[str], servers: int, *options: object
 ) -> Iterator[tuple[Network, Load]]:
     with network(servers, *options) as net:
-        shape = {"servers": servers, "slots": net.metrics([0])[0]["holder_slots"]}
+        shape = {"servers": servers, "slots": net.metrics([1])[0]["holder_slots"]}
         record.note("plan", **shape, promises=promises, load=os.getloadavg())
         load = Load(record, net.dir, net.folder)
         net.cleanup.callback(load.dismiss)
@@ -77,18 +77,18 @@ def await_repair(record: Recorder, net: Network) -> None:
         time.sleep(max(CALM_SECONDS, waited / 10))
         evidence.read_disks(record, net.dir, f"{waited:.0f} s after the loss")
         run = Timeline(read([record.path]))
-        if not repaired(run).breaches and not housed(run).breaches:
+        if not repaired(run).breaches:
             return
 
 
-def handover(record: Recorder, servers: int, lanes: list[str]) -> None:
-    """Faults under load, each aimed at a new file's holders between its key and its handover."""
+def ambush(record: Recorder, servers: int, lanes: list[str]) -> None:
+    """Faults under load, each aimed at a new file's holders just after its key."""
     with stage(record, list(PROMISES), servers, "--capacity", "64MiB") as (net, load):
         jobs = load.mixed(lanes, rest_seconds=3)
         ambusher = Ambusher(record, net, load)
         with running(*jobs):
-            for ambush in AMBUSHES:
-                ambusher.spring(ambush)
+            for fault in AMBUSHES:
+                ambusher.spring(fault)
         load.dismiss()
         evidence.note_stripes(record, net.dir, load.documents)
         await_repair(record, net)

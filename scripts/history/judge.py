@@ -5,20 +5,19 @@ from __future__ import annotations
 import math
 import re
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import pairwise
 from statistics import fmean, median, mode, pvariance
 
 from history.record import MARKER, Event
-from history.timeline import GUARDS, HOUSES, Block, Reading, Timeline
+from history.timeline import COLUMNS, COPIES, GUARDS, PUBLISH_FILL, Timeline, house_of, stacks
 
-COPIES = 3
 FETCH_SECONDS_MAX = 60
 HEALING_SECONDS_MAX = 30 * 60
-# A copy stays on its stand-in while its candidates are full. Neighbours on the ring share theirs,
-# so the count of such copies strays far from its mean.
-BLOCKED_FACTOR, BLOCKED_EXTRA = 10, 3
+FULL_MESSAGE = "the network is full"
+# A network may say that it is full with this share of its room unused.
+UNUSED_SHARE_MAX = 0.1
 SERVER_FILES = {
     "blocks",
     "identity.key",
@@ -128,7 +127,7 @@ def timely(run: Timeline) -> Verdict:
     for key in run.saved.keys() - {it["key"] for it in covered}:
         verdict.require(False, f"never read back: {describe(run.saved[key])}")
     for publish in filter(run.is_covered, run.events["publish"]):
-        is_fine = publish["error"] is None or "full" in publish["error"]
+        is_fine = publish["error"] is None or is_rightly_full(run, publish)
         verdict.require(is_fine, f"refused: {describe(publish)}")
     onsets = [it["start"] for it in run.events["fault"] if it["servers"]]
     groups = {
@@ -148,6 +147,14 @@ def timely(run: Timeline) -> Verdict:
     return verdict
 
 
+def is_rightly_full(run: Timeline, publish: Event) -> bool:
+    """Whether the error says that the network is full, and the record bears that out."""
+    holders = run.plan["servers"] * 2 / 3
+    room = holders * run.plan.get("slots", 0) * PUBLISH_FILL / (COPIES * COLUMNS)
+    spare = run.free_stripes(publish) - stacks(publish)
+    return FULL_MESSAGE in publish["error"] and bool(spare < UNUSED_SHARE_MAX * room)
+
+
 def repaired(run: Timeline) -> Verdict:
     """P4: in time after the last loss, a reading finds 3 copies on the servers that are left."""
     verdict, lost = Verdict(), run.lost
@@ -165,51 +172,15 @@ def repaired(run: Timeline) -> Verdict:
     return verdict
 
 
-def housed(run: Timeline) -> Verdict:
-    """Handover: each saved block reaches all three houses in time, and is there at the end."""
-    verdict, waits = Verdict(), []
-    for ambush in run.events["ambush"]:
-        reading = next(it for it in run.readings if it.start >= ambush["end"])
-        blocks = run.blocks(ambush["key"])
-        early = sum(GUARDS not in reading.houses(block) for block in blocks)
-        verdict.require(early, f"'{ambush['name']}' came after the handover")
-        wait = seconds_to_houses(run, ambush["key"])
-        verdict.figures.append(f"{ambush['name']}: {early} blocks early, {wait:.0f} s")
-    for key, publish in run.saved.items():
-        waits.append(seconds_to_houses(run, key))
-        is_fine = waits[-1] <= HEALING_SECONDS_MAX
-        verdict.require(is_fine, f"not in three houses in time: {describe(publish)}")
-    blocks_saved = run.saved_blocks(math.inf)
-    for last in run.readings[-1:]:
-        short = sum(last.houses(block, run.lost) != HOUSES for block in blocks_saved)
-        figure = f"{short} of {len(blocks_saved)} blocks lack a house at the end"
-        is_fine = are_housed(run, last, run.lost, blocks_saved)
-        verdict.require(is_fine, figure)
-        verdict.figures.append(figure + ", for want of room" * (is_fine and short > 0))
-    if waits:
-        verdict.figures.append(f"each file housed within {max(waits):.0f} s")
+def bare(run: Timeline) -> Verdict:
+    """R10: no reading ever finds a block on a guard."""
+    verdict = Verdict()
+    for reading in run.readings:
+        servers = set().union(*reading.holders.values())
+        guards = sorted(it for it in servers if house_of(it) == GUARDS)
+        verdict.require(not guards, f"guards {guards} hold blocks at '{reading.name}'")
+    verdict.figures.append(f"{len(run.readings)} readings of every disk")
     return verdict
-
-
-def seconds_to_houses(run: Timeline, key: str) -> float:
-    """From the key to the first reading with its blocks in each house that has room for them."""
-    since = run.saved[key]["end"]
-    for reading in (it for it in run.readings if it.start >= since):
-        if are_housed(run, reading, run.down_at(reading.end), set(run.blocks(key))):
-            return float(reading.end - since)
-    return math.inf
-
-
-def are_housed(
-    run: Timeline, reading: Reading, down: Collection[str], blocks: set[Block]
-) -> bool:
-    """Whether no house lacks more of these blocks than its full servers explain."""
-    for house in HOUSES:
-        lacking = sum(house not in reading.houses(block, down) for block in blocks)
-        expected = run.blocked_share(reading, down, house) * len(blocks)
-        if lacking > (BLOCKED_FACTOR * expected + BLOCKED_EXTRA if expected else 0):
-            return False
-    return True
 
 
 def noise(run: Timeline) -> Verdict:
@@ -409,7 +380,7 @@ PROMISES: dict[str, Callable[[Timeline], Verdict]] = {
     "P5": noise,
     "P6": steady,
     "P7": kept,
-    "Handover": housed,
+    "R10": bare,
 }
 
 

@@ -1,14 +1,14 @@
 """A record is JSON lines. Each event has a `kind`, and a `start` and `end` in Unix seconds.
 
 kind      other fields
-plan      servers, promises: the size of the fleet, and what the run is meant to test
+plan      servers, slots, promises: the size of the fleet and of each disk, and what the run is meant to test
 join      client, lane, error, has_room
 publish   client, name, size, sha256, key, error
 fetch     client, lane, key, error, sha256: of the output, or null if there is none
 links     client, lane, links: bytes sent and received on each of its connections
 fault     what, servers, stewards: they are at fault from `start`
 mend      servers, stewards: they are sound from `end`
-ambush    name, key: a fault aimed at this file's handover is in force from `end`
+ambush    name, key: a fault aimed at this file's holders is in force from `end`
 erased    disks: what servers held just before a wipe or a rollback
 reading   round, disks: each server's mask of columns for each stripe
 stripes   key, stripes

@@ -53,15 +53,15 @@ def sound() -> Record:
         "plan": event("plan", 0, 0, servers=10, slots=30, promises=list(PROMISES)),
         "memory before": event("memory", 0, 0, servers={"0": [7, 10 << 20]}),
         "publish": event("publish", 1, 2, **file),
-        "first": reading("first", 3, "012"),
+        "first": reading("first", 3, "124"),
         "fetch": fetch(20, 40.5),
         "refusal": event("join", 30, 31, **refusal),
         "memory after": event("memory", 50, 50, servers={"0": [7, 20 << 20]}),
         "outage": event("fault", 100, 100, servers=["4", "5"]),
         "failed fetch": fetch(101, 161, error="offline", sha256=None),
         "mend": event("mend", 170, 170, servers=["4", "5"]),
-        "loss": event("fault", 200, 200, servers=["0"]),
-        "healed": reading("healed", 300, "0123"),
+        "loss": event("fault", 200, 200, servers=["1"]),
+        "healed": reading("healed", 300, "1245"),
         "stripes": event("stripes", 400, 400, key=KEY, stripes=[STRIPE]),
         "seizure": event("seizure", 400, 400, log="INFO started\n", **disk),
     }
@@ -83,38 +83,11 @@ def one_column_short() -> Record:
     return record
 
 
-def ambushed(early_holders: str) -> Record:
-    return sound() | {
-        "ambush": event("ambush", 2, 2, name="kill", key=KEY),
-        "first": reading("first", 3, early_holders),
-        "second": reading("second", 20, "012"),
-    }
-
-
-def never_handed_over() -> Record:
-    return sound() | {
-        "first": reading("first", 3, "124"),
-        "healed": reading("healed", 300, "124"),
-    }
-
-
-def filled(servers: str) -> Record:
-    """No guard gets the file, and these servers have only their repair reserve left."""
-    record = never_handed_over()
-    record["refused"] = event("publish", 5, 6, client="p", key=None, error="it is full")
-    for server in servers:
-        record["healed"]["disks"][server]["another stripe"] = ALL
-    return record
-
-
-def crowded(guards: int, full: int, handed_over: int) -> Record:
-    """Some guards of a larger house are full, and another has this mask of the file's columns."""
-    record = never_handed_over()
-    disks = record["healed"]["disks"]
-    for guard in range(1, guards + 1):
-        disks[str(3 * guard)] = {"another stripe": ALL} if guard <= full else {}
-    disks[str(3 * guards)][STRIPE] = handed_over
-    return record
+def refused(error: str, slots: int) -> Record:
+    """One more publish fails. Six holders of 270 slots fit the seeds and the first file."""
+    record = changed("plan", slots=slots)
+    publish = {"client": "p", "size": 1, "key": None, "error": error}
+    return record | {"refused": event("publish", 5, 6, **publish)}
 
 
 def one_more_link_when_busy() -> Record:
@@ -175,13 +148,15 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "a late fetch": changed("fetch", end=80.5),
         "a failure with a tenth down": changed("outage", servers=["4"]),
         "a failure after the outage": changed("mend", end=100.5),
+        "full, with room": refused("the network is full", 400),
+        "another error that says full": refused("the local disk is full", 270),
         "a file is never read": without("fetch"),
     },
     "P4": {
         "a copy is only on the lost server": sound()
-        | {"healed": reading("healed", 300, "012")},
-        "too late": sound() | {"healed": reading("healed", 2001, "0123")},
-        "it does not last": sound() | {"last": reading("last", 350, "012")},
+        | {"healed": reading("healed", 300, "124")},
+        "too late": sound() | {"healed": reading("healed", 2001, "1245")},
+        "it does not last": sound() | {"last": reading("last", 350, "124")},
         "nothing was lost": without("loss"),
     },
     "P5": {
@@ -210,7 +185,7 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "it was not watched": without("links"),
     },
     "P7": {
-        "an eviction": sound() | {"healed": reading("healed", 300, "01")},
+        "an eviction": sound() | {"healed": reading("healed", 300, "12")},
         "a disk over its limit": changed("seizure", capacity=89),
         "an unclear refusal": changed("refusal", error="offline"),
         "a slow refusal": changed("refusal", end=51),
@@ -219,18 +194,7 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "memory grows": changed("memory after", servers={"0": [7, 99 << 20]}),
         "a server restarts": changed("memory after", servers={"0": [8, 20 << 20]}),
     },
-    "Handover": {
-        "the stand-in keeps its copy for ever": never_handed_over(),
-        "too late": never_handed_over() | {"last": reading("last", 1900, "123")},
-        "only a lost guard has it": sound() | {"last": reading("last", 350, "0124")},
-        "a publish was refused, but guards have room": filled(""),
-        "one guard has room": filled("36"),
-        "a tenth of the guards are full": crowded(100, 10, handed_over=0),
-        "half of the guards are full": crowded(20, 10, handed_over=0),
-        "one block, and nine full guards": crowded(20, 9, handed_over=ALL >> 1),
-        "only the other houses are full": filled("124578"),
-        "the fault misses its moment": ambushed("012"),
-    },
+    "R10": {"a guard has a copy": sound() | {"first": reading("first", 3, "0124")}},
 }
 
 
@@ -255,12 +219,8 @@ class JudgeTest(unittest.TestCase):
     def test_a_fault_may_meet_half_of_a_few_moments(self) -> None:
         self.assertEqual(broken(one_client_with_extra_link(range(525, 532))), [])
 
-    def test_a_copy_may_start_on_a_stand_in(self) -> None:
-        self.assertEqual(broken(ambushed("124")), [])
-
-    def test_a_full_house_may_leave_a_copy_on_a_stand_in(self) -> None:
-        self.assertEqual(broken(filled("369")), [])
-        self.assertEqual(broken(crowded(20, 10, handed_over=ALL >> 1)), [])
+    def test_a_full_network_may_say_so(self) -> None:
+        self.assertEqual(broken(refused("the network is full", 270)), [])
 
     def test_a_wipe_excuses_only_the_copies_that_it_erased(self) -> None:
         for wiped, expected in [("2", []), ("3", ["P1"])]:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
@@ -11,11 +11,11 @@ from itertools import pairwise
 
 from history.record import LANE_RATES, Event
 
-COLUMNS = 24
+COLUMNS, COPIES, STRIPE_BYTES, SEED_STRIPES = 24, 3, 512 << 10, 16
 # Server I is in house I mod 3.
 HOUSES, GUARDS = {0, 1, 2}, 0
-# A copy moves to one of a house's first 10 candidates, if that has under 80% of its slots filled.
-CANDIDATES, MOVES_FILL = 10, 0.8
+# The share of a disk that publishes may fill.
+PUBLISH_FILL = 0.8
 # For this long before and after a fault's or a mend's note, it may move a client's links.
 UNSETTLED_SECONDS = 60
 
@@ -33,16 +33,15 @@ class Reading:
     servers: set[str]
     holders: Holders
 
-    @cached_property
-    def counts(self) -> Counter[str]:
-        return Counter(server for it in self.holders.values() for server in it)
-
-    def houses(self, block: Block, without: Iterable[str] = ()) -> set[int]:
-        return set(map(house_of, self.holders[block].difference(without)))
 
 
 def house_of(server: str) -> int:
     return int(server) % len(HOUSES)
+
+
+def stacks(publish: Event) -> int:
+    """The new stripes of a file that does not compress, with its index."""
+    return math.ceil((publish["size"] * 1.002 + 200) / STRIPE_BYTES)
 
 
 def holders_in(events: Iterable[Event]) -> Holders:
@@ -94,15 +93,22 @@ class Timeline:
     def lost(self) -> dict[str, float]:
         return {server: start for server, start, end in self.outages if end == math.inf}
 
-    def blocked_share(self, reading: Reading, down: Iterable[str], house: int) -> float:
-        """The chance that none of a block's candidates in this house would take a move."""
-        sound = [it for it in reading.servers.difference(down) if house_of(it) == house]
-        if "slots" not in self.plan or not sound:
-            return 0
-        most = math.floor(self.plan["slots"] * MOVES_FILL)
-        full = sum(reading.counts[it] >= most for it in sound)
-        depth = min(CANDIDATES, len(sound))
-        return math.comb(full, depth) / math.comb(len(sound), depth)
+    def free_stripes(self, publish: Event) -> float:
+        """The most that fitted beside the files that were saved or on their way by its end."""
+        if "slots" not in self.plan:
+            return math.inf
+        servers = {str(it) for it in range(self.plan["servers"]) if it % len(HOUSES) != GUARDS}
+        down = self.down_at(publish["start"]) | self.down_at(publish["end"])
+        slots = len(servers - down) * math.floor(self.plan["slots"] * PUBLISH_FILL)
+        rivals = (
+            it
+            for it in self.events["publish"]
+            if it is not publish
+            and it["start"] < publish["end"]
+            and (it["key"] or it["end"] > publish["start"])
+        )
+        taken = SEED_STRIPES + sum(map(stacks, rivals))
+        return float(slots / (COPIES * COLUMNS) - taken)
 
     def mended(self, server: str, after: float) -> float:
         mends = (it for it in self.events["mend"] if it["end"] > after)
