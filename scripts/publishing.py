@@ -25,7 +25,7 @@ from testnet import Client, CommandError, Document, Network, in_parallel, networ
 
 MB = 1_000_000
 # A block with its proof, stamp and share of the table.
-SLOT_BYTES = 36_900
+SLOT_BYTES = 36_872
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -114,7 +114,7 @@ def room(_: argparse.Namespace) -> None:
 
 def crowd(args: argparse.Namespace) -> None:
     """Reporters publish 8 MB each at the same moment."""
-    capacity = capacity_for(args.reporters * 9 * MB, 12)
+    capacity = capacity_for(args.reporters * 10 * MB, 12)
     with network(12, "--capacity", capacity) as net:
         clients = in_parallel(net.client, [args.lane] * args.reporters)
         before, start = net.totals(), time.monotonic()

@@ -19,7 +19,7 @@ use crate::holder::calls::{Promise, Slots, Spare};
 /// Holders asked for their room. The others are taken to be like them.
 const SAMPLE_MAX: usize = 48;
 /// The last slots lie with too few holders to be used.
-const USABLE_PERCENT: u64 = 98;
+const USABLE_PERCENT: u64 = 99;
 /// With less than 2 GiB free, publishes take turns. With more, promises count for nothing, so
 /// nobody can block publishing merely by asking.
 const SHORT_STRIPES: u64 = 4096;
@@ -54,16 +54,18 @@ pub async fn ask(
 }
 
 /// Two holders keep the promises, and either may grant one. The first decides the order. The
-/// second hears of every grant, so it refuses what the first rightly refused, and nothing else.
+/// second notes each of its grants, so it refuses what the first rightly refused, and nothing else.
 async fn promise(gatherer: &Gatherer, roster: &Roster, call: &Promise) -> Result<(), Refusal> {
     let placement = placement::Placement::of(roster.ring(), 0);
     let keepers = placement.choose(|it| !gatherer.peers.is_suspect(&it.id()));
-    let mut answers = Vec::new();
+    let (mut answers, mut asked) = (Vec::new(), call.clone());
     for keeper in keepers.into_iter().take(2) {
-        if answers.contains(&Err(Refusal::Full)) {
-            sleep(KEEPER_LAG).await;
+        match answers[..] {
+            [Ok(())] => asked.room = u32::MAX,
+            [Err(Refusal::Full)] => sleep(KEEPER_LAG).await,
+            _ => {}
         }
-        let answer = gatherer.peers.call(&keeper.contact, call, KEEPER_CALL_MAX).await;
+        let answer = gatherer.peers.call(&keeper.contact, &asked, KEEPER_CALL_MAX).await;
         answers.push(answer.unwrap_or(Err(Refusal::Unreachable)));
     }
     match answers[..] {

@@ -101,7 +101,7 @@ impl Holder {
             store.put(&blocks)
         };
         let outcome = self.node.host.blocking(change).await;
-        self.unsaved.lock().forget_leaving();
+        self.unsaved.lock().end_commit();
         match &outcome {
             Ok(()) if !added.is_empty() => self.health.lock().wrote(),
             Err(StoreError::Io(error)) => self.health.lock().write_failed(error),

@@ -24,6 +24,8 @@ pub struct Unsaved {
     queue: BTreeSet<(Due, u64)>,
     /// Being erased, so nothing may vouch for them.
     leaving: BTreeSet<u64>,
+    /// How many of the marked copies are still being written.
+    arriving: usize,
 }
 
 impl Unsaved {
@@ -31,6 +33,7 @@ impl Unsaved {
     pub fn mark(&mut self, address: BlockAddress, due: Instant) {
         if self.marks.len() < MARKS_MAX {
             self.set(address, Some(due));
+            self.arriving += 1;
         }
     }
 
@@ -56,7 +59,7 @@ impl Unsaved {
     }
 
     /// Takes the first `count` copies in line, or none if fewer are due. They count as leaving
-    /// until [`Self::forget_leaving`].
+    /// until [`Self::end_commit`].
     pub fn evict(&mut self, count: usize, now: Instant) -> Option<Vec<BlockAddress>> {
         if count > self.queue.len() {
             return None;
@@ -76,9 +79,10 @@ impl Unsaved {
         self.evict(1, due.unwrap_or_else(Instant::now))
     }
 
-    /// Call once the evicted copies are off the disk.
-    pub fn forget_leaving(&mut self) {
+    /// Call once the evicted copies are off the disk, and the marked ones are on it.
+    pub fn end_commit(&mut self) {
         self.leaving.clear();
+        self.arriving = 0;
     }
 
     /// Whether the copy at `position` is being erased.
@@ -101,9 +105,9 @@ impl Unsaved {
         all.into_iter().collect()
     }
 
-    /// How many copies are marked.
+    /// How many marked copies are on the disk.
     pub fn len(&self) -> usize {
-        self.marks.len()
+        self.marks.len().saturating_sub(self.arriving)
     }
 
     fn is_marked(&self, address: &BlockAddress) -> bool {
@@ -145,7 +149,7 @@ mod tests {
         assert_eq!(unsaved.evict(2, at(12)), Some(vec![block(4), block(2)]));
         assert!(unsaved.is_leaving(block(2).position()));
         assert_eq!(unsaved.within(0..=u64::MAX).len(), 4);
-        unsaved.forget_leaving();
+        unsaved.end_commit();
         assert_eq!(unsaved.evict_first(), Some(vec![block(3)]));
         assert_eq!(unsaved.evict(2, at(99)), None);
         assert_eq!(unsaved.evict(1, at(99)), Some(vec![block(1)]));
