@@ -11,7 +11,7 @@ use futures::{
 };
 use rand::{SeedableRng, rngs::StdRng};
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy, sink},
     sync::oneshot,
     time::Instant,
 };
@@ -20,8 +20,14 @@ use crate::identity::{Contact, ServerId};
 
 /// The first byte on every connection.
 pub const PROTOCOL_VERSION: u8 = 2;
+/// All that a listener says to a caller of another version. No link or call starts this way.
+pub const OTHER_VERSION: &[u8] =
+    b"\xff\xff\xff\xffthis server speaks Lanternshelf protocol 2 only\n";
+const _: () = assert!(OTHER_VERSION[OTHER_VERSION.len() - 7] == b'0' + PROTOCOL_VERSION);
 /// Larger than a batch of a reader's link, a warm link or an idle one.
 pub const FAST_BATCH_BYTES: usize = 4096;
+
+const UNREAD_BYTES_MAX: u64 = 1 << 16;
 
 /// A private, reliable byte stream whose listening end has proved its identity.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
@@ -162,14 +168,21 @@ impl Host {
 }
 
 impl Accepted {
-    /// Reads what [`Host::dial`] wrote.
+    /// Reads what [`Host::dial`] wrote. A caller of another version is told so.
     pub async fn purpose(&mut self) -> io::Result<Purpose> {
         let mut hello = [0; 2];
         self.stream.read_exact(&mut hello).await?;
+        if hello[0] != PROTOCOL_VERSION {
+            self.stream.write_all(OTHER_VERSION).await?;
+            self.stream.shutdown().await?;
+            // Closing with the caller's bytes unread would reset the connection, and lose the line.
+            let _ = copy(&mut (&mut self.stream).take(UNREAD_BYTES_MAX), &mut sink()).await;
+            return Err(io::Error::new(io::ErrorKind::Unsupported, "another protocol version"));
+        }
         [Purpose::ClientLink, Purpose::RelayLink, Purpose::Calls]
             .into_iter()
-            .find(|purpose| hello == [PROTOCOL_VERSION, *purpose as u8])
-            .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "unknown protocol version"))
+            .find(|purpose| hello[1] == *purpose as u8)
+            .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "unknown purpose"))
     }
 }
 

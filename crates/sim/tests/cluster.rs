@@ -1,9 +1,16 @@
 //! The cluster's verbs, over the real servers and stewards.
 
 use shelf_format::COLUMNS;
-use shelf_net::{lane::Lane, roster::House};
+use shelf_net::{
+    host::{OTHER_VERSION, PROTOCOL_VERSION},
+    lane::Lane,
+    roster::House,
+};
 use shelf_sim::{Cluster, Plan, World};
-use tokio::time::sleep;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    time::sleep,
+};
 
 #[test]
 fn a_crashed_server_leaves_the_roster_and_returns_with_its_blocks() {
@@ -41,4 +48,21 @@ fn a_client_that_was_left_with_one_courier_can_publish_once_others_return() {
             client.publish_bytes("memo", world.random_bytes(1000)).await.unwrap();
         });
     }
+}
+
+#[test]
+fn a_caller_of_another_version_is_told_so() {
+    World::run(1, async |world| {
+        let cluster = Cluster::start(&world, Plan::default());
+        let host = world.machine(None).host();
+        for listener in [&cluster.servers[0].machine, &cluster.stewards[0].machine] {
+            for version in [PROTOCOL_VERSION - 1, PROTOCOL_VERSION + 1] {
+                let mut stream = host.platform().dial(&listener.contact()).await.unwrap();
+                stream.write_all(&[version, 0, 1, 2, 3]).await.unwrap();
+                let mut reply = Vec::new();
+                stream.read_to_end(&mut reply).await.unwrap();
+                assert_eq!(reply, OTHER_VERSION);
+            }
+        }
+    });
 }
