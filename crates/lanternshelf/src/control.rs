@@ -58,6 +58,7 @@ pub enum Request {
         name: String,
         folder: bool,
         ticket: Option<[u8; 32]>,
+        stored_bytes_min: u64,
     },
     /// Asks for a link to the local page.
     Page {
@@ -81,6 +82,8 @@ pub enum Reply {
     },
     Checked(Health),
     Published(KeyText),
+    /// Part of an upload gave way to others, so the source must be sent again.
+    Reclaimed,
     Page(Zeroizing<String>),
     Feed(FeedReply),
 }

@@ -17,12 +17,38 @@ use crate::{
 
 const CHUNKS_AHEAD: usize = 4;
 
+impl Source {
+    /// Whether to publish this again after so many `runs` have ended in [`PublishError::Reclaimed`].
+    pub fn may_run_again(&self, runs: usize) -> bool {
+        self.size().is_some() && runs < 3
+    }
+}
+
 impl Service {
     /// Publishes a surveyed source, resuming an earlier try. It gives a key only once every block
     /// is saved, and only if the source is still what was surveyed.
     pub async fn publish_source(
         &self,
         source: Arc<Source>,
+        progress: &Progress,
+    ) -> Result<FileKey, Error> {
+        let (measured, mut runs) = (source.clone(), 0);
+        let stored_bytes_min = self.host().blocking(move || measured.stored_bytes_min()).await;
+        loop {
+            runs += 1;
+            match self.run_publish(source.clone(), stored_bytes_min, progress).await {
+                Err(Error::Publish(PublishError::Reclaimed)) if source.may_run_again(runs) => {
+                    progress.restart();
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn run_publish(
+        &self,
+        source: Arc<Source>,
+        stored_bytes_min: u64,
         progress: &Progress,
     ) -> Result<FileKey, Error> {
         let (chunks, mut queue) = mpsc::channel(CHUNKS_AHEAD);
@@ -40,7 +66,8 @@ impl Service {
         thread::Builder::new().spawn(read).map_err(PublishError::Source)?;
         let reader = StreamReader::new(stream::poll_fn(move |context| queue.poll_recv(context)));
         let kind = if source.folder().is_some() { Kind::Folder } else { Kind::File };
-        let published = self.publish(source.name.clone(), kind, source.ticket(), reader, progress);
+        let draft = Draft { stored_bytes_min, ..Draft::new(source.name.clone(), kind) };
+        let published = self.publish(draft, source.ticket(), reader, progress);
         let key = published.await.map_err(|error| match error {
             PublishError::Source(cause) => match cause.downcast::<SourceError>() {
                 Ok(cause) => Error::Source(cause),
@@ -56,8 +83,7 @@ impl Service {
     /// It must be unguessable without that source, since it unlocks the checkpoint.
     pub async fn publish(
         &self,
-        name: String,
-        kind: Kind,
+        draft: Draft,
         ticket: Option<[u8; 32]>,
         source: impl AsyncRead + Unpin + Send,
         progress: &Progress,
@@ -67,7 +93,7 @@ impl Service {
             None => None,
         };
         let checkpoint = journal.clone().map(|journal| journal as _);
-        let draft = Draft { checkpoint, ..Draft::new(name, kind) };
+        let draft = Draft { checkpoint: checkpoint.or(draft.checkpoint), ..draft };
         let result = self.client().publish(draft, source, progress).await;
         if let Some(journal) = journal {
             // Stacks that cannot be sealed would fail every resumed try in the same way.

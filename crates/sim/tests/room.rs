@@ -256,3 +256,17 @@ fn a_keeper_of_promises_that_refuses_all_stops_no_publish() {
         });
     }
 }
+
+#[test]
+fn a_size_that_is_known_ahead_spares_the_upload_of_a_slow_source() {
+    World::run(11, async |world| {
+        let cluster = with_room(&world, 12, 10 * MB, 20);
+        let (client, (_open, stuck)) = (cluster.client(Lane::Desk).await, tokio::io::duplex(1));
+        let draft = Draft { stored_bytes_min: 11 * MB as u64, ..Draft::new("file", Kind::File) };
+        let (start, progress) = (world.random_bytes(3 * MB), Progress::default());
+        let outcome =
+            timeout(REFUSAL_MAX, client.publish(draft, start[..].chain(stuck), &progress));
+        assert!(matches!(outcome.await, Ok(Err(PublishError::NetworkFull))));
+        assert_eq!(stripes_written(&cluster), 0);
+    });
+}

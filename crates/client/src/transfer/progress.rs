@@ -37,6 +37,11 @@ impl Progress {
         self.0.lock().reused
     }
 
+    /// Starts the count again, for another run of the same transfer.
+    pub fn restart(&self) {
+        *self.0.lock() = Counts::default();
+    }
+
     /// Counts `bytes` as both done and reused.
     pub(super) fn reuse(&self, bytes: u64) {
         let mut counts = self.0.lock();

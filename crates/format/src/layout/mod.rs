@@ -11,7 +11,7 @@ mod writer;
 
 pub use head::{About, Head, Kind};
 pub use node::{Node, Piece};
-pub use piece::COMPRESSOR;
+pub use piece::{COMPRESSOR, stored_bytes};
 pub use writer::{Root, Writer};
 
 /// The content of a piece, before compression. Only a file's last piece is shorter.

@@ -69,6 +69,11 @@ pub(super) fn deflate(plain: &[u8]) -> Option<Vec<u8>> {
     (packed.len() < plain.len() - plain.len() / 16).then(|| packed.as_slice().to_vec())
 }
 
+/// How many bytes a piece with this content takes in a stack.
+pub fn stored_bytes(plain: &[u8]) -> usize {
+    deflate(plain).map_or(plain.len(), |packed| packed.len())
+}
+
 /// Never yields more than `plain_bytes`, whatever a hostile publisher stored.
 pub(super) fn inflate(packed: &[u8], plain_bytes: usize) -> Result<Vec<u8>, OpenError> {
     let mut plain = vec![0; plain_bytes];

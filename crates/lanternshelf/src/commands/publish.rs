@@ -127,9 +127,25 @@ fn print_key(key: &str) -> Result<()> {
 }
 
 fn publish(home: &Home, source: Arc<Source>) -> Result<Zeroizing<String>> {
-    let ticket = source.ticket();
-    let request =
-        Request::Publish { name: source.name.clone(), folder: source.folder().is_some(), ticket };
+    let (stored_bytes_min, mut runs) = (source.stored_bytes_min(), 0);
+    loop {
+        runs += 1;
+        match send(home, &source, stored_bytes_min)? {
+            Reply::Published(key) => {
+                source.ensure_unchanged()?;
+                return Ok(key);
+            }
+            Reply::Reclaimed if source.may_run_again(runs) => {}
+            Reply::Reclaimed => bail!(PublishError::Reclaimed),
+            _ => bail!(UNEXPECTED),
+        }
+    }
+}
+
+/// Sends the whole source to the running client, and waits for its last word.
+fn send(home: &Home, source: &Arc<Source>, stored_bytes_min: u64) -> Result<Reply> {
+    let (name, folder, ticket) = (source.name.clone(), source.folder().is_some(), source.ticket());
+    let request = Request::Publish { name, folder, ticket, stored_bytes_min };
     let connection = Connection::open(home, &request)?;
     let (uploader, reading) = (connection.uploader(), source.clone());
     let (report, source_error) = mpsc::channel();
@@ -149,8 +165,5 @@ fn publish(home: &Home, source: Arc<Source>) -> Result<Zeroizing<String>> {
     if let Ok(error) = source_error.try_recv() {
         return Err(error.into());
     }
-    drop(bar);
-    let Reply::Published(key) = reply? else { bail!(UNEXPECTED) };
-    source.ensure_unchanged()?;
-    Ok(key)
+    reply
 }

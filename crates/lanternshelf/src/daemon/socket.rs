@@ -5,7 +5,7 @@ use std::{io, sync::Arc, time::Duration};
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use shelf_client::{Kind, Progress};
+use shelf_client::{Draft, Kind, Progress, PublishError};
 use shelf_format::FileKey;
 use shelf_net::host::Pool;
 use shelf_runtime::local::{Accepted, Listener};
@@ -116,10 +116,13 @@ async fn perform(
         Request::Check { key } => {
             Reply::Checked(service.client().check(&FileKey::find(&key)?).await?)
         }
-        Request::Publish { name, folder, ticket } => {
+        Request::Publish { name, folder, ticket, stored_bytes_min } => {
             let kind = if folder { Kind::Folder } else { Kind::File };
-            let key = service.publish(name, kind, ticket, chunks(reader), progress).await?;
-            Reply::Published(key.expose_text())
+            let draft = Draft { stored_bytes_min, ..Draft::new(name, kind) };
+            match service.publish(draft, ticket, chunks(reader), progress).await {
+                Err(PublishError::Reclaimed) => Reply::Reclaimed,
+                published => Reply::Published(published?.expose_text()),
+            }
         }
         Request::Feed(request) => {
             Reply::Feed(crate::commands::feeds::messages::answer(service, request).await?)

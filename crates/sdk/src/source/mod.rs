@@ -4,6 +4,7 @@
 //! publish ends, so that redacting or deleting one meanwhile holds it back.
 
 mod error;
+mod estimate;
 mod file;
 mod secrets;
 mod stream;

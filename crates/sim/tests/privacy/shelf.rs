@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use futures::{FutureExt, TryStreamExt, future::join_all};
@@ -15,7 +16,9 @@ use shelf_sim::{
     cluster::{Lie, SimServer},
 };
 
-use crate::{stats::Auc, stripes};
+use tokio::time::sleep;
+
+use crate::{SECOND, stats::Auc, stripes};
 
 const PUBLISHERS: usize = 4;
 const QUICK_FILES: usize = 200;
@@ -208,4 +211,47 @@ fn picks_by_popularity_miss_both_limits() {
     let (shared, busiest) = popular_control(2000);
     println!("control: {shared:.4} shared, busiest {busiest}");
     assert!(shared < 0.99 && busiest > 50);
+}
+
+/// Four reporters who stay online publish a small file `every` so often between them.
+fn steady_reuse(servers: usize, every: Duration, files: usize) -> f64 {
+    World::run(3, async |world| {
+        let (slots, grace) = (60 + files * 200 / servers, 300 * SECOND);
+        let plan = Plan { servers, slots, grace, seed_stripes: 16, ..Plan::default() };
+        let cluster = Cluster::start(&world, plan);
+        let publish = async |_| {
+            let (client, mut published) = (cluster.client(Lane::Desk).await, Vec::new());
+            for _ in 0..files / PUBLISHERS {
+                let pause =
+                    sleep(world.rng().random_range(Duration::ZERO..every * 2 * PUBLISHERS as u32));
+                let key = client.publish_bytes("file", world.random_bytes(1000)).await.unwrap();
+                published.push((world.elapsed(), stripes(&key)));
+                pause.await;
+            }
+            published
+        };
+        let runs = join_all((0..PUBLISHERS).map(publish)).await;
+        let end = runs.iter().map(|run| run.last().unwrap().0).min().unwrap();
+        let (mut uses, mut old) = (BTreeMap::<_, usize>::new(), BTreeSet::new());
+        for (at, stack) in runs.concat().into_iter().filter(|(at, _)| *at <= end) {
+            stack.iter().for_each(|name| *uses.entry(*name).or_default() += 1);
+            old.extend(stack.into_iter().filter(|_| at + 600 * SECOND < end));
+        }
+        let shared = old.iter().filter(|name| uses[*name] >= 2).count();
+        println!("{servers} servers, a file every {every:?}: {shared} of {} shared", old.len());
+        shared as f64 / old.len() as f64
+    })
+}
+
+#[test]
+#[ignore = "a full-size measurement"]
+fn stripes_over_ten_minutes_old_serve_two_files() {
+    let shares = std::thread::scope(|threads| {
+        let runs = [(12, 2, 600), (60, 2, 600), (60, 8, 300), (60, 30, 160)];
+        let runs = runs.map(|(servers, every, files)| {
+            threads.spawn(move || steady_reuse(servers, every * SECOND, files))
+        });
+        runs.map(|run| run.join().unwrap())
+    });
+    assert!(shares.iter().all(|share| *share >= 0.99), "{shares:?}");
 }
