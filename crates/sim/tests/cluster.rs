@@ -54,13 +54,13 @@ fn a_client_that_was_left_with_one_courier_can_publish_once_others_return() {
 fn a_caller_of_another_version_is_told_so() {
     World::run(1, async |world| {
         let cluster = Cluster::start(&world, Plan::default());
-        let host = world.machine(None).host();
+        let host = cluster.servers[1].machine.host();
         for listener in [&cluster.servers[0].machine, &cluster.stewards[0].machine] {
             for version in [PROTOCOL_VERSION - 1, PROTOCOL_VERSION + 1] {
                 let mut stream = host.platform().dial(&listener.contact()).await.unwrap();
                 stream.write_all(&[version, 0, 1, 2, 3]).await.unwrap();
-                let mut reply = Vec::new();
-                stream.read_to_end(&mut reply).await.unwrap();
+                let mut reply = [0; OTHER_VERSION.len()];
+                stream.read_exact(&mut reply).await.unwrap();
                 assert_eq!(reply, OTHER_VERSION);
             }
         }

@@ -19,7 +19,7 @@ use crate::{
 /// Where there is plenty of room, a publish may grow by this much before it must ask again.
 const PLENTY_STRIPES: u32 = 1024;
 /// Others may be refused more and give their room back, so a publish waits this long for it.
-const TAKEN_WAIT: Duration = Duration::from_secs(4);
+const TAKEN_WAIT: Duration = Duration::from_millis(5500);
 const TAKEN_RETRY: Duration = Duration::from_millis(200);
 const ABANDONS_AT_ONCE: usize = 32;
 const GIVE_BACK_MAX: Duration = Duration::from_secs(60);
