@@ -88,7 +88,7 @@ def check(arguments: argparse.Namespace) -> None:
     runs = [(name, suite) for suite in SUITES for name in names]
     with (
         network(12, "--capacity", "192MiB") as net,
-        ThreadPoolExecutor(2 * len(os.sched_getaffinity(0))) as pool,
+        ThreadPoolExecutor(3 * len(os.sched_getaffinity(0))) as pool,
     ):
         publisher = net.client("newsroom").home
         failures = sum(pool.map(lambda run: run_suite(*run), runs))

@@ -204,10 +204,12 @@ def every(selector: str) -> str:
 
 
 def wait_for(holds: Callable[[], object], what: str = "") -> None:
-    deadline = time.monotonic() + PATIENCE_S
+    """Asks less often as the wait grows, which leaves the cores to the browsers."""
+    start = time.monotonic()
     while not holds():
-        assert time.monotonic() < deadline, f"never true: {what}"
-        time.sleep(0.03)
+        waited = time.monotonic() - start
+        assert waited < PATIENCE_S, f"never true: {what}"
+        time.sleep(min(0.01 + waited / 20, 0.2))
 
 
 def program(*names: str) -> str:

@@ -29,9 +29,9 @@ def an_outage_shows_as_errors_that_can_be_retried(desk: Desk) -> None:
         other.click("#stop-looking")
         assert other.text("#looking") == "" and other.has_focus("#key")
         other.click("#look-up")
-        other.shows("#fetch-error", "Offline")
+        other.shows("#fetch-error", "60 s")
         tab.activate()
-        tab.shows("#listing-error", "Offline")
+        tab.shows("#listing-error", "60 s")
         tab.shows(NEWEST, "Failed; no file was saved")
         assert "Fetching" not in tab.text("main")
 
