@@ -154,3 +154,30 @@ fn mistakes_are_named_and_lose_nothing() {
     reader.run("follow").input(&address[..40]).fails_with(&["damaged"]);
     assert_eq!(post(&reporter, &feed, "Title", &key).ok().trim(), "1");
 }
+
+/// The count of each class in a benchmark's report.
+fn benchmark(flags: &str) -> (Value, impl Fn(&str) -> u64) {
+    let report = program(&format!("bench {FLAGS} --lane desk --size-max 20KB {flags}")).json();
+    assert_eq!(report["failures"], 0, "{report}");
+    let classes = report["classes"].as_array().unwrap().clone();
+    (report, move |name: &str| {
+        let named = classes.iter().filter(|it| it["name"].as_str().unwrap().starts_with(name));
+        named.map(|class| class["count"].as_u64().unwrap()).sum()
+    })
+}
+
+#[test]
+fn the_news_benchmark_ends_with_every_follower_reading_offline() {
+    let flags = "--mode news --clients 3 --feeds 1 --follows 1 --files 2 --duration 1s --rest 50ms";
+    let (report, count) = benchmark(flags);
+    assert_eq!(count("open the largest, every server down"), 2, "{report}");
+    assert!(count("other file, following nothing") > 0, "{report}");
+}
+
+#[test]
+fn the_headline_benchmark_counts_a_holders_calls() {
+    let (report, count) = benchmark("--mode headline --clients 3");
+    assert_eq!(count("edition to ready"), 3, "{report}");
+    let calls = |kind: &str| report["busiest_holder_calls"][kind].as_u64().unwrap();
+    assert!((1..=calls("all")).contains(&calls("about_blocks")), "{report}");
+}

@@ -69,7 +69,8 @@ impl Crowd {
     pub fn fetch_at_once(&mut self, clients: &[Client], documents: &Arc<[Document]>) {
         for (reader, client) in clients.iter().cloned().enumerate() {
             let (record, documents) = (self.record.clone(), documents.clone());
-            self.tasks.spawn(async move { record.fetch(reader, &client, &documents[0]).await });
+            self.tasks
+                .spawn(async move { record.fetch(reader, &client, &documents[0]).await.map(drop) });
         }
     }
 
@@ -93,13 +94,23 @@ impl Crowd {
         }
     }
 
+    /// Adds a task, which should end soon after [`Self::stop_signal`] turns true.
+    pub fn spawn(&mut self, task: impl Future<Output = Result<()>> + Send + 'static) {
+        self.tasks.spawn(task);
+    }
+
+    /// Turns true when the run ends.
+    pub fn stop_signal(&self) -> watch::Receiver<bool> {
+        self.stop.subscribe()
+    }
+
     /// Starts nothing new, and waits for what is under way: a slow fetch must not go uncounted.
-    pub async fn finish(mut self) -> Result<Arc<Record>> {
+    pub async fn finish(&mut self) -> Result<Arc<Record>> {
         self.stop.send_replace(true);
         while let Some(ended) = self.tasks.join_next().await {
             ended??;
         }
-        Ok(self.record)
+        Ok(self.record.clone())
     }
 
     /// Fails as soon as a client has seen wrong bytes.
@@ -109,7 +120,7 @@ impl Crowd {
 }
 
 /// Whether the run still goes on after a rest.
-async fn rested(rest: Duration, stop: &mut watch::Receiver<bool>) -> bool {
+pub async fn rested(rest: Duration, stop: &mut watch::Receiver<bool>) -> bool {
     tokio::select! {
         biased;
         _ = stop.wait_for(|stop| *stop) => false,
@@ -133,12 +144,24 @@ impl Record {
         self.fetches.lock().iter().filter(near).cloned().collect()
     }
 
-    async fn fetch(&self, reader: usize, client: &Client, document: &Document) -> Result<()> {
-        let start = self.now();
-        self.running.lock().insert(reader, start);
-        let failure = document.fetch(client).await?.err().map(|error| error.to_string());
-        self.fetches.lock().push(Sample { size: document.size(), start, end: self.now(), failure });
+    /// Times a fetch, and counts it among the run's.
+    pub async fn fetch(
+        &self,
+        reader: usize,
+        client: &Client,
+        document: &Document,
+    ) -> Result<Sample> {
+        self.running.lock().insert(reader, self.now());
+        let sample = self.time(client, document).await?;
+        self.fetches.lock().push(sample.clone());
         self.running.lock().remove(&reader);
-        Ok(())
+        Ok(sample)
+    }
+
+    /// Only times a fetch. The error is for wrong bytes.
+    pub async fn time(&self, client: &Client, document: &Document) -> Result<Sample> {
+        let start = self.now();
+        let failure = document.fetch(client).await?.err().map(|error| error.to_string());
+        Ok(Sample { size: document.size(), start, end: self.now(), failure })
     }
 }

@@ -2,6 +2,7 @@
 
 mod crowd;
 mod document;
+mod feeds;
 mod fleet;
 mod meter;
 mod raid;
@@ -31,6 +32,12 @@ pub enum Mode {
     Flash,
     /// Clients only hold their links
     Idle,
+    /// Clients follow feeds, open their stories and fetch other files, during raids
+    News,
+    /// Every client follows one feed, which gets one story of the largest size
+    Headline,
+    /// Clients follow a long feed for the first time
+    Newcomer,
 }
 
 #[derive(clap::Args)]
@@ -55,11 +62,11 @@ pub struct Args {
     /// to this one
     #[arg(long, default_value = "1MB", value_name = "SIZE")]
     size_max: ByteSize,
-    /// A client's mean rest before each fetch
-    #[arg(long, default_value = "1s", value_name = "TIME", value_parser = parse_duration)]
+    /// A client's mean rest before each fetch [for news: 10s]
+    #[arg(long, default_value = "1s", default_value_if("mode", "news", "10s"), value_name = "TIME", value_parser = parse_duration)]
     rest: Duration,
-    /// How long the steady and idle modes run
-    #[arg(long, default_value = "30s", value_name = "TIME", value_parser = parse_duration)]
+    /// How long the steady and idle modes run, and the news mode posts [for news: 10m]
+    #[arg(long, default_value = "30s", default_value_if("mode", "news", "10m"), value_name = "TIME", value_parser = parse_duration)]
     duration: Duration,
     /// Raids repeat until this many fetches have overlapped the 10 s after one
     #[arg(long, default_value_t = 1000, value_name = "N")]
@@ -95,9 +102,11 @@ pub struct Args {
     /// raid's Unix time on a line
     #[arg(long, value_name = "FILE", help_heading = EXISTING)]
     raid_log: Option<PathBuf>,
+    #[command(flatten, next_help_heading = "Feeds")]
+    feeds: feeds::Args,
     #[command(
         flatten,
-        next_help_heading = "A throwaway network (here: 60 servers, room for the files, 5m of grace, a full-size cache)"
+        next_help_heading = "A throwaway network (here: 60 servers, room for the files, 5m of grace or 1m with feeds, a full-size cache)"
     )]
     options: Options,
 }
@@ -110,9 +119,10 @@ pub fn run(args: Args) -> Result<()> {
     }
     ensure!(args.clients > 0 && args.files > 0, "--clients and --files must be at least 1");
     ensure!(args.size_min <= args.size_max, "--size-min must not be above --size-max");
+    args.feeds.check()?;
     ensure!(
-        args.network.is_none() || args.mode != Mode::Raids,
-        "raids need a test network on this machine. Use --mode steady, with --raid-log if you make the raids"
+        args.network.is_none() || !matches!(args.mode, Mode::Raids | Mode::News | Mode::Headline),
+        "this mode needs a test network on this machine. Use --mode steady, with --raid-log if you make the raids"
     );
     let count = args.client_threads.unwrap_or(Threads::cores() / 8);
     // With two or more workers the main thread runs no client, so it may block while it raids.

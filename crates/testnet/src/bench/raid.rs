@@ -21,13 +21,14 @@ pub enum Kind {
     Freeze,
 }
 
-/// Raids until `fetches` have overlapped a window. Returns the time of each raid.
+/// Raids until `is_enough`, which is told how many fetches have overlapped a window. Returns the
+/// time of each raid.
 pub async fn repeat(
     net: &Testnet,
     kind: Kind,
-    fetches: usize,
     crowd: &mut Crowd,
     meter: &mut Meter<'_>,
+    is_enough: impl Fn(usize) -> bool,
 ) -> Result<Vec<f64>> {
     let mut raids = Vec::new();
     loop {
@@ -51,7 +52,7 @@ pub async fn repeat(
             raids.len()
         );
         victims.restore()?;
-        if counted >= fetches {
+        if is_enough(counted) {
             return Ok(raids);
         }
     }

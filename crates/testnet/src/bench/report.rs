@@ -34,9 +34,29 @@ pub struct Report {
     pub by_size: Vec<SizeClass>,
     /// The fetches that count: with raids, those that overlap a raid's window.
     pub fetches: Option<Waits>,
+    /// The waits of a mode with feeds, each kind apart.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub classes: Vec<Class>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub busiest_holder_calls: Option<Calls>,
     /// Failures among all fetches, whether they count or not.
     pub failures: usize,
     pub cost: Option<Cost>,
+}
+
+/// The waits for one kind of thing.
+#[derive(Serialize)]
+pub struct Class {
+    name: &'static str,
+    #[serde(flatten)]
+    waits: Waits,
+}
+
+/// Calls that a holder answered.
+#[derive(Serialize)]
+pub struct Calls {
+    pub all: u64,
+    pub about_blocks: u64,
 }
 
 #[derive(Serialize)]
@@ -79,6 +99,13 @@ impl Sample {
 
     fn wait(&self) -> f64 {
         if self.failure.is_some() { f64::INFINITY } else { self.end - self.start }
+    }
+}
+
+impl Class {
+    /// As [`Waits::of`].
+    pub fn of(name: &'static str, samples: &[Sample], rate: f64) -> Option<Self> {
+        Some(Self { name, waits: Waits::of(samples, rate)? })
     }
 }
 
@@ -135,7 +162,7 @@ impl Serialize for Seconds {
 
 impl fmt::Display for Spread {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:>8.2} {:>7.2} {:>7.2}", self.p50.0, self.p99.0, self.worst.0)
+        write!(f, "{:>8.3} {:>7.3} {:>7.3}", self.p50.0, self.p99.0, self.worst.0)
     }
 }
 
@@ -153,18 +180,24 @@ impl fmt::Display for Report {
             "{servers} servers, {clients} clients on {lane}, {seconds:.0} s, {raids} raids"
         )?;
         writeln!(f, "the benchmark itself used {bench_cores:.1} cores")?;
-        if self.fetches.is_some() || self.publishes.is_some() {
-            writeln!(f, "{:32}{:^25}{:^25}", "", "plain wait, s", "added wait, s")?;
-            writeln!(f, "{:18} count failed{}", "", "      p50     p99   worst".repeat(2))?;
+        if self.fetches.is_some() || self.publishes.is_some() || !self.classes.is_empty() {
+            writeln!(f, "{:50}{:^25}{:^25}", "", "plain wait, s", "added wait, s")?;
+            writeln!(f, "{:36} count failed{}", "", "      p50     p99   worst".repeat(2))?;
         }
         for class in &self.by_size {
             let size = ByteSize(class.up_to_bytes).display().si().to_string();
-            writeln!(f, "up to {size:12}{}", class.waits)?;
+            writeln!(f, "up to {size:30}{}", class.waits)?;
         }
         for (name, waits) in [("all fetches", &self.fetches), ("publishes", &self.publishes)] {
-            waits.iter().try_for_each(|waits| writeln!(f, "{name:18}{waits}"))?;
+            waits.iter().try_for_each(|waits| writeln!(f, "{name:36}{waits}"))?;
+        }
+        for Class { name, waits } in &self.classes {
+            writeln!(f, "{name:36}{waits}")?;
         }
         writeln!(f, "\nfailures: {}", self.failures)?;
+        if let Some(Calls { all, about_blocks }) = self.busiest_holder_calls {
+            writeln!(f, "most calls at one holder: {all}, and {about_blocks} about blocks")?;
+        }
         if let Some(cost) = &self.cost {
             writeln!(f, "server peak memory: {}", ByteSize(cost.server_peak_memory_bytes))?;
             writeln!(f, "server CPU: {:.3} ms per reader-second", cost.cpu_ms_per_reader_second)?;

@@ -20,6 +20,7 @@ use super::{
     Args, Mode,
     crowd::Crowd,
     document::Document,
+    feeds::{self, Findings, Setup, User},
     meter::{Meter, Usage},
     raid,
     report::{Cost, Report, Waits},
@@ -51,9 +52,11 @@ pub async fn bench(machine: Machine, args: &Args) -> Result<Report> {
 
 fn sizes(args: &Args) -> Vec<u64> {
     match args.mode {
-        Mode::Idle => Vec::new(),
+        Mode::Idle | Mode::Headline | Mode::Newcomer => Vec::new(),
         Mode::Flash => vec![args.size_max.0],
-        Mode::Raids | Mode::Steady => log_sizes(args.size_min, args.size_max, args.files),
+        Mode::Raids | Mode::Steady | Mode::News => {
+            log_sizes(args.size_min, args.size_max, args.files)
+        }
     }
 }
 
@@ -72,10 +75,12 @@ fn options(args: &Args, sizes: &[u64]) -> Options {
     let mut options = args.options.clone();
     let servers = *options.servers.get_or_insert(SERVERS_USUAL);
     let later = std::iter::repeat_n(args.publish_size.0, args.publishers * PUBLISHES_EXPECTED);
+    let feeds = feeds::sizes(args);
+    options.grace.get_or_insert(if feeds.is_empty() { GRACE_USUAL } else { feeds::GRACE_USUAL });
+    let later = later.chain(feeds);
     options
         .capacity
         .get_or_insert(Options::capacity_for(servers, sizes.iter().copied().chain(later)));
-    options.grace.get_or_insert(GRACE_USUAL);
     options.cache_bytes = Some(Limits::default().cache_bytes);
     options
 }
@@ -91,6 +96,7 @@ async fn measure(
     eprintln!("starting {} clients", args.clients + args.publishers);
     let readers = join(machine, &entrance.for_readers(), args.lane, args.clients).await?;
     let publishers = join(machine, entrance, Lane::Desk, args.publishers).await?;
+    let users: Vec<_> = readers.iter().cloned().map(User::new).collect();
     sleep(WARM_UP).await;
 
     eprintln!("measuring");
@@ -100,20 +106,32 @@ async fn measure(
     let mut crowd = Crowd::new();
     crowd.keep_publishing(publishers, args.publish_size.0);
     match args.mode {
-        Mode::Idle => {}
+        Mode::Idle | Mode::News | Mode::Headline | Mode::Newcomer => {}
         Mode::Flash => crowd.fetch_at_once(&readers, &documents),
         Mode::Raids | Mode::Steady => crowd.keep_fetching(&readers, &documents, args.rest)?,
     }
-    let mut raids = Vec::new();
+    let (setup, mut found) =
+        (Setup { machine, args, entrance, readers: &users }, Findings::default());
     match (args.mode, net.zip(meter.as_mut())) {
         (Mode::Raids, Some((net, meter))) => {
-            raids = raid::repeat(net, args.raid, args.fetches, &mut crowd, meter).await?;
+            let is_enough = |fetches| fetches >= args.fetches;
+            found.raids = raid::repeat(net, args.raid, &mut crowd, meter, is_enough).await?;
         }
+        (Mode::News, Some((net, meter))) => {
+            found = feeds::news(&setup, &documents, net, &mut crowd, meter).await?;
+        }
+        (Mode::Headline, Some((net, _))) => {
+            found = feeds::headline(&setup, net, &crowd.record).await?
+        }
+        (Mode::Newcomer, _) => found = feeds::newcomer(&setup, &crowd.record).await?,
         (Mode::Flash, _) => {}
         _ => sleep(args.duration).await,
     }
     let record = crowd.finish().await?;
     let seconds = clock.elapsed().as_secs_f64();
+    let Findings { mut raids, classes, failures, busiest_holder } = found;
+    // The fast lane of the feeds' reporter would be counted as the readers' cost.
+    let meter = meter.filter(|_| classes.is_empty());
     let cost = meter.map(|mut meter| Cost::of(meter.read(), seconds * args.clients as f64));
 
     let all = record.fetches.lock().clone();
@@ -124,7 +142,7 @@ async fn measure(
     if let Some(path) = &args.raid_log {
         raids.extend(read_times(path)?);
     }
-    let failures = all.iter().filter(|sample| sample.failure.is_some()).count();
+    let failures = failures + all.iter().filter(|sample| sample.failure.is_some()).count();
     let counted = if raids.is_empty() { all } else { record.near(&raids) };
     let rate = args.lane.down_rate() as f64;
     Ok(Report {
@@ -138,6 +156,8 @@ async fn measure(
         publishes: Waits::of(&record.publishes.lock(), Lane::Desk.up_rate() as f64),
         fetches: Waits::of(&counted, rate),
         by_size: Waits::by_size(counted, rate),
+        classes,
+        busiest_holder_calls: busiest_holder,
         failures,
         cost,
     })
