@@ -2,7 +2,7 @@
 
 use std::{future::ready, sync::Arc};
 
-use prometheus_client::{encoding::text, registry::Registry};
+use prometheus_client::{encoding::text, metrics::counter::Counter, registry::Registry};
 use shelf_net::{
     host::{Host, Pool, Task},
     identity::Identity,
@@ -77,8 +77,12 @@ impl Server {
         let parts = (node.clone(), holder.clone(), relay.clone());
         let measure = move || Usage::of(&parts.0, &parts.1, parts.2.lane_rate());
         usage::route(node.clone(), &mut router, measure);
-        let gatekeeper = node.clone();
-        router.filter(move |peer, kind| door::allows(&gatekeeper, peer, kind));
+        let (gatekeeper, calls) = (node.clone(), Counter::<u64>::default());
+        registry.register("calls", "Calls of all kinds that came in", calls.clone());
+        router.filter(move |peer, kind| {
+            calls.inc();
+            door::allows(&gatekeeper, peer, kind)
+        });
 
         let router = Arc::new(router);
         node.peers.set_local(router.clone());
