@@ -6,6 +6,7 @@
 pub mod carrier;
 pub mod feeds;
 mod transfer;
+pub mod wallet;
 
 pub use feeds::Feeds;
 pub use shelf_format::layout::{About, Kind};

@@ -48,7 +48,7 @@ pub struct Block {
 pub struct BadBlock;
 
 impl Block {
-    /// Checks that the data is what the address names. The stamp is for the caller to judge.
+    /// Checks that the data is what the address names.
     pub fn check(self) -> Result<CheckedBlock, BadBlock> {
         let BlockAddress { stripe, column } = self.address;
         let sound = self.data.len() == BLOCK_BYTES
@@ -72,6 +72,11 @@ impl CheckedBlock {
     /// The same block in memory of its own, so that keeping it does not keep a whole stripe.
     pub fn detached(self) -> Self {
         Self(Block { data: Bytes::copy_from_slice(&self.0.data), ..self.0 })
+    }
+
+    /// The same block with no stamp, which on a disk would group stripes by who paid and when.
+    pub fn unstamped(self) -> Self {
+        Self(Block { stamp: Stamp::NONE, ..self.0 })
     }
 
     pub fn into_inner(self) -> Block {

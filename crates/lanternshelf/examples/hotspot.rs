@@ -21,7 +21,7 @@ use shelf_format::{
     layout::{Kind, Writer},
     xor_into,
 };
-use shelf_net::{errand::Errand, lane::Lane, roster::House};
+use shelf_net::{errand::Errand, lane::Lane, roster::House, token::Payment};
 use shelf_runtime::{Machine, Threads};
 use shelf_store::{FileDisk, Store, StoreKey};
 use shelf_testnet::{Options, Scratch, Testnet, until_interrupted};
@@ -144,8 +144,9 @@ async fn save(client: &Client, pass: &Pass, used: Vec<u8>) -> Result<Stripe> {
     let (filler, nonce, flow) =
         (shelf_runtime::random(), shelf_runtime::random(), client.carrier().flow());
     let stripe = Stripe::padded(&used, &filler);
-    let (name, stamp) = (stripe.name(), pass.stamp(&stripe.name()));
-    flow.call(Errand::Store { name, stamp, filler, nonce, used: used.into() }, Route::Any).await?;
+    let (name, payment) = (stripe.name(), Payment::Unlimited(pass.stamp(&stripe.name())));
+    flow.call(Errand::Store { name, payment, filler, nonce, used: used.into() }, Route::Any)
+        .await?;
     flow.call(Errand::seal(name, nonce, pass), Route::Any).await?;
     Ok(stripe)
 }

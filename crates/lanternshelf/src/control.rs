@@ -65,6 +65,8 @@ pub enum Request {
         downloads: OsString,
     },
     Feed(FeedRequest),
+    /// Asks the stewards about the allowance, and replies with the status.
+    Refresh,
 }
 
 #[derive(Serialize, Deserialize)]

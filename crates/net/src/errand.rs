@@ -4,14 +4,15 @@ use std::{fmt, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shelf_format::{Pass, StripeName, pass::Stamp};
+use shelf_format::{Pass, StripeName};
 
 use crate::{
+    identity::ServerId,
+    notices::FeedErrand,
     permit::{Permit, Step},
     receipt::Nonce,
+    token::{Payment, draw::Draw},
 };
-
-use crate::notices::FeedErrand;
 
 /// The most stripes that one [`Errand::Read`] combines: a stack.
 pub const READ_STRIPES_MAX: usize = 3;
@@ -34,7 +35,7 @@ pub enum Errand {
     Pick { count: u8, permit: Permit },
     /// Writes three unsaved copies of each block of `Stripe::padded(used, filler)`.
     /// Answer: staged `StripeReceipts` for `nonce`.
-    Store { name: StripeName, stamp: Stamp, filler: [u8; 32], nonce: Nonce, used: Bytes },
+    Store { name: StripeName, payment: Payment, filler: [u8; 32], nonce: Nonce, used: Bytes },
     /// Makes three copies of each block permanent, after writing whatever is missing.
     /// Answer: sealed `StripeReceipts` for `nonce`.
     Seal { name: StripeName, nonce: Nonce, permit: Permit },
@@ -46,6 +47,10 @@ pub enum Errand {
     Room { request: RoomRequest, permit: Permit },
     /// Anything about feeds. Each kind names its answer.
     Feed(FeedErrand),
+    /// Pays for a stripe as [`Self::Store`] does, and stores nothing. Answer: a `Voucher`.
+    Pay { name: StripeName, payment: Payment },
+    /// Passes a request for tokens to a steward. Answer: its encrypted reply, raw.
+    Draw { steward: ServerId, draw: Draw },
 }
 
 /// The room that one publish needs.
@@ -85,9 +90,13 @@ pub enum Refusal {
     Unreachable,
     #[error("a server could not make sense of the request")]
     Malformed,
+    #[error("the token has paid for something else")]
+    Spent,
+    #[error("too few of the token's witnesses answer")]
+    Unwitnessed,
 }
 
-/// Raw bytes for a read; for the other errands, `wire::encode` of the type that each names.
+/// Raw bytes for a read or a draw; for the other errands, `wire::encode` of the type that each names.
 pub type Answer = Result<Bytes, Refusal>;
 
 impl Errand {
@@ -115,6 +124,7 @@ impl Errand {
     pub fn permit(&self) -> Option<(&Permit, Step<'_>)> {
         match self {
             Self::Read { .. } | Self::Store { .. } | Self::Check { .. } | Self::Feed(_) => None,
+            Self::Pay { .. } | Self::Draw { .. } => None,
             Self::Pick { permit, .. } => Some((permit, Step::Pick)),
             Self::Seal { name, nonce, permit } => Some((permit, Step::Seal(name, nonce))),
             Self::Abandon { name, permit } => Some((permit, Step::Abandon(name))),
@@ -133,6 +143,8 @@ impl Errand {
             Self::Feed(_) => "feed",
             Self::Abandon { .. } => "abandon",
             Self::Room { .. } => "room",
+            Self::Pay { .. } => "pay",
+            Self::Draw { .. } => "draw",
         }
     }
 }
@@ -158,8 +170,9 @@ mod tests {
         let pass = Pass::from_seed([1; 32]);
         let stamp = pass.stamp(&name);
         assert_eq!(encode(&stamp).len(), 96);
-        let store = Errand::Store { name, stamp, filler, nonce, used: "ab".into() };
-        let fields = [&[2][..], &name.0, &encode(&stamp), &filler, &nonce, b"\x02ab"];
+        let payment = Payment::Unlimited(stamp);
+        let store = Errand::Store { name, payment, filler, nonce, used: "ab".into() };
+        let fields = [&[2][..], &name.0, &[0], &encode(&stamp), &filler, &nonce, b"\x02ab"];
         assert_eq!(encode(&store), fields.concat());
 
         let request = RoomRequest { ticket: nonce, serial: 5, stripes: 300 };
@@ -177,7 +190,7 @@ mod tests {
         }
 
         use Refusal::*;
-        let refusals = [NotFound, Busy, Full, BadPass, Unreachable, Malformed];
-        assert_eq!(encode(&refusals), [0, 1, 2, 3, 4, 5]);
+        let refusals = [NotFound, Busy, Full, BadPass, Unreachable, Malformed, Spent, Unwitnessed];
+        assert_eq!(encode(&refusals), [0, 1, 2, 3, 4, 5, 6, 7]);
     }
 }

@@ -1,13 +1,15 @@
 //! Proof that someone with a pass asks for a step of a publish. It adds no data, so it costs nothing.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
-use shelf_format::{Pass, Stamp, StripeName};
+use shelf_format::{Pass, PassKey, Stamp, StripeName};
 
 use crate::{
     errand::{Refusal, RoomRequest},
     receipt::Nonce,
     roster::{PassState, Roster},
-    wire,
+    token, wire,
 };
 
 /// A step that only a publisher may take.
@@ -33,13 +35,17 @@ impl Permit {
         Self(pass.stamp(&step.subject()))
     }
 
-    /// Succeeds if a current pass signed `step`.
-    pub fn check(&self, roster: &Roster, step: Step<'_>) -> Result<(), Refusal> {
+    /// Succeeds if a publisher signed `step`. `now` is the time since 1970.
+    pub fn check(&self, roster: &Roster, now: Duration, step: Step<'_>) -> Result<(), Refusal> {
         let Self(stamp) = self;
-        let is_good =
-            roster.pass(&stamp.pass) == PassState::Current && stamp.covers(&step.subject());
+        let is_good = is_publisher(roster, &stamp.pass, now) && stamp.covers(&step.subject());
         is_good.then_some(()).ok_or(Refusal::BadPass)
     }
+}
+
+/// Whether `key` is a current pass with no limit, or a key that all reporters share for `now`'s period.
+pub fn is_publisher(roster: &Roster, key: &PassKey, now: Duration) -> bool {
+    roster.pass(key) == PassState::Current || token::accepts_permit(roster, key, now)
 }
 
 impl Step<'_> {

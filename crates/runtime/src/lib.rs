@@ -9,6 +9,7 @@ mod platform;
 pub mod process;
 mod reach;
 mod read_ahead;
+mod records;
 mod socket;
 mod timing;
 mod tls;
@@ -19,6 +20,7 @@ mod windows;
 
 pub use machine::{Machine, Threads, run};
 pub use reach::Reach;
+pub use records::RecordsAt;
 pub use socket::Traffic;
 pub use system::{disk, local, terminal};
 #[cfg(unix)]

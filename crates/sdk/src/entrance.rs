@@ -22,9 +22,13 @@ pub struct Entrance {
 }
 
 impl Entrance {
-    /// Reads a network file and a pass.
+    /// Reads a network file and a pass that has no limit.
     pub fn read(network: &Path, pass: &Path) -> Result<Self, HomeError> {
-        Ok(Self { file: files::read_network(network)?, pass: Some(read_pass(pass)?) })
+        let (file, read) = (files::read_network(network)?, read_pass(pass)?);
+        match read.is_rationed() {
+            true => Err(HomeError::Rationed(pass.to_owned())),
+            false => Ok(Self { file, pass: Some(read) }),
+        }
     }
 
     /// Readers have no pass, and so fetch no randomizers ahead of need.

@@ -1,15 +1,18 @@
-//! The client's own folder. Nothing in it tells what was fetched or published.
+//! The client's own folder. Nothing in it tells what was fetched or published, though a
+//! reporter's tokens show how much was published in this period.
 
 use std::{
     fs, io,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
+use shelf_client::wallet::WalletFile;
 use shelf_format::{Pass, PassError};
 use shelf_net::{lane::Lane, roster::NetworkFile};
-use shelf_runtime::{disk, files, process};
+use shelf_runtime::{RecordsAt, disk, files, process};
 use zeroize::Zeroizing;
 
 const VERSION: u32 = 1;
@@ -18,6 +21,7 @@ const NETWORK: &str = "saved-network.toml";
 const SECRET: &str = "secret";
 pub(crate) const GUARDS: &str = "saved-guards.toml";
 const PASS: &str = "saved.pass";
+const TOKENS: &str = "saved-tokens";
 const FOLLOWS: &str = "kept-follows";
 const LOG: &str = "client.log";
 const CHECKPOINTS: &str = "saved-progress";
@@ -29,6 +33,7 @@ const SAVE_FOLDERS_MAX: usize = 8;
 /// be run again.
 pub(crate) const OWN_FILES: &[&str] = &[
     PASS,
+    TOKENS,
     SECRET,
     GUARDS,
     FOLLOWS,
@@ -62,6 +67,9 @@ pub enum HomeError {
     /// A pass file holds no usable pass.
     #[error("cannot use {} as the pass: {cause}", path.display())]
     Pass { path: PathBuf, cause: PassError },
+    /// Seeding and benchmarks keep no tokens.
+    #[error("{} is a reporter's pass, with an allowance. This takes a steward's pass that has no limit", .0.display())]
+    Rationed(PathBuf),
     /// The home has never been given a network.
     #[error("this home knows no network yet. Give it the network's network.toml")]
     NoNetwork,
@@ -162,7 +170,9 @@ impl Home {
                 return Err(HomeError::Taken { path: self.path.clone(), name });
             }
             // A folder that the user keeps other things in is not ours to close.
-            if self.path.read_dir().with_context(failed)?.next().is_none() {
+            let mut entries = self.path.read_dir().with_context(failed)?.flatten();
+            if entries.all(|it| disk::FolderLock::ENTRY.is_some_and(|lock| it.file_name() == lock))
+            {
                 disk::make_private(&self.path).with_context(failed)?;
             }
             self.save_settings(&Settings::default())?;
@@ -229,8 +239,19 @@ impl Home {
     pub fn save_pass(&self, pass: Option<&Pass>) -> Result<()> {
         match pass {
             Some(pass) => Ok(files::write_secret(&self.path.join(PASS), pass.expose_text())?),
-            None => self.remove(PASS),
+            None => [TOKENS, PASS].into_iter().try_for_each(|name| self.remove(name)),
         }
+    }
+
+    /// The tokens that a reporter's pass has drawn.
+    pub(crate) fn tokens(&self) -> Result<WalletFile> {
+        let path = self.path.join(TOKENS);
+        WalletFile::open(Arc::new(RecordsAt(path.clone()))).map_err(|error| {
+            HomeError::File(format!(
+                "cannot use {}: {error}. If you delete it, the pass has nothing left until it renews",
+                path.display()
+            ))
+        })
     }
 
     /// The folders that the user has chosen to save in, newest first. Saves resume from all of them.

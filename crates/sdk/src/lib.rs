@@ -7,6 +7,7 @@
 #![doc = include_str!("../examples/fetch.rs")]
 //! ```
 
+mod allowance;
 mod checkpoint;
 mod entrance;
 mod error;
@@ -20,6 +21,7 @@ mod service;
 pub mod source;
 mod status;
 
+pub use allowance::Allowance;
 pub use entrance::Entrance;
 pub use error::Error;
 pub use feed_secret::{FeedFileError, write_feed_secret};

@@ -45,7 +45,13 @@ impl Service {
         let reach = Reach { private: network.network.private, socks5: settings.socks5.clone() };
         let carrier = guard_list::carrier_settings(&home, &settings, network.directory())?;
         let pass_key = pass.as_ref().map(|pass| pass.key());
-        let client = Client::start(machine.client_host(reach), carrier, pass);
+        let host = machine.client_host(reach);
+        let client = match pass {
+            Some(pass) if pass.is_rationed() => {
+                Client::start_rationed(host, carrier, pass, home.tokens()?)
+            }
+            pass => Client::start(host, carrier, pass),
+        };
         guard_list::save(&home, &settings, client.carrier().guards())?;
         let ahead = feeds::Settings::for_lane(settings.lane);
         let feeds =
@@ -66,7 +72,7 @@ impl Service {
 
     /// Waits until the lane is up in full.
     pub async fn ready(&self) {
-        self.client.carrier().ready().await;
+        self.client.ready().await;
         self.settled_at.get_or_init(Instant::now);
     }
 
@@ -139,6 +145,7 @@ impl Service {
             self.client.carrier(),
             &self.settings,
             self.pass.as_ref(),
+            self.client.wallet().map(crate::Allowance::of),
             self.settled_at.get().map(Instant::elapsed),
         )
     }

@@ -7,7 +7,7 @@ use shelf_client::carrier::{self, Carrier, Outage};
 use shelf_net::{lane::Lane, roster::PassState};
 use shelf_runtime::congestion;
 
-use crate::home::Settings;
+use crate::{Allowance, home::Settings};
 
 /// Below these, a few spies or one observer can cover most paths.
 const CROWD_SERVERS_MIN: usize = 100;
@@ -43,8 +43,10 @@ pub struct Status {
     pub servers: usize,
     pub socks5: Option<String>,
     pub has_pass: bool,
-    /// Whether the roster names the client's pass as current.
+    /// Whether the pass is current, or has some of its allowance left.
     pub can_publish: bool,
+    /// Only for a reporter's pass.
+    pub allowance: Option<Allowance>,
     pub too_small_to_hide_in: bool,
     pub clock_wrong: bool,
     /// Whether the lane sends more than this system's TCP can over a distant, lossy path.
@@ -56,6 +58,7 @@ impl Status {
         carrier: &Carrier,
         settings: &Settings,
         pass: Option<&shelf_format::PassKey>,
+        allowance: Option<Allowance>,
         settled_for: Option<Duration>,
     ) -> Self {
         let (link, directory) = (carrier.status(), carrier.directory());
@@ -78,7 +81,11 @@ impl Status {
             servers: roster.len(),
             socks5: settings.socks5.clone(),
             has_pass: pass.is_some(),
-            can_publish: pass.is_some_and(|pass| roster.pass(pass) == PassState::Current),
+            can_publish: match &allowance {
+                Some(allowance) => allowance.left_bytes > 0,
+                None => pass.is_some_and(|pass| roster.pass(pass) == PassState::Current),
+            },
+            allowance,
             too_small_to_hide_in: directory.network().private
                 || roster.len() < CROWD_SERVERS_MIN
                 || operators.len() < CROWD_OPERATORS_MIN,
@@ -103,11 +110,13 @@ impl Status {
             (self.too_small_to_hide_in, small.as_str()),
             (self.clock_wrong, CLOCK_WRONG),
             (self.needs_bbr, congestion::NO_BBR),
-            (self.has_pass && !self.can_publish, stale_pass),
+            (self.has_pass && !self.can_publish && self.allowance.is_none(), stale_pass),
         ]
         .into_iter()
         .filter(|(applies, _)| *applies)
-        .map(|(_, warning)| warning.to_owned())
+        .map(|(_, warning)| warning)
+        .chain(self.allowance.as_ref().and_then(Allowance::warning))
+        .map(str::to_owned)
         .collect()
     }
 

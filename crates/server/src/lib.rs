@@ -7,6 +7,7 @@ mod door;
 mod expiring;
 pub mod gossip;
 pub mod holder;
+pub mod mint;
 mod node;
 pub mod notices;
 pub mod relay;
@@ -16,6 +17,7 @@ pub mod steward;
 mod throttle;
 pub mod usage;
 mod visitors;
+pub mod witness;
 
 pub use control::Status;
 pub use node::{Limits, Node};

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use rand::Rng;
-use shelf_format::{BlockAddress, COLUMNS, CheckedBlock, Pass, Stripe};
+use shelf_format::{BlockAddress, COLUMNS, CheckedBlock, Pass, Stamp, Stripe};
 use shelf_net::{
     errand::{Errand, Refusal},
     identity::{Identity, ServerId},
@@ -14,6 +14,7 @@ use shelf_net::{
     ring::DEPTH,
     roster::{House, Member, PassState},
     rpc::{Call, CallError, Peers},
+    token::witness::Voucher,
 };
 use shelf_server::{
     Limits,
@@ -74,9 +75,16 @@ impl Caller {
         Permit::new(&self.cluster.pass, step)
     }
 
-    /// Writes a copy that is saved from the start.
+    /// Pays with the block's own stamp.
+    async fn upload(&self, block: &CheckedBlock) -> Result<Receipt, Refusal> {
+        self.put(block, paid_by(block.stamp)).await
+    }
+
+    /// Writes a copy and saves it.
     async fn put_sealed(&self, block: &CheckedBlock) -> Result<Receipt, Refusal> {
-        self.put(block, Reason::Seal(self.permit(Step::Seal(&block.address.stripe, &NONCE)))).await
+        let receipt = self.upload(block).await?;
+        assert!(self.seal(block.address).await);
+        Ok(receipt)
     }
 
     async fn seal(&self, address: BlockAddress) -> bool {
@@ -89,6 +97,10 @@ impl Caller {
 fn peers_as(world: &World, id: ServerId) -> Peers {
     let nobody = ServerId::of(&Identity::from_seed([0; 32]));
     Peers::new(world.machine(Some(id)).host(), nobody)
+}
+
+fn paid_by(stamp: Stamp) -> Reason {
+    Reason::Upload(Voucher::Unlimited(stamp))
 }
 
 fn column(stripe: &Stripe, column: u8, pass: &Pass) -> CheckedBlock {
@@ -104,7 +116,7 @@ fn a_receipt_outlives_a_power_cut() {
             let mut signed = Vec::new();
             loop {
                 let block = caller.block().into_inner();
-                let put = Put { block, reason: Reason::Upload, nonce: NONCE };
+                let put = Put { reason: paid_by(block.stamp), block, nonce: NONCE };
                 match caller.peers.call(&caller.holder.member.contact, &put, PATIENCE / 10).await {
                     Ok(Ok(_)) => signed.push(put.block.address),
                     _ => break,
@@ -125,7 +137,7 @@ fn publishes_leave_room_for_repair_and_writes_share_flushes() {
         let caller = Caller::new(&world, Plan { slots: 50, ..Plan::default() });
         caller.holder.machine.set_job_time(Duration::from_millis(20));
         let blocks: Vec<_> = (0..60).map(|_| caller.block()).collect();
-        let outcomes = join_all(blocks.iter().map(|block| caller.put(block, Reason::Upload))).await;
+        let outcomes = join_all(blocks.iter().map(|block| caller.upload(block))).await;
         assert_eq!(outcomes.iter().flatten().count(), 40);
         assert!(outcomes.iter().all(|outcome| matches!(outcome, Ok(_) | Err(Refusal::Full))));
         assert_eq!(caller.put_sealed(&caller.block()).await, Err(Refusal::Full));
@@ -141,7 +153,7 @@ fn abandoned_then_old_uploads_give_way_and_sealed_or_restarted_ones_never_do() {
         let blocks: Vec<_> = (0..8).map(|_| caller.own_block()).collect();
         let upload = async |index: usize| {
             sleep(Duration::from_secs(1)).await;
-            caller.put(&blocks[index], Reason::Upload).await.err()
+            caller.upload(&blocks[index]).await.err()
         };
         let held = || -> Vec<_> {
             (0..8).filter(|at| caller.holder.store().contains(&blocks[*at].address)).collect()
@@ -177,12 +189,12 @@ fn a_seal_that_races_with_a_reclaim_signs_only_for_a_copy_that_stays() {
         World::run(1, async |world| {
             let caller = Caller::new(&world, Plan { slots: 2, ..Plan::default() });
             let (old, new) = (caller.block(), caller.block());
-            caller.put(&old, Reason::Upload).await.unwrap();
+            caller.upload(&old).await.unwrap();
             sleep(caller.cluster.plan.grace).await;
             caller.holder.machine.set_job_time(Duration::from_millis(50));
             let late_upload = async {
                 sleep(Duration::from_millis(5) * lead).await;
-                caller.put(&new, Reason::Upload).await
+                caller.upload(&new).await
             };
             let (is_sealed, uploaded) = join(caller.seal(old.address), late_upload).await;
             assert_eq!(is_sealed, caller.holder.store().contains(&old.address));
@@ -201,9 +213,13 @@ fn no_write_gets_in_without_a_pass() {
         let stripe = caller.stripe();
         let own_pass = column(&stripe, 0, &Pass::from_seed([1; 32]));
         let borrowed_stamp = stripe.block(0, caller.block().stamp);
-        for reason in [Reason::Upload, Reason::Seal(caller.permit(Step::Pick)), Reason::WriteBack] {
-            assert_eq!(caller.put(&own_pass, reason).await, Err(Refusal::BadPass));
-            assert_eq!(caller.put(&borrowed_stamp, reason).await, Err(Refusal::BadPass));
+        let uploads = [own_pass.stamp, borrowed_stamp.stamp].map(paid_by);
+        // A true permit is free, so it must not bring in a stripe either.
+        let seals = [Step::Pick, Step::Seal(&own_pass.address.stripe, &NONCE)]
+            .map(|step| Reason::Seal(caller.permit(step)));
+        for reason in uploads.into_iter().chain(seals).chain([Reason::WriteBack]) {
+            assert_eq!(caller.put(&own_pass, reason.clone()).await, Err(Refusal::BadPass));
+            assert_eq!(caller.put(&borrowed_stamp, reason.clone()).await, Err(Refusal::BadPass));
             let block = shelf_format::Block {
                 data: stripe.data().slice(..9),
                 ..caller.block().into_inner()
@@ -237,7 +253,7 @@ fn a_stripe_of_a_retired_pass_is_written_back_only_if_two_houses_have_it() {
             assert_eq!(caller.put(&wanted, Reason::WriteBack).await, Err(Refusal::BadPass));
             caller.cluster.house(house).for_each(|server| server.store().put(&sibling).unwrap());
         }
-        assert_eq!(caller.put(&wanted, Reason::Upload).await, Err(Refusal::BadPass));
+        assert_eq!(caller.upload(&wanted).await, Err(Refusal::BadPass));
         assert!(caller.put(&wanted, Reason::WriteBack).await.is_ok());
     });
 }
@@ -251,8 +267,9 @@ fn a_server_with_the_pass_cannot_send_a_new_stripe_as_a_write_back() {
         let block = column(&stripe, 0, pass);
         assert_eq!(caller.put(&block, Reason::WriteBack).await, Err(Refusal::BadPass));
         // Nor does it help to upload the stripe first.
+        let payment = shelf_net::token::Payment::Unlimited(stamp);
         let store =
-            Errand::Store { name, stamp, filler, nonce: NONCE, used: stripe.data().clone() };
+            Errand::Store { name, payment, filler, nonce: NONCE, used: stripe.data().clone() };
         caller.cluster.courier().answer(store).await.unwrap();
         assert_eq!(caller.put(&block, Reason::WriteBack).await, Err(Refusal::BadPass));
         caller.cluster.courier().answer(Errand::seal(name, NONCE, pass)).await.unwrap();
@@ -270,7 +287,7 @@ fn a_holder_takes_only_what_the_ring_puts_near_it() {
             let block = caller.block();
             let mut ring = roster.ring().candidates(block.address.position(), House::Courier);
             let rank = ring.position(|member| member.id() == caller.holder.id()).unwrap();
-            outcomes.push((rank, caller.put(&block, Reason::Upload).await.err()));
+            outcomes.push((rank, caller.upload(&block).await.err()));
         }
         assert!(outcomes.iter().all(|(rank, refusal)| *rank >= DEPTH || refusal.is_none()));
         let far: Vec<_> = outcomes.iter().filter(|(rank, _)| *rank >= DEPTH + 5).collect();
@@ -317,7 +334,7 @@ fn a_stripe_is_offered_only_with_a_pass_and_from_the_release_after_its_seal() {
             offered
         };
         let pass = &caller.cluster.pass;
-        caller.put(&block, Reason::Upload).await.unwrap();
+        caller.upload(&block).await.unwrap();
         let past = caller.holder.machine.host().unix_time().as_millis() % period.as_millis();
         sleep(period * 11 / 10 - Duration::from_millis(past as u64)).await;
         assert_eq!(news(pass).await, []);
@@ -340,7 +357,8 @@ fn a_guard_gets_no_answer_about_blocks_and_gives_none() {
         guard.store().put(std::slice::from_ref(&block)).unwrap();
         let answered = async |from: &Peers, to: &SimServer| {
             let (to, nonce) = (&to.member.contact, NONCE);
-            let put = Put { block: block.clone().into_inner(), reason: Reason::Upload, nonce };
+            let put =
+                Put { block: block.clone().into_inner(), reason: paid_by(block.stamp), nonce };
             let offer = Offer { count: 1, permit: caller.permit(Step::Pick) };
             [
                 from.call(to, &Get { address }, PATIENCE).await.is_ok(),
@@ -387,16 +405,16 @@ fn a_bad_disk_earns_no_receipt_and_raises_the_alarm() {
         let caller = Caller::new(&world, Plan { slots: 4, ..Plan::default() });
         let disk_state = || caller.holder.status().unwrap().disk;
         let (old, new) = (caller.block(), caller.block());
-        caller.put(&old, Reason::Upload).await.unwrap();
+        caller.upload(&old).await.unwrap();
 
         caller.holder.disk.set_read_only(true);
-        assert_eq!(caller.put(&new, Reason::Upload).await, Err(Refusal::Full));
+        assert_eq!(caller.upload(&new).await, Err(Refusal::Full));
         assert!(caller.call(Get { address: old.address }).await.is_some());
         assert_eq!(disk_state(), DiskState::RefusingWrites);
 
         caller.holder.disk.set_read_only(false);
         sleep(Duration::from_secs(6)).await;
-        caller.put(&new, Reason::Upload).await.unwrap();
+        caller.upload(&new).await.unwrap();
         assert_eq!(disk_state(), DiskState::Good);
 
         caller.holder.disk.rot(200);
@@ -410,7 +428,7 @@ fn strangers_get_no_answer_and_peers_get_no_control() {
     World::run(1, async |world| {
         let caller = Caller::new(&world, Plan::default());
         let (block, holder) = (caller.block(), &caller.holder.member.contact);
-        caller.put(&block, Reason::Upload).await.unwrap();
+        caller.upload(&block).await.unwrap();
         let stranger = peers_as(&world, ServerId::of(&Identity::from_seed([1; 32])));
         assert!(stranger.call(holder, &Get { address: block.address }, PATIENCE).await.is_err());
         assert_eq!(caller.peers.call(holder, &Retire, PATIENCE).await, Err(CallError::Unsupported));
@@ -420,7 +438,7 @@ fn strangers_get_no_answer_and_peers_get_no_control() {
         owner.call(holder, &Retire, PATIENCE).await.unwrap();
         assert!(owner.call(holder, &Inspect, PATIENCE).await.unwrap().0.retiring);
         assert!(!caller.seal(block.address).await, "nobody may count on its copy");
-        assert_eq!(caller.put(&caller.block(), Reason::Upload).await, Err(Refusal::Full));
+        assert_eq!(caller.upload(&caller.block()).await, Err(Refusal::Full));
     });
 }
 

@@ -27,6 +27,17 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Make a reporter's pass, which has an allowance
+    Pass {
+        #[command(flatten)]
+        place: Place,
+        /// About how much it may publish in each period of 30 days
+        #[arg(long, value_name = "SIZE")]
+        allowance: bytesize::ByteSize,
+        /// Where to write it
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
     /// End every process and undo every cut. The data stays
     Down(Place),
 }
@@ -89,6 +100,9 @@ pub fn run(command: Command) -> Result<()> {
             let census = Testnet::open(&place.dir)?.census()?;
             println!("{}", if json { serde_json::to_string(&census)? } else { census.to_string() });
             Ok(())
+        }
+        Command::Pass { place, allowance, output } => {
+            Testnet::open(&place.dir)?.issue_pass(allowance, &output)
         }
         Command::Down(place) => Testnet::open(&place.dir)?.down(),
     }

@@ -6,6 +6,7 @@ pub mod command;
 pub mod demo;
 mod firewall;
 mod nodes;
+mod pass;
 mod plan;
 mod scratch;
 mod up;

@@ -4,6 +4,7 @@ use std::{
     fs, io,
     net::SocketAddr,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -11,9 +12,11 @@ use log::LevelFilter;
 use serde::{Deserialize, Serialize};
 use shelf_net::{
     identity::Identity,
+    records,
     roster::{Directory, NetworkFile},
 };
-use shelf_runtime::files;
+use shelf_runtime::{RecordsAt, files};
+use shelf_server::mint::Ledger;
 use shelf_server::steward::Records;
 
 const SETTINGS: &str = "steward.toml";
@@ -21,6 +24,7 @@ const IDENTITY: &str = "identity.key";
 const LISTS: &str = "roster.toml";
 const RECORDS: &str = "records.json";
 const RECORDS_VERSION: u32 = 1;
+const LEDGER: &str = "passes.ledger";
 const LOG: &str = "steward.log";
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -146,6 +150,18 @@ impl Folder {
     pub fn save_records(&self, records: &Records) -> Result<()> {
         let saved = Saved { version: RECORDS_VERSION, records };
         files::write_secret(&self.0.join(RECORDS), serde_json::to_vec(&saved)?)
+    }
+
+    /// The allowances of reporters' passes, and the keys that sign their tokens.
+    pub fn ledger(&self) -> Result<records::Saved<Ledger>> {
+        let path = self.0.join(LEDGER);
+        records::Saved::open(Arc::new(RecordsAt(path.clone()))).with_context(|| {
+            format!(
+                "cannot use {}. If you delete it, accept the passes again from another steward's \
+                 `steward pass list`",
+                path.display()
+            )
+        })
     }
 
     /// Forgets the saved lists, and keeps the key.

@@ -5,6 +5,7 @@ mod folder;
 mod founding;
 mod houses;
 mod orders;
+mod passes;
 mod queue;
 mod remote;
 mod second;
@@ -21,7 +22,7 @@ use shelf_net::identity::{Contact, ServerId};
 use shelf_runtime::{Reach, Threads, logging, process};
 use shelf_server::steward::{Config, Steward};
 
-use self::remote::Remote;
+pub use self::{passes::write_pass, remote::Remote};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -98,9 +99,9 @@ enum Command {
         #[arg(long)]
         none: bool,
     },
-    /// Issue, accept or retire a pass, the right to publish
+    /// Issue, accept, raise or stop passes, the right to publish
     #[command(subcommand)]
-    Pass(orders::PassCommand),
+    Pass(passes::PassCommand),
     /// Write the network file that clients and servers join with
     Export {
         #[arg(long, default_value = "network.toml")]
@@ -136,7 +137,7 @@ pub fn run(args: Args) -> Result<()> {
         Command::FrontPage { address, .. } => {
             orders::front_page(&Remote::of(&folder)?, address.as_deref())
         }
-        Command::Pass(command) => orders::pass(&Remote::of(&folder)?, command),
+        Command::Pass(command) => passes::run(&Remote::of(&folder)?, command),
         Command::Export { output } => founding::export(&folder, &output),
         Command::Seed(args) => seeding::run(&args),
         Command::Status { all, json } => status::show(&Remote::of(&folder)?, all, json),
@@ -152,7 +153,7 @@ fn serve(folder: Folder) -> Result<()> {
     let _claim = process::PidFile::claim(folder.path())?;
     logging::use_file(&folder.log_path(), settings.log_level)?;
     let (identity, directory) = (Arc::new(folder.identity()?), folder.directory()?);
-    let id = ServerId::of(&identity);
+    let (id, ledger) = (ServerId::of(&identity), folder.ledger()?);
     if directory.network().steward(&id).is_none() {
         eprintln!("The network does not name {id} as a steward. It waits to be added.");
     }
@@ -164,7 +165,7 @@ fn serve(folder: Folder) -> Result<()> {
         let failed = |error| io::Error::other(format!("{error:#}"));
         let save = Arc::new(move |file: &_| folder.save(file).map_err(failed));
         let save_records = Arc::new(move |it: &_| for_records.save_records(it).map_err(failed));
-        let config = Config { identity, directory, save, records, save_records };
+        let config = Config { identity, directory, save, records, save_records, ledger };
         let _steward = Steward::start(host, config);
         process::stop_requested().await
     })

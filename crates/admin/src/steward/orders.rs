@@ -1,20 +1,14 @@
-//! The commands that change this steward's list: servers and passes.
+//! The commands that change this steward's list: its servers and its front page.
 
-use std::{fs, path::PathBuf};
-
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use clap::{Args, Subcommand};
-use shelf_format::{
-    feed::Address,
-    pass::{Pass, PassKey},
-};
+use clap::Args;
+use shelf_format::{feed::Address, pass::PassKey};
 use shelf_net::{
     identity::{Contact, ServerId},
     placement::HOLDER_HOUSES,
-    roster::{Directory, House, Member, Operator, PassState, SignedList},
+    roster::{Directory, House, Member, Operator, SignedList},
 };
-use shelf_runtime::files;
 use shelf_server::steward::{Order, Orders};
 
 use super::remote::Remote;
@@ -39,32 +33,6 @@ pub struct Admit {
     /// What the server can send, which sets its share of the clients and circuits
     #[arg(long, value_name = "RATE", value_parser = parse_rate, default_value = "1Gbit/s")]
     bandwidth: u64,
-}
-
-#[derive(Subcommand)]
-pub enum PassCommand {
-    /// Make a new pass, accept it here, and print its id for the other stewards
-    Issue {
-        /// Where to write the pass. It is a secret
-        #[arg(long)]
-        output: PathBuf,
-        /// Also retire every other pass
-        #[arg(long)]
-        replace: bool,
-    },
-    /// Accept a pass that another steward issued
-    Accept {
-        #[arg(value_parser = parse_pass_id)]
-        id: PassKey,
-        /// Also retire every other pass
-        #[arg(long)]
-        replace: bool,
-    },
-    /// Stop a pass from adding data, for good. What it has stored is still repaired
-    Retire {
-        #[arg(value_parser = parse_pass_id)]
-        id: PassKey,
-    },
 }
 
 pub fn admit(remote: &Remote, admit: &Admit) -> Result<()> {
@@ -184,46 +152,13 @@ pub fn differences(old: &Member, new: &Member, usual_capacity: u64) -> String {
     if changed.is_empty() { "the same details".into() } else { changed.join(", ") }
 }
 
-pub fn pass(remote: &Remote, command: PassCommand) -> Result<()> {
-    let (key, wanted, verb) = match command {
-        PassCommand::Issue { output, replace } => {
-            ensure!(!output.exists(), "{} exists. Choose another --output", output.display());
-            let pass = Pass::from_seed(shelf_runtime::random());
-            let mut text = pass.expose_text();
-            text.push('\n');
-            files::write_secret(&output, text.as_bytes())?;
-            if let Err(error) = remote.order(Order::AcceptPass { key: pass.key(), replace }) {
-                fs::remove_file(&output).context("cannot remove the unused pass")?;
-                return Err(error);
-            }
-            println!("{}", pass_id(&pass.key()));
-            (pass.key(), PassState::Current, "Accepted")
-        }
-        PassCommand::Accept { id, replace } => {
-            remote.order(Order::AcceptPass { key: id, replace })?;
-            (id, PassState::Current, "Accepted")
-        }
-        PassCommand::Retire { id } => {
-            remote.order(Order::RetirePass(id))?;
-            (id, PassState::Retired, "Retired")
-        }
-    };
-    show_votes(&remote.directory()?, verb, |list| list.passes().contains(&(key, wanted)));
-    Ok(())
-}
-
 /// A pass's public half, written like a server's id.
 pub fn pass_id(key: &PassKey) -> String {
     ServerId(key.0).to_string()
 }
 
-fn parse_pass_id(text: &str) -> Result<PassKey, &'static str> {
-    text.parse().map(|ServerId(key)| PassKey(key)).map_err(|_| PASS_ID_HINT)
-}
-
-const PASS_ID_HINT: &str = "a pass's id is the 64 hexadecimal digits that `steward status` shows";
-
-fn show_votes(directory: &Directory, verb: &str, agrees: impl Fn(&SignedList) -> bool) {
+/// Says how many stewards agree, and whether that is enough.
+pub fn show_votes(directory: &Directory, verb: &str, agrees: impl Fn(&SignedList) -> bool) {
     let votes = directory.lists().into_iter().filter(agrees).count();
     let (all, needed) = (directory.network().stewards.len(), directory.network().majority());
     let outcome = if votes >= needed { "It is in force" } else { "It is not in force yet" };

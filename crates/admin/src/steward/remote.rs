@@ -25,6 +25,7 @@ const PATIENCE: Duration = Duration::from_secs(20);
 const RETRY: Duration = Duration::from_millis(200);
 const UNANSWERED: &str = "the steward does not answer. Check its log";
 
+/// The running steward of one folder.
 pub struct Remote {
     identity: Identity,
     contact: Contact,
@@ -75,6 +76,13 @@ impl Remote {
                     outcome => return Ok(outcome?),
                 }
             }
+        })
+    }
+
+    /// Makes a call that the steward answers even while it catches up.
+    pub fn call<C: Call>(&self, call: &C) -> Result<C::Reply> {
+        self.connect(async |peers| {
+            peers.call(&self.contact, call, PATIENCE).await.context(UNANSWERED)
         })
     }
 

@@ -55,11 +55,11 @@ fn describe(folder: &Folder, settings: &Settings, path: &Path) -> &'static str {
 }
 
 fn blocks(folder: &Folder, settings: &Settings, out: &mut impl Write) -> Result<()> {
-    let (mut stripes, mut passes, mut patterned) = (Vec::new(), BTreeSet::new(), 0);
+    let (mut stripes, mut stamped, mut patterned) = (Vec::new(), 0, 0);
     let survey = folder.scan(|_, block| {
         // Enough of the name to count by, in a quarter of the memory.
         stripes.extend(block.address.stripe.0.first_chunk::<8>().copied());
-        passes.insert(block.stamp.pass);
+        stamped += usize::from(block.stamp != shelf_format::Stamp::NONE);
         patterned += usize::from(!looks_random(&block.data));
     })?;
     stripes.sort_unstable();
@@ -78,7 +78,7 @@ fn blocks(folder: &Folder, settings: &Settings, out: &mut impl Write) -> Result<
     let (intact, damaged, slots) = (survey.intact, survey.damaged, survey.slots);
     writeln!(out, "  Blocks: {intact} intact and {damaged} damaged, in {slots} slots.")?;
     writeln!(out, "  Stripes that they belong to: {}, each named by a hash.", stripes.len())?;
-    writeln!(out, "  Passes that signed them: {}, each shared by the coalition.", passes.len())?;
+    writeln!(out, "  Blocks from version 0.2, which name the coalition's shared pass: {stamped}.")?;
     if patterned == 0 {
         writeln!(out, "  Every block looks like noise.")?;
     } else {
@@ -86,7 +86,10 @@ fn blocks(folder: &Folder, settings: &Settings, out: &mut impl Write) -> Result<
             out,
             "  {patterned} blocks do NOT look like noise. Someone with a pass sent them"
         )?;
-        writeln!(out, "  from an altered client. Tell the stewards, who can replace the pass.")?;
+        writeln!(
+            out,
+            "  from an altered client. Tell the stewards, who can retire a pass that has no limit."
+        )?;
     }
     Ok(writeln!(out, "  There is no file name, sender, time, order or count of reads.")?)
 }

@@ -8,17 +8,18 @@ mod publish;
 mod reading;
 mod session;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use shelf_format::{FileKey, Pass, layout::About};
 use shelf_net::host::{Host, Task};
+use tokio::time::{sleep, timeout};
 
 pub(crate) use self::fetch::Prefetched;
 use self::{
     budget::Budget,
     fetch::{Limited, MemorySink, Origin, PrefetchIndex},
-    publish::Publisher,
+    publish::{Payer, Publisher},
 };
 pub use self::{
     check::Health,
@@ -26,7 +27,14 @@ pub use self::{
     progress::Progress,
     publish::{Checkpoint, Draft, PUBLISH_BYTES_MAX, PublishError},
 };
-use crate::carrier::{Carrier, Flow, Settings};
+use crate::{
+    carrier::{Carrier, Flow, Settings},
+    wallet::{Supply, Wallet, WalletFile},
+};
+
+/// How long a start waits for a first draw, and for the circuit that it took to be replaced.
+const FIRST_DRAW_WAIT: Duration = Duration::from_secs(40);
+const READY_POLL: Duration = Duration::from_millis(50);
 
 /// A running client. It stops when the last clone, and the last [`Publication`], is dropped.
 ///
@@ -36,25 +44,50 @@ pub struct Client {
     carrier: Carrier,
     budget: Arc<Budget>,
     prefetched: Arc<PrefetchIndex>,
-    pass: Option<Arc<Pass>>,
-    publisher: Option<(Arc<Publisher>, Arc<Task>)>,
+    publisher: Option<(Arc<Publisher>, Arc<Vec<Task>>)>,
 }
 
 impl Client {
+    /// Starts a reader, or a publisher whose pass has no limit. A rationed pass is left unused,
+    /// since its tokens need a place to be kept.
     pub fn start(host: Host, settings: Settings, pass: Option<Pass>) -> Self {
+        let unlimited = pass.filter(|pass| !pass.is_rationed());
+        let payer = unlimited.map(|pass| (Payer::Unlimited(Arc::new(pass)), Vec::new()));
+        Self::with_payer(Carrier::start(host, settings), payer)
+    }
+
+    /// Starts a publisher whose pass has an allowance, which it draws into `file`.
+    pub fn start_rationed(host: Host, settings: Settings, pass: Pass, file: WalletFile) -> Self {
         let carrier = Carrier::start(host, settings);
-        let publisher = pass.clone().map(|pass| {
-            let publisher = Publisher::new(carrier.clone(), pass);
-            let stocking = publisher.keep_stocked();
-            (Arc::new(publisher), Arc::new(stocking))
+        let (wallet, drawing) = Wallet::start(carrier.clone(), pass, file);
+        Self::with_payer(carrier, Some((Payer::Rationed(wallet), vec![drawing])))
+    }
+
+    fn with_payer(carrier: Carrier, payer: Option<(Payer, Vec<Task>)>) -> Self {
+        let publisher = payer.map(|(payer, mut tasks)| {
+            let publisher = Publisher::new(carrier.clone(), payer);
+            tasks.push(publisher.keep_stocked());
+            (Arc::new(publisher), Arc::new(tasks))
         });
-        Self {
-            carrier,
-            budget: Arc::new(Budget::new()),
-            prefetched: Arc::default(),
-            pass: pass.map(Arc::new),
-            publisher,
-        }
+        Self { carrier, budget: Arc::new(Budget::new()), prefetched: Arc::default(), publisher }
+    }
+
+    /// Waits until the lane is up, and a little for a wallet's first tokens. Never gives up.
+    pub async fn ready(&self) {
+        self.carrier.ready().await;
+        let Some(wallet) = self.wallet() else { return };
+        let first_draw = async {
+            wallet.wait_for(|it| it.unspent > 0 || it.supply != Supply::Drawing).await;
+            while self.carrier.couriers().len() < 2 {
+                sleep(READY_POLL).await;
+            }
+        };
+        let _ = timeout(FIRST_DRAW_WAIT, first_draw).await;
+    }
+
+    /// The tokens of a rationed pass.
+    pub fn wallet(&self) -> Option<&Wallet> {
+        self.publisher().ok()?.payer.wallet().map(Arc::as_ref)
     }
 
     pub fn carrier(&self) -> &Carrier {
@@ -111,9 +144,13 @@ impl Client {
         check::health(&self.open(key).await?).await
     }
 
-    /// The pass, for what feeds need stamped.
-    pub(crate) fn pass(&self) -> Result<&Pass, PublishError> {
-        self.pass.as_deref().ok_or(PublishError::NoPass)
+    /// The key that stamps the steps of a post. It names no reporter.
+    pub(crate) async fn permit_key(&self) -> Result<Arc<Pass>, PublishError> {
+        let payer = &self.publisher()?.payer;
+        if let Some(wallet) = payer.wallet() {
+            wallet.check().await?;
+        }
+        Ok(payer.permit_key().await)
     }
 
     /// The memory that [`Self::prefetch`] fills for `key`. It is freed with its last handle.

@@ -75,6 +75,8 @@ pub(super) struct Tries<'a> {
     final_refusals: &'static [Refusal],
     /// How many of those came in a row.
     verdicts: u32,
+    /// Refusals that end the step on one courier's word.
+    instant_refusals: &'static [Refusal],
     /// The couriers of the latest failure.
     avoid: Vec<ServerId>,
 }
@@ -162,6 +164,7 @@ impl Session {
             failures_max,
             verdicts: 0,
             final_refusals: &[],
+            instant_refusals: &[],
             avoid: Vec::new(),
         }
     }
@@ -221,6 +224,11 @@ impl Session {
 }
 
 impl Tries<'_> {
+    /// The same tries, given up at the first of `refusals`.
+    pub(super) fn ending_at(self, refusals: &'static [Refusal]) -> Self {
+        Self { instant_refusals: refusals, ..self }
+    }
+
     pub(super) fn failures(&self) -> u32 {
         self.failures
     }
@@ -247,7 +255,8 @@ impl Tries<'_> {
         let is_final = matches!(trouble, Trouble::Refused(it) if self.final_refusals.contains(&it));
         self.verdicts = if is_final { self.verdicts + 1 } else { 0 };
         // One courier's word is not enough.
-        let is_settled = self.verdicts >= TRIES_MIN;
+        let is_settled = self.verdicts >= TRIES_MIN
+            || matches!(trouble, Trouble::Refused(it) if self.instant_refusals.contains(&it));
         if hopeless || is_settled || self.failures >= self.failures_max {
             return Err(trouble);
         }

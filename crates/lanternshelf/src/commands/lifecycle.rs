@@ -25,9 +25,11 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Show how much the pass may still publish, or refresh that after a raise
+    Allowance(super::allowance::Args),
     /// Stop the client. Its transfers end, and can be resumed later
     Stop(HomeArg),
-    /// Stop the client and erase its home: settings, pass, guards and unfinished publishes
+    /// Stop the client and erase its home: settings, pass, allowance, guards and unfinished publishes
     Erase {
         #[command(flatten)]
         home: HomeArg,
@@ -51,6 +53,7 @@ pub fn run(command: Command) -> Result<()> {
             Ok(())
         }
         Command::Status { home, json } => show(&control::status(&home.locate()?)?, json),
+        Command::Allowance(args) => super::allowance::run(&args),
         Command::Stop(home) => stop(&home.locate()?),
         Command::Erase { home, yes } => erase(&home.locate()?, yes),
         Command::Run(home) => daemon::run(home.locate()?),
@@ -68,6 +71,9 @@ fn show(status: &Status, json: bool) -> Result<()> {
     writeln!(out, "Proxy:       {}", status.socks5.as_deref().unwrap_or("none"))?;
     writeln!(out, "Servers:     {}", status.servers)?;
     writeln!(out, "Can publish: {}", yes_or_no(status.can_publish))?;
+    if let Some(allowance) = &status.allowance {
+        writeln!(out, "Allowance:   {allowance}")?;
+    }
     writeln!(out, "Process:     {}", status.pid)?;
     warn(status);
     Ok(())

@@ -1,5 +1,6 @@
 //! The commands of readers and reporters.
 
+mod allowance;
 mod bar;
 mod check;
 pub mod feeds;

@@ -70,6 +70,7 @@ pub fn run(args: Args) -> Result<()> {
             summary::write_json(&source, lane, &mut out)?;
         } else {
             summary::summarise(&source, lane, usize::MAX, &mut out)?;
+            control::status(&home).map_or(Ok(()), |status| write_allowance(&status, &mut out))?;
         }
         return Ok(out.flush()?);
     }
@@ -86,17 +87,24 @@ pub fn run(args: Args) -> Result<()> {
                 "--dry-run shows every list in full, and --hidden takes in hidden files."
             )?;
         }
+        write_allowance(&status, &mut text)?;
         let question = String::from_utf8(text)? + "Publish?";
         ensure!(terminal.confirm(&question)?, "nothing was published");
         // The summary may have been on the screen for a long time.
         source.ensure_unchanged()?;
     } else {
         summary::list_skipped(&source, usize::MAX, &mut io::stderr())?;
+        write_allowance(&status, &mut io::stderr())?;
     }
 
     let key = publish(&home, Arc::new(source))?;
     print_key(&key)?;
     if args.qr { terminal::write_qr(&key, &mut io::stderr()) } else { Ok(()) }
+}
+
+fn write_allowance(status: &shelf_sdk::Status, out: &mut impl Write) -> io::Result<()> {
+    let Some(allowance) = &status.allowance else { return Ok(()) };
+    writeln!(out, "Allowance: {allowance}. After a raise, run `client allowance --refresh`.")
 }
 
 fn survey(args: &Args) -> Result<Source> {

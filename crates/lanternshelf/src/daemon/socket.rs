@@ -98,6 +98,10 @@ async fn perform(
     };
     Ok(match control::decode(request)? {
         Request::Status => Reply::Status(service.status()),
+        Request::Refresh => {
+            service.refresh_allowance().await;
+            Reply::Status(service.status())
+        }
         Request::Fetch { key, output, only, replace, umask } => {
             let to = Destination { path: output.into(), only, replace, umask };
             fetch(service, &FileKey::find(&key)?, to, progress).await?

@@ -10,6 +10,7 @@ mod full_size;
 mod guards;
 mod messages;
 mod page;
+mod passes;
 mod publishing;
 mod resume;
 mod rhythm;

@@ -10,7 +10,6 @@ use shelf_format::{
 use shelf_net::{
     errand::Refusal,
     identity::{Contact, ServerId},
-    roster::PassState,
     rpc::{Call, CallError, Peers},
 };
 use tokio::{
@@ -68,7 +67,6 @@ pub(super) enum Lack {
 /// A whole stripe that matches its name.
 pub struct Rebuilt {
     stripe: Stripe,
-    stamp: Stamp,
 }
 
 /// Why a stripe could not be rebuilt, and the blocks that were found all the same.
@@ -96,13 +94,13 @@ impl PeerStats {
 }
 
 impl Rebuilt {
-    pub(super) fn new(stripe: Stripe, stamp: Stamp) -> Arc<Self> {
-        Arc::new(Self { stripe, stamp })
+    pub(super) fn new(stripe: Stripe) -> Arc<Self> {
+        Arc::new(Self { stripe })
     }
 
-    /// The block has a valid stamp if any of the blocks that were found had one.
+    /// One of its columns.
     pub fn block(&self, column: u8) -> CheckedBlock {
-        self.stripe.block(column, self.stamp)
+        self.stripe.block(column, Stamp::NONE)
     }
 }
 
@@ -161,8 +159,7 @@ impl Gatherer {
             return Err(Shortage { refusal: Refusal::NotFound, found });
         };
         self.stats.metrics.rebuilds.inc();
-        let stamped = found.iter().find(|block| self.is_stamped(block)).unwrap_or(&found[0]);
-        Ok(Rebuilt::new(stripe, stamped.stamp))
+        Ok(Rebuilt::new(stripe))
     }
 
     /// Adds to `found` until it is enough or nobody is left to ask. Returns the searches that failed.
@@ -253,12 +250,6 @@ impl Gatherer {
             self.stats.note_cheat(to.id);
         }
         reply
-    }
-
-    /// Whether a holder could accept the block's stamp. The block's own check does not cover it.
-    fn is_stamped(&self, block: &CheckedBlock) -> bool {
-        self.node.directory.current().pass(&block.stamp.pass) != PassState::Unknown
-            && block.stamp.covers(&block.address.stripe)
     }
 }
 

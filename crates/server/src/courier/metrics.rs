@@ -50,6 +50,8 @@ impl Metrics {
             Err(Refusal::BadPass) => "bad_pass",
             Err(Refusal::Unreachable) => "unreachable",
             Err(Refusal::Malformed) => "malformed",
+            Err(Refusal::Spent) => "spent",
+            Err(Refusal::Unwitnessed) => "unwitnessed",
         };
         self.errands.get_or_create(&[("kind", kind), ("outcome", outcome)]).inc();
     }

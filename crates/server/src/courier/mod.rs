@@ -31,10 +31,11 @@ pub use self::{
     cache::REPLY_STEP,
     gather::{Gatherer, Rebuilt, Shortage},
 };
-use crate::node::Node;
+use crate::{node::Node, witness::redeem};
 
 /// Every errand is answered within this time, rounding included.
 pub const ANSWER_WITHIN: Duration = Duration::from_secs(8);
+const DRAW_CALL_MAX: Duration = Duration::from_secs(6);
 
 /// Runs errands.
 pub struct Courier {
@@ -49,6 +50,8 @@ pub struct Courier {
     seals: Queue,
     /// Errands that move no blocks.
     questions: Queue,
+    /// These wait on stewards, and so must hold up nothing else (R4).
+    draws: Semaphore,
 }
 
 /// Errands of one kind: some run, more wait, and the rest are refused.
@@ -71,6 +74,7 @@ impl Courier {
             reads: Semaphore::new(4096),
             stores: Queue::new(24, 256),
             seals: Queue::new(32, 512),
+            draws: Semaphore::new(64),
             questions: Queue::new(48, 512),
         })
     }
@@ -87,16 +91,17 @@ impl Courier {
 
     async fn run(&self, errand: Errand) -> Answer {
         let Self { gatherer, writer, questions, .. } = self;
+        let node = &gatherer.node;
         if let Some((permit, step)) = errand.permit() {
-            permit.check(&gatherer.node.directory.current(), step)?;
+            permit.check(&node.directory.current(), node.host.unix_time(), step)?;
         }
         match errand {
             Errand::Read { stripes, column, offset, len } => {
                 let _turn = self.reads.try_acquire().map_err(|_| Refusal::Busy)?;
                 self.reader.read(&stripes, column, offset, len).await
             }
-            Errand::Store { name, stamp, filler, nonce, used } => {
-                self.stores.run(writer.store(name, stamp, filler, nonce, used)).await
+            Errand::Store { name, payment, filler, nonce, used } => {
+                self.stores.run(writer.store(name, payment, filler, nonce, used)).await
             }
             Errand::Seal { name, nonce, permit } => {
                 self.seals.run(writer.seal(name, nonce, permit)).await
@@ -109,6 +114,14 @@ impl Courier {
             Errand::Abandon { name, permit } => questions.run(writer.abandon(name, permit)).await,
             Errand::Room { request, permit } => {
                 questions.run(room::ask(gatherer, request, permit)).await
+            }
+            Errand::Pay { name, payment } => questions.run(redeem(node, &name, payment)).await,
+            Errand::Draw { steward, draw } => {
+                let _turn = self.draws.try_acquire().map_err(|_| Refusal::Busy)?;
+                let stewards = node.directory.network().stewards.clone();
+                let to = stewards.iter().find(|it| it.id == steward).ok_or(Refusal::Unreachable)?;
+                let reply = node.peers.call(to, &draw, DRAW_CALL_MAX).await;
+                reply.map_err(|_| Refusal::Unreachable)?.ok_or(Refusal::Busy)
             }
         }
     }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use shelf_format::{
-    BlockAddress, COLUMNS, CheckedBlock, DATA_COLUMNS, STRIPE_DATA_BYTES, Stamp, Stripe, StripeName,
+    BlockAddress, COLUMNS, CheckedBlock, DATA_COLUMNS, STRIPE_DATA_BYTES, Stripe, StripeName,
 };
 use shelf_net::{
     errand::Refusal,
@@ -18,8 +18,9 @@ use shelf_net::{
     permit::Permit,
     placement::{COPIES, Placement},
     receipt::{Nonce, Receipt, StripeReceipts},
-    roster::{Member, PassState},
+    roster::Member,
     rpc::{Call, CallError},
+    token::{Payment, witness::Voucher},
 };
 use tokio::{
     sync::OnceCell,
@@ -33,6 +34,7 @@ use super::{
 use crate::{
     expiring::Expiring,
     holder::calls::{Abandon, Confirm, Put, Reason},
+    witness,
 };
 
 /// The longest wait for a call that writes.
@@ -90,20 +92,25 @@ impl Writer {
     pub async fn store(
         &self,
         name: StripeName,
-        stamp: Stamp,
+        payment: Payment,
         filler: [u8; 32],
         nonce: Nonce,
         used: Bytes,
     ) -> Result<StripeReceipts, Refusal> {
-        let roster = self.gatherer.node.directory.current();
-        if roster.pass(&stamp.pass) != PassState::Current || !stamp.covers(&name) {
-            return Err(Refusal::BadPass);
-        }
         let stripe = (used.len() <= STRIPE_DATA_BYTES).then(|| Stripe::padded(&used, &filler));
         let stripe = stripe.filter(|stripe| stripe.name() == name).ok_or(Refusal::Malformed)?;
         drop(used);
-        let whole = OnceCell::from(Ok(Rebuilt::new(stripe, stamp)));
-        StripeWrite { whole, ..self.begin(name, nonce, Reason::Upload) }.run().await
+        let voucher = witness::redeem(&self.gatherer.node, &name, payment).await?;
+        let is_token = matches!(voucher, Voucher::Witnessed(..));
+        let whole = OnceCell::from(Ok(Rebuilt::new(stripe)));
+        match (StripeWrite { whole, ..self.begin(name, nonce, Reason::Upload(voucher)) })
+            .run()
+            .await
+        {
+            // Its witnesses have signed, so a holder that refuses it has another roster for now.
+            Err(Refusal::BadPass) if is_token => Err(Refusal::Unreachable),
+            outcome => outcome,
+        }
     }
 
     /// Has three holders of each block promise to keep it.
@@ -244,7 +251,7 @@ impl StripeWrite<'_> {
     }
 
     async fn request(&self, column: u8, holder: &Member) -> Result<Receipt, Failure> {
-        let (address, nonce, reason) = (self.address(column), self.nonce, self.reason);
+        let (address, nonce, reason) = (self.address(column), self.nonce, self.reason.clone());
         let is_full = self.writer.full.lock().get(&holder.id()).is_some();
         let seal = if let Reason::Seal(permit) = reason { Some(permit) } else { None };
         // A full holder can still sign for a block that it has.

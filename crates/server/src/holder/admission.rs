@@ -5,14 +5,16 @@
 use std::time::Duration;
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use shelf_format::{BlockAddress, COLUMNS, CheckedBlock};
+use shelf_format::{BlockAddress, COLUMNS, CheckedBlock, StripeName};
 use shelf_net::{
     errand::Refusal,
     identity::ServerId,
     permit::Step,
     placement::{self, HOLDER_HOUSES, Placement},
     receipt::{Nonce, Stage},
-    roster::{House, Operator, PassState, Roster},
+    roster::{House, Operator, Roster},
+    rpc::CallError,
+    token::witness::Voucher,
 };
 
 use super::{
@@ -31,22 +33,22 @@ impl Holder {
         &self,
         block: CheckedBlock,
         sender: ServerId,
-        reason: Reason,
+        reason: &Reason,
         nonce: &Nonce,
     ) -> Result<(), Refusal> {
         let (roster, address) = (self.node.directory.current(), block.address);
         self.check_placed(address.position())?;
         let is_allowed = match reason {
-            Reason::Upload => is_paid(&roster, &block),
+            Reason::Upload(voucher) => self.is_paid(&roster, voucher, address.stripe),
             Reason::Seal(permit) => {
-                permit.check(&roster, Step::Seal(&address.stripe, nonce))?;
-                is_paid(&roster, &block)
-                    || self.is_witnessed(&roster, address, sender, Held::Unsaved).await
+                let now = self.node.host.unix_time();
+                permit.check(&roster, now, Step::Seal(&address.stripe, nonce))?;
+                self.is_witnessed(&roster, address, sender, Held::Unsaved).await
             }
             Reason::WriteBack => self.is_witnessed(&roster, address, sender, Held::Saved).await,
         };
         is_allowed.then_some(()).ok_or(Refusal::BadPass)?;
-        self.write(block, reason.stage(), Space::Open, reason != Reason::WriteBack).await
+        self.write(block, reason.stage(), Space::Open, *reason != Reason::WriteBack).await
     }
 
     /// Stores a copy of a block that repair has found the network to know. `Ok` means that it is
@@ -63,8 +65,17 @@ impl Holder {
         is_allowed.then_some(()).ok_or(Refusal::Malformed)
     }
 
+    /// A holder may be sent several blocks of a stripe, and checks a token's five signatures once.
+    fn is_paid(&self, roster: &Roster, voucher: &Voucher, stripe: StripeName) -> bool {
+        let Voucher::Witnessed(..) = voucher else { return voucher.covers(roster, &stripe) };
+        if self.paid.lock().get(&stripe).is_some() {
+            return true;
+        }
+        voucher.covers(roster, &stripe).then(|| self.paid.lock().insert(stripe, ())).is_some()
+    }
+
     /// Whether a server in each house, neither of them the sender's operator, holds some of the
-    /// stripe. A house with nobody to ask is left out.
+    /// stripe. A house in which nobody answers is left out.
     async fn is_witnessed(
         &self,
         roster: &Roster,
@@ -77,14 +88,10 @@ impl Holder {
             return true;
         }
         let sender = roster.admitted(&sender).map(|it| it.operator);
-        let has_witnesses = |house: &House| {
-            let mut members = roster.house(*house).iter();
-            members.any(|it| Some(it.operator) != sender && it.id() != self.node.id)
-        };
-        let houses = HOLDER_HOUSES.into_iter().filter(has_witnesses);
-        let said = houses.map(|house| self.house_holds(roster, house, address, sender, least));
+        let said =
+            HOLDER_HOUSES.map(|house| self.house_holds(roster, house, address, sender, least));
         let said = join_all(said).await;
-        let is_witnessed = !said.is_empty() && !said.contains(&false);
+        let is_witnessed = said.contains(&Some(true)) && !said.contains(&Some(false));
         if is_witnessed {
             self.witnessed.lock().insert(key, ());
         }
@@ -99,8 +106,8 @@ impl Holder {
         address: BlockAddress,
         sender: Option<Operator>,
         least: Held,
-    ) -> bool {
-        let peers = &self.node.peers;
+    ) -> Option<bool> {
+        let (peers, mut said) = (&self.node.peers, None);
         for (columns, servers) in WITNESS_WAVES {
             let mut answers = FuturesUnordered::new();
             for column in (0..COLUMNS as u8).cycle().skip(address.column.into()).take(columns) {
@@ -114,17 +121,13 @@ impl Holder {
                 }));
             }
             while let Some(answer) = answers.next().await {
-                if answer.is_ok_and(|held| held >= least) {
-                    return true;
+                match answer {
+                    Ok(held) if held >= least => return Some(true),
+                    Ok(_) | Err(CallError::Busy) => said = Some(false),
+                    Err(_) => {}
                 }
             }
         }
-        false
+        said
     }
-}
-
-/// Whether the block's stripe was paid for by a current pass.
-fn is_paid(roster: &Roster, block: &CheckedBlock) -> bool {
-    roster.pass(&block.stamp.pass) == PassState::Current
-        && block.stamp.covers(&block.address.stripe)
 }

@@ -7,6 +7,7 @@ use shelf_net::{
     permit::Permit,
     receipt::{Nonce, Receipt, Stage},
     rpc::Call,
+    token::witness::Voucher,
 };
 
 /// The most stripes in the answer to one [`Offer`].
@@ -27,10 +28,10 @@ pub struct Put {
 }
 
 /// Why a block is sent, which decides what the holder demands and promises.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reason {
     /// A new stripe, which stays unsaved until its seal.
-    Upload,
+    Upload(Voucher),
     /// A copy that a seal found missing.
     Seal(Permit),
     /// A copy that a read found missing.
@@ -105,8 +106,8 @@ pub struct Abandon {
 
 impl Reason {
     /// What the receipt for such a write says.
-    pub fn stage(self) -> Stage {
-        if self == Self::Upload { Stage::Staged } else { Stage::Sealed }
+    pub fn stage(&self) -> Stage {
+        if matches!(self, Self::Upload(_)) { Stage::Staged } else { Stage::Sealed }
     }
 }
 

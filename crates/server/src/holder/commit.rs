@@ -60,7 +60,7 @@ impl Holder {
             return Err(Refusal::Busy);
         }
         let (done, outcome) = oneshot::channel();
-        let write = Write { block, stage, space, is_publish, done };
+        let write = Write { block: block.unstamped(), stage, space, is_publish, done };
         self.writes.try_send(write).map_err(|_| Refusal::Busy)?;
         outcome.await.unwrap_or(Err(Refusal::Busy))
     }

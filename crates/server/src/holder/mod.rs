@@ -43,6 +43,8 @@ use crate::{Node, expiring::Expiring};
 /// to each survivor; the rest is for uneven losses and for small networks.
 pub const REPAIR_RESERVE_PERCENT: usize = 20;
 const WITNESSED_MAX: usize = 4096;
+/// A courier sends all of a stripe's blocks within this time.
+const PAID_FOR: Duration = Duration::from_secs(10);
 const WITNESSED_FOR: Duration = Duration::from_secs(600);
 const NOTICES_MAX: usize = 4096;
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
@@ -78,6 +80,8 @@ pub struct Holder {
     shares: Shares,
     /// Stripes that operators other than this sender hold, and whether they said "saved".
     witnessed: Mutex<Expiring<(StripeName, ServerId, bool), ()>>,
+    /// Stripes whose voucher has been checked.
+    paid: Mutex<Expiring<StripeName, ()>>,
     health: Mutex<Health>,
     retiring: AtomicBool,
     notices: Mutex<Option<mpsc::Sender<Notice>>>,
@@ -97,6 +101,7 @@ impl Holder {
             claims: Mutex::new(Claims::new()),
             promises: Mutex::new(Promises::new()),
             shares: Shares::default(),
+            paid: Mutex::new(Expiring::new(WITNESSED_MAX, PAID_FOR)),
             witnessed: Mutex::new(Expiring::new(WITNESSED_MAX, WITNESSED_FOR)),
             health: Mutex::default(),
             retiring: AtomicBool::new(false),

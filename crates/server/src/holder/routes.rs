@@ -74,7 +74,7 @@ impl Holder {
         let _turn = self.shares.turn(peer, Work::Write).await;
         let block = block.check().map_err(|_| Refusal::Malformed)?;
         let address = block.address;
-        let kept = self.keep_sent(block, peer, reason, &nonce).await;
+        let kept = self.keep_sent(block, peer, &reason, &nonce).await;
         kept.inspect_err(|_| _ = self.metrics.refused.inc())?;
         Ok(Receipt::sign(&self.node.identity, &address, &nonce, reason.stage()))
     }
@@ -138,7 +138,7 @@ impl Holder {
     }
 
     fn check(&self, permit: Permit, step: Step<'_>) -> Result<(), Refusal> {
-        permit.check(&self.node.directory.current(), step)
+        permit.check(&self.node.directory.current(), self.node.host.unix_time(), step)
     }
 
     async fn read(&self, peer: ServerId, work: Work, at: BlockAddress) -> Option<CheckedBlock> {

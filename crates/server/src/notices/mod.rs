@@ -20,8 +20,10 @@ use prometheus_client::{
 };
 use shelf_net::{
     host::Pool,
+    identity::ServerId,
     notices::{Editions, NEWS_WINDOW, subject},
-    roster::PassState,
+    permit::is_publisher,
+    roster::{Operator, PassState},
     rpc::Router,
     wire,
 };
@@ -35,12 +37,15 @@ pub use self::{
     spread::{Pull, Summary, Tell},
     witness::Propose,
 };
-use crate::Node;
+use crate::{Node, expiring::Expiring};
 
 /// A witness takes no new feed past this share of its room, so that known ones can go on.
 const NEW_FEEDS_PERCENT: usize = 80;
 /// The same for feeds that others pass on. It is higher, since witnesses have promised those.
 const PASSED_ON_PERCENT: usize = 90;
+/// Room for all that a new server is offered while it catches up.
+const OFFERS_MAX: usize = 1 << 17;
+const OFFERS_KEPT_FOR: Duration = Duration::from_secs(3600);
 
 const _: () = assert!(shelf_format::feed::NOTICE_BYTES_MAX + 128 <= RECORD_BYTES_MAX);
 
@@ -54,6 +59,8 @@ struct Notices {
     may_vote: AtomicBool,
     /// Wakes the task that shows and passes on notices.
     changed: Notify,
+    /// Who has offered each notice whose stamp can no longer be checked.
+    first_offers: Mutex<Expiring<[u8; 32], Operator>>,
     feeds: Gauge,
     refused: Counter,
 }
@@ -68,6 +75,7 @@ pub fn start(node: &Arc<Node>, records: Records, router: &mut Router, registry: 
         writing: tokio::sync::Mutex::new(()),
         may_vote: AtomicBool::new(false),
         changed: Notify::new(),
+        first_offers: Mutex::new(Expiring::new(OFFERS_MAX, OFFERS_KEPT_FOR)),
         feeds: Gauge::default(),
         refused: Counter::default(),
     });
@@ -90,13 +98,13 @@ impl Notices {
     }
 
     /// Checks and keeps notices from another holder. Those that cannot be written are still shown.
-    async fn take_in(self: &Arc<Self>, mut offered: Vec<Stamped>, is_news: bool) {
+    async fn take_in(self: &Arc<Self>, mut offered: Vec<Stamped>, from: ServerId, is_news: bool) {
         offered.retain(|stamped| self.node.board.lock().wants(&stamped.notice));
         if offered.is_empty() {
             return;
         }
         let this = self.clone();
-        let check = move || offered.into_iter().filter(|it| this.is_genuine(it)).collect();
+        let check = move || offered.into_iter().filter(|it| this.is_genuine(it, &from)).collect();
         let genuine: Vec<Stamped> = self.node.host.blocking(check).await;
 
         let _writing = self.writing.lock().await;
@@ -110,12 +118,31 @@ impl Notices {
         self.add(records, is_news);
     }
 
-    fn is_genuine(&self, Stamped { notice, stamp }: &Stamped) -> bool {
+    fn is_genuine(&self, stamped: &Stamped, from: &ServerId) -> bool {
+        let Stamped { notice, stamp } = stamped;
         let directory = &self.node.directory;
         notice.edition <= Editions::of(&directory.network(), notice.feed()).horizon(self.now())
-            && directory.current().pass(&stamp.pass) != PassState::Unknown
             && stamp.covers(&subject(notice))
             && notice.is_signed()
+            && self.is_vouched_for(stamped, from)
+    }
+
+    /// The key that reporters share is listed only for its period. A notice that is older takes the
+    /// word of two operators.
+    fn is_vouched_for(&self, stamped: &Stamped, from: &ServerId) -> bool {
+        let (roster, key) = (self.node.directory.current(), &stamped.stamp.pass);
+        if roster.pass(key) == PassState::Retired
+            || is_publisher(&roster, key, self.node.host.unix_time())
+        {
+            return true;
+        }
+        let Some(operator) = roster.admitted(from).map(|member| member.operator) else {
+            return false;
+        };
+        let (mut offers, digest) = (self.first_offers.lock(), stamped.notice.digest());
+        let is_seconded = offers.get(&digest).is_some_and(|first| *first != operator);
+        offers.insert(digest, operator);
+        is_seconded
     }
 
     /// Whether `record` fits beside `added_bytes` that are not on the board yet, which it joins.

@@ -74,10 +74,10 @@ impl Call for Pull {
 
 pub(super) fn routes(notices: &Arc<Notices>, router: &mut Router) {
     let this = notices.clone();
-    router.route::<Tell>(move |_, Tell(mut offered)| {
+    router.route::<Tell>(move |peer, Tell(mut offered)| {
         let this = this.clone();
         offered.truncate(NOTICES_MAX);
-        async move { this.take_in(offered, true).await }
+        async move { this.take_in(offered, peer, true).await }
     });
     let node = notices.node.clone();
     router.route::<Summary>(move |_, Summary| ready(node.board.lock().summary()));
@@ -183,7 +183,7 @@ impl Notices {
                 found.extend(reply?.into_iter().take(NOTICES_MAX));
             }
             let is_news = board.lock().is_caught_up;
-            self.take_in(found, is_news).await;
+            self.take_in(found, peer.id, is_news).await;
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use shelf_format::feed::{Claim, Notice};
 use shelf_net::{
     errand::Refusal,
     notices::{Editions, Proposal, Step, Vote},
-    roster::PassState,
+    permit::is_publisher,
     rpc::{Call, Router},
 };
 use shelf_store::StoreError;
@@ -35,9 +35,9 @@ pub(super) fn routes(notices: &Arc<Notices>, router: &mut Router) {
     router.route::<Propose>(move |_, Propose(proposal)| notices.clone().vote(proposal));
 }
 
-/// Refuses a proposal that lacks a current pass's stamp, or the feed's signature.
+/// Refuses a proposal that lacks a publisher's stamp, or the feed's signature.
 pub(super) fn check(node: &Node, Proposal { step, stamp, .. }: &Proposal) -> Result<(), Refusal> {
-    let is_current = node.directory.current().pass(&stamp.pass) == PassState::Current;
+    let is_current = is_publisher(&node.directory.current(), &stamp.pass, node.host.unix_time());
     if !is_current || !stamp.covers(&step.subject()) {
         return Err(Refusal::BadPass);
     }

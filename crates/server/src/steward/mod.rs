@@ -31,13 +31,17 @@ use serde::{Deserialize, Serialize};
 use shelf_net::{
     host::{Host, Pool, Task},
     identity::{Identity, ServerId},
+    records::Saved,
     roster::{Directory, NetworkFile, SignedList},
     rpc::Peers,
 };
 use tokio::time::{Instant, sleep};
 
 use self::{detector::FailureDetector, probes::Probes};
-use crate::gossip;
+use crate::{
+    gossip,
+    mint::{Ledger, Mint},
+};
 
 const JOIN_POLL_MAX: Duration = Duration::from_secs(10);
 
@@ -60,6 +64,8 @@ pub struct Config {
     /// Whatever `save_records` last stored.
     pub records: Records,
     pub save_records: Save<Records>,
+    /// The allowances of reporters' passes.
+    pub ledger: Saved<Ledger>,
 }
 
 /// A running steward. It stops when dropped.
@@ -83,11 +89,12 @@ struct Shared {
     /// Also held while the records are edited.
     save_records: tokio::sync::Mutex<Save<Records>>,
     usage: Mutex<Option<FleetUsage>>,
+    mint: Arc<Mint>,
 }
 
 impl Steward {
     pub fn start(host: Host, config: Config) -> Self {
-        let Config { identity, directory, save, records, save_records } = config;
+        let Config { identity, directory, save, records, save_records, ledger } = config;
         let id = ServerId::of(&identity);
         let shared = Arc::new(Shared {
             peers: Peers::new(host.clone(), id),
@@ -98,6 +105,7 @@ impl Steward {
             records: Mutex::new(records),
             save_records: tokio::sync::Mutex::new(save_records),
             usage: Mutex::default(),
+            mint: Mint::new(host.clone(), identity.clone(), directory.clone(), ledger),
             host,
             id,
             identity,
@@ -110,6 +118,7 @@ impl Steward {
             shared.host.spawn_owned(Pool::Work, shared.clone().keep_voting()),
             shared.host.spawn_owned(Pool::Work, shared.clone().survey_fleet()),
             shared.host.spawn_owned(Pool::Work, shared.clone().wait_to_join()),
+            shared.host.spawn_owned(Pool::Work, shared.clone().publish_token_keys()),
         ];
         Self { shared, _tasks }
     }
@@ -122,6 +131,11 @@ impl Steward {
     /// The applications that wait for this steward.
     pub fn queue(&self) -> Vec<Queued> {
         self.shared.queue()
+    }
+
+    /// Its part in rationed passes.
+    pub fn mint(&self) -> &Mint {
+        &self.shared.mint
     }
 
     /// How the steward is doing.
@@ -185,6 +199,25 @@ impl Shared {
                 gossip::catch_up(&self.directory, &self.peers, &mut rng).await;
             }
             sleep((network.grace / 4).min(JOIN_POLL_MAX)).await;
+        }
+    }
+
+    /// Keeps the mint's public keys in our list.
+    async fn publish_token_keys(self: Arc<Self>) {
+        let mut was_failing = false;
+        loop {
+            let renewed = self.mint.renew_keys().await;
+            if let (Err(error), false) = (&renewed, was_failing) {
+                log::error!("cannot make the keys for reporters' tokens: {error}");
+            }
+            was_failing = renewed.is_err();
+            if let Ok(Some(keys)) = renewed
+                && self.own_list().is_some_and(|list| *list.issuer() != keys)
+            {
+                // It fails while we catch up, and is tried again.
+                let _ = self.amend(|draft| draft.set_issuer(keys)).await;
+            }
+            sleep(detector::TICK).await;
         }
     }
 

@@ -5,6 +5,7 @@ use std::{ops::Deref, sync::Arc};
 use parking_lot::Mutex;
 use shelf_net::{
     identity::Identity,
+    records::Saved,
     roster::{Directory, NetworkFile},
 };
 use shelf_server::steward::{Config, Records, Steward};
@@ -21,6 +22,8 @@ pub struct Office {
     /// The steward's disk. Put an old file here before a restart, to roll it back.
     pub saved: Arc<Mutex<NetworkFile>>,
     records: Arc<Mutex<Records>>,
+    /// Its file of reporters' allowances.
+    pub ledger: Arc<Mutex<Vec<u8>>>,
     running: Mutex<(Arc<Steward>, Directory)>,
 }
 
@@ -36,14 +39,15 @@ impl SimSteward {
     /// Starts a steward, which waits to be added if `network` does not name it.
     pub fn new(machine: Machine, identity: Arc<Identity>, network: &NetworkFile) -> Self {
         let saved = Arc::new(Mutex::new(network.clone()));
-        let records = Arc::default();
-        let running = Mutex::new(start(&machine, &identity, &saved, &records));
-        Self(Arc::new(Office { machine, identity, saved, records, running }))
+        let (records, ledger) = Default::default();
+        let running = Mutex::new(start(&machine, &identity, &saved, &records, &ledger));
+        Self(Arc::new(Office { machine, identity, saved, records, ledger, running }))
     }
 
     /// Starts the steward from its disk, killing it first if it runs.
     pub fn restart(&self) {
-        *self.running.lock() = start(&self.machine, &self.identity, &self.saved, &self.records);
+        *self.running.lock() =
+            start(&self.machine, &self.identity, &self.saved, &self.records, &self.ledger);
     }
 
     pub fn steward(&self) -> Arc<Steward> {
@@ -60,6 +64,7 @@ fn start(
     identity: &Arc<Identity>,
     saved: &Arc<Mutex<NetworkFile>>,
     records: &Arc<Mutex<Records>>,
+    ledger: &Arc<Mutex<Vec<u8>>>,
 ) -> (Arc<Steward>, Directory) {
     let (directory, disk) = (saved.lock().directory(), saved.clone());
     let save = Arc::new(move |file: &NetworkFile| {
@@ -71,8 +76,14 @@ fn start(
         *disk.lock() = records.clone();
         Ok(())
     });
-    let identity = identity.clone();
-    let config =
-        Config { identity, directory: directory.clone(), save, records: loaded, save_records };
+    let (identity, ledger) = (identity.clone(), Saved::open(ledger.clone()).expect("it is sound"));
+    let config = Config {
+        identity,
+        directory: directory.clone(),
+        save,
+        records: loaded,
+        save_records,
+        ledger,
+    };
     (Arc::new(Steward::start(machine.restart(), config)), directory)
 }

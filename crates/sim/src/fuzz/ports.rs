@@ -7,6 +7,7 @@ use shelf_net::{
     errand::{Errand, RoomRequest},
     host::Purpose,
     lane::Lane,
+    token::Payment,
     wire,
 };
 use shelf_server::courier::ANSWER_WITHIN;
@@ -54,12 +55,12 @@ pub const ERRAND: Target = Target {
             let cluster = small_cluster(&world, 1);
             let (name, filler, nonce) = (cluster.seed_stripes[0], [1; 32], [2; 16]);
             let new = Stripe::padded(b"memo", &filler).name();
-            let (stamp, used) = (cluster.pass.stamp(&new), "memo".into());
+            let (payment, used) = (Payment::Unlimited(cluster.pass.stamp(&new)), "memo".into());
             let len = BLOCK_BYTES as u32 / 2;
             let errands = [
                 Errand::Read { stripes: vec![name; 3], column: 23, offset: len, len },
                 Errand::pick(2, &cluster.pass),
-                Errand::Store { name: new, stamp, filler, nonce, used },
+                Errand::Store { name: new, payment, filler, nonce, used },
                 Errand::abandon(name, &cluster.pass),
                 Errand::room(RoomRequest { ticket: nonce, serial: 1, stripes: 0 }, &cluster.pass),
                 Errand::seal(name, nonce, &cluster.pass),

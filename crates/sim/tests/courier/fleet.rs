@@ -21,6 +21,7 @@ use shelf_net::{
     receipt::{Receipt, Stage, StripeReceipts},
     roster::{House, Member, Network, found},
     rpc::{Call, Router},
+    token::Payment,
     wire,
 };
 use shelf_server::{
@@ -160,8 +161,9 @@ impl Fleet {
     pub async fn stage(&self) -> Result<Stripe, Refusal> {
         let (used, filler) = (self.world.random_bytes(1000), [1; 32]);
         let stripe = Stripe::padded(&used, &filler);
-        let (name, stamp) = (stripe.name(), self.pass.stamp(&stripe.name()));
-        let receipts = self.ask(Errand::Store { name, stamp, filler, nonce: NONCE, used }).await?;
+        let (name, payment) = (stripe.name(), Payment::Unlimited(self.pass.stamp(&stripe.name())));
+        let receipts =
+            self.ask(Errand::Store { name, payment, filler, nonce: NONCE, used }).await?;
         self.check_receipts(&stripe, &receipts, Stage::Staged);
         Ok(stripe)
     }

@@ -8,6 +8,7 @@ use shelf_net::{
     errand::{Errand, Refusal, RoomRequest},
     permit::{Permit, Step},
     roster::House,
+    token::Payment,
     wire,
 };
 use shelf_sim::World;
@@ -151,7 +152,8 @@ fn bad_writes_are_refused_before_any_holder_is_troubled() {
             (stamp, used.slice(1..), Refusal::Malformed),
             (stamp, world.random_bytes(STRIPE_DATA_BYTES + 1), Refusal::Malformed),
         ] {
-            let store = Errand::Store { name, stamp, filler, nonce: NONCE, used };
+            let payment = Payment::Unlimited(stamp);
+            let store = Errand::Store { name, payment, filler, nonce: NONCE, used };
             assert_eq!(fleet.ask(store).await, Err(refusal));
         }
         let stranger = Pass::from_seed([0; 32]);

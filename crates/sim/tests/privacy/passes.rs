@@ -8,6 +8,7 @@ use shelf_net::{
     permit::{Permit, Step},
     roster::House,
     rpc::Peers,
+    token::witness::Voucher,
 };
 use shelf_server::holder::calls::{Put, Reason};
 use shelf_sim::{Cluster, Plan, World, cluster::Census};
@@ -45,6 +46,13 @@ fn copies_written(way: Way, has_pass: bool) -> usize {
                 holder(block.address.position(), House::Middle).store().put(&[block]).unwrap();
             }
         }
+        // A copy goes by whether both houses have the stripe, which takes a pass.
+        if has_pass && matches!(way, Way::WriteBack | Way::Seal | Way::Repair) {
+            for block in blocks.clone().skip(1) {
+                holder(block.address.position(), House::Courier).store().put(&[block]).unwrap();
+            }
+            before = Census::of(honest()).copies();
+        }
         let courier = cluster.servers[2].with(|server| server.courier().clone()).unwrap();
         match way {
             Way::Publish => {
@@ -55,19 +63,19 @@ fn copies_written(way: Way, has_pass: bool) -> usize {
             Way::Put => {
                 let peers = Peers::new(rogue.machine.host(), rogue.id());
                 let permit = Permit::new(&pass, Step::Seal(&name, &[0; 16]));
-                let reasons = [Reason::Upload, Reason::Seal(permit)].into_iter().cycle();
+                let reasons =
+                    [Reason::Upload(Voucher::Unlimited(pass.stamp(&name))), Reason::Seal(permit)]
+                        .into_iter()
+                        .cycle();
                 for (block, reason) in blocks.zip(reasons) {
                     let to = holder(block.address.position(), House::Courier).member.contact;
+                    // A seal only copies what both houses hold, since its permit costs nothing.
+                    let is_paid = has_pass && matches!(reason, Reason::Upload(_));
                     let put = Put { block: block.into_inner(), reason, nonce: [0; 16] };
-                    assert_eq!(peers.call(&to, &put, SECOND).await.unwrap().is_ok(), has_pass);
+                    assert_eq!(peers.call(&to, &put, SECOND).await.unwrap().is_ok(), is_paid);
                 }
             }
             Way::WriteBack => {
-                // A write-back goes by whether other houses have the stripe, which takes a pass.
-                for block in blocks.skip(1).filter(|_| has_pass) {
-                    holder(block.address.position(), House::Courier).store().put(&[block]).unwrap();
-                }
-                before = Census::of(honest()).copies();
                 let read = Errand::Read { stripes: vec![name], column: 0, offset: 0, len: 1 };
                 let _ = courier.answer(read).await;
             }

@@ -201,7 +201,14 @@ fn unsaved_copies_are_neither_repaired_nor_counted() {
             let inner = courier.with(|server| server.courier().clone()).unwrap();
             courier.machine.spawn(async move { inner.answer(errand).await }).await.unwrap().unwrap()
         };
-        run(Errand::Store { name, stamp, filler, nonce, used: Default::default() }).await;
+        run(Errand::Store {
+            name,
+            payment: shelf_net::token::Payment::Unlimited(stamp),
+            filler,
+            nonce,
+            used: Default::default(),
+        })
+        .await;
 
         // Each of these sets off surveys all over the ring.
         cluster.servers[1].wipe();

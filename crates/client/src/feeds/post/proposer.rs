@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use rand::Rng;
 use shelf_format::{
-    Pass,
     feed::{Ballot, FeedSecret, NOTICE_BYTES_MAX, Pointer},
     layout::OpenError,
 };
@@ -36,7 +35,6 @@ const LEAD_MIN: Duration = Duration::from_secs(3);
 pub(super) struct Proposer<'a> {
     client: &'a Client,
     secret: &'a FeedSecret,
-    pass: &'a Pass,
     flow: Flow,
     ballot: Ballot,
     /// The witnesses' time, and when they gave it.
@@ -48,10 +46,10 @@ pub(super) struct Proposer<'a> {
 
 impl<'a> Proposer<'a> {
     pub(super) fn new(client: &'a Client, secret: &'a FeedSecret) -> Result<Self, PostError> {
+        client.has_pass().then_some(()).ok_or(PublishError::NoPass)?;
         Ok(Self {
             client,
             secret,
-            pass: client.pass()?,
             flow: client.carrier().flow(),
             ballot: Ballot { round: 0, draw: [0; 8] },
             clock: (0, Instant::now()),
@@ -147,7 +145,7 @@ impl<'a> Proposer<'a> {
     /// Asks couriers in turn, until one brings a quorum's votes.
     async fn propose(&mut self, step: Step) -> Result<Verdict, PostError> {
         let carrier = self.client.carrier();
-        let stamp = self.pass.stamp(&step.subject());
+        let stamp = self.client.permit_key().await?.stamp(&step.subject());
         let proposal = Proposal { step, stamp, nonce: carrier.host().random() };
         let errand = Errand::Feed(FeedErrand::Propose(Box::new(proposal.clone())));
         let uplink = carrier.lane().circuit_bytes_in(Direction::Up, Duration::from_secs(1));

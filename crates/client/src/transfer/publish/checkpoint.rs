@@ -82,6 +82,11 @@ impl Log {
         Ok((log, salt(COMPRESSOR, first_chunk, header)))
     }
 
+    /// How many loads an earlier run made a stack for.
+    pub(super) fn stacks(&self) -> usize {
+        self.records.len()
+    }
+
     /// `None` when there is no checkpoint.
     pub(super) async fn mark(&self, load: bytes::Bytes) -> Option<Mark> {
         self.file.as_ref()?;

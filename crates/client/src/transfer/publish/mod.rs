@@ -4,6 +4,7 @@
 //! After the last upload every stripe is *sealed*, in one shuffled burst, which makes it permanent.
 
 mod checkpoint;
+mod payer;
 mod randomizers;
 mod receipts;
 mod room;
@@ -15,7 +16,7 @@ use std::{collections::BTreeSet, io, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use shelf_format::{
-    FileKey, Pass, StripeName,
+    FileKey, StripeName,
     layout::{Kind, NAME_BYTES_MAX},
 };
 use shelf_net::{
@@ -26,6 +27,7 @@ use shelf_net::{
 use tokio::{sync::Semaphore, time::Instant};
 
 pub use self::checkpoint::Checkpoint;
+pub(crate) use self::payer::Payer;
 use self::{
     receipts::stage_noise,
     room::Room,
@@ -37,7 +39,10 @@ use super::{
     progress::Progress,
     session::{Session, Trouble},
 };
-use crate::carrier::Carrier;
+use crate::{
+    carrier::Carrier,
+    wallet::{Budget, WalletError},
+};
 
 /// The most that a client has in publishing at once. Their indexes stay in memory: 50 MB for this.
 pub const PUBLISH_BYTES_MAX: u64 = 32 << 30;
@@ -87,6 +92,12 @@ pub enum PublishError {
     NoPass,
     #[error("the network refused the pass: it is retired or unknown. Ask a steward for a new one")]
     PassRefused,
+    #[error(transparent)]
+    Wallet(#[from] WalletError),
+    #[error("too few servers answer to check the pass's tokens. Try again later")]
+    NoWitnesses,
+    #[error("seeding takes a pass that has no limit, which only stewards have")]
+    Rationed,
     #[error("the network is full: its servers have no room for this. Tell a steward")]
     NetworkFull,
     #[error("part of the upload is gone, as the network is short of room. Publish it again")]
@@ -112,7 +123,7 @@ pub enum PublishError {
 /// What all of a client's publishes share.
 pub(super) struct Publisher {
     carrier: Carrier,
-    pass: Arc<Pass>,
+    pub(super) payer: Payer,
     stock: Arc<Stock>,
     running: Arc<Semaphore>,
     stacks: Arc<Semaphore>,
@@ -122,12 +133,11 @@ pub(super) struct Publisher {
 }
 
 impl Publisher {
-    pub(super) fn new(carrier: Carrier, pass: Pass) -> Self {
+    pub(super) fn new(carrier: Carrier, payer: Payer) -> Self {
         let semaphore = |permits| Arc::new(Semaphore::new(permits));
-        let pass = Arc::new(pass);
         Self {
-            stock: Arc::new(Stock::new(&carrier, pass.clone())),
-            pass,
+            stock: Arc::new(Stock::new(&carrier, payer.clone())),
+            payer,
             carrier,
             running: semaphore(RUNNING_MAX),
             stacks: semaphore(STACKS_MAX),
@@ -152,9 +162,11 @@ impl Publisher {
         self.check_pass().await?;
         let avoid = std::mem::take(&mut draft.avoid);
         let (mut source, log) = Source::open(self, draft, reader).await?;
-        let (room, began) = (Room::new(&self.carrier, self.pass.clone()), Instant::now());
-        source.size_up(&room).await?;
-        let staging = Staging::new(self, log, avoid, &room, progress);
+        let permit_key = self.payer.permit_key().await;
+        let (room, began) = (Room::new(&self.carrier, permit_key.clone()), Instant::now());
+        let budget = self.payer.wallet().map(|wallet| Budget::new(wallet.clone(), log.stacks()));
+        source.size_up(&room, budget.as_ref()).await?;
+        let staging = Staging::new(self, log, avoid, &room, budget.as_ref(), progress);
         let (key, stripes) = tokio::select! {
             biased;
             staged = staging.run(&mut source) => staged?,
@@ -168,9 +180,9 @@ impl Publisher {
                 && began.elapsed() >= upload_kept_for(self.carrier.directory().network().grace)
             {
                 let gone = receipts::reported_gone(&session, room.uploads()).await?;
-                receipts::seal_all(&session, &self.pass, gone).await?;
+                receipts::seal_all(&session, &permit_key, gone).await?;
             }
-            receipts::seal_all(&session, &self.pass, stripes).await
+            receipts::seal_all(&session, &permit_key, stripes.clone()).await
         };
         let sealed = seal.await.map_err(|trouble| match trouble {
             Trouble::Refused(Refusal::NotFound) => PublishError::Reclaimed,
@@ -179,7 +191,11 @@ impl Publisher {
         if matches!(sealed, Ok(()) | Err(PublishError::Reclaimed)) {
             room.forget_uploads();
         }
-        sealed.map(|()| key)
+        sealed?;
+        if let Some(wallet) = self.payer.wallet() {
+            wallet.settle(&stripes).await;
+        }
+        Ok(key)
     }
 
     /// Publishes content that is in memory, and so can be uploaded again if part of it gives way.
@@ -201,11 +217,12 @@ impl Publisher {
     }
 
     pub(super) async fn seed(&self, count: usize) -> Result<(), PublishError> {
+        let Payer::Unlimited(pass) = &self.payer else { return Err(PublishError::Rationed) };
         self.check_pass().await?;
         let session = &Session::new(&self.carrier);
         let one = |_| async {
-            let name = stage_noise(session, &self.pass).await?;
-            Ok(receipts::seal_all(session, &self.pass, vec![name]).await?)
+            let name = stage_noise(session, &self.payer).await?;
+            Ok(receipts::seal_all(session, pass, vec![name]).await?)
         };
         stream::iter(0..count).map(one).buffer_unordered(SEEDS_AT_ONCE).try_collect().await
     }
@@ -213,11 +230,15 @@ impl Publisher {
     /// Refuses a pass that the roster refuses, before anything is uploaded. A pass that it does
     /// not know may be newer than this client's roster, so the servers get the last word.
     async fn check_pass(&self) -> Result<(), PublishError> {
-        match self.carrier.directory().current().pass(&self.pass.key()) {
+        let pass = match &self.payer {
+            Payer::Unlimited(pass) => pass,
+            Payer::Rationed(wallet) => return Ok(wallet.check().await?),
+        };
+        match self.carrier.directory().current().pass(&pass.key()) {
             PassState::Current => Ok(()),
             PassState::Retired => Err(PublishError::PassRefused),
             PassState::Unknown => {
-                stage_noise(&Session::new(&self.carrier), &self.pass).await.map(drop)
+                stage_noise(&Session::new(&self.carrier), &self.payer).await.map(drop)
             }
         }
     }

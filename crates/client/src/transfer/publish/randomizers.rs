@@ -231,7 +231,8 @@ impl Picker {
         route: &Route,
         tries: &mut Tries<'_>,
     ) -> Result<Option<(Vec<StripeName>, Vec<ServerId>)>, Trouble> {
-        match self.picking.call(&Errand::pick(count, &self.stock.pass), route).await? {
+        let permit_key = self.stock.payer.permit_key().await;
+        match self.picking.call(&Errand::pick(count, &permit_key), route).await? {
             Err(Failure::Refused { refusal: Refusal::NotFound, courier }) => {
                 Ok(Some((Vec::new(), vec![courier])))
             }

@@ -3,14 +3,15 @@
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::seq::SliceRandom;
-use shelf_format::{Pass, Stamp, Stripe, StripeName};
+use shelf_format::{Pass, Stripe, StripeName};
 use shelf_net::{
     errand::Errand,
     receipt::{Nonce, Stage, StripeReceipts},
+    token::Payment,
 };
 use tokio::{sync::Mutex, task::yield_now};
 
-use super::PublishError;
+use super::{PublishError, payer::Payer};
 use crate::transfer::{
     check::Copies,
     session::{Session, Tries, Trouble},
@@ -22,28 +23,37 @@ const CHECKS_AT_ONCE: usize = 128;
 /// A new stripe, as the client sends it.
 pub(super) struct Upload {
     pub(super) name: StripeName,
-    pub(super) stamp: Stamp,
     pub(super) filler: [u8; 32],
     pub(super) used: Bytes,
 }
 
 impl Upload {
-    pub(super) async fn stage(&self, session: &Session) -> Result<(), PublishError> {
-        let Self { name, stamp, filler, .. } = *self;
-        let store = |nonce| Errand::Store { name, stamp, filler, nonce, used: self.used.clone() };
-        Ok(collect(session, session.tries_to_write(), &Mutex::new(()), name, Stage::Staged, store)
-            .await?)
+    /// Says whether it cost a token.
+    pub(super) async fn stage(
+        &self,
+        session: &Session,
+        payer: &Payer,
+    ) -> Result<bool, PublishError> {
+        let (name, filler, checking) = (self.name, self.filler, &Mutex::new(()));
+        let send = |payment: Payment, tries| {
+            let store = move |nonce| {
+                let (payment, used) = (payment.clone(), self.used.clone());
+                Errand::Store { name, payment, filler, nonce, used }
+            };
+            collect(session, tries, checking, name, Stage::Staged, store)
+        };
+        payer.pay(session, name, send).await
     }
 }
 
 /// Stages one stripe of noise, which costs next to no uplink.
 pub(super) async fn stage_noise(
     session: &Session,
-    pass: &Pass,
+    payer: &Payer,
 ) -> Result<StripeName, PublishError> {
     let filler = session.host().random();
     let name = session.host().blocking(move || Stripe::padded(&[], &filler).name()).await;
-    Upload { name, stamp: pass.stamp(&name), filler, used: Bytes::new() }.stage(session).await?;
+    Upload { name, filler, used: Bytes::new() }.stage(session, payer).await?;
     Ok(name)
 }
 

@@ -14,15 +14,15 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 
-use super::{Draft, PublishError, Publisher, checkpoint::Log, room::Room};
-use crate::transfer::budget::acquire;
+use super::{Draft, LOADS_AHEAD_MAX, PublishError, Publisher, checkpoint::Log, room::Room};
+use crate::{transfer::budget::acquire, wallet::Budget};
 
 pub(super) const CHUNK_BYTES: usize = 16 * PIECE_BYTES;
 /// A source that takes this long over one chunk lets another publish run.
 const STALLED_AFTER: Duration = Duration::from_secs(1);
 /// A document is compressed whole before anything is sent, so that one request asks for its room.
 const GLANCE: (usize, Duration) = (4, Duration::from_millis(100));
-/// On a network that is short of room, as much is compressed as fits in memory.
+/// On a network that is short of room, or near the end of an allowance, as much is compressed as fits in memory.
 const LONG_LOOK: (usize, Duration) = (usize::MAX, Duration::from_secs(2));
 
 pub(in crate::transfer) type Reader<'a> = Pin<Box<dyn AsyncRead + Send + 'a>>;
@@ -96,8 +96,19 @@ impl<'a> Source<'a> {
     }
 
     /// Learns enough of the size to ask for room. For a large file it also waits for the answer.
-    pub(super) async fn size_up(&mut self, room: &Room) -> Result<(), PublishError> {
+    pub(super) async fn size_up(
+        &mut self,
+        room: &Room,
+        budget: Option<&Budget>,
+    ) -> Result<(), PublishError> {
         self.look_ahead(GLANCE).await?;
+        if let Some(budget) = budget {
+            budget.ensure(self.stacks_min()).await?;
+            if budget.is_within(LOADS_AHEAD_MAX) {
+                self.look_ahead(LONG_LOOK).await?;
+                budget.ensure(self.stacks_min()).await?;
+            }
+        }
         room.need(self.stacks_min());
         if !self.level_ended {
             room.ensure().await?;

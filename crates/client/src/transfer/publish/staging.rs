@@ -16,7 +16,10 @@ use super::{
     room::Room,
     source::{Load, Source},
 };
-use crate::transfer::{budget::acquire, check::Copies, progress::Progress, session::Session};
+use crate::{
+    transfer::{budget::acquire, check::Copies, progress::Progress, session::Session},
+    wallet::Budget,
+};
 
 /// How far ahead of the lane each direction is fed.
 const WINDOW_SECONDS: u64 = 2;
@@ -27,6 +30,8 @@ pub(super) struct Staging<'a> {
     picker: Picker,
     log: Log,
     room: &'a Room,
+    /// Only with a rationed pass.
+    budget: Option<&'a Budget>,
     progress: &'a Progress,
 }
 
@@ -38,10 +43,14 @@ struct Made {
     _place: OwnedSemaphorePermit,
 }
 
-enum Prepared {
+enum Stacked {
     Made(Box<Made>),
     /// An earlier run staged it.
     Resumed(Stack),
+}
+
+enum Prepared {
+    Load(Stacked),
     /// The root's randomizers, which are fetched before the root can be made.
     ForRoot(Pair, OwnedSemaphorePermit),
 }
@@ -54,11 +63,12 @@ impl<'a> Staging<'a> {
         log: Log,
         avoid: BTreeSet<StripeName>,
         room: &'a Room,
+        budget: Option<&'a Budget>,
         progress: &'a Progress,
     ) -> Self {
         let picker = Picker::new(Session::new(&publisher.carrier), publisher.stock.clone());
         picker.avoid(avoid);
-        Self { publisher, picker, log, room, progress }
+        Self { publisher, picker, log, room, budget, progress }
     }
 
     /// Returns the key, which is not safe to give out yet, and the stripes of all stacks.
@@ -89,9 +99,11 @@ impl<'a> Staging<'a> {
             stripes.extend(stacks.iter().flat_map(Stack::stripes));
             if let Some((root, credit)) = source.climb(stacks).await {
                 let (pair, place) = for_root.expect("the first level ends with the root's pair");
-                let made =
-                    self.make(Load { bytes: root.load.clone(), credit }, pair, None, place).await?;
-                let stack = send(&mut uploads, made).await;
+                let load = Load { bytes: root.load.clone(), credit };
+                let stack = match self.resume_or_make(load, Some(pair), place).await? {
+                    Stacked::Made(made) => send(&mut uploads, made).await,
+                    Stacked::Resumed(stack) => stack,
+                };
                 stripes.extend(stack.stripes());
                 return Ok((root.into_key(stack), stripes));
             }
@@ -110,6 +122,9 @@ impl<'a> Staging<'a> {
             stream::try_unfold((source, for_root.is_none()), |(source, root_due)| async move {
                 let load = source.next().await?;
                 self.room.need(source.stacks_min());
+                if let Some(budget) = self.budget {
+                    budget.ensure(source.stacks_min()).await?;
+                }
                 if load.is_none() && !root_due {
                     return Ok(None);
                 }
@@ -122,8 +137,8 @@ impl<'a> Staging<'a> {
         let mut stacks = Vec::new();
         while let Some(next) = prepared.try_next().await? {
             match next {
-                Prepared::Made(made) => stacks.push(send(uploads, made).await),
-                Prepared::Resumed(stack) => stacks.push(stack),
+                Prepared::Load(Stacked::Made(made)) => stacks.push(send(uploads, made).await),
+                Prepared::Load(Stacked::Resumed(stack)) => stacks.push(stack),
                 Prepared::ForRoot(pair, place) => *for_root = Some((pair, place)),
             }
         }
@@ -138,8 +153,17 @@ impl<'a> Staging<'a> {
         let Some(load) = load else {
             return Ok(Prepared::ForRoot(self.picker.pair().await?, place));
         };
+        Ok(Prepared::Load(self.resume_or_make(load, None, place).await?))
+    }
+
+    /// `pair` is randomizers that are at hand, for a load that no earlier run has made a stack for.
+    async fn resume_or_make(
+        &self,
+        load: Load,
+        mut pair: Option<Pair>,
+        place: OwnedSemaphorePermit,
+    ) -> Result<Stacked, PublishError> {
         let mark = self.log.mark(load.bytes.clone()).await;
-        let mut pair = None;
         if let Some((stack, new)) = mark.as_ref().and_then(|mark| self.log.find(mark)) {
             let stripes = *stack.stripes();
             let gone = self.gone(stripes).await?;
@@ -147,19 +171,19 @@ impl<'a> Staging<'a> {
                 self.picker.note(new, &stripes);
                 self.room.note_upload(new);
                 self.progress.reuse(load.credit);
-                return Ok(Prepared::Resumed(stack));
+                return Ok(Stacked::Resumed(stack));
             }
             // The same randomizers give the same stripe, so what is left of it is not wasted.
             let randomizers: Vec<_> = stripes.into_iter().filter(|name| *name != new).collect();
             if let (true, &[first, second]) = (gone == [new], &randomizers[..]) {
-                pair = self.picker.pair_named([first, second]).await?;
+                pair = self.picker.pair_named([first, second]).await?.or(pair);
             }
         }
         let pair = match pair {
             Some(pair) => pair,
             None => self.picker.pair().await?,
         };
-        Ok(Prepared::Made(self.make(load, pair, mark, place).await?))
+        Ok(Stacked::Made(self.make(load, pair, mark, place).await?))
     }
 
     /// A courier's word is enough here, because sealing asks for fresh receipts anyway.
@@ -177,7 +201,7 @@ impl<'a> Staging<'a> {
         mark: Option<Mark>,
         place: OwnedSemaphorePermit,
     ) -> Result<Box<Made>, PublishError> {
-        let (host, pass) = (self.publisher.carrier.host(), self.publisher.pass.clone());
+        let host = self.publisher.carrier.host();
         let filler = mark.as_ref().map_or_else(|| host.random(), |mark| mark.filler);
         let upload = host.blocking(move || {
             let mut used = Vec::from(load.bytes);
@@ -186,7 +210,7 @@ impl<'a> Staging<'a> {
                 xor_into(&mut used, mask);
             }
             let name = Stripe::padded(&used, &filler).name();
-            Upload { name, stamp: pass.stamp(&name), filler, used: used.into() }
+            Upload { name, filler, used: used.into() }
         });
         let upload = upload.await;
         // Only someone who knew the ciphertext could have offered the new stripe as a randomizer.
@@ -202,7 +226,9 @@ impl<'a> Staging<'a> {
     async fn upload(&self, session: &Session, made: Box<Made>) -> Result<(), PublishError> {
         self.room.ensure().await?;
         self.room.note_upload(made.upload.name);
-        made.upload.stage(session).await?;
+        if made.upload.stage(session, &self.publisher.payer).await? {
+            self.budget.into_iter().for_each(Budget::spend);
+        }
         self.progress.advance(made.credit);
         Ok(())
     }

@@ -5,14 +5,17 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use shelf_format::{Pass, StripeName};
+use shelf_format::StripeName;
 use shelf_net::host::{Pool, Task};
 use tokio::{
     sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot},
     time::sleep,
 };
 
-use super::randomizers::{Pair, Picker};
+use super::{
+    payer::Payer,
+    randomizers::{Pair, Picker},
+};
 use crate::{
     carrier::Carrier,
     transfer::session::{Session, Trouble},
@@ -29,7 +32,7 @@ type Download = Result<Pair, Trouble>;
 pub(super) struct Stock {
     carrier: Carrier,
     /// Picking takes a pass.
-    pub(super) pass: Arc<Pass>,
+    pub(super) payer: Payer,
     pairs: Mutex<VecDeque<Pair>>,
     taken: Notify,
     /// The latest choices of the stock and of publishes, which in a small store often coincide.
@@ -40,10 +43,10 @@ pub(super) struct Stock {
 }
 
 impl Stock {
-    pub(super) fn new(carrier: &Carrier, pass: Arc<Pass>) -> Self {
+    pub(super) fn new(carrier: &Carrier, payer: Payer) -> Self {
         Self {
             carrier: carrier.clone(),
-            pass,
+            payer,
             pairs: Mutex::default(),
             taken: Notify::new(),
             chosen: Mutex::default(),
@@ -67,6 +70,7 @@ impl Stock {
 
     async fn download_one(self: &Arc<Self>) -> Result<(), Trouble> {
         self.carrier.ready().await;
+        self.payer.permit_key().await;
         let (session, (adopter, adopted)) = (Session::idle(&self.carrier), oneshot::channel());
         *self.download.lock() = Some((session.clone(), adopted));
         let pair = Picker::new(session, self.clone()).download_pair().await;

@@ -150,7 +150,7 @@ fn stewards_found_a_network_replace_its_pass_and_revoke_a_server() {
     net.steward("ann", &astray).fails_with(&["guard house"]);
 
     let issue = |words, file| net.steward("ann", words).flag("--output", net.path(file));
-    let pass = issue("pass issue", "first.pass").ok();
+    let pass = issue("pass issue --unlimited", "first.pass").ok();
     issue("pass issue", "first.pass").fails_with(&["exists"]);
     net.steward("bo", &format!("pass accept {pass}")).ok();
     net.steward("bo", "export").flag("--output", net.path("first.pass")).fails_with(&["exists"]);
@@ -165,7 +165,7 @@ fn stewards_found_a_network_replace_its_pass_and_revoke_a_server() {
     let publish = || net.client("publish --yes").arg(net.path("memo"));
     let key = publish().ok();
 
-    let second = issue("pass issue --replace", "second.pass").ok();
+    let second = issue("pass issue --unlimited --replace", "second.pass").ok();
     net.steward("bo", &format!("pass accept --replace {second}")).ok();
     net.steward("bo", &format!("pass accept {pass}")).fails_with(&["retired"]);
     let card = requests[11].split(' ').next().unwrap();

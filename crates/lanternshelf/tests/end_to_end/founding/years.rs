@@ -34,7 +34,8 @@ impl Coalition {
         eventually("bo hears of it", || net.status("bo")["servers"][11].is_object());
         net.steward("bo", "approve 1,2-12").ok();
         net.await_present(12);
-        let pass = net.steward("ann", "pass issue").flag("--output", net.path("pass")).ok();
+        let pass =
+            net.steward("ann", "pass issue --unlimited").flag("--output", net.path("pass")).ok();
         net.steward("bo", &format!("pass accept {pass}")).ok();
         eventually("the pass is current", || net.status("ann")["passes"][0]["state"] == "current");
         net.steward("ann", "export").flag("--output", net.path("founding.toml")).ok();

@@ -1,0 +1,298 @@
+//! `steward pass`: reporters' passes, which have an allowance, and the stewards' own, which have none.
+
+use std::{
+    fmt, fs,
+    io::{self, Write},
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+    str::FromStr,
+};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytesize::ByteSize;
+use clap::{Args, Subcommand};
+use shelf_format::pass::{Pass, PassKey};
+use shelf_net::{identity::ServerId, roster::PassState, token::TOKEN_BYTES};
+use shelf_runtime::files;
+use shelf_server::{
+    mint::{Grant, ListGrants, PASSES_MAX, SetGrants},
+    steward::Order,
+};
+
+use super::{orders::show_votes, remote::Remote};
+
+const ID_HINT: &str = "a pass's id is what `steward pass issue` printed: a word that starts with \
+    reporter1, or 64 hexadecimal digits for a pass that has no limit. Copy it again";
+
+/// What a steward can do with passes.
+#[derive(Subcommand)]
+pub enum PassCommand {
+    /// Make a reporter's pass, accept it here, and print its id for the other stewards
+    Issue(Issue),
+    /// Accept passes that another steward issued, with the allowance that their ids state
+    Accept {
+        /// As `issue` or `list` printed them
+        #[arg(required_unless_present = "from")]
+        ids: Vec<PassId>,
+        /// A file of such ids, one on each line
+        #[arg(long, value_name = "FILE")]
+        from: Option<PathBuf>,
+        /// Also retire every other pass that has no limit
+        #[arg(long)]
+        replace: bool,
+    },
+    /// Change one reporter's allowance. A majority of the stewards must do so
+    Raise {
+        id: PassId,
+        /// How much it may publish in each period of 30 days, this one included
+        #[arg(long, value_name = "SIZE")]
+        allowance: ByteSize,
+    },
+    /// Stop renewing a reporter's pass, or stop one that has no limit at once. It is for good
+    #[command(visible_alias = "stop")]
+    Retire { id: PassId },
+    /// Print the id and allowance of every reporter's pass that this steward knows
+    List,
+}
+
+/// The flags of `steward pass issue`.
+#[derive(Args)]
+pub struct Issue {
+    /// Where to write the pass, or with --count a new folder for them. A pass is a secret
+    #[arg(long)]
+    output: PathBuf,
+    /// How much it may publish in each period of 30 days
+    #[arg(long, value_name = "SIZE", default_value = "256MiB")]
+    allowance: ByteSize,
+    /// Make this many, each in a file that is named by its id
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=PASSES_MAX as i64))]
+    count: Option<u32>,
+    /// Make a pass with no limit, for seeding. Whoever has it can fill the network
+    #[arg(long, conflicts_with_all = ["allowance", "count"])]
+    unlimited: bool,
+    /// Also retire every other pass that has no limit
+    #[arg(long)]
+    replace: bool,
+}
+
+/// How stewards name a pass to each other. The two kinds look different, so that no slip can
+/// accept a reporter's pass with no limit.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum PassId {
+    Unlimited(PassKey),
+    /// With what it is granted, if the text said so after a colon.
+    Reporter(PassKey, Option<Grant>),
+}
+
+pub fn run(remote: &Remote, command: PassCommand) -> Result<()> {
+    match command {
+        PassCommand::Issue(args) => issue(remote, &args),
+        PassCommand::Accept { mut ids, from, replace } => {
+            ids.extend(from.as_deref().map(read_ids).transpose()?.unwrap_or_default());
+            accept(remote, &ids, replace)
+        }
+        PassCommand::Raise { id: PassId::Reporter(key, _), allowance } => {
+            require_known(remote, key)?;
+            accept(remote, &[PassId::Reporter(key, Some(Grant::of_bytes(allowance.0)?))], false)
+        }
+        PassCommand::Raise { .. } => bail!("that pass has no limit, and so no allowance to change"),
+        PassCommand::Retire { id: PassId::Reporter(key, _) } => {
+            remote.call(&SetGrants(vec![(key, Grant::Stopped)]))??;
+            let network = remote.directory()?.network();
+            let (all, needed) = (network.stewards.len(), network.majority());
+            eprintln!(
+                "Stopped here. It draws no more once {} of the {all} stewards have stopped it. What \
+                 it has drawn already can be spent until its period ends.",
+                all + 1 - needed
+            );
+            Ok(())
+        }
+        PassCommand::Retire { id: PassId::Unlimited(key) } => retire(remote, key),
+        PassCommand::List => {
+            let grants = remote.call(&ListGrants)??;
+            print(grants.into_iter().map(|(key, grant)| PassId::Reporter(key, Some(grant))))
+        }
+    }
+}
+
+fn issue(remote: &Remote, args: &Issue) -> Result<()> {
+    let (output, grant) = (&args.output, Grant::of_bytes(args.allowance.0)?);
+    ensure!(!output.exists(), "{} exists. Choose another --output", output.display());
+    let make = |_| match args.unlimited {
+        true => Pass::from_seed(shelf_runtime::random()),
+        false => Pass::rationed(shelf_runtime::random()),
+    };
+    let passes: Vec<_> = (0..args.count.unwrap_or(1)).map(make).collect();
+    let id = |pass: &Pass| match pass.is_rationed() {
+        true => PassId::Reporter(pass.key(), Some(grant)),
+        false => PassId::Unlimited(pass.key()),
+    };
+    let ids: Vec<_> = passes.iter().map(id).collect();
+    let written = match args.count {
+        None => write_pass(output, &passes[0]),
+        Some(_) => write_folder(output, &passes),
+    };
+    if let Err(error) = written.and_then(|()| accept(remote, &ids, args.replace)) {
+        let _ = fs::remove_file(output).or_else(|_| fs::remove_dir_all(output));
+        return Err(error);
+    }
+    print(ids)
+}
+
+/// Saves a pass where only this user can read it.
+pub fn write_pass(path: &Path, pass: &Pass) -> Result<()> {
+    let mut text = pass.expose_text();
+    text.push('\n');
+    files::write_secret(path, text.as_bytes())
+}
+
+fn write_folder(folder: &Path, passes: &[Pass]) -> Result<()> {
+    files::create_private_dir(folder)?;
+    // One flush for them all: 40,000 of them, one by one, would take minutes.
+    for pass in passes {
+        let path = folder.join(format!("{}.pass", pass.key().reporter_id()));
+        let written = fs::File::options().write(true).create_new(true).mode(0o600).open(&path);
+        let written = written.and_then(|mut file| file.write_all(pass.expose_text().as_bytes()));
+        written.with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    Ok(rustix::fs::syncfs(fs::File::open(folder)?)?)
+}
+
+fn accept(remote: &Remote, ids: &[PassId], replace: bool) -> Result<()> {
+    let (mut grants, mut unlimited) = (Vec::new(), Vec::new());
+    for id in ids {
+        match *id {
+            PassId::Unlimited(key) => unlimited.push(key),
+            PassId::Reporter(key, Some(grant)) => grants.push((key, grant)),
+            PassId::Reporter(..) => {
+                bail!("{id} needs its allowance after a colon, as in {id}:256MiB")
+            }
+        }
+    }
+    ensure!(!replace || unlimited.len() <= 1, "--replace keeps only one pass that has no limit");
+    if !grants.is_empty() {
+        let count = grants.len();
+        let stopped = remote.call(&SetGrants(grants))??;
+        ensure!(stopped < count, "that pass was retired, and stays so; issue a new one");
+        let network = remote.directory()?.network();
+        eprintln!(
+            "Accepted {} here{}. It takes {} of the {} stewards; each runs `steward pass accept` \
+             with the same ids.",
+            count - stopped,
+            if stopped > 0 { format!(", and {stopped} stay stopped") } else { String::new() },
+            network.majority(),
+            network.stewards.len(),
+        );
+    }
+    for &key in &unlimited {
+        remote.order(Order::AcceptPass { key, replace })?;
+        let current = (key, PassState::Current);
+        show_votes(&remote.directory()?, "Accepted", |list| list.passes().contains(&current));
+    }
+    if replace && unlimited.is_empty() {
+        let own = remote.directory()?.list_of(&remote.id());
+        let listed = own.iter().flat_map(|list| list.passes());
+        for (key, _) in listed.filter(|(_, state)| *state == PassState::Current) {
+            retire(remote, *key)?;
+        }
+    }
+    Ok(())
+}
+
+fn retire(remote: &Remote, key: PassKey) -> Result<()> {
+    remote.order(Order::RetirePass(key))?;
+    let retired = (key, PassState::Retired);
+    show_votes(&remote.directory()?, "Retired", |list| list.passes().contains(&retired));
+    Ok(())
+}
+
+fn require_known(remote: &Remote, key: PassKey) -> Result<()> {
+    let is_known = remote.call(&ListGrants)??.iter().any(|(known, _)| *known == key);
+    ensure!(is_known, "this steward has not accepted that pass; `steward pass list` shows its own");
+    Ok(())
+}
+
+fn read_ids(path: &Path) -> Result<Vec<PassId>> {
+    let text = files::read_text(path)?;
+    let lines = text.lines().enumerate().filter(|(_, line)| !line.trim().is_empty());
+    let parse = |(index, line): (usize, &str)| {
+        line.parse().with_context(|| format!("line {} of {}", index + 1, path.display()))
+    };
+    let ids: Vec<_> = lines.map(parse).collect::<Result<_>>()?;
+    ensure!(
+        (1..=PASSES_MAX).contains(&ids.len()),
+        "{} must list 1 to {PASSES_MAX} ids",
+        path.display()
+    );
+    let are_reporters = ids.iter().all(|id| matches!(id, PassId::Reporter(..)));
+    ensure!(
+        are_reporters,
+        "{} lists a pass that has no limit. Accept such a pass alone",
+        path.display()
+    );
+    Ok(ids)
+}
+
+fn print(ids: impl IntoIterator<Item = PassId>) -> Result<()> {
+    let mut output = io::BufWriter::new(io::stdout().lock());
+    ids.into_iter().try_for_each(|id| writeln!(output, "{id}"))?;
+    Ok(output.flush()?)
+}
+
+impl fmt::Display for PassId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (key, grant) = match self {
+            Self::Unlimited(key) => return ServerId(key.0).fmt(f),
+            Self::Reporter(key, grant) => (key, grant),
+        };
+        f.write_str(&key.reporter_id())?;
+        match grant {
+            None => Ok(()),
+            Some(Grant::Stopped) => f.write_str(":stopped"),
+            Some(Grant::Tokens(tokens)) => match u64::from(*tokens) * TOKEN_BYTES / 1024 {
+                kib if kib % 1024 == 0 => write!(f, ":{}MiB", kib / 1024),
+                kib => write!(f, ":{kib}KiB"),
+            },
+        }
+    }
+}
+
+impl FromStr for PassId {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        if let Ok(ServerId(key)) = text.parse() {
+            return Ok(Self::Unlimited(PassKey(key)));
+        }
+        let (id, grant) =
+            text.split_once(':').map_or((text, None), |(id, it)| (id, Some(it.trim())));
+        let grant = grant.map(|grant| match grant {
+            "stopped" => Ok(Grant::Stopped),
+            size => anyhow::Ok(Grant::of_bytes(
+                size.parse::<ByteSize>().map_err(|why| anyhow!(why))?.0,
+            )?),
+        });
+        let key = PassKey::from_reporter_id(id).context(ID_HINT)?;
+        Ok(Self::Reporter(key, grant.transpose()?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_id_reads_back_as_it_was_printed_and_a_slip_is_refused() {
+        let key = Pass::rationed([1; 32]).key();
+        let grants = [None, Some(Grant::Stopped), Some(Grant::Tokens(3)), Some(Grant::Tokens(512))];
+        let ids = grants.map(|grant| PassId::Reporter(key, grant));
+        for id in ids.into_iter().chain([PassId::Unlimited(key)]) {
+            assert_eq!(format!(" {id}\r").parse::<PassId>().unwrap(), id);
+        }
+        let id = key.reporter_id();
+        let secret = Pass::rationed([1; 32]).expose_text().to_string();
+        for bad in [format!("{id}:256"), format!("{id}:1TB"), id[..id.len() - 1].into(), secret] {
+            assert!(bad.parse::<PassId>().is_err());
+        }
+    }
+}

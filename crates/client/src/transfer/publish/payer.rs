@@ -1,0 +1,111 @@
+//! Paying for new stripes: with a pass that has no limit, or with a token for each (R22).
+
+use std::sync::Arc;
+
+use shelf_format::{Pass, StripeName};
+use shelf_net::{
+    errand::{Errand, Refusal},
+    token::{Payment, witness::Voucher},
+    wire,
+};
+
+use super::PublishError;
+use crate::{
+    carrier::Failure,
+    transfer::session::{Session, Tries, Trouble},
+    wallet::{Offer, Wallet},
+};
+
+/// The refusals that blame the token.
+const BAD_TOKEN: &[Refusal] = &[Refusal::Spent, Refusal::Unwitnessed];
+/// Tokens that may be tried for one stripe because their witnesses do not answer. Each may be lost.
+const UNWITNESSED_MAX: usize = 4;
+
+/// What a client publishes with.
+#[derive(Clone)]
+pub(crate) enum Payer {
+    Unlimited(Arc<Pass>),
+    Rationed(Arc<Wallet>),
+}
+
+impl Payer {
+    /// The key that signs permits, which names no reporter. A new wallet waits for its first draw.
+    pub(crate) async fn permit_key(&self) -> Arc<Pass> {
+        match self {
+            Self::Unlimited(pass) => pass.clone(),
+            Self::Rationed(wallet) => wallet.permit_key().await,
+        }
+    }
+
+    /// The wallet of a rationed pass.
+    pub(crate) fn wallet(&self) -> Option<&Arc<Wallet>> {
+        match self {
+            Self::Unlimited(_) => None,
+            Self::Rationed(wallet) => Some(wallet),
+        }
+    }
+
+    /// Runs `send` with a payment for `name`, and again if the token was no good. Says whether
+    /// that cost a token.
+    pub(super) async fn pay<'a, F: Future<Output = Result<(), Trouble>>>(
+        &self,
+        session: &'a Session,
+        name: StripeName,
+        send: impl Fn(Payment, Tries<'a>) -> F,
+    ) -> Result<bool, PublishError> {
+        let wallet = match self {
+            Self::Rationed(wallet) => wallet,
+            Self::Unlimited(pass) => {
+                send(Payment::Unlimited(pass.stamp(&name)), session.tries_to_write()).await?;
+                return Ok(false);
+            }
+        };
+        let mut offer = wallet.offer(&name, &[]).await?;
+        let tries = session.tries_to_write().ending_at(BAD_TOKEN);
+        match send(Payment::Token(offer.token.clone()), tries).await {
+            Err(Trouble::Refused(refusal)) if BAD_TOKEN.contains(&refusal) => {}
+            sent => return Ok(sent.map(|()| offer.paid())?.await?),
+        }
+        // An upload can take minutes, so the next one waits for a token that is known to work.
+        let mut unwitnessed = Vec::new();
+        while let Some(refusal) = try_token(session, name, &offer).await? {
+            match refusal {
+                Refusal::Spent => offer.discard().await,
+                _ if unwitnessed.len() == UNWITNESSED_MAX => return Err(PublishError::NoWitnesses),
+                _ => unwitnessed.push(offer),
+            }
+            offer = wallet.offer(&name, &unwitnessed).await?;
+        }
+        send(Payment::Token(offer.token.clone()), session.tries_to_write()).await?;
+        Ok(offer.paid().await?)
+    }
+}
+
+/// `None` once the token's witnesses have signed for `name`. A refusal counts only when two
+/// couriers give it, or one could have a wallet thrown away.
+async fn try_token(
+    session: &Session,
+    name: StripeName,
+    offer: &Offer<'_>,
+) -> Result<Option<Refusal>, Trouble> {
+    let errand = Errand::Pay { name, payment: Payment::Token(offer.token.clone()) };
+    let (mut tries, mut last) = (session.tries_to_write(), None);
+    loop {
+        let outcome = session.call(&errand, &tries.route()).await?;
+        if let Err(Failure::Refused { refusal, courier }) = outcome
+            && BAD_TOKEN.contains(&refusal)
+            && let Some((earlier, other)) = last.replace((refusal, courier))
+            && earlier == refusal
+            && other != courier
+        {
+            session.succeeded();
+            return Ok(Some(refusal));
+        }
+        let Some(delivered) = tries.settle(outcome).await? else { continue };
+        let roster = session.carrier.directory().current();
+        if wire::decode(&delivered.bytes).is_ok_and(|it: Voucher| it.covers(&roster, &name)) {
+            return Ok(None);
+        }
+        tries.failed(Trouble::Wrong, delivered.couriers).await?;
+    }
+}

@@ -1,0 +1,107 @@
+//! Reporters' passes on real processes.
+
+use std::{fs, path::Path, thread};
+
+use crate::support::{Home, Net, Run, program};
+
+const MIB: u64 = 1 << 20;
+
+fn reporter<'a>(net: &'a Net, pass: &Path) -> Home<'a> {
+    let home = net.newcomer("home");
+    home.start("--lane newsroom").flag("--pass", pass).ok();
+    home
+}
+
+fn left(home: &Home) -> u64 {
+    home.status()["allowance"]["left_bytes"].as_u64().unwrap()
+}
+
+fn steward(net: &Net, index: usize, words: &str) -> Run {
+    program(&format!("steward {words}")).flag("--dir", net.dir().join(format!("stewards/{index}")))
+}
+
+#[test]
+fn a_pass_publishes_its_allowance_with_the_stewards_down_and_its_copies_get_no_more() {
+    let (net, size) = (Net::up("--servers 12 --capacity 32MiB"), 400_000);
+    let pass = net.fresh_path();
+    net.testnet("pass --allowance 4MiB").flag("--output", &pass).ok();
+    net.testnet("pass --allowance 4MiB").flag("--output", &pass).fails_with(&["exists"]);
+    net.testnet("pass --allowance 4").flag("--output", net.fresh_path()).fails_with(&["unit"]);
+    let seed = program("steward seed --count 1").flag("--network", net.dir().join("network.toml"));
+    seed.flag("--pass", &pass).fails_with(&["reporter's pass"]);
+
+    let home = reporter(&net, &pass);
+    let second = reporter(&net, &pass);
+    second.run("publish --yes").arg(net.file(size)).fails_with(&["Another home"]);
+    net.fault("kill --stewards", 0..3);
+    home.run("publish --yes").arg(net.file(5 * MIB)).fails_with(&["4.0 MiB is left", "this needs"]);
+    let file = net.file(size);
+    home.assert_fetches(&home.publish(&file), &file);
+    assert_eq!(left(&home), 7 * MIB / 2);
+
+    // Thieves with copies of the whole wallet spend it all at once.
+    let thieves = [(); 3].map(|()| {
+        let thief = net.newcomer("home");
+        thief.start("--lane newsroom").ok();
+        thief.run("client stop").ok();
+        fs::copy(home.path.join("saved-tokens"), thief.path.join("saved-tokens")).unwrap();
+        thief.start("").flag("--pass", &pass).ok();
+        thief
+    });
+    let published: usize = thread::scope(|scope| {
+        let spend_all = |home: &Home| {
+            let works =
+                |_: &_| home.run("publish --yes").arg(net.file(size)).output().status.success();
+            (0..20).take_while(works).count()
+        };
+        let runs = thieves.iter().chain([&home]).map(|home| scope.spawn(move || spend_all(home)));
+        runs.collect::<Vec<_>>().into_iter().map(|run| run.join().unwrap()).sum()
+    });
+    assert!((3..=7).contains(&published), "{published}");
+    assert_eq!(left(&home), 0);
+}
+
+#[test]
+fn stewards_issue_raise_and_stop_and_what_a_retired_pass_stored_is_still_repaired() {
+    let net = Net::up("--servers 12 --capacity 32MiB --grace 5s");
+    let (old, file) = (net.publisher("--lane newsroom"), net.file(MIB));
+    let key = old.publish(&file);
+    let (folder, list) = (net.fresh_path(), net.fresh_path());
+    let ids =
+        steward(&net, 0, "pass issue --count 3 --allowance 512KiB").flag("--output", &folder).ok();
+    fs::write(&list, format!("\u{feff}{}", ids.replace('\n', "\r\n"))).unwrap();
+    steward(&net, 1, "pass accept").flag("--from", &list).ok();
+    let id = ids.split(':').next().unwrap();
+    steward(&net, 2, &format!("pass raise {id} --allowance 1MiB")).fails_with(&["not accepted"]);
+
+    assert!(steward(&net, 0, "status").ok().contains("has no limit"));
+    let unlimited =
+        steward(&net, 0, "status").json()["passes"][0]["id"].as_str().unwrap().to_owned();
+    for index in 0..3 {
+        steward(&net, index, &format!("pass retire {unlimited}")).ok();
+    }
+    assert!(!steward(&net, 2, "status").ok().contains("has no limit"));
+
+    let home = reporter(&net, &folder.join(format!("{id}.pass")));
+    old.run("publish --yes").arg(net.file(1000)).fails_with(&["retired"]);
+    home.publish(net.file(1000));
+    home.run("publish --yes").arg(net.file(1000)).fails_with(&["raise it"]);
+    for index in 0..2 {
+        steward(&net, index, &format!("pass raise {id} --allowance 2MiB")).ok();
+    }
+    assert_eq!(home.run("client allowance --refresh").json()["left_bytes"], 3 * MIB / 2);
+    let paid = net.file(MIB);
+    let paid_key = home.publish(&paid);
+
+    steward(&net, 0, &format!("pass stop {id}")).ok();
+    steward(&net, 0, &format!("pass raise {id} --allowance 1GiB")).fails_with(&["stays so"]);
+    let listed = steward(&net, 0, "pass list").ok();
+    assert_eq!([listed.matches(":stopped").count(), listed.matches(":512KiB").count()], [1, 2]);
+
+    net.fault("kill", [1, 2]);
+    net.fault("wipe", [1, 2]);
+    net.fault("restart", [1, 2]);
+    crate::support::eventually("repair", || net.is_whole());
+    home.assert_fetches(&key, &file);
+    home.assert_fetches(&paid_key, &paid);
+}

@@ -1,0 +1,72 @@
+//! The public keys with which each steward issues tokens. They travel in its signed list.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shelf_format::PassKey;
+
+use super::{Period, blind};
+use crate::{identity::Contact, roster::Roster, wire};
+
+/// Names one steward's token key for one period.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct KeyId([u8; 8]);
+
+/// What a steward publishes. One that has granted no allowance publishes nothing.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct IssuerKeys {
+    /// The X25519 key that draws are encrypted to.
+    pub draw_key: [u8; 32],
+    pub periods: Vec<PeriodKeys>,
+}
+
+/// One steward's keys for one period.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PeriodKeys {
+    pub period: Period,
+    pub tokens: blind::PublicKey,
+    /// Every reporter is given the secret half, and signs permits to pick and seal with it.
+    pub permits: PassKey,
+}
+
+/// A steward that issues the tokens of some period.
+#[derive(Clone)]
+pub struct Issuer {
+    pub contact: Contact,
+    pub draw_key: [u8; 32],
+    pub keys: PeriodKeys,
+}
+
+impl Issuer {
+    /// The stewards that have keys for `period`, in the network's order.
+    pub fn all(roster: &Roster, period: Period) -> Vec<Self> {
+        let issuer = |(contact, IssuerKeys { draw_key, periods })| {
+            let keys = periods.into_iter().find(|keys| keys.period == period)?;
+            Some(Self { contact, draw_key, keys })
+        };
+        published(roster).filter_map(issuer).collect()
+    }
+
+    /// It covers the steward's id, so that a steward who lists another's key does not share its id.
+    pub fn key_id(&self) -> KeyId {
+        let subject = wire::encode(&(self.contact.id, &self.keys.tokens));
+        let hash = blake3::derive_key("lanternshelf 2 token key id", &subject);
+        KeyId(*hash.first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+/// How many stewards must sign a token.
+pub fn majority(roster: &Roster) -> usize {
+    roster.issuers().len() / 2 + 1
+}
+
+/// Whether `key` is one that reporters with an allowance sign permits with at `time`.
+pub fn accepts_permit(roster: &Roster, key: &PassKey, time: Duration) -> bool {
+    let mut periods = published(roster).flat_map(|(_, keys)| keys.periods);
+    periods.any(|keys| keys.permits == *key && keys.period.is_spendable_at(time))
+}
+
+fn published(roster: &Roster) -> impl Iterator<Item = (Contact, IssuerKeys)> {
+    let issuers = roster.issuers().iter();
+    issuers.filter_map(|(contact, bytes)| Some((*contact, wire::decode(bytes).ok()?)))
+}

@@ -1,0 +1,55 @@
+//! One-use blind tokens, which ration publishing without naming the payer (R22).
+//!
+//! A token is a fresh signing key that a majority of the stewards have signed blind. It pays for
+//! one stripe by stamping its name. `docs/passes.md` gives the rules and the bytes.
+
+pub mod blind;
+pub mod draw;
+mod issuer;
+mod period;
+pub mod witness;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shelf_format::{STRIPE_DATA_BYTES, Stamp, StripeName};
+
+pub use self::{
+    issuer::{Issuer, IssuerKeys, KeyId, PeriodKeys, accepts_permit, majority},
+    period::Period,
+};
+use crate::roster::Roster;
+
+/// How much of a file one token pays for.
+pub const TOKEN_BYTES: u64 = STRIPE_DATA_BYTES as u64;
+
+/// What a client offers for a new stripe.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Payment {
+    /// By a pass that has no limit.
+    Unlimited(Stamp),
+    Token(Token),
+}
+
+/// A token, as it is spent on one stripe.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Token {
+    pub period: Period,
+    /// The token's own key, and its signature on the stripe's name. A courier that sees it
+    /// therefore cannot spend it on another stripe.
+    pub stamp: Stamp,
+    /// Stewards' signatures on that key, in ascending order of key id.
+    pub signatures: Vec<(KeyId, Bytes)>,
+}
+
+impl Token {
+    /// Whether it was made out for `name`, and a majority of today's stewards issued it.
+    pub fn is_genuine(&self, roster: &Roster, name: &StripeName) -> bool {
+        let is_signed_by = |issuer: &&Issuer| {
+            let signature = self.signatures.iter().find(|(id, _)| *id == issuer.key_id());
+            signature.is_some_and(|(_, it)| issuer.keys.tokens.signed(&self.stamp.pass, it))
+        };
+        self.stamp.covers(name)
+            && Issuer::all(roster, self.period).iter().filter(is_signed_by).count()
+                >= majority(roster)
+    }
+}

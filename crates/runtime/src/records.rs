@@ -1,0 +1,33 @@
+//! [`RecordFile`] on a real disk.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::PathBuf,
+};
+
+use shelf_net::records::RecordFile;
+
+use crate::files;
+
+/// The records at a path, which only this user can read.
+pub struct RecordsAt(pub PathBuf);
+
+impl RecordFile for RecordsAt {
+    fn load(&self) -> io::Result<Vec<u8>> {
+        match fs::read(&self.0) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            loaded => loaded,
+        }
+    }
+
+    fn append(&self, bytes: &[u8]) -> io::Result<()> {
+        let mut file = File::options().append(true).open(&self.0)?;
+        file.write_all(bytes)?;
+        file.sync_data()
+    }
+
+    fn replace(&self, bytes: &[u8]) -> io::Result<()> {
+        files::write_secret(&self.0, bytes).map_err(|error| io::Error::other(format!("{error:#}")))
+    }
+}

@@ -1,0 +1,86 @@
+//! All that a steward records about rationed passes. It holds no name, time or address.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use shelf_format::PassKey;
+use shelf_net::{records::State, token::Period};
+use zeroize::Zeroizing;
+
+/// What a steward grants one pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Grant {
+    /// This many tokens in each period.
+    Tokens(u32),
+    /// No more tokens, for good.
+    Stopped,
+}
+
+/// The hash of one draw's blinded tokens, by which a repeat of it is known.
+pub type DrawHash = [u8; 16];
+
+/// The ledger, as its records add up.
+#[derive(Default)]
+pub struct Ledger {
+    pub(super) grants: BTreeMap<PassKey, Grant>,
+    /// Secret token keys, in PKCS #8.
+    pub(super) keys: BTreeMap<Period, Zeroizing<Vec<u8>>>,
+    drawn: BTreeMap<(Period, PassKey), Drawn>,
+}
+
+#[derive(Default)]
+struct Drawn {
+    tokens: u32,
+    draws: BTreeSet<DrawHash>,
+}
+
+/// One change to the ledger.
+#[derive(Serialize, Deserialize)]
+pub enum Record {
+    Grant(PassKey, Grant),
+    Key(Period, Zeroizing<Vec<u8>>),
+    Drawn { period: Period, pass: PassKey, tokens: u32, draws: Vec<DrawHash> },
+}
+
+impl Ledger {
+    /// How many tokens of `period` have been signed for `pass`.
+    pub fn issued(&self, period: Period, pass: PassKey) -> u32 {
+        self.drawn.get(&(period, pass)).map_or(0, |drawn| drawn.tokens)
+    }
+
+    /// Whether this very draw has been counted already.
+    pub fn has_counted(&self, period: Period, pass: PassKey, draw: &DrawHash) -> bool {
+        self.drawn.get(&(period, pass)).is_some_and(|drawn| drawn.draws.contains(draw))
+    }
+
+    pub(super) fn forget_before(&mut self, oldest: Period) {
+        self.keys.retain(|period, _| *period >= oldest);
+        self.drawn.retain(|(period, _), _| *period >= oldest);
+    }
+}
+
+impl State for Ledger {
+    type Record = Record;
+
+    fn apply(&mut self, record: Record) {
+        match record {
+            Record::Grant(pass, grant) => drop(self.grants.insert(pass, grant)),
+            Record::Key(period, key) => drop(self.keys.insert(period, key)),
+            Record::Drawn { period, pass, tokens, draws } => {
+                let drawn = self.drawn.entry((period, pass)).or_default();
+                drawn.tokens = drawn.tokens.saturating_add(tokens);
+                drawn.draws.extend(draws);
+            }
+        }
+    }
+
+    fn records(&self) -> Vec<Record> {
+        let grants = self.grants.iter().map(|(pass, grant)| Record::Grant(*pass, *grant));
+        let keys = self.keys.iter().map(|(period, key)| Record::Key(*period, key.clone()));
+        let drawn = self.drawn.iter().map(|(&(period, pass), drawn)| {
+            let draws = drawn.draws.iter().copied().collect();
+            Record::Drawn { period, pass, tokens: drawn.tokens, draws }
+        });
+        grants.chain(keys).chain(drawn).collect()
+    }
+}

@@ -1,0 +1,181 @@
+//! A steward's part in rationed passes: it keeps the allowances, and signs tokens blind.
+
+mod ledger;
+mod orders;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    io,
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shelf_format::{Pass, PassKey};
+use shelf_net::{
+    host::Host,
+    identity::{Identity, ServerId},
+    records::Saved,
+    roster::Directory,
+    rpc::Router,
+    token::{
+        IssuerKeys, Period, PeriodKeys,
+        blind::SecretKey,
+        draw::{Account, Draw, DrawKey, Reply, Request},
+    },
+    wire,
+};
+use tokio::sync::Semaphore;
+
+pub use self::{
+    ledger::{Grant, Ledger, Record},
+    orders::{ALLOWANCE_BYTES_MAX, GrantError, ListGrants, PASSES_MAX, SetGrants},
+};
+
+/// Draws that are signed at once. The steward's other work must still get a processor.
+const SIGNERS: usize = 2;
+/// Passes whose draws are being signed or wait for it. A courier waits only 6 s for a reply.
+const DRAWING_MAX: usize = 32;
+/// The last period, this one and the next, and one that a wrong clock made.
+const PERIODS_LISTED_MAX: usize = 4;
+
+/// Issues one steward's share of the tokens.
+pub struct Mint {
+    host: Host,
+    identity: Arc<Identity>,
+    directory: Directory,
+    draw_key: DrawKey,
+    ledger: tokio::sync::Mutex<Saved<Ledger>>,
+    /// The ledger's keys, decoded.
+    keys: Mutex<BTreeMap<Period, Arc<SecretKey>>>,
+    signers: Semaphore,
+    /// One draw at a time for each pass, so that repeating one cannot crowd out the others.
+    drawing: Mutex<BTreeSet<PassKey>>,
+}
+
+impl Mint {
+    /// A mint that signs nothing until [`Self::renew_keys`] has run.
+    pub fn new(
+        host: Host,
+        identity: Arc<Identity>,
+        directory: Directory,
+        ledger: Saved<Ledger>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            draw_key: DrawKey::of(&identity),
+            ledger: tokio::sync::Mutex::new(ledger),
+            keys: Mutex::default(),
+            signers: Semaphore::new(SIGNERS),
+            drawing: Mutex::default(),
+            host,
+            identity,
+            directory,
+        })
+    }
+
+    /// Answers draws from any server, and orders from the steward's own key.
+    pub fn routes(self: &Arc<Self>, router: &mut Router) {
+        let mint = self.clone();
+        router.route::<Draw>(move |_, draw| mint.clone().draw(draw));
+        let mint = self.clone();
+        router.route::<SetGrants>(move |peer, SetGrants(grants)| {
+            let mint = mint.clone();
+            async move { mint.owned_by(peer)?.set_grants(grants).await }
+        });
+        let mint = self.clone();
+        router.route::<ListGrants>(move |peer, ListGrants| {
+            let mint = mint.clone();
+            async move { Ok(mint.owned_by(peer)?.grants().await) }
+        });
+    }
+
+    /// Makes the keys of this period and the next, forgets old ones, and returns what the
+    /// steward's list should hold. `None` while there is no pass to issue to.
+    pub async fn renew_keys(&self) -> io::Result<Option<Vec<u8>>> {
+        let (host, mut ledger) = (&self.host, self.ledger.lock().await);
+        if ledger.state().grants.is_empty() {
+            return Ok(None);
+        }
+        let now = host.unix_time();
+        // Our own clock alone must not be able to erase a key that is in use.
+        let oldest = Period::oldest_at(now.min(self.directory.signed_at()));
+        if ledger.state().keys.keys().any(|period| *period < oldest) {
+            ledger.rewrite(host, |ledger| ledger.forget_before(oldest)).await?;
+            self.keys.lock().retain(|period, _| *period >= oldest);
+        }
+        for period in [Period::at(now), Period::at(now).next()] {
+            if !ledger.state().keys.contains_key(&period) {
+                let seed = host.random();
+                let key = host.blocking(move || SecretKey::generate(&seed).expose_der()).await;
+                ledger.add(host, vec![Record::Key(period, key)]).await?;
+            }
+        }
+        let (mut decoded, mut periods) = (self.keys.lock(), Vec::new());
+        for (&period, der) in ledger.state().keys.iter().take(PERIODS_LISTED_MAX) {
+            let key = match decoded.entry(period) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(new) => new
+                    .insert(Arc::new(SecretKey::from_der(der).ok_or(io::ErrorKind::InvalidData)?)),
+            };
+            let permits = Pass::from_seed(self.permit_seed(period)).key();
+            periods.push(PeriodKeys { period, tokens: key.public(), permits });
+        }
+        Ok(Some(wire::encode(&IssuerKeys { draw_key: self.draw_key.public(), periods })))
+    }
+
+    fn owned_by(&self, peer: ServerId) -> Result<&Self, GrantError> {
+        (peer == ServerId::of(&self.identity)).then_some(self).ok_or(GrantError::NotOwner)
+    }
+
+    async fn draw(self: Arc<Self>, draw: Draw) -> Option<Bytes> {
+        let (request, channel) = self.draw_key.open(&draw)?;
+        let (pass, period) = (request.pass(), request.period);
+        let key = self.keys.lock().get(&period).cloned();
+        let key = key.filter(|_| period.is_drawable_at(self.host.unix_time()))?;
+        let has_turn = {
+            let mut drawing = self.drawing.lock();
+            drawing.len() < DRAWING_MAX && drawing.insert(pass)
+        };
+        has_turn.then_some(())?;
+        let reply = self.issue(key, request).await;
+        self.drawing.lock().remove(&pass);
+        Some(channel.reply(&reply?, self.host.random()))
+    }
+
+    /// Counts the draw durably before it signs, so that no crash can raise an allowance.
+    async fn issue(&self, key: Arc<SecretKey>, request: Request) -> Option<Reply> {
+        let (pass, period, blinded) = (request.pass(), request.period, request.blinded);
+        let hash = blake3::derive_key("lanternshelf 2 draw", &wire::encode(&blinded));
+        let (draw, tokens) = (*hash.first_chunk()?, blinded.len() as u32);
+        let mut ledger = self.ledger.lock().await;
+        let Some(&Grant::Tokens(allowance)) = ledger.state().grants.get(&pass) else {
+            return Some(None);
+        };
+        let fits = tokens <= allowance.saturating_sub(ledger.state().issued(period, pass));
+        if tokens > 0 && fits && !ledger.state().has_counted(period, pass, &draw) {
+            let record = Record::Drawn { period, pass, tokens, draws: vec![draw] };
+            self.save(&mut ledger, vec![record]).await?;
+        }
+        let is_counted = ledger.state().has_counted(period, pass, &draw);
+        let issued = ledger.state().issued(period, pass);
+        drop(ledger);
+        let mut signatures = Vec::new();
+        if is_counted {
+            let (_signer, seed) = (self.signers.acquire().await, self.host.random());
+            let sign = move || blinded.iter().map(|it| key.sign(it, &seed)).collect::<Option<_>>();
+            signatures = self.host.blocking(sign).await?;
+        }
+        Some(Some(Account { allowance, issued, permit_seed: self.permit_seed(period), signatures }))
+    }
+
+    async fn save(&self, ledger: &mut Saved<Ledger>, records: Vec<Record>) -> Option<()> {
+        let saved = ledger.add(&self.host, records).await;
+        saved.inspect_err(|error| log::error!("cannot save the ledger of passes: {error}")).ok()
+    }
+
+    fn permit_seed(&self, period: Period) -> [u8; 32] {
+        let material =
+            zeroize::Zeroizing::new(wire::encode(&(self.identity.expose_seed(), period)));
+        blake3::derive_key("lanternshelf 2 permit key", &material)
+    }
+}

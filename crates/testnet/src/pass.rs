@@ -1,0 +1,48 @@
+//! `testnet pass`: a reporter's pass that every running steward accepts.
+
+use std::{
+    path::Path,
+    thread::sleep,
+    time::{Duration, Instant, SystemTime},
+};
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use shelf_admin::steward::{Folder, Remote, write_pass};
+use shelf_format::Pass;
+use shelf_net::token::{Issuer, Period};
+use shelf_server::mint::{Grant, SetGrants};
+
+use super::Testnet;
+
+const PATIENCE: Duration = Duration::from_secs(30);
+const POLL: Duration = Duration::from_millis(50);
+
+impl Testnet {
+    /// Writes a pass that may publish about `allowance` in each period, and returns once it works.
+    pub fn issue_pass(&self, allowance: ByteSize, output: &Path) -> Result<()> {
+        ensure!(!output.exists(), "{} exists. Choose another --output", output.display());
+        let (pass, grant) =
+            (Pass::rationed(shelf_runtime::random()), Grant::of_bytes(allowance.0)?);
+        let running = self.plan.steward_nodes().filter(|node| self.pid(*node).is_some());
+        let remotes = running.map(|node| Remote::of(&Folder::new(self.folder(node))));
+        let remotes = remotes.collect::<Result<Vec<_>>>()?;
+        ensure!(
+            remotes.len() > self.plan.stewards / 2,
+            "a pass takes a majority of the stewards, and too few are running. Run `testnet up`"
+        );
+        for remote in &remotes {
+            remote.call(&SetGrants(vec![(pass.key(), grant)]))??;
+        }
+        // A steward makes its keys with its first grant, and every server hears of them from it.
+        let deadline = Instant::now() + PATIENCE;
+        for remote in &remotes {
+            let period = Period::at(SystemTime::UNIX_EPOCH.elapsed()?);
+            while Issuer::all(&remote.directory()?.current(), period).len() < remotes.len() {
+                ensure!(Instant::now() < deadline, "the stewards made no keys. Check their logs");
+                sleep(POLL);
+            }
+        }
+        write_pass(output, &pass)
+    }
+}
