@@ -1,0 +1,35 @@
+# Finding new entries: notices to all, and turns at circuits
+
+**Problem.** A follower must learn of a new entry quickly, and no courier may see two of its feeds together (R20). We built two ways, in `9ad1066`.
+
+- *Notices.* Every client is sent every feed's notice, and fetches only when one of its own has news.
+- *Private polling.* Each short-lived circuit looks up one followed feed, in turn.
+
+**Method.** `crates/sim/tests/feeds/crowd.rs`: 40 readers follow 10 of 200 feeds, with one story for each reader every 300 s, and a raid. Both ways saw the same posts.
+Times are from edition to ready, less size over half the rate, for 349 deliveries.
+
+| Way | Median, s | 90% | 99% |
+|---|---|---|---|
+| Polling | 208 | 454 | 781 |
+| Notices, the newest story first | 3.9 | 27 | 248 |
+| **Notices, fresh news in the order that it is due** | 3.8; 3.2 in a later run | 26; 25 | 50; 65 |
+
+Polling needs ten circuits to ask about ten feeds, and any story that it finds uses up more. It also shows couriers a follow on every circuit. Notices cost each client about
+250 bytes a second of padding at the target's 20,000 posts a day, since each is heard from three couriers. Polling was removed in `96396cf`.
+
+**Wrong guess: newest first everywhere.** A 10 KB story takes a whole circuit, because the circuit may then serve no other feed. With the newest always first, an unlucky
+story lost turn after turn. Stories that have just been announced now go by when they would have arrived on a free circuit. With a story every 100 s, that cut the 99th
+percentile from 392 s to 112 s. A backlog still goes newest first.
+
+**The circuit's lifetime is the real limit.** A client cannot end a circuit when it has work, since its guard would see that.
+
+| Lifetime | A story every 300 s: median / 90% / 99% | Every 100 s |
+|---|---|---|
+| 25 to 35 s | 3.2 / 25 / 65 | 19 / 42 / 123 |
+| 12 to 18 s | 3.6 / 9.4 / 25 | 4.2 / 19 / 50 |
+
+**Not built.**
+
+- *Short unsigned hints in place of notices,* at 12 bytes each. A courier could send one circuit a false hint for a rare feed, and watch whether it asks.
+- *Notices from the guard,* as the roster comes. One guard could then hide a feed from its clients for months, and guards are to hold nothing.
+- *One edition for all feeds.* A follower's feeds would all need a circuit at the same moment. Each feed has its own phase, which hides the time of a post just as well.
