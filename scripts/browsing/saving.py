@@ -65,6 +65,13 @@ def a_save_resumes_with_a_true_time_left(desk: Desk) -> None:
     paused_at = pause(desk)
     time.sleep(1)
     assert desk.progress() == paused_at and not (chosen / "large.bin").exists()
+    first, chosen = chosen, desk.subfolder("Other Stick")
+    desk.save_in(chosen)
+    desk.tab.click("#save")
+    desk.tab.shows(NEWEST, "Other Stick")
+    desk.reach(paused_at + 1)
+    resumed = desk.call("state")["transfers"][-1]
+    assert resumed["done"] - resumed["moved"] >= paused_at and not hidden(first)
 
     desk.reopen("reader")
     desk.tab.shows("#unfinished", "Stick")

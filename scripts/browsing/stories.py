@@ -139,7 +139,7 @@ def a_reporter_makes_a_feed_and_is_steered_before_posting(desk: Desk) -> None:
     tab.shows("#viewer pre", "the scoop")
 
 
-def kept_follows_come_back_with_their_passphrase(desk: Desk) -> None:
+def kept_follows_come_back_and_a_ready_story_needs_no_network(desk: Desk) -> None:
     tab, feed, words = desk.tab, Feed(desk, "Kept News"), "four plain words here"
     feed.post("Kept story", "text")
     feed.follow()
@@ -157,6 +157,10 @@ def kept_follows_come_back_with_their_passphrase(desk: Desk) -> None:
         tab.fill("#passphrase", typed)
         tab.press(Keys.ENTER)
         tab.shows(selector, outcome)
+    await_ready(desk, 1)
+    with desk.cut_off():
+        tab.click("#feeds [aria-label='Open Kept story']")
+        tab.shows("#viewer pre", "text")
 
 
 def fill_room(desk: Desk) -> None:
@@ -184,7 +188,8 @@ SUITES = [
         "desk",
         [
             like_names_differ_and_hostile_ones_stay_text,
-            kept_follows_come_back_with_their_passphrase,
+            kept_follows_come_back_and_a_ready_story_needs_no_network,
         ],
+        can_be_cut=True,
     ),
 ]

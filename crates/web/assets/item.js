@@ -6,7 +6,7 @@ import { clearListing, showListing } from "/listing.js";
 import { pickSaveFolder } from "/picker.js";
 import { onState, refresh, state } from "/state.js";
 import { cautions, fingerprint } from "/story.js";
-import { announce, attempt, byId, foreign, make, onChange, setText } from "/view.js";
+import { announce, attempt, byId, foreign, latest, make, onChange, setText } from "/view.js";
 import { VERBS, closeViewer, view } from "/viewer.js";
 
 /** What a fetch takes beyond its size over the lane's rate. */
@@ -15,6 +15,7 @@ const ADDED_SECONDS = 0.5;
 /** The client's description, with the key and the options that it was opened with. */
 let item = null;
 
+const nextOpening = latest();
 const inItem = (work) => attempt("item-error", work);
 
 /**
@@ -23,6 +24,8 @@ const inItem = (work) => attempt("item-error", work);
  */
 export async function openItem(key, { into, signal, onClose, copies = [] }) {
   closeItem();
+  // The latest choice wins, whichever tab it was made in.
+  signal = AbortSignal.any([nextOpening(), signal].filter(Boolean));
   const found = await call("open", { key }, { signal });
   const stories = await call("item-stories", { item: found.item }, { signal });
   closeItem();
@@ -51,6 +54,7 @@ export async function openItem(key, { into, signal, onClose, copies = [] }) {
 function replaceItem(key, copies) {
   const { into, onClose } = item;
   const errorId = into.querySelector(".error").id;
+  announce("Looking…");
   return attempt(errorId, () => openItem(key, { into, onClose, copies }));
 }
 

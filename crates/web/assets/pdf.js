@@ -8,6 +8,8 @@ import { byId, latest, setText } from "/view.js";
 
 /** Wide enough to stay sharp when the reader zooms in. */
 const WIDTH_MIN = 1400;
+/** Stands for the number of pages until one has been drawn. */
+const PAGES_MAX = 1_000_000;
 
 /** Shows how much of the page that is loading has arrived. */
 let showProgress = null;
@@ -18,7 +20,7 @@ export function pdfReader({ item, entry }, note, closed) {
   const part = (name) => reader.querySelector(`.${name}`);
   const nextDrawing = latest();
   let page = 1;
-  let count = 1;
+  let count = PAGES_MAX;
 
   function say(text, className = "quiet") {
     note.className = className;
@@ -40,7 +42,7 @@ export function pdfReader({ item, entry }, note, closed) {
       if (signal.aborted || error instanceof Locked) return;
       say(sentence(error.message), "error");
       part("sheet").hidden = true;
-      part("again").hidden = false;
+      part("pager").hidden = part("again").hidden = false;
     } finally {
       if (showProgress === progress) {
         showProgress = reader.ariaBusy = null;

@@ -15,7 +15,6 @@ const MORE_STORIES = 20;
 /** How many stories the reader has asked to see, by feed. */
 const counts = {};
 const nextLoad = latest();
-const nextOpening = latest();
 const showFeeds = keyedRows(byId("feeds"), feedRow, () => byId("address"));
 /** The count of the client's changes that the list shows. */
 let shownChanges = null;
@@ -46,14 +45,13 @@ async function load() {
 
 /** Tries each of the story's copies in turn. */
 async function open(story, opener) {
-  const signal = nextOpening();
   const onClose = () => (opener.isConnected ? opener : byId("address")).focus();
   for (const [index, key] of story.keys.entries()) {
     if (!story.ready) announce(index === 0 ? "Looking for the story…" : `Looking for copy ${index + 1} of ${story.keys.length}…`);
     try {
-      return await openItem(key, { into: byId("stories"), signal, onClose, copies: story.keys });
+      return await openItem(key, { into: byId("stories"), onClose, copies: story.keys });
     } catch (error) {
-      if (signal.aborted || error instanceof Locked) throw error;
+      if (error.name === "AbortError" || error instanceof Locked) throw error;
       if (index + 1 < story.keys.length && state.state === "online") continue;
       byId("stories-error").scrollIntoView({ block: "center" });
       throw error;

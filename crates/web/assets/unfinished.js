@@ -37,7 +37,9 @@ function row({ place, folder, size, modified }) {
 
 arrowKeys(byId("unfinished"));
 onState(({ saveFolder, transfers }) => {
-  const now = JSON.stringify([saveFolder, transfers.map(({ id, phase, done }) => [id, phase, done > 0])]);
+  // Listing locks each for a moment, which could hide it from a save that is just looking for its pieces.
+  if (transfers.some(({ kind, phase, moved }) => kind === "save" && phase === "running" && moved === 0)) return;
+  const now = JSON.stringify([saveFolder, transfers.map(({ id, phase }) => [id, phase])]);
   if (now !== cause) inCard(load);
   cause = now;
 });

@@ -105,7 +105,7 @@ pub async fn save(site: Shared, Json(choice): Json<Choice>) -> Answer<()> {
         list.iter().find(|it| it.unfinished_save().is_some_and(is_same)).map(|it| it.id.clone())
     };
     if let Some(id) = same {
-        return resume(&site, &id).await.map(Json);
+        return resume(&site, &id, true).await.map(Json);
     }
     let path = free_path(&site, part.save_name, None).await?;
     let to = Destination { only: part.only, ..Destination::new(path) };
@@ -117,7 +117,7 @@ pub async fn steer(site: Shared, Json(steering): Json<Steering>) -> Answer<()> {
     let id = &steering.transfer;
     match steering.action {
         Action::Pause => site.transfers.with(id, Transfer::pause)?,
-        Action::Resume => resume(&site, id).await?,
+        Action::Resume => resume(&site, id, false).await?,
         Action::Clear => drop(site.transfers.take(id, true)?),
         Action::Cancel => {
             // Dropping the transfer ends its work, which frees the pieces.
@@ -130,18 +130,22 @@ pub async fn steer(site: Shared, Json(steering): Json<Steering>) -> Answer<()> {
     Ok(Json(()))
 }
 
-/// A failed save starts again in the folder that is chosen now, and takes its pieces along.
-async fn resume(site: &Arc<Site>, id: &str) -> Result<(), Refusal> {
-    let failed = site.transfers.with(id, |it| {
-        it.unfinished_save().filter(|_| matches!(it.phase, Phase::Failed { .. })).cloned()
-    })?;
-    let path = match failed {
+/// A save goes on in the folder that is chosen now, and takes its pieces along, if it had failed
+/// or `is_asked_anew`. Else it goes on where it was.
+async fn resume(site: &Arc<Site>, id: &str, is_asked_anew: bool) -> Result<(), Refusal> {
+    let moves = |transfer: &Transfer| match transfer.phase {
+        Phase::Failed { .. } => true,
+        Phase::Paused => is_asked_anew,
+        _ => false,
+    };
+    let moving =
+        site.transfers.with(id, |it| it.unfinished_save().filter(|_| moves(it)).cloned())?;
+    let path = match moving {
         Some(save) => Some(free_path(site, names::save_name(&save.name), Some(id)).await?),
         None => None,
     };
     site.transfers.with(id, |it| {
-        if let (Job::Save(save), Phase::Failed { .. }, Some(path)) = (&mut it.job, &it.phase, path)
-        {
+        if let (true, Job::Save(save), Some(path)) = (moves(it), &mut it.job, path) {
             save.to.path = path;
         }
         it.resume(site);
