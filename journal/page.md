@@ -1,6 +1,6 @@
 # The local page: who saves, who picks, and how a tab gets in
 
-Only the chosen options were built. `docs/page.md` has the timings.
+Only the chosen options were built. `docs/page.md` has the timings, and [PDFs](pdf.md) have their own entry.
 
 ## The client saves, not the browser
 
@@ -32,6 +32,26 @@ a file's first 8 bytes before it gives the player a URL. That costs one round tr
 
 Chromium retries a broken download by itself, so after an outage its own download fails about two minutes in, where the
 page's Save fails after one.
+
+## Second clicks
+
+A double click cancelled a save because the new row was scrolled into view between the clicks. Holding the page still
+fixes that one case, but a picker must change under the pointer. So one rule covers all controls: a click within 500 ms
+and 8 px of the last does nothing, except on a PDF's **Next** and **Previous**. With the rule removed, the picker's test
+fails and the transfers' test still passes, since nothing moves there any more and cancelling asks.
+
+## Stopping without losing a key
+
+`confirm()` stopped the page's polling, so a key that came during the question was never shown. The question is now a
+dialog, and the stop request names the keys that were on the page when it opened. The client refuses if it has another.
+
+## Two browsers
+
+Our own DevTools driver spoke only to Chromium, so Selenium replaced it. The new tests found three faults that I had not
+expected: a reload that broke a request locked the tab for good; `open` failed while a running client was offline, though
+its stories were ready; and a PDF's progress line pushed **Next** from under the pointer.
+
+Tests that must act during a transfer cut the client's proxy or use the slow lane, so a busy machine cannot make them late.
 
 ## Speed
 
