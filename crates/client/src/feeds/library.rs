@@ -20,7 +20,7 @@ use crate::{Client, transfer::Prefetched};
 /// A feed is looked up about this often, in case three couriers in a row hid its notice.
 const RECHECK: Duration = Duration::from_secs(6 * 3600);
 /// A lookup that has waited this long for an idle circuit goes before stories.
-const LOOKUP_OVERDUE: Duration = Duration::from_secs(5 * 60);
+const LOOKUP_OVERDUE: Duration = Duration::from_secs(30 * 60);
 /// News that is this late is no longer fresh, and takes its place by age.
 const FRESH_FOR: Duration = Duration::from_secs(5 * 60);
 /// The titles of this many of a feed's newest entries go before its stories.
