@@ -16,6 +16,7 @@ use crate::{
     identity::{Identity, ServerId},
     placement::{COPIES, HOLDER_HOUSES},
     roster::{Member, Network, Roster},
+    token::witness::Voucher,
     wire,
 };
 
@@ -38,7 +39,8 @@ pub enum FeedErrand {
     News(Since),
     /// One feed's newest notice that has appeared. Answer: an `Option<Notice>`.
     Lookup(FeedId),
-    /// Puts a proposal to the feed's witnesses. Answer: [`Votes`].
+    /// Puts a proposal to the feed's witnesses. Answer: [`Votes`], or `NotFound` if the feed is
+    /// new and unpaid.
     Propose(Box<Proposal>),
 }
 
@@ -68,6 +70,8 @@ pub struct Proposal {
     pub stamp: Stamp,
     /// Keeps a courier from replaying old votes.
     pub nonce: [u8; 16],
+    /// Pays for a new feed under [`feed_subject`], unless the pass has no limit (R22).
+    pub voucher: Option<Voucher>,
 }
 
 /// The two steps of Paxos.
@@ -149,6 +153,11 @@ pub fn holders(roster: &Roster) -> Vec<Member> {
 /// What a pass stamps to let a notice in.
 pub fn subject(notice: &Notice) -> StripeName {
     StripeName(notice.digest())
+}
+
+/// What a token pays for when a feed is new to its witnesses.
+pub fn feed_subject(feed: FeedId) -> StripeName {
+    StripeName(blake3::derive_key("lanternshelf 1 feed subject", &feed.0))
 }
 
 impl Step {

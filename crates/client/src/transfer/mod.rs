@@ -11,8 +11,11 @@ mod session;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use shelf_format::{FileKey, Pass, layout::About};
-use shelf_net::host::{Host, Task};
+use shelf_format::{FileKey, Pass, StripeName, layout::About};
+use shelf_net::{
+    host::{Host, Task},
+    token::witness::Voucher,
+};
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::fetch::Prefetched;
@@ -151,6 +154,11 @@ impl Client {
             wallet.check().await?;
         }
         Ok(payer.permit_key().await)
+    }
+
+    /// Pays for `subject` as for a stripe.
+    pub(crate) async fn voucher(&self, subject: StripeName) -> Result<Voucher, PublishError> {
+        self.publisher()?.payer.voucher(&session::Session::new(&self.carrier), subject).await
     }
 
     /// The memory that [`Self::prefetch`] fills for `key`. It is freed with its last handle.

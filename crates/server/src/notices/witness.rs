@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 use shelf_format::feed::{Claim, Notice};
 use shelf_net::{
     errand::Refusal,
-    notices::{Editions, Proposal, Step, Vote},
+    notices::{Editions, Proposal, Step, Vote, feed_subject},
     permit::is_publisher,
+    roster::PassState,
     rpc::{Call, Router},
 };
 use shelf_store::StoreError;
@@ -50,6 +51,9 @@ impl Notices {
             return Err(Refusal::Busy);
         }
         check(&self.node, &proposal)?;
+        if !self.is_paid_for(&proposal) {
+            return Err(Refusal::NotFound);
+        }
         let _writing = self.writing.lock().await;
         let decision = match &proposal.step {
             Step::Claim(claim) => self.decide_claim(claim),
@@ -71,6 +75,15 @@ impl Notices {
         }
         let newest = disclosed(&self.node.board.lock(), &proposal.step).cloned();
         Ok(Vote::sign(&self.node.identity, &proposal, agreed, self.now(), newest))
+    }
+
+    /// Every holder keeps a feed for good, so a new one costs as much as a stripe.
+    fn is_paid_for(&self, Proposal { step, stamp, voucher, .. }: &Proposal) -> bool {
+        let (roster, feed) = (self.node.directory.current(), step.feed());
+        let is_known = self.node.board.lock().knows(&feed);
+        is_known
+            || roster.pass(&stamp.pass) == PassState::Current
+            || voucher.as_ref().is_some_and(|it| it.covers(&roster, &feed_subject(feed)))
     }
 
     /// The record to write, if this witness agrees.

@@ -27,7 +27,8 @@ use crate::{SECOND, User, new_feed, post, start, wait_for};
 
 /// Puts one step to the witnesses by hand, and says whether they agreed.
 async fn propose(client: &User, pass: &Pass, step: Step) -> Result<bool, Refusal> {
-    let proposal = Proposal { stamp: pass.stamp(&step.subject()), step, nonce: [0; 16] };
+    let proposal =
+        Proposal { stamp: pass.stamp(&step.subject()), step, nonce: [0; 16], voucher: None };
     let (carrier, errand) = (client.client.carrier(), FeedErrand::Propose(proposal.clone().into()));
     match carrier.flow().call(Errand::Feed(errand), Default::default()).await {
         Ok(answer) => {

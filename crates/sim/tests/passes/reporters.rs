@@ -231,3 +231,26 @@ fn a_reader_lane_publishes_while_it_is_still_drawing() {
         println!("first memo after {published:?}; all drawn after {:?}", world.elapsed() - start);
     });
 }
+
+#[test]
+fn a_new_feed_costs_a_token_each_post_one_more_and_closing_none() {
+    use shelf_client::{Feeds, feeds};
+    use shelf_format::feed::FeedSecret;
+
+    World::run(9, async |world| {
+        let cluster = Cluster::start(&world, Plan::default());
+        let home = Home::new(&cluster, &new_pass(&cluster, 4).await).await;
+        let feeds = Feeds::start(&home.client, feeds::Settings::for_lane(Lane::Desk));
+        let [feed, other] = [1, 2].map(|seed| FeedSecret::new([seed; 32], "Lantern").unwrap());
+        let key = home.memo(&cluster).await.unwrap();
+        let post = feeds::Post { title: "Story".into(), key, replaces: None, copies: 1 };
+        for unspent in [1, 0] {
+            feeds.post(&feed, post.clone()).await.unwrap();
+            assert_eq!(home.unspent(), unspent);
+        }
+        assert_eq!(feeds.close(&feed, None).await.unwrap().number, 2);
+        let refused = feeds.close(&other, None).await;
+        assert!(matches!(refused, Err(feeds::PostError::Publish(PublishError::Wallet(_)))));
+        assert_eq!(cluster.servers[1].metric("feeds"), 1.0);
+    });
+}

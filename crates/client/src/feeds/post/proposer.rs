@@ -10,7 +10,8 @@ use shelf_format::{
 use shelf_net::{
     errand::{Errand, Refusal},
     lane::Direction,
-    notices::{Editions, FeedErrand, LEAD_MAX, Proposal, Step, Verdict, Votes},
+    notices::{Editions, FeedErrand, LEAD_MAX, Proposal, Step, Verdict, Votes, feed_subject},
+    token::witness::Voucher,
     wire,
 };
 use tokio::time::{Instant, sleep, timeout};
@@ -36,6 +37,7 @@ pub(super) struct Proposer<'a> {
     client: &'a Client,
     secret: &'a FeedSecret,
     flow: Flow,
+    voucher: Option<Voucher>,
     ballot: Ballot,
     /// The witnesses' time, and when they gave it.
     clock: (u64, Instant),
@@ -51,6 +53,7 @@ impl<'a> Proposer<'a> {
             client,
             secret,
             flow: client.carrier().flow(),
+            voucher: None,
             ballot: Ballot { round: 0, draw: [0; 8] },
             clock: (0, Instant::now()),
             losses: 0,
@@ -142,11 +145,23 @@ impl<'a> Proposer<'a> {
         self.propose(Step::Claim(self.secret.claim(self.ballot))).await
     }
 
-    /// Asks couriers in turn, until one brings a quorum's votes.
+    /// Puts `step` to the witnesses, and pays for the feed if they do not know it.
     async fn propose(&mut self, step: Step) -> Result<Verdict, PostError> {
-        let carrier = self.client.carrier();
         let stamp = self.client.permit_key().await?.stamp(&step.subject());
-        let proposal = Proposal { step, stamp, nonce: carrier.host().random() };
+        let (nonce, subject) = (self.client.carrier().host().random(), feed_subject(step.feed()));
+        let mut proposal = Proposal { step, stamp, nonce, voucher: self.voucher.clone() };
+        loop {
+            if let Some(verdict) = self.collect_votes(&proposal).await? {
+                return Ok(verdict);
+            }
+            self.voucher = Some(self.client.voucher(subject).await?);
+            proposal.voucher = self.voucher.clone();
+        }
+    }
+
+    /// Asks couriers in turn, until one brings a quorum's votes. `None` if it needs a voucher.
+    async fn collect_votes(&mut self, proposal: &Proposal) -> Result<Option<Verdict>, PostError> {
+        let carrier = self.client.carrier();
         let errand = Errand::Feed(FeedErrand::Propose(Box::new(proposal.clone())));
         let uplink = carrier.lane().circuit_bytes_in(Direction::Up, Duration::from_secs(1));
         let patience = TRY_TIMEOUT + Duration::from_secs((NOTICE_BYTES_MAX / uplink.max(1)) as u64);
@@ -157,9 +172,9 @@ impl<'a> Proposer<'a> {
                 Ok(Ok(delivered)) => {
                     let roster = carrier.directory().current();
                     let votes = wire::decode::<Votes>(&delivered.bytes).unwrap_or_default();
-                    if let Some(verdict) = votes.count(&proposal, &roster) {
+                    if let Some(verdict) = votes.count(proposal, &roster) {
                         self.clock = (verdict.time, Instant::now());
-                        return Ok(verdict);
+                        return Ok(Some(verdict));
                     }
                     delivered.couriers
                 }
@@ -172,6 +187,7 @@ impl<'a> Proposer<'a> {
             match refusals.last_chunk::<REFUSALS_MIN>().filter(|it| it.iter().all(|r| *r == it[0]))
             {
                 Some([Refusal::BadPass, ..]) => return Err(PublishError::PassRefused.into()),
+                Some([Refusal::NotFound, ..]) if proposal.voucher.is_none() => return Ok(None),
                 Some([Refusal::Full, ..]) => return Err(PostError::Full),
                 _ => sleep(RETRY_WAIT).await,
             }

@@ -1,6 +1,6 @@
 //! Paying for new stripes: with a pass that has no limit, or with a token for each (R22).
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use shelf_format::{Pass, StripeName};
 use shelf_net::{
@@ -43,6 +43,32 @@ impl Payer {
             Self::Unlimited(_) => None,
             Self::Rationed(wallet) => Some(wallet),
         }
+    }
+
+    /// Pays for `name`, which is no stripe's, and returns the proof.
+    pub(in crate::transfer) async fn voucher<'a>(
+        &self,
+        session: &'a Session,
+        name: StripeName,
+    ) -> Result<Voucher, PublishError> {
+        let paid = OnceLock::new();
+        let send = |payment: Payment, mut tries: Tries<'a>| {
+            let (paid, errand) = (&paid, Errand::Pay { name, payment });
+            async move {
+                loop {
+                    let route = tries.route();
+                    let answer = tries.ask::<Voucher>(errand.clone(), route).await?;
+                    let Some((voucher, couriers)) = answer else { continue };
+                    if voucher.covers(&session.carrier.directory().current(), &name) {
+                        paid.get_or_init(|| voucher);
+                        return Ok(());
+                    }
+                    tries.failed(Trouble::Wrong, couriers).await?;
+                }
+            }
+        };
+        self.pay(session, name, send).await?;
+        Ok(paid.into_inner().expect("a payment ends only with a voucher"))
     }
 
     /// Runs `send` with a payment for `name`, and again if the token was no good. Says whether
