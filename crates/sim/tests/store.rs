@@ -309,6 +309,7 @@ fn a_search_by_next_column_reads_each_label_once_and_then_only_those_that_match(
         assert_eq!(found, expected);
         disk.1.load(Relaxed)
     };
+    assert_eq!(store.unread(), 490);
     assert!((490..500).contains(&reads_of_a_search()));
     assert_eq!(reads_of_a_search(), expected.len());
 }

@@ -6,7 +6,7 @@ use std::{
     ops::{RangeBounds, RangeInclusive},
     sync::{
         Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -41,6 +41,7 @@ pub struct Store {
     damage: Mutex<Vec<u64>>,
     /// By slot, the top half of the next column's position. 0 until the slot is written or read.
     next_columns: Vec<AtomicU32>,
+    unread: AtomicUsize,
 }
 
 struct Writer {
@@ -76,6 +77,7 @@ impl Store {
         let writer =
             Writer { free: free.map(|(slot, _)| slot).collect(), rng: StdRng::from_seed(seed) };
         let store = Self {
+            unread: (layout.slots - writer.free.len()).into(),
             disk,
             key: key.clone(),
             layout,
@@ -209,6 +211,11 @@ impl Store {
         (found, (slots.end < self.slots()).then_some(slots.end))
     }
 
+    /// How many blocks have not been read since the store was opened. A search must read their labels.
+    pub fn unread(&self) -> usize {
+        self.unread.load(Relaxed)
+    }
+
     /// Whether the index lists this block. Only [`Self::get`] proves that it is intact.
     pub fn contains(&self, address: &BlockAddress) -> bool {
         self.contains_at(address.position())
@@ -328,7 +335,9 @@ impl Store {
     /// Fills in what is not known yet. A reader must not undo a put that has just reused the slot.
     fn note_next_column(&self, slot: u32, address: &BlockAddress) {
         let unknown = |prefix| (prefix == 0).then(|| next_column_prefix(address));
-        let _ = self.next_columns[slot as usize].fetch_update(Relaxed, Relaxed, unknown);
+        if self.next_columns[slot as usize].fetch_update(Relaxed, Relaxed, unknown).is_ok() {
+            let _ = self.unread.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1));
+        }
     }
 
     /// Reads a listed slot, and stops listing it if that fails, so that repair brings a new copy.

@@ -48,7 +48,7 @@ impl Repair {
         let risk = if lost.is_empty() {
             Risk::default()
         } else {
-            Risk::of(&losses, &lost, self.store.len())
+            Risk::of(&losses, &lost, self.store.len(), self.store.unread())
         };
         Event::Reviewed { changed, losses, risk }
     }

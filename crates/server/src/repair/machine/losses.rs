@@ -15,8 +15,8 @@ use tokio::time::Instant;
 
 /// Losses further apart than this are repaired one by one, and cannot add up to a lost block.
 pub const LOSSES_KEPT_FOR: Duration = Duration::from_secs(3600);
-/// A search that is expected to find fewer blocks than this is always worth making.
-const CHEAP_SEARCH_BLOCKS: f64 = 4096.0;
+/// A search that is expected to read fewer labels than this is always worth making.
+const CHEAP_SEARCH_LABELS: f64 = 4096.0;
 
 /// A set of ring positions.
 pub type Ranges = RangeInclusiveSet<u64>;
@@ -68,16 +68,20 @@ impl Loss {
 }
 
 impl Risk {
-    /// What the `new` ones among `losses` put at risk, for a server with this many blocks.
-    pub fn of(losses: &Losses, new: &[ServerId], blocks: usize) -> Self {
+    /// What the `new` ones among `losses` put at risk, for a store with this many blocks, of which
+    /// a search would have to read `unread` in any case.
+    pub fn of(losses: &Losses, new: &[ServerId], blocks: usize, unread: usize) -> Self {
         let overlap = |part: fn(&Loss) -> &[RangeInclusive<u64>]| {
             overlap(losses.iter().map(|(id, loss)| (part(loss), new.contains(id))))
         };
         let (likely, mut possible) = (overlap(|it| &it.held), overlap(|it| &it.allowed));
         likely.iter().for_each(|range| possible.remove(range.clone()));
-        let share: f64 =
-            possible.iter().map(|it| (it.end() - it.start()) as f64 / u64::MAX as f64).sum();
-        Self { likely, possible, is_possible_cheap: share * (blocks as f64) < CHEAP_SEARCH_BLOCKS }
+        let share = share_of_ring(&possible);
+        Self {
+            likely,
+            possible,
+            is_possible_cheap: share * blocks as f64 + (unread as f64) < CHEAP_SEARCH_LABELS,
+        }
     }
 }
 
@@ -119,6 +123,10 @@ impl Searches {
     pub fn finish(&mut self, step: SearchStep, next_slot: Option<usize>) {
         self.running[step.search] = next_slot.map(|slot| (step.ranges, slot));
     }
+}
+
+fn share_of_ring(ranges: &Ranges) -> f64 {
+    ranges.iter().map(|it| (it.end() - it.start()) as f64 / u64::MAX as f64).sum()
 }
 
 /// The positions that three of the lists cover, one of them new. No list overlaps itself.
@@ -166,6 +174,34 @@ mod tests {
                 assert_eq!(overlap.contains(&position), expected);
             }
         }
+    }
+
+    /// Each hour 0.5% of 3,000 servers go silent, as in `docs/roster.md`. Prints the figures.
+    #[test]
+    fn under_steady_churn_a_full_disk_reads_a_thousandth_of_its_labels_an_hour() {
+        const HOURS: u32 = 100;
+        let roster = super::super::tests::roster(0..3000);
+        let (start, mut rng, mut losses) =
+            (Instant::now(), StdRng::seed_from_u64(1), Losses::new());
+        let (mut share, mut likely_searches) = (0.0, 0);
+        for turn in 0..15 * HOURS {
+            let (now, lost) = (
+                start + LOSSES_KEPT_FOR / 15 * turn,
+                super::super::tests::id(rng.random_range(0..3000)),
+            );
+            losses.retain(|_, loss| now < loss.at + LOSSES_KEPT_FOR);
+            if roster.member(&lost).is_some_and(|it| placement::HOLDER_HOUSES.contains(&it.house)) {
+                losses.insert(lost, Arc::new(Loss::new(now, roster.ring(), &lost)));
+                let risk = Risk::of(&losses, &[lost], 10_000_000, 0);
+                share += share_of_ring(&risk.likely) + share_of_ring(&risk.possible);
+                likely_searches += usize::from(!risk.likely.is_empty());
+            }
+        }
+        let labels = share * 1e7 / f64::from(HOURS);
+        println!(
+            "{labels:.0} labels an hour; {likely_searches} times three rightful holders were lost"
+        );
+        assert!(labels < 10_000.0);
     }
 
     #[test]

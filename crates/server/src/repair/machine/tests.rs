@@ -12,22 +12,28 @@ const GRACE: Duration = Duration::from_secs(300);
 /// A machine, and the time on its clock.
 struct Rig(Machine, Instant);
 
-fn id(number: u8) -> ServerId {
-    ServerId::of(&Identity::from_seed([number; 32]))
+fn identity(number: u16) -> Identity {
+    Identity::from_seed(blake3::hash(&number.to_le_bytes()).into())
+}
+
+pub(super) fn id(number: u16) -> ServerId {
+    ServerId::of(&identity(number))
 }
 
 /// A roster of these servers. Server 0 is a guard, and server 1 a middle.
-fn roster(servers: impl Iterator<Item = u8>) -> Arc<Roster> {
+pub(super) fn roster(servers: impl Iterator<Item = u16>) -> Arc<Roster> {
     let contact = |number| Contact { id: id(number), address: ([127, 0, 0, 1], 1).into() };
     let member = |number| Member::new(contact(number), House::ALL[usize::from(number % 3)], [0; 8]);
-    let (steward, members) = (Identity::from_seed([99; 32]), Vec::from_iter(servers.map(member)));
-    let (network, pass) =
-        (Network::new(vec![contact(99)], GRACE, true), shelf_format::Pass::from_seed([0; 32]));
+    let (steward, members) = (identity(u16::MAX), Vec::from_iter(servers.map(member)));
+    let (network, pass) = (
+        Network::new(vec![contact(u16::MAX)], GRACE, true),
+        shelf_format::Pass::from_seed([0; 32]),
+    );
     roster::found(network, [&steward], &members, pass.key(), SECOND).unwrap().directory().current()
 }
 
 impl Rig {
-    fn new(me: u8) -> Self {
+    fn new(me: u16) -> Self {
         let now = Instant::now();
         Self(Machine::new(now, id(me), roster(0..9), GRACE, None, StdRng::seed_from_u64(1)), now)
     }
