@@ -144,7 +144,7 @@ mod tests {
     use shelf_format::signing::PublicKey;
 
     use super::*;
-    use crate::{identity::Contact, ring::Seats, roster::Operator};
+    use crate::{identity::Contact, ring::Admitted, roster::Operator};
 
     /// Servers in turn of each house. Every `per_operator` of a house share an operator.
     fn fleet(servers: usize, per_operator: usize) -> Vec<Member> {
@@ -158,13 +158,13 @@ mod tests {
     }
 
     fn ring(fleet: &[Member], is_present: impl Fn(&Member) -> bool) -> Ring {
-        let seats = House::ALL.map(|house| {
+        let admitted = House::ALL.map(|house| {
             let mut members: Vec<_> =
                 fleet.iter().filter(|it| it.house == house).copied().collect();
             members.sort_by_key(Member::id);
-            Arc::new(Seats::new([1; 32], members))
+            Arc::new(Admitted::new([1; 32], members))
         });
-        Ring::new(seats, is_present)
+        Ring::new(admitted, is_present)
     }
 
     fn positions() -> impl Iterator<Item = u64> {

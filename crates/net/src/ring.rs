@@ -1,4 +1,4 @@
-//! The hash ring: which servers of each house hold the block at a position.
+//! The hash ring: the order of each house's servers at a position. `placement` picks from it.
 //!
 //! Points are laid out for every admitted server, and silent ones are skipped during a lookup. So
 //! a raid rebuilds nothing; only admitting or revoking a server does, in that one house.
@@ -25,19 +25,20 @@ const UNUSED_BITS: u32 = 64 - BUCKET_BITS - OFFSET_BITS;
 // Each admitted server is on most lists, so there are fewer than twice as many as one list holds.
 const _: () = assert!(2 * SERVERS_MAX <= 1 << OWNER_BITS);
 
+/// The three houses' points, and which servers are present.
 #[derive(PartialEq)]
 pub struct Ring([Circle; 3]);
 
 /// One house's part of the ring.
 struct Circle {
-    seats: Arc<Seats>,
-    /// By index in `seats`.
+    admitted: Arc<Admitted>,
+    /// By index in `admitted`.
     present: Vec<bool>,
     present_count: usize,
 }
 
 /// One house's admitted servers, sorted by id, and their points once someone needs them.
-pub(crate) struct Seats {
+pub(crate) struct Admitted {
     network_id: [u8; 32],
     members: Vec<Member>,
     points: OnceLock<Points>,
@@ -51,16 +52,16 @@ struct Points {
 }
 
 impl Ring {
-    pub(crate) fn new(seats: [Arc<Seats>; 3], is_present: impl Fn(&Member) -> bool) -> Self {
-        Self(seats.map(|seats| {
-            let present: Vec<_> = seats.members.iter().map(&is_present).collect();
+    pub(crate) fn new(admitted: [Arc<Admitted>; 3], is_present: impl Fn(&Member) -> bool) -> Self {
+        Self(admitted.map(|admitted| {
+            let present: Vec<_> = admitted.members.iter().map(&is_present).collect();
             let present_count = present.iter().filter(|present| **present).count();
-            Circle { seats, present, present_count }
+            Circle { admitted, present, present_count }
         }))
     }
 
-    pub(crate) fn seats(&self, house: House) -> &Arc<Seats> {
-        &self.0[house.index()].seats
+    pub(crate) fn admitted(&self, house: House) -> &Arc<Admitted> {
+        &self.0[house.index()].admitted
     }
 
     /// The house's present servers in ring order from `position`, each once.
@@ -71,7 +72,7 @@ impl Ring {
     /// Like [`Self::candidates`], with how far past `position` each one's first point lies.
     pub(crate) fn walk(&self, position: u64, house: House) -> impl Iterator<Item = (u64, &Member)> {
         let circle = &self.0[house.index()];
-        let points = circle.seats.points();
+        let points = circle.admitted.points();
         let first = points.first_from(position);
         let mut seen = Vec::with_capacity(DEPTH);
         (first..points.packed.len())
@@ -85,20 +86,15 @@ impl Ring {
             .take(circle.present_count)
             .map(move |index| {
                 let distance = points.end_of(index).wrapping_sub(position);
-                (distance, &circle.seats.members[points.owner(index)])
+                (distance, &circle.admitted.members[points.owner(index)])
             })
-    }
-
-    /// The run of positions around `position` that have the same candidates in all three houses.
-    pub fn segment(&self, position: u64) -> RangeInclusive<u64> {
-        self.segment_in(&House::ALL, position)
     }
 
     /// The run of positions around `position` that have the same candidates in these houses.
     pub(crate) fn segment_in(&self, houses: &[House], position: u64) -> RangeInclusive<u64> {
         let (mut start, mut end) = (0, u64::MAX);
         for circle in houses.iter().map(|house| &self.0[house.index()]) {
-            let points = circle.seats.points();
+            let points = circle.admitted.points();
             let first = points.first_from(position);
             let is_present = |index: &usize| circle.present[points.owner(*index)];
             if let Some(before) = (0..first).rfind(is_present) {
@@ -113,9 +109,10 @@ impl Ring {
 
     /// The runs, in order, where `id` is among the first `depth` candidates of its house.
     pub fn arcs(&self, id: &ServerId, depth: usize) -> Vec<RangeInclusive<u64>> {
-        let seat_in = |circle: &Circle| circle.seats.members.binary_search_by_key(id, Member::id);
-        let seat = self.0.iter().find_map(|circle| Some((circle, seat_in(circle).ok()?)));
-        let mut arcs = match seat {
+        let index_in =
+            |circle: &Circle| circle.admitted.members.binary_search_by_key(id, Member::id);
+        let found = self.0.iter().find_map(|circle| Some((circle, index_in(circle).ok()?)));
+        let mut arcs = match found {
             Some((circle, me)) if circle.present[me] && depth > 0 => circle.arcs(me, depth),
             _ => return Vec::new(),
         };
@@ -133,7 +130,7 @@ impl Ring {
 
     /// Bytes that the points take. Lays them out if nobody has yet.
     pub fn bytes(&self) -> usize {
-        let points = self.0.iter().map(|circle| circle.seats.points());
+        let points = self.0.iter().map(|circle| circle.admitted.points());
         points.map(|points| size_of_val(&*points.packed) + size_of_val(&*points.starts)).sum()
     }
 }
@@ -141,9 +138,9 @@ impl Ring {
 impl Circle {
     /// From each of `me`'s points back to its previous one, or past `depth - 1` other servers.
     fn arcs(&self, me: usize, depth: usize) -> Vec<RangeInclusive<u64>> {
-        let points = self.seats.points();
+        let points = self.admitted.points();
         let (mut arcs, mut seen) = (Vec::new(), Vec::new());
-        for mine in self.seats.indexes_of(me) {
+        for mine in self.admitted.indexes_of(me) {
             seen.clear();
             let bound = (mine..points.packed.len()).chain(0..mine).rfind(|index| {
                 let owner = points.owner(*index);
@@ -166,11 +163,11 @@ impl Circle {
 
 impl PartialEq for Circle {
     fn eq(&self, other: &Self) -> bool {
-        self.present == other.present && self.seats.members == other.seats.members
+        self.present == other.present && self.admitted.members == other.admitted.members
     }
 }
 
-impl Seats {
+impl Admitted {
     pub(crate) fn new(network_id: [u8; 32], members: Vec<Member>) -> Self {
         Self { network_id, members, points: OnceLock::new() }
     }

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     identity::{Contact, ServerId},
-    ring::{Ring, Seats},
+    ring::{Admitted, Ring},
 };
 
 /// How many servers of the next house one server relays to.
@@ -53,15 +53,16 @@ impl Roster {
                 present[member.house.index()].push(member);
             }
         }
-        let seats = House::ALL.map(|house| {
+        let houses = House::ALL.map(|house| {
             let members = std::mem::take(&mut admitted[house.index()]);
-            match last.map(|last| last.ring.seats(house)) {
-                Some(seats) if seats.members() == members => seats.clone(),
-                _ => Arc::new(Seats::new(network.id, members)),
+            match last.map(|last| last.ring.admitted(house)) {
+                Some(last) if last.members() == members => last.clone(),
+                _ => Arc::new(Admitted::new(network.id, members)),
             }
         });
-        let ring =
-            Ring::new(seats, |member| find(&present[member.house.index()], &member.id()).is_some());
+        let ring = Ring::new(houses, |member| {
+            find(&present[member.house.index()], &member.id()).is_some()
+        });
         let front_pages = lists.iter().filter_map(|list| list.notes.front_page.as_ref());
         let issuers = network.stewards.iter().map(|steward| {
             let list = signed.iter().find(|it| Some(it.steward()) == network.steward(&steward.id));
@@ -108,7 +109,7 @@ impl Roster {
     /// A house's present and silent servers, sorted by id. A client draws its guards from these,
     /// so neither an outage nor an old snapshot changes its list.
     pub fn admitted_in(&self, house: House) -> &[Member] {
-        self.ring.seats(house).members()
+        self.ring.admitted(house).members()
     }
 
     pub fn standing(&self, id: &ServerId) -> Standing {

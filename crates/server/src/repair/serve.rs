@@ -15,7 +15,7 @@ use shelf_net::{
 };
 use tokio::{
     sync::{Mutex as Turn, OwnedMutexGuard, Semaphore},
-    time::{Instant, sleep_until},
+    time::{Instant, sleep, sleep_until},
 };
 
 use super::{
@@ -30,6 +30,8 @@ use crate::holder::Space;
 
 /// A guard gets its answer at a multiple of this after asking, so it cannot time the holder's disk.
 const DRAIN_TICK: Duration = Duration::from_millis(250);
+/// Each position of a nudge causes a survey, and costs the caller this much of its turn.
+const NUDGE_TIME: Duration = Duration::from_millis(1);
 
 struct Service {
     repair: Arc<Repair>,
@@ -68,8 +70,9 @@ pub fn add_routes(repair: &Arc<Repair>, router: &mut Router) {
         })
     });
     service.route(router, |repair, _, call| repair.prove(&call));
-    service.route(router, |repair, peer, Nudge(positions)| repair.nudged(&peer, &positions));
     service.route(router, |repair, peer, Refill| repair.handle(Event::PeerWiped(peer)));
+    let own = service.clone();
+    router.route::<Nudge>(move |peer, call| own.clone().nudge(peer, call));
     let own = service.clone();
     router.route::<Pull>(move |peer, call| own.clone().pull(peer, call));
     router.route::<Drain>(move |peer, call| service.clone().drain(peer, call));
@@ -128,6 +131,13 @@ impl Service {
             blocks
         })
         .await
+    }
+
+    async fn nudge(self: Arc<Self>, peer: ServerId, Nudge(positions): Nudge) {
+        let _turn = self.turns.wait(peer).await;
+        let rest = NUDGE_TIME * positions.len().min(LIST_MAX) as u32;
+        self.work(move |repair| repair.nudged(&peer, &positions)).await;
+        sleep(rest).await;
     }
 
     /// A guard's blocks get only the bandwidth and the room that repair does not need.

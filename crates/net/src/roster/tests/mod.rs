@@ -312,8 +312,8 @@ fn arcs_and_segments_agree_with_candidates() {
                 assert!(holds(start) && holds(end));
                 assert!(!start.checked_sub(1).is_some_and(holds));
                 assert!(!end.checked_add(1).is_some_and(holds));
-                assert_eq!(*ring.segment(start).start(), start);
-                let (from, to) = ring.segment(end).into_inner();
+                assert_eq!(*ring.segment_in(&House::ALL, start).start(), start);
+                let (from, to) = ring.segment_in(&House::ALL, end).into_inner();
                 assert_eq!(to, end);
                 assert!(House::ALL.iter().all(|h| first(from, *h, DEPTH) == first(to, *h, DEPTH)));
             }

@@ -67,7 +67,7 @@ impl Repair {
         }
         all.remove(&me);
         let mut elsewhere = Ranges::new();
-        if sweep.with_fallbacks {
+        if sweep.includes_fallbacks() {
             let own = Ranges::from_iter(segments);
             elsewhere.extend(own.gaps(&(0..=u64::MAX)).filter(|gap| self.has_any(gap)));
         }

@@ -6,7 +6,7 @@ use shelf_format::BlockAddress;
 use shelf_net::{identity::ServerId, placement::COPIES, roster::Roster};
 use tokio::time::Instant;
 
-use super::{Attempt, Delivery, Fetch, Losses, Ranges, Risk, SearchStep};
+use super::{Attempt, Delivery, Fetch, Losses, Ranges, Risk, SearchStep, Sweep, Swept};
 
 /// Work that needs the disk, the network or much time. Each ends in one [`Event`].
 pub enum Job {
@@ -118,49 +118,4 @@ pub struct Unsettled {
 pub struct Surplus {
     pub positions: Vec<u64>,
     pub keepers: [ServerId; COPIES],
-}
-
-/// How far the sweep over the co-holders has come.
-#[derive(Clone)]
-pub struct Sweep {
-    /// The next step takes the co-holders whose ids follow this one.
-    pub after: ServerId,
-    /// In the first pass the disk may be old, so segments where it has nothing count too.
-    pub is_first_pass: bool,
-    /// The co-holders that have answered since the start.
-    pub visited: usize,
-    /// The roster at the start, until the first pass ends or finds a gap. A gap counts only where
-    /// this server was a holder then, or a raid would have every server report lost blocks.
-    pub started_with: Option<Arc<Roster>>,
-    /// Whether to also survey the blocks that this server holds for others.
-    pub with_fallbacks: bool,
-}
-
-/// The result of one step of the sweep.
-pub struct Swept {
-    pub last_peer: ServerId,
-    /// How many co-holders there are, and how many answered in this step.
-    pub peers: usize,
-    pub answered: usize,
-    /// Where to survey.
-    pub differing: Ranges,
-    /// Whether a co-holder has more blocks than this server where both were holders at the start.
-    pub lacks_blocks: bool,
-    /// Whether this server had no block when the step began.
-    pub is_store_empty: bool,
-    /// Whether those that answered are as empty as this server, as in a new network.
-    pub is_network_empty: bool,
-}
-
-impl Sweep {
-    /// The sweep of a server that has just started, or just joined.
-    pub fn first(me: ServerId, roster: Arc<Roster>) -> Self {
-        Self {
-            after: me,
-            is_first_pass: true,
-            visited: 0,
-            started_with: Some(roster),
-            with_fallbacks: true,
-        }
-    }
 }

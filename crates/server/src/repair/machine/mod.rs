@@ -4,10 +4,12 @@ mod cap;
 mod losses;
 mod messages;
 mod queue;
+mod routines;
 mod schedule;
 mod suspects;
 #[cfg(test)]
 mod tests;
+mod timers;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -31,12 +33,15 @@ pub use self::{
     losses::{Loss, Losses, Ranges, Risk, SearchStep},
     messages::*,
     queue::{Capacity, Delivery, Fetch, FetchQueue},
+    routines::{Sweep, Swept},
     schedule::Attempt,
 };
 use self::{
     losses::{LOSSES_KEPT_FOR, Searches},
+    routines::{HURRIED_SCRUB_PAUSE, Scrub},
     schedule::Schedule,
     suspects::Suspects,
+    timers::{Duty, Timers},
 };
 use super::calls::{LIST_MAX, Need};
 
@@ -55,20 +60,10 @@ const SAVES_PER_CHECK: u32 = 16;
 /// every server past the first 100, which spreads their work and makes many changes one.
 const SPREAD_PER_SERVER: Duration = Duration::from_millis(30);
 const SPREAD_MAX: Duration = Duration::from_secs(30);
-/// Between two steps of the sweep: at rest, and in the pass after a start.
-const SWEEP_PAUSE: Duration = Duration::from_secs(120);
-const START_SWEEP_PAUSE: Duration = Duration::from_secs(5);
-/// Blocks held for other servers are surveyed once in this many steps of the sweep.
-const FALLBACKS_EVERY_STEPS: u32 = 16;
+/// The wait before asking again when no guard has answered.
+const GUARDS_RETRY: Duration = Duration::from_secs(5);
 /// How long a server that failed its proofs counts as holding nothing.
 const DISTRUST_FOR: Duration = Duration::from_secs(24 * 3600);
-/// Between two steps of the scrub: 16 blocks a second, and 20 MB/s when hurried.
-const SCRUB_PAUSE: Duration = Duration::from_secs(4);
-const HURRIED_SCRUB_PAUSE: Duration = Duration::from_millis(100);
-/// The scrub hurries for this many steps after a start and after any rot, which comes in groups.
-const HURRIED_SCRUB_STEPS: u32 = 256;
-/// The next columns of scrubbed blocks are checked in bulk, so that each peer is called once for many.
-const BULK_CHECK_EVERY: Duration = Duration::from_secs(1200);
 /// Between two steps of a search: at most 10,000 labels a second.
 const SEARCH_PAUSE: Duration = Duration::from_millis(25);
 
@@ -86,7 +81,7 @@ pub struct Machine {
     rng: StdRng,
     /// Whether the roster lists this server as a holder. Nobody would serve it otherwise.
     is_active: bool,
-    timers: [Timer; Duty::ALL.len()],
+    timers: Timers,
     roster: Arc<Roster>,
     /// The roster that the last review saw.
     reviewed: Arc<Roster>,
@@ -102,52 +97,9 @@ pub struct Machine {
     /// When this server found that its store was empty, and should not have been.
     wiped_at: Option<Instant>,
     sweep: Sweep,
-    sweep_steps: u32,
-    scrub_from: u64,
-    scrubbed_in_pass: usize,
-    hurried_scrub_steps: u32,
-    bulk_check_at: Instant,
+    scrub: Scrub,
     /// Whether guards still have blocks from version 0.2. `None` until one has said.
     are_guards_draining: Option<bool>,
-}
-
-/// The kinds of job of which at most one runs at a time.
-#[derive(Clone, Copy)]
-enum Duty {
-    AskGuards,
-    Review,
-    Survey,
-    RemoveSurplus,
-    Sweep,
-    Announce,
-    Scrub,
-    ReportDamage,
-    Search,
-    Rescue,
-}
-
-#[derive(Default)]
-struct Timer {
-    due: Option<Instant>,
-    is_running: bool,
-}
-
-impl Duty {
-    const ALL: [Self; 10] = {
-        use Duty::*;
-        [
-            AskGuards,
-            Review,
-            Survey,
-            RemoveSurplus,
-            Sweep,
-            Announce,
-            Scrub,
-            ReportDamage,
-            Search,
-            Rescue,
-        ]
-    };
 }
 
 impl Machine {
@@ -181,19 +133,14 @@ impl Machine {
             damaged: Vec::new(),
             sweep: Sweep::first(me, roster.clone()),
             wiped_at: None,
-            sweep_steps: 0,
-            // A server that restarts often must not read the same blocks each time.
-            scrub_from: rng.random(),
-            scrubbed_in_pass: 0,
-            hurried_scrub_steps: HURRIED_SCRUB_STEPS,
-            bulk_check_at: now,
+            scrub: Scrub::first(now, &mut rng),
             are_guards_draining: None,
             roster,
             rng,
         };
         [Duty::AskGuards, Duty::Sweep, Duty::Scrub]
             .into_iter()
-            .for_each(|it| machine.request(it, now));
+            .for_each(|it| machine.timers.request(it, now));
         machine
     }
 
@@ -206,7 +153,7 @@ impl Machine {
                 let due =
                     self.losses.get(&peer).map_or(now, |loss| now.max(loss.at + self.grace / 2));
                 self.wiped.entry(peer).or_insert(due);
-                self.request(Duty::Review, due + GATHER);
+                self.timers.request(Duty::Review, due + GATHER);
             }
             Event::Check(ranges) => self.check(ranges, now),
             Event::Saved(position) => {
@@ -216,34 +163,33 @@ impl Machine {
             }
             Event::Damaged(position) => {
                 self.damaged.extend((self.damaged.len() < LIST_MAX).then_some(position));
-                (self.scrubbed_in_pass, self.hurried_scrub_steps) = (0, HURRIED_SCRUB_STEPS);
-                self.request(Duty::ReportDamage, now + GATHER);
-                self.request(Duty::Scrub, now + HURRIED_SCRUB_PAUSE);
+                self.scrub.hurry();
+                self.timers.request(Duty::ReportDamage, now + GATHER);
+                self.timers.request(Duty::Scrub, now + HURRIED_SCRUB_PAUSE);
             }
             Event::SawFullServer => {
                 self.searches.saw_full_server(now);
-                self.request(Duty::Search, now + SEARCH_PAUSE);
+                self.timers.request(Duty::Search, now + SEARCH_PAUSE);
             }
             Event::Cheated(peer) => {
                 self.distrusted.insert(peer, now + DISTRUST_FOR);
             }
             Event::AskedGuards(answer) => {
                 self.are_guards_draining = answer.or(self.are_guards_draining);
-                let pause =
-                    if answer.is_none() { START_SWEEP_PAUSE } else { self.back_off(u32::MAX) };
-                self.finish(Duty::AskGuards, (answer != Some(false)).then_some(now + pause));
+                let pause = if answer.is_none() { GUARDS_RETRY } else { self.back_off(u32::MAX) };
+                self.timers.finish(Duty::AskGuards, (answer != Some(false)).then_some(now + pause));
             }
             Event::Reviewed { changed, losses, risk } => {
                 self.losses = losses;
                 self.check(changed, now);
                 self.searches.add(now, risk);
-                self.request(Duty::Search, now + GATHER);
-                self.finish(Duty::Review, self.wiped.values().min().copied());
+                self.timers.request(Duty::Search, now + GATHER);
+                self.timers.finish(Duty::Review, self.wiped.values().min().copied());
             }
             Event::Surveyed(surveyed) => self.surveyed(now, surveyed),
             Event::RemovedSurplus(ranges) => {
                 self.check(ranges, now);
-                self.finish(Duty::RemoveSurplus, None);
+                self.timers.finish(Duty::RemoveSurplus, None);
             }
             Event::Fetched { fetch, deliveries, received } => {
                 self.queue.finish(now, &fetch, &deliveries, received);
@@ -258,41 +204,52 @@ impl Machine {
                     }
                 }
             }
-            Event::Swept(swept) => self.swept(now, swept),
-            Event::Announced => self.finish(Duty::Announce, None),
+            Event::Swept(swept) => {
+                if swept.lacks_blocks {
+                    self.wiped_at = self.wiped_at.or(swept.is_store_empty.then_some(now));
+                    self.timers.request(Duty::Announce, now);
+                }
+                let pause = self.sweep.advance(&swept, &mut self.rng);
+                self.check(swept.differing, now);
+                self.timers.finish(Duty::Sweep, Some(now + pause));
+            }
+            Event::Announced => self.timers.finish(Duty::Announce, None),
             Event::Scrubbed { next_from, read, held, next_columns } => {
-                self.scrubbed(now, read, held, next_columns);
-                self.scrub_from = next_from;
+                let (due, pause) =
+                    (self.scrub.bulk_check_at(now), self.scrub.advance(read, held, 2 * self.grace));
+                self.scrub.from = next_from;
+                self.suspect(next_columns, due);
+                self.timers.finish(Duty::Scrub, Some(now + pause));
             }
             Event::ReportedDamage { is_still_missing } => {
-                self.finish(Duty::ReportDamage, None);
+                self.timers.finish(Duty::ReportDamage, None);
                 if is_still_missing {
-                    self.request(Duty::Announce, now);
+                    self.timers.request(Duty::Announce, now);
                 }
             }
             Event::Searched { step, next_slot, next_columns } => {
                 self.searches.finish(step, next_slot);
                 self.suspect(next_columns, now + GATHER);
-                self.finish(Duty::Search, Some(now + SEARCH_PAUSE));
+                self.timers.finish(Duty::Search, Some(now + SEARCH_PAUSE));
             }
             Event::Rescued { settled, lost } => {
                 self.suspects.clear(&settled);
                 self.suspects.add(lost, now + self.grace);
-                self.finish(Duty::Rescue, self.suspects.next_due());
-                self.request(Duty::Search, now + SEARCH_PAUSE);
+                self.timers.finish(Duty::Rescue, self.suspects.next_due());
+                self.timers.request(Duty::Search, now + SEARCH_PAUSE);
             }
         }
     }
 
     /// A job to start now. Its result comes back through [`Self::handle`].
     pub fn poll(&mut self, now: Instant) -> Option<Job> {
-        for duty in Duty::ALL {
-            if self.due_at(duty).is_some_and(|due| due <= now) {
-                let job = self.start(duty, now);
-                self.timers[duty as usize] = Timer { due: None, is_running: job.is_some() };
-                if job.is_some() {
-                    return job;
-                }
+        while let Some((_, duty)) =
+            self.timers.next().filter(|(due, _)| self.is_active && *due <= now)
+        {
+            let job = self.start(duty, now);
+            self.timers.start(duty, job.is_some());
+            if job.is_some() {
+                return job;
             }
         }
         self.queue.next(now).map(Job::Fetch)
@@ -300,11 +257,8 @@ impl Machine {
 
     /// When [`Self::poll`] may have a job, if nothing else happens.
     pub fn wake_at(&self, now: Instant) -> Option<Instant> {
-        Duty::ALL
-            .into_iter()
-            .filter_map(|duty| self.due_at(duty))
-            .chain(self.queue.wake_at(now))
-            .min()
+        let duty = self.timers.next().filter(|_| self.is_active).map(|(due, _)| due);
+        duty.into_iter().chain(self.queue.wake_at(now)).min()
     }
 
     /// Whether a block may use the repair reserve. During the upgrade from version 0.2 every block
@@ -341,18 +295,16 @@ impl Machine {
             }
             Duty::Survey => {
                 let grace = self.grace;
-                let due = self.schedule.take_due(now, |tries| back_off(grace, tries) / 2);
-                Job::Survey(due)
+                Job::Survey(self.schedule.take_due(now, |tries| back_off(grace, tries) / 2))
             }
             Duty::RemoveSurplus => Job::RemoveSurplus(take(&mut self.surplus)),
             Duty::Sweep => {
                 self.distrusted.retain(|_, until| now < *until);
-                let with_fallbacks = self.sweep_steps.is_multiple_of(FALLBACKS_EVERY_STEPS);
-                Job::Sweep(Sweep { with_fallbacks, ..self.sweep.clone() })
+                Job::Sweep(self.sweep.clone())
             }
             // During the upgrade every holder lacks blocks, though none has lost any.
             Duty::Announce => (self.are_guards_draining != Some(true)).then_some(Job::Announce)?,
-            Duty::Scrub => Job::Scrub { from: self.scrub_from },
+            Duty::Scrub => Job::Scrub { from: self.scrub.from },
             Duty::ReportDamage => Job::ReportDamage(take(&mut self.damaged)),
             Duty::Search if self.suspects.is_backlogged() => return None,
             Duty::Search => Job::Search(self.searches.next(now)?),
@@ -368,11 +320,11 @@ impl Machine {
         if self.is_active && !was_active {
             self.sweep = Sweep::first(self.me, roster);
             self.check([0..=u64::MAX], now);
-            self.request(Duty::Sweep, now);
+            self.timers.request(Duty::Sweep, now);
         }
-        if self.timers[Duty::Review as usize].due.is_none_or(|due| due > now + spread) {
+        if !self.timers.is_due_by(Duty::Review, now + spread) {
             let delay = spread.mul_f64(self.rng.random());
-            self.request(Duty::Review, now + delay);
+            self.timers.request(Duty::Review, now + delay);
         }
     }
 
@@ -387,65 +339,17 @@ impl Machine {
                 .add(range, Attempt { due: now + self.back_off(tries), tries, short_since });
         }
         // Surplus that comes while a removal runs stays unsettled, and is found again.
-        if !surplus.is_empty() && !self.timers[Duty::RemoveSurplus as usize].is_running {
+        if !surplus.is_empty() && !self.timers.is_running(Duty::RemoveSurplus) {
             self.surplus = surplus;
-            self.request(Duty::RemoveSurplus, now);
+            self.timers.request(Duty::RemoveSurplus, now);
         }
-        self.finish(Duty::Survey, self.schedule.next_due());
-    }
-
-    fn swept(&mut self, now: Instant, swept: Swept) {
-        self.check(swept.differing, now);
-        self.sweep.after = swept.last_peer;
-        self.sweep_steps += 1;
-        if swept.lacks_blocks && self.sweep.started_with.take().is_some() {
-            self.request(Duty::Announce, now);
-        }
-        if swept.lacks_blocks && swept.is_store_empty {
-            self.wiped_at.get_or_insert(now);
-        }
-        self.sweep.visited += swept.answered;
-        self.sweep.is_first_pass &= self.sweep.visited < swept.peers && !swept.is_network_empty;
-        let pause = if !self.sweep.is_first_pass {
-            self.sweep.started_with = None;
-            SWEEP_PAUSE.mul_f64(self.rng.random_range(0.5..1.5))
-        } else if swept.is_store_empty && swept.answered > 0 && self.sweep.started_with.is_some() {
-            // It was probably wiped, and the sooner it finds a gap, the sooner it is refilled.
-            Duration::ZERO
-        } else {
-            START_SWEEP_PAUSE
-        };
-        self.finish(Duty::Sweep, Some(now + pause));
-    }
-
-    fn scrubbed(
-        &mut self,
-        now: Instant,
-        read: usize,
-        held: usize,
-        next_columns: Vec<BlockAddress>,
-    ) {
-        if self.bulk_check_at <= now {
-            self.bulk_check_at = now + BULK_CHECK_EVERY;
-        }
-        self.suspect(next_columns, self.bulk_check_at);
-        self.scrubbed_in_pass += read;
-        self.hurried_scrub_steps = self.hurried_scrub_steps.saturating_sub(1);
-        let pause = if self.scrubbed_in_pass >= held {
-            (self.scrubbed_in_pass, self.hurried_scrub_steps) = (0, 0);
-            SCRUB_PAUSE.max(2 * self.grace)
-        } else if self.hurried_scrub_steps > 0 {
-            HURRIED_SCRUB_PAUSE
-        } else {
-            SCRUB_PAUSE
-        };
-        self.finish(Duty::Scrub, Some(now + pause));
+        self.timers.finish(Duty::Survey, self.schedule.next_due());
     }
 
     fn check(&mut self, ranges: impl IntoIterator<Item = RangeInclusive<u64>>, due: Instant) {
         for range in ranges {
             self.schedule.add(range, Attempt::first(due));
-            self.request(Duty::Survey, due + GATHER);
+            self.timers.request(Duty::Survey, due + GATHER);
         }
     }
 
@@ -456,7 +360,7 @@ impl Machine {
     fn suspect(&mut self, addresses: Vec<BlockAddress>, due: Instant) {
         if !addresses.is_empty() {
             self.suspects.add(addresses, due);
-            self.request(Duty::Rescue, due);
+            self.timers.request(Duty::Rescue, due);
         }
     }
 
@@ -466,23 +370,6 @@ impl Machine {
 
     fn back_off(&self, tries: u32) -> Duration {
         back_off(self.grace, tries)
-    }
-
-    fn due_at(&self, duty: Duty) -> Option<Instant> {
-        let Timer { due, is_running } = self.timers[duty as usize];
-        let is_asking_guards = self.timers[Duty::AskGuards as usize].is_running;
-        let waits = is_running || matches!(duty, Duty::Announce) && is_asking_guards;
-        due.filter(|_| self.is_active && !waits)
-    }
-
-    fn request(&mut self, duty: Duty, at: Instant) {
-        let due = &mut self.timers[duty as usize].due;
-        *due = Some(due.map_or(at, |due| due.min(at)));
-    }
-
-    fn finish(&mut self, duty: Duty, next: Option<Instant>) {
-        self.timers[duty as usize].is_running = false;
-        next.into_iter().for_each(|at| self.request(duty, at));
     }
 }
 

@@ -4,7 +4,7 @@ use shelf_net::{
     roster::{self, Member, Network},
 };
 
-use super::*;
+use super::{routines::SCRUB_PAUSE, *};
 
 const SECOND: Duration = Duration::from_secs(1);
 const GRACE: Duration = Duration::from_secs(300);

@@ -3,17 +3,16 @@
 //! It promises only what it can fetch in time, and the rest goes to fallbacks. Sources take turns,
 //! and none gets more than a share of the promises, because an offer costs its sender nothing.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
-    time::Duration,
-};
+mod offers;
+
+use std::{ops::RangeInclusive, time::Duration};
 
 use arrayvec::ArrayVec;
 use shelf_format::{BLOCK_BYTES, BlockAddress, DATA_COLUMNS};
 use shelf_net::identity::ServerId;
 use tokio::time::Instant;
 
+use self::offers::Offers;
 use super::{REPAIR_DEADLINE, cap::Cap};
 use crate::repair::calls::{BLOCKS_MAX, Need};
 
@@ -31,7 +30,6 @@ const FETCHES_MAX: usize = 24;
 const BATCH_TIME: Duration = Duration::from_millis(50);
 /// After this many fetches in a row that brought nothing, a source's offers are dropped.
 const FAILURES_MAX: u32 = 4;
-const FAILURES_KEPT_FOR: Duration = Duration::from_secs(600);
 /// The share of such a source until it delivers, and the least share of any other.
 const SHARE_MIN: usize = 8;
 /// Bounds the search for third copies to give up.
@@ -39,12 +37,7 @@ const SEARCH_MAX: usize = 8192;
 
 /// The queue of one server.
 pub struct FetchQueue {
-    blocks: BTreeMap<u64, Entry>,
-    /// The addresses of the blocks that are to be decoded.
-    addresses: BTreeMap<u64, BlockAddress>,
-    sources: Vec<Source>,
-    source_numbers: BTreeMap<ServerId, u16>,
-    load: Load,
+    offers: Offers,
     cap: Cap,
     /// The time that a block is expected to take.
     block_time: Duration,
@@ -98,38 +91,12 @@ pub enum Delivery {
     Absent,
 }
 
-#[derive(Default)]
-struct Entry {
-    /// By source number. The first source is charged for the entry.
-    offers: ArrayVec<(u16, Need), 4>,
-    is_fetching: bool,
-}
-
-struct Source {
-    id: ServerId,
-    offers: BTreeSet<(Need, u64)>,
-    load: Load,
-    /// `None` while a fetch is under way.
-    free_at: Option<Instant>,
-    /// Blocks asked of it, for fair turns.
-    served: u64,
-    failures: u32,
-}
-
-/// How many blocks there are of each [`Need`].
-#[derive(Default)]
-struct Load([usize; 4]);
-
 impl FetchQueue {
     /// `promise` is the time within which accepted blocks should be fetched.
     pub fn new(now: Instant, bytes_per_second: Option<u64>, promise: Duration) -> Self {
         let expected = bytes_per_second.unwrap_or(u64::MAX).clamp(1, USUAL_BYTES_PER_SECOND);
         Self {
-            blocks: BTreeMap::new(),
-            addresses: BTreeMap::new(),
-            sources: Vec::new(),
-            source_numbers: BTreeMap::new(),
-            load: Load::default(),
+            offers: Offers::default(),
             cap: Cap::new(now, bytes_per_second),
             block_time: Duration::from_secs_f64(BLOCK_BYTES as f64 / expected as f64),
             promise,
@@ -144,7 +111,7 @@ impl FetchQueue {
 
     /// How many blocks are promised.
     pub fn len(&self) -> usize {
-        self.blocks.len()
+        self.offers.blocks.len()
     }
 
     /// Whether it has lately turned blocks away.
@@ -154,12 +121,12 @@ impl FetchQueue {
 
     /// Whether a missing copy of this block is on its way.
     pub fn awaits(&self, position: u64) -> bool {
-        self.need(position).is_some_and(|need| need != Need::Move)
+        self.offers.need(position).is_some_and(|need| need != Need::Move)
     }
 
     /// Whether any block in `range` is promised.
     pub fn has_any(&self, range: RangeInclusive<u64>) -> bool {
-        self.blocks.range(range).next().is_some()
+        self.offers.blocks.range(range).next().is_some()
     }
 
     /// Takes up each offer, unless the block would come too late or not fit.
@@ -171,26 +138,34 @@ impl FetchQueue {
         capacity: &Capacity,
     ) -> Vec<bool> {
         self.update(now);
-        let Some(source) = self.source_number(now, from) else { return vec![false; offers.len()] };
-        let (limit, before) =
-            (self.blocks_in(self.promise.saturating_sub(self.busy_for)), self.load.missing());
+        let Some(source) = self.offers.source_number(now, from) else {
+            return vec![false; offers.len()];
+        };
+        let (limit, before) = (
+            self.blocks_in(self.promise.saturating_sub(self.busy_for)),
+            self.offers.load.missing(),
+        );
         if before >= limit {
             self.cut_to_share(capacity.share_of(limit));
         }
         let accept = |&(position, need): &(u64, Need)| {
-            let is_known =
-                self.need(position).is_some_and(|known| known != Need::Move || need == Need::Move);
+            let is_known = self
+                .offers
+                .need(position)
+                .is_some_and(|known| known != Need::Move || need == Need::Move);
             let is_accepted = is_known || self.fits(source, need, limit, capacity);
             if is_accepted {
-                self.edit(position, |offers| match offers.iter_mut().find(|it| it.0 == source) {
-                    Some(offer) => offer.1 = need.min(offer.1),
-                    None => drop(offers.try_push((source, need))),
+                self.offers.edit(position, |offers| {
+                    match offers.iter_mut().find(|it| it.0 == source) {
+                        Some(offer) => offer.1 = need.min(offer.1),
+                        None => drop(offers.try_push((source, need))),
+                    }
                 });
             }
             is_accepted
         };
         let accepted: Vec<bool> = offers.iter().map(accept).collect();
-        let excess = self.load.missing().saturating_sub(limit.max(before));
+        let excess = self.offers.load.missing().saturating_sub(limit.max(before));
         self.give_up_third_copies(excess, offers.first().map_or(0, |it| it.0));
         if excess > 0 || accepted.contains(&false) {
             self.turned_away_at = Some(now);
@@ -209,8 +184,8 @@ impl FetchQueue {
         let offers: Vec<_> = addresses.iter().map(|it| (it.position(), Need::FirstCopy)).collect();
         let accepted = self.offer(now, from, &offers, capacity);
         for ((position, _), address) in offers.into_iter().zip(addresses) {
-            if self.blocks.contains_key(&position) {
-                self.addresses.insert(position, *address);
+            if self.offers.blocks.contains_key(&position) {
+                self.offers.addresses.insert(position, *address);
             }
         }
         accepted
@@ -219,7 +194,7 @@ impl FetchQueue {
     /// Takes up to `blocks` of the cap that no missing copy needs, and says how many it got.
     pub fn take_spare(&mut self, now: Instant, blocks: usize) -> Option<usize> {
         let spare = self.cap.available(now).min(blocks);
-        (self.load.missing() == 0).then(|| {
+        (self.offers.load.missing() == 0).then(|| {
             self.cap.take(now, spare);
             spare
         })
@@ -231,42 +206,50 @@ impl FetchQueue {
         if self.ready_at(now)? > now {
             return None;
         }
-        let free =
-            self.sources_with_work(now).filter(|(it, _)| self.sources[*it].free_at <= Some(now));
+        let free = self
+            .sources_with_work(now)
+            .filter(|(it, _)| self.offers.sources[*it].free_at <= Some(now));
         let (number, need) =
-            free.min_by_key(|(it, need)| (self.sources[*it].served.max(self.round), *need))?;
-        let source = &self.sources[number];
+            free.min_by_key(|(it, need)| (self.offers.sources[*it].served.max(self.round), *need))?;
+        let source = &self.offers.sources[number];
         let most =
             if need == Need::FirstCopy { 1 } else { self.cap.available(now).min(BLOCKS_MAX) };
-        let alike = self.waiting(source).take_while(|offer| offer.0 == need).take(most);
+        let alike = self.offers.waiting(source).take_while(|offer| offer.0 == need).take(most);
         let positions: Vec<u64> = alike.map(|(_, position)| position).collect();
         let seconder = |position| {
-            let others =
-                self.blocks[position].offers.iter().map(|it| self.sources[usize::from(it.0)].id);
+            let others = self.offers.blocks[position]
+                .offers
+                .iter()
+                .map(|it| self.offers.sources[usize::from(it.0)].id);
             others.into_iter().find(|other| *other != source.id)
         };
         let fetch = Fetch {
             seconders: positions.iter().map(seconder).collect(),
             source: source.id,
             need,
-            address: self.addresses.get(&positions[0]).copied().filter(|_| need == Need::FirstCopy),
+            address: self
+                .offers
+                .addresses
+                .get(&positions[0])
+                .copied()
+                .filter(|_| need == Need::FirstCopy),
             is_overdue: need == Need::Move && self.are_moves_overdue(now),
             patience: (Duration::from_secs(1) + 3 * self.block_time) * (1 << source.failures),
             positions,
         };
         self.cap.take(now, fetch.cost());
         self.fetches += 1;
-        let source = &mut self.sources[number];
+        let source = &mut self.offers.sources[number];
         self.round = self.round.max(source.served);
         (source.served, source.free_at) = (self.round + fetch.cost() as u64, None);
-        self.set_fetching(&fetch, true);
+        self.offers.set_fetching(&fetch.positions, true);
         Some(fetch)
     }
 
     /// When [`Self::next`] has a fetch, if nothing else happens.
     pub fn wake_at(&self, now: Instant) -> Option<Instant> {
         let free_at =
-            self.sources_with_work(now).filter_map(|(it, _)| self.sources[it].free_at).min();
+            self.sources_with_work(now).filter_map(|(it, _)| self.offers.sources[it].free_at).min();
         Some(free_at?.max(self.ready_at(now)?))
     }
 
@@ -281,26 +264,29 @@ impl FetchQueue {
         self.update(now);
         self.fetches -= 1;
         self.cap.refund(fetch.cost().saturating_sub(received));
-        self.set_fetching(fetch, false);
-        let number = self.source_numbers[&fetch.source];
+        self.offers.set_fetching(&fetch.positions, false);
+        let number = self.offers.source_numbers[&fetch.source];
         for (&position, delivery) in fetch.positions.iter().zip(deliveries) {
             match delivery {
-                Delivery::Kept | Delivery::NoRoom => self.edit(position, ArrayVec::clear),
-                Delivery::Rejected | Delivery::Absent => self.withdraw(number, position),
+                Delivery::Kept | Delivery::NoRoom => self.offers.edit(position, ArrayVec::clear),
+                Delivery::Rejected | Delivery::Absent => self.offers.withdraw(number, position),
             }
         }
         if deliveries.contains(&Delivery::NoRoom) {
             // Those who made the offers will notice, and look elsewhere.
-            let hopeless = self.blocks.iter().filter(|(_, it)| it.need() >= Some(fetch.need));
+            let hopeless =
+                self.offers.blocks.iter().filter(|(_, it)| it.need() >= Some(fetch.need));
             for position in hopeless.map(|(position, _)| *position).collect::<Vec<_>>() {
-                self.edit(position, ArrayVec::clear);
+                self.offers.edit(position, ArrayVec::clear);
             }
             self.turned_away_at = Some(now);
         }
         let has_delivered = deliveries.iter().any(|it| *it != Delivery::Absent);
         let gives_way = fetch.need == Need::Move && !fetch.is_overdue;
-        let (source, rest) =
-            (&mut self.sources[usize::from(number)], Duration::from_millis(250) + self.block_time);
+        let (source, rest) = (
+            &mut self.offers.sources[usize::from(number)],
+            Duration::from_millis(250) + self.block_time,
+        );
         if has_delivered {
             (source.failures, source.free_at) = (0, Some(now));
             self.moved_at = if gives_way { now } else { self.moved_at };
@@ -311,7 +297,7 @@ impl FetchQueue {
             source.failures = FAILURES_MAX.min(source.failures + 1);
             if source.failures == FAILURES_MAX {
                 for (_, position) in source.offers.clone() {
-                    self.withdraw(number, position);
+                    self.offers.withdraw(number, position);
                 }
             }
         }
@@ -321,11 +307,11 @@ impl FetchQueue {
     fn update(&mut self, now: Instant) {
         let passed = now.saturating_duration_since(std::mem::replace(&mut self.updated_at, now));
         // The promise shrinks as the time passes: a queue that was topped up would finish last.
-        self.busy_for = match self.load.missing() {
+        self.busy_for = match self.offers.load.missing() {
             0 => self.busy_for.saturating_sub(passed * IDLE_CREDIT),
             _ => (self.busy_for + passed).min(self.promise),
         };
-        if self.load.of(Need::Move) == 0 {
+        if self.offers.load.of(Need::Move) == 0 {
             self.moved_at = now;
         }
     }
@@ -335,42 +321,49 @@ impl FetchQueue {
     }
 
     fn fits(&self, source: u16, need: Need, limit: usize, capacity: &Capacity) -> bool {
-        let source = &self.sources[usize::from(source)];
+        let source = &self.offers.sources[usize::from(source)];
         let share = |limit| match source.failures {
             FAILURES_MAX => SHARE_MIN,
             _ => capacity.share_of(limit),
         };
-        let (slots, moves) = (capacity.slots[need as usize], self.load.of(Need::Move));
+        let (slots, moves) = (capacity.slots[need as usize], self.offers.load.of(Need::Move));
         if need == Need::Move {
             let limit = self.blocks_in(self.promise);
             return self.len() < slots && moves < limit && source.load.of(need) < share(limit);
         }
         // The first two copies may take the place of third ones.
-        let yielding = if need == Need::ThirdCopy { 0 } else { self.load.of(Need::ThirdCopy) };
+        let yielding =
+            if need == Need::ThirdCopy { 0 } else { self.offers.load.of(Need::ThirdCopy) };
         self.len() - moves < slots
-            && self.load.missing() - yielding < limit
+            && self.offers.load.missing() - yielding < limit
             && source.load.missing() < share(limit)
     }
 
     /// Withdraws the least urgent offers of each source that has more than `share`.
     fn cut_to_share(&mut self, share: usize) {
-        for number in 0..self.sources.len() {
-            let source = &self.sources[number];
+        for number in 0..self.offers.sources.len() {
+            let source = &self.offers.sources[number];
             let missing = source.offers.range(..(Need::Move, 0)).rev().map(|offer| offer.1);
-            let charged = missing.filter(|it| usize::from(self.blocks[it].offers[0].0) == number);
+            let charged =
+                missing.filter(|it| usize::from(self.offers.blocks[it].offers[0].0) == number);
             // One decode may take a source past its share.
             let excess = source.load.missing().saturating_sub(share + DATA_COLUMNS);
             for position in charged.take(excess).collect::<Vec<_>>() {
-                self.withdraw(number as u16, position);
+                self.offers.withdraw(number as u16, position);
             }
         }
     }
 
     fn give_up_third_copies(&mut self, count: usize, near: u64) {
-        let around = self.blocks.range(near..).chain(self.blocks.range(..near)).take(SEARCH_MAX);
+        let around = self
+            .offers
+            .blocks
+            .range(near..)
+            .chain(self.offers.blocks.range(..near))
+            .take(SEARCH_MAX);
         let thirds = around.filter(|(_, it)| it.need() == Some(Need::ThirdCopy) && !it.is_fetching);
         for position in thirds.map(|(position, _)| *position).take(count).collect::<Vec<_>>() {
-            self.edit(position, ArrayVec::clear);
+            self.offers.edit(position, ArrayVec::clear);
         }
     }
 
@@ -381,9 +374,10 @@ impl FetchQueue {
 
     /// The sources that have a block to fetch, with the need of the first. Moves go last.
     fn sources_with_work(&self, now: Instant) -> impl Iterator<Item = (usize, Need)> {
-        let may_move = self.load.missing() == 0 || self.are_moves_overdue(now);
-        let idle = self.sources.iter().enumerate().filter(|(_, it)| it.free_at.is_some());
-        let first = idle.filter_map(|(number, it)| Some((number, self.waiting(it).next()?.0)));
+        let may_move = self.offers.load.missing() == 0 || self.are_moves_overdue(now);
+        let idle = self.offers.sources.iter().enumerate().filter(|(_, it)| it.free_at.is_some());
+        let first =
+            idle.filter_map(|(number, it)| Some((number, self.offers.waiting(it).next()?.0)));
         first.filter(move |(_, need)| may_move || *need != Need::Move)
     }
 
@@ -391,68 +385,6 @@ impl FetchQueue {
     /// which always claims to be urgent cannot stop them.
     fn are_moves_overdue(&self, now: Instant) -> bool {
         (now - self.moved_at).as_secs() / REPAIR_DEADLINE.as_secs() % 2 == 1
-    }
-
-    fn waiting(&self, source: &Source) -> impl Iterator<Item = (Need, u64)> {
-        source.offers.iter().copied().filter(|(_, position)| !self.blocks[position].is_fetching)
-    }
-
-    fn need(&self, position: u64) -> Option<Need> {
-        self.blocks.get(&position)?.need()
-    }
-
-    fn set_fetching(&mut self, fetch: &Fetch, is_fetching: bool) {
-        for position in &fetch.positions {
-            self.blocks.entry(*position).and_modify(|entry| entry.is_fetching = is_fetching);
-        }
-    }
-
-    fn source_number(&mut self, now: Instant, id: ServerId) -> Option<u16> {
-        let next = u16::try_from(self.sources.len()).ok();
-        let number = self.source_numbers.get(&id).copied().or(next)?;
-        if self.source_numbers.insert(id, number).is_none() {
-            let (offers, load) = Default::default();
-            self.sources.push(Source {
-                id,
-                offers,
-                load,
-                free_at: Some(now),
-                served: 0,
-                failures: 0,
-            });
-        }
-        let source = &mut self.sources[usize::from(number)];
-        if source.free_at.is_some_and(|at| now > at + FAILURES_KEPT_FOR) {
-            source.failures = 0;
-        }
-        Some(number)
-    }
-
-    fn withdraw(&mut self, source: u16, position: u64) {
-        self.edit(position, |offers| offers.retain(|offer| offer.0 != source));
-    }
-
-    /// Changes the offers for one block, and keeps every count and list in step.
-    fn edit(&mut self, position: u64, change: impl FnOnce(&mut ArrayVec<(u16, Need), 4>)) {
-        let mut entry = self.blocks.remove(&position).unwrap_or_default();
-        if let Some(need) = entry.need() {
-            self.load.0[need as usize] -= 1;
-            self.sources[usize::from(entry.offers[0].0)].load.0[need as usize] -= 1;
-        }
-        for (source, need) in &entry.offers {
-            self.sources[usize::from(*source)].offers.remove(&(*need, position));
-        }
-        change(&mut entry.offers);
-        for (source, need) in &entry.offers {
-            self.sources[usize::from(*source)].offers.insert((*need, position));
-        }
-        let Some(need) = entry.need() else {
-            self.addresses.remove(&position);
-            return;
-        };
-        self.load.0[need as usize] += 1;
-        self.sources[usize::from(entry.offers[0].0)].load.0[need as usize] += 1;
-        self.blocks.insert(position, entry);
     }
 }
 
@@ -466,25 +398,6 @@ impl Fetch {
     /// The blocks that it takes of the cap.
     fn cost(&self) -> usize {
         if self.address.is_some() { DATA_COLUMNS } else { self.positions.len() }
-    }
-}
-
-impl Entry {
-    fn need(&self) -> Option<Need> {
-        self.offers.iter().map(|(_, need)| *need).min()
-    }
-}
-
-impl Load {
-    fn of(&self, need: Need) -> usize {
-        self.0[need as usize]
-    }
-
-    /// The blocks that must be received to make the missing copies.
-    fn missing(&self) -> usize {
-        DATA_COLUMNS * self.of(Need::FirstCopy)
-            + self.of(Need::SecondCopy)
-            + self.of(Need::ThirdCopy)
     }
 }
 

@@ -1,0 +1,133 @@
+//! The pace of the two routines that never end: the sweep over co-holders, and the scrub of the disk.
+
+use std::{sync::Arc, time::Duration};
+
+use rand::Rng;
+use shelf_net::{identity::ServerId, roster::Roster};
+use tokio::time::Instant;
+
+use super::Ranges;
+
+/// Between two steps of the sweep: at rest, and in the pass after a start.
+const SWEEP_PAUSE: Duration = Duration::from_secs(120);
+const START_SWEEP_PAUSE: Duration = Duration::from_secs(5);
+/// Blocks held for other servers are surveyed once in this many steps of the sweep.
+const FALLBACKS_EVERY_STEPS: u32 = 16;
+/// Between two steps of the scrub: 16 blocks a second, and 20 MB/s when hurried.
+pub const SCRUB_PAUSE: Duration = Duration::from_secs(4);
+pub const HURRIED_SCRUB_PAUSE: Duration = Duration::from_millis(100);
+/// The scrub hurries for this many steps after a start and after any rot, which comes in groups.
+const HURRIED_SCRUB_STEPS: u32 = 256;
+/// The next columns of scrubbed blocks are checked in bulk, so that each peer is called once for many.
+const BULK_CHECK_EVERY: Duration = Duration::from_secs(1200);
+
+/// How far the sweep over the co-holders has come.
+#[derive(Clone)]
+pub struct Sweep {
+    /// The next step takes the co-holders whose ids follow this one.
+    pub after: ServerId,
+    /// In the first pass the disk may be old, so segments where it has nothing count too.
+    pub is_first_pass: bool,
+    /// The co-holders that have answered since the start.
+    visited: usize,
+    /// The roster at the start, until the first pass ends or finds a gap. A gap counts only where
+    /// this server was a holder then, or a raid would have every server report lost blocks.
+    pub started_with: Option<Arc<Roster>>,
+    steps: u32,
+}
+
+/// The result of one step of the sweep.
+pub struct Swept {
+    pub last_peer: ServerId,
+    /// How many co-holders there are, and how many answered in this step.
+    pub peers: usize,
+    pub answered: usize,
+    /// Where to survey.
+    pub differing: Ranges,
+    /// Whether a co-holder has more blocks than this server where both were holders at the start.
+    pub lacks_blocks: bool,
+    /// Whether this server had no block when the step began.
+    pub is_store_empty: bool,
+    /// Whether those that answered are as empty as this server, as in a new network.
+    pub is_network_empty: bool,
+}
+
+/// How far the scrub has come.
+pub struct Scrub {
+    /// The next step reads the blocks from this position on.
+    pub from: u64,
+    read_in_pass: usize,
+    hurried_steps: u32,
+    bulk_check_at: Instant,
+}
+
+impl Sweep {
+    /// The sweep of a server that has just started, or just joined.
+    pub fn first(me: ServerId, roster: Arc<Roster>) -> Self {
+        Self { after: me, is_first_pass: true, visited: 0, started_with: Some(roster), steps: 0 }
+    }
+
+    /// Whether this step also surveys the blocks that this server holds for others.
+    pub fn includes_fallbacks(&self) -> bool {
+        self.steps.is_multiple_of(FALLBACKS_EVERY_STEPS)
+    }
+
+    /// Ends a step, and returns the pause before the next.
+    pub fn advance(&mut self, swept: &Swept, rng: &mut impl Rng) -> Duration {
+        self.after = swept.last_peer;
+        self.steps += 1;
+        self.visited += swept.answered;
+        self.is_first_pass &= self.visited < swept.peers && !swept.is_network_empty;
+        if swept.lacks_blocks || !self.is_first_pass {
+            self.started_with = None;
+        }
+        if !self.is_first_pass {
+            SWEEP_PAUSE.mul_f64(rng.random_range(0.5..1.5))
+        } else if swept.is_store_empty && swept.answered > 0 && self.started_with.is_some() {
+            // It was probably wiped, and the sooner it finds a gap, the sooner it is refilled.
+            Duration::ZERO
+        } else {
+            START_SWEEP_PAUSE
+        }
+    }
+}
+
+impl Scrub {
+    /// Starts anywhere, so that a server which restarts often does not read the same blocks each time.
+    pub fn first(now: Instant, rng: &mut impl Rng) -> Self {
+        Self {
+            from: rng.random(),
+            read_in_pass: 0,
+            hurried_steps: HURRIED_SCRUB_STEPS,
+            bulk_check_at: now,
+        }
+    }
+
+    /// Starts a new pass at the hurried pace.
+    pub fn hurry(&mut self) {
+        (self.read_in_pass, self.hurried_steps) = (0, HURRIED_SCRUB_STEPS);
+    }
+
+    /// When to check the next columns of the blocks that were read now.
+    pub fn bulk_check_at(&mut self, now: Instant) -> Instant {
+        if self.bulk_check_at <= now {
+            self.bulk_check_at = now + BULK_CHECK_EVERY;
+        }
+        self.bulk_check_at
+    }
+
+    /// Ends a step that read some of the `held` blocks, and returns the pause before the next.
+    /// A whole pass is followed by a `rest`.
+    pub fn advance(&mut self, read: usize, held: usize, rest: Duration) -> Duration {
+        self.read_in_pass += read;
+        self.hurried_steps = self.hurried_steps.saturating_sub(1);
+        if self.read_in_pass >= held {
+            (self.read_in_pass, self.hurried_steps) = (0, 0);
+            SCRUB_PAUSE.max(rest)
+        } else if self.hurried_steps > 0 {
+            HURRIED_SCRUB_PAUSE
+        } else {
+            SCRUB_PAUSE
+        }
+    }
+}
