@@ -33,7 +33,7 @@ class Desk:
         proxy: Line | None,
     ) -> None:
         """`publisher` is the home of a fast client. The desk's own goes through `proxy`."""
-        self.publisher, self.proxy = publisher, proxy
+        self.net, self.publisher, self.proxy = net, publisher, proxy
         self.folder = Path(tempfile.mkdtemp(dir=net.folder, prefix="desk"))
         self.home, self.files = self.folder / "home", self.folder / "in"
         self.downloads = self.subfolder("Downloads")
@@ -58,12 +58,12 @@ class Desk:
             text=True,
         ).strip()
 
-    def reopen(self, lane: str) -> None:
+    def reopen(self, lane: str, *options: object) -> None:
         """Stops the client, and opens it again without naming a save folder."""
         self.stop()
         self.tab.shows("#locked")
         self.tab.go("about:blank")
-        self.tab.go(self.link("--lane", lane))
+        self.tab.go(self.link("--lane", lane, *options))
         self.tab.shows("#connection", "Connected")
 
     def call(self, name: str, **body: object) -> Any:

@@ -84,6 +84,27 @@ def a_double_click_in_the_picker_opens_only_the_folder(desk: Desk) -> None:
     tab.click("#picker-cancel")
 
 
+def a_reporter_sees_what_is_left_of_the_allowance(desk: Desk) -> None:
+    tab, rationed = desk.tab, desk.folder / "reporter.pass"
+    tab.click("#publish-tab")
+    assert not tab.sees("#allowance")
+    grant = ["--allowance", "4MiB", "--output", rationed]
+    run("testnet", "pass", "--dir", desk.net.dir, *grant)
+    desk.reopen("newsroom", "--pass", rationed)
+    tab.click("#publish-tab")
+    tab.shows("#allowance", "4.19 MB of 4.19 MB is left")
+    desk.review(desk.write("tip.txt", b"a tip"))
+    assert "allowance" not in tab.text("#summary")
+    desk.confirm()
+    tab.shows("#allowance", "3.67 MB of 4.19 MB is left")
+    desk.review(desk.write("film.bin", os.urandom(4_000_000)))
+    assert "more than the 3.67 MB left" in tab.text("#summary")
+    tab.click("#check-allowance")
+    tab.shows("#toast", "the latest")
+    tab.check_fit()
+    tab.check_accessibility()
+
+
 SUITES = [
     Suite(
         "newsroom",
@@ -92,6 +113,7 @@ SUITES = [
             a_file_edited_after_its_summary_gets_a_new_one,
             publishes_of_one_name_can_be_told_apart,
             a_double_click_in_the_picker_opens_only_the_folder,
+            a_reporter_sees_what_is_left_of_the_allowance,
         ],
     )
 ]

@@ -1,5 +1,6 @@
 // Starts the page, and shows the connection and what it costs.
 
+import "/allowance.js";
 import { Locked, enter, lock } from "/api.js";
 import { bytes, sentence } from "/format.js";
 import "/keeping.js";

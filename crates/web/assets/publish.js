@@ -35,7 +35,7 @@ async function review(wanted, notice = "") {
     if (!signal.aborted) setText(byId("reviewing"), "");
   }
   setText(byId("review-notice"), notice);
-  byId("summary").append(...describe(reviewed, state.lane.name));
+  byId("summary").append(...describe(reviewed, state));
   byId("hidden").checked = selection.hidden;
   byId("hidden-choice").hidden = !reviewed.paths;
   byId("review").hidden = false;

@@ -32,14 +32,15 @@ export function longList(title, values, describe, className = "") {
 }
 
 /** The summary's paragraphs and lists. */
-export function describe({ paths, summary: { name, bytes: size, seconds, skipped, kinds, files } }, lane) {
+export function describe({ paths, summary: { name, bytes: size, seconds, skipped, kinds, files } }, { lane, allowance }) {
   const strong = (...parts) => make("p", { className: "strong" }, ...parts);
   const list = (title, values, row) => values.length > 0 && longList(`${title}: ${number(values.length)}`, values, row);
   const covered = (...coverages) => files.filter(({ coverage }) => coverages.includes(coverage));
   const count = paths ? `${counted(paths.filter((path) => !path.endsWith("/")).length, "file")}, ` : "";
   return [
     strong(`To publish: ${paths ? "the folder " : ""}“`, foreign(name), `”, ${count}${bytes(size)}`),
-    make("p", {}, `Time: about ${duration(seconds)} on the ${lane} lane.`),
+    make("p", {}, `Time: about ${duration(seconds)} on the ${lane.name} lane.`),
+    allowance && size > allowance.left && make("p", { className: "caution" }, `This is more than the ${bytes(allowance.left)} left of your allowance, so it will fail unless it compresses well.`),
     kinds.length > 0 && make("p", {}, "These details could identify you or a source. They will be published as they are."),
     ...detailLists(kinds, files),
     list("Files only partly checked", covered("partial"), withGaps),

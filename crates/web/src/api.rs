@@ -31,6 +31,7 @@ pub fn routes(site: &Arc<Site>) -> Router {
     Router::new()
         .route("/api/state", post(overview::state))
         .route("/api/stop", post(overview::stop))
+        .route("/api/refresh-allowance", post(overview::refresh_allowance))
         .route("/api/find", post(shelf::find))
         .route("/api/open", post(shelf::open))
         .route("/api/close", post(shelf::close))

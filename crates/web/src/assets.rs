@@ -10,10 +10,10 @@ macro_rules! files {
 pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
     let files = files!(
         "index.html" "page.css" "lantern.svg"
-        "api.js" "format.js" "input.js" "item.js" "key.js" "listing.js" "lookup.js" "main.js"
-        "pdf.js" "picker.js" "publish.js" "question.js" "state.js" "stop.js" "summary.js"
-        "tabs.js" "transfers.js" "unfinished.js" "view.js" "viewer.js"
-        "keeping.js" "post.js" "stories.js" "story.js"
+        "allowance.js" "api.js" "format.js" "input.js" "item.js" "keeping.js" "key.js"
+        "listing.js" "lookup.js" "main.js" "pdf.js" "picker.js" "post.js" "publish.js"
+        "question.js" "state.js" "stop.js" "stories.js" "story.js" "summary.js" "tabs.js"
+        "transfers.js" "unfinished.js" "view.js" "viewer.js"
     );
     files.into_iter().fold(Router::new(), |routes, (path, text)| {
         let (path, kind) = match path.rsplit('.').next() {

@@ -38,11 +38,20 @@ pub async fn state(site: Shared) -> Json<Value> {
         "lanes": Lane::ALL.map(lane),
         "proxied": status.socks5.is_some(),
         "hasPass": status.has_pass,
+        "allowance": status.allowance.as_ref().map(|it| {
+            json!({ "left": it.left_bytes, "total": it.total_bytes, "renews": it.renews_at })
+        }),
         "saveFolder": names::familiar(&site.save_folder.lock()),
         "browserDownloads": Arc::strong_count(&site.browser_downloads) - 1,
         "drawing": site.drawing.progress(),
         "transfers": site.transfers.views(),
     }))
+}
+
+/// Asks the stewards whether the allowance has been raised.
+pub async fn refresh_allowance(site: Shared) -> Json<()> {
+    site.service.refresh_allowance().await;
+    Json(())
 }
 
 /// Ends the client as `client stop` does. Answers false instead if that would lose a key.
