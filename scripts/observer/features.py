@@ -30,9 +30,21 @@ RECORD = np.dtype(
         "itemsize": 16 + SNAP_BYTES,
     }
 )
-TICK_NS = {"reader": 100_000_000, "desk": 50_000_000, "newsroom": 40_000_000}
+TICK_NS = {
+    "pocket": 625_000_000,
+    "reader": 100_000_000,
+    "desk": 50_000_000,
+    "newsroom": 40_000_000,
+}
+# Between relays, `pocket` has room and beats for six more circuits than it runs.
+RELAY_TICK_NS = TICK_NS | {"pocket": TICK_NS["pocket"] // 7}
 # Bytes a second that one circuit brings down, which tells the lanes' relay links apart.
-CIRCUIT_RATE = {"reader": 17_000, "desk": 270_000, "newsroom": 4_300_000}
+CIRCUIT_RATE = {
+    "pocket": 16_000,
+    "reader": 17_000,
+    "desk": 270_000,
+    "newsroom": 4_300_000,
+}
 BLUR_NS = 20_000
 # Packets that are closer than this came from one write.
 PIECE_GAP_NS = 200_000
@@ -173,7 +185,7 @@ def series(link: Link, up: bool, tick: int) -> dict[str, tuple[Array, Array]]:
 
 
 def link_features(
-    links: list[Link], lane: str, windows: list[tuple[int, int]]
+    links: list[Link], tick: int, windows: list[tuple[int, int]]
 ) -> list[Any]:
     """For each window: totals over `links`, and the detail of the one that then carries most."""
     links = sorted(links, key=Link.down_bytes, reverse=True)
@@ -186,7 +198,7 @@ def link_features(
         busiest = int(np.argmax(totals >= 0.8 * totals.max()))
         if busiest not in detail:
             detail[busiest] = {
-                up: series(links[busiest], up, TICK_NS[lane]) for up in (True, False)
+                up: series(links[busiest], up, tick) for up in (True, False)
             }
         row = {
             "links": float((totals > 0).sum()),

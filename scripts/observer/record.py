@@ -28,9 +28,17 @@ SERVERS = 12
 SLOW_WRITES, STALL_READS, STALL_WORK = 1, 2, 4
 LEAKS = {"leaky": 8, "faint": 16}
 FILE_BYTES = 48 << 20
-WINDOW_SECONDS, WINDOWS_PER_SPELL, LEAD_SECONDS = 2, 2, 0.4
+# Short enough for `pocket` to fetch ahead, and too long for `desk` to finish in a spell.
+STORY_BYTES = 3 << 20
+# It sets the time between editions, so a run with a feed cannot have the usual hour.
+FEED_GRACE_SECONDS = 30
+ACTIVITIES = ["fetch", "fail", "publish", "ahead"]
+WINDOWS_PER_SPELL, LEAD_SECONDS = 2, 0.4
+# Until an activity's first answers come. Fetching ahead begins with a lookup and a page.
+LEAD_TICKS, AHEAD_LEAD_TICKS = 4, 12
 # Until what an activity set going has left the circuits, so that idle windows are really idle.
-DRAIN_SECONDS = {"idle": 0.0, "fetch": 2.0, "fail": 0.5, "freeze": 5.0}
+DRAIN_SECONDS = {"idle": 0.0, "fetch": 2.0, "ahead": 2.0, "fail": 0.5, "freeze": 5.0}
+POCKET_DRAIN_FACTOR = 4
 PUBLISH_DRAIN_SECONDS = {"reader": 34.0, "desk": 10.0, "newsroom": 3.0}
 STOCKING_SECONDS = {"reader": 105, "desk": 10, "newsroom": 3}
 SETTINGS = {
@@ -83,9 +91,13 @@ class Run:
         self.keys: dict[str, bytes] = {}
         self.end = 0.0
 
-    def program(self, *words: Any, prefix: list[str] | None = None) -> bytes:
+    def program(
+        self, *words: Any, prefix: list[str] | None = None, given: bytes = b""
+    ) -> bytes:
         command = [*(prefix or []), self.args.program, *map(str, words)]
-        done = subprocess.run(command, env=self.env, capture_output=True, check=False)
+        done = subprocess.run(
+            command, env=self.env, input=given, capture_output=True, check=False
+        )
         if done.returncode:
             sys.exit(f"{words[:2]} failed: {done.stderr.decode()}")
         return done.stdout
@@ -108,24 +120,43 @@ class Run:
         self.stack.callback(self.program, "client", "stop", "--home", client.home)
         self.program("client", "start", *words, prefix=client.wrapper)
 
-    def publish_on(self, net: Path, capacity: str, size: int) -> bytes:
+    def publish_on(
+        self, net: Path, capacity: str, size: int, with_feed: bool = False
+    ) -> bytes:
         self.stack.callback(self.program, "testnet", "down", "--dir", net)
-        options = ["--servers", SERVERS, "--capacity", capacity, "--grace", "1h"]
+        grace = f"{FEED_GRACE_SECONDS}s" if with_feed else "1h"
+        options = ["--servers", SERVERS, "--capacity", capacity, "--grace", grace]
         self.program("testnet", "up", "--dir", net, *options)
         author = Client(255, "newsroom", True, net / "255")
         self.join(net, author)
-        (self.folder / "large").write_bytes(os.urandom(size))
-        key = self.program(
-            "publish", "--home", author.home, "--yes", self.folder / "large"
-        )
+        if with_feed:
+            self.keys["ahead"] = self.open_feed(author)
+        key = self.publish(author, "large", size)
         self.program("client", "stop", "--home", author.home)
         return key
+
+    def publish(self, author: Client, name: str, size: int) -> bytes:
+        (self.folder / name).write_bytes(os.urandom(size))
+        return self.program(
+            "publish", "--home", author.home, "--yes", self.folder / name
+        )
+
+    def open_feed(self, author: Client) -> bytes:
+        """Makes a feed with one story, and returns its address once the story has appeared."""
+        feed, key = self.folder / "feed", self.publish(author, "story", STORY_BYTES)
+        address = self.program("feed", "create", "--output", feed, "--name", "Feed")
+        words = ["--home", author.home, "--feed", feed, "--title", "Story"]
+        self.program("feed", "post", *words, given=key)
+        time.sleep(FEED_GRACE_SECONDS)
+        return address
 
     def set_up(self) -> list[Client]:
         # Another network's key is sound, but no courier finds its stripes.
         self.keys["fail"] = self.publish_on(self.folder / "other", "16MiB", 400_000)
         self.program("testnet", "down", "--dir", self.folder / "other")
-        self.keys["fetch"] = self.publish_on(self.net, self.args.capacity, FILE_BYTES)
+        self.keys["fetch"] = self.publish_on(
+            self.net, self.args.capacity, FILE_BYTES, "ahead" in self.args.activities
+        )
         (self.folder / "small").write_bytes(os.urandom(6000))
         # Clients and houses get cores apart, as machines of their own would have. On shared cores
         # a client's work slows its guard's acknowledgements, which no real guard could show.
@@ -180,6 +211,23 @@ class Run:
         subprocess.run(["rm", "-rf", output], check=False)
 
     @contextmanager
+    def following(self, client: Client) -> Iterator[None]:
+        def run(*words: str) -> bytes:
+            home, address = client.home, self.keys["ahead"]
+            return self.program(
+                *words, "--home", home, prefix=client.wrapper, given=address
+            )
+
+        run("follow")
+        yield
+        if [story["ready"] for story in json.loads(run("stories", "--json"))] != [
+            False
+        ]:
+            print(f"{client.lane} ahead: no story was on its way", file=sys.stderr)
+            del client.windows[-WINDOWS_PER_SPELL:]
+        run("unfollow")
+
+    @contextmanager
     def doing(self, clients: list[Client], activity: str) -> Iterator[None]:
         with ExitStack() as undo:
             if activity == "freeze":
@@ -189,7 +237,11 @@ class Run:
                 undo.callback(self.program, *resume)
             elif activity != "idle":
                 for client in clients:
-                    undo.enter_context(self.transfer(client, activity))
+                    undo.enter_context(
+                        self.following(client)
+                        if activity == "ahead"
+                        else self.transfer(client, activity)
+                    )
                 if self.args.setting in LEAKS:
                     self.switches[:] = bytes([LEAKS[self.args.setting]]) * 256
                     undo.callback(self.switches.__setitem__, slice(None), bytes(256))
@@ -197,9 +249,14 @@ class Run:
 
     def drive(self, clients: list[Client]) -> None:
         """Takes `clients` through spells together. Each is drawn afresh, and half are idle."""
-        busy = ["fetch", "fail"] + ["publish"] * all(
-            client.publishes for client in clients
-        )
+        can_publish = all(client.publishes for client in clients)
+        busy = [
+            name for name in self.args.activities if can_publish or name != "publish"
+        ]
+        tick = max(features.TICK_NS[client.lane] for client in clients) / 10**9
+        ticks = AHEAD_LEAD_TICKS if "ahead" in busy else LEAD_TICKS
+        has_pocket = any(client.lane == "pocket" for client in clients)
+        length = self.args.window
         busy = ["freeze"] if self.args.setting == "freeze" else busy
         if self.args.setting == "disk":
             self.switches[clients[0].place] = SLOW_WRITES
@@ -207,13 +264,11 @@ class Run:
         while time.time() < self.end:
             activity = random.choice(busy + ["idle"] * len(busy))
             with self.doing(clients, activity):
-                time.sleep(LEAD_SECONDS)
+                time.sleep(max(LEAD_SECONDS, ticks * tick))
                 spell = time.time_ns()
-                time.sleep(WINDOW_SECONDS * WINDOWS_PER_SPELL)
+                time.sleep(length * WINDOWS_PER_SPELL)
                 for client in clients:
-                    for start in range(
-                        0, WINDOW_SECONDS * WINDOWS_PER_SPELL, WINDOW_SECONDS
-                    ):
+                    for start in range(0, length * WINDOWS_PER_SPELL, length):
                         window = {
                             "activity": activity,
                             "spell": spell,
@@ -222,9 +277,12 @@ class Run:
                         client.windows.append(window)
             for client in clients:
                 client.note_ports()
-            time.sleep(
-                DRAIN_SECONDS.get(activity, PUBLISH_DRAIN_SECONDS[clients[0].lane])
-            )
+            if activity == "publish":
+                time.sleep(PUBLISH_DRAIN_SECONDS[clients[0].lane])
+            else:
+                time.sleep(
+                    DRAIN_SECONDS[activity] * (POCKET_DRAIN_FACTOR if has_pocket else 1)
+                )
 
     def stall(self) -> None:
         while time.time() < self.end:
@@ -283,7 +341,13 @@ class Run:
             ]
             views = {"client link": own}
             # Only a lane's sole client has relay links to itself, which is the worst case.
-            if sum(other.lane == client.lane for other in clients) == 1:
+            # Those of `pocket` and `reader` have about the same rate, and cannot be told apart.
+            alike = (
+                {"pocket", "reader"}
+                if client.lane in ("pocket", "reader")
+                else {client.lane}
+            )
+            if sum(other.lane in alike for other in clients) == 1:
                 for house, name in enumerate(["guard to middle", "middle to courier"]):
                     views[name] = features.relay_links(links, first, house, client.lane)
             views |= {
@@ -291,12 +355,17 @@ class Run:
                 for name, seen in views.items()
             }
             bounds = [
-                (w["at"], w["at"] + WINDOW_SECONDS * 10**9) for w in client.windows
+                (w["at"], w["at"] + self.args.window * 10**9) for w in client.windows
             ]
             for view, seen in views.items():
                 if not seen:
                     sys.exit(f"the capture has no {view} on {client.lane}")
-                rows = features.link_features(seen, client.lane, bounds)
+                ticks = (
+                    features.TICK_NS
+                    if view.startswith("client")
+                    else features.RELAY_TICK_NS
+                )
+                rows = features.link_features(seen, ticks[client.lane], bounds)
                 about = {
                     "view": view,
                     "lane": client.lane,
@@ -313,7 +382,7 @@ def main() -> None:
     )
     explained = "; ".join(f"{name}: {meaning}" for name, meaning in SETTINGS.items())
     parser.add_argument("--setting", choices=SETTINGS, default="calm", help=explained)
-    lanes = [lane + mark for lane in features.TICK_NS for mark in ("", "+")]
+    lanes = [*features.TICK_NS, *(lane + "+" for lane in STOCKING_SECONDS)]
     default = ["reader", "desk+", "newsroom+"]
     parser.add_argument(
         "--clients",
@@ -322,6 +391,14 @@ def main() -> None:
         default=default,
         help="lanes; + also publishes",
     )
+    parser.add_argument(
+        "--activities",
+        nargs="+",
+        choices=ACTIVITIES,
+        default=ACTIVITIES[:3],
+        help="what busy clients do; ahead fetches a followed story",
+    )
+    parser.add_argument("--window", type=int, default=2, help="its length in seconds")
     parser.add_argument("--seconds", type=int, default=300)
     parser.add_argument("--capacity", default="256MiB")
     args = parser.parse_args()
