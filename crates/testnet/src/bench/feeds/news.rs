@@ -1,7 +1,7 @@
 //! Many feeds, steady posting and raids, with readers who open stories and fetch other files.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -29,15 +29,24 @@ use crate::{
 
 /// The share of a reader's reads that are for keys in no feed.
 const UNFOLLOWED_SHARE: f64 = 0.2;
-/// One reader in so many follows nothing, as a control.
-const CONTROL_EVERY: usize = 3;
+
+/// Readers take these in turn.
+#[derive(Clone, Copy, PartialEq)]
+enum Habit {
+    Reading,
+    /// It follows feeds, and leaves its lane to them.
+    Away,
+    /// The control: it follows nothing, and fetches as often as one who reads.
+    NoFollows,
+}
 
 /// What a sample timed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
     Post,
     CatchUp,
-    Ready,
+    ReadyWhileAway,
+    ReadyWhileReading,
     ReadyWhileCatchingUp,
     OpenArrived,
     OpenOffline,
@@ -58,6 +67,7 @@ struct Run {
 
 struct Reader {
     user: User,
+    habit: Habit,
     follows: Vec<usize>,
     /// When it had first checked all its feeds.
     caught_up_at: OnceLock<f64>,
@@ -73,7 +83,7 @@ pub async fn news(
 ) -> Result<Findings> {
     let (args, reporter) = (setup.args, setup.reporter().await?);
     let run = Arc::new(Run::new(setup, files, crowd.record.clone())?);
-    for index in 0..run.readers.len() {
+    for index in (0..run.readers.len()).filter(|it| run.readers[*it].habit != Habit::Away) {
         crowd.spawn(run.clone().keep_reading(index, args.rest, crowd.stop_signal()));
     }
     let mut sizes = log_sizes(args.size_min, args.size_max, args.feeds.stories_in(args.duration));
@@ -109,13 +119,14 @@ impl Run {
     fn new(setup: &Setup<'_>, files: &Arc<[Document]>, record: Arc<Record>) -> Result<Self> {
         let super::Args { feeds: count, follows, .. } = setup.args.feeds;
         let feeds: Vec<_> = (0..count).map(|_| new_feed()).collect::<Result<_>>()?;
-        let reader = |(place, user): (usize, &User)| {
-            let wanted = if (place + 1) % CONTROL_EVERY == 0 { 0 } else { follows };
+        let reader = |(user, habit): (&User, Habit)| {
+            let wanted = if habit == Habit::NoFollows { 0 } else { follows };
             let follows = sample_weighted(&mut rng(), count, weight, wanted)?.into_vec();
             follows.iter().try_for_each(|rank| user.feeds.follow(&feeds[*rank].address()))?;
-            Ok(Reader { user: user.clone(), follows, caught_up_at: OnceLock::new() })
+            Ok(Reader { user: user.clone(), habit, follows, caught_up_at: OnceLock::new() })
         };
-        let readers = setup.readers.iter().enumerate().map(reader).collect::<Result<_>>()?;
+        let habits = [Habit::Reading, Habit::Away, Habit::NoFollows].into_iter().cycle();
+        let readers = setup.readers.iter().zip(habits).map(reader).collect::<Result<_>>()?;
         Ok(Self { record, feeds, files: files.clone(), readers, samples: Mutex::default() })
     }
 
@@ -169,7 +180,12 @@ impl Run {
         let receive = async |reader: &Reader| -> Result<()> {
             let sample = reader.user.receive(&self.record, &story, edition).await?;
             let was_caught_up = reader.caught_up_at.get().is_some_and(|at| *at <= sample.start);
-            self.note(if was_caught_up { Kind::Ready } else { Kind::ReadyWhileCatchingUp }, sample);
+            let kind = match reader.habit {
+                _ if !was_caught_up => Kind::ReadyWhileCatchingUp,
+                Habit::Away => Kind::ReadyWhileAway,
+                _ => Kind::ReadyWhileReading,
+            };
+            self.note(kind, sample);
             Ok(())
         };
         try_join_all(self.followers(feed).map(receive)).await?;
@@ -188,6 +204,8 @@ impl Run {
         mut stop: watch::Receiver<bool>,
     ) -> Result<()> {
         let (Reader { user, follows, .. }, mut rng) = (&self.readers[index], rng());
+        // Nobody downloads a story again that they have just saved.
+        let mut downloaded = BTreeSet::new();
         while rested(rest.mul_f64(-(1.0 - rng.random::<f64>()).ln()), &mut stop).await {
             let stories = user.feeds.stories();
             if rng.random_bool(UNFOLLOWED_SHARE) {
@@ -202,6 +220,9 @@ impl Run {
                 let story = &stories[pick(&mut rng, stories.len())?];
                 let is_followed = |rank: &usize| self.feeds[*rank].address() == story.address;
                 ensure!(follows.iter().any(is_followed), "a story came from a feed not followed");
+                if !story.ready && !downloaded.insert(story.title.clone()) {
+                    continue;
+                }
                 let document = Document::titled(&story.title, story.key.clone(), story.size)?;
                 let kind = if story.ready { Kind::OpenArrived } else { Kind::OpenEarly };
                 self.note(kind, self.record.time(&user.client, &document).await?);
@@ -228,7 +249,8 @@ impl Kind {
         match self {
             Self::Post => ("publish and post", f64::INFINITY),
             Self::CatchUp => ("check all follows after a start", f64::INFINITY),
-            Self::Ready => ("edition to ready", lane / 2.0),
+            Self::ReadyWhileAway => ("edition to ready, reader away", lane / 2.0),
+            Self::ReadyWhileReading => ("edition to ready, reader reading", lane / 2.0),
             Self::ReadyWhileCatchingUp => ("edition to ready, during that check", lane / 2.0),
             Self::OpenArrived => ("open a story that has arrived", f64::INFINITY),
             Self::OpenOffline => ("open the largest, every server down", f64::INFINITY),
