@@ -108,6 +108,11 @@ impl Circuit {
         self.running.as_ref().is_some_and(|running| running.has_served)
     }
 
+    /// The shortest round trip that it has had while running.
+    pub fn round_trip(&self) -> Option<Duration> {
+        Some(self.lane.tick() * self.running.as_ref()?.window.shortest_round_trip())
+    }
+
     /// Its courier, if that is distrusted.
     pub fn liar(&self) -> Option<ServerId> {
         self.running.as_ref()?.pipe.is_distrusted().then_some(self.path.courier)
@@ -262,13 +267,15 @@ impl Circuit {
 ///
 /// One circuit of a link lasts long enough to upload a stripe. The other goes round the link's
 /// paths, busy or idle: a client whose two couriers both withhold a file cannot react without
-/// showing its guard that it wants one, so the timer does it. On `pocket` the handshakes for one
+/// showing its guard that it wants one, so the timer does it. It serves one feed, so a shorter life
+/// brings stories sooner; but on a fast lane it also carries uploads, and on `pocket` the handshakes for one
 /// circuit take most of a minute.
 fn lifetime(lane: Lane, is_long_lived: bool) -> Range<Duration> {
     let (from, to) = match (is_long_lived, lane) {
         (true, Lane::Pocket) => (150 * 60, 210 * 60),
         (true, _) => (30 * 60, 45 * 60),
         (false, Lane::Pocket) => (90, 120),
+        (false, Lane::Reader) => (12, 18),
         (false, _) => (25, 35),
     };
     Duration::from_secs(from)..Duration::from_secs(to)

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use shelf_net::{
+    circuit::window::round_trip_max,
     identity::ServerId,
     lane::{CIRCUITS_PER_LINK, Direction},
     link::{
@@ -136,12 +137,18 @@ impl GuardLink {
                 guards.served(now);
             }
             guards.circuit_patience.observe(gap, now);
-            guards.circuit_patience.limit()
+            guards.circuit_patience.limit(self.round_trip())
         };
         let (link, has_spare) = (self.schedule, self.count(Circuit::is_spare) > 0);
         self.close_where(now, true, |circuit| circuit.has_failed(&link, patience, has_spare));
         self.retire_one(now);
         self.run_spares(now);
+    }
+
+    /// The shortest round trip of a running circuit, or the longest that one may have.
+    fn round_trip(&self) -> Duration {
+        let known = self.circuits.values().filter_map(Circuit::round_trip).min();
+        known.unwrap_or(round_trip_max(self.shared.lane))
     }
 
     fn count(&self, test: impl Fn(&Circuit) -> bool) -> usize {
@@ -428,7 +435,8 @@ impl Endpoint for GuardLink {
         self.judge_circuits(now);
         let circuits = self.count(Circuit::is_usable).min(CIRCUITS_PER_LINK);
         let mut guards = self.shared.guards.lock();
-        let (due_at, patience) = (self.liveness.due_at(), guards.link_patience.limit());
+        let (due_at, patience) =
+            (self.liveness.due_at(), guards.link_patience.limit(self.round_trip()));
         let (overdue_at, silent_at) = (due_at + patience / 2, due_at + patience);
         if now >= overdue_at {
             guards.overdue(&self.guard, now);

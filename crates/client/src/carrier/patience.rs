@@ -10,6 +10,7 @@ use tokio::time::Instant;
 /// A delay is remembered for one to two periods of this many ticks, or 30 s if that is longer.
 const MEMORY_TICKS: u32 = 300;
 const MEMORY_MIN: Duration = Duration::from_secs(30);
+const LOSS_DELAY_MAX: Duration = Duration::from_millis(360);
 
 /// Twice the longest recent delay, within limits that suit the lane.
 pub struct Patience {
@@ -36,8 +37,12 @@ impl Patience {
     }
 
     /// The longest delay that is not yet a failure.
-    pub fn limit(&self) -> Duration {
-        (2 * self.worst[0].max(self.worst[1])).clamp(self.min(), self.max())
+    ///
+    /// A lost packet is late by a few of its link's round trips, so the first loss on a long path
+    /// must not look like a failure. `round_trip` is a circuit's shortest.
+    pub fn limit(&self, round_trip: Duration) -> Duration {
+        let for_a_loss = (round_trip + self.lane.tick()).min(LOSS_DELAY_MAX);
+        (2 * self.worst[0].max(self.worst[1])).max(for_a_loss).clamp(self.min(), self.max())
     }
 
     fn min(&self) -> Duration {
@@ -46,7 +51,7 @@ impl Patience {
             Lane::Pocket => self.lane.tick(),
             Lane::Reader => Duration::from_millis(200),
             // A needless change would lose the uploads that are under way.
-            _ => Duration::from_millis(360),
+            _ => LOSS_DELAY_MAX,
         }
     }
 
@@ -72,7 +77,8 @@ mod tests {
             (1900, 60_000, 2000),
         ] {
             patience.observe(ms(delay), start + ms(at));
-            assert_eq!(patience.limit(), ms(limit), "at {at} ms");
+            assert_eq!(patience.limit(ms(100)), ms(limit), "at {at} ms");
         }
+        assert_eq!(Patience::new(Lane::Reader, start).limit(ms(300)), LOSS_DELAY_MAX);
     }
 }

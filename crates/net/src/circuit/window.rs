@@ -63,6 +63,11 @@ impl Window {
         Ok(fragments)
     }
 
+    /// The shortest round trip so far, in whole ticks. It is long until a cell is acknowledged.
+    pub fn shortest_round_trip(&self) -> u32 {
+        self.limit - self.margin
+    }
+
     /// Cells that are not acknowledged yet: the round trip now, in ticks.
     pub fn in_flight(&self) -> u32 {
         self.sent.wrapping_sub(self.acked).into()

@@ -16,19 +16,21 @@ const DEAD_AFTER: Duration = Duration::from_secs(4);
 const IDLE_TICK: Duration = Duration::from_millis(200);
 const IDLE_UP_EVERY: u64 = 5;
 const TICK_MIN: Duration = Duration::from_millis(20);
+/// Going up, a slow lane's cells are small, and a batch costs more than what it carries.
+const SLOW_UP_TICK_MIN: Duration = Duration::from_millis(50);
 const BATCHES_PER_TICK_MAX: u32 = 16;
 /// The rate steps down only at multiples of this.
-const PERIOD: Duration = Duration::from_secs(1);
+const PERIOD: Duration = Duration::from_millis(500);
 /// Rates have this many significant bits, so on a busy link one circuit more or less rarely shows.
-const STEP_BITS: u32 = 6;
-/// Room beyond the running circuits, before rounding up, so that queues drain.
-const SLACK_PERCENT: usize = 1;
+const STEP_BITS: u32 = 7;
+/// Room beyond the running circuits, so that queues drain: a hundredth of each, up to this many.
+/// A busier link gets enough from its rate falling late.
+const SLACK_HUNDREDTHS_MAX: usize = 50;
 /// A `pocket` link has room for this many more circuits than it runs. Without them, a cell could
 /// wait most of the lane's long tick at each hop.
 const POCKET_SPARE_CIRCUITS: usize = 6;
-/// One more reader's cell in each batch going up. Where a link has few circuits, 2% is less than a
-/// `Run` frame, and cells that arrive together would queue for most of a tick.
-const UP_SLACK_BYTES: usize = 160;
+/// Room in each batch going up for a few small frames, such as `Run`, so that they delay no cell.
+const UP_SLACK_BYTES: usize = 40;
 /// Handshakes come on top of the rate, in whole units of this size.
 const HANDSHAKE_UNIT_BYTES: usize = 1280;
 const HANDSHAKE_UNITS_MAX: usize = 32;
@@ -65,11 +67,12 @@ impl Pace {
         self.circuits() == 0
     }
 
-    /// Raises the rate to carry `running` circuits. True if the link was idle until now.
+    /// Raises the rate to carry `running` circuits. True if the link should now tick for the new
+    /// one's first cell: it was idle, or it goes up and its rate has risen by a tenth or more.
     pub fn reserve(&mut self, running: usize) -> bool {
-        let was_idle = self.is_idle();
+        let before = self.circuits();
         self.peaks[1] = self.peaks[1].max(running);
-        was_idle && running > 0
+        running > before && (before == 0 || self.direction == Direction::Up && before <= 10)
     }
 
     pub fn handle_tick(
@@ -111,7 +114,9 @@ impl Pace {
     /// One cell's share of the lane's tick: faster would only cut cells in pieces.
     fn interval_for(&self, circuits: usize) -> Duration {
         let share = self.lane.tick() / (circuits + self.spare_circuits()) as u32;
-        share.max(TICK_MIN).max(self.lane.tick() / BATCHES_PER_TICK_MAX)
+        let is_slow_up = self.direction == Direction::Up && !self.lane.is_fast();
+        let tick_min = if is_slow_up { SLOW_UP_TICK_MIN } else { TICK_MIN };
+        share.max(tick_min).max(self.lane.tick() / BATCHES_PER_TICK_MAX)
     }
 
     fn spare_circuits(&self) -> usize {
@@ -121,8 +126,8 @@ impl Pace {
     /// The part of each batch that is for cells.
     pub fn cell_room(&self) -> usize {
         let circuits = self.circuits();
-        let hundredths =
-            (circuits * (100 + SLACK_PERCENT)).max((circuits + self.spare_circuits()) * 100);
+        let hundredths = (circuits * 100 + circuits.min(SLACK_HUNDREDTHS_MAX))
+            .max((circuits + self.spare_circuits()) * 100);
         let step = 1 << (usize::BITS - hundredths.leading_zeros()).saturating_sub(STEP_BITS);
         let per_lane_tick = hundredths.next_multiple_of(step) * self.frame_bytes / 100;
         let share = per_lane_tick as u128 * self.interval().as_micros();
@@ -164,7 +169,7 @@ mod tests {
                 let offered = pace.cell_room() as f64 / pace.interval().as_secs_f64();
                 let needed = (running * pace.frame_bytes) as f64 / lane.tick().as_secs_f64();
                 let most = 1.05 * (running + pace.spare_circuits()) as f64 / running as f64;
-                assert!((1.009..most).contains(&(offered / needed)), "{lane} with {running}");
+                assert!((1.0..most).contains(&(offered / needed)), "{lane} with {running}");
             }
         }
     }
