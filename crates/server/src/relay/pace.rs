@@ -16,8 +16,6 @@ const DEAD_AFTER: Duration = Duration::from_secs(4);
 const IDLE_TICK: Duration = Duration::from_millis(200);
 const IDLE_UP_EVERY: u64 = 5;
 const TICK_MIN: Duration = Duration::from_millis(20);
-/// Going up, a slow lane's cells are small, and a batch costs more than what it carries.
-const SLOW_UP_TICK_MIN: Duration = Duration::from_millis(50);
 const BATCHES_PER_TICK_MAX: u32 = 16;
 /// The rate steps down only at multiples of this.
 const PERIOD: Duration = Duration::from_millis(500);
@@ -30,7 +28,7 @@ const SLACK_HUNDREDTHS_MAX: usize = 50;
 /// wait most of the lane's long tick at each hop.
 const POCKET_SPARE_CIRCUITS: usize = 6;
 /// Room in each batch going up for a few small frames, such as `Run`, so that they delay no cell.
-const UP_SLACK_BYTES: usize = 40;
+const UP_SLACK_BYTES: usize = 80;
 /// Handshakes come on top of the rate, in whole units of this size.
 const HANDSHAKE_UNIT_BYTES: usize = 1280;
 const HANDSHAKE_UNITS_MAX: usize = 32;
@@ -114,9 +112,7 @@ impl Pace {
     /// One cell's share of the lane's tick: faster would only cut cells in pieces.
     fn interval_for(&self, circuits: usize) -> Duration {
         let share = self.lane.tick() / (circuits + self.spare_circuits()) as u32;
-        let is_slow_up = self.direction == Direction::Up && !self.lane.is_fast();
-        let tick_min = if is_slow_up { SLOW_UP_TICK_MIN } else { TICK_MIN };
-        share.max(tick_min).max(self.lane.tick() / BATCHES_PER_TICK_MAX)
+        share.max(TICK_MIN).max(self.lane.tick() / BATCHES_PER_TICK_MAX)
     }
 
     fn spare_circuits(&self) -> usize {
