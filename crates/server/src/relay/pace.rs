@@ -27,8 +27,9 @@ const SLACK_HUNDREDTHS_MAX: usize = 50;
 /// A `pocket` link has room for this many more circuits than it runs. Without them, a cell could
 /// wait most of the lane's long tick at each hop.
 const POCKET_SPARE_CIRCUITS: usize = 6;
-/// Room in each batch going up for a few small frames, such as `Run`, so that they delay no cell.
-const UP_SLACK_BYTES: usize = 80;
+/// One more reader's cell in each batch going up. Where a link has few circuits, cells that arrive
+/// together would otherwise queue for most of a tick.
+const UP_SLACK_BYTES: usize = 160;
 /// Handshakes come on top of the rate, in whole units of this size.
 const HANDSHAKE_UNIT_BYTES: usize = 1280;
 const HANDSHAKE_UNITS_MAX: usize = 32;
