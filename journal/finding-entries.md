@@ -26,7 +26,9 @@ percentile from 392 s to 112 s. A backlog still goes newest first.
 | Lifetime | A story every 300 s: median / 90% / 99% | Every 100 s |
 |---|---|---|
 | 25 to 35 s | 3.2 / 25 / 65 | 19 / 42 / 123 |
-| 12 to 18 s | 3.6 / 9.4 / 25 | 4.2 / 19 / 50 |
+| **12 to 18 s** | 3.6 / 9.4 / 25 | 4.2 / 19 / 50 |
+
+`reader` now has the shorter one.
 
 **Not built.**
 
