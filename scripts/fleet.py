@@ -30,7 +30,7 @@ HOUSES = ("guard", "middle", "courier")
 STEWARDS = 3
 SWAP_PORT, STEWARD_PORT, SERVER_PORT, METRICS_PORT = 7300, 7310, 7400, 9000
 SWAP_SECONDS_MAX = 600
-SEEDERS = 4
+SEEDERS = 8
 
 
 @dataclass(frozen=True)
@@ -195,7 +195,9 @@ def open_network(machine: Machine, seeds: int) -> None:
     """Issues the pass and stores the seeds, once enough servers have heard the roster."""
     first, *others = machine.stewards()
     network, secret = machine.folder / "exported.toml", machine.folder / "issued.pass"
-    issued = run("steward", "pass", "issue", "--dir", first, "--output", secret)
+    issued = run(
+        "steward", "pass", "issue", "--unlimited", "--dir", first, "--output", secret
+    )
     for it in others:
         run("steward", "pass", "accept", "--dir", it, issued.strip())
 

@@ -1,7 +1,7 @@
 """Our side of the comparison with Tor and Tahoe-LAFS, and the large transfers. Prints JSON lines.
 
 Times are of the whole command. The bytes are checked afterwards. With `--gigabyte` it only
-publishes 1 GB on `newsroom`, which needs 20 GB in TMPDIR.
+publishes 1 GB on `newsroom`, which needs 30 GB in TMPDIR.
 """
 
 from __future__ import annotations
@@ -73,7 +73,7 @@ def round_trips(net: Network, lane: str, size: int, runs: int) -> Document:
 
 
 def gigabyte() -> None:
-    with network(SERVERS, "--capacity", "448MiB", "--grace", "5m") as net:
+    with network(SERVERS, "--capacity", "640MiB", "--grace", "5m") as net:
         seed(net, 4096)
         round_trips(net, "newsroom", 10**9, runs=1)
 
