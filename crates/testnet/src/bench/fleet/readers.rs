@@ -236,7 +236,7 @@ async fn watch_lag(longest: Arc<Mutex<f64>>) {
         let due = Instant::now() + LAG_PROBE;
         tokio::time::sleep_until(due).await;
         let mut longest = longest.lock();
-        *longest = longest.max(due.elapsed().as_secs_f64());
+        *longest = longest.max(due.elapsed().as_millis() as f64 / 1e3);
     }
 }
 
