@@ -139,6 +139,7 @@ class Tab:
         self.shows(selector)
         self.driver.execute_script(
             """const source = Object.assign(document.createElement("textarea"), {id: "source", value: arguments[0]});
+            source.autocomplete = "off"; // Or Chromium writes its text to the disk.
             (document.querySelector("dialog[open]") ?? document.body).append(source);
             source.focus();
             source.select();""",
