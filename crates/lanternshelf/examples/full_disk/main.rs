@@ -49,6 +49,9 @@ struct Args {
     /// How many of them are lost
     #[arg(long, default_value_t = 1)]
     lose: u8,
+    /// Stop this long after the loss, even if repair has not ended
+    #[arg(long, default_value_t = 60)]
+    minutes: u32,
     /// Run as this holder, with the names in `--names` and the steward's address last in `--ports`
     #[arg(long, hide = true)]
     serve: Option<u8>,
@@ -230,11 +233,11 @@ fn measure(args: &Args) -> Result<()> {
         };
         let pause = Duration::from_millis(5);
         read_all(&mut holders, "")?;
-        // The scrub hurries for the first half minute.
-        sleep(MINUTE).await;
+        // The scrub hurries at first, and the disk is slow.
+        sleep(2 * MINUTE).await;
         let before = read_all(&mut holders, "")?;
-        sleep(3 * MINUTE).await;
-        report("at rest", &before, &read_all(&mut holders, "")?, 3 * MINUTE);
+        sleep(2 * MINUTE).await;
+        report("at rest", &before, &read_all(&mut holders, "")?, 2 * MINUTE);
         report_reads("at rest", time_reads(3000, pause).await?);
 
         let digest = Digest(vec![0..=u64::MAX]);
@@ -259,7 +262,7 @@ fn measure(args: &Args) -> Result<()> {
             let short =
                 (names.len() * COLUMNS * COPIES) as f64 - now.iter().map(|it| it[2]).sum::<f64>();
             eprintln!("{:.0?}: {short} copies short", start.elapsed());
-            if short <= 0.0 || start.elapsed() > 60 * MINUTE {
+            if short <= 0.0 || start.elapsed() > args.minutes * MINUTE {
                 println!("{short} copies short after {:.0?}", start.elapsed());
                 report("during repair", &before, &now, start.elapsed());
                 report_reads("during repair", times);

@@ -59,7 +59,7 @@ pub struct Repair {
     machine: Mutex<Machine>,
     /// Wakes the task after someone else has changed the machine.
     changed: Notify,
-    /// Repair's own jobs share one blocking thread, and its answers another. The rest are for reads.
+    /// Repair's own jobs share one blocking thread, and its answers two. The rest are for reads.
     job_thread: Semaphore,
     /// Picks the columns that [`admission`] samples.
     secret: [u8; 32],

@@ -1,7 +1,7 @@
 //! Answers other servers' repair calls.
 //!
 //! Every list has a limit, each peer has one call worked on at a time, and all peers take turns on
-//! one blocking thread. So nobody buys more than a share, and reads never wait for repair.
+//! two blocking threads. So nobody buys more than a share, and reads never wait for repair.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -35,7 +35,8 @@ const NUDGE_TIME: Duration = Duration::from_millis(1);
 
 struct Service {
     repair: Arc<Repair>,
-    thread: Semaphore,
+    /// One thread for answers from memory, and one for answers from the disk.
+    threads: [Semaphore; 2],
     turns: Turns,
     /// Pulls wait for the cap, which must not hold up the same peer's questions.
     pull_turns: Turns,
@@ -47,8 +48,12 @@ struct Turns(Mutex<BTreeMap<ServerId, Arc<Turn<()>>>>);
 
 pub fn add_routes(repair: &Arc<Repair>, router: &mut Router) {
     let (turns, pull_turns) = Default::default();
-    let service =
-        Arc::new(Service { repair: repair.clone(), thread: Semaphore::new(1), turns, pull_turns });
+    let service = Arc::new(Service {
+        repair: repair.clone(),
+        threads: [1, 1].map(Semaphore::new),
+        turns,
+        pull_turns,
+    });
     service.route(router, |repair, _, call| repair.digests(&call));
     service.route(router, |repair, _, Which(positions)| {
         (repair.room(), repair.possessions(at_most(&positions, LIST_MAX)))
@@ -89,13 +94,18 @@ impl Service {
             let service = service.clone();
             async move {
                 let _turn = service.turns.wait(peer).await;
-                service.work(move |repair| answer(repair, peer, call)).await
+                service.work(C::KIND == Prove::KIND, move |repair| answer(repair, peer, call)).await
             }
         });
     }
 
-    async fn work<T: Send + 'static>(&self, work: impl FnOnce(&Repair) -> T + Send + 'static) -> T {
-        let (_thread, repair) = (self.thread.acquire().await, self.repair.clone());
+    async fn work<T: Send + 'static>(
+        &self,
+        reads_disk: bool,
+        work: impl FnOnce(&Repair) -> T + Send + 'static,
+    ) -> T {
+        let (_thread, repair) =
+            (self.threads[usize::from(reads_disk)].acquire().await, self.repair.clone());
         self.repair.node.host.blocking(move || work(&repair)).await
     }
 
@@ -123,7 +133,7 @@ impl Service {
         if at > Instant::now() {
             sleep_until(at).await;
         }
-        self.work(move |repair| {
+        self.work(true, move |repair| {
             let read =
                 |at: Option<u64>| repair.store.get_at(at?).ok()?.map(CheckedBlock::into_inner);
             let blocks: Vec<_> = held.into_iter().map(read).collect();
@@ -136,7 +146,7 @@ impl Service {
     async fn nudge(self: Arc<Self>, peer: ServerId, Nudge(positions): Nudge) {
         let _turn = self.turns.wait(peer).await;
         let rest = NUDGE_TIME * positions.len().min(LIST_MAX) as u32;
-        self.work(move |repair| repair.nudged(&peer, &positions)).await;
+        self.work(false, move |repair| repair.nudged(&peer, &positions)).await;
         sleep(rest).await;
     }
 
@@ -152,7 +162,7 @@ impl Service {
         repair.metrics.received.inc_by(blocks.len() as u64);
         blocks.retain(|block| !invented.contains(&block.address));
         join_all(blocks.into_iter().map(|block| repair.holder.keep_copy(block, Space::Open))).await;
-        let proofs = self.work(move |repair| repair.prove(&prove)).await;
+        let proofs = self.work(true, move |repair| repair.prove(&prove)).await;
         let ticks = start.elapsed().div_duration_f64(DRAIN_TICK) as u32 + 1;
         sleep_until(start + DRAIN_TICK * ticks).await;
         Drained {

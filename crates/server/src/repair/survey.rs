@@ -20,6 +20,8 @@ use super::{
 
 /// A digest of fewer blocks would save nothing over naming them.
 const DIGEST_MIN: usize = 4;
+/// Planning for this many blocks takes well under a millisecond.
+const INLINE_BLOCKS_MAX: usize = 128;
 
 /// Gives the next step for one block of a group.
 type Planner = fn(&Group, usize) -> Plan;
@@ -56,6 +58,7 @@ impl Repair {
         mut groups: Vec<Group>,
         plan: Planner,
     ) -> Vec<Group> {
+        let blocks = groups.iter().map(|group| group.positions.len()).sum();
         let (mut replies, mut silent) = (Vec::new(), BTreeSet::new());
         loop {
             let requests;
@@ -65,7 +68,7 @@ impl Repair {
                 }
                 (next_requests(&groups, plan), groups)
             };
-            (requests, groups) = self.work(step).await;
+            (requests, groups) = self.compute(blocks, step).await;
             if requests.is_empty() {
                 return groups;
             }
@@ -92,6 +95,7 @@ impl Repair {
         if addresses.is_empty() {
             return BTreeMap::new();
         }
+        let blocks = addresses.len();
         let prepare = move |repair: &Self| {
             let roster = repair.node.directory.current();
             addresses.sort_by_cached_key(BlockAddress::position);
@@ -100,8 +104,18 @@ impl Repair {
             };
             (addresses.iter().map(BlockAddress::position).map(group).collect(), addresses)
         };
-        let (groups, addresses) = self.work(prepare).await;
+        let (groups, addresses) = self.compute(blocks, prepare).await;
         addresses.into_iter().zip(self.survey(groups, Group::plan_search).await).collect()
+    }
+
+    /// Runs a computation over this many blocks. A fetch waits for the small ones, so they do not
+    /// queue behind a large survey.
+    async fn compute<T: Send + 'static>(
+        self: &Arc<Self>,
+        blocks: usize,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        if blocks <= INLINE_BLOCKS_MAX { work(self) } else { self.work(work).await }
     }
 
     async fn send(&self, peer: ServerId, request: &Request) -> Option<Reply> {

@@ -116,6 +116,7 @@ impl Repair {
     }
 
     fn conclude(&self, group: &Group, attempt: Attempt, surveyed: &mut Surveyed) {
+        surveyed.blocks += group.positions.len();
         let (mut is_short, mut is_settled) = (false, true);
         for run in group.runs() {
             let Plan::Kept { keepers, is_moving } = group.plan(run.start) else {

@@ -104,6 +104,8 @@ pub struct Surveyed {
     pub postponed: Vec<(RangeInclusive<u64>, Attempt)>,
     pub unsettled: Vec<Unsettled>,
     pub surplus: Vec<Surplus>,
+    /// How many blocks it covered.
+    pub blocks: usize,
 }
 
 /// A range that needs another survey.

@@ -51,6 +51,8 @@ pub const REPAIR_DEADLINE: Duration = Duration::from_secs(30 * 60);
 const DEADLINE_SLACK: Duration = Duration::from_secs(180);
 /// Lets causes that arrive together share a job.
 const GATHER: Duration = Duration::from_millis(100);
+/// Blocks arrive no faster than this, so a large survey is not worth repeating sooner.
+const REST_PER_BLOCK: Duration = Duration::from_micros(500);
 /// Lets a write finish at the other holders, before a fallback looks for the rightful one.
 const WRITE_TIME: Duration = Duration::from_secs(3);
 /// A rightful holder surveys the segment of one in this many new copies. Blocks that a courier left
@@ -328,15 +330,19 @@ impl Machine {
         }
     }
 
-    fn surveyed(&mut self, now: Instant, Surveyed { postponed, unsettled, surplus }: Surveyed) {
+    fn surveyed(&mut self, now: Instant, surveyed: Surveyed) {
+        let Surveyed { postponed, unsettled, surplus, blocks } = surveyed;
+        let rest = (REST_PER_BLOCK * blocks as u32).min(self.back_off(u32::MAX));
         for (range, attempt) in postponed {
             self.schedule.add(range, attempt);
         }
         for Unsettled { range, attempt, is_short } in unsettled {
             let tries = attempt.tries.saturating_add(1);
             let short_since = attempt.short_since.or(Some(now)).filter(|_| is_short);
-            self.schedule
-                .add(range, Attempt { due: now + self.back_off(tries), tries, short_since });
+            self.schedule.add(
+                range,
+                Attempt { due: now + self.back_off(tries).max(rest), tries, short_since },
+            );
         }
         // Surplus that comes while a removal runs stays unsettled, and is found again.
         if !surplus.is_empty() && !self.timers.is_running(Duty::RemoveSurplus) {

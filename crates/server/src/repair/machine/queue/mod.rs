@@ -154,7 +154,7 @@ impl FetchQueue {
                 .need(position)
                 .is_some_and(|known| known != Need::Move || need == Need::Move);
             let is_accepted = is_known || self.fits(source, need, limit, capacity);
-            if is_accepted {
+            if is_accepted && !self.offers.has(source, position, need) {
                 self.offers.edit(position, |offers| {
                     match offers.iter_mut().find(|it| it.0 == source) {
                         Some(offer) => offer.1 = need.min(offer.1),

@@ -60,6 +60,11 @@ impl Offers {
         self.blocks.get(&position)?.need()
     }
 
+    /// Whether this very offer is there already.
+    pub fn has(&self, source: u16, position: u64, need: Need) -> bool {
+        self.blocks.get(&position).is_some_and(|entry| entry.offers.contains(&(source, need)))
+    }
+
     /// Marks blocks as being fetched, or no longer.
     pub fn set_fetching(&mut self, positions: &[u64], is_fetching: bool) {
         for position in positions {
