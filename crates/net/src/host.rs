@@ -16,7 +16,10 @@ use tokio::{
     time::Instant,
 };
 
-use crate::identity::{Contact, ServerId};
+use crate::{
+    identity::{Contact, ServerId},
+    source::Source,
+};
 
 /// The first byte on every connection.
 pub const PROTOCOL_VERSION: u8 = 2;
@@ -58,6 +61,7 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
 pub struct Accepted {
     pub stream: Box<dyn Stream>,
     pub peer: Option<ServerId>,
+    pub source: Source,
 }
 
 /// Where a task runs.

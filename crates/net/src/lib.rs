@@ -1,6 +1,7 @@
 //! What clients, servers and stewards share: roster, ring, links and messages.
 
 pub mod circuit;
+pub mod entry;
 pub mod errand;
 pub mod host;
 pub mod identity;
@@ -14,5 +15,6 @@ pub mod records;
 pub mod ring;
 pub mod roster;
 pub mod rpc;
+pub mod source;
 pub mod token;
 pub mod wire;

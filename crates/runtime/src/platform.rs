@@ -1,10 +1,9 @@
 //! [`Platform`] on real sockets.
 
 use std::{
-    collections::VecDeque,
     future::poll_fn,
     io,
-    net::{IpAddr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -15,11 +14,12 @@ use rustls::sign::CertifiedKey;
 use shelf_net::{
     host::{Accepted, Host, Platform, Pool, Stream},
     identity::{Contact, Identity},
+    source::{Source, Waiting},
 };
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
     sync::{Mutex, mpsc},
-    task::AbortHandle,
+    task::JoinHandle,
     time::{sleep, timeout},
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -33,7 +33,7 @@ use super::{
 
 /// Long enough for a handshake through Tor.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
-/// Past this the oldest unfinished handshake goes, so that silent callers cannot shut the door.
+/// Past this the address with most unfinished handshakes loses its oldest.
 const HANDSHAKES_MAX: usize = 512;
 const ACCEPTED_QUEUE_MAX: usize = 64;
 const LISTEN_BACKLOG: u32 = 4096;
@@ -53,6 +53,12 @@ impl Machine {
     /// A host that only dials, and shows no identity.
     pub fn client_host(&self, reach: Reach) -> Host {
         Host::new(Arc::new(self.platform(reach, None)))
+    }
+
+    /// A client's host on loopback that dials from `address`, so that tests can play many machines.
+    pub fn client_host_at(&self, address: Ipv4Addr) -> Host {
+        let platform = self.platform(Reach { private: true, socks5: None }, None);
+        Host::new(Arc::new(RealPlatform { home: Some(address.into()), ..platform }))
     }
 
     /// A host that only dials, as `identity`.
@@ -166,36 +172,34 @@ struct Door {
 
 impl Door {
     async fn run(self, listener: TcpListener) {
-        let mut handshakes = VecDeque::<AbortHandle>::new();
+        let mut handshakes = Waiting::new(HANDSHAKES_MAX);
         loop {
             let next = tokio::select! {
                 biased;
                 () = self.accepted.closed() => return,
                 next = listener.accept() => next,
             };
-            let Ok((tcp, _)) = next else {
+            let Ok((tcp, from)) = next else {
                 // Out of descriptors, most likely: the backlog keeps callers until some are free.
                 sleep(ACCEPT_RETRY).await;
                 continue;
             };
-            handshakes.retain(|handshake| !handshake.is_finished());
-            if handshakes.len() >= HANDSHAKES_MAX
-                && let Some(oldest) = handshakes.pop_front()
-            {
+            let source = Source::from(from.ip());
+            let handshake =
+                tokio::spawn(timeout(HANDSHAKE_TIMEOUT, self.clone().admit(tcp, source)));
+            if let Some(oldest) = handshakes.push(source, handshake, JoinHandle::is_finished) {
                 oldest.abort();
             }
-            let handshake = timeout(HANDSHAKE_TIMEOUT, self.clone().admit(tcp));
-            handshakes.push_back(tokio::spawn(handshake).abort_handle());
             // Lets begun handshakes advance, so that a burst of honest callers evicts nobody.
             tokio::task::yield_now().await;
         }
     }
 
-    async fn admit(self, tcp: TcpStream) -> io::Result<()> {
+    async fn admit(self, tcp: TcpStream, source: Source) -> io::Result<()> {
         let stream = self.acceptor.accept(Socket::new(tcp, self.traffic)?).await?;
         let key = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let peer = key.map(tls::id_of).transpose().map_err(io::Error::other)?;
-        let accepted = Accepted { stream: Box::new(Secured(stream.into())), peer };
+        let accepted = Accepted { stream: Box::new(Secured(stream.into())), peer, source };
         self.accepted.send(accepted).await.map_err(|_| io::ErrorKind::NotConnected.into())
     }
 }

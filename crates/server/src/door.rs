@@ -1,12 +1,14 @@
 //! Takes incoming connections, and hands each to the part that it is for.
 
-use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use shelf_net::{
     host::{Accepted, Pool, Purpose, Stream},
     identity::ServerId,
     roster::House,
     rpc::Router,
+    source::Waiting,
 };
 use tokio::{
     sync::Semaphore,
@@ -15,9 +17,9 @@ use tokio::{
 
 use crate::{Node, gossip, relay::Relay, throttle::Throttle, visitors::Visitors};
 
-/// How long a caller may take to say what it wants.
+/// How long a caller may take to say what it wants, and a client to solve a puzzle.
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
-/// Past this the oldest silent caller goes, so that silent callers cannot shut the door.
+/// Past this the address with most silent callers loses its oldest.
 const GREETINGS_MAX: usize = 1024;
 /// Both connections of each server in the target fleet, with room to spare.
 const CALL_CONNECTIONS_MAX: usize = 8192;
@@ -77,29 +79,32 @@ impl Door {
 
     pub async fn run(self: Arc<Self>) {
         let host = &self.node.host;
-        let mut greetings = VecDeque::new();
+        let mut greetings = Waiting::new(GREETINGS_MAX);
         loop {
             let Ok(accepted) = host.accept().await else {
                 sleep(ACCEPT_RETRY).await;
                 continue;
             };
-            if greetings.len() == GREETINGS_MAX {
-                greetings.pop_front();
-            }
-            greetings.push_back(host.spawn_owned(Pool::Work, self.clone().greet(accepted)));
+            // The task holds a clone of `running` until it ends.
+            let (source, running) = (accepted.source, Arc::new(()));
+            let (greeting, held) = (self.clone().greet(accepted), running.clone());
+            let task = host.spawn_owned(Pool::Work, greeting.map(move |()| drop(held)));
+            greetings.push(source, (task, running), |(_, running)| Arc::strong_count(running) == 1);
         }
     }
 
     async fn greet(self: Arc<Self>, mut accepted: Accepted) {
         let Ok(Ok(purpose)) = timeout(GREETING_TIMEOUT, accepted.purpose()).await else { return };
-        let Accepted { stream, peer } = accepted;
+        let Accepted { stream, peer, source } = accepted;
         let host = self.node.host.clone();
         match (purpose, peer) {
             (Purpose::Calls, Some(peer)) if peer == self.node.id => {
                 host.spawn(Pool::Work, self.control.clone().serve(host.clone(), stream, peer));
             }
             (Purpose::Calls, Some(peer)) => host.spawn(Pool::Work, self.serve_calls(stream, peer)),
-            (Purpose::ClientLink, _) => self.relay.accept_client(stream),
+            (Purpose::ClientLink, _) => {
+                let _ = timeout(GREETING_TIMEOUT, self.relay.accept_client(stream, source)).await;
+            }
             (Purpose::RelayLink, Some(peer)) => self.relay.accept_relay(stream, peer),
             (Purpose::Calls | Purpose::RelayLink, None) => {}
         }

@@ -2,6 +2,7 @@
 
 pub mod check;
 pub mod cluster;
+pub mod flood;
 pub mod fuzz;
 pub mod hotspot;
 pub mod scenario;

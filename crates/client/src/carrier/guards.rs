@@ -12,14 +12,12 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered, task::AtomicWaker};
 use rand::Rng;
 use shelf_net::{
+    entry,
     host::Purpose,
     identity::ServerId,
     link::{self, LinkError},
 };
-use tokio::{
-    io::AsyncWriteExt,
-    time::{Instant, sleep, timeout},
-};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     Shared,
@@ -66,12 +64,10 @@ async fn keep(shared: &Arc<Shared>, guard: Guard) {
     let Err(end) = dial_and_run(shared, guard).await;
     let loss = match end {
         LinkError::Refused => Loss::Full,
-        // Nothing listens there, or TLS found another key.
+        // Nothing listens there, TLS found another key, or it is no guard of this version.
         LinkError::Io(error) if matches!(error.kind(), ConnectionRefused | InvalidData) => {
             Loss::Gone
         }
-        // It has the key, but is no guard now, or speaks another version.
-        LinkError::Io(_) if shared.guards.lock().is_unheard(&guard) => Loss::Gone,
         _ => Loss::Other,
     };
     shared.guards.lock().lost(&guard, loss, shared.host.rng().random(), Instant::now());
@@ -81,11 +77,13 @@ async fn dial_and_run(
     shared: &Arc<Shared>,
     guard: Guard,
 ) -> Result<std::convert::Infallible, LinkError> {
-    let dial = shared.host.dial(&guard.contact, Purpose::ClientLink);
+    let dial = async {
+        let mut stream = shared.host.dial(&guard.contact, Purpose::ClientLink).await?;
+        entry::enter(&shared.host, &mut *stream, shared.lane).await.map(|()| stream)
+    };
     let mut stream = timeout(DIAL_TIMEOUT, dial).await.map_err(io::Error::from)??;
     let waker = Arc::new(AtomicWaker::new());
     shared.guards.lock().linked(&guard, waker.clone(), Instant::now());
-    stream.write_u8(shared.lane as u8).await?;
     stream.hold_batches(0);
     Err(link::run(stream, &mut GuardLink::new(shared.clone(), guard), &waker).await)
 }

@@ -98,6 +98,16 @@ impl Quota {
         Self { taken: Gauge::default(), limit }
     }
 
+    /// The most that can be taken.
+    pub fn limit(&self) -> u64 {
+        self.limit
+    }
+
+    /// Whether any is left.
+    pub fn has_room(&self) -> bool {
+        (self.taken.get() as u64) < self.limit
+    }
+
     /// A share of `amount`, if that much is left.
     pub fn take(&self, amount: u64) -> Option<Share> {
         self.take_leaving(amount, 0)

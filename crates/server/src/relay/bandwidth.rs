@@ -82,6 +82,11 @@ impl Bandwidth {
         self.promised.get() as u64 - revocable.sum::<u64>() + rate <= total
     }
 
+    /// How much may be promised in all, once a newcomer of `lane` has its rate.
+    pub fn for_newcomers(&self, node: &Node, lane: Lane) -> u64 {
+        self.budget(node).for_newcomers(lane.is_fast())
+    }
+
     fn budget(&self, node: &Node) -> Budget {
         let generation = node.directory.generation();
         let cached = &mut self.books.lock().budget;
@@ -97,8 +102,7 @@ impl Bandwidth {
         priority: Priority,
     ) -> Option<Grant> {
         let limit = match priority {
-            Priority::Newcomer if is_fast => (budget.newcomers as f64 * FAST_SHARE) as u64,
-            Priority::Newcomer => budget.newcomers,
+            Priority::Newcomer => budget.for_newcomers(is_fast),
             Priority::Admitted => budget.total,
         };
         let books = &mut *self.books.lock();
@@ -136,6 +140,10 @@ impl Drop for Grant {
 }
 
 impl Budget {
+    fn for_newcomers(self, is_fast: bool) -> u64 {
+        if is_fast { (self.newcomers as f64 * FAST_SHARE) as u64 } else { self.newcomers }
+    }
+
     /// Only guards can tell newcomers from others, so they keep the whole fleet's reserve.
     fn of(node: &Node) -> Self {
         let roster = node.directory.current();

@@ -1,6 +1,9 @@
 //! A guard's end of a client's link. It pads whatever happens further along (R7).
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use shelf_net::{
     lane::{CIRCUITS_PER_LINK, Direction, Lane},
@@ -23,6 +26,7 @@ use super::{
     meter::Meter,
     port::Port,
     roster_feed::RosterFeed,
+    sources::Place,
 };
 
 const DEAD_AFTER: Duration = Duration::from_secs(10);
@@ -41,6 +45,7 @@ const PINGS_BURST: u32 = 3;
 pub struct ClientLink {
     relay: Arc<Relay>,
     port: Arc<Port>,
+    place: Place,
     schedule: Schedule,
     active: Option<(Share, Grant)>,
     warm_rate: Option<Grant>,
@@ -57,14 +62,16 @@ pub struct ClientLink {
 }
 
 impl ClientLink {
-    pub fn new(relay: Arc<Relay>, port: Arc<Port>) -> Self {
+    pub fn new(relay: Arc<Relay>, port: Arc<Port>, place: Place) -> Self {
         let (lane, now) = (port.lane, Instant::now());
         let warm_rate = Beat::steady(lane, Mode::Warm, Direction::Down).rate();
+        let priority = priority_of(&place, Priority::Admitted);
         let mut link = Self {
             // A warm link costs as little as a reader's, whatever its lane.
-            warm_rate: relay.grant(Lane::Reader, warm_rate, Priority::Admitted),
+            warm_rate: relay.grant(Lane::Reader, warm_rate, priority),
             relay,
             port,
+            place,
             schedule: Schedule::new(lane, Mode::Warm, now),
             active: None,
             opening_rate: None,
@@ -87,11 +94,16 @@ impl ClientLink {
             return;
         }
         (self.active, self.opening_rate) = (None, None);
+        if !self.place.set_weight(self.relay.weight(self.port.lane, mode)) {
+            return self.refuse();
+        }
         if mode == Mode::Active {
             let (relay, lane) = (&self.relay, self.port.lane);
+            let priority = priority_of(&self.place, priority);
             let rate = || relay.grant(lane, lane.link_rate(Direction::Down), priority);
             self.active = relay.admission.client(priority).and_then(|place| Some((place, rate()?)));
             if self.active.is_none() {
+                self.make_room();
                 return self.refuse();
             }
             // Shortly before the client's next tick: answers get the longest to arrive, and the
@@ -121,6 +133,11 @@ impl ClientLink {
         }
     }
 
+    /// Has a far greedier address give way, so that this client's next try finds room.
+    fn make_room(&self) {
+        self.relay.entrance.make_room(self.place.source(), 0);
+    }
+
     fn refuse(&mut self) {
         self.relay.admission.refusals.inc();
         self.port.queue.lock().push(Kind::Close, NO_CIRCUIT, &[&[1]]);
@@ -144,6 +161,11 @@ impl ClientLink {
     }
 }
 
+/// The reserve is given on a client's word, so an address that has most of the guard gets none.
+fn priority_of(place: &Place, claimed: Priority) -> Priority {
+    if place.is_dominant() { Priority::Newcomer } else { claimed }
+}
+
 impl Endpoint for ClientLink {
     fn cell_bytes_max(&self) -> usize {
         self.port.lane.cell_bytes(Direction::Up, 2)
@@ -160,6 +182,10 @@ impl Endpoint for ClientLink {
     fn handle_tick(&mut self, now: Instant, silence: Duration) -> Result<(), LinkError> {
         if self.active.take_if(|(_, rate)| rate.is_revoked()).is_some() {
             self.refuse();
+        }
+        let served = if self.active.is_some() { self.port.running() } else { self.port.circuits() };
+        if self.port.met_no_room.swap(false, Relaxed) && served == 0 {
+            self.make_room();
         }
         self.schedule.advance(now);
         self.opening_rate.take_if(|_| !self.schedule.is_opening());

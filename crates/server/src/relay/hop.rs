@@ -1,6 +1,9 @@
 //! One circuit at a guard or a middle: what comes in on one link goes out on the other.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use shelf_net::{
@@ -109,6 +112,7 @@ impl Hop {
             return;
         }
         state.running = None;
+        self.back.port.met_no_room.fetch_or(no_room, Relaxed);
         for leg in [Some(&self.back), state.onward.take().as_ref()].into_iter().flatten() {
             leg.port.remove(leg.circuit);
             leg.send(Kind::Close, &[&[no_room.into()]]);
@@ -124,6 +128,7 @@ impl Hop {
         let place = relay.admission.circuits.take(1);
         if place.is_none() {
             relay.admission.refusals.inc();
+            port.met_no_room.store(true, Relaxed);
             back.send(Kind::Close, &[&[1]]);
             return None;
         }

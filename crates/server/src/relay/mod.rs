@@ -4,6 +4,7 @@ mod admission;
 mod bandwidth;
 mod client_link;
 mod courier_link;
+mod entrance;
 mod errands;
 mod hop;
 mod meter;
@@ -12,6 +13,7 @@ mod port;
 mod queue;
 mod relay_link;
 mod roster_feed;
+mod sources;
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
@@ -34,8 +36,8 @@ pub use self::errands::Answers;
 use self::{
     admission::Admission,
     bandwidth::{Grant, Priority},
-    client_link::ClientLink,
     courier_link::CourierLink,
+    entrance::Entrance,
     port::Port,
     relay_link::RelayLink,
 };
@@ -53,6 +55,7 @@ pub struct Relay {
     node: Arc<Node>,
     courier: Arc<dyn Answers>,
     admission: Admission,
+    entrance: Entrance,
     /// Each lane has links of its own, so that a reader's cell never queues behind a video.
     onward: Mutex<BTreeMap<(ServerId, Lane), Arc<Port>>>,
 }
@@ -61,29 +64,18 @@ impl Relay {
     /// A relay with no links yet. `courier` runs the errands of circuits that end here.
     pub fn new(node: Arc<Node>, courier: Arc<dyn Answers>, registry: &mut Registry) -> Arc<Self> {
         let admission = Admission::new(&node, registry);
-        Arc::new(Self { node, courier, admission, onward: Mutex::default() })
+        Arc::new(Self {
+            node,
+            courier,
+            admission,
+            entrance: Entrance::new(registry),
+            onward: Mutex::default(),
+        })
     }
 
     /// Bytes a second that are promised to lanes now.
     pub fn lane_rate(&self) -> u64 {
         self.admission.bandwidth.promised.get() as u64
-    }
-
-    /// Serves a client as its guard.
-    pub fn accept_client(self: &Arc<Self>, mut stream: Box<dyn Stream>) {
-        if self.house() != Some(House::Guard) {
-            return;
-        }
-        let Some(place) = self.admission.client_links.take(1) else { return };
-        let relay = self.clone();
-        self.node.host.spawn(Pool::Paced, async move {
-            let _place = place;
-            let Ok(lane) = read_lane(&mut stream).await else { return };
-            hold_from(GUARDS_HOLD_FROM, lane, &mut *stream);
-            let port = Port::new(lane);
-            link::run(stream, &mut ClientLink::new(relay, port.clone()), &AtomicWaker::new()).await;
-            port.close();
-        });
     }
 
     /// Serves a guard as its middle, or a middle as its courier.
@@ -95,6 +87,7 @@ impl Relay {
         let relay = self.clone();
         self.node.host.spawn(Pool::Paced, async move {
             let _place = place;
+            let Ok(()) = stream.adopt() else { return };
             let Ok(lane) = read_lane(&mut stream).await else { return };
             hold_from(RELAYS_HOLD_FROM, lane, &mut *stream);
             let node = relay.node.clone();
@@ -155,9 +148,8 @@ impl Relay {
     }
 }
 
-/// Moves an accepted link to this thread, and reads its first byte.
+/// Reads an accepted link's first byte.
 async fn read_lane(stream: &mut Box<dyn Stream>) -> io::Result<Lane> {
-    stream.adopt()?;
     let byte = timeout(LANE_TIMEOUT, stream.read_u8()).await??;
     Lane::from_byte(byte).ok_or(io::ErrorKind::InvalidData.into())
 }

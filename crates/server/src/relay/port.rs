@@ -6,7 +6,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -23,6 +23,8 @@ pub struct Port {
     pub lane: Lane,
     pub queue: Mutex<Queue>,
     pub waker: AtomicWaker,
+    /// Set when a circuit ends for lack of room, here or further on.
+    pub met_no_room: AtomicBool,
     running: AtomicUsize,
     table: Mutex<Table>,
 }
@@ -43,6 +45,7 @@ impl Port {
             lane,
             queue: Mutex::default(),
             waker: AtomicWaker::new(),
+            met_no_room: AtomicBool::new(false),
             running: AtomicUsize::new(0),
             table: Mutex::default(),
         })

@@ -3,7 +3,7 @@
 use std::{
     future::{Future, poll_fn},
     io,
-    net::{Ipv4Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
     sync::Arc,
     time::Duration,
 };
@@ -67,6 +67,10 @@ struct Running {
     life: Life,
 }
 
+fn address_of(machine: MachineId) -> Ipv4Addr {
+    Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + machine.0 as u32)
+}
+
 impl Machine {
     pub(super) fn new(world: World, identity: Option<ServerId>) -> Self {
         let id = world.0.network.lock().add_machine(identity);
@@ -81,7 +85,7 @@ impl Machine {
 
     /// Panics for a machine with no identity, which nobody can dial.
     pub fn contact(&self) -> Contact {
-        let ip = Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + self.0.id.0 as u32);
+        let ip = address_of(self.0.id);
         let id = self.0.identity.expect("only servers and stewards listen");
         Contact { id, address: SocketAddr::new(ip.into(), PORT) }
     }
@@ -209,8 +213,9 @@ impl Platform for Running {
         let (world, machine, life) = (self.world().clone(), self.machine.id(), self.life);
         poll_fn(move |context| {
             let arrived = world.0.network.lock().poll_accept(machine, life, context);
-            arrived.map(|(end, peer)| {
-                Ok(Accepted { stream: SimStream::boxed(world.clone(), end), peer })
+            arrived.map(|(end, peer, from)| {
+                let source = IpAddr::from(address_of(from)).into();
+                Ok(Accepted { stream: SimStream::boxed(world.clone(), end), peer, source })
             })
         })
         .boxed()

@@ -221,13 +221,14 @@ impl Network {
         machine: MachineId,
         life: Life,
         context: &Context<'_>,
-    ) -> Poll<(End, Option<ServerId>)> {
+    ) -> Poll<(End, Option<ServerId>, MachineId)> {
         if !self.is_alive(machine, life) {
             return Poll::Pending;
         }
         let station = &mut self.stations[machine.0];
         station.acceptor = Some(context.waker().clone());
-        station.backlog.pop_front().map_or(Poll::Pending, Poll::Ready)
+        let Some((end, peer)) = station.backlog.pop_front() else { return Poll::Pending };
+        Poll::Ready((end, peer, self.route(end).1))
     }
 
     pub fn poll_room(&mut self, end: End, context: &Context<'_>) -> Poll<io::Result<Room>> {

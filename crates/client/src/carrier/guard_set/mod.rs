@@ -259,11 +259,6 @@ impl GuardSet {
             && self.link_mut(guard).is_some_and(|link| link.is_failover)
     }
 
-    /// Whether the guard took a connection, and has sent nothing on it.
-    pub fn is_unheard(&mut self, guard: &Guard) -> bool {
-        self.link_mut(guard).is_some_and(|link| link.heard.is_none())
-    }
-
     /// Notes that a circuit is bringing cells.
     pub fn served(&mut self, now: Instant) {
         self.served_at = Some(now);

@@ -1,0 +1,68 @@
+//! How a client's link begins: it names its lane, and the guard lets it in, sets it a puzzle first,
+//! or turns it away.
+
+use std::io;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::{
+    host::{Host, Stream},
+    lane::Lane,
+    link::LinkError,
+};
+
+/// The hardest puzzle that a guard sets and a client solves: about half a second of one core.
+pub const PUZZLE_BITS_MAX: u8 = 22;
+/// The guard's first byte when it has no room. Any other is a puzzle's bits, and 0 is no puzzle.
+const FULL: u8 = u8::MAX;
+
+/// Asks for a number whose hash under `challenge` starts with `bits` zero bits.
+#[derive(Clone, Copy)]
+struct Puzzle {
+    bits: u8,
+    challenge: [u8; 32],
+}
+
+/// The client's side. It returns once the link may start.
+pub async fn enter(host: &Host, stream: &mut dyn Stream, lane: Lane) -> Result<(), LinkError> {
+    send(stream, &[lane as u8]).await?;
+    // A server that is no guard now, or that speaks another version, hangs up or says so in words.
+    let no_guard = || io::Error::from(io::ErrorKind::InvalidData);
+    let bits = match stream.read_u8().await.map_err(|_| no_guard())? {
+        0 => return Ok(()),
+        FULL => return Err(LinkError::Refused),
+        bits if bits > PUZZLE_BITS_MAX => return Err(no_guard().into()),
+        bits => bits,
+    };
+    let mut puzzle = Puzzle { bits, challenge: [0; 32] };
+    stream.read_exact(&mut puzzle.challenge).await?;
+    let solve = move || (0..u64::MAX).find(|answer| puzzle.is_solved_by(*answer));
+    send(stream, &host.blocking(solve).await.unwrap_or_default().to_le_bytes()).await?;
+    if stream.read_u8().await? == 0 { Ok(()) } else { Err(LinkError::Refused) }
+}
+
+/// Sets the client a puzzle, and fails unless it sends the answer.
+pub async fn demand_work(host: &Host, stream: &mut dyn Stream, bits: u8) -> io::Result<()> {
+    let puzzle = Puzzle { bits, challenge: host.random() };
+    send(stream, &[&[bits][..], &puzzle.challenge].concat()).await?;
+    let is_solved = puzzle.is_solved_by(stream.read_u64_le().await?);
+    is_solved.then_some(()).ok_or(io::ErrorKind::InvalidData.into())
+}
+
+/// The guard's last word before the link starts.
+pub async fn decide(stream: &mut dyn Stream, is_admitted: bool) -> io::Result<()> {
+    send(stream, &[if is_admitted { 0 } else { FULL }]).await
+}
+
+async fn send(stream: &mut dyn Stream, bytes: &[u8]) -> io::Result<()> {
+    stream.write_all(bytes).await?;
+    stream.flush().await
+}
+
+impl Puzzle {
+    fn is_solved_by(&self, answer: u64) -> bool {
+        let hash = blake3::keyed_hash(&self.challenge, &answer.to_le_bytes());
+        let start = hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
+        u32::from_be_bytes(*start).leading_zeros() >= self.bits.into()
+    }
+}

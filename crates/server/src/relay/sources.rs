@@ -1,0 +1,180 @@
+//! How much of a guard each source holds, and who gives way when it is crowded.
+//!
+//! Nothing is limited while there is room. When a newcomer finds none, a source that holds far more
+//! than the newcomer's loses its newest links, and may not open others for a while.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use shelf_net::source::Source;
+use tokio::{sync::oneshot, time::Instant};
+
+/// All of a guard, in the unit of a link's weight.
+pub const WHOLE: u64 = 1 << 40;
+/// A source that holds no more than this never loses a link. It is about 300 readers at a guard
+/// of the usual size, which is room for a Tor exit or a campus.
+const SAFE_SHARE: u64 = WHOLE / 8;
+/// A source gives way only to one that would still hold under half as much.
+const RATIO: u64 = 2;
+/// It then loses this part of what it holds, so that the next newcomers find room at once.
+const CUT: u64 = 8;
+const CAPPED_FOR: Duration = Duration::from_secs(30);
+
+/// The links of one guard, by source.
+#[derive(Default)]
+pub struct Sources(Mutex<Table>);
+
+#[derive(Default)]
+struct Table {
+    holdings: BTreeMap<Source, Holding>,
+    serials: u64,
+}
+
+#[derive(Default)]
+struct Holding {
+    weight: u64,
+    /// By age. Dropping a sender ends its link.
+    links: BTreeMap<u64, (u64, oneshot::Sender<()>)>,
+    /// The most that it may hold, and until when.
+    cap: Option<(u64, Instant)>,
+}
+
+/// One link's entry, which is removed on drop.
+pub struct Place {
+    sources: Arc<Sources>,
+    source: Source,
+    serial: u64,
+}
+
+impl Sources {
+    /// Whether `source` has lately had to give way, and so may not add `weight`.
+    pub fn is_capped(&self, source: Source, weight: u64) -> bool {
+        self.0.lock().holdings.get(&source).is_some_and(|holding| holding.is_capped(weight))
+    }
+
+    /// Whether some source would give way if `source` needed room for `weight`.
+    pub fn can_make_room(&self, source: Source, weight: u64) -> bool {
+        self.0.lock().greediest(source, weight).is_some()
+    }
+
+    /// Has the greediest source give way to `source`, and returns how many links that ended.
+    pub fn make_room(&self, source: Source, weight: u64) -> u64 {
+        let mut table = self.0.lock();
+        let Some((holding, floor)) = table.greediest(source, weight) else { return 0 };
+        let (target, mut ended) = (floor.max(holding.weight - holding.weight / CUT), 0);
+        // Its oldest link stays, however heavy, so that a lone fast client is not displaced.
+        while holding.weight > target && holding.links.len() > 1 {
+            holding.weight -= holding.links.pop_last().map_or(0, |(_, (weight, _))| weight);
+            ended += 1;
+        }
+        holding.cap = Some((holding.weight, Instant::now() + CAPPED_FOR));
+        ended
+    }
+
+    /// Enters a new link, which must end when the receiver does.
+    pub fn add(self: &Arc<Self>, source: Source, weight: u64) -> (Place, oneshot::Receiver<()>) {
+        let (mut table, (ender, ended)) = (self.0.lock(), oneshot::channel());
+        table.serials += 1;
+        let serial = table.serials;
+        let holding = table.holdings.entry(source).or_default();
+        holding.weight += weight;
+        holding.links.insert(serial, (weight, ender));
+        (Place { sources: self.clone(), source, serial }, ended)
+    }
+}
+
+impl Table {
+    /// The source that would give way, and the weight that it would keep in any case.
+    fn greediest(&mut self, source: Source, weight: u64) -> Option<(&mut Holding, u64)> {
+        let own = self.holdings.get(&source).map_or(0, |holding| holding.weight);
+        let floor = SAFE_SHARE.max(RATIO * (own + weight));
+        let several = self.holdings.values_mut().filter(|holding| holding.links.len() > 1);
+        several.max_by_key(|it| it.weight).filter(|it| it.weight > floor).map(|it| (it, floor))
+    }
+}
+
+impl Holding {
+    fn is_capped(&self, weight: u64) -> bool {
+        self.cap.is_some_and(|(cap, until)| self.weight + weight > cap && Instant::now() < until)
+    }
+}
+
+impl Place {
+    pub fn source(&self) -> Source {
+        self.source
+    }
+
+    /// Whether its source holds over half of a guard that others use too.
+    pub fn is_dominant(&self) -> bool {
+        let holdings = &self.sources.0.lock().holdings;
+        holdings.len() > 1 && holdings.get(&self.source).is_some_and(|it| it.weight > WHOLE / 2)
+    }
+
+    /// Changes the link's weight, unless that would take its source past a cap.
+    pub fn set_weight(&self, weight: u64) -> bool {
+        let mut table = self.sources.0.lock();
+        let Some(holding) = table.holdings.get_mut(&self.source) else { return false };
+        let Some(&(old, _)) = holding.links.get(&self.serial) else { return false };
+        if weight > old && holding.is_capped(weight - old) {
+            return false;
+        }
+        holding.weight = holding.weight - old + weight;
+        holding.links.entry(self.serial).and_modify(|link| link.0 = weight);
+        true
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        let mut table = self.sources.0.lock();
+        let Some(holding) = table.holdings.get_mut(&self.source) else { return };
+        holding.weight -= holding.links.remove(&self.serial).map_or(0, |(weight, _)| weight);
+        if holding.links.is_empty() {
+            table.holdings.remove(&self.source);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::IpAddr;
+
+    use super::*;
+
+    const LINK: u64 = WHOLE / 64;
+
+    fn source(number: u8) -> Source {
+        IpAddr::from([192, 0, 2, number]).into()
+    }
+
+    fn fill(sources: &Arc<Sources>, from: u8, links: usize) -> Vec<(Place, oneshot::Receiver<()>)> {
+        (0..links).map(|_| sources.add(source(from), LINK)).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_greediest_loses_its_newest_links_and_cannot_take_the_room_back_at_once() {
+        let sources = Arc::new(Sources::default());
+        let (mut modest, mut greedy) = (fill(&sources, 1, 16), fill(&sources, 2, 48));
+        assert_eq!(sources.make_room(source(2), LINK), 0);
+        assert_eq!(sources.make_room(source(3), LINK), 6);
+        let is_open = |link: &mut (Place, oneshot::Receiver<()>)| {
+            link.1.try_recv() == Err(oneshot::error::TryRecvError::Empty)
+        };
+        assert!(modest.iter_mut().chain(&mut greedy[..42]).all(is_open));
+        assert!(!greedy[42..].iter_mut().any(is_open));
+        assert!(sources.is_capped(source(2), LINK) && !greedy[0].0.set_weight(2 * LINK));
+        assert!(!sources.is_capped(source(1), LINK));
+        tokio::time::sleep(CAPPED_FOR).await;
+        assert!(!sources.is_capped(source(2), LINK));
+        drop((modest, greedy));
+        assert!(sources.0.lock().holdings.is_empty());
+    }
+
+    #[tokio::test]
+    async fn no_number_of_newcomers_takes_a_source_below_its_safe_share() {
+        let sources = Arc::new(Sources::default());
+        let _links = (fill(&sources, 1, 30), sources.add(source(2), WHOLE / 2));
+        let ended: u64 = (3..200).map(|number| sources.make_room(source(number), LINK)).sum();
+        assert_eq!(ended, 30 - 8);
+    }
+}
