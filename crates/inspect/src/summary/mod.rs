@@ -32,12 +32,14 @@ pub fn summarise(
     let name = printable(&source.name);
     match (source.folder(), source.size()) {
         (None, None) => writeln!(out, "To publish: a pipe of unknown size, named \"{name}\"")?,
-        (None, Some(size)) => writeln!(out, "To publish: \"{name}\", {}", ByteSize(size))?,
+        (None, Some(size)) => {
+            writeln!(out, "To publish: \"{name}\", {}", ByteSize(size).display().si())?
+        }
         (Some(survey), _) => {
             let manifest = &survey.manifest;
             let files: Vec<_> =
                 manifest.entries().iter().filter(|entry| entry.size().is_some()).collect();
-            let size = ByteSize(manifest.stream_bytes());
+            let size = ByteSize(manifest.stream_bytes()).display().si();
             let (count, noun) = (files.len(), if files.len() == 1 { "file" } else { "files" });
             writeln!(out, "To publish: the folder \"{name}\", {count} {noun}, {size}")?;
             List::of(files.iter().map(|entry| printable(manifest.path(entry))), lines_max)
@@ -54,7 +56,11 @@ pub fn summarise(
             tally.write(out)?;
         }
         None => {
-            writeln!(out, "Speed: about {}/s on the {lane} lane", ByteSize(publish_rate(lane)))?;
+            writeln!(
+                out,
+                "Speed: about {}/s on the {lane} lane",
+                ByteSize(publish_rate(lane)).display().si()
+            )?;
             writeln!(out, "Not checked for location, author or device details: a pipe")?;
         }
     }
