@@ -47,6 +47,9 @@ struct Args {
     /// Of packets, each way
     #[arg(long, default_value_t = 0.0)]
     loss_percent: f64,
+    /// Give each house ports from this many bytes a second to twenty times that
+    #[arg(long)]
+    port_min: Option<u64>,
     /// List the slowest fetches
     #[arg(long, default_value_t = 0)]
     slowest: usize,
@@ -132,8 +135,11 @@ fn run(seed: u64, args: &Args) -> Outcome {
             ..Conditions::default()
         });
         let (grace, slots) = (Duration::from_secs(300), (FLEET_SLOTS / args.servers).max(400));
-        let cluster =
-            Cluster::start(&world, Plan { servers: args.servers, grace, slots, ..Plan::default() });
+        let plan = Plan { servers: args.servers, grace, slots, ..Plan::default() };
+        let times_min =
+            |index: usize| 20f64.powf((index / 3) as f64 / (args.servers / 3 - 1) as f64);
+        let port = |index| args.port_min.map(|min| (min as f64 * times_min(index)) as u64);
+        let cluster = Cluster::start_uneven(&world, plan, port);
         let files = publish(&cluster).await;
         let _loss = lose_packets(&world, round_trip, args.loss_percent / 100.0);
         let victims = cluster.pick(args.servers / 10);
