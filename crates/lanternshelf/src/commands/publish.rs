@@ -125,7 +125,7 @@ fn print_key(key: &str) -> Result<()> {
         let mut out = shelf_runtime::terminal::stdout_file()?;
         out.write_all(Zeroizing::new(format!("{key}\n")).as_bytes())?;
         // Some disks report that they are full only when flushed.
-        if out.metadata()?.is_file() { out.sync_data() } else { Ok(()) }
+        if out.metadata().is_ok_and(|it| it.is_file()) { out.sync_data() } else { Ok(()) }
     };
     print().map_err(|error: io::Error| {
         anyhow!(
