@@ -20,6 +20,8 @@ use crate::holder::calls::{Has, Held, Offer};
 /// A pick draws on up to this many holders at once, so that no one of them chooses it all.
 const SOURCES_AT_ONCE: usize = 8;
 const SOURCES_PER_HOUSE_MAX: usize = 12;
+/// A publisher asks for one name at a time. So many holders in turn are asked for a fresh one.
+const SOURCES_FOR_FRESH: usize = 4;
 /// How many other holders are asked whether an offered stripe exists.
 const WITNESSES: usize = 3;
 
@@ -43,13 +45,19 @@ pub async fn pick(
     let share = usize::from(offer.count);
     let ask = |source| real_offers(gatherer, &roster, source, &offer);
     let mut offers: FuturesUnordered<_> = sources.by_ref().take(at_once).map(ask).collect();
-    let (mut picked, mut seen, mut answered) = (Vec::new(), BTreeSet::new(), false);
-    while picked.len() < wanted && !offers.is_empty() {
+    let (mut picked, mut seen) = (Vec::new(), BTreeSet::new());
+    let mut answers = 0;
+    let is_enough = |picked: &[(StripeName, bool)], answers| {
+        let is_fresh = picked.iter().any(|(_, fresh)| *fresh);
+        picked.len() >= wanted && (wanted > 1 || is_fresh || answers >= SOURCES_FOR_FRESH)
+    };
+    while !is_enough(&picked, answers) && !offers.is_empty() {
         match timeout(gatherer.stats.latency.patience(false), offers.next()).await {
             Ok(Some(Ok(offered))) => {
-                answered = true;
+                answers += 1;
                 picked.extend(offered.into_iter().filter(|(name, _)| seen.insert(*name)));
-                if picked.len() + offers.len() * share >= wanted {
+                let is_coming = !offers.is_empty() && picked.len() + offers.len() * share >= wanted;
+                if is_coming || is_enough(&picked, answers) {
                     continue;
                 }
             }
@@ -60,7 +68,7 @@ pub async fn pick(
     }
     picked.sort_by_key(|(_, fresh)| !fresh);
     match picked.len() {
-        0 if answered => Err(Refusal::NotFound),
+        0 if answers > 0 => Err(Refusal::NotFound),
         0 => Err(Refusal::Unreachable),
         _ => Ok(picked.into_iter().take(wanted).map(|(name, _)| name).collect()),
     }

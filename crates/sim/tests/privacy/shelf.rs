@@ -213,20 +213,26 @@ fn picks_by_popularity_miss_both_limits() {
     assert!(shared < 0.99 && busiest > 50);
 }
 
-/// Four reporters who stay online publish a small file `every` so often between them.
-fn steady_reuse(servers: usize, every: Duration, files: usize) -> f64 {
+/// Four reporters publish a small file `every` so often between them. Each `quits` after a file, or not.
+fn steady_reuse(servers: usize, every: Duration, files: usize, quits: bool) -> f64 {
     World::run(3, async |world| {
         let (slots, grace) = (60 + files * 200 / servers, 300 * SECOND);
         let plan = Plan { servers, slots, grace, seed_stripes: 16, ..Plan::default() };
         let cluster = Cluster::start(&world, plan);
         let publish = async |_| {
-            let (client, mut published) = (cluster.client(Lane::Desk).await, Vec::new());
+            let (mut client, mut published) = (cluster.client(Lane::Desk).await, Vec::new());
             for _ in 0..files / PUBLISHERS {
                 let pause =
                     sleep(world.rng().random_range(Duration::ZERO..every * 2 * PUBLISHERS as u32));
                 let key = client.publish_bytes("file", world.random_bytes(1000)).await.unwrap();
                 published.push((world.elapsed(), stripes(&key)));
+                if quits {
+                    client.machine.kill();
+                }
                 pause.await;
+                if quits {
+                    client = cluster.client(Lane::Desk).await;
+                }
             }
             published
         };
@@ -238,7 +244,10 @@ fn steady_reuse(servers: usize, every: Duration, files: usize) -> f64 {
             old.extend(stack.into_iter().filter(|_| at + 600 * SECOND < end));
         }
         let shared = old.iter().filter(|name| uses[*name] >= 2).count();
-        println!("{servers} servers, a file every {every:?}: {shared} of {} shared", old.len());
+        println!(
+            "{servers} servers, a file every {every:?}, quits {quits}: {shared} of {} shared",
+            old.len()
+        );
         shared as f64 / old.len() as f64
     })
 }
@@ -247,9 +256,10 @@ fn steady_reuse(servers: usize, every: Duration, files: usize) -> f64 {
 #[ignore = "a full-size measurement"]
 fn stripes_over_ten_minutes_old_serve_two_files() {
     let shares = std::thread::scope(|threads| {
-        let runs = [(12, 2, 600), (60, 2, 600), (60, 8, 300), (60, 30, 160)];
-        let runs = runs.map(|(servers, every, files)| {
-            threads.spawn(move || steady_reuse(servers, every * SECOND, files))
+        let runs =
+            [(60, 8, 300, false), (60, 30, 160, false), (12, 4, 400, true), (60, 8, 300, true)];
+        let runs = runs.map(|(servers, every, files, quits)| {
+            threads.spawn(move || steady_reuse(servers, every * SECOND, files, quits))
         });
         runs.map(|run| run.join().unwrap())
     });
