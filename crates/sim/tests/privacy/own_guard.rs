@@ -249,12 +249,22 @@ impl Game {
         auc
     }
 
-    /// A guard that cannot steer must do no better than chance, and its control must show a leak.
+    /// A guard gains only from the seals that it pushes past a release: those due during its stall,
+    /// or in the second that an upload takes. That many move from one half of the cycle to the other.
+    fn is_hidden(self, auc: &Auc) -> bool {
+        let pushed = (self.rhythm.closed + SECOND).div_duration_f64(self.cycle());
+        if self.rhythm.by_turns { auc.is_at_most(0.5 + pushed / 2.0) } else { auc.is_chance() }
+    }
+
+    /// The control, stalled in every period, must pass the same limit.
     fn measure(self, count: usize, networks: usize) {
-        let control = Self { control: true, ..self }.play(count / 2, networks);
         let product = self.play(count, networks);
-        let is_hidden = product.is_chance() && product.value < control.value;
-        assert!(self.rhythm.by_turns || is_hidden, "{self:?}: {product}");
+        assert!(self.is_hidden(&product), "{self:?}: {product}");
+        if !self.rhythm.closed.is_zero() {
+            let rhythm = Rhythm { by_turns: false, ..self.rhythm };
+            let control = Self { control: true, rhythm, ..self }.play(count, networks);
+            assert!(!self.is_hidden(&control), "{self:?}: the control went unseen at {control}");
+        }
     }
 }
 

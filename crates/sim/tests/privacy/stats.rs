@@ -39,6 +39,11 @@ impl Auc {
     pub fn is_chance(&self) -> bool {
         (self.value - 0.5).abs() < 1.68 * self.margin
     }
+
+    /// Whether it is not clearly over `limit`.
+    pub fn is_at_most(&self, limit: f64) -> bool {
+        self.value < limit + self.margin
+    }
 }
 
 impl fmt::Display for Auc {
