@@ -19,10 +19,9 @@ const RELEASE_PERIOD_MAX: Duration = Duration::from_secs(150);
 const RECENT_MAX: usize = 1 << 18;
 const FRESH_MAX: usize = 16_384;
 const FRESH_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
-/// How long each offer keeps a stripe from other publishers. The first is short, since a client that
-/// stops never uses its stock. Later ones grow, or a long publish would keep meeting its own choices.
-const LEASES: [Duration; 3] =
-    [Duration::from_secs(15), Duration::from_secs(45), Duration::from_secs(180)];
+/// How long an offer keeps a stripe from other publishers, the first time and later. Both are short,
+/// since a client that stops never uses its stock.
+const LEASES: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs(30)];
 /// Draws for each stripe wanted. Some fall on a block that may not be offered, or on a repeat.
 const DRAWS_PER_OFFER: usize = 8;
 /// Positions searched in memory when the draws fail.
@@ -164,7 +163,7 @@ mod tests {
         advance(LEASES[0]).await;
         assert_eq!(offers.lease(1), [STRIPE]);
         offers.note_use(&STRIPE);
-        advance(LEASES[2]).await;
+        advance(LEASES[1]).await;
         assert!(offers.lease(1).is_empty());
     }
 }
