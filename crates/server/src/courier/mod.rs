@@ -72,7 +72,7 @@ impl Courier {
             gatherer,
             metrics,
             reads: Semaphore::new(4096),
-            stores: Queue::new(24, 256),
+            stores: Queue::new(16, 64),
             seals: Queue::new(32, 512),
             draws: Semaphore::new(64),
             questions: Queue::new(48, 512),

@@ -97,7 +97,7 @@ impl Holder {
         let blocks: Vec<_> = accepted.iter().map(|write| write.block.clone()).collect();
         let store = self.store.clone();
         let change = move || {
-            evicted.iter().try_for_each(|address| store.remove(address))?;
+            store.remove_all(&evicted)?;
             store.put(&blocks)
         };
         let outcome = self.node.host.blocking(change).await;
