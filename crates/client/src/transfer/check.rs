@@ -99,8 +99,15 @@ impl Copies {
         }
     }
 
-    pub(super) fn can_rebuild(&self) -> bool {
+    fn can_rebuild(&self) -> bool {
         self.columns() >= DATA_COLUMNS
+    }
+
+    /// Whether a seal could put back what is missing. Holders take such copies only if both houses
+    /// still have some of the stripe.
+    pub(super) fn can_seal(&self) -> bool {
+        let whole = self.0.iter().filter(|seen| usize::from(**seen) >= COPIES).count();
+        self.can_rebuild() && whole >= COLUMNS / 2
     }
 
     fn columns(&self) -> usize {

@@ -268,11 +268,11 @@ impl StripeWrite<'_> {
             if refusal == Refusal::Full {
                 self.writer.full.lock().insert(holder.id(), ());
             }
-            // No one holder's word makes a client think that its upload is gone.
-            Failure::Theirs(if refusal == Refusal::NotFound {
-                Refusal::Unreachable
-            } else {
-                refusal
+            Failure::Theirs(match refusal {
+                // The permit was good, so too little is left of the stripe to vouch for it.
+                Refusal::BadPass if seal.is_some() => Refusal::NotFound,
+                Refusal::NotFound => Refusal::Unreachable,
+                refusal => refusal,
             })
         })
     }

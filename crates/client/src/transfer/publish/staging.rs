@@ -190,7 +190,7 @@ impl<'a> Staging<'a> {
     async fn gone(&self, stripes: [StripeName; 3]) -> Result<Vec<StripeName>, PublishError> {
         let checks = stripes.map(|name| Copies::of(&self.picker.session, name));
         let reports = futures::future::try_join_all(checks).await?;
-        let is_gone = |copies: &Option<Copies>| !copies.as_ref().is_some_and(Copies::can_rebuild);
+        let is_gone = |copies: &Option<Copies>| !copies.as_ref().is_some_and(Copies::can_seal);
         Ok(stripes.into_iter().zip(reports).filter(|it| is_gone(&it.1)).map(|it| it.0).collect())
     }
 
