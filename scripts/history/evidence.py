@@ -87,7 +87,9 @@ def file_sizes(folder: Path) -> dict[str, int]:
 
 def capacity(folder: Path) -> int:
     settings = (folder / "server.toml").read_text()
-    number, unit = re.findall(r'(?m)^capacity = "?([\d.]+) ?(\w*)', settings)[0]
+    found = re.findall(r'(?m)^capacity = "?([\d.]+) ?(\w*)', settings)
+    # A guard is given none, and needs only its settings, roster and log.
+    number, unit = found[0] if found else ("1", "MiB")
     base = 1024 if "i" in unit else 1000
     return round(float(float(number) * base ** "BKMGT".index(unit.upper()[:1] or "B")))
 

@@ -22,6 +22,7 @@ SERVER_FILES = {
     "blocks",
     "identity.key",
     "lock",
+    "notices",
     "pid",
     "roster.toml",
     "server.log",
