@@ -129,7 +129,8 @@ def crowd(args: argparse.Namespace) -> None:
         print(
             f"{args.reporters} reporters: {len(documents) * 8 / seconds:.1f} MB/s;",
             f"{writes / blocks:.2f} writes a block;",
-            "peak MB of guards, middles, couriers: " + ", ".join(f"{it:.0f}" for it in peaks),
+            "peak MB of guards, middles, couriers: "
+            + ", ".join(f"{it:.0f}" for it in peaks),
             f"; fetched {dict(net.client('newsroom').fetch_all(documents[:8]))}",
         )
 
@@ -164,7 +165,9 @@ def reuse(args: argparse.Namespace) -> None:
             if at < end - 600
         }
         shared = sum(uses[it] >= 2 for it in old)
-        print(f"{len(files)} files; {shared} of {len(old)} old stripes serve two or more")
+        print(
+            f"{len(files)} files; {shared} of {len(old)} old stripes serve two or more"
+        )
 
 
 def zeros(args: argparse.Namespace) -> None:

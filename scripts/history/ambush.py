@@ -11,11 +11,11 @@ from dataclasses import dataclass
 from testnet import Network
 
 from history import evidence
-from history.judge import COPIES, HEALING_SECONDS_MAX
+from history.judge import HEALING_SECONDS_MAX
 from history.load import Load
 from history.nemesis import Nemesis
 from history.record import Recorder
-from history.timeline import COLUMNS, GUARDS, HOUSES, Block, holders_in
+from history.timeline import COLUMNS, COPIES, GUARDS, HOUSES, Block, holders_in
 
 FILE_BYTES = 2_000_000
 POLL_SECONDS = 3
@@ -79,7 +79,9 @@ class Ambusher:
         (stripes,) = evidence.stripes(self.net.dir, [document])
         blocks = [(it, column) for it in stripes or [] for column in range(COLUMNS)]
         holders = holders_in([reading])
-        victims = list(map(int, ambush.aim([holders[it] for it in blocks], self.net.size)))
+        victims = list(
+            map(int, ambush.aim([holders[it] for it in blocks], self.net.size))
+        )
         self.nemesis.start(ambush.kind, "servers", victims)
         began = self.record.note("ambush", name=name, key=document.key)["end"]
         evidence.read_disks(self.record, self.net.dir, f"{name}: after")

@@ -11,7 +11,15 @@ from itertools import pairwise
 from statistics import fmean, median, mode, pvariance
 
 from history.record import MARKER, Event
-from history.timeline import COLUMNS, COPIES, GUARDS, PUBLISH_FILL, Timeline, house_of, stacks
+from history.timeline import (
+    COLUMNS,
+    COPIES,
+    GUARDS,
+    PUBLISH_FILL,
+    Timeline,
+    house_of,
+    stacks,
+)
 
 FETCH_SECONDS_MAX = 60
 HEALING_SECONDS_MAX = 30 * 60

@@ -34,14 +34,13 @@ class Reading:
     holders: Holders
 
 
-
 def house_of(server: str) -> int:
     return int(server) % len(HOUSES)
 
 
 def stacks(publish: Event) -> int:
     """The new stripes of a file that does not compress, with its index."""
-    return math.ceil((publish["size"] * 1.002 + 200) / STRIPE_BYTES)
+    return math.ceil((float(publish["size"]) * 1.002 + 200) / STRIPE_BYTES)
 
 
 def holders_in(events: Iterable[Event]) -> Holders:
@@ -97,7 +96,9 @@ class Timeline:
         """The most that fitted beside the files that were saved or on their way by its end."""
         if "slots" not in self.plan:
             return math.inf
-        servers = {str(it) for it in range(self.plan["servers"]) if it % len(HOUSES) != GUARDS}
+        servers = {
+            str(it) for it in range(self.plan["servers"]) if it % len(HOUSES) != GUARDS
+        }
         down = self.down_at(publish["start"]) | self.down_at(publish["end"])
         slots = len(servers - down) * math.floor(self.plan["slots"] * PUBLISH_FILL)
         rivals = (
