@@ -15,6 +15,9 @@ pub trait Disk: Send + Sync {
     fn sync(&self) -> io::Result<()>;
     fn len(&self) -> u64;
 
+    /// Says that from now on, reads and writes are small and scattered.
+    fn expect_random_access(&self) {}
+
     /// Whether writes are known to fail, without trying one.
     fn is_read_only(&self) -> bool {
         false
@@ -55,19 +58,9 @@ impl FileDisk {
         Ok(Self { len: file.metadata()?.len(), file, read_only: true })
     }
 
-    /// Drops the file's cached pages and turns read-ahead off. Linux caches bulk writes and reads in
-    /// units of a megabyte or more, and would walk a whole unit for each page that a put changes.
-    fn for_random_access(self) -> Self {
-        #[cfg(target_os = "linux")]
-        for advice in [rustix::fs::Advice::DontNeed, rustix::fs::Advice::Random] {
-            let _ = rustix::fs::fadvise(&self.file, 0, None, advice);
-        }
-        self
-    }
-
     fn locked(self) -> io::Result<Self> {
         match self.file.try_lock() {
-            Ok(()) => Ok(self.for_random_access()),
+            Ok(()) => Ok(self),
             Err(TryLockError::WouldBlock) => Err(ErrorKind::ResourceBusy.into()),
             Err(TryLockError::Error(error)) => Err(error),
         }
@@ -97,6 +90,15 @@ impl Disk for FileDisk {
 
     fn len(&self) -> u64 {
         self.len
+    }
+
+    /// Drops the file's cached pages and turns read-ahead off. Linux caches bulk writes and reads in
+    /// units of a megabyte or more, and would walk a whole unit for each page that a put changes.
+    #[cfg(target_os = "linux")]
+    fn expect_random_access(&self) {
+        for advice in [rustix::fs::Advice::DontNeed, rustix::fs::Advice::Random] {
+            let _ = rustix::fs::fadvise(&self.file, 0, None, advice);
+        }
     }
 
     fn is_read_only(&self) -> bool {

@@ -90,6 +90,7 @@ impl Store {
         // A disk that refuses still serves, and refuses the next `put` too.
         let _ = layout.write(&*store.disk, key, &mut store.writer.lock().rng);
         let _ = store.save_table(&mut store.writer.lock(), table.rebuilt);
+        store.disk.expect_random_access();
         Ok(store)
     }
 
