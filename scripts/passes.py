@@ -13,12 +13,19 @@ import tempfile
 import time
 from pathlib import Path
 
-CASES = [("reader", 10_000), ("desk", 10_000), ("desk", 1_000_000), ("newsroom", 30_000_000)]
+CASES = [
+    ("reader", 10_000),
+    ("desk", 10_000),
+    ("desk", 1_000_000),
+    ("newsroom", 30_000_000),
+]
 
 
 def run(program: str, *words: str | Path, text: str = "") -> str:
     """Runs the program, and returns what it printed."""
-    done = subprocess.run([program, *words], input=text, capture_output=True, text=True, check=False)
+    done = subprocess.run(
+        [program, *words], input=text, capture_output=True, text=True, check=False
+    )
     if done.returncode:
         raise SystemExit(done.stderr)
     return done.stdout
@@ -46,7 +53,17 @@ def measure(program: str, root: Path, repeats: int) -> None:
         home, secret = root / name, net / "publish.pass"
         if allowance:
             secret = home.with_suffix(".pass")
-            run(program, "testnet", "pass", "--dir", net, "--allowance", allowance, "--output", secret)
+            run(
+                program,
+                "testnet",
+                "pass",
+                "--dir",
+                net,
+                "--allowance",
+                allowance,
+                "--output",
+                secret,
+            )
         flags: list[str | Path] = ["--network", net / "network.toml", "--pass", secret]
         run(program, "client", "start", "--home", home, "--lane", lane, *flags)
         while allowance and status(home) != "drawn":
@@ -54,12 +71,19 @@ def measure(program: str, root: Path, repeats: int) -> None:
         return home
 
     def status(home: Path) -> str:
-        return str(json.loads(run(program, "client", "allowance", "--json", "--home", home))["supply"])
+        return str(
+            json.loads(run(program, "client", "allowance", "--json", "--home", home))[
+                "supply"
+            ]
+        )
 
     checker = start("checker", "newsroom", None)
     for index, (lane, size) in enumerate(CASES):
         allowance = f"{(repeats + 1) * (size // 500_000 + 2) * 512}KiB"
-        homes = [start(f"free{index}", lane, None), start(f"paid{index}", lane, allowance)]
+        homes = [
+            start(f"free{index}", lane, None),
+            start(f"paid{index}", lane, allowance),
+        ]
         times: list[list[float]] = [[], []]
         for _ in range(repeats):
             # Time for both to download the next randomizers.
@@ -67,8 +91,14 @@ def measure(program: str, root: Path, repeats: int) -> None:
             for home, own in zip(homes, times, strict=True):
                 own.append(timed_publish(program, home, checker, size))
         free, paid = (statistics.median(own) for own in times)
-        ranges = [f"{statistics.median(own):.2f} s ({min(own):.2f} to {max(own):.2f})" for own in times]
-        print(f"{lane}, {size} bytes: {ranges[0]}, with tokens {ranges[1]}: {paid / free - 1:+.1%}", flush=True)
+        ranges = [
+            f"{statistics.median(own):.2f} s ({min(own):.2f} to {max(own):.2f})"
+            for own in times
+        ]
+        print(
+            f"{lane}, {size} bytes: {ranges[0]}, with tokens {ranges[1]}: {paid / free - 1:+.1%}",
+            flush=True,
+        )
         for home in homes:
             run(program, "client", "stop", "--home", home)
     began = time.monotonic()
@@ -84,7 +114,17 @@ def main() -> None:
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         root = Path(folder)
-        run(args.program, "testnet", "up", "--dir", root / "net", "--servers", "30", "--capacity", "160MiB")
+        run(
+            args.program,
+            "testnet",
+            "up",
+            "--dir",
+            root / "net",
+            "--servers",
+            "30",
+            "--capacity",
+            "160MiB",
+        )
         try:
             measure(args.program, root, args.repeats)
         finally:

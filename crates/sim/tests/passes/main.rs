@@ -1,6 +1,7 @@
 //! Rationed passes (R22): what a reporter gets, what a thief gets, and what the stewards learn.
 
 mod linking;
+mod notices;
 mod reporters;
 #[path = "../privacy/stats.rs"]
 #[allow(dead_code)]
