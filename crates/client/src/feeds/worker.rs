@@ -142,8 +142,9 @@ impl<'a> Worker<'a> {
                 .await
                 .map(|page| shared.change(|library| library.page_read(address, link, page))),
             Task::Story { place, key, size } => {
-                shared.library.lock().hold(address, *place, client.prefetched(key));
-                client.prefetch(key, *size, flow).await.ok().map(|()| shared.change(|_| ()))
+                let held = client.prefetched(key, address);
+                shared.library.lock().hold(address, *place, held.clone());
+                client.prefetch(key, held, *size, flow).await.ok().map(|()| shared.change(|_| ()))
             }
         };
         // The end of a circuit says nothing about the file.

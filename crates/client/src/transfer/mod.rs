@@ -11,7 +11,7 @@ mod session;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use shelf_format::{FileKey, Pass, StripeName, layout::About};
+use shelf_format::{FileKey, Pass, StripeName, feed::Address, layout::About};
 use shelf_net::{
     host::{Host, Task},
     token::witness::Voucher,
@@ -103,7 +103,7 @@ impl Client {
 
     /// Fetches only the head: the name, the size, and the way to read any range.
     pub async fn open(&self, key: &FileKey) -> Result<Publication, FetchError> {
-        Publication::open(self.origin(key, None), key).await
+        Publication::open(self.origin(key), key).await
     }
 
     /// Fetches all of a publication. The sink sees only verified bytes.
@@ -113,7 +113,7 @@ impl Client {
         sink: Arc<dyn Sink>,
         progress: &Progress,
     ) -> Result<About, FetchError> {
-        Publication::fetch_whole(self.origin(key, None), key, sink, progress).await
+        Publication::fetch_whole(self.origin(key), key, sink, progress).await
     }
 
     /// Fetches into memory, which is refused for a publication over 1 GiB.
@@ -161,21 +161,22 @@ impl Client {
         self.publisher()?.payer.voucher(&session::Session::new(&self.carrier), subject).await
     }
 
-    /// The memory that [`Self::prefetch`] fills for `key`. It is freed with its last handle.
-    pub(crate) fn prefetched(&self, key: &FileKey) -> Arc<Prefetched> {
-        self.prefetched.find_or_add(key)
+    /// The memory for one feed's copy of `key`. It is freed with its last handle.
+    pub(crate) fn prefetched(&self, key: &FileKey, feed: &Address) -> Arc<Prefetched> {
+        self.prefetched.find_or_add(key, feed)
     }
 
-    /// Adds what [`Self::prefetched`] lacks of a file, on `flow` alone. Gives up early.
+    /// Adds what `held` lacks of a file, on `flow` alone. Gives up early.
     pub(crate) async fn prefetch(
         &self,
         key: &FileKey,
+        held: Arc<Prefetched>,
         size_max: u64,
         flow: Flow,
     ) -> Result<(), FetchError> {
-        let (held, sink) = (self.prefetched(key), Arc::new(Limited { size_max, sink: None }));
-        Publication::fetch_whole(self.origin(key, Some(flow)), key, sink, &Progress::default())
-            .await?;
+        let origin = self.origin_on(flow, Some(held.clone()));
+        let sink = Arc::new(Limited { size_max, sink: None });
+        Publication::fetch_whole(origin, key, sink, &Progress::default()).await?;
         held.set_whole();
         Ok(())
     }
@@ -189,14 +190,21 @@ impl Client {
     ) -> Result<Bytes, FetchError> {
         let memory = Arc::new(MemorySink::default());
         let sink = Arc::new(Limited { size_max, sink: Some(memory.clone()) });
-        Publication::fetch_whole(self.origin(key, Some(flow)), key, sink, &Progress::default())
+        Publication::fetch_whole(self.origin_on(flow, None), key, sink, &Progress::default())
             .await?;
         Ok(memory.take())
     }
 
-    fn origin(&self, key: &FileKey, background: Option<Flow>) -> Origin {
+    /// For a fetch that the reader waits for.
+    fn origin(&self, key: &FileKey) -> Origin {
         let (carrier, budget) = (self.carrier.clone(), self.budget.clone());
-        Origin { carrier, budget, prefetched: self.prefetched.find(key), background }
+        Origin { carrier, budget, prefetched: self.prefetched.find(key), background: None }
+    }
+
+    /// For a fetch that serves one feed, and so must not use what another has brought.
+    fn origin_on(&self, flow: Flow, prefetched: Option<Arc<Prefetched>>) -> Origin {
+        let (carrier, budget) = (self.carrier.clone(), self.budget.clone());
+        Origin { carrier, budget, prefetched, background: Some(flow) }
     }
 
     fn publisher(&self) -> Result<&Publisher, PublishError> {

@@ -38,6 +38,31 @@ fn a_story_appears_at_its_edition_and_opening_it_causes_no_errand() {
     });
 }
 
+/// Skipping it would show the second feed's courier that this client follows the first.
+#[test]
+fn a_story_in_two_feeds_is_fetched_for_each() {
+    World::run(11, async |world| {
+        let cluster = start(&world, 12);
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        let key = reporter.publish(&world, 20_000).await;
+        let feeds = ["First", "Second"].map(|name| new_feed(&world, name));
+        for feed in &feeds {
+            reporter.wait_for_edition(reporter.post(feed, "Story", &key).await).await;
+        }
+        drop(reporter);
+        let (reader, errands) = (User::reader(&cluster).await, record_errands(&cluster));
+        let mut reads = Vec::new();
+        for (before, feed) in feeds.iter().enumerate() {
+            reader.follow(feed);
+            wait_for("the story", 90 * SECOND, || reader.ready().len() > before).await;
+            let errands = std::mem::take(&mut *errands.lock());
+            let is_of_story = |errand: &Errand| matches!(errand, Errand::Read { .. });
+            reads.push(errands.iter().filter(|it| is_of_story(&it.2)).count());
+        }
+        assert_eq!(reads[0], reads[1]);
+    });
+}
+
 #[test]
 fn the_newest_stories_come_first_and_memory_keeps_only_those() {
     World::run(2, async |world| {

@@ -14,7 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shelf_format::{FileKey, Span, Stack, layout::About};
+use shelf_format::{FileKey, Span, Stack, feed::Address, layout::About};
 
 use super::Sink;
 
@@ -28,8 +28,13 @@ pub(crate) struct Prefetched {
 }
 
 /// Finds a [`Prefetched`] by its key, for as long as someone else holds it.
+///
+/// Each feed has its own. If one skipped a story that another had brought, its courier would learn
+/// that the client follows both (R20).
 #[derive(Default)]
-pub(in crate::transfer) struct PrefetchIndex(Mutex<BTreeMap<[u8; 32], Weak<Prefetched>>>);
+pub(in crate::transfer) struct PrefetchIndex(Mutex<BTreeMap<[u8; 32], ByFeed>>);
+
+type ByFeed = BTreeMap<Address, Weak<Prefetched>>;
 
 /// Refuses a file that is longer than its sender said, and otherwise passes the bytes on.
 pub(in crate::transfer) struct Limited {
@@ -71,16 +76,26 @@ impl Prefetched {
 }
 
 impl PrefetchIndex {
+    /// The most that any feed has brought of this file.
     pub(in crate::transfer) fn find(&self, key: &FileKey) -> Option<Arc<Prefetched>> {
-        self.0.lock().get(&name(key))?.upgrade()
+        let index = self.0.lock();
+        let held = index.get(&name(key))?.values().filter_map(Weak::upgrade);
+        held.max_by_key(|it| (it.is_whole(), it.spans.lock().len()))
     }
 
-    pub(in crate::transfer) fn find_or_add(&self, key: &FileKey) -> Arc<Prefetched> {
+    pub(in crate::transfer) fn find_or_add(
+        &self,
+        key: &FileKey,
+        feed: &Address,
+    ) -> Arc<Prefetched> {
         let mut index = self.0.lock();
-        index.get(&name(key)).and_then(Weak::upgrade).unwrap_or_else(|| {
+        index.get(&name(key)).and_then(|it| it.get(feed)?.upgrade()).unwrap_or_else(|| {
             let new = Arc::default();
-            index.retain(|_, file| file.strong_count() > 0);
-            index.insert(name(key), Arc::downgrade(&new));
+            index.retain(|_, by_feed| {
+                by_feed.retain(|_, file| file.strong_count() > 0);
+                !by_feed.is_empty()
+            });
+            index.entry(name(key)).or_default().insert(feed.clone(), Arc::downgrade(&new));
             new
         })
     }
