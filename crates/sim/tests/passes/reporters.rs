@@ -248,6 +248,11 @@ fn a_new_feed_costs_a_token_each_post_one_more_and_closing_none() {
             feeds.post(&feed, post.clone()).await.unwrap();
             assert_eq!(home.unspent(), unspent);
         }
+        // Anyone can work this out from the feed's id, so a seized home must not hold it.
+        let subject = shelf_net::notices::feed_subject(feed.address().id());
+        let tag = blake3::derive_key("lanternshelf 2 wallet tag", &subject.0);
+        assert!(!home.file.lock().windows(16).any(|it| *it == tag[..16]));
+        assert_eq!(home.wallet().balance().resumable, 0);
         assert_eq!(feeds.close(&feed, None).await.unwrap().number, 2);
         let refused = feeds.close(&other, None).await;
         assert!(matches!(refused, Err(feeds::PostError::Publish(PublishError::Wallet(_)))));

@@ -67,7 +67,12 @@ impl Payer {
                 }
             }
         };
-        self.pay(session, name, send).await?;
+        let outcome = self.pay(session, name, send).await;
+        // Anyone can work `name` out, so a token that is kept for it would show who paid.
+        if let Some(wallet) = self.wallet() {
+            wallet.settle(&[name]).await;
+        }
+        outcome?;
         Ok(paid.into_inner().expect("a payment ends only with a voucher"))
     }
 
