@@ -151,6 +151,11 @@ impl Pointer {
         self.newest.as_ref().map_or(0, |link| link.number)
     }
 
+    /// Whether readers would accept a page that follows the newest.
+    pub fn can_advance(&self) -> bool {
+        self.last() < super::page::NUMBER_MAX - 1
+    }
+
     /// The latest page that has several copies.
     pub fn latest_mirrored(&self) -> Option<&Link> {
         self.newest.as_ref().filter(|link| link.keys.len() > 1).or(self.mirrored.as_ref())

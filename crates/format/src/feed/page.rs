@@ -21,7 +21,7 @@ pub const PAGE_BYTES_MAX: usize = 96 * 1024;
 /// A page repeats older entries only up to this size, since a slow lane must upload it.
 const REPEAT_BYTES_MAX: usize = 8 * 1024;
 /// Keeps arithmetic on numbers and editions far from overflow.
-const NUMBER_MAX: u64 = 1 << 48;
+pub(super) const NUMBER_MAX: u64 = 1 << 48;
 
 /// The keys of one to [`COPIES_MAX`] copies of the same content.
 #[derive(Clone, Debug, PartialEq, Eq)]

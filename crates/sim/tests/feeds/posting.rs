@@ -9,7 +9,7 @@ use shelf_client::{
 };
 use shelf_format::{
     Pass,
-    feed::{Ballot, FeedSecret, Pointer},
+    feed::{Ballot, FeedSecret, Link, Pointer},
 };
 use shelf_net::{
     errand::{Errand, Refusal},
@@ -203,6 +203,22 @@ fn a_rewritten_history_is_shown_as_a_fork_and_hides_nothing() {
         assert_eq!(owner.post(&feed, "Rewritten", &key).await.number, 1);
         wait_for("both versions", 90 * SECOND, || owner.titles().len() == 2).await;
         assert!(owner.feeds.stories().iter().all(|it| it.forked) && owner.feeds.feeds()[0].forked);
+    });
+}
+
+#[test]
+fn a_post_that_no_follower_could_read_is_refused() {
+    World::run(7, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let owner = User::reporter(&cluster, Lane::Desk).await;
+        let key = owner.publish(&world, 1000).await;
+        let link = Link { number: 1 << 60, edition: 0, keys: key.clone().into() };
+        let (ballot, edition) =
+            (Ballot { round: 1, draw: [0; 8] }, next_edition(&cluster, &owner, &feed));
+        let thiefs = feed.notice(ballot, edition, None, &Pointer::default().advanced(link));
+        assert_eq!(propose(&owner, &cluster.pass, Step::Announce(thiefs)).await, Ok(true));
+        let posted = owner.feeds.post(&feed, post("Story", &key)).await;
+        assert!(matches!(posted, Err(PostError::Spoiled)), "{posted:?}");
     });
 }
 

@@ -80,10 +80,11 @@ impl<'a> Proposer<'a> {
                 _ if !verdict.agreed => self.pause(lost).await,
                 None => return Ok(Pointer::default()),
                 Some(newest) => {
-                    return newest.open(&self.secret.address()).map_err(|error| match error {
-                        OpenError::Newer => PostError::Newer,
-                        OpenError::Wrong | OpenError::Malformed => PostError::Spoiled,
-                    });
+                    return match newest.open(&self.secret.address()) {
+                        Ok(pointer) if pointer.can_advance() => Ok(pointer),
+                        Err(OpenError::Newer) => Err(PostError::Newer),
+                        _ => Err(PostError::Spoiled),
+                    };
                 }
             }
         }
