@@ -42,30 +42,41 @@ pub fn create_private_dir(path: &Path) -> Result<()> {
 
 /// Replaces `path` whole or not at all, durably, readable only by this user.
 pub fn write_secret(path: &Path, bytes: impl AsRef<[u8]>) -> Result<()> {
-    write(path, bytes.as_ref(), false)
+    replace(path, bytes.as_ref(), false)
 }
 
 /// As [`write_secret`], for a file that is meant to be handed out.
 pub fn write_public(path: &Path, bytes: impl AsRef<[u8]>) -> Result<()> {
-    write(path, bytes.as_ref(), true)
+    replace(path, bytes.as_ref(), true)
 }
 
-fn write(path: &Path, bytes: &[u8], is_public: bool) -> Result<()> {
-    let folder = folder_of(path);
+/// As [`write_secret`], but fails with `AlreadyExists` rather than replace a file.
+pub fn create_secret(path: &Path, bytes: impl AsRef<[u8]>) -> io::Result<()> {
+    draft(path, bytes.as_ref(), false)?.persist_noclobber(path)?;
+    disk::flush_folder(folder_of(path))
+}
+
+fn replace(path: &Path, bytes: &[u8], is_public: bool) -> Result<()> {
     let replace = || -> io::Result<()> {
-        let mut draft = tempfile::NamedTempFile::with_prefix_in(DRAFT_PREFIX, folder)?;
-        if is_public {
-            disk::make_public(draft.as_file())?;
-        } else {
-            disk::make_private(draft.path())?;
-        }
-        disk::give_to_owner(draft.as_file(), folder)?;
-        draft.as_file_mut().write_all(bytes)?;
-        draft.as_file().sync_all()?;
-        draft.persist(path)?;
-        disk::flush_folder(folder)
+        draft(path, bytes, is_public)?.persist(path)?;
+        disk::flush_folder(folder_of(path))
     };
     replace().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// A flushed file beside `path`.
+fn draft(path: &Path, bytes: &[u8], is_public: bool) -> io::Result<tempfile::NamedTempFile> {
+    let folder = folder_of(path);
+    let mut draft = tempfile::NamedTempFile::with_prefix_in(DRAFT_PREFIX, folder)?;
+    if is_public {
+        disk::make_public(draft.as_file())?;
+    } else {
+        disk::make_private(draft.path())?;
+    }
+    disk::give_to_owner(draft.as_file(), folder)?;
+    draft.as_file_mut().write_all(bytes)?;
+    draft.as_file().sync_all()?;
+    Ok(draft)
 }
 
 /// Removes the drafts that a kill left in `folder`. Nothing may be writing there.

@@ -1,13 +1,13 @@
 //! The file that holds a feed's secret.
 
 use std::{
-    fs::File,
-    io::{self, Write},
+    io,
     path::{Path, PathBuf},
 };
 
 use shelf_format::{feed::FeedSecret, printable::printable_path};
-use tempfile::NamedTempFile;
+use shelf_runtime::files;
+use zeroize::Zeroizing;
 
 /// Why a feed's secret was not written.
 #[derive(Debug, thiserror::Error)]
@@ -22,17 +22,9 @@ pub enum FeedFileError {
 
 /// Writes `secret` whole, durably and for this user alone. It never replaces a file.
 pub fn write_feed_secret(path: &Path, secret: &FeedSecret) -> Result<(), FeedFileError> {
-    let folder = path.parent().filter(|folder| *folder != "").unwrap_or(Path::new("."));
-    let write = || {
-        let mut draft = NamedTempFile::new_in(folder)?;
-        let warning =
-            "The secret of a Lanternshelf feed. Whoever has it can post. Never publish it.";
-        writeln!(draft, "# {warning}\n{}", *secret.expose_text())?;
-        draft.as_file().sync_all()?;
-        draft.persist_noclobber(path)?;
-        File::open(folder)?.sync_all()
-    };
-    write().map_err(|error| match error.kind() {
+    let warning = "# The secret of a Lanternshelf feed. Whoever has it can post. Never publish it.";
+    let text = Zeroizing::new([warning, &secret.expose_text(), ""].join("\n"));
+    files::create_secret(path, text.as_bytes()).map_err(|error| match error.kind() {
         io::ErrorKind::AlreadyExists => FeedFileError::Exists(path.into()),
         _ => FeedFileError::Io(path.into(), error),
     })
