@@ -128,9 +128,7 @@ async fn perform(
                 published => Reply::Published(published?.expose_text()),
             }
         }
-        Request::Feed(request) => {
-            Reply::Feed(crate::commands::feeds::messages::answer(service, request).await?)
-        }
+        Request::Feed(request) => Reply::Feed(control::feeds::answer(service, request).await?),
         Request::Page { downloads } => Reply::Page(page.link(service, downloads.into()).await?),
     })
 }

@@ -11,10 +11,8 @@ use shelf_format::{
 };
 use shelf_sdk::home::Home;
 
-use super::{
-    ask, date,
-    messages::{FeedReply, FeedRequest, StoryRow},
-};
+use super::{ask, date};
+use crate::control::feeds::{FeedReply, FeedRequest, StoryRow};
 use crate::{
     commands::{HomeArg, keys},
     control::{self, UNEXPECTED},

@@ -5,7 +5,8 @@ use std::io::{self, IsTerminal};
 use anyhow::{Context, Result, ensure};
 use zeroize::Zeroizing;
 
-use super::{ask, messages::FeedRequest};
+use super::ask;
+use crate::control::feeds::FeedRequest;
 use crate::{
     commands::{HomeArg, keys},
     control,

@@ -2,14 +2,13 @@
 
 mod following;
 mod keep;
-pub mod messages;
 mod posting;
 
 use anyhow::{Result, bail};
 use shelf_sdk::home::Home;
 
-use self::messages::{FeedReply, FeedRequest};
 use super::HomeArg;
+use crate::control::feeds::{FeedReply, FeedRequest};
 use crate::control::{Connection, Reply, Request, UNEXPECTED};
 
 #[derive(clap::Subcommand)]

@@ -15,10 +15,8 @@ use shelf_runtime::files;
 use shelf_sdk::home::Home;
 use zeroize::Zeroizing;
 
-use super::{
-    ask, date,
-    messages::{FeedReply, FeedRequest},
-};
+use super::{ask, date};
+use crate::control::feeds::{FeedReply, FeedRequest};
 use crate::{
     commands::{HomeArg, keys, terminal::Terminal},
     control::{self, UNEXPECTED},

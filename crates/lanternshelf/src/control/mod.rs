@@ -3,6 +3,8 @@
 //! A connection carries one [`Request`], then [`Reply::Progress`] until a final reply. Closing it
 //! cancels the request. Each message is a 4-byte length, then its encoding.
 
+pub mod feeds;
+
 use std::{ffi::OsString, io, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -26,7 +28,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 use zeroize::Zeroizing;
 
-use crate::commands::feeds::messages::{FeedReply, FeedRequest};
+use self::feeds::{FeedReply, FeedRequest};
 
 /// Sent first, so that a client left running across an upgrade says so.
 pub const VERSION: u8 = 2;
