@@ -126,17 +126,18 @@ impl Directory {
 
     /// Waits until [`Self::generation`] is not `seen`, and returns it.
     pub async fn changed(&self, seen: u64) -> u64 {
-        self.wait_past(&self.0.generation, seen).await
+        loop {
+            let news = self.0.news.notified();
+            match self.generation() {
+                count if count == seen => news.await,
+                count => return count,
+            }
+        }
     }
 
     /// Counts changes of any list, for those who pass lists on or save them.
     pub fn revision(&self) -> u64 {
         self.0.revision.load(Ordering::Acquire)
-    }
-
-    /// Waits until [`Self::revision`] is not `seen`, and returns it.
-    pub async fn revised(&self, seen: u64) -> u64 {
-        self.wait_past(&self.0.revision, seen).await
     }
 
     /// What to ask for updates with.
@@ -281,16 +282,6 @@ impl Directory {
             slot.ready.insert(base, delta.clone());
         }
         Some(delta)
-    }
-
-    async fn wait_past(&self, counter: &AtomicU64, seen: u64) -> u64 {
-        loop {
-            let news = self.0.news.notified();
-            match counter.load(Ordering::Acquire) {
-                count if count == seen => news.await,
-                count => return count,
-            }
-        }
     }
 }
 

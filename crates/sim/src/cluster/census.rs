@@ -40,11 +40,6 @@ impl Census {
         self.0.keys().map(|address| address.stripe).collect()
     }
 
-    /// The copies of the block of `stripe` that has fewest.
-    pub fn copies_min(&self, stripe: StripeName) -> usize {
-        addresses(stripe).map(|address| self.holders(&address).count()).min().unwrap_or(0)
-    }
-
     /// Blocks of the stripes found that have fewer than 3 copies, or none.
     pub fn under_replicated(&self) -> usize {
         let all = self.stripes().into_iter().flat_map(addresses);
