@@ -9,21 +9,15 @@ from __future__ import annotations
 
 import argparse
 import signal
-import subprocess
 import sys
-import tempfile
-import time
 from pathlib import Path
 
-from history import cases, evidence, record
-from history.judge import PROMISES, judge
-from history.load import Load, running
+from history import cases, evidence, machines, record
+from history.judge import judge
 from history.nemesis import VERBS, names
 from history.record import Recorder
-from history.timeline import SEED_STRIPES
-from testnet import PROGRAM, run
 
-LANES = ["reader"] * 6 + ["desk"] * 3 + ["newsroom"]
+LANES = ["pocket"] + ["reader"] * 5 + ["desk"] * 3 + ["newsroom"]
 CASES = ("raids", "ambush", "crowd")
 BREACHES_SHOWN = 8
 
@@ -52,44 +46,26 @@ def parse() -> argparse.Namespace:
 
     it = commands.add_parser("start", help="start this machine's servers and stewards")
     it.add_argument("network", type=Path, help="a folder made by `witness found`")
-    it = command("load", "seed a network on other machines, load it, and read it back")
+    it = command("load", "seed a network on other machines, and load it")
     it.add_argument("network", type=Path)
     it.add_argument("--servers", type=int, required=True)
-    it.add_argument("--seconds", type=float, required=True)
+    it.add_argument("--until", type=int, required=True, help="a Unix time")
     it.add_argument("--lanes", nargs="+", default=LANES, help="one for each reader")
+    it = command("strike", "do this machine's part of raids on the whole network")
+    it.add_argument("network", type=Path)
+    it.add_argument("--servers", type=int, required=True)
+    it.add_argument("--at", type=int, required=True, help="the same Unix time on all")
+    it.add_argument("--raids", type=int, default=5)
     it = command("note", "note a fault just before it starts, or its end just after")
     it.add_argument("what", help="any name for the fault, or `mend`")
     it.add_argument("servers", nargs="+", type=int)
+    it = command("recall", "follow the feeds of a load afresh, and fetch all its files")
+    it.add_argument("network", type=Path)
     it = command("read", "read this machine's disks")
     it.add_argument("network", type=Path)
     it.add_argument("round", help="the same name on every machine")
     it.add_argument("--seize", action="store_true", help="also take logs and search")
     return parser.parse_args()
-
-
-def start_nodes(network: Path) -> None:
-    for role in ["server", "steward"]:
-        for folder in network.glob(f"{role}s/*"):
-            with (folder / f"{role}.log").open("a") as log:
-                command = [PROGRAM, role, "run", "--dir", str(folder)]
-                subprocess.Popen(command, stdout=log, stderr=log)
-
-
-def load_remote(recorder: Recorder, args: argparse.Namespace) -> None:
-    recorder.note("plan", servers=args.servers, promises=list(PROMISES))
-    files = ["--network", args.network / "network.toml"]
-    files += ["--pass", args.network / "publish.pass"]
-    run("steward", "seed", "--count", SEED_STRIPES, *files)
-    with tempfile.TemporaryDirectory() as folder:
-        load = Load(recorder, args.network, Path(folder))
-        try:
-            with running(*load.mixed(args.lanes, rest_seconds=0.5)):
-                time.sleep(args.seconds)
-            load.dismiss()
-            load.read_back()
-            evidence.note_stripes(recorder, args.network, load.documents)
-        finally:
-            load.dismiss()
 
 
 def report(paths: list[Path]) -> bool:
@@ -106,7 +82,7 @@ def main() -> None:
     args = parse()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     if args.command == "start":
-        return start_nodes(args.network)
+        return machines.start(args.network)
     recorder = Recorder(args.record)
     if args.command in CASES and args.record.exists():
         sys.exit(f"{args.record} exists. Name a new file for the record")
@@ -119,7 +95,11 @@ def main() -> None:
         case "crowd":
             cases.crowd(recorder, args.clients_max)
         case "load":
-            load_remote(recorder, args)
+            machines.load(recorder, args.network, args.servers, args.until, args.lanes)
+        case "strike":
+            machines.strike(recorder, args.network, args.servers, args.at, args.raids)
+        case "recall":
+            machines.recall(recorder, args.network)
         case "note":
             kind = "mend" if args.what == "mend" else "fault"
             recorder.note(kind, what=args.what, **names("servers", args.servers))

@@ -20,7 +20,8 @@ from pathlib import Path
 from typing import TypeVar
 
 from history import evidence
-from history.timeline import COLUMNS, COPIES, SEED_STRIPES, STRIPE_BYTES
+from history.record import STRIPE_BYTES
+from history.timeline import COLUMNS, COPIES, SEED_STRIPES
 from testnet import Client, CommandError, Document, Network, in_parallel, network, run
 
 MB = 1_000_000

@@ -14,6 +14,7 @@ from history import evidence
 from history.judge import HEALING_SECONDS_MAX
 from history.load import Load
 from history.nemesis import Nemesis
+from history.nodes import TestNodes
 from history.record import Recorder
 from history.timeline import COLUMNS, COPIES, GUARDS, HOUSES, Block, holders_in
 
@@ -66,8 +67,8 @@ AMBUSHES = [
 class Ambusher:
     def __init__(self, record: Recorder, net: Network, load: Load) -> None:
         self.record, self.net, self.load = record, net, load
-        self.nemesis = Nemesis(record, net)
-        self.author = load.must_join("newsroom", publishes=True)
+        self.nemesis = Nemesis(record, TestNodes(net.dir, net.size))
+        self.author = load.join_unlimited()
         self.reader = load.must_join("newsroom")
 
     def spring(self, ambush: Ambush) -> None:

@@ -9,14 +9,17 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
-from testnet import Network, in_parallel, network
+from testnet import Network, in_parallel, network, run
 
 from history import evidence
 from history.ambush import AMBUSHES, Ambusher
 from history.judge import HEALING_SECONDS_MAX, PROMISES, repaired
-from history.load import Load, running
+from history.load import PASSES, Load, pass_path, running
+from history.mix import Mix
 from history.nemesis import STEWARDS, Nemesis
-from history.record import Recorder, read
+from history.nodes import TestNodes
+from history.record import STRIPE_BYTES, Recorder, read
+from history.tap import Tap
 from history.timeline import Timeline
 
 CALM_SECONDS = 6
@@ -39,6 +42,18 @@ def stage(
         evidence.seize(record, net.dir)
 
 
+def issue_passes(net: Network) -> None:
+    (net.dir / "passes").mkdir()
+    for name, stripes in PASSES.items():
+        terms = [
+            "--allowance",
+            stripes * STRIPE_BYTES,
+            "--output",
+            pass_path(net.dir, name),
+        ]
+        run("testnet", "pass", "--dir", net.dir, *terms)
+
+
 def raids(
     record: Recorder,
     servers: int,
@@ -49,26 +64,27 @@ def raids(
 ) -> None:
     """Raids under load, then a blackout as a key is returned, then a loss with no reader."""
     with stage(record, list(PROMISES), servers, "--capacity", capacity) as (net, load):
-        nemesis = Nemesis(record, net)
-        jobs = load.mixed(lanes, rest_seconds=3)
-        nemesis.back_up(servers // 20)
-        with running(*jobs):
+        issue_passes(net)
+        nodes, mix = TestNodes(net.dir, servers), Mix(load, lanes, rest_seconds=3)
+        nemesis = Nemesis(record, nodes)
+        nemesis.back_up()
+        with mix.running():
             for raid in range(count):
                 time.sleep(CALM_SECONDS)
-                guards = random.sample(list(load.guards.values()), 3)
-                nemesis.raid(raid, kinds, guards)
+                guards = random.sample(list(mix.tap.guards.values()), 3)
+                nemesis.raid(raid, kinds, list(map(nodes.index_at, guards)))
                 evidence.read_disks(record, net.dir, f"raid {raid}")
-            load.publish(load.authors[0])
+            load.publish(mix.authors[0])
             nemesis.start("kill", "servers", list(range(servers)))
             nemesis.start("kill", "stewards", STEWARDS)
             evidence.read_disks(record, net.dir, "blackout")
             nemesis.end("kill", "servers", list(range(servers)))
             nemesis.end("kill", "stewards", STEWARDS)
             time.sleep(2 * CALM_SECONDS)
-        load.dismiss()
         evidence.note_stripes(record, net.dir, load.documents)
         nemesis.start("kill", "servers", random.sample(range(servers), servers // 10))
         await_repair(record, net)
+        mix.feeds.catch_up()
 
 
 def await_repair(record: Recorder, net: Network) -> None:
@@ -76,30 +92,29 @@ def await_repair(record: Recorder, net: Network) -> None:
     while (waited := time.monotonic() - lost) < HEALING_SECONDS_MAX:
         time.sleep(max(CALM_SECONDS, waited / 10))
         evidence.read_disks(record, net.dir, f"{waited:.0f} s after the loss")
-        run = Timeline(read([record.path]))
-        if not repaired(run).breaches:
+        if not repaired(Timeline(read([record.path]))).breaches:
             return
 
 
 def ambush(record: Recorder, servers: int, lanes: list[str]) -> None:
     """Faults under load, each aimed at a new file's holders just after its key."""
-    with stage(record, list(PROMISES), servers, "--capacity", "64MiB") as (net, load):
-        jobs = load.mixed(lanes, rest_seconds=3)
-        ambusher = Ambusher(record, net, load)
-        with running(*jobs):
+    with stage(record, list(PROMISES), servers, "--capacity", "96MiB") as (net, load):
+        issue_passes(net)
+        mix, ambusher = Mix(load, lanes, rest_seconds=3), Ambusher(record, net, load)
+        with mix.running():
             for fault in AMBUSHES:
                 ambusher.spring(fault)
-        load.dismiss()
         evidence.note_stripes(record, net.dir, load.documents)
         await_repair(record, net)
+        mix.feeds.catch_up()
 
 
 def crowd(record: Recorder, clients_max: int) -> None:
     """Ten times more clients than the guards admit arrive, while some are reading."""
-    promises = [name for name in PROMISES if name != "P4"]
+    promises = [name for name in PROMISES if name not in ("P4", "R18", "R19", "R22")]
     room, options = CROWD_GUARDS * clients_max, ["--clients-max", clients_max]
     with stage(record, promises, CROWD_SERVERS, *options) as (net, load):
-        author = load.must_join("newsroom", publishes=True)
+        author = load.join_unlimited()
         in_parallel(lambda _: load.publish(author, 400_000), range(8))
         load.dismiss()
         evidence.read_disks(record, net.dir, "first")
@@ -114,7 +129,7 @@ def crowd(record: Recorder, clients_max: int) -> None:
                     )
                 )
 
-        with running(*map(load.reader, readers), load.tap):
+        with running(*map(load.reader, readers), Tap(load).watch):
             until = time.monotonic() + 60
             while time.monotonic() < until:
                 arrive(CROWD_FACTOR * room, has_room=False)

@@ -18,6 +18,8 @@ from history.record import MARKER, Event, Recorder
 WITNESS = os.environ.get("WITNESS", str(Path(PROGRAM).parent / "examples/witness"))
 SEARCHED_MAX = 100
 FOLDERS_AT_ONCE = 16
+# A guard states no capacity. It needs room for the roster and a log.
+GUARD_BYTES_MAX = 1 << 20
 
 Disks = dict[str, dict[str, int]]
 
@@ -87,9 +89,10 @@ def file_sizes(folder: Path) -> dict[str, int]:
 
 def capacity(folder: Path) -> int:
     settings = (folder / "server.toml").read_text()
-    found = re.findall(r'(?m)^capacity = "?([\d.]+) ?(\w*)', settings)
-    # A guard is given none, and needs only its settings, roster and log.
-    number, unit = found[0] if found else ("1", "MiB")
+    stated = re.findall(r'(?m)^capacity = "?([\d.]+) ?(\w*)', settings)
+    if not stated:
+        return GUARD_BYTES_MAX
+    number, unit = stated[0]
     base = 1024 if "i" in unit else 1000
     return round(float(float(number) * base ** "BKMGT".index(unit.upper()[:1] or "B")))
 

@@ -4,12 +4,10 @@ from __future__ import annotations
 
 import math
 import re
-from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass, field
+from collections.abc import Callable, Iterable
 from itertools import pairwise
-from statistics import fmean, median, mode, pvariance
 
+from history import judge_feeds, judge_links, judge_passes
 from history.record import MARKER, Event
 from history.timeline import (
     COLUMNS,
@@ -20,6 +18,7 @@ from history.timeline import (
     house_of,
     stacks,
 )
+from history.verdict import Verdict, describe, spread
 
 FETCH_SECONDS_MAX = 60
 HEALING_SECONDS_MAX = 30 * 60
@@ -38,47 +37,9 @@ SERVER_FILES = {
 }
 # A log with a line for each request would have thousands.
 LOG_LINES_MAX = 100
-WINDOWS_MIN = STEPS_MIN = 10
-AGREEING_MIN, AGREEING_SHARE = 3, 2 / 3
-# One link might meet a transfer by chance.
-CALM_OPENINGS_MAX = 1
-DEVIATIONS_MAX = 4
-# A window of a second holds a whole number of batches, and may gain or lose one.
-RATE_TOLERANCE = 0.05
-# A slower look at the counters does not say when they were read.
-LOOK_SECONDS_MAX = 0.2
 FULL_RATE, LONG_FETCH_SECONDS = 0.9, 10
 REFUSAL_SECONDS_MAX = 20
 MEMORY_BYTES_MAX = 64 << 20
-
-
-@dataclass
-class Verdict:
-    # How many things were checked. With none, the promise was not tested.
-    checked: int = 0
-    figures: list[str] = field(default_factory=list)
-    breaches: list[str] = field(default_factory=list)
-
-    def require(self, holds: object, breach: str) -> None:
-        self.checked += 1
-        if not holds:
-            self.breaches.append(breach)
-
-
-@dataclass(frozen=True)
-class Window:
-    """The time between two looks at a client's links."""
-
-    is_busy: bool
-    links: int
-    # Bytes a second, up and down.
-    rates: tuple[float, float]
-
-
-def describe(event: Event) -> str:
-    seconds = event["end"] - event["start"]
-    what = f"{event['kind']} by {event['client']} at {event['start']:.1f}"
-    return f"{what}, for {seconds:.1f} s (error: {event['error']!r})"
 
 
 def saved(run: Timeline) -> Verdict:
@@ -112,7 +73,7 @@ def saved(run: Timeline) -> Verdict:
 
 def exact(run: Timeline) -> Verdict:
     """P2: the published bytes, or a reason and no file."""
-    verdict, fetches = Verdict(), run.events["fetch"]
+    verdict, fetches = Verdict(), run.events["fetch"] + run.events["open"]
     for fetch in fetches:
         if fetch["error"] is None:
             is_exact = fetch["sha256"] == run.saved[fetch["key"]]["sha256"]
@@ -135,9 +96,14 @@ def timely(run: Timeline) -> Verdict:
         verdict.require(run.added_wait(fetch) <= limit, f"late: {describe(fetch)}")
     for key in run.saved.keys() - {it["key"] for it in covered}:
         verdict.require(False, f"never read back: {describe(run.saved[key])}")
-    for publish in filter(run.is_covered, run.events["publish"]):
-        is_fine = publish["error"] is None or is_rightly_full(run, publish)
-        verdict.require(is_fine, f"refused: {describe(publish)}")
+    for write in filter(run.is_covered, run.writes):
+        is_fine = (
+            write["error"] is None
+            or write.get("is_interrupted")
+            or is_rightly_full(run, write)
+            or judge_passes.is_rightly_unpaid(run, write)
+        )
+        verdict.require(is_fine, f"refused: {describe(write)}")
     onsets = [it["start"] for it in run.events["fault"] if it["servers"]]
     groups = {
         "in all": covered,
@@ -147,12 +113,10 @@ def timely(run: Timeline) -> Verdict:
         ],
     }
     for name, fetches in groups.items():
-        if waits := sorted(map(run.added_wait, fetches)):
-            p99 = waits[math.ceil(0.99 * len(waits)) - 1]
-            figures = (
-                f"median {median(waits):.2f}, p99 {p99:.2f}, worst {waits[-1]:.2f}"
-            )
-            verdict.figures.append(f"{len(waits)} {name} (added s: {figures})")
+        if waits := list(map(run.added_wait, fetches)):
+            verdict.figures.append(f"{len(waits)} {name} (added s: {spread(waits)})")
+    if full := [it for it in run.writes if FULL_MESSAGE in (it["error"] or "")]:
+        verdict.figures.append(f"{len(full)} writes were told that the network is full")
     return verdict
 
 
@@ -221,119 +185,13 @@ def noise(run: Timeline) -> Verdict:
     return verdict
 
 
-def steady(run: Timeline) -> Verdict:
-    """P6: each client sends and receives at one rate, whether it has a transfer or not."""
-    verdict, samples, transfers = Verdict(), defaultdict(list), defaultdict(list)
-    for sample in run.events["links"]:
-        samples[sample["client"]].append(sample)
-    for transfer in run.events["fetch"] + run.events["publish"]:
-        transfers[transfer["client"]].append(transfer)
-    gaps = []
-    all_steps: dict[str, list[int]] = defaultdict(list)
-    for client, series in samples.items():
-        watched = list(windows(series, transfers[client]))
-        # Guards' faults change the count of links too, but not whenever a transfer starts or ends.
-        steps = [
-            (new.links - old.links) * (new.is_busy - old.is_busy)
-            for old, new in pairwise(watched)
-            if old.is_busy != new.is_busy
-        ]
-        if not steps:
-            continue
-        all_steps[f"the {series[0]['lane']} lane"] += steps
-        is_calm = all(run.is_calm(it["start"]) for it in series)
-        if is_calm or is_beyond_chance(steps):
-            all_steps[client] = steps
-        usual = mode(it.links for it in watched)
-        sides = [
-            [it for it in watched if (it.links, it.is_busy) == (usual, is_busy)]
-            for is_busy in [True, False]
-        ]
-        if min(map(len, sides)) < WINDOWS_MIN:
-            continue
-        for way, name in enumerate(["sends", "receives"]):
-            one, other = (middle_mean(it.rates[way] for it in side) for side in sides)
-            gaps.append(abs(one - other) / max(one, other))
-            breach = f"{client} {name} {one:.0f} B/s busy and {other:.0f} idle"
-            verdict.require(gaps[-1] <= RATE_TOLERANCE, breach)
-    for name, steps in all_steps.items():
-        if abs(median(steps)) >= 1:
-            verdict.require(False, f"{name} has links that follow demand")
-    if gaps:
-        verdict.figures += [
-            f"{len(gaps) // 2} clients",
-            f"busy and idle differ by at most {max(gaps[::2]):.1%} up",
-            f"{max(gaps[1::2]):.1%} down",
-        ]
-    judge_openings(run, samples, transfers, verdict)
+def forgetful(run: Timeline) -> Verdict:
+    """R21: no client's home holds a file's text, name or key, a title or a feed's address."""
+    verdict = Verdict()
+    for it in run.events["leave"]:
+        verdict.require(not it["leaks"], f"{it['client']} keeps {it['leaks']}")
+    verdict.figures.append(f"{verdict.checked} homes searched")
     return verdict
-
-
-def is_beyond_chance(steps: list[int]) -> bool:
-    """Faults can meet half of a few steps, but hardly move nearly all of them one way."""
-    agreeing = max(sum(it > 0 for it in steps), sum(it < 0 for it in steps))
-    is_lopsided = agreeing >= max(AGREEING_MIN, AGREEING_SHARE * len(steps))
-    return is_lopsided or len(steps) >= STEPS_MIN
-
-
-def windows(samples: list[Event], transfers: list[Event]) -> Iterator[Window]:
-    """The busy and the idle ones, less those in which a guard is failing."""
-    for first, second in pairwise(samples):
-        old, new = first["links"], second["links"]
-        if any(it["end"] - it["start"] > LOOK_SECONDS_MAX for it in [first, second]):
-            continue
-        if not old or old.keys() != new.keys():
-            continue
-        if any(old[link][1] == new[link][1] for link in old):
-            continue
-        start, end = ((it["start"] + it["end"]) / 2 for it in [first, second])
-        up, down = (sum(new[it][way] - old[it][way] for it in old) for way in [0, 1])
-        overlaps = (min(it["end"], end) - max(it["start"], start) for it in transfers)
-        share = sum(max(0, it) for it in overlaps) / (end - start)
-        if share == 0 or share > 0.5:
-            rates = up / (end - start), down / (end - start)
-            yield Window(share > 0, len(old), rates)
-
-
-def judge_openings(
-    run: Timeline,
-    samples: dict[str, list[Event]],
-    transfers: dict[str, list[Event]],
-    verdict: Verdict,
-) -> None:
-    """Every look counts here, so a link may be brief, late, one-way or in another's place."""
-    looks: dict[float, list[tuple[bool, int]]] = defaultdict(list)
-    for client, series in samples.items():
-        calm = 0
-        for old, new in pairwise(series):
-            opened = len(new["links"].keys() - old["links"].keys())
-            is_busy = any(
-                it["start"] < new["end"] and old["start"] < it["end"]
-                for it in transfers[client]
-            )
-            looks[new["start"]].append((is_busy, opened))
-            calm += opened * is_busy * run.is_calm(new["start"])
-        if calm > CALM_OPENINGS_MAX:
-            verdict.require(False, f"{client} opened {calm} links during transfers")
-    # A fault opens links and lengthens transfers, so compare clients within the same second.
-    seen, expected, variance = 0, 0.0, 0.0
-    for look in (it for it in looks.values() if len(it) > 1):
-        busy, counts = sum(it[0] for it in look), [it[1] for it in look]
-        seen += sum(opened for is_busy, opened in look if is_busy)
-        expected += busy * fmean(counts)
-        variance += pvariance(counts) * busy * (len(look) - busy) / (len(look) - 1)
-    deviation = math.sqrt(variance)
-    figure = (
-        f"busy clients opened {seen} links ({expected:.0f} ± {deviation:.1f} by chance)"
-    )
-    verdict.figures.append(figure)
-    if deviation and abs(seen - expected) > DEVIATIONS_MAX * deviation:
-        verdict.require(False, figure)
-
-
-def middle_mean(values: Iterable[float]) -> float:
-    ordered = sorted(values)
-    return fmean(ordered[len(ordered) // 5 : -(len(ordered) // 5)])
 
 
 def kept(run: Timeline) -> Verdict:
@@ -387,9 +245,13 @@ PROMISES: dict[str, Callable[[Timeline], Verdict]] = {
     "P3": timely,
     "P4": repaired,
     "P5": noise,
-    "P6": steady,
+    "P6": judge_links.steady,
     "P7": kept,
     "R10": bare,
+    "R18": judge_feeds.faithful,
+    "R19": judge_feeds.delivered,
+    "R21": forgetful,
+    "R22": judge_passes.rationed,
 }
 
 

@@ -1,39 +1,54 @@
-"""Real clients that publish and fetch, and a tap that watches their links from outside."""
+"""Real clients that publish and fetch."""
 
 from __future__ import annotations
 
 import hashlib
+import json
 import math
 import os
 import random
-import re
 import subprocess
 import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
-from dataclasses import dataclass
-from functools import partial
+from contextlib import contextmanager
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from testnet import PROGRAM, Document, in_parallel, run
 
-from history.record import LANE_RATES, MARKER, Recorder
+from history.record import LANE_RATES, MARKER, STRIPE_BYTES, Event, Recorder
 
 SIZE_MIN = 10_000
 SIZE_MAX = {"reader": 100_000, "desk": 1_000_000, "newsroom": 8_000_000}
 # A client only asks for what its lane carries in this time.
 LANE_SECONDS_MAX = 32
-BUSY_SECONDS, IDLE_SECONDS, TAP_SECONDS = 10, 6, 1
-HUNG_SECONDS = 300
+BUSY_SECONDS, IDLE_SECONDS = 10, 6
+# The judge needs longer spells of a lane with few batches.
+POCKET_PACE = 4
+HUNG_SECONDS, DRAW_SECONDS_MAX = 300, 120
+# This share of the publishes is killed, within this time, and then repeated.
+INTERRUPTED_SHARE, INTERRUPTED_SECONDS = 0.25, 1.5
+# Each reporter's pass, with its allowance in stripes.
+PASSES = {
+    "newsroom": 512,
+    "desk": 256,
+    "post0": 128,
+    "post1": 128,
+    "post2": 128,
+    "small": 12,
+}
+SECRET_PREFIXES = [MARKER.encode(), b"shelf1", b"shelffeed1"]
 
 Job = Callable[[threading.Event], None]
 
 
-def attempt(*arguments: object, stdin: str = "") -> tuple[str, str | None]:
-    """Returns the output and the error, which is empty if the command hung or gave no reason."""
+def attempt(
+    *arguments: object, stdin: str = "", seconds: float = HUNG_SECONDS
+) -> tuple[str, str | None]:
+    """Returns the output and the error, which is empty if the command was killed or gave no reason."""
     try:
         done = subprocess.run(
             [PROGRAM, *map(str, arguments)],
@@ -41,11 +56,15 @@ def attempt(*arguments: object, stdin: str = "") -> tuple[str, str | None]:
             capture_output=True,
             text=True,
             check=False,
-            timeout=HUNG_SECONDS,
+            timeout=seconds,
         )
-    except subprocess.TimeoutExpired:
-        return "", ""
+    except subprocess.TimeoutExpired as killed:
+        return (killed.stdout or b"").decode(), ""
     return done.stdout, done.stderr.strip() if done.returncode else None
+
+
+def pass_path(network: Path, name: str) -> Path:
+    return network / "passes" / f"{name}.pass"
 
 
 def new_content(size: int) -> bytes:
@@ -72,6 +91,27 @@ def running(*jobs: Job) -> Iterator[None]:
 class Client:
     home: Path
     lane: str
+    # Held by a write, so that a change in the allowance is that write's.
+    writing: threading.Lock = field(default_factory=threading.Lock)
+
+    def allowance(self) -> Event | None:
+        allowance: Event | None = json.loads(
+            run("client", "allowance", "--home", self.home, "--json")
+        )
+        return allowance
+
+    def stripes_left(self) -> int:
+        """Zero for a pass with no limit."""
+        allowance = self.allowance()
+        return int(allowance["left_bytes"] // STRIPE_BYTES) if allowance else 0
+
+    def leaks(self) -> list[str]:
+        files = (it for it in self.home.rglob("*") if it.is_file())
+        return [
+            it.name
+            for it in files
+            if any(word in it.read_bytes() for word in SECRET_PREFIXES)
+        ]
 
 
 class Load:
@@ -79,17 +119,19 @@ class Load:
         self.record, self.network, self.folder = record, network, folder
         self.clients: list[Client] = []
         self.documents: list[Document] = []
-        self.authors: list[Client] = []
-        # The address of the guard that sends each client the most.
-        self.guards: dict[Client, str] = {}
+
+    def new_home(self, lane: str) -> Path:
+        return Path(tempfile.mkdtemp(dir=self.folder, prefix=lane))
 
     def join(
-        self, lane: str, *, publishes: bool = False, has_room: bool = True
+        self,
+        lane: str,
+        *options: object,
+        has_room: bool = True,
+        home: Path | None = None,
     ) -> Client | None:
-        client = Client(Path(tempfile.mkdtemp(dir=self.folder, prefix=lane)), lane)
-        options = ["--network", self.network / "network.toml", "--lane", lane]
-        options += ["--pass", self.network / "publish.pass"] * publishes
-        start = time.time()
+        client, start = Client(home or self.new_home(lane), lane), time.time()
+        options += ("--network", self.network / "network.toml", "--lane", lane)
         _, error = attempt("client", "start", "--home", client.home, *options)
         fields = {"client": client.home.name, "lane": lane, "has_room": has_room}
         self.record.note("join", start, error=error, **fields)
@@ -98,43 +140,92 @@ class Load:
         self.clients.append(client)
         return client
 
-    def must_join(self, lane: str, *, publishes: bool = False) -> Client:
-        client = self.join(lane, publishes=publishes)
+    def must_join(self, lane: str, *options: object) -> Client:
+        client = self.join(lane, *options)
         if client is None:
             raise RuntimeError(f"a {lane} client could not join: see the record")
         return client
 
-    def dismiss(self) -> None:
-        clients, self.clients = self.clients, []
-        in_parallel(lambda it: run("client", "stop", "--home", it.home), clients)
+    def join_unlimited(self) -> Client:
+        return self.must_join("newsroom", "--pass", self.network / "publish.pass")
 
-    def publish(self, client: Client, size: int | None = None) -> Document | None:
-        exponent = random.uniform(math.log(SIZE_MIN), math.log(SIZE_MAX[client.lane]))
-        data = new_content(size or round(math.exp(exponent)))
-        path = self.folder / f"{MARKER}-{os.urandom(8).hex()}"
-        path.write_bytes(data)
-        start, sha256 = time.time(), hashlib.sha256(data).hexdigest()
-        output, error = attempt("publish", "--home", client.home, "--yes", path)
-        key = output.strip() or None
-        fields = {"name": path.name, "size": len(data), "sha256": sha256, "key": key}
+    def join_reporter(self, lane: str, name: str) -> Client:
+        client = self.must_join(lane, "--pass", pass_path(self.network, name))
+        self.await_draw(client, name, is_thief=False)
+        return client
+
+    def await_draw(self, client: Client, name: str, *, is_thief: bool) -> None:
+        start = time.time()
+        while time.time() - start < DRAW_SECONDS_MAX:
+            if (client.allowance() or {}).get("supply") != "drawing":
+                break
+            time.sleep(0.5)
+        fields = {"pass": name, "granted": PASSES[name], "left": client.stripes_left()}
         self.record.note(
-            "publish", start, client=client.home.name, error=error, **fields
+            "draw", start, client=client.home.name, is_thief=is_thief, **fields
         )
+
+    def leave(self, client: Client) -> None:
+        self.clients.remove(client)
+        run("client", "stop", "--home", client.home)
+        self.record.note("leave", client=client.home.name, leaks=client.leaks())
+
+    def dismiss(self) -> None:
+        in_parallel(self.leave, list(self.clients))
+
+    def publish(
+        self, client: Client, size: int | None = None, *, interrupt: bool = False
+    ) -> Document | None:
+        """A new file. If the first try is killed or fails, a second publishes the same file."""
+        exponent = random.uniform(math.log(SIZE_MIN), math.log(SIZE_MAX[client.lane]))
+        path = self.folder / f"{MARKER}-{os.urandom(8).hex()}"
+        path.write_bytes(new_content(size or round(math.exp(exponent))))
+        seconds = random.uniform(0, INTERRUPTED_SECONDS) if interrupt else HUNG_SECONDS
+        with client.writing:
+            document = self.try_publish(client, path, seconds)
+            document = document or self.try_publish(client, path, HUNG_SECONDS)
         path.unlink()
+        return document
+
+    def try_publish(
+        self, client: Client, path: Path, seconds: float
+    ) -> Document | None:
+        data, left, start = path.read_bytes(), client.stripes_left(), time.time()
+        words = ["publish", "--home", client.home, "--yes", path]
+        output, error = attempt(*words, seconds=seconds)
+        end, key = time.time(), output.strip() or None
+        is_interrupted = error == "" and seconds < HUNG_SECONDS
+        if is_interrupted:
+            error = None if key else "killed by the test"
+            time.sleep(0.5)  # The client notices, and stops spending.
+        sha256 = hashlib.sha256(data).hexdigest()
+        self.record.note(
+            "publish",
+            start,
+            end=end,
+            client=client.home.name,
+            name=path.name,
+            size=len(data),
+            sha256=sha256,
+            key=key,
+            error=error,
+            charged=left - client.stripes_left(),
+            is_interrupted=is_interrupted,
+        )
         if key is None:
             return None
         document = Document(key, len(data), sha256)
         self.documents.append(document)
         return document
 
-    def fetch(self, client: Client, document: Document) -> None:
+    def fetch(self, client: Client, document: Document, kind: str = "fetch") -> None:
         with tempfile.TemporaryDirectory(dir=self.folder) as folder:
             path, start = Path(folder) / "copy", time.time()
             words = ["fetch", "--home", client.home, "--output", path]
             _, error = attempt(*words, stdin=document.key)
             got = path.read_bytes() if path.exists() else None
         self.record.note(
-            "fetch",
+            kind,
             start,
             client=client.home.name,
             lane=client.lane,
@@ -152,8 +243,9 @@ class Load:
 
     def reader(self, client: Client) -> Job:
         def job(stop: threading.Event) -> None:
-            while not stop.wait(IDLE_SECONDS * random.uniform(0.5, 1.5)):
-                until = time.monotonic() + BUSY_SECONDS
+            pace = POCKET_PACE if client.lane == "pocket" else 1
+            while not stop.wait(pace * IDLE_SECONDS * random.uniform(0.5, 1.5)):
+                until = time.monotonic() + pace * BUSY_SECONDS
                 while time.monotonic() < until and not stop.is_set():
                     self.fetch(client, self.choose(client.lane))
 
@@ -162,58 +254,11 @@ class Load:
     def publisher(self, client: Client, rest_seconds: float) -> Job:
         def job(stop: threading.Event) -> None:
             while not stop.wait(random.uniform(0, 2 * rest_seconds)):
-                self.publish(client)
+                self.publish(client, interrupt=random.random() < INTERRUPTED_SHARE)
 
         return job
 
-    def mixed(self, lanes: list[str], rest_seconds: float) -> list[Job]:
-        """Readers on these lanes, two publishers and the tap, with a first few files."""
-        join = partial(self.must_join, publishes=True)
-        self.authors = in_parallel(join, ["newsroom", "desk"])
-        in_parallel(partial(self.publish, self.authors[0]), [SIZE_MIN, *[None] * 11])
-        readers = in_parallel(self.must_join, lanes)
-        publishers = [self.publisher(it, rest_seconds) for it in self.authors]
-        return [*map(self.reader, readers), *publishers, self.tap]
-
     def read_back(self) -> None:
         """Every saved file, through a client that has never seen the network."""
-        in_parallel(partial(self.fetch, self.must_join("newsroom")), self.documents)
-
-    def tap(self, stop: threading.Event) -> None:
-        while not stop.wait(TAP_SECONDS):
-            start, sockets = time.time(), self.socket_counters()
-            end = time.time()
-            for client in list(self.clients):
-                links = dict(sockets[it] for it in inodes(client) if it in sockets)
-                fields = {"client": client.home.name, "lane": client.lane, "end": end}
-                self.record.note("links", start, links=links, **fields)
-                if links:
-                    busiest = max(links, key=lambda name: links[name][1])
-                    self.guards[client] = busiest.split()[1]
-
-    def socket_counters(self) -> dict[str, tuple[str, tuple[int, int]]]:
-        """For each socket's inode: its two ends, and the kernel's count of bytes each way."""
-        # A test network's servers dial from other loopback addresses, and have many sockets.
-        wanted = "( src 127.0.0.1 or not src 127.0.0.0/8 )"
-        command = ["ss", "-HtineO", "state", "established", wanted]
-        table = subprocess.run(command, capture_output=True, text=True, check=True)
-        sockets = {}
-        for line in table.stdout.splitlines():
-            field = dict(re.findall(r"(\w+):(\d+)", line))
-            sent, again, waiting, received = (
-                int(field.get(name, 0))
-                for name in ["bytes_sent", "bytes_retrans", "notsent", "bytes_received"]
-            )
-            ends = " ".join(line.split()[2:4])
-            sockets[field["ino"]] = (ends, (sent - again + waiting, received))
-        return sockets
-
-
-def inodes(client: Client) -> list[str]:
-    found = []
-    with suppress(OSError):
-        pid = int((client.home / "pid").read_text())
-        for path in Path(f"/proc/{pid}/fd").iterdir():
-            with suppress(OSError):
-                found += re.findall(r"socket:\[(\d+)]", os.readlink(path))
-    return found
+        client = self.must_join("newsroom")
+        in_parallel(lambda it: self.fetch(client, it), self.documents)

@@ -2,23 +2,22 @@
 
 from __future__ import annotations
 
-import ipaddress
 import random
 import shutil
-import time
-import tomllib
 from collections.abc import Iterable
 from pathlib import Path
 
-from testnet import Network, in_parallel, run
+from testnet import in_parallel
 
 from history import evidence
+from history.nodes import Nodes
 from history.record import Event, Recorder
 
 # The verbs of `testnet fault` that start and end each fault.
 VERBS = {
     "kill": ("kill", "restart"),
     "freeze": ("pause", "resume"),
+    "slow": ("pause", "resume"),
     "cut": ("cut", "heal"),
     "cut-in": ("--direction=in cut", "heal"),
     "cut-out": ("--direction=out cut", "heal"),
@@ -28,70 +27,77 @@ VERBS = {
 STEWARDS = [0, 1, 2]
 # The one house that is hit, the stewards at fault, and the seconds. The grace period is 20.
 RAIDS = [(None, 3, 12), (None, 1, 35), (0, 2, 12), (1, 0, 35), (2, 1, 35)]
-CHANGING_FILES = ["blocks", "roster.toml"]
+CHANGING_FILES = ["blocks", "notices", "roster.toml"]
 
 
 class Nemesis:
-    def __init__(self, record: Recorder, net: Network) -> None:
-        self.record, self.net = record, net
+    """With one seed, the nemeses of several machines draw the same raids, and each does its part."""
+
+    def __init__(self, record: Recorder, nodes: Nodes, seed: int | None = None) -> None:
+        self.record, self.nodes, self.random = record, nodes, random.Random(seed)
         self.backed_up: list[int] = []
 
-    def back_up(self, count: int) -> None:
+    def back_up(self) -> None:
         """Keeps today's disks of some servers and all stewards, to roll them back to later."""
-        self.backed_up = random.sample(range(self.net.size), count)
+        self.backed_up = self.random.sample(
+            range(self.nodes.size), self.nodes.size // 20
+        )
         for role, indexes in [("servers", self.backed_up), ("stewards", STEWARDS)]:
-            for index in indexes:
+            for index in self.nodes.here(role, indexes):
                 folder = Path(role, str(index))
-                copy_disk(self.net.dir / folder, self.net.folder / "old" / folder)
+                copy_disk(self.nodes.dir / folder, self.nodes.dir / "old" / folder)
 
-    def index_at(self, address: str) -> int:
-        first = tomllib.loads((self.net.dir / "testnet.toml").read_text())["first"]
-        this, zero = (ipaddress.ip_address(it.split(":")[0]) for it in [address, first])
-        return int(this) - int(zero)
-
-    def raid(self, number: int, kinds: list[str], guards: list[str]) -> None:
+    def raid(self, number: int, kinds: list[str], guards: list[int]) -> None:
         """A tenth of the servers, these guards among them, shared between the kinds of fault."""
         house, stewards, seconds = RAIDS[number % len(RAIDS)]
-        tenth, fleet = self.net.size // 10, range(self.net.size)
-        old = random.sample(self.backed_up, tenth // len(kinds) * ("rollback" in kinds))
-        others = [*map(self.index_at, guards), *random.sample(fleet, len(fleet))]
+        tenth, fleet, sample = (
+            self.nodes.size // 10,
+            range(self.nodes.size),
+            self.random.sample,
+        )
+        old = sample(
+            self.backed_up, max(1, tenth // len(kinds)) * ("rollback" in kinds)
+        )
+        others = [*guards, *sample(fleet, len(fleet))]
         others = [index for index in others if house in (None, index % 3)]
         victims = list(dict.fromkeys(old + others))[len(old) : tenth]
-        rest = [kind for kind in random.sample(kinds, len(kinds)) if kind != "rollback"]
+        rest = [kind for kind in sample(kinds, len(kinds)) if kind != "rollback"]
         faults = [
             (kind, "servers", victims[place :: len(rest)])
             for place, kind in enumerate(rest)
         ]
         faults.append(("rollback", "servers", old))
-        chosen = random.sample(STEWARDS, stewards)
-        faults += [(random.choice(kinds), "stewards", [index]) for index in chosen]
+        chosen = sample(STEWARDS, stewards)
+        faults += [(self.random.choice(kinds), "stewards", [index]) for index in chosen]
+        faults = [
+            (kind, role, self.nodes.here(role, its)) for kind, role, its in faults
+        ]
         faults = [fault for fault in faults if fault[2]]
         for fault in faults:
             self.start(*fault)
-        time.sleep(seconds)
+        slowed = [(role, its) for kind, role, its in faults if kind == "slow"]
+        self.nodes.stutter(
+            [self.nodes.pid(role, it) for role, its in slowed for it in its], seconds
+        )
         for fault in faults:
             self.end(*fault)
 
     def start(self, kind: str, role: str, indexes: list[int]) -> None:
         self.record.note("fault", what=kind, **names(role, indexes))
-        self.act(VERBS[kind][0], role, indexes)
+        self.nodes.act(VERBS[kind][0], role, indexes)
 
     def end(self, kind: str, role: str, indexes: list[int]) -> None:
         folders = [Path(role, str(index)) for index in indexes]
         if kind in ("wipe", "rollback") and role == "servers":
-            disks = evidence.of_each([self.net.dir / it for it in folders], "blocks")
+            disks = evidence.of_each([self.nodes.dir / it for it in folders], "blocks")
             self.record.note("erased", disks=disks)
         if kind == "wipe":
-            self.act("wipe", role, indexes)
+            self.nodes.act("wipe", role, indexes)
         if kind == "rollback":
-            old = self.net.folder / "old"
-            in_parallel(lambda it: copy_disk(old / it, self.net.dir / it), folders)
-        self.act(VERBS[kind][1], role, indexes)
+            old = self.nodes.dir / "old"
+            in_parallel(lambda it: copy_disk(old / it, self.nodes.dir / it), folders)
+        self.nodes.act(VERBS[kind][1], role, indexes)
         self.record.note("mend", **names(role, indexes))
-
-    def act(self, verb: str, role: str, indexes: list[int]) -> None:
-        flags = ["--stewards"] * (role == "stewards")
-        run("testnet", "fault", "--dir", self.net.dir, *flags, *verb.split(), *indexes)
 
 
 def names(role: str, indexes: Iterable[int]) -> Event:

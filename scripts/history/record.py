@@ -3,7 +3,13 @@
 kind      other fields
 plan      servers, slots, promises: the size of the fleet and of each disk, and what the run is meant to test
 join      client, lane, error, has_room
-publish   client, name, size, sha256, key, error
+draw      client, pass, granted, left: its allowance in stripes, and is_thief if another home has the pass
+publish   client, name, size, sha256, key, error, charged: stripes of allowance, is_interrupted
+post      client, feed, title, key, number, error, charged
+follow    client, lane, feeds
+stories   client, entries: feed, number, title, key, edition, ready and forked, newest first. Noted when they change
+open      like fetch, of a story that was listed as ready
+leave     client, leaks: the files of its home that hold a text, name, key or address
 fetch     client, lane, key, error, sha256: of the output, or null if there is none
 links     client, lane, links: bytes sent and received on each of its connections
 fault     what, servers, stewards: they are at fault from `start`
@@ -31,11 +37,15 @@ Event = dict[str, Any]
 MARKER = "history-canary"
 # File bytes a second, as the README gives them.
 LANE_RATES = {
+    "pocket": 4 << 10,
     "reader": 32 << 10,
     "desk": 512 << 10,
     "newsroom": 8 << 20,
     "archive": 96 << 20,
 }
+# How long one feed's turn lasts, as docs/feeds.md gives it.
+TURN_SECONDS = {"pocket": 105, "reader": 15, "desk": 30, "newsroom": 30}
+STRIPE_BYTES = 512 << 10
 
 
 class Recorder:

@@ -11,6 +11,7 @@ from history.record import MARKER, Event
 
 KEY, STRIPE, ALL = "shelf1qqqqqqqqqqqqqqqqqqqzk", "00aa11bb22cc33dd", (1 << 24) - 1
 LINK = "192.0.2.1:50000 198.51.100.1:7400"
+NO_ALLOWANCE = "the pass has 0 MiB of its allowance left"
 
 Record = dict[str, Event]
 
@@ -26,7 +27,7 @@ def reading(name: str, at: float, holders: str) -> Event:
 
 def fetch(start: float, end: float, **fields: Any) -> Event:
     sound = {"client": "c", "lane": "reader", "key": KEY, "error": None, "sha256": "f"}
-    return event("fetch", start, end, **sound | fields)
+    return event("fetch", start, end, **sound) | fields
 
 
 def look(client: str, at: int, counts: dict[str, list[int]]) -> Event:
@@ -43,28 +44,89 @@ def links(rates: Callable[[int], tuple[int, int]]) -> Record:
     return record
 
 
+def publish(start: float, **fields: Any) -> Event:
+    plain = {
+        "client": "p",
+        "name": "file",
+        "size": 20 << 15,
+        "sha256": "f",
+        "charged": 0,
+    }
+    return event("publish", start, start + 1, **plain | {"key": None} | fields)
+
+
+def post(number: int, start: float, **fields: Any) -> Event:
+    plain = {
+        "client": "p",
+        "feed": "f",
+        "title": f"t{number}",
+        "key": KEY,
+        "charged": 1,
+    }
+    return event(
+        "post", start, start + 1, **plain | {"number": number, "error": None} | fields
+    )
+
+
+def entry(number: int, **fields: Any) -> Event:
+    plain = {"feed": "f", "title": f"t{number}", "key": KEY, "edition": 15}
+    return plain | {"number": number, "ready": True, "forked": False} | fields
+
+
+def stories(at: float, *entries: Event) -> Event:
+    return event("stories", at, at, client="s", entries=list(entries))
+
+
+def feed() -> Record:
+    """Two posts reach a follower, who opens one during the outage."""
+    return {
+        "follow": event("follow", 0, 0, client="s", lane="reader", feeds=["f"]),
+        "post 1": post(1, 7, charged=2),
+        "post 2": post(2, 9),
+        "list 1": stories(16, entry(1)),
+        "list 2": stories(18, entry(2), entry(1)),
+        "list 3": stories(390, entry(2), entry(1)),
+        "open": fetch(120, 120.1, kind="open", client="s"),
+        "leave": event("leave", 400, 400, client="s", leaks=[]),
+    }
+
+
+def passes() -> Record:
+    """The file, the feed and its pages leave one stripe of six. A thief is refused it."""
+    draw = {"pass": "a", "granted": 6, "left": 6}
+    return {
+        "draw": event("draw", 0, 0, client="p", is_thief=False, **draw),
+        "copy": event("draw", 60, 60, client="t", is_thief=True, **draw),
+        "theft": publish(61, client="t", name="loot", error=NO_ALLOWANCE),
+    }
+
+
 def sound() -> Record:
     """A publish, a fetch, an outage that fails a fetch, a crowd, and a loss that is repaired."""
-    file = {"client": "p", "size": 20 << 15, "sha256": "f", "key": KEY, "error": None}
     store = {"pages": 9, "plain_pages": 0, "blocks": 9, "plain_blocks": 0, "names": 0}
     disk = {"server": "0", "files": {"blocks": 90}, "capacity": 100, "store": store}
     refusal = {"client": "r", "has_room": False, "error": "network busy"}
-    return links(lambda _: (3000, 35000)) | {
-        "plan": event("plan", 0, 0, servers=10, slots=30, promises=list(PROMISES)),
-        "memory before": event("memory", 0, 0, servers={"0": [7, 10 << 20]}),
-        "publish": event("publish", 1, 2, **file),
-        "first": reading("first", 3, "124"),
-        "fetch": fetch(20, 40.5),
-        "refusal": event("join", 30, 31, **refusal),
-        "memory after": event("memory", 50, 50, servers={"0": [7, 20 << 20]}),
-        "outage": event("fault", 100, 100, servers=["4", "5"]),
-        "failed fetch": fetch(101, 161, error="offline", sha256=None),
-        "mend": event("mend", 170, 170, servers=["4", "5"]),
-        "loss": event("fault", 200, 200, servers=["1"]),
-        "healed": reading("healed", 300, "1245"),
-        "stripes": event("stripes", 400, 400, key=KEY, stripes=[STRIPE]),
-        "seizure": event("seizure", 400, 400, log="INFO started\n", **disk),
-    }
+    return (
+        links(lambda _: (3000, 35000))
+        | feed()
+        | passes()
+        | {
+            "plan": event("plan", 0, 0, servers=10, slots=30, promises=list(PROMISES)),
+            "memory before": event("memory", 0, 0, servers={"0": [7, 10 << 20]}),
+            "publish": publish(1, key=KEY, error=None, charged=2),
+            "first": reading("first", 3, "124"),
+            "fetch": fetch(20, 40.5),
+            "refusal": event("join", 30, 31, **refusal),
+            "memory after": event("memory", 50, 50, servers={"0": [7, 20 << 20]}),
+            "outage": event("fault", 100, 100, servers=["4", "5"]),
+            "failed fetch": fetch(101, 161, error="offline", sha256=None),
+            "mend": event("mend", 170, 170, servers=["4", "5"]),
+            "loss": event("fault", 200, 200, servers=["1"]),
+            "healed": reading("healed", 300, "1245"),
+            "stripes": event("stripes", 400, 400, key=KEY, stripes=[STRIPE]),
+            "seizure": event("seizure", 400, 400, log="INFO started\n", **disk),
+        }
+    )
 
 
 def changed(name: str, **fields: Any) -> Record:
@@ -86,8 +148,43 @@ def one_column_short() -> Record:
 def refused(error: str, slots: int) -> Record:
     """One more publish fails. Six holders of 270 slots fit the seeds and the first file."""
     record = changed("plan", slots=slots)
-    publish = {"client": "p", "size": 1, "key": None, "error": error}
-    return record | {"refused": event("publish", 5, 6, **publish)}
+    return record | {"refused": publish(5, name="more", size=1, error=error)}
+
+
+def listing(*entries: Event) -> Record:
+    return sound() | {"list 3": stories(390, *entries)}
+
+
+def overtaken(**fields: Any) -> Record:
+    """The follower also lists a post that was never confirmed, under the second's number."""
+    lost = post(3, 8, error="not confirmed", charged=0) | {"number": None}
+    both = entry(2, **fields), entry(2, title="t3", **fields)
+    record = listing(*both, entry(1)) | {"post 3": lost}
+    return record | {
+        "early": event("fault", 8, 8, servers=["7", "8"]),
+        "over": event("mend", 8.5, 8.5, servers=["7", "8"]),
+    }
+
+
+def arriving_at(time: float) -> Record:
+    return sound() | {"list 2": stories(time, entry(2), entry(1))}
+
+
+def theft(stripes: int, fault: str = "freeze") -> Record:
+    """A thief stores this much, after the outage."""
+    loot = publish(
+        171, client="t", name="loot", size=stripes << 19, key="other", error=None
+    )
+    return changed("outage", what=fault) | {"loot": loot}
+
+
+def retried(charged: int, at: float) -> Record:
+    """A file of one stripe is paid for and interrupted, and then interrupted again."""
+    fields = {"name": "again", "size": 1, "error": "killed", "is_interrupted": True}
+    return sound() | {
+        "try 1": publish(at, charged=1, **fields),
+        "try 2": publish(at + 2, charged=charged, **fields),
+    }
 
 
 def one_more_link_when_busy() -> Record:
@@ -140,6 +237,7 @@ DOCTORED: dict[str, dict[str, Record]] = {
     },
     "P2": {
         "wrong bytes": changed("fetch", sha256="e"),
+        "a wrong story": changed("open", sha256="e"),
         "success with no file": changed("fetch", sha256=None),
         "a failure leaves a file": changed("failed fetch", sha256="e"),
         "a failure gives no reason": changed("failed fetch", error=""),
@@ -150,6 +248,8 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "a failure after the outage": changed("mend", end=100.5),
         "full, with room": refused("the network is full", 400),
         "another error that says full": refused("the local disk is full", 270),
+        "no allowance, with some left": refused(NO_ALLOWANCE, 270),
+        "a post fails": changed("post 2", number=None, error="too few answer"),
         "a file is never read": without("fetch"),
     },
     "P4": {
@@ -195,6 +295,51 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "a server restarts": changed("memory after", servers={"0": [8, 20 << 20]}),
     },
     "R10": {"a guard has a copy": sound() | {"first": reading("first", 3, "0124")}},
+    "R18": {
+        "a forged entry": listing(entry(3), entry(2), entry(1)),
+        "another story under a true title": listing(entry(2, key="other"), entry(1)),
+        "an entry in another feed": listing(entry(2, feed="g"), entry(1)),
+        "an entry under another number": listing(entry(3, title="t2"), entry(1)),
+        "an entry is lost": listing(entry(2)),
+        "entries change places": listing(entry(1), entry(2)),
+        "an entry is listed twice": listing(entry(2), entry(1), entry(1)),
+        "a fork with no cause": listing(entry(2, forked=True), entry(1)),
+        "an unmarked fork": overtaken(),
+        "a later post has a lower number": changed("post 2", start=5, end=6),
+        "two racing posts share a number": sound() | {"post 3": post(2, 9, title="t3")},
+        "a post hangs": changed("post 2", number=None, error=""),
+        "nobody listed anything": without("list"),
+    },
+    "R19": {
+        "an entry is late": arriving_at(91),
+        "an entry never comes": sound() | {"post 3": post(3, 11)},
+        "its edition is put off": sound()
+        | {
+            it: stories(390, entry(2, edition=380), entry(1))
+            for it in ["list 2", "list 3"]
+        },
+        "a story is never ready": sound()
+        | {
+            it: stories(390, entry(2, ready=False), entry(1))
+            for it in ["list 2", "list 3"]
+        },
+        "a ready story needs the network": changed(
+            "open", error="offline", sha256=None
+        ),
+        "a follower was not watched": without("list"),
+    },
+    "R21": {"a home keeps an address": changed("leave", leaks=["follows"])},
+    "R22": {
+        "a draw gives too much": changed("draw", left=7),
+        "a draw gives too little": changed("draw", left=5),
+        "a thief passes the allowance": theft(3),
+        "a thief gets over one more after a blackout": theft(9, "kill"),
+        "a file costs too much": changed("publish", charged=3),
+        "a post costs too much": changed("post 2", charged=2),
+        "a second try pays again": retried(1, 50),
+        "an outage takes many tokens": retried(2, 110),
+        "nobody tried": without("theft"),
+    },
 }
 
 
@@ -221,6 +366,23 @@ class JudgeTest(unittest.TestCase):
 
     def test_a_full_network_may_say_so(self) -> None:
         self.assertEqual(broken(refused("the network is full", 270)), [])
+
+    def test_only_an_unconfirmed_post_may_be_overtaken(self) -> None:
+        self.assertEqual(broken(overtaken(forked=True)), [])
+
+    def test_an_outage_delays_only_the_entries_that_it_meets(self) -> None:
+        self.assertEqual(broken(arriving_at(90)), [])
+        for start, expected in [(89, []), (91, ["R19"])]:
+            record = arriving_at(200)
+            record["outage"]["start"] = start
+            self.assertEqual(broken(record), expected)
+
+    def test_a_blackout_lets_a_thief_spend_once_more(self) -> None:
+        self.assertNotIn("R22", broken(theft(8, "kill")))
+
+    def test_a_second_try_is_free_but_for_a_token_lost_in_a_fault(self) -> None:
+        self.assertEqual(broken(retried(0, 50)), [])
+        self.assertEqual(broken(retried(1, 110)), [])
 
     def test_a_wipe_excuses_only_the_copies_that_it_erased(self) -> None:
         for wiped, expected in [("2", []), ("3", ["P1"])]:

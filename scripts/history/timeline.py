@@ -9,9 +9,9 @@ from dataclasses import dataclass
 from functools import cached_property
 from itertools import pairwise
 
-from history.record import LANE_RATES, Event
+from history.record import LANE_RATES, STRIPE_BYTES, Event
 
-COLUMNS, COPIES, STRIPE_BYTES, SEED_STRIPES = 24, 3, 512 << 10, 16
+COLUMNS, COPIES, SEED_STRIPES = 24, 3, 16
 # Server I is in house I mod 3.
 HOUSES, GUARDS = {0, 1, 2}, 0
 # The share of a disk that publishes may fill.
@@ -38,9 +38,14 @@ def house_of(server: str) -> int:
     return int(server) % len(HOUSES)
 
 
-def stacks(publish: Event) -> int:
-    """The new stripes of a file that does not compress, with its index."""
-    return math.ceil((float(publish["size"]) * 1.002 + 200) / STRIPE_BYTES)
+def stacks(write: Event) -> int:
+    """The new stripes of a post's page, or of a file that does not compress, with its index."""
+    size: int = write.get("size", 0)
+    return math.ceil((size * 1.002 + 200) / STRIPE_BYTES)
+
+
+def overlap(one: Event, other: Event) -> bool:
+    return bool(one["start"] <= other["end"] and other["start"] <= one["end"])
 
 
 def holders_in(events: Iterable[Event]) -> Holders:
@@ -61,6 +66,8 @@ class Timeline:
             self.events[event["kind"]].append(event)
         self.plan = self.events["plan"][0]
         self.saved = {it["key"]: it for it in self.events["publish"] if it["key"]}
+        self.writes = self.events["publish"] + self.events["post"]
+        self.draws = {it["client"]: it for it in self.events["draw"]}
         self.stripes = {it["key"]: it["stripes"] for it in self.events["stripes"]}
 
     @cached_property
@@ -103,12 +110,15 @@ class Timeline:
         slots = len(servers - down) * math.floor(self.plan["slots"] * PUBLISH_FILL)
         rivals = (
             it
-            for it in self.events["publish"]
+            for it in self.writes
             if it is not publish
             and it["start"] < publish["end"]
-            and (it["key"] or it["end"] > publish["start"])
+            and (it["error"] is None or it["end"] > publish["start"])
         )
-        taken = SEED_STRIPES + sum(map(stacks, rivals))
+        # A post that loses a race has saved a page for each try.
+        taken = SEED_STRIPES + sum(
+            max(stacks(it), it["charged"] * (it["kind"] == "post")) for it in rivals
+        )
         return float(slots / (COPIES * COLUMNS) - taken)
 
     def mended(self, server: str, after: float) -> float:
@@ -139,6 +149,14 @@ class Timeline:
     def is_covered(self, event: Event) -> bool:
         """Whether at most a tenth of the servers were at fault all through it."""
         return bool(self.most_down(event) * 10 <= self.plan["servers"])
+
+    def covered_since(self, start: float, seconds: float) -> float:
+        """The first time from `start` that begins so many seconds with at most a tenth at fault."""
+        for first, last, count in self.spells:
+            is_met = first < start + seconds and start < last
+            if is_met and count * 10 > self.plan["servers"]:
+                start = last
+        return start
 
     def is_calm(self, time: float) -> bool:
         changes = self.events["fault"] + self.events["mend"]

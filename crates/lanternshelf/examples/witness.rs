@@ -66,6 +66,9 @@ struct Founding {
     capacity: ByteSize,
     #[arg(long, default_value_t = 20)]
     grace_seconds: u64,
+    /// The reporters' passes to write in `passes/`, each with its id
+    #[arg(long, value_delimiter = ',', default_value = "newsroom,desk,post0,post1,post2,small")]
+    passes: Vec<String>,
 }
 
 fn main() -> Result<()> {
@@ -105,7 +108,9 @@ fn search(folder: &Path, marker: &[u8]) -> Result<()> {
         blocks += 1;
         plain_blocks += usize::from(is_plain(&block.data));
     })?;
-    let disk = fs::read(folder.join("blocks"))?;
+    let mut disk = fs::read(folder.join("blocks"))?;
+    // A guard has none.
+    disk.extend(fs::read(folder.join("notices")).unwrap_or_default());
     let names = tags.iter().filter(|tag| memchr::memmem::find(&disk, *tag).is_some()).count();
     let report = json!({
         "pages": disk.len() / PAGE_BYTES,
@@ -169,6 +174,7 @@ impl Founding {
         let members: Vec<_> = servers.iter().enumerate().map(member).collect();
         let contacts = stewards.iter().map(|(_, contact, _)| *contact).collect();
         let network = Network::new(contacts, Duration::from_secs(self.grace_seconds), true);
+        let network = Network { usual_capacity: self.capacity.0, ..network };
         let pass = Pass::from_seed(self.secret("pass", 0));
         // Machines that found it on the same day sign the same lists.
         let today = SystemTime::UNIX_EPOCH.elapsed()?.as_secs() / DAY_SECONDS * DAY_SECONDS;
@@ -177,10 +183,19 @@ impl Founding {
         files::create_private_dir(&self.dir)?;
         files::write_public(&self.dir.join("network.toml"), file.to_toml())?;
         files::write_secret(&self.dir.join("publish.pass"), pass.expose_text().as_bytes())?;
+        files::create_private_dir(&self.dir.join("passes"))?;
+        for (index, name) in self.passes.iter().enumerate() {
+            let pass = Pass::rationed(self.secret("reporter", index));
+            let path = self.dir.join("passes").join(name);
+            files::write_secret(&path.with_extension("pass"), pass.expose_text().as_bytes())?;
+            files::write_public(&path.with_extension("id"), pass.key().reporter_id())?;
+        }
 
         let is_here = |(_, (machine, ..)): &(_, &(usize, _, _))| Some(*machine) == self.place;
         for (index, (_, contact, key)) in servers.iter().enumerate().filter(is_here) {
-            let mut settings = volunteer::Settings::new(contact.address, self.capacity.0);
+            let capacity = (members[index].house != House::Guard).then_some(self.capacity.0);
+            let mut settings = volunteer::Settings::new(contact.address, capacity);
+            (settings.paced_threads, settings.work_threads) = (Some(1), Some(1));
             settings.network = "../../network.toml".into();
             Folder::new(self.dir.join(format!("servers/{index}"))).create(&settings, key)?;
         }

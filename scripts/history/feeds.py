@@ -1,0 +1,134 @@
+"""Real clients that post to feeds and follow them."""
+
+from __future__ import annotations
+
+import json
+import os
+import random
+import threading
+import time
+from pathlib import Path
+
+from testnet import in_parallel, run
+
+from history.judge_feeds import seconds_allowed
+from history.load import SIZE_MIN, Client, Job, Load, attempt, running
+from history.record import MARKER, Event, read
+
+# Two machines race to post to the first.
+FEEDS = ["raced", "alone"]
+FOLLOWERS = ["pocket", "reader", "reader", "desk"]
+POST_REST_SECONDS, LOOK_SECONDS = 12, 1
+# A test network's editions are a grace period apart.
+EDITION_SECONDS = 20
+
+
+class Feeds:
+    def __init__(self, load: Load) -> None:
+        self.load, self.record = load, load.record
+        self.lists: dict[Client, list[Event]] = {}
+        for feed in FEEDS:
+            if not self.secret(feed).exists():
+                run(
+                    "feed",
+                    "create",
+                    "--output",
+                    self.secret(feed),
+                    "--name",
+                    f"{MARKER} {feed}",
+                )
+
+    def secret(self, feed: str) -> Path:
+        return self.load.network / f"{feed}.feed"
+
+    def posters(self, clients: list[Client]) -> list[Job]:
+        def poster(client: Client, feed: str) -> Job:
+            def job(stop: threading.Event) -> None:
+                while not stop.wait(random.uniform(0, 2 * POST_REST_SECONDS)):
+                    self.post(client, feed)
+
+            return job
+
+        return list(map(poster, clients, [FEEDS[0], *FEEDS]))
+
+    def post(self, client: Client, feed: str) -> None:
+        """A new story, or a known file if the network has no room for one."""
+        story = self.load.publish(client, SIZE_MIN) or self.load.documents[0]
+        title, left, start = (
+            f"{MARKER} {os.urandom(8).hex()}",
+            client.stripes_left(),
+            time.time(),
+        )
+        words = ["--home", client.home, "--feed", self.secret(feed), "--title", title]
+        output, error = attempt("feed", "post", *words, stdin=story.key)
+        self.record.note(
+            "post",
+            start,
+            client=client.home.name,
+            feed=feed,
+            title=title,
+            key=story.key,
+            number=int(output) if output.strip() else None,
+            error=error,
+            charged=left - client.stripes_left(),
+        )
+
+    def follow(self, lane: str) -> Job:
+        """A new client that follows every feed, notes its list, and opens what is ready."""
+        client = self.load.must_join(lane)
+        for feed in FEEDS:
+            run(
+                "follow",
+                "--home",
+                client.home,
+                stdin=run("feed", "address", "--feed", self.secret(feed)),
+            )
+        self.record.note("follow", client=client.home.name, lane=lane, feeds=FEEDS)
+        self.lists[client] = []
+
+        def job(stop: threading.Event) -> None:
+            while not stop.wait(LOOK_SECONDS):
+                ready = {it["key"] for it in self.look(client) if it["ready"]}
+                if stories := [it for it in self.load.documents if it.key in ready]:
+                    self.load.fetch(client, random.choice(stories), "open")
+            self.look(client, is_last=True)
+
+        return job
+
+    def look(self, client: Client, *, is_last: bool = False) -> list[Event]:
+        start, names = (
+            time.time(),
+            ["number", "title", "key", "edition", "ready", "forked"],
+        )
+        entries = [
+            {"feed": row["feed"].removeprefix(f"{MARKER} ")}
+            | {it: row[it] for it in names}
+            for row in json.loads(run("stories", "--home", client.home, "--json"))
+        ]
+        if is_last or entries != self.lists[client]:
+            self.record.note("stories", start, client=client.home.name, entries=entries)
+        self.lists[client] = entries
+        return entries
+
+    def followers(self) -> list[Job]:
+        return in_parallel(self.follow, FOLLOWERS)
+
+    def await_followers(self) -> None:
+        """Waits until all but the slowest lane have every story, or are past their time."""
+        posts = (it for it in read([self.record.path]) if it["kind"] == "post")
+        titles = {it["title"] for it in posts if it["error"] is None}
+        clients = [
+            it for it in self.lists if it in self.load.clients and it.lane != "pocket"
+        ]
+        seconds = max(seconds_allowed(it.lane, len(FEEDS)) for it in clients)
+        until = time.time() + EDITION_SECONDS + seconds + 5 * LOOK_SECONDS
+        while time.time() < until and not all(
+            titles <= {it["title"] for it in self.lists[client] if it["ready"]}
+            for client in clients
+        ):
+            time.sleep(LOOK_SECONDS)
+
+    def catch_up(self) -> None:
+        """Every entry, through a client that has never seen the network."""
+        with running(self.follow("reader")):
+            self.await_followers()
