@@ -12,7 +12,7 @@ use shelf_format::{
 };
 use tokio::time::Instant;
 
-use super::{ENTRIES_MAX, Story, backoff::Backoff};
+use super::{ENTRIES_MAX, Story, backoff::Backoff, library::FRESH_FOR};
 use crate::transfer::Prefetched;
 
 /// A courier can hide a notice, so this many circuits are asked after a follow or an absence.
@@ -93,8 +93,9 @@ impl Feed {
         }
     }
 
-    /// Takes a notice from anyone. Says whether it was genuine and new.
-    pub(super) fn hear(&mut self, notice: &Notice) -> bool {
+    /// Takes a notice from anyone. Says whether it was genuine and new. `heard_at` is set if it
+    /// has just been announced, and not if the feed is only catching up.
+    pub(super) fn hear(&mut self, notice: &Notice, heard_at: Option<Instant>) -> bool {
         if self.notice.as_ref().is_some_and(|known| known.rank() >= notice.rank()) {
             return false;
         }
@@ -108,8 +109,8 @@ impl Feed {
         let is_read =
             |link: &Link| self.newest_read.as_ref().is_some_and(|it| it.keys == link.keys);
         let newest = pointer.newest.filter(|link| !is_read(link));
-        if newest.is_some() && !self.lookups.is_first() {
-            self.heard_at.get_or_insert_with(Instant::now);
+        if newest.is_some() {
+            self.heard_at = self.heard_at.or(heard_at);
         }
         self.want(newest, Reason::Newest);
         self.want(pointer.mirrored, Reason::Mirrored);
@@ -129,7 +130,11 @@ impl Feed {
         if link.keys.len() > 1 {
             self.mirrored_read.insert(link.number);
         }
-        page.numbered().for_each(|(number, entry)| self.add_entry(number, entry.clone(), heard_at));
+        for (number, entry) in page.numbered() {
+            // The page also repeats older entries, which are no news even to a newcomer.
+            let is_recent = link.edition.saturating_sub(entry.edition) <= FRESH_FOR.as_secs();
+            self.add_entry(number, entry.clone(), heard_at.filter(|_| is_recent));
+        }
         self.name.get_or_insert(page.name);
         self.want(page.earlier, Reason::Earlier(page.first - 1));
         self.want(page.mirrored, Reason::Mirrored);

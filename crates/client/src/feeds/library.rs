@@ -22,7 +22,7 @@ const RECHECK: Duration = Duration::from_secs(6 * 3600);
 /// A lookup that has waited this long for an idle circuit goes before stories.
 const LOOKUP_OVERDUE: Duration = Duration::from_secs(30 * 60);
 /// News that is this late is no longer fresh, and takes its place by age.
-const FRESH_FOR: Duration = Duration::from_secs(5 * 60);
+pub(super) const FRESH_FOR: Duration = Duration::from_secs(5 * 60);
 /// The titles of this many of a feed's newest entries go before its stories.
 const TITLES_FIRST: u64 = 200;
 
@@ -113,12 +113,12 @@ impl Library {
         self.front_page.as_ref() == Some(address)
     }
 
-    /// Takes notices of any feeds. Says whether one was news for a followed feed.
-    pub(super) fn hear(&mut self, notices: &[Notice]) -> bool {
+    /// Takes notices of any feeds, as [`Feed::hear`] does. Says whether a followed feed had one.
+    pub(super) fn hear(&mut self, notices: &[Notice], heard_at: Option<Instant>) -> bool {
         let mut heard = false;
         for notice in notices {
             for (_, feed) in self.feeds.range_mut(addresses(notice.feed())) {
-                heard |= feed.hear(notice);
+                heard |= feed.hear(notice, heard_at);
             }
         }
         if heard {
@@ -180,7 +180,7 @@ impl Library {
         if let Some(feed) = self.feeds.get_mut(address) {
             feed.lookups.answered(circuit.serial, Instant::now(), recheck);
         }
-        self.hear(found.as_slice());
+        self.hear(found.as_slice(), None);
     }
 
     pub(super) fn page_read(&mut self, address: &Address, link: &Link, page: Page) {

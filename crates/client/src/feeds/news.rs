@@ -6,7 +6,7 @@ use shelf_net::{
     lane::Lane,
     notices::{FeedErrand, NEWS_WINDOW, News, Since},
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{Shared, ask};
 use crate::carrier::CircuitHandle;
@@ -59,7 +59,7 @@ async fn poll(shared: &Shared, circuit: &CircuitHandle, mut since: Since) -> Opt
     let flow = shared.client.carrier().flow_on(circuit);
     loop {
         let News { notices, next, more } = ask(&flow, FeedErrand::News(since)).await?;
-        if shared.library.lock().hear(&notices) {
+        if shared.library.lock().hear(&notices, Some(Instant::now())) {
             shared.change(|_| ());
         }
         if !more {

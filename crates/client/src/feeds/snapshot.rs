@@ -52,7 +52,7 @@ impl Library {
             feed.name = feed.name.take().or(kept.name);
             feed.newest_read = feed.newest_read.take().or(kept.newest_read);
             feed.forked |= kept.forked;
-            kept.notice.iter().for_each(|notice| _ = feed.hear(notice));
+            kept.notice.iter().for_each(|notice| _ = feed.hear(notice, None));
             kept.entries
                 .into_iter()
                 .for_each(|(number, entry)| feed.add_entry(number, entry, None));

@@ -13,7 +13,7 @@ use shelf_net::lane::Lane;
 use shelf_sim::{Cluster, Plan, World};
 use tokio::time::sleep;
 
-use crate::{SECOND, User, new_feed, wait_for};
+use crate::{SECOND, User, new_feed, start, wait_for};
 
 const FOLLOWS: usize = 10;
 
@@ -146,4 +146,31 @@ fn from_edition_to_ready() {
 #[ignore = "takes minutes"]
 fn from_edition_to_ready_when_feeds_queue_for_circuits() {
     assert!(report(100 * SECOND) <= 180.0);
+}
+
+#[test]
+fn after_a_start_news_goes_before_lookups_and_lookups_before_old_stories() {
+    World::run(1, async |world| {
+        let cluster = start(&world, 12);
+        let reporter = User::reporter(&cluster, Lane::Newsroom).await;
+        let feeds: Vec<_> = (0..FOLLOWS).map(|_| new_feed(&world, "Feed")).collect();
+        // Each story needs several circuits.
+        let story = async || reporter.publish(&world, 600_000).await;
+        let new = story().await;
+        for feed in &feeds[1..] {
+            reporter.post(feed, "Old", &story().await).await;
+        }
+        sleep(2 * cluster.plan.grace + 120 * SECOND).await;
+
+        let reader = User::reader(&cluster).await;
+        sleep(5 * SECOND).await;
+        feeds.iter().for_each(|feed| reader.follow(feed));
+        reporter.post(&feeds[0], "New", &new).await;
+        let ready = || Vec::from_iter(reader.ready().into_iter().map(|story| story.title));
+        let is_checking = || reader.feeds.feeds().iter().any(|feed| feed.checking);
+        wait_for("a story", 600 * SECOND, || !ready().is_empty()).await;
+        assert!(ready() == ["New"] && is_checking());
+        wait_for("every lookup", 600 * SECOND, || !is_checking()).await;
+        assert_eq!(ready(), ["New"]);
+    });
 }
