@@ -22,8 +22,11 @@ use shelf_net::{
 use tokio::sync::{Notify, watch};
 
 pub use self::budget::WalletError;
-use self::contents::{Contents, Place, Record, Usage};
 pub(crate) use self::{budget::Budget, spending::Offer};
+use self::{
+    contents::{Contents, Place, Record, Usage},
+    spending::Losses,
+};
 use crate::carrier::Carrier;
 
 /// A wallet's file, read and checked.
@@ -40,6 +43,7 @@ pub struct Wallet {
     permit_keys: Mutex<Vec<Arc<Pass>>>,
     /// Tokens that running publishes still need.
     promised: Mutex<u32>,
+    losses: Mutex<Losses>,
     balance: watch::Sender<Balance>,
     refresh: Notify,
 }
@@ -107,6 +111,7 @@ impl Wallet {
             in_use: Mutex::default(),
             permit_keys: Mutex::default(),
             promised: Mutex::default(),
+            losses: Mutex::default(),
             balance: watch::Sender::default(),
             refresh: Notify::new(),
             carrier,

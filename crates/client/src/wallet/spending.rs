@@ -1,15 +1,28 @@
 //! Choosing a token for a stripe, and remembering the choice until the publish has ended.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use rand::seq::{IteratorRandom, SliceRandom};
 use shelf_format::{Pass, StripeName};
 use shelf_net::token::{Period, Token};
+use tokio::time::Instant;
 
 use super::{
     Issuers, Wallet, WalletError,
     contents::{Contents, Place, Record, Tag, Usage},
 };
+
+/// A token whose witnesses are silent may be given up once this many others have worked,
+const PAID_PER_LOSS: u32 = 10;
+/// or else after this long.
+const TIME_PER_LOSS: Duration = Duration::from_secs(10);
+
+/// What has happened since a token was last given up.
+#[derive(Default)]
+pub(super) struct Losses {
+    last: Option<Instant>,
+    paid_since: u32,
+}
 
 /// A token that is set aside for one stripe. Dropping it keeps the token for that stripe's next try.
 pub struct Offer<'a> {
@@ -108,7 +121,20 @@ impl Offer<'_> {
     pub(crate) async fn paid(self) -> Result<bool, WalletError> {
         let (wallet, record) = (self.wallet, Record::Used(self.place, Usage::Paid(self.tag)));
         wallet.record(&mut *wallet.saved.lock().await, vec![record]).await?;
+        wallet.losses.lock().paid_since += 1;
         Ok(!self.is_paid)
+    }
+
+    /// Whether to give up this token, whose witnesses have been silent `since` then, for another.
+    /// In a wide outage every token fails alike, and trying each would throw the allowance away.
+    pub(crate) fn may_abandon(&self, since: Instant) -> bool {
+        let mut losses = self.wallet.losses.lock();
+        let waited = losses.last.map_or(since, |last| last.max(since)).elapsed();
+        let is_due = losses.paid_since >= PAID_PER_LOSS || waited >= TIME_PER_LOSS;
+        if is_due {
+            *losses = Losses { last: Some(Instant::now()), paid_since: 0 };
+        }
+        is_due
     }
 
     /// Erases a token that has paid for another stripe.

@@ -189,6 +189,33 @@ fn a_tenth_of_the_servers_frozen_costs_next_to_no_tokens() {
 }
 
 #[test]
+fn silent_witnesses_cost_no_token_at_first_and_then_one_every_ten_seconds() {
+    World::run(10, async |world| {
+        let cluster = Cluster::start(&world, Plan::default());
+        let home = Home::new(&cluster, &new_pass(&cluster, 60).await).await;
+        let no_witnesses: shelf_sim::cluster::Lie = Arc::new(|honest, errand| match errand {
+            Errand::Store { .. } | Errand::Pay { .. } => {
+                async { Err(Refusal::Unwitnessed) }.boxed()
+            }
+            errand => async move { honest.answer(errand).await }.boxed(),
+        });
+        let couriers = || cluster.house(House::Courier);
+        for (seconds, lost_max) in [(9, 0), (45, 4)] {
+            let (before, content) = (home.unspent(), world.random_bytes(5 * STRIPE + 1000));
+            couriers().for_each(|it| it.set_courier_lie(Some(no_witnesses.clone())));
+            let mend = async {
+                sleep(seconds * SECOND).await;
+                couriers().for_each(|it| it.set_courier_lie(None));
+            };
+            let checkpoint = Arc::default();
+            tokio::join!(publish(&home, &content, &checkpoint), mend).0.unwrap();
+            let paid = before - home.unspent();
+            assert!(paid <= 6 + lost_max, "{paid} tokens for 6 stripes, after {seconds} s");
+        }
+    });
+}
+
+#[test]
 fn a_draw_loses_nothing_to_kills_and_a_steward_that_was_down_or_lost_its_ledger_signs_later() {
     World::run(7, async |world| {
         let cluster = Cluster::start(&world, Plan::default());

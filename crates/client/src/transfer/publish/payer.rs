@@ -8,6 +8,7 @@ use shelf_net::{
     token::{Payment, witness::Voucher},
     wire,
 };
+use tokio::time::Instant;
 
 use super::PublishError;
 use crate::{
@@ -101,7 +102,10 @@ impl Payer {
         let mut unwitnessed = Vec::new();
         while let Some(refusal) = try_token(session, name, &offer).await? {
             match refusal {
-                Refusal::Spent => offer.discard().await,
+                Refusal::Spent => {
+                    session.succeeded();
+                    offer.discard().await;
+                }
                 _ if unwitnessed.len() == UNWITNESSED_MAX => return Err(PublishError::NoWitnesses),
                 _ => unwitnessed.push(offer),
             }
@@ -118,9 +122,9 @@ async fn try_token(
     session: &Session,
     name: StripeName,
     offer: &Offer<'_>,
-) -> Result<Option<Refusal>, Trouble> {
+) -> Result<Option<Refusal>, PublishError> {
     let errand = Errand::Pay { name, payment: Payment::Token(offer.token.clone()) };
-    let (mut tries, mut last) = (session.tries_to_write(), None);
+    let (mut tries, mut last, started) = (session.tries_to_write(), None, Instant::now());
     loop {
         let outcome = session.call(&errand, &tries.route()).await?;
         if let Err(Failure::Refused { refusal, courier }) = outcome
@@ -128,11 +132,15 @@ async fn try_token(
             && let Some((earlier, other)) = last.replace((refusal, courier))
             && earlier == refusal
             && other != courier
+            && (refusal == Refusal::Spent || offer.may_abandon(started))
         {
-            session.succeeded();
             return Ok(Some(refusal));
         }
-        let Some(delivered) = tries.settle(outcome).await? else { continue };
+        let delivered = match tries.settle(outcome).await {
+            Err(Trouble::Refused(Refusal::Unwitnessed)) => return Err(PublishError::NoWitnesses),
+            settled => settled?,
+        };
+        let Some(delivered) = delivered else { continue };
         let roster = session.carrier.directory().current();
         if wire::decode(&delivered.bytes).is_ok_and(|it: Voucher| it.covers(&roster, &name)) {
             return Ok(None);
