@@ -93,7 +93,9 @@ pub fn run(remote: &Remote, command: PassCommand) -> Result<()> {
         }
         PassCommand::Raise { id: PassId::Reporter(key, _), allowance } => {
             require_known(remote, key)?;
-            accept(remote, &[PassId::Reporter(key, Some(Grant::of_bytes(allowance.0)?))], false)
+            set_grants(remote, vec![(key, Grant::of_bytes(allowance.0)?)])?;
+            eprintln!("Changed here. {} runs this same command.", each_of_a_majority(remote)?);
+            Ok(())
         }
         PassCommand::Raise { .. } => bail!("that pass has no limit, and so no allowance to change"),
         PassCommand::Retire { id: PassId::Reporter(key, _) } => {
@@ -172,16 +174,12 @@ fn accept(remote: &Remote, ids: &[PassId], replace: bool) -> Result<()> {
     ensure!(!replace || unlimited.len() <= 1, "--replace keeps only one pass that has no limit");
     if !grants.is_empty() {
         let count = grants.len();
-        let stopped = remote.call(&SetGrants(grants))??;
-        ensure!(stopped < count, "that pass was retired, and stays so; issue a new one");
-        let network = remote.directory()?.network();
+        let stopped = set_grants(remote, grants)?;
         eprintln!(
-            "Accepted {} here{}. It takes {} of the {} stewards; each runs `steward pass accept` \
-             with the same ids.",
+            "Accepted {} here{}. {} runs `steward pass accept` with the same ids.",
             count - stopped,
             if stopped > 0 { format!(", and {stopped} stay stopped") } else { String::new() },
-            network.majority(),
-            network.stewards.len(),
+            each_of_a_majority(remote)?,
         );
     }
     for &key in &unlimited {
@@ -197,6 +195,20 @@ fn accept(remote: &Remote, ids: &[PassId], replace: bool) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Returns how many of the passes were stopped, and stay so. Fails if all were.
+fn set_grants(remote: &Remote, grants: Vec<(PassKey, Grant)>) -> Result<usize> {
+    let count = grants.len();
+    let stopped = remote.call(&SetGrants(grants))??;
+    ensure!(stopped < count, "that pass was retired, and stays so; issue a new one");
+    Ok(stopped)
+}
+
+/// The start of a sentence that says what the other stewards must do.
+fn each_of_a_majority(remote: &Remote) -> Result<String> {
+    let network = remote.directory()?.network();
+    Ok(format!("It takes {} of the {} stewards; each", network.majority(), network.stewards.len()))
 }
 
 fn retire(remote: &Remote, key: PassKey) -> Result<()> {

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use shelf_format::signing::PublicKey;
 use shelf_net::{
     identity::{Contact, ServerId},
+    roster::House,
     rpc::{Call, Peers},
 };
 use shelf_runtime::{Machine, Reach, files, process};
@@ -135,16 +136,21 @@ impl fmt::Display for Report {
             Some(house) => writeln!(f, "Roster   a {house} among {roster_servers} servers")?,
             None => writeln!(f, "Roster   not listed. `lanternshelf server check` says why")?,
         }
-        write!(f, "Blocks   {blocks} of {slots} ({} of {})", size(blocks), size(slots))?;
-        writeln!(
-            f,
-            "{}",
-            match (retiring, publish_room) {
+        if house == Some(House::Guard) && blocks == 0 {
+            writeln!(f, "Blocks   none, since a guard stores nothing")?;
+        } else {
+            let state = match (retiring, publish_room) {
                 (true, _) => ", retiring",
                 (false, 0) => ", taking no new publishes",
                 (false, _) => "",
-            }
-        )?;
+            };
+            writeln!(
+                f,
+                "Blocks   {blocks} of {slots} ({} of {}){state}",
+                size(blocks),
+                size(slots)
+            )?;
+        }
         if let Some(DrainProgress { left, without_room }) = drain {
             write!(
                 f,

@@ -16,7 +16,10 @@ use shelf_sdk::{
     home::{self, Home, Settings},
 };
 
-use crate::{commands::HomeArg, control};
+use crate::{
+    commands::HomeArg,
+    control::{self, Connection, Request},
+};
 
 const START_PATIENCE: Duration = Duration::from_secs(60);
 /// Long enough after a first refusal for every other guard to be asked.
@@ -90,15 +93,22 @@ pub fn start_until(args: &StartArgs, will_do: fn(&Status) -> bool) -> Result<Sta
     let old_pass = home.pass().or_else(|error| replaces_pass.then_some(None).ok_or(error))?;
     let (network, same_network) = merge(old_network, given_network).context(FIRST_TIME)?;
     let pass = given_pass.or(old_pass.clone().filter(|_| same_network && !args.no_pass));
+    let same_pass = pass.as_ref().map(Pass::key) == old_pass.as_ref().map(Pass::key);
 
     let mut child = None;
     if home.running().is_some() {
-        let same_pass = pass.as_ref().map(Pass::key) == old_pass.as_ref().map(Pass::key);
+        // Waiting helps a client that does not listen yet, but not one of another version.
+        if let Ok(connection) = Connection::open(&home, &Request::Status) {
+            connection.finish(drop)?;
+        }
         ensure!(
             settings == old && same_network && same_pass,
             "the client is already running with other settings. Run `lanternshelf client stop` first"
         );
     } else {
+        if !same_pass && pass.as_ref().is_some_and(Pass::is_rationed) {
+            eprintln!("Drawing the pass's allowance. This first start can take 40 s.");
+        }
         child = Some(launch(&home, &settings, &network, pass.as_ref())?);
     }
     let was_stopped = child.is_some();

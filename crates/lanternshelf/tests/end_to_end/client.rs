@@ -1,8 +1,15 @@
 //! The client's life, and single files.
 
-use std::{fs, io::Write, os::unix::fs::PermissionsExt, thread, time::Duration};
+use std::{
+    fs,
+    io::Write,
+    os::unix::{fs::PermissionsExt, net::UnixListener},
+    thread,
+    time::Duration,
+};
 
 use crate::support::{Net, contents, eventually, noise, program, proxy::Proxy};
+use lanternshelf::control::{self, Reply};
 use shelf_format::{BLOCK_BYTES, STRIPE_DATA_BYTES};
 
 #[test]
@@ -31,6 +38,22 @@ fn a_client_remembers_its_settings_in_a_private_home_of_any_length() {
         let mode = client.path.join(&name).metadata().unwrap().permissions().mode();
         assert_eq!(mode & 0o077, 0, "{name:?}");
     }
+}
+
+#[test]
+fn a_start_beside_a_client_of_another_version_asks_it_once() {
+    let net = Net::shared();
+    let client = net.reader("");
+    let socket = client.path.join(shelf_sdk::home::SOCKET);
+    fs::remove_file(&socket).unwrap();
+    let listener = UnixListener::bind(socket).unwrap();
+    let refuse_once = thread::spawn(move || {
+        let (mut command, _) = listener.accept().unwrap();
+        command.write_all(&control::frame(&Reply::Failed("another version".into()))).unwrap();
+        command
+    });
+    client.start("").fails_with(&["another version"]);
+    refuse_once.join().unwrap();
 }
 
 #[test]

@@ -87,7 +87,11 @@ fn stewards_issue_raise_and_stop_and_what_a_retired_pass_stored_is_still_repaire
     home.publish(net.file(1000));
     home.run("publish --yes").arg(net.file(1000)).fails_with(&["raise it"]);
     for index in 0..2 {
-        steward(&net, index, &format!("pass raise {id} --allowance 2MiB")).ok();
+        let raised = steward(&net, index, &format!("pass raise {id} --allowance 2MiB")).output();
+        // Accepting the id that was typed would put its old allowance back.
+        assert!(
+            raised.status.success() && !String::from_utf8_lossy(&raised.stderr).contains("accept")
+        );
     }
     assert_eq!(home.run("client allowance --refresh").json()["left_bytes"], 3 * MIB / 2);
     let paid = net.file(MIB);

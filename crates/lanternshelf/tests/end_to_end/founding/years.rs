@@ -88,6 +88,8 @@ fn volunteers_apply_and_their_servers_change_in_place() {
     let guard = net.listed("ann", &servers[0]);
     assert!(guard["house"] == "guard" && guard["bandwidth"] == 62_500_000, "{guard}");
     assert!(fs::metadata(net.path("s0/blocks")).unwrap().len() < 100_000);
+    let says = || String::from_utf8(net.server("s0", "status").output().stdout).unwrap();
+    eventually("the guard knows its house", || says().contains("a guard stores nothing"));
 
     assert!(net.steward("cy", "status").ok().contains("Review 12 applications"));
     let second = format!("second {}", &stewards[0][..8]);
