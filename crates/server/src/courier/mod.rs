@@ -19,6 +19,7 @@ use prometheus_client::registry::Registry;
 use serde::Serialize;
 use shelf_net::{
     errand::{Answer, Errand, Refusal},
+    notices::FeedErrand,
     wire,
 };
 use tokio::{
@@ -31,7 +32,7 @@ pub use self::{
     cache::REPLY_STEP,
     gather::{Gatherer, Rebuilt, Shortage},
 };
-use crate::{node::Node, witness::redeem};
+use crate::{node::Node, notices, witness::redeem};
 
 /// Every errand is answered within this time, rounding included.
 pub const ANSWER_WITHIN: Duration = Duration::from_secs(8);
@@ -52,6 +53,8 @@ pub struct Courier {
     questions: Queue,
     /// These wait on stewards, and so must hold up nothing else (R4).
     draws: Semaphore,
+    /// These wait for their witnesses' disks, on the connections that reads need too.
+    proposals: Semaphore,
 }
 
 /// Errands of one kind: some run, more wait, and the rest are refused.
@@ -75,6 +78,7 @@ impl Courier {
             stores: Queue::new(16, 64),
             seals: Queue::new(32, 512),
             draws: Semaphore::new(64),
+            proposals: Semaphore::new(32),
             questions: Queue::new(48, 512),
         })
     }
@@ -109,7 +113,11 @@ impl Courier {
             Errand::Pick { count, permit } => {
                 questions.run(survey::pick(gatherer, count, permit)).await
             }
-            Errand::Feed(errand) => crate::notices::answer(&self.gatherer.node, errand).await,
+            Errand::Feed(errand @ FeedErrand::Propose(_)) => {
+                let _turn = self.proposals.try_acquire().map_err(|_| Refusal::Busy)?;
+                notices::answer(node, errand).await
+            }
+            Errand::Feed(errand) => notices::answer(node, errand).await,
             Errand::Check { name } => questions.run(survey::check(gatherer, name)).await,
             Errand::Abandon { name, permit } => questions.run(writer.abandon(name, permit)).await,
             Errand::Room { request, permit } => {

@@ -223,6 +223,31 @@ fn a_post_that_no_follower_could_read_is_refused() {
 }
 
 #[test]
+fn a_flood_of_proposals_holds_up_no_read() {
+    World::run(8, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        sleep(5 * SECOND).await;
+        cluster.servers.iter().for_each(|server| server.machine.set_job_time(SECOND / 50));
+        let step = Step::Claim(feed.claim(Ballot { round: 1, draw: [0; 8] }));
+        let stamp = cluster.pass.stamp(&step.subject());
+        let proposal = Proposal { step, stamp, nonce: [0; 16], voucher: None };
+        let (courier, claim) =
+            (cluster.courier(), Errand::Feed(FeedErrand::Propose(proposal.into())));
+        let flood = join_all((0..800).map(|_| courier.answer(claim.clone())));
+        let read = async {
+            sleep(SECOND / 10).await;
+            let (stripes, started) = (&cluster.seed_stripes[..3], world.elapsed());
+            let read = |column| Errand::Read { stripes: stripes.into(), column, offset: 0, len: 1 };
+            let reads = join_all((0..8).map(|column| courier.answer(read(column)))).await;
+            assert!(reads.iter().all(Result::is_ok));
+            world.elapsed() - started
+        };
+        let (votes, waited) = futures::join!(flood, read);
+        assert!(votes[0].is_ok() && waited < SECOND, "{waited:?}");
+    });
+}
+
+#[test]
 fn a_full_board_refuses_new_feeds_and_known_ones_go_on() {
     World::run(6, async |world| {
         let (cluster, known) = (start(&world, 12), new_feed(&world, "Known"));
