@@ -30,8 +30,10 @@ def an_outage_shows_as_errors_that_can_be_retried(desk: Desk) -> None:
         assert other.text("#looking") == "" and other.has_focus("#key")
         other.click("#look-up")
         other.shows("#fetch-error", "60 s")
+        assert "offline" in other.text("#fetch-error").lower()
         tab.activate()
         tab.shows("#listing-error", "60 s")
+        assert "offline" in tab.text("#listing-error").lower()
         tab.shows(NEWEST, "Failed; no file was saved")
         assert "Fetching" not in tab.text("main")
 

@@ -136,13 +136,13 @@ fn sweep(seeds: std::ops::Range<u64>) {
 
 #[test]
 fn entries_survive_races_faults_and_liars() {
-    sweep(1..2);
+    sweep(1..4);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn entries_survive_races_faults_and_liars_on_many_seeds() {
-    sweep(2..202);
+    sweep(4..204);
 }
 
 #[test]

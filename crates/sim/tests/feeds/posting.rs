@@ -46,7 +46,7 @@ fn next_edition(cluster: &Cluster, user: &User, feed: &FeedSecret) -> u64 {
 
 #[test]
 fn machines_that_post_at_once_lose_nothing() {
-    for seed in 0..2 {
+    for seed in 0..4 {
         World::run(seed, async |world| {
             let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
             let reporters =
