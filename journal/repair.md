@@ -94,3 +94,45 @@ The sibling check assumed that a block's copies lay with the first four candidat
 full servers they do not, and such a block waited for the scrub. Widening the filter for everyone would, by
 calculation, ask about 59% of blocks after a 10% loss instead of 4%. So the unfiltered pass comes second,
 and only where a full server has been seen.
+
+# The rewrite
+
+The sections above describe version 0.2's repair: ten tasks, eight mutexes and eight notifiers, tested only through whole clusters. Reproductions showed
+that one server could stall reads with digests, keep a column lost by renewing a claim, and fill the reserve. The rewrite keeps offers, queues and
+fallbacks, and has one task and one state machine. It is not smaller: about 3,900 lines without tests against 2,500, of which the guards' drain, the
+witnesses and the sampled proofs are new.
+
+| Problem | Was | Is |
+|---|---|---|
+| Decoding once | The finder takes a claim, decodes, and writes to each taker | The finder asks the taker, which queues the decode like a pull. No claim exists. A stripe with two lost columns is decoded twice, which is 1% more decodes after a tenth is lost |
+| A busy sender | "Later", and the longest queue comes back first | It books turns in order, one for each peer. A receiver asks its sources in turn, and skips those it is waiting for |
+| Made-up offers | Shares only when the queue stalls | A fixed share, always |
+| A digest | Hashes every position | Adds sums that the index keeps for runs of 512 |
+| Lost siblings | Reads every label when four candidates deep overlap: 88 hours of 100 under churn | Scans four bytes a slot in memory: 3,100 labels an hour |
+
+Keeping those four bytes on disk would have spared a restarted server one pass over its labels. It needs a new table format or a third write for each
+copy, and writing them lazily would show which blocks are recent. Not built.
+
+## What failed on the way
+
+- The first capped run among holders took 2,510 s. A decode weighs 16 blocks, which put its finder over its share, and the next cut withdrew it again
+  and again. With room for one decode above the share it took 1,710 s.
+- One witness for a stripe was too few: a server paid for one column, and then offered the other 23 as repair. Witnesses of any other operator were too
+  few as well, since two of one house then needed no pass. Asking about all 24 columns would have cost about 900 calls a pull in the full fleet, so the
+  witnesses are sampled, in an order that the source cannot learn or roll again.
+- With 10 million blocks a holder, repair ran at 330 blocks a second against a cap of 1,140, on a tenth of a core. I blamed each pull's wait for its witnesses
+  behind a large survey's planning and other peers' reads, and removed both. The rate hardly changed: threads were waiting nine times as long for a core
+  as they ran. It reached the cap once the machine's other work eased, so what the change gains is not known.
+
+## The capped cases
+
+Seconds to three copies of every block, with 60 servers and a 300 s grace period. The floor for six holders is about 1,570 s, and each decode adds 2.
+
+| Loss | Simulator, three seeds | Real processes, before and after the witnesses changed |
+|---|---|---|
+| Six servers at random | 830 to 1,420 | 1,629 (five were holders); 1,218 (three) |
+| Six holders | 1,680 to 1,750 | 1,632; 1,662 |
+| Six of one house | 1,650 to 1,700 | 1,638 (after) |
+| A wiped disk | 1,330 | 1,325; 1,296 |
+
+Each copy was written once, to within 2%, by the time that all were back. The grace period did not need to be shortened.

@@ -66,3 +66,17 @@ A million real blocks did not fit the space that was free. The largest real stor
 `server status` calls the server's usual port with the server's own key. A Unix socket in the folder
 would have a path limit of 108 bytes, could not be made on a read-only disk, and would trip tools that
 copy the folder.
+
+## Device writes
+
+Version 0.2 wrote 58 to 64 KB in 3.8 to 6.2 requests for each copy of a 50 MB publish, on a loop device with 12 and 60 servers. I expected to need a
+new format, but the store alone wrote 41 KB in two writes: the rest was the handover, which wrote copies twice and erased them. Without it the same
+runs gave 40 to 45 KB in 2.0 to 4.3 requests.
+
+The requests beyond two are a put's two flushes, and on ext4 with no journal an inode write with each. One flush would let a power cut list a block
+that never landed. Checking the newest slots at a start would cure that, but needs a record of which are newest. By calculation, spacing commits 60 ms
+apart would bring the worst case under 3 requests, and delay every receipt. Neither was built.
+
+The measurement found something else. Linux kept the noise fill in its cache in units of a megabyte or more, so a put dirtied 0.8 to 2.1 MB. Dropping
+those pages at open, and turning read-ahead off, brought that to 41 KB. Groups of 16 went from 6,300 to 8,400 copies a second to 10,900 to 18,300, in
+three alternating runs each. At first I did that for every file, and a start then took up to 17 s, reading the notices of feeds a page at a time.
