@@ -49,6 +49,10 @@ pub struct GuardLink {
     guard: Guard,
     outbox: Outbox,
     schedule: Schedule,
+    /// Since when the link waits for its guard to begin this mode's opening.
+    awaits_opening: Option<Instant>,
+    /// Whether the next tick is to be brought forward for that opening.
+    should_hurry: bool,
     liveness: Liveness,
     circuits: BTreeMap<CircuitId, Circuit>,
     last_id: CircuitId,
@@ -81,6 +85,8 @@ impl GuardLink {
             guard,
             outbox: Outbox::default(),
             schedule: Schedule::new(lane, Mode::Warm, now),
+            awaits_opening: Some(now),
+            should_hurry: false,
             liveness: Liveness::new(lane, now),
             circuits: BTreeMap::new(),
             last_id: NO_CIRCUIT,
@@ -90,6 +96,7 @@ impl GuardLink {
             unjudged_bytes: 0,
             update: Vec::new(),
         };
+        link.schedule.end_opening();
         link.rephase(now);
         let step = if link.shared.hides_last_visit { VERSION_STEP } else { 1 };
         let versions = link.shared.directory.versions().rounded_down(step);
@@ -103,6 +110,8 @@ impl GuardLink {
 
     fn set_mode(&mut self, mode: Mode, now: Instant) {
         self.schedule = Schedule::new(self.shared.lane, mode, now);
+        self.schedule.end_opening();
+        self.awaits_opening = Some(now);
         self.liveness.set_mode(mode, now);
         self.close_where(now, false, |it| it.is_running() || it.is_draining());
         self.circuits.values_mut().for_each(Circuit::restart_clock);
@@ -115,6 +124,15 @@ impl GuardLink {
         };
         self.outbox.push(Kind::Mode, NO_CIRCUIT, &[body]);
         self.run_spares(now);
+    }
+
+    /// Goes to the opening beat, once in each mode. Only the guard knows when it has room for that.
+    fn begin_opening(&mut self, now: Instant) {
+        let Some(since) = self.awaits_opening.take() else { return };
+        let start = if self.is_active() { since } else { now };
+        self.schedule = Schedule::new(self.shared.lane, self.schedule.mode(), start);
+        self.circuits.values_mut().filter(|it| !it.is_usable()).for_each(Circuit::restart_clock);
+        self.should_hurry = !self.is_active() || self.count(Circuit::is_usable) == 0;
     }
 
     /// Ages the circuits by the guard's batches that have come, and replaces those that are due.
@@ -346,8 +364,9 @@ impl Endpoint for GuardLink {
             self.set_mode(mode, now);
             return self.is_active().then_some(FIRST_TICK);
         }
+        let should_hurry = std::mem::take(&mut self.should_hurry);
         if !should_ping || self.is_active() {
-            return None;
+            return should_hurry.then_some(Duration::ZERO);
         }
         self.outbox.push(Kind::Ping, NO_CIRCUIT, &[]);
         self.liveness.pinged(now);
@@ -400,6 +419,7 @@ impl Endpoint for GuardLink {
         }
         match (frame.kind, self.circuits.get_mut(&id)) {
             (Kind::Close, _) if id == NO_CIRCUIT => return Err(LinkError::Refused),
+            (Kind::Mode, _) => self.begin_opening(now),
             (Kind::Roster, _) => self.take_roster_piece(frame.body)?,
             (kind, Some(circuit)) => {
                 if circuit.handle_frame(frame, &mut self.outbox).is_err() {

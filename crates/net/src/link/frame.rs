@@ -38,7 +38,7 @@ pub enum Kind {
     Close,
     /// Down: a link further along this circuit went silent (1) or came back (0).
     Stalled,
-    /// Client to guard: this link is now warm or active.
+    /// Client to guard: this link is now warm or active. Guard to client: its opening beat begins.
     Mode,
     /// Client to guard: the list versions that it has. Guard to client: an update.
     Roster,

@@ -25,9 +25,9 @@ pub struct Admission {
     pub client_links: Quota,
     pub circuits: Quota,
     pub bandwidth: Bandwidth,
-    /// Bytes a second that opening links send beyond their steady beat.
-    pub openings: Quota,
     pub refusals: Counter,
+    /// Bytes a second that opening links send beyond their steady beat.
+    openings: Quota,
     clients: Quota,
     /// The part of `clients` that is kept for those whose own guard has failed.
     clients_reserved: u64,
@@ -82,7 +82,14 @@ impl Admission {
     /// A place for one more active client link.
     pub fn client(&self, priority: Priority) -> Option<Share> {
         let kept_back = if priority == Priority::Newcomer { self.clients_reserved } else { 0 };
-        self.clients.take_leaving(1, kept_back)
+        self.clients.take_within(1, self.clients.limit - kept_back)
+    }
+
+    /// Room for a link to open at `rate` beyond its steady beat. Openings may also borrow a quarter
+    /// of what is unpromised, so that an empty guard can take in a crowd.
+    pub fn opening(&self, node: &Node, rate: u64) -> Option<Share> {
+        let borrowed = self.bandwidth.unpromised(node) / 4;
+        self.openings.take_within(rate, self.openings.limit.saturating_add(borrowed))
     }
 
     /// A place for one more link from the neighbour `peer`.
@@ -110,13 +117,13 @@ impl Quota {
 
     /// A share of `amount`, if that much is left.
     pub fn take(&self, amount: u64) -> Option<Share> {
-        self.take_leaving(amount, 0)
+        self.take_within(amount, self.limit)
     }
 
-    fn take_leaving(&self, amount: u64, kept_back: u64) -> Option<Share> {
+    fn take_within(&self, amount: u64, limit: u64) -> Option<Share> {
         let share = Share { taken: self.taken.clone(), amount: amount as i64 };
         let before = self.taken.inc_by(share.amount) as u64;
-        (before + amount <= self.limit - kept_back).then_some(share)
+        (before + amount <= limit).then_some(share)
     }
 }
 

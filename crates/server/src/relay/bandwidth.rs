@@ -87,6 +87,11 @@ impl Bandwidth {
         self.budget(node).for_newcomers(lane.is_fast())
     }
 
+    /// What is promised to nobody.
+    pub fn unpromised(&self, node: &Node) -> u64 {
+        self.budget(node).total.saturating_sub(self.promised.get() as u64)
+    }
+
     fn budget(&self, node: &Node) -> Budget {
         let generation = node.directory.generation();
         let cached = &mut self.books.lock().budget;

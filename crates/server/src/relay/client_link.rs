@@ -51,6 +51,8 @@ pub struct ClientLink {
     warm_rate: Option<Grant>,
     /// What the opening beat sends beyond the steady one.
     opening_rate: Option<Share>,
+    /// Whether the link is warm, and still waits for room to open.
+    awaits_opening: bool,
     /// Ticks left before a refused link is dropped, which lets the refusal out.
     refused: Option<u8>,
     new_phase: Option<Duration>,
@@ -75,6 +77,7 @@ impl ClientLink {
             schedule: Schedule::new(lane, Mode::Warm, now),
             active: None,
             opening_rate: None,
+            awaits_opening: false,
             refused: None,
             new_phase: None,
             bytes: Meter::new(now),
@@ -113,15 +116,21 @@ impl ClientLink {
         self.open(mode, now);
     }
 
-    /// Starts `mode` on its opening beat, or on the steady one if the guard has no room for more.
+    /// Starts `mode` on its opening beat and says so, or on the steady one if there is no room.
+    ///
+    /// Clients wait for that word. Otherwise a crowd's openings would fill the port, and time out.
     fn open(&mut self, mode: Mode, now: Instant) {
         let lane = self.port.lane;
         let [opening, steady] =
             [Beat::opening, Beat::steady].map(|beat| beat(lane, mode, Direction::Down));
         self.schedule = Schedule::new(lane, mode, now);
-        self.opening_rate = self.relay.admission.openings.take(opening.rate() - steady.rate());
-        if self.opening_rate.is_none() {
-            self.schedule.end_opening();
+        self.opening_rate =
+            self.relay.admission.opening(&self.relay.node, opening.rate() - steady.rate());
+        // A warm link's steady beat would take minutes over each circuit.
+        self.awaits_opening = self.opening_rate.is_none() && mode == Mode::Warm;
+        match self.opening_rate {
+            Some(_) => self.port.queue.lock().push(Kind::Mode, NO_CIRCUIT, &[]),
+            None => self.schedule.end_opening(),
         }
     }
 
@@ -189,6 +198,9 @@ impl Endpoint for ClientLink {
         }
         self.schedule.advance(now);
         self.opening_rate.take_if(|_| !self.schedule.is_opening());
+        if self.awaits_opening && self.refused.is_none() {
+            self.open(Mode::Warm, now);
+        }
         if let Some(ticks) = &mut self.refused {
             *ticks = ticks.checked_sub(1).ok_or(LinkError::Refused)?;
         }
