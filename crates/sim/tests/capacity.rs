@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use shelf_client::carrier::{Outage, State};
 use shelf_net::{
+    host::Purpose,
     lane::{Direction, Lane},
     roster::House,
 };
@@ -97,5 +98,22 @@ fn a_fast_lane_gives_way_to_readers_whose_guards_failed_and_is_told_so() {
         assert_served_without(&cluster, &[0, 3, 6], &readers).await;
         assert!(cluster.metric("relay_revocations") > 0.0);
         assert!(desks.iter().all(|desk| desk.carrier().status().outage == Some(Outage::Full)));
+    });
+}
+
+#[test]
+fn a_crowd_that_arrives_at_once_sends_its_guards_no_more_than_their_ports_take() {
+    World::run(4, async |world| {
+        let (guards, port) = (4, 400_000);
+        let cluster = fleet(&world, 3 * guards, port, 1.0);
+        let upward = world.record(|it| it.purpose == Some(Purpose::ClientLink) && it.from_dialler);
+        let start = |_| cluster.start_client(world.machine(None), Lane::Pocket, None);
+        let crowd: Vec<_> = (0..usable(&cluster, Lane::Pocket) / 2).map(start).collect();
+        for second in 0..40 {
+            sleep(SECOND).await;
+            let sent: usize = upward.take().iter().map(|packet| packet.bytes.len()).sum();
+            assert!(sent < guards * port as usize, "{sent} bytes in second {second}");
+        }
+        assert_eq!(with_circuits(&crowd, 2), crowd.len());
     });
 }
