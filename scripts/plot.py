@@ -1,30 +1,24 @@
-"""Draws the tail of the added wait as SVG: `plot.py LABEL=SAMPLES... > waits.svg`.
+"""Draws the tail of the added wait in a large run as SVG: `plot.py FILE... > waits.svg`.
 
-Each file is from `lanternshelf bench --samples` on the reader lane.
+The files are from `scale.py`.
 """
 
 from __future__ import annotations
 
 import html
-import json
 import math
 import sys
-from pathlib import Path
 
-READER_RATE = 32 * 1024
+from scale_report import read, waits_by_phase
+
 WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM = 680, 320, 70, 660, 20, 275
-SECONDS_MAX, DECADES = 5, 3
-COLOURS = ("#0072b2", "#d55e00", "#009e73", "#cc79a7")
-
-
-def added_waits(path: Path) -> list[float]:
-    samples = map(json.loads, path.read_text().splitlines())
-    return sorted(
-        math.inf
-        if it["failure"]
-        else it["end"] - it["start"] - it["size"] / READER_RATE
-        for it in samples
-    )
+SECONDS_MAX, SECONDS_STEP, DECADES = 30, 5, 3
+CURVES = (
+    ("headline reader 2 rush", "reader, before the raid", "#0072b2"),
+    ("headline reader 3 raid", "reader, through it", "#d55e00"),
+    ("headline pocket 2 rush", "pocket, before the raid", "#009e73"),
+    ("headline pocket 3 raid", "pocket, through it", "#cc79a7"),
+)
 
 
 def x_of(seconds: float) -> float:
@@ -48,7 +42,7 @@ def text(x: float, y: float, words: str, anchor: str, colour: str = "#333") -> s
 
 def main() -> None:
     parts = [f'<rect width="{WIDTH}" height="{HEIGHT}" fill="white"/>']
-    for second in range(SECONDS_MAX + 1):
+    for second in range(0, SECONDS_MAX + 1, SECONDS_STEP):
         x = x_of(second)
         parts += (
             line([(x, TOP), (x, BOTTOM)], "#ddd", 1),
@@ -65,9 +59,9 @@ def main() -> None:
             WIDTH / 2, HEIGHT - 8, "Share of fetches with a longer added wait", "middle"
         )
     )
-    for row, (argument, colour) in enumerate(zip(sys.argv[1:], COLOURS, strict=False)):
-        label, _, path = argument.rpartition("=")
-        waits = added_waits(Path(path))
+    phases = waits_by_phase(read(sys.argv[1:]))
+    for row, (name, label, colour) in enumerate(CURVES):
+        waits = phases[name]
         tail = [
             (x_of(it), y_of(1 - rank / len(waits))) for rank, it in enumerate(waits)
         ]
