@@ -29,12 +29,13 @@ BUSY_SECONDS, IDLE_SECONDS = 10, 6
 # The judge needs longer spells of a lane with few batches.
 POCKET_PACE = 4
 HUNG_SECONDS, DRAW_SECONDS_MAX = 300, 120
-# This share of the publishes is killed, within this time, and then repeated.
-INTERRUPTED_SHARE, INTERRUPTED_SECONDS = 0.25, 1.5
+# This share of the publishes is killed, within this time, and then repeated. They are of
+# the lane's largest size, so that some have paid by then.
+INTERRUPTED_SHARE, INTERRUPTED_SECONDS = 0.25, 3
 # Each reporter's pass, with its allowance in stripes.
 PASSES = {
-    "newsroom": 512,
-    "desk": 256,
+    "newsroom": 2048,
+    "desk": 512,
     "post0": 128,
     "post1": 128,
     "post2": 128,
@@ -254,7 +255,10 @@ class Load:
     def publisher(self, client: Client, rest_seconds: float) -> Job:
         def job(stop: threading.Event) -> None:
             while not stop.wait(random.uniform(0, 2 * rest_seconds)):
-                self.publish(client, interrupt=random.random() < INTERRUPTED_SHARE)
+                if random.random() < INTERRUPTED_SHARE:
+                    self.publish(client, SIZE_MAX[client.lane], interrupt=True)
+                else:
+                    self.publish(client)
 
         return job
 

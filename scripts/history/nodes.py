@@ -82,7 +82,7 @@ def start(folder: Path) -> None:
     role = folder.parent.name.removesuffix("s")
     with (folder / f"{role}.log").open("a") as log:
         command = [PROGRAM, role, "run", "--dir", str(folder.resolve())]
-        subprocess.Popen(command, stdout=log, stderr=log)
+        subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
     listen = tomllib.loads((folder / f"{role}.toml").read_text())["listen"]
     host, port = listen.rsplit(":", 1)
     for _ in range(START_TRIES):
