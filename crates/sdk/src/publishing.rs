@@ -88,6 +88,22 @@ impl Service {
         source: impl AsyncRead + Unpin + Send,
         progress: &Progress,
     ) -> Result<FileKey, PublishError> {
+        let key = self.publish_keeping_checkpoint(draft, ticket, source, progress).await?;
+        if let Some(ticket) = ticket {
+            self.remove_checkpoint(&ticket).await;
+        }
+        Ok(key)
+    }
+
+    /// For a caller that may die before it has passed the key on. Until it calls
+    /// [`Self::remove_checkpoint`], publishing the source again gives the same key at no cost.
+    pub async fn publish_keeping_checkpoint(
+        &self,
+        draft: Draft,
+        ticket: Option<[u8; 32]>,
+        source: impl AsyncRead + Unpin + Send,
+        progress: &Progress,
+    ) -> Result<FileKey, PublishError> {
         let journal = match ticket {
             Some(ticket) => Journal::open(self, self.home(), &ticket).await,
             None => None,
@@ -97,10 +113,17 @@ impl Service {
         let result = self.client().publish(draft, source, progress).await;
         if let Some(journal) = journal {
             // Stacks that cannot be sealed would fail every resumed try in the same way.
-            if matches!(result, Ok(_) | Err(PublishError::TooFewReceipts)) {
+            if matches!(result, Err(PublishError::TooFewReceipts)) {
                 self.host().blocking(move || journal.remove()).await;
             }
         }
         result
+    }
+
+    /// Removes what would let the publish of this source resume.
+    pub async fn remove_checkpoint(&self, ticket: &[u8; 32]) {
+        if let Some(journal) = Journal::open(self, self.home(), ticket).await {
+            self.host().blocking(move || journal.remove()).await;
+        }
     }
 }

@@ -97,8 +97,15 @@ pub fn run(args: Args) -> Result<()> {
         write_allowance(&status, &mut io::stderr())?;
     }
 
+    let ticket = source.ticket();
     let key = publish(&home, Arc::new(source))?;
     print_key(&key)?;
+    // Only now, or a command that is killed at the very end would pay for the file again.
+    // If the client has just stopped, the checkpoint expires like any other.
+    if let Some(ticket) = ticket {
+        let told = Connection::open(&home, &Request::KeyPrinted { ticket });
+        let _ = told.and_then(|connection| connection.finish(drop));
+    }
     if args.qr { terminal::write_qr(&key, &mut io::stderr()) } else { Ok(()) }
 }
 

@@ -69,6 +69,10 @@ pub enum Request {
     Feed(FeedRequest),
     /// Asks the stewards about the allowance, and replies with the status.
     Refresh,
+    /// Says that a publish's key is out, so its checkpoint can go. The reply is the status.
+    KeyPrinted {
+        ticket: [u8; 32],
+    },
 }
 
 #[derive(Serialize, Deserialize)]

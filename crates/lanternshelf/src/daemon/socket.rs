@@ -123,10 +123,15 @@ async fn perform(
         Request::Publish { name, folder, ticket, stored_bytes_min } => {
             let kind = if folder { Kind::Folder } else { Kind::File };
             let draft = Draft { stored_bytes_min, ..Draft::new(name, kind) };
-            match service.publish(draft, ticket, chunks(reader), progress).await {
+            match service.publish_keeping_checkpoint(draft, ticket, chunks(reader), progress).await
+            {
                 Err(PublishError::Reclaimed) => Reply::Reclaimed,
                 published => Reply::Published(published?.expose_text()),
             }
+        }
+        Request::KeyPrinted { ticket } => {
+            service.remove_checkpoint(&ticket).await;
+            Reply::Status(service.status())
         }
         Request::Feed(request) => Reply::Feed(control::feeds::answer(service, request).await?),
         Request::Page { downloads } => Reply::Page(page.link(service, downloads.into()).await?),

@@ -62,6 +62,20 @@ fn a_pass_publishes_its_allowance_with_the_stewards_down_and_its_copies_get_no_m
 }
 
 #[test]
+fn a_publish_whose_key_was_lost_at_the_very_end_does_not_pay_again() {
+    let net = Net::up("--servers 12 --capacity 32MiB");
+    let pass = net.fresh_path();
+    net.testnet("pass --allowance 1MiB").flag("--output", &pass).ok();
+    let home = reporter(&net, &pass);
+    home.write("memo", "text");
+    let said = home.shell("shelf publish --yes memo >/dev/full").fails_with(&["is published"]);
+    let key = home.publish(home.at("memo"));
+    assert_eq!(left(&home), MIB / 2);
+    assert!(said.contains(key.trim()));
+    assert!(!home.path.join("saved-progress").exists());
+}
+
+#[test]
 fn stewards_issue_raise_and_stop_and_what_a_retired_pass_stored_is_still_repaired() {
     let net = Net::up("--servers 12 --capacity 32MiB --grace 5s");
     let (old, file) = (net.publisher("--lane newsroom"), net.file(MIB));

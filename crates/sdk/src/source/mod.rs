@@ -19,7 +19,6 @@ use std::{
 pub use error::SourceError;
 use file::Snapshot;
 use shelf_client::PUBLISH_BYTES_MAX;
-use shelf_format::STRIPE_DATA_BYTES;
 pub use shelf_runtime::disk::open_regular as open_surveyed;
 pub use walk::{Skipped, Survey};
 
@@ -110,8 +109,8 @@ impl Source {
     /// Names this exact source for a resume. Once the source is gone or changed, nobody can work
     /// the ticket out again, not even from the published file.
     pub fn ticket(&self) -> Option<[u8; 32]> {
-        // One stack has nothing to resume, and so leaves no trace in the home.
-        self.size().filter(|&size| size > STRIPE_DATA_BYTES as u64)?;
+        // Even one stack is resumed, since its token may have been spent.
+        self.size()?;
         let mut ticket = blake3::Hasher::new_derive_key("lanternshelf 2 source ticket");
         ticket.update(self.path.as_os_str().as_encoded_bytes()).update(&[0]);
         ticket.update(self.folder().map_or(&[], |survey| survey.manifest.encoded()));
