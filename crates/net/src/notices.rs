@@ -3,7 +3,10 @@
 //! Every holder keeps every feed's newest notice. A feed's *witnesses* only put its posts in order,
 //! by Paxos: the poster claims a ballot, learns the newest notice, and announces the next one.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 use shelf_format::{
@@ -39,8 +42,8 @@ pub enum FeedErrand {
     News(Since),
     /// One feed's newest notice that has appeared. Answer: an `Option<Notice>`.
     Lookup(FeedId),
-    /// Puts a proposal to the feed's witnesses. Answer: [`Votes`], or `NotFound` if the feed is
-    /// new and unpaid.
+    /// Puts a proposal to the feed's witnesses. Answer: [`Votes`], or `NotFound` if it needs
+    /// more vouchers.
     Propose(Box<Proposal>),
 }
 
@@ -70,8 +73,8 @@ pub struct Proposal {
     pub stamp: Stamp,
     /// Keeps a courier from replaying old votes.
     pub nonce: [u8; 16],
-    /// Pays for a new feed under [`feed_subject`], unless the pass has no limit (R22).
-    pub voucher: Option<Voucher>,
+    /// Pay for the shares that the feed gains, by number, unless the pass has no limit (R22).
+    pub vouchers: BTreeMap<u8, Voucher>,
 }
 
 /// The two steps of Paxos.
@@ -155,9 +158,9 @@ pub fn subject(notice: &Notice) -> StripeName {
     StripeName(notice.digest())
 }
 
-/// What a token pays for when a feed is new to its witnesses.
-pub fn feed_subject(feed: FeedId) -> StripeName {
-    StripeName(blake3::derive_key("lanternshelf 1 feed subject", &feed.0))
+/// What a token pays for: one [share](Notice::shares) of a feed's room, counted from 0.
+pub fn feed_subject(feed: FeedId, share: u8) -> StripeName {
+    StripeName(blake3::derive_key("lanternshelf 1 feed subject", &[&feed.0[..], &[share]].concat()))
 }
 
 impl Step {
@@ -166,6 +169,14 @@ impl Step {
         match self {
             Self::Claim(claim) => claim.feed(),
             Self::Announce(notice) => notice.feed(),
+        }
+    }
+
+    /// The shares of room that the feed has after this step.
+    pub fn shares(&self) -> u8 {
+        match self {
+            Self::Claim(_) => 1,
+            Self::Announce(notice) => notice.shares(),
         }
     }
 

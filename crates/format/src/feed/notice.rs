@@ -18,6 +18,7 @@ use crate::{
 pub const NOTICE_BYTES_MAX: usize = 3584;
 
 const SEALED_BYTES_MAX: usize = NOTICE_BYTES_MAX - 160;
+const SHARE_BYTES: usize = 320;
 const NOTICE_LABEL: &str = "lanternshelf 1 feed notice";
 const CLAIM_LABEL: &str = "lanternshelf 1 feed claim";
 
@@ -116,6 +117,12 @@ impl Notice {
     pub fn is_signed(&self) -> bool {
         self.sealed.len() <= SEALED_BYTES_MAX
             && self.key.signed(NOTICE_LABEL, &self.statement(), &self.signature)
+    }
+
+    /// How many tokens pay for the room that it takes. One covers a page with two copies, and
+    /// closing a feed needs no more.
+    pub fn shares(&self) -> u8 {
+        self.sealed.len().min(SEALED_BYTES_MAX).div_ceil(SHARE_BYTES).max(1) as u8
     }
 
     /// Names the notice. It covers everything but the signature.

@@ -77,13 +77,18 @@ impl Notices {
         Ok(Vote::sign(&self.node.identity, &proposal, agreed, self.now(), newest))
     }
 
-    /// Every holder keeps a feed for good, so a new one costs as much as a stripe.
-    fn is_paid_for(&self, Proposal { step, stamp, voucher, .. }: &Proposal) -> bool {
+    /// Every holder keeps a feed's notice for good, and every client hears it. So each share of room
+    /// that a feed gains costs as much as a stripe.
+    fn is_paid_for(&self, Proposal { step, stamp, vouchers, .. }: &Proposal) -> bool {
         let (roster, feed) = (self.node.directory.current(), step.feed());
-        let is_known = self.node.board.lock().knows(&feed);
-        is_known
-            || roster.pass(&stamp.pass) == PassState::Current
-            || voucher.as_ref().is_some_and(|it| it.covers(&roster, &feed_subject(feed)))
+        let held = {
+            let board = self.node.board.lock();
+            board.newest(&feed).map_or(board.knows(&feed).into(), Notice::shares)
+        };
+        let is_paid = |share| {
+            vouchers.get(&share).is_some_and(|it| it.covers(&roster, &feed_subject(feed, share)))
+        };
+        roster.pass(&stamp.pass) == PassState::Current || (held..step.shares()).all(is_paid)
     }
 
     /// The record to write, if this witness agrees.

@@ -27,8 +27,12 @@ use crate::{SECOND, User, new_feed, post, start, wait_for};
 
 /// Puts one step to the witnesses by hand, and says whether they agreed.
 async fn propose(client: &User, pass: &Pass, step: Step) -> Result<bool, Refusal> {
-    let proposal =
-        Proposal { stamp: pass.stamp(&step.subject()), step, nonce: [0; 16], voucher: None };
+    let proposal = Proposal {
+        stamp: pass.stamp(&step.subject()),
+        step,
+        nonce: [0; 16],
+        vouchers: Default::default(),
+    };
     let (carrier, errand) = (client.client.carrier(), FeedErrand::Propose(proposal.clone().into()));
     match carrier.flow().call(Errand::Feed(errand), Default::default()).await {
         Ok(answer) => {
@@ -230,7 +234,7 @@ fn a_flood_of_proposals_holds_up_no_read() {
         cluster.servers.iter().for_each(|server| server.machine.set_job_time(SECOND / 50));
         let step = Step::Claim(feed.claim(Ballot { round: 1, draw: [0; 8] }));
         let stamp = cluster.pass.stamp(&step.subject());
-        let proposal = Proposal { step, stamp, nonce: [0; 16], voucher: None };
+        let proposal = Proposal { step, stamp, nonce: [0; 16], vouchers: Default::default() };
         let (courier, claim) =
             (cluster.courier(), Errand::Feed(FeedErrand::Propose(proposal.into())));
         let flood = join_all((0..800).map(|_| courier.answer(claim.clone())));

@@ -276,7 +276,7 @@ fn a_new_feed_costs_a_token_each_post_one_more_and_closing_none() {
             assert_eq!(home.unspent(), unspent);
         }
         // Anyone can work this out from the feed's id, so a seized home must not hold it.
-        let subject = shelf_net::notices::feed_subject(feed.address().id());
+        let subject = shelf_net::notices::feed_subject(feed.address().id(), 0);
         let tag = blake3::derive_key("lanternshelf 2 wallet tag", &subject.0);
         assert!(!home.file.lock().windows(16).any(|it| *it == tag[..16]));
         assert_eq!(home.wallet().balance().resumable, 0);
@@ -284,5 +284,29 @@ fn a_new_feed_costs_a_token_each_post_one_more_and_closing_none() {
         let refused = feeds.close(&other, None).await;
         assert!(matches!(refused, Err(feeds::PostError::Publish(PublishError::Wallet(_)))));
         assert_eq!(cluster.servers[1].metric("feeds"), 1.0);
+    });
+}
+
+#[test]
+fn a_feed_pays_once_for_each_share_of_a_longer_notice() {
+    use shelf_client::{Feeds, feeds};
+    use shelf_format::feed::FeedSecret;
+
+    World::run(10, async |world| {
+        let cluster = Cluster::start(&world, Plan::default());
+        let home = Home::new(&cluster, &new_pass(&cluster, 40).await).await;
+        let feeds = Feeds::start(&home.client, feeds::Settings::for_lane(Lane::Desk));
+        let feed = FeedSecret::new([1; 32], "Lantern").unwrap();
+        let key = home.memo(&cluster).await.unwrap();
+        let post = feeds::Post { title: "Story".into(), key, replaces: None, copies: 5 };
+        // Each post stores 4 more copies of the story and 5 of its page. Five keys take 3 shares.
+        for cost in [9 + 3, 9] {
+            let before = home.unspent();
+            feeds.post(&feed, post.clone()).await.unwrap();
+            assert_eq!(before - home.unspent(), cost);
+        }
+        let before = home.unspent();
+        feeds.close(&feed, None).await.unwrap();
+        assert_eq!(home.unspent(), before);
     });
 }

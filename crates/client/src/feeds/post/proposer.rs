@@ -1,10 +1,10 @@
 //! The proposer of Paxos: claims a ballot from a feed's witnesses, and announces a notice under it.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use rand::Rng;
 use shelf_format::{
-    feed::{Ballot, FeedSecret, NOTICE_BYTES_MAX, Pointer},
+    feed::{Ballot, FeedSecret, NOTICE_BYTES_MAX, Notice, Pointer},
     layout::OpenError,
 };
 use shelf_net::{
@@ -37,7 +37,9 @@ pub(super) struct Proposer<'a> {
     client: &'a Client,
     secret: &'a FeedSecret,
     flow: Flow,
-    voucher: Option<Voucher>,
+    vouchers: BTreeMap<u8, Voucher>,
+    /// The shares of room that the witnesses last said the feed has.
+    held: u8,
     ballot: Ballot,
     /// The witnesses' time, and when they gave it.
     clock: (u64, Instant),
@@ -53,7 +55,8 @@ impl<'a> Proposer<'a> {
             client,
             secret,
             flow: client.carrier().flow(),
-            voucher: None,
+            vouchers: BTreeMap::new(),
+            held: 0,
             ballot: Ballot { round: 0, draw: [0; 8] },
             clock: (0, Instant::now()),
             losses: 0,
@@ -143,29 +146,43 @@ impl<'a> Proposer<'a> {
     async fn try_claim(&mut self, step: u64) -> Result<Verdict, PostError> {
         let draw = self.client.carrier().host().random();
         self.ballot = Ballot { round: self.ballot.round.saturating_add(step), draw };
-        self.propose(Step::Claim(self.secret.claim(self.ballot))).await
+        let verdict = self.propose(Step::Claim(self.secret.claim(self.ballot))).await?;
+        self.held = verdict.newest.as_ref().map_or(1, Notice::shares);
+        Ok(verdict)
     }
 
-    /// Puts `step` to the witnesses, and pays for the feed if they do not know it.
+    /// Puts `step` to the witnesses, and pays for more room if they ask.
     async fn propose(&mut self, step: Step) -> Result<Verdict, PostError> {
         let stamp = self.client.permit_key().await?.stamp(&step.subject());
-        let (nonce, subject) = (self.client.carrier().host().random(), feed_subject(step.feed()));
-        let mut proposal = Proposal { step, stamp, nonce, voucher: self.voucher.clone() };
+        let (nonce, feed) = (self.client.carrier().host().random(), step.feed());
+        let mut proposal = Proposal { step, stamp, nonce, vouchers: BTreeMap::new() };
         loop {
+            let needed = self.vouchers.range(..proposal.step.shares());
+            proposal.vouchers = needed.map(|(share, it)| (*share, it.clone())).collect();
             if let Some(verdict) = self.collect_votes(&proposal).await? {
                 return Ok(verdict);
             }
-            self.voucher = Some(self.client.voucher(subject).await?);
-            proposal.voucher = self.voucher.clone();
+            for share in self.unpaid(&proposal.step) {
+                self.vouchers.insert(share, self.client.voucher(feed_subject(feed, share)).await?);
+            }
         }
     }
 
-    /// Asks couriers in turn, until one brings a quorum's votes. `None` if it needs a voucher.
+    /// The shares to pay for next: the new ones, and then any others, for witnesses that lag.
+    fn unpaid(&self, step: &Step) -> Vec<u8> {
+        let from = |first: u8| -> Vec<u8> {
+            (first..step.shares()).filter(|share| !self.vouchers.contains_key(share)).collect()
+        };
+        Some(from(self.held)).filter(|new| !new.is_empty()).unwrap_or_else(|| from(0))
+    }
+
+    /// Asks couriers in turn, until one brings a quorum's votes. `None` if it needs vouchers.
     async fn collect_votes(&mut self, proposal: &Proposal) -> Result<Option<Verdict>, PostError> {
         let carrier = self.client.carrier();
         let errand = Errand::Feed(FeedErrand::Propose(Box::new(proposal.clone())));
         let uplink = carrier.lane().circuit_bytes_in(Direction::Up, Duration::from_secs(1));
-        let patience = TRY_TIMEOUT + Duration::from_secs((NOTICE_BYTES_MAX / uplink.max(1)) as u64);
+        let upload_bytes = NOTICE_BYTES_MAX + wire::encode(&proposal.vouchers).len();
+        let patience = TRY_TIMEOUT + Duration::from_secs((upload_bytes / uplink.max(1)) as u64);
 
         let (started, mut route, mut refusals) = (Instant::now(), Route::Any, Vec::new());
         while started.elapsed() < STEP_TIMEOUT {
@@ -188,7 +205,9 @@ impl<'a> Proposer<'a> {
             match refusals.last_chunk::<REFUSALS_MIN>().filter(|it| it.iter().all(|r| *r == it[0]))
             {
                 Some([Refusal::BadPass, ..]) => return Err(PublishError::PassRefused.into()),
-                Some([Refusal::NotFound, ..]) if proposal.voucher.is_none() => return Ok(None),
+                Some([Refusal::NotFound, ..]) if !self.unpaid(&proposal.step).is_empty() => {
+                    return Ok(None);
+                }
                 Some([Refusal::Full, ..]) => return Err(PostError::Full),
                 _ => sleep(RETRY_WAIT).await,
             }
