@@ -73,7 +73,7 @@ pub(super) struct Tries<'a> {
     failures_max: u32,
     /// The refusals that waiting does not mend.
     final_refusals: &'static [Refusal],
-    /// How many of those came in a row.
+    /// How many of those came in a row, each from another courier than the last.
     verdicts: u32,
     /// Refusals that end the step on one courier's word.
     instant_refusals: &'static [Refusal],
@@ -249,12 +249,13 @@ impl Tries<'_> {
         couriers: Vec<ServerId>,
     ) -> Result<(), Trouble> {
         self.failures += 1;
+        let is_another = couriers != self.avoid;
         self.avoid = couriers;
         let since = self.started.max(*self.session.last_success.lock());
         let hopeless = self.failures >= TRIES_MIN && since.elapsed() >= PATIENCE;
         let is_final = matches!(trouble, Trouble::Refused(it) if self.final_refusals.contains(&it));
-        self.verdicts = if is_final { self.verdicts + 1 } else { 0 };
-        // One courier's word is not enough.
+        self.verdicts = if is_final { self.verdicts + u32::from(is_another) } else { 0 };
+        // One courier's word is not enough, however often it repeats it.
         let is_settled = self.verdicts >= TRIES_MIN
             || matches!(trouble, Trouble::Refused(it) if self.instant_refusals.contains(&it));
         if hopeless || is_settled || self.failures >= self.failures_max {
