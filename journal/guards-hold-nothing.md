@@ -30,6 +30,8 @@ What went wrong on the way:
   then failed. Now it notes them whatever it thinks. Copies on their way to the disk also counted as room.
 - A large file asks for a little before it knows its size. Small files were refused in that moment, and a mix saved 76% of the room. They now wait for up to 5.5 s. Mixes of files up to an eighth of the room save 96%.
   With files of up to 80% of it they save 87 to 96%, and none of the refused would have fitted in the rest.
+- On 60 small disks, promising 99% of the room let the last publish fail, which left 78% saved. A stripe needs a rightful holder with room for 16 columns, and disks fill unevenly. The margin now grows with
+  the square root of each disk's room. Large files also stopped asking for a part first, and the first keeper now hears of the second's grants.
 - A resumed publish evicted its own oldest stripes to make room for its next ones. Asking whether a copy is there now moves it to the back of the line.
 - Asking for room before fetching randomizers took a first 1 MB on `desk` from under 7 s to 7.3 s. Small files now ask beside the download, and only the upload waits.
 

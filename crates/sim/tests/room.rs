@@ -189,7 +189,7 @@ fn a_burst_of_publishes_hears_full_only_when_the_network_is() {
 fn remains_are_kept_for_resuming_until_their_room_is_needed() {
     for grace in [5, 20] {
         World::run(7, async |world| {
-            let cluster = with_room(&world, 12, 12 * MB, grace);
+            let cluster = with_room(&world, 12, 12_500_000, grace);
             let (content, record) = (world.random_bytes(11 * MB), Arc::new(Record::default()));
             killed_publish(&cluster, &content, record.clone()).await;
             sleep(100 * SECOND).await;
@@ -233,7 +233,7 @@ fn a_publish_whose_uploads_gave_way_while_it_slept_uploads_them_again() {
         sleep(16 * SECOND).await;
         sleeper.machine.pause();
         sleep(10 * SECOND).await;
-        killed_publish(&cluster, &world.random_bytes(16 * MB), Arc::default()).await;
+        killed_publish(&cluster, &world.random_bytes(15 * MB), Arc::default()).await;
         assert!(cluster.metric("holder_reclaimed_blocks") > 0.0);
         sleep(10 * SECOND).await;
         sleeper.machine.resume();

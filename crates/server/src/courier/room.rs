@@ -54,12 +54,12 @@ pub async fn ask(
 }
 
 /// Two holders keep the promises, and either may grant one. The first decides the order. The
-/// second notes each of its grants, so it refuses what the first rightly refused, and nothing else.
+/// second refuses what the first rightly refused, and nothing else, since each notes all grants.
 async fn promise(gatherer: &Gatherer, roster: &Roster, call: &Promise) -> Result<(), Refusal> {
     let placement = placement::Placement::of(roster.ring(), 0);
     let keepers = placement.choose(|it| !gatherer.peers.is_suspect(&it.id()));
     let (mut answers, mut asked) = (Vec::new(), call.clone());
-    for keeper in keepers.into_iter().take(2) {
+    for keeper in keepers.iter().take(2) {
         match answers[..] {
             [Ok(())] => asked.room = u32::MAX,
             [Err(Refusal::Full)] => sleep(KEEPER_LAG).await,
@@ -67,6 +67,10 @@ async fn promise(gatherer: &Gatherer, roster: &Roster, call: &Promise) -> Result
         }
         let answer = gatherer.peers.call(&keeper.contact, &asked, KEEPER_CALL_MAX).await;
         answers.push(answer.unwrap_or(Err(Refusal::Unreachable)));
+    }
+    if let [Err(Refusal::Full), Ok(())] = answers[..] {
+        asked.room = u32::MAX;
+        let _ = gatherer.peers.call(&keepers[0].contact, &asked, KEEPER_CALL_MAX).await;
     }
     match answers[..] {
         _ if answers.contains(&Ok(())) => Ok(()),
@@ -105,7 +109,9 @@ fn holders(roster: &Roster) -> impl Iterator<Item = &Member> {
 fn stripes(answers: &[(Member, Slots)], points: u64, count: fn(&Slots) -> u64) -> u64 {
     let mut by_operator = BTreeMap::new();
     for (member, slots) in answers {
-        *by_operator.entry(member.operator).or_default() += u128::from(count(slots));
+        // Blocks fall at random, so disks fill unevenly. A stripe no longer fits once most are full.
+        let slots = count(slots) - count(slots).isqrt() / 2;
+        *by_operator.entry(member.operator).or_default() += u128::from(slots);
     }
     let mut rooms: Vec<u128> = by_operator.into_values().collect();
     rooms.sort_unstable_by(|a, b| b.cmp(a));

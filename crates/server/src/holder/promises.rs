@@ -18,7 +18,7 @@ type Ticket = [u8; 16];
 /// The stripes that each running publish was promised.
 pub struct Promises {
     promised: Expiring<Ticket, u32>,
-    /// The latest request of each ticket, so that no replay keeps a promise alive.
+    /// The latest granted request of each ticket, so that no replay keeps a promise alive.
     serials: Expiring<Ticket, u32>,
 }
 
@@ -37,12 +37,12 @@ impl Promises {
         if self.serials.get(&ticket).is_some_and(|latest| serial <= *latest) {
             return Err(Refusal::Busy);
         }
-        self.serials.insert(ticket, serial);
         let before = self.promised.remove(&ticket).unwrap_or(0);
         let others: u64 = self.promised.oldest_first().map(|(_, it)| u64::from(*it)).sum();
         if stripes > before && others + u64::from(stripes) > room.into() {
             return Err(Refusal::Full);
         }
+        self.serials.insert(ticket, serial);
         self.promised.insert(ticket, stripes);
         Ok(())
     }

@@ -55,6 +55,12 @@ impl Room {
         *needed = stripes.try_into().unwrap_or(u32::MAX).max(*needed);
     }
 
+    /// Learns whether room is short. Call it before [`Self::need`], so that it asks for nothing.
+    pub(super) async fn probe(&self) -> Result<RoomAnswer, Trouble> {
+        let _turn = self.turn.lock().await;
+        self.ask().await
+    }
+
     /// Returns once the network has agreed to all that is known to be needed.
     pub(super) async fn ensure(&self) -> Result<(), Trouble> {
         let needed = self.state.lock().request.stripes;
@@ -63,7 +69,7 @@ impl Room {
             return Ok(());
         }
         let _turn = self.turn.lock().await;
-        if is_granted() { Ok(()) } else { self.ask().await }
+        if is_granted() { Ok(()) } else { self.ask().await.map(drop) }
     }
 
     /// Asks now, and again for as long as the upload lasts. It returns only when the room is gone.
@@ -98,7 +104,7 @@ impl Room {
         self.state.lock().uploads.clear();
     }
 
-    async fn ask(&self) -> Result<(), Trouble> {
+    async fn ask(&self) -> Result<RoomAnswer, Trouble> {
         let (mut tries, mut route) = (self.session.tries_to_write(), Route::Any);
         let mut taken_since = None;
         loop {
@@ -120,8 +126,10 @@ impl Room {
             let mut state = self.state.lock();
             state.is_short |= answer == RoomAnswer::Promised;
             let spare = if answer == RoomAnswer::Plenty { PLENTY_STRIPES } else { 0 };
-            state.granted = request.stripes.saturating_add(spare);
-            return Ok(());
+            // A probe has shown nothing about the size that is to come.
+            state.granted =
+                if request.stripes == 0 { 0 } else { request.stripes.saturating_add(spare) };
+            return Ok(answer);
         }
     }
 }

@@ -7,7 +7,7 @@ use shelf_format::{
     STRIPE_DATA_BYTES, Stack,
     layout::{PIECE_BYTES, Root, Writer},
 };
-use shelf_net::host::Host;
+use shelf_net::{errand::RoomAnswer, host::Host};
 use tokio::{
     io::{AsyncRead, AsyncReadExt},
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -95,7 +95,7 @@ impl<'a> Source<'a> {
         self.stacks_promised.max(self.loads + 1)
     }
 
-    /// Learns enough of the size to ask for room. For a large file it also waits for the answer.
+    /// Learns enough of the size to ask for room. For a large file that depends on how much is free.
     pub(super) async fn size_up(
         &mut self,
         room: &Room,
@@ -109,14 +109,11 @@ impl<'a> Source<'a> {
                 budget.ensure(self.stacks_min()).await?;
             }
         }
-        room.need(self.stacks_min());
-        if !self.level_ended {
-            room.ensure().await?;
-        }
-        if room.is_short() {
+        // Asking for a part first would keep that room from files that fit.
+        if !self.level_ended && room.probe().await? == RoomAnswer::Promised {
             self.look_ahead(LONG_LOOK).await?;
-            room.need(self.stacks_min());
         }
+        room.need(self.stacks_min());
         Ok(())
     }
 
