@@ -22,6 +22,8 @@ DEVIATIONS_MAX = 4
 RATE_TOLERANCE = 0.05
 # A slower look at the counters does not say when they were read.
 LOOK_SECONDS_MAX = 0.2
+# A new link runs faster for this long. `judge_openings` checks when links open.
+OPENING_SECONDS = 2
 # One look's time holds under two of this lane's batches.
 POCKET_LOOKS = 5
 
@@ -93,9 +95,14 @@ def is_beyond_chance(steps: list[int]) -> bool:
 
 
 def windows(samples: list[Event], transfers: list[Event]) -> Iterator[Window]:
-    """The busy and the idle ones, less those in which a guard is failing."""
+    """The busy and the idle ones, less those in which a guard is failing or a link is opening."""
+    opened = -math.inf
     for first, second in pairwise(samples):
         old, new = first["links"], second["links"]
+        if any(new[it][1] and not old.get(it, (0, 0))[1] for it in new):
+            opened = second["start"]
+        if first["start"] < opened + OPENING_SECONDS:
+            continue
         if any(it["end"] - it["start"] > LOOK_SECONDS_MAX for it in [first, second]):
             continue
         if not old or old.keys() != new.keys():

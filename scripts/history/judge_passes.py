@@ -73,7 +73,10 @@ def judge_totals(run: Timeline, writes: list[Event], verdict: Verdict) -> None:
         is_paid = stored[draw["pass"]] <= draw["granted"] * (1 + again)
         verdict.require(is_paid, f"past the allowance: {describe(write)}")
     thefts = sum(run.draws[it["client"]]["is_thief"] for it in writes)
-    verdict.require(thefts, "nobody tried to pass an allowance")
+    copies = {name for name, it in run.draws.items() if it["is_thief"] and it["left"]}
+    tries = (it for it in writes if it["client"] in copies)
+    is_tried = any(not blackouts(run, it["end"]) for it in tries)
+    verdict.require(is_tried, "no copied token was tried before a blackout")
     verdict.figures += [
         f"{len(stored)} passes stored {stored.total()} stripes",
         f"{stolen} of {thefts} publishes with a stolen pass got a key",

@@ -339,6 +339,8 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "a second try pays again": retried(1, 50),
         "an outage takes many tokens": retried(2, 110),
         "nobody tried": without("theft"),
+        "nobody tried before a blackout": theft(1, "kill")
+        | {"theft": publish(172, client="t", error=NO_ALLOWANCE)},
     },
 }
 
