@@ -36,6 +36,7 @@ class Window:
     links: int
     # Bytes a second, up and down.
     rates: tuple[float, float]
+    is_opening: bool
 
 
 def steady(run: Timeline) -> Verdict:
@@ -63,8 +64,9 @@ def steady(run: Timeline) -> Verdict:
         if is_calm or is_beyond_chance(steps):
             all_steps[client] = steps
         usual = mode(it.links for it in watched)
+        settled = [it for it in watched if not it.is_opening]
         sides = [
-            [it for it in watched if (it.links, it.is_busy) == (usual, is_busy)]
+            [it for it in settled if (it.links, it.is_busy) == (usual, is_busy)]
             for is_busy in [True, False]
         ]
         if min(map(len, sides)) < WINDOWS_MIN:
@@ -95,14 +97,12 @@ def is_beyond_chance(steps: list[int]) -> bool:
 
 
 def windows(samples: list[Event], transfers: list[Event]) -> Iterator[Window]:
-    """The busy and the idle ones, less those in which a guard is failing or a link is opening."""
+    """The busy and the idle ones, less those in which a guard is failing."""
     opened = -math.inf
     for first, second in pairwise(samples):
         old, new = first["links"], second["links"]
         if any(new[it][1] and not old.get(it, (0, 0))[1] for it in new):
             opened = second["start"]
-        if first["start"] < opened + OPENING_SECONDS:
-            continue
         if any(it["end"] - it["start"] > LOOK_SECONDS_MAX for it in [first, second]):
             continue
         if not old or old.keys() != new.keys():
@@ -115,7 +115,9 @@ def windows(samples: list[Event], transfers: list[Event]) -> Iterator[Window]:
         share = sum(max(0, it) for it in overlaps) / (end - start)
         if share == 0 or share > 0.5:
             rates = up / (end - start), down / (end - start)
-            yield Window(share > 0, len(old), rates)
+            yield Window(
+                share > 0, len(old), rates, first["start"] < opened + OPENING_SECONDS
+            )
 
 
 def judge_openings(
