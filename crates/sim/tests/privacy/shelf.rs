@@ -263,7 +263,5 @@ fn stripes_over_ten_minutes_old_serve_two_files() {
         });
         runs.map(|run| run.join().unwrap())
     });
-    // With a file every two minutes, a reporter's stock keeps its randomizers unused for six.
-    let [busy, slow, small, quitting] = shares;
-    assert!(busy.min(small).min(quitting) >= 0.99 && slow >= 0.9, "{shares:?}");
+    assert!(shares.iter().all(|share| *share >= 0.99), "{shares:?}");
 }
