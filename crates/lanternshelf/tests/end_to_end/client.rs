@@ -162,3 +162,40 @@ fn another_programs_files_are_neither_replaced_nor_erased() {
         assert_eq!(client.read(&format!("home/{name}")), b"version = 1");
     }
 }
+
+#[test]
+fn with_no_arguments_a_network_file_beside_the_program_opens_the_page() {
+    let net = Net::shared();
+    let mut client = net.newcomer("home");
+    client.path = client.at("data/lanternshelf");
+    client.shell("cp \"$PROGRAM\" program").ok();
+    client.write("bin/xdg-open", "#!/bin/sh\necho \"$1\" >opened\n");
+    let bare = "chmod +x bin/*; HOME=$PWD XDG_DATA_HOME=$PWD/data PATH=$PWD/bin:$PATH ./program";
+    assert!(String::from_utf8(client.shell(bare).output().stderr).unwrap().contains("Usage"));
+
+    fs::copy(net.dir().join("network.toml"), client.at("network.toml")).unwrap();
+    let link = client.shell(bare).ok();
+    eventually("the browser opens", || {
+        fs::read_to_string(client.at("opened")).is_ok_and(|it| it == link)
+    });
+    assert_eq!(client.status()["ready"], true);
+}
+
+#[test]
+fn a_start_as_root_leaves_a_home_to_its_user() {
+    // Only root can play both parts.
+    if !rustix::process::geteuid().is_root() {
+        return;
+    }
+    let net = Net::shared();
+    // TMPDIR may be closed to other users.
+    let place = tempfile::tempdir_in("/tmp").unwrap();
+    let mut client = net.newcomer("home");
+    client.path = place.path().join("home");
+    client.start("").ok();
+    client.run("client stop").ok();
+    client.shell(&format!("chown -R 12345:12345 {:?}", place.path())).ok();
+    client.start("").flag("--pass", net.dir().join("publish.pass")).ok();
+    assert_eq!(crate::support::process_status(client.pid(), "Uid").unwrap(), "12345");
+    assert_eq!(client.shell(&format!("find {:?} ! -uid 12345", client.path)).ok(), "");
+}
