@@ -23,11 +23,16 @@ stories that a lookup found went ahead of the other lookups. Since `50dabf5`, an
 | While the client checks its feeds | p50 | p99 | The check itself, p50 |
 |---|---|---|---|
 | Before, four runs | 108 to 126 s | 218 to 234 s | 136 to 145 s |
-| **After**, two smaller runs | 29, 32 s | 96, 98 s | 205, 209 s |
+| **After**, three smaller runs | 29 to 35 s | 96 to 116 s | 204 to 209 s |
 
 The check is slower because a 1 MB story now takes its four circuits first. Most of these samples are that story, and half are from readers who keep reading.
 
 **Still slow.** Each follow needs a circuit of its own for its first lookup, which takes half a second of the circuit's 15. Sending every client every feed's newest notice would
 remove those lookups, but is about 10 MB at 40,000 feeds: ten minutes of half a `reader` lane. It was not built.
+
+One more run before that change, on an overloaded machine, gave a p99 of 27 s for readers who were away and 63 s for those who read.
+
+**Two runs are too few for a link score.** The first two on `pocket` gave 0.67 and 0.66 between relays, from 104 windows. Ten new runs gave 0.54 and 0.52, and all twelve 0.52 and 0.50.
+The two runs of a lone `reader` have not been repeated.
 
 **Which code.** In `docs/performance.md`, News ran `507a3a0` with the changes that became `200177b`. The 10,000 entries were read at `5896ec7`. The rest ran `50dabf5`.
