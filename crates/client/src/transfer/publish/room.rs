@@ -21,6 +21,9 @@ const PLENTY_STRIPES: u32 = 1024;
 /// Others may be refused more and give their room back, so a publish waits this long for it.
 const TAKEN_WAIT: Duration = Duration::from_millis(5500);
 const TAKEN_RETRY: Duration = Duration::from_millis(200);
+/// A courier's count of the room may be this old when it asks for a promise. One that missed our
+/// seals must still find our promise, or that room would be promised twice.
+const SAMPLE_AGE_MAX: Duration = Duration::from_secs(1);
 const ABANDONS_AT_ONCE: usize = 32;
 const GIVE_BACK_MAX: Duration = Duration::from_secs(60);
 
@@ -151,7 +154,11 @@ impl Drop for Room {
         let request = RoomRequest { stripes: 0, ..state.next_request() };
         let (flow, pass) = (self.session.flow.clone(), self.pass.clone());
         let uploads = std::mem::take(&mut state.uploads);
+        let may_have_sealed = uploads.is_empty() && state.granted > 0;
         let give_back = async move {
+            if may_have_sealed {
+                sleep(SAMPLE_AGE_MAX).await;
+            }
             let abandon = |name| flow.call(Errand::abandon(name, &pass), Route::Any).map(drop);
             let abandoned =
                 stream::iter(uploads).for_each_concurrent(ABANDONS_AT_ONCE, abandon).boxed();
