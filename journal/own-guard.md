@@ -34,7 +34,7 @@ missed the limit by 0.04 s, until the stock's adopted download was queued ahead 
 ## Second defence: the handover (ba05f24)
 
 Only a wait much longer than any stall closes the rest, and a key cannot wait that long. So the third receipt now comes from a stand-in
-outside the guards' house, and repair moves that copy later ([repair](../docs/repair.md#handover)). The short wait is gone.
+outside the guards' house, and repair moves that copy later. The short wait is gone.
 
 The game got harder too. The guard now scores every call that reaches it, polls every holder's digest and picks through a client of its own,
 about three times a second. The control is the first defence without its wait. The grace period is 20 s, so handovers are 10 s apart.
