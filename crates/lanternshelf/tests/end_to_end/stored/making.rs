@@ -9,40 +9,48 @@ use std::{
 };
 
 use shelf_admin::volunteer::Folder;
-use shelf_format::{BlockAddress, Pass};
-use shelf_net::roster::House;
+use shelf_format::BlockAddress;
+use shelf_net::{identity::ServerId, placement};
 use shelf_store::{Disk, FileDisk, SLOT_BYTES, Store, StoreKey};
+use shelf_testnet::{Node, Testnet};
 use zip::{ZipWriter, write::SimpleFileOptions};
 
-use super::{PUBLICATIONS, assert_opens, write_originals};
-use crate::support::{Net, contents, eventually, program};
+use super::{
+    newsroom::{FEED_NAME, PASSPHRASE, STORY, TITLES, assert_opens, ready_titles, steward},
+    stewards_file,
+};
+use crate::support::{Home, Net, contents, eventually, program};
 
 const SERVERS: usize = 12;
+/// The holders up to this one are five of eight, which is a feed's quorum.
+const LAST_WITH_NOTICES: usize = 7;
 /// The store ends with a spare header of this size.
 const PAGE_BYTES: u64 = 4096;
 
 #[test]
 #[ignore = "makes an archive for a new release"]
 fn a_network_is_stored_in_the_target_folder() {
-    let net = Net::up(&format!("--servers {SERVERS} --capacity 8MiB"));
+    let net = Net::up(&format!("--servers {SERVERS} --capacity 8MiB --grace 20s"));
     net.fault("kill", 0..SERVERS);
     net.fault("wipe", 0..SERVERS);
     net.fault("restart", 0..SERVERS);
     let seed = program("steward seed --count 2").flag("--network", net.dir().join("network.toml"));
     seed.flag("--pass", net.dir().join("publish.pass")).ok();
-    retire_a_pass(&net);
+    replace_a_steward(&net);
+    program("server apply --capacity 7MiB").flag("--dir", net.server(1)).ok();
 
-    let client = net.publisher("--lane newsroom");
-    write_originals(&client);
-    fs::create_dir(net.dir().join("keys")).unwrap();
-    for name in PUBLICATIONS {
-        let key = client.publish(client.at("originals").join(name));
-        fs::write(net.dir().join("keys").join(name), key).unwrap();
-    }
-    client.run("client stop").ok();
-    fs::rename(&client.path, net.dir().join("home")).unwrap();
+    let (reporter, pass) = (net.newcomer("home"), net.fresh_path());
+    net.testnet("pass --allowance 4MiB").flag("--output", &pass).ok();
+    reporter.start("--lane desk --no-front-page").flag("--pass", pass).ok();
+    run_a_feed(&net, &reporter);
+    let allowance = reporter.run("client allowance --json").ok();
+    fs::write(net.dir().join("allowance.json"), allowance).unwrap();
+    reporter.run("client stop").ok();
+    fs::rename(&reporter.path, net.dir().join("home")).unwrap();
+    let has_saved = |server| net.server(server).join("roster.toml").exists();
+    eventually("the servers save the roster", || (0..SERVERS).all(has_saved));
     net.testnet("down").ok();
-    (0..SERVERS).for_each(|server| thin(&net, server));
+    (0..SERVERS).filter(|it| Node::Server(*it).is_holder()).for_each(|it| thin(&net, it));
 
     let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join("stored.zip");
     let mut archive = ZipWriter::new(File::create(&path).unwrap());
@@ -58,29 +66,52 @@ fn a_network_is_stored_in_the_target_folder() {
     println!("stored in {}", path.display());
 }
 
-/// Gives the stewards and the servers newer lists to save than the founding ones.
-fn retire_a_pass(net: &Net) {
-    let id = shelf_net::identity::ServerId(Pass::from_seed(shelf_runtime::random()).key().0);
-    for steward in 0..3 {
-        for verb in ["accept", "retire"] {
-            let folder = net.dir().join(format!("stewards/{steward}"));
-            program(&format!("steward pass {verb} {id}")).flag("--dir", folder).ok();
-        }
+/// Gives steward 2 a new key, as after a theft. `network.toml` still names the old one.
+fn replace_a_steward(net: &Net) {
+    let (testnet, node) = (Testnet::open(&net.dir()).unwrap(), Node::Steward(2));
+    let old = stewards_file(net, 0).network.stewards[2].id;
+    net.fault("kill --stewards", [2]);
+    fs::remove_dir_all(testnet.folder(node)).unwrap();
+    let card = steward(net, 2, &format!("init --address {}", testnet.plan.address(node))).ok();
+    fs::copy(testnet.network_path(), testnet.folder(node).join("network.toml")).unwrap();
+    net.fault("restart --stewards", [2]);
+    for voter in 0..2 {
+        steward(net, voter, &format!("change replace {old} {card}")).ok();
     }
-    let has_saved = |server| net.server(server).join("roster.toml").exists();
-    eventually("the servers save the roster", || (0..SERVERS).all(has_saved));
+    eventually("it takes office", || steward(net, 2, "status").json()["caught_up"] == true);
 }
 
-/// Leaves one copy of the even data columns and the parity, and zeros in the free slots.
+/// Posts a story and a correction, makes the feed the front page, and keeps it followed.
+fn run_a_feed(net: &Net, reporter: &Home) {
+    let feed = net.dir().join("lantern.feed");
+    let address = program("feed create").flag("--output", &feed).flag("--name", FEED_NAME).ok();
+    for voter in 0..2 {
+        steward(net, voter, &format!("front-page {address}")).ok();
+    }
+    reporter.write("memo.txt", STORY);
+    let key = reporter.publish("memo.txt");
+    for (title, flags) in TITLES.into_iter().zip(["", "--replaces 1"]) {
+        let post = reporter.run(&format!("feed post {flags}")).flag("--feed", &feed);
+        post.flag("--title", title).input(&key).ok();
+    }
+    reporter.run("follow").input(address).ok();
+    eventually("the stories arrive", || ready_titles(reporter) == TITLES);
+    reporter.run("keep").input(PASSPHRASE).ok();
+}
+
+/// Leaves one copy of the even data columns and the parity, and zeros in the free slots. Only a
+/// quorum of the holders keep their notices.
 fn thin(net: &Net, server: usize) {
-    let is_kept = |address: &BlockAddress| {
-        let keeper = [House::Middle, House::Courier][usize::from(address.column / 2 % 2)];
-        let is_odd_data = address.column % 2 == 1 && address.column < 16;
-        server % 3 == keeper.index() && !is_odd_data
-    };
     let folder = Folder::new(net.server(server));
+    let (identity, roster) =
+        (folder.identity().unwrap(), stewards_file(net, 0).directory().current());
+    let is_kept = |address: &BlockAddress| {
+        let keeper = placement::holders(roster.ring(), address.position())[0];
+        let is_odd_data = address.column % 2 == 1 && address.column < 16;
+        keeper.id() == ServerId::of(&identity) && !is_odd_data
+    };
     let disk = Arc::new(FileDisk::open(&net.server(server).join("blocks")).unwrap());
-    let key = StoreKey::derive(&folder.identity().unwrap());
+    let key = StoreKey::derive(&identity);
     let store = Store::open(disk.clone(), &key, shelf_runtime::random()).unwrap();
     let mut kept = BTreeSet::new();
     let survey = folder.scan(|slot, block| match is_kept(&block.address) {
@@ -91,5 +122,8 @@ fn thin(net: &Net, server: usize) {
     let first_slot = disk.len() - PAGE_BYTES - slots * SLOT_BYTES as u64;
     for slot in (0..slots).filter(|slot| !kept.contains(slot)) {
         disk.write_at(first_slot + slot * SLOT_BYTES as u64, &[0; SLOT_BYTES]).unwrap();
+    }
+    if server > LAST_WITH_NOTICES {
+        fs::remove_file(net.server(server).join("notices")).unwrap();
     }
 }

@@ -1,9 +1,10 @@
 //! Networks that released versions stored, which every later version must open.
 //!
-//! Each archive here is a test network's folder, with a reporter's `home` and the `keys` of its
-//! files added. Never change or remove one: when a format changes, add another.
+//! Each archive here is a test network's folder, with a reporter's `home` and what else the test
+//! needs added. Never change or remove one: when a format changes, add another.
 
 mod making;
+mod newsroom;
 
 use std::{
     fs::{self, File},
@@ -44,7 +45,28 @@ fn originals() -> [(&'static str, Vec<u8>); 6] {
 
 #[test]
 fn the_network_that_version_0_1_stored_gives_back_every_file() {
-    assert_opens(&archive("0.1"));
+    let net = Net::unmade();
+    let client = unpack(&archive("0.1"), &net);
+    assert_blocks_are_where_the_ring_says(&net);
+    move_to_free_addresses(&net);
+    net.testnet("up").ok();
+
+    // The lane and the pass are the remembered ones.
+    client.start("").ok();
+    assert_eq!(client.status()["lane"], "newsroom");
+    fs::create_dir(client.at("copies")).unwrap();
+    for name in PUBLICATIONS {
+        let key = fs::read(net.dir().join("keys").join(name)).unwrap();
+        client.fetch(&key, client.at("copies").join(name)).ok();
+        let listed = client.run("list").input(&key).ok();
+        assert!(name == "leak" || listed.ends_with(&format!("\t{name}\n")), "{listed}");
+    }
+    write_originals(&client);
+    assert!(contents(&client.at("copies")) == contents(&client.at("originals")));
+
+    let new = net.file(1000);
+    client.assert_fetches(&client.publish(&new), &new);
+    net.testnet("down").ok();
 }
 
 /// Version 0.2 was killed right after it returned the key of `late.txt`, whose new stripe is on no
@@ -116,31 +138,6 @@ fn unpack<'a>(archive: &Path, net: &'a Net) -> Home<'a> {
     let client = net.newcomer("home");
     fs::rename(net.dir().join("home"), &client.path).unwrap();
     client
-}
-
-fn assert_opens(archive: &Path) {
-    let net = Net::unmade();
-    let client = unpack(archive, &net);
-    assert_blocks_are_where_the_ring_says(&net);
-    move_to_free_addresses(&net);
-    net.testnet("up").ok();
-
-    // The lane and the pass are the remembered ones.
-    client.start("").ok();
-    assert_eq!(client.status()["lane"], "newsroom");
-    fs::create_dir(client.at("copies")).unwrap();
-    for name in PUBLICATIONS {
-        let key = fs::read(net.dir().join("keys").join(name)).unwrap();
-        client.fetch(&key, client.at("copies").join(name)).ok();
-        let listed = client.run("list").input(&key).ok();
-        assert!(name == "leak" || listed.ends_with(&format!("\t{name}\n")), "{listed}");
-    }
-    write_originals(&client);
-    assert!(contents(&client.at("copies")) == contents(&client.at("originals")));
-
-    let new = net.file(1000);
-    client.assert_fetches(&client.publish(&new), &new);
-    net.testnet("down").ok();
 }
 
 fn write_originals(client: &Home) {
