@@ -49,7 +49,7 @@ pub const PUBLISH_BYTES_MAX: u64 = 32 << 30;
 /// Further publishes wait for one of these to end, or for its source to stall.
 const RUNNING_MAX: usize = 12;
 /// Stacks in the making, over all publishes. Each takes up to 2 MiB.
-const STACKS_MAX: usize = 28;
+const STACKS_MAX: usize = 44;
 const SEEDS_AT_ONCE: usize = 16;
 /// Loads that all publishes together may read ahead, to learn early whether they fit: 64 MiB.
 const LOADS_AHEAD_MAX: usize = 128;

@@ -23,7 +23,7 @@ use crate::{
 
 /// How far ahead of the lane each direction is fed.
 const WINDOW_SECONDS: u64 = 2;
-const WINDOW_STACKS: std::ops::RangeInclusive<usize> = 3..=18;
+const WINDOW_STACKS: std::ops::RangeInclusive<usize> = 3..=24;
 
 pub(super) struct Staging<'a> {
     publisher: &'a Publisher,
@@ -133,7 +133,7 @@ impl<'a> Staging<'a> {
                 Ok::<_, PublishError>(Some((self.prepare(load, place), (source, root_due))))
             });
         let mut prepared =
-            loads.try_buffered(window(self.publisher.carrier.lane().down_rate() / 2)).boxed();
+            loads.try_buffered(window(self.publisher.carrier.lane().down_rate())).boxed();
         let mut stacks = Vec::new();
         while let Some(next) = prepared.try_next().await? {
             match next {
