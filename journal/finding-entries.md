@@ -35,3 +35,7 @@ percentile from 392 s to 112 s. A backlog still goes newest first.
 - *Short unsigned hints in place of notices,* at 12 bytes each. A courier could send one circuit a false hint for a rare feed, and watch whether it asks.
 - *Notices from the guard,* as the roster comes. One guard could then hide a feed from its clients for months, and guards are to hold nothing.
 - *One edition for all feeds.* A follower's feeds would all need a circuit at the same moment. Each feed has its own phase, which hides the time of a post just as well.
+
+## Samples behind the linking scores
+
+Couriers scored 416 circuits while readers caught up, and 1,277 afterwards. Only circuits that served a feed count, and shared rare feeds score most. The stalling guard's score is over 24 feeds.

@@ -124,3 +124,37 @@ The last two look like chance. The first half repeated, and no feature stood out
 ## Cost
 
 A reader's request leaves 1.5 ms later on average, and its answer is read 2 ms later. Servers now hold by lane, not by size, so dense links of readers no longer wait 8 ms at each hop.
+
+## The runs behind the threat model
+
+`scripts/observer/` runs real clients and 12 real servers in a network namespace of their own, and captures their packets with tcpdump.
+Clients, guards, middles and couriers get separate cores. Each client takes up activities in random order: idle, fetching, publishing, or
+retrying a key that cannot be found. It is its lane's only client, so its relay links carry no other traffic.
+
+Two logistic regressions and a random forest learn to tell idle from busy in 2 s windows, from sizes, gaps, phase against the tick, the pieces of a batch,
+acknowledgements and TCP windows, both ways, with nanosecond timestamps. Each run is scored by models that never saw it, and the best
+model is reported. An AUC of 0.5 is chance, and the limit is 0.55. The brackets are 95% intervals. [Protocol](../docs/protocol.md#departure-times) describes when packets
+leave. So that a shared core does not make them late, work offers up its processor between steps, once it has run for 100 µs.
+
+The table had 10,014 windows on `reader`, 10,934 on `desk` and 13,442 on `newsroom`, and 3,804 with frozen couriers. Three rounds give intervals of about ± 0.03.
+
+The first rows pool 84 runs of 390 or 480 s of the code at commit `17a9901`: 32 calm, 28 with the clients beside busy loops, 12 with a slow client disk, and 12
+with couriers and holders that sit on their answers. The `reader` client published in 36. Frozen couriers had 32 more runs, and each control 3. Each run had an otherwise idle virtual machine to
+itself, with 4 AMD EPYC cores and Linux 7.3, so four servers share each core and three clients another. The hosts had other guests.
+
+Split by setting or activity there are 66 smaller scores. An activity is compared with the idle windows of the runs that have it. Such a part fails the test only if its whole interval is over the limit,
+and none does. The highest is just over: fetching on `reader` between guard and middle, 0.552 (0.535 to 0.571), or 0.56 with 20 µs of noise on each timestamp, as a switch would add.
+
+The misses in full. The last two are from version 0.3.
+
+- **A patient watcher may do better.** Given all of a run's busy and idle minutes, the model picks the time with frozen couriers on `desk` in 26 of 32 runs. Beside a busy loop it picks a client's busy time in
+  22 of 28 runs on `reader` and 21 on `newsroom`, and with stalls in 11 of 12 on `reader`. Chance is half. These are the most lopsided of 75 such counts, so some may be luck.
+- **A busy program on the client's core still delays it.** While it checks the receipts of seals, a tenth of its wake-ups are over 1 ms late, against under 0.5% when idle.
+  Random delays cover that in a 2 s window, but a large file's seals last longer than the test's second or two.
+- **Before Linux 6.12, work keeps its processor**, because giving way there could starve it. No such kernel was measured. A build that never gives way scored
+  0.57 (0.56 to 0.58) on `newsroom` between middle and courier, and 0.63 for publishing alone, which a patient watcher picked in 47 of 48 runs.
+- **`desk` is not held between relays.** One set of 14 shorter runs, with publishing as the only activity, scored 0.60 (0.55 to 0.63) from guard to middle, and its twin 0.50.
+- **`pocket` and fetching ahead were measured only on an overloaded machine,** which hides faint signals, and with no faint control. The control scored 0.97 or more. In 12 runs, a lone `pocket` client that
+  fetches or fetches ahead scored 0.46 (0.42 to 0.51) on its own link, 0.52 (0.46 to 0.58) from guard to middle, and 0.50 (0.46 to 0.55) from middle to courier.
+- **Fetching ahead on `reader` is not yet shown to meet the limit.** Eight clients' links scored 0.52 (0.48 to 0.55) in 1,232 windows. But two runs of a lone client, with 254 windows, gave 0.60 (0.53 to 0.68)
+  on its link, 0.58 (0.51 to 0.65) from guard to middle, and 0.51 from middle to courier.
