@@ -19,4 +19,7 @@ slower. The worst fetch may be better with two. They cost a third more CPU, sinc
 circuits. A live one also carries a circuit, which it can stall so that a courier recognises it. So the share of clients that a spy's guards and
 couriers can match would nearly double: from 10% to 19% have a spying live guard, if a tenth of the guards spy.
 
+These runs came before the short-lived circuit's life was halved and patience began to follow the round trip. With both, one guard gives 0.90 to 0.93 s.
+The simulator does not show that loss (0.71 s), so we suspect that real round trips count as two ticks, which makes patience 0.3 s. That is not confirmed.
+
 **Where the gain came from instead** is in [pocket.md](pocket.md).
