@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Circuits that run side by side on one client link.
-pub const CIRCUITS_PER_LINK: usize = 1;
+pub const CIRCUITS_PER_LINK: usize = 2;
 /// With one, a raid that takes the active guard finds the warm one useless too often.
 pub const WARM_LINKS: usize = 2;
 /// The tick of a warm link that has finished opening, on every lane but `pocket`.
@@ -87,7 +87,7 @@ impl Lane {
 
     /// How many guards carry the lane at once.
     pub const fn links(self) -> usize {
-        [2, 2, 2, 16, 2][self as usize]
+        [1, 1, 1, 8, 1][self as usize]
     }
 
     /// The time between a client link's batches, and between a circuit's cells.

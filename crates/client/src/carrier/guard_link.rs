@@ -263,7 +263,7 @@ impl GuardLink {
     }
 
     fn run(&mut self, id: CircuitId, now: Instant) {
-        let is_long_lived = self.shared.pipes.lacks_long_lived();
+        let is_long_lived = self.count(Circuit::is_long_lived) == 0;
         let circuit = self.circuits.get_mut(&id).expect("the caller found it");
         circuit.run(&self.shared, self.guard.contact.id, is_long_lived, now);
         self.outbox.push(Kind::Run, id, &[]);
@@ -398,7 +398,7 @@ impl Endpoint for GuardLink {
             && slack < HANDSHAKE_ROOM_MIN
             && self.count(Circuit::is_running) == CIRCUITS_PER_LINK;
         self.batches += 1;
-        let resting = crowded.then_some(self.batches % 2);
+        let resting = crowded.then_some(self.batches % CIRCUITS_PER_LINK);
         let running = self.circuits.iter_mut().filter(|(_, circuit)| circuit.is_running());
         for (index, (id, circuit)) in running.enumerate() {
             if resting != Some(index) {

@@ -37,7 +37,7 @@ pub fn guards(secret: &[u8; 32], roster: &Roster, lane: Lane) -> Vec<Guard> {
     let weights = Weights::of(&ranked);
     // An exponential race: each guard comes first in proportion to its weight.
     sort_by(&mut ranked, |it| -(-lot(secret, b"guard", it)).ln_1p() / weights.weight(it));
-    let count = if lane.links() > 2 { 2 * lane.links() } else { GUARDS.min(ranked.len()) };
+    let count = if lane.links() > 1 { 2 * lane.links() } else { GUARDS.min(ranked.len()) };
     let repeats = (0..=u8::MAX).flat_map(|repeat| {
         ranked.iter().map(move |member| Guard { contact: member.contact, repeat })
     });
@@ -51,7 +51,7 @@ pub fn renewed(old: &[ServerId], secret: &[u8; 32], roster: &Roster, lane: Lane)
     let mut list: Vec<Guard> = Vec::new();
     for member in old.iter().filter_map(|id| roster.admitted(id)) {
         let repeat = list.iter().filter(|it| it.contact.id == member.id()).count() as u8;
-        let is_wanted = member.house == House::Guard && (repeat == 0 || lane.links() > 2);
+        let is_wanted = member.house == House::Guard && (repeat == 0 || lane.links() > 1);
         list.extend(is_wanted.then_some(Guard { contact: member.contact, repeat }));
     }
     let newcomers: Vec<_> = fresh.iter().filter(|guard| !list.contains(guard)).collect();

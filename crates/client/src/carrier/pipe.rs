@@ -156,11 +156,6 @@ impl Pipes {
         self.0.lock().0.contains_key(&serial)
     }
 
-    pub fn lacks_long_lived(&self) -> bool {
-        let (pipes, _) = &*self.0.lock();
-        2 * pipes.values().filter(|pipe| pipe.is_long_lived).count() <= pipes.len()
-    }
-
     pub fn all(&self) -> Vec<Arc<Pipe>> {
         self.0.lock().0.values().cloned().collect()
     }

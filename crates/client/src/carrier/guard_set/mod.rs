@@ -23,7 +23,7 @@ const DIAL_HEAD_START: Duration = Duration::from_millis(1500);
 const RETURN_AFTER: Duration = Duration::from_secs(60);
 /// An active link that is short of circuits for this long gives way to a warm one with more.
 const STARVED_AFTER: [Duration; CIRCUITS_PER_LINK] =
-    [Duration::from_millis(1500)];
+    [Duration::from_millis(1500), Duration::from_secs(10)];
 /// A link with no circuit for this long no longer counts as one of those to keep.
 const NO_CIRCUIT_TIMEOUT: Duration = Duration::from_secs(15);
 /// While the active links are sound, a warm one gets time to try all its paths.
