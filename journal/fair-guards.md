@@ -22,3 +22,13 @@ then solved one at each redial and gained nothing by it, and two simulated flood
 Guards keep a reserve for clients who say that their own guard has failed, and such clients can take the room of fast lanes. A stranger can say that too, so an address with over half of a shared guard is not believed.
 
 The guard now answers the lane byte before a link starts, which adds a round trip to each dial. Setting the puzzle inside a running link would have saved that, but every waiting link would have cost its padding.
+
+## The flood
+
+`cargo run --release --example crowded_guards` floods a test network of 12 servers, whose 4 guards admit 30 clients each. One loopback address runs 8 `desk` and 111 `reader` clients. At each guard it also
+holds 40 links that claim the reserve and 1,200 silent connections, and makes handshakes in 8 loops with no pause. Ten readers on one other address were there first, and fetch all the time. A newcomer
+arrives each second and stays for 20, and half of them share the readers' address.
+
+One run of a debug build, on a shared 32-core virtual machine that other work kept busy. Times are the median, the 95th percentile and the worst.
+
+The simulator's test `guards` does the same where places, the guards' bandwidth or the middles' bandwidth runs out first. Its control is a newcomer at the flood's own address, who stays out.

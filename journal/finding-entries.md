@@ -39,3 +39,12 @@ percentile from 392 s to 112 s. A backlog still goes newest first.
 ## Samples behind the linking scores
 
 Couriers scored 416 circuits while readers caught up, and 1,277 afterwards. Only circuits that served a feed count, and shared rare feeds score most. The stalling guard's score is over 24 feeds.
+
+## The runs behind the feeds page
+
+The table of copies comes from 20,000 rounds of annealing, on each of three random rosters. On a simulated network of 1,000, a new follower read a story of 10 copies within 25 s of the loss of the worst 100 servers, whether those were chosen against the story or against its pages. With 3 copies it was lost.
+
+The waits are for 150 stories of 10 KB to 1 MB in random feeds, on 30 servers, with follows by Zipf's law: 349 pairs of a story and a follower.
+
+**Faults.** On each of 200 seeds, three machines race to post 12 entries among 30 servers. Two couriers hide, replay and alter notices and drop votes, two holders agree to everything and keep
+nothing, and the others are killed, lose power or are wiped in turn. Every post succeeded, and no follower saw a forged, lost or reordered entry.

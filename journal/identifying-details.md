@@ -42,3 +42,22 @@ in partly checked ones.
 
 - I charged work by bytes read. A document of tiny attributes then took 77 s, because each ran nine patterns. Charging for each search brought it to 4 s.
 - I took any decompression error for damage. PowerPoint leaves the streams of its embedded objects unfinished, so sound files were called damaged.
+
+## The comparison by format
+
+These figures are for exiftool 12.57 and 2,659 public files: the test files of ExifTool, exif-samples, metadata-extractor, nom-exif, Mutagen,
+py-pdf, Apache Tika and Apache POI, without their fuzzing and security cases, and 382 files from six Debian packages.
+
+| Format | Checked | Partly | Details to find | Missed, partly checked | Missed, checked |
+|---|---|---|---|---|---|
+| Pictures | 314 | 138 | 209 | 5 | 0 |
+| Video and sound | 174 | 32 | 106 | 1 | 0 |
+| PDF | 209 | 34 | 335 | 3 | 0 |
+| Zip-based Office, and archives | 512 | 315 | 1,490 | 0 | 0 |
+| Old Office, Outlook and RTF | 361 | 522 | 1,668 | 0 | 0 |
+| Mail (exiftool reads none) | 13 | 3 | 0 | 0 | 0 |
+
+The other 32 files are not checked. No miss is a position. The nine are in an encrypted PDF, two makers' blocks, an AFCP trailer and FLAC inside Ogg.
+
+On one core of an AMD EPYC server that was busy with other work, all 410 MB take about 8 s and 30 MB of memory. The worst of 18 files built to
+exhaust the limits took 7 s, and the largest used 184 MiB.

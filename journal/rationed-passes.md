@@ -54,3 +54,35 @@ That broke a test at once: with every middle frozen, a seal could not replace a 
 - A steward learns which courier brought a draw, so a draw takes a whole short-lived circuit. For up to 35 s the client then has one courier, and picking randomizers needs two. Ending that circuit early would tell the
   guard that its client has a pass, so a first `client start` waits it out instead.
 - `blind-rsa-signatures` 0.18 builds only with release candidates of `rsa` and `pkcs1`, which are pinned. Signing uses its blinded, constant-time path. Verifying uses `aws-lc-rs`, so each signature is checked by a second library.
+
+## The runs
+
+**Theft**, in the simulator: `cargo test -p shelf-sim --test passes thie -- --include-ignored`. The thief's allowance is 8 stripes. It spreads the stewards' signatures as far as they go, aims every
+token at an accomplice who signs anything, and offers each token for three stripes. Then every holder restarts, and it tries again.
+
+| Servers, stewards | Stripes stored | After the restarts |
+|---|---|---|
+| 12, 3 | 12 | 0 more, one at a time |
+| 60, 5 | 13 | 0 more, two at a time |
+| 1,000, 3 | 12 | 0 more, 20 at a time |
+| 12, 3 (the control) | 12 | 12 more, all at once |
+
+**Linking**, in the simulator: the same command with `linking` and `--nocapture`. Ten reporters publish 300 memos in random order. The spies have every disk, every draw and its reply, and every token as its courier
+saw it. The control gives each reporter a pass whose stamp stays on the blocks. A score of 0.5 is a guess, and 1 is certainty. The stewards' ledgers did not change by a byte while the reporters published.
+
+| Question, and clue | With tokens | Control |
+|---|---|---|
+| Which reporter paid, by shared bytes | 0.504 ± 0.034 | 1.000 |
+| Did two stripes have one payer, by shared bytes | 0.500 ± 0.009 | 1.000 |
+| The same, by which stewards signed | 0.498 ± 0.009 | |
+| The same, by slots on the disks | 0.506 ± 0.009 | |
+
+**Speed**, on real processes: `scripts/passes.py`, with 30 servers and 3 stewards on a shared 32-core virtual machine whose load average was about 80. Each figure is the median and range of five
+publishes of new files, taken in turns.
+
+| Lane, size | Unlimited pass | Tokens | |
+|---|---|---|---|
+| `reader`, 10 KB | 11.58 s (11.31 to 12.16) | 12.08 s (12.04 to 12.52) | +4.3% |
+| `desk`, 10 KB | 0.67 s (0.62 to 0.74) | 0.65 s (0.62 to 0.67) | −1.8% |
+| `desk`, 1 MB | 2.78 s (2.67 to 4.68) | 2.78 s (2.72 to 2.81) | −0.2% |
+| `newsroom`, 30 MB | 9.74 s (8.08 to 10.71) | 9.83 s (9.50 to 9.89) | +0.9% |

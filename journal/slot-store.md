@@ -80,3 +80,17 @@ apart would bring the worst case under 3 requests, and delay every receipt. Neit
 The measurement found something else. Linux kept the noise fill in its cache in units of a megabyte or more, so a put dirtied 0.8 to 2.1 MB. Dropping
 those pages at open, and turning read-ahead off, brought that to 41 KB. Groups of 16 went from 6,300 to 8,400 copies a second to 10,900 to 18,300, in
 three alternating runs each. At first I did that for every file, and a start then took up to 17 s, reading the notices of feeds a page at a time.
+
+## Device writes, by file system
+
+These are a device's counts for each copy
+when 50 MB is published on `newsroom`, with the whole test network on one loop device. Requests include flushes.
+
+| File system | 12 servers | 60 servers |
+|---|---|---|
+| ext4 | 39.8 KB in 2.0 requests | 40.3 KB in 3.2 |
+| ext4 with no journal, which writes the inode at each flush | 42.0 KB in 2.6 | 45.0 KB in 4.3 |
+
+## Made-up disks
+
+The `full_disk` example makes up each block when it is read. That takes about a millisecond, which is left out of the processor's share.
