@@ -28,8 +28,13 @@ They share one roster, because [checking it a thousand times](thousand-servers.m
 **Wrong guess.** We sized the first rehearsal by CPU, with 16,000 clients on a guard's machine. The tunnel has one thread, and passed 40,000 packets a
 second each way of the 64,000 needed. What followed showed [a real fault](crowds.md).
 
-## A wider window for publishing, not landed
+## A wider window for publishing
 
 With 80 ms round trips, nine pairs of randomizers on their way fill under half of `newsroom`. The second run had 24, with 44 stacks in the making in place
 of 28, and a client's memory peaked at 104 MB. But with that change, the simulator's test of 36 publishes that compete for the last room refused a file
-of 4 stacks while 7 were left. Keeping the narrow window where room is short left 5. So the race for the last room needs fixing first.
+of 4 stacks while 7 were left. Keeping the narrow window where room is short left 5. So the race for the last room had to be fixed first.
+
+The same test then failed on main without the wider window. A trace of every promise showed 48 stripes granted where 44 fitted. A courier had counted the
+room before some publishes sealed, and reached the keeper after they had given their promises back. We had first suspected the margin for uneven disks. A saved
+publish now keeps its promise for a second more (47bc068). Of 30 further seeds, 29 saved 91 to 98% of the room, and one 87% with no refused file that fitted.
+The wider window landed after that, in 8d84ae1.

@@ -1,4 +1,4 @@
-//! The notices of feeds, which every holder keeps (R19). `docs/feeds.md` specifies the calls.
+//! The notices of feeds, which every holder keeps (R19). `docs/feed-format.md` specifies the calls.
 //!
 //! [`board`] is what this server knows, [`witness`] votes on posts, [`spread`] exchanges notices
 //! with other holders, and [`errands`] answers clients.

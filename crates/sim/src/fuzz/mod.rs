@@ -1,4 +1,4 @@
-//! One entry point for each parser of untrusted bytes.
+//! One entry point for the main parsers of untrusted bytes.
 //!
 //! `tests/fuzz.rs` feeds them seeded mutations under a memory limit, and `.fuzz/` hands the same
 //! entry points to libFuzzer.
