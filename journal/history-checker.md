@@ -111,3 +111,33 @@ On `38117a9` each case ran once, and kept every promise.
 `crowd`, `thrice`, `disks`, `outage` and `storm` passed once each. In `disks`, rot took 7.2 s to heal after a restart and 18.5 s in a running guard, against
 at most 3.3 s and 7.9 s on `6d632b3`. The machine was busy and the limits are 15 s and 80 s; I did not look for the cause. The capped cases, on their second start,
 took 20.3, 24.5 and 15.7 minutes, against 20.4, 25.5 and 15.0 before.
+
+## Version 0.3: feeds and allowances
+
+The runs above are of 0.2 and earlier. For 0.3 the load gained rationed passes, killed publishes, a thief, three posters, four followers and the
+`pocket` lane, and the faults gained a process that runs a twentieth of the time.
+
+| Question | Options | Chosen |
+|---|---|---|
+| What a pass stored | The client's own balance; or the sizes of the files that got keys | Sizes, over all homes with the pass. The balance only says what one try was charged |
+| Raids on several machines | One machine that tells the others; or one seed and one clock | The seed. Each machine draws the same raid and does its part, so a cut cannot stop a fault from ending |
+| When an entry is late | A fixed time; or the promise for a file, plus the feeds' turns | The second, counted from its edition, and again after any outage of over a tenth that meets it |
+
+### What it found
+
+- **A short blackout threw tokens away.** Two racing posts paid 4 and 3 tokens, for 2 pages and 1, when every server restarted under them. A witness that has just started
+  signs nothing, so every token looked bad, and each stripe in flight could give up four. With 28 in flight that is a fifth of a month's allowance. A client now gives up
+  one token for ten that work, or every 10 s (`fac11d5`). A token that was shown for one stripe cannot serve another, because its witnesses could link the two.
+- **A small file paid twice.** All 4 files of one stripe that were killed after paying paid again. I blamed the 100 ms in which the client has finished and the
+  command has not yet printed, and fixed that first. The new test still failed: such a file had no checkpoint at all, since before tokens it had nothing to resume.
+  Both are fixed in `7cf07a6`. The excuse for a token lost in a fault hid three of the four, and only the one in a calm moment was reported.
+
+### Where the checker was wrong
+
+- **Too short a run.** A build whose witnesses sign for any number of stripes passed R22, because the thief's only try came after the blackout, which excuses it. R22 now
+  counts as untested without an earlier try. A planted file of follows was caught at once.
+- **P6, for a reader whose guards failed twice in a minute.** It "sent" 7,434 B/s busy and 4,053 idle. In 5 of its 13 usable busy seconds a new link was opening, at the higher rate that the protocol
+  states. Those seconds are now left out of the rates on both sides. My first version also left them out of the count of links, which failed a sound record.
+- **P6, in the first trial of the several-machine commands on one busy machine.** Three clients received 6.5% less when busy. For 20 s their guards fell behind, for idle clients of the
+  same guards too, which lengthened the transfers. The script had started all 60 servers in one session, which Linux schedules as one program, at a load of 120. Each now has its own.
+- **No evidence.** At that load, a look at the counters took over 0.2 s, and P6 had no windows. The runs now have a network namespace of their own, or a machine.
