@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use shelf_format::{BlockAddress, COLUMNS, StripeName};
@@ -13,12 +14,15 @@ use shelf_net::{
     wire,
 };
 use shelf_store::Store;
+use tokio::time::Instant;
 
 use super::Verdict;
 use crate::{Cluster, cluster::addresses};
 
 /// A full network's last slots lie with too few holders to be used.
 const UNUSABLE_STRIPES: usize = 3;
+/// A proof that was given just before its server was harmed may still be on its way.
+const PROOF_TIME: Duration = Duration::from_secs(2);
 
 /// Follows every copy for which a courier has passed on a sealed receipt.
 #[derive(Default)]
@@ -27,6 +31,8 @@ pub struct Watch {
     signers: BTreeMap<BlockAddress, BTreeSet<ServerId>>,
     /// The signers who still had the block at the last look, and everyone who had it then.
     watched: BTreeMap<BlockAddress, (BTreeSet<ServerId>, BTreeSet<ServerId>)>,
+    /// When a harmed server was first seen without a block that it had.
+    harmed_copies: BTreeMap<(BlockAddress, ServerId), Instant>,
     /// Every stripe that a client has asked to seal, even in vain.
     sealed: BTreeSet<StripeName>,
 }
@@ -42,10 +48,17 @@ impl Watch {
         self.note_seals(cluster);
         let stores: Vec<_> = cluster.servers.iter().map(|it| (it.id(), it.store())).collect();
         let mut verdict = Ok(());
+        self.harmed_copies.retain(|_, at| at.elapsed() < PROOF_TIME);
         for (address, (signers, had)) in &mut self.watched {
             let has = holders(&stores, address.position());
             // Whether a surplus copy went on good proofs is for `kept` to judge.
-            let others: BTreeSet<_> = had.union(&has).copied().collect();
+            let mut others: BTreeSet<_> = had.union(&has).copied().collect();
+            for id in harmed.iter().filter(|id| !has.contains(id)) {
+                if had.contains(id) {
+                    self.harmed_copies.insert((*address, *id), Instant::now());
+                }
+                others.extend(self.harmed_copies.contains_key(&(*address, *id)).then_some(id));
+            }
             for gone in signers.extract_if(.., |signer| !has.contains(signer)) {
                 if !harmed.contains(&gone)
                     && others.iter().filter(|it| **it != gone).count() < COPIES

@@ -5,7 +5,7 @@
 
 mod offers;
 
-use std::{ops::RangeInclusive, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use arrayvec::ArrayVec;
 use shelf_format::{BLOCK_BYTES, BlockAddress, DATA_COLUMNS};
@@ -34,10 +34,17 @@ const FAILURES_MAX: u32 = 4;
 const SHARE_MIN: usize = 8;
 /// Bounds the search for third copies to give up.
 const SEARCH_MAX: usize = 8192;
+/// A block that was not admitted counts as a move for this long, when its source offers it again.
+/// A holder that restarted during an upload offers its remains for ever, and they must not
+/// take the turns and the room of the saved blocks that only it has.
+const DEMOTED_FOR: Duration = Duration::from_secs(600);
+const DEMOTED_MAX: usize = 65_536;
 
 /// The queue of one server.
 pub struct FetchQueue {
     offers: Offers,
+    /// When each source's block was last rejected.
+    rejected: BTreeMap<(u16, u64), Instant>,
     cap: Cap,
     /// The time that a block is expected to take.
     block_time: Duration,
@@ -97,6 +104,7 @@ impl FetchQueue {
         let expected = bytes_per_second.unwrap_or(u64::MAX).clamp(1, USUAL_BYTES_PER_SECOND);
         Self {
             offers: Offers::default(),
+            rejected: BTreeMap::new(),
             cap: Cap::new(now, bytes_per_second),
             block_time: Duration::from_secs_f64(BLOCK_BYTES as f64 / expected as f64),
             promise,
@@ -149,6 +157,9 @@ impl FetchQueue {
             self.cut_to_share(capacity.share_of(limit));
         }
         let accept = |&(position, need): &(u64, Need)| {
+            let is_demoted = need != Need::FirstCopy
+                && self.rejected.get(&(source, position)).is_some_and(|at| now < *at + DEMOTED_FOR);
+            let need = if is_demoted { Need::Move } else { need };
             let is_known = self
                 .offers
                 .need(position)
@@ -270,6 +281,12 @@ impl FetchQueue {
             match delivery {
                 Delivery::Kept | Delivery::NoRoom => self.offers.edit(position, ArrayVec::clear),
                 Delivery::Rejected | Delivery::Absent => self.offers.withdraw(number, position),
+            }
+            if *delivery == Delivery::Rejected {
+                if self.rejected.len() == DEMOTED_MAX {
+                    self.rejected.clear();
+                }
+                self.rejected.insert((number, position), now);
             }
         }
         if deliveries.contains(&Delivery::NoRoom) {

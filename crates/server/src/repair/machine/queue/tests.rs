@@ -132,3 +132,15 @@ fn moves_give_way_for_the_length_of_one_repair_and_no_longer() {
     }
     assert_eq!((rig.1 - start).as_secs(), REPAIR_DEADLINE.as_secs());
 }
+
+#[test]
+fn blocks_that_were_rejected_give_way_to_their_sources_others_for_a_time() {
+    let (mut rig, full) = (Rig::new(), Capacity { slots: [4, 4, 4, 0], holders: 4 });
+    assert_eq!(rig.offer(1, 0..5, SecondCopy, &full), 4);
+    while rig.step(|_| Some(Delivery::Rejected)).is_some() {}
+    assert_eq!(rig.offer(1, 0..5, SecondCopy, &full), 1);
+    assert_eq!(rig.deliver().unwrap().positions, [4]);
+    assert_eq!(rig.offer(2, 0..1, SecondCopy, &full), 1);
+    rig.1 += DEMOTED_FOR;
+    assert_eq!(rig.offer(1, 0..4, SecondCopy, &full), 4);
+}
