@@ -6,7 +6,7 @@ import math
 from collections import defaultdict
 from itertools import combinations, pairwise
 
-from history.record import TURN_SECONDS, Event
+from history.record import LANE_RATES, TURN_SECONDS, Event
 from history.timeline import Timeline
 from history.verdict import Verdict, describe, spread
 
@@ -104,21 +104,27 @@ def delivered(run: Timeline) -> Verdict:
         if not lists[client]:
             verdict.require(False, f"{client} was not watched")
             continue
+        listed, ready = (first_times(lists[client], it) for it in (False, True))
+        watched = lists[client][-1]["start"]
         for post in confirmed:
-            edition = min(
-                editions.get(post["title"], math.inf), post["end"] + EDITION_SECONDS_MAX
-            )
+            title, latest = post["title"], post["end"] + EDITION_SECONDS_MAX
+            edition = min(editions.get(title, math.inf), latest)
             due = run.covered_since(max(edition, post["end"], follow["end"]), allowed)
-            came = first_time(lists[client], post["title"])
-            if min(came, lists[client][-1]["start"]) > due + allowed or came < math.inf:
-                wait = max(0, came - due)
-                verdict.require(
-                    wait <= allowed,
-                    f"{client} waited {wait:.0f} s for {describe(post)}",
-                )
-                waits[
-                    "a newcomer" if follow["end"] > confirmed[-1]["end"] else lane
-                ].append(wait)
+            came = ready.get(title, math.inf)
+            # Stories arrive at half the lane's rate, and this one may have had to queue.
+            ahead = (it for it in confirmed if due < ready.get(it["title"], 0) < came)
+            queued = (
+                sum(2 * run.saved[it["key"]]["size"] for it in ahead) / LANE_RATES[lane]
+            )
+            for time, limit in [
+                (listed.get(title, math.inf), allowed),
+                (came, allowed + queued),
+            ]:
+                breach = f"{client} waited {time - due:.0f} s for {describe(post)}"
+                verdict.require(min(time, watched) <= due + limit, breach)
+            if came < math.inf:
+                is_new = follow["end"] > confirmed[-1]["end"]
+                waits["a newcomer" if is_new else lane].append(max(0, came - due))
     verdict.figures += [
         f"{name}: {len(it)} stories (s: {spread(it)})" for name, it in waits.items()
     ]
@@ -138,9 +144,11 @@ def delivered(run: Timeline) -> Verdict:
     return verdict
 
 
-def first_time(lists: list[Event], title: str) -> float:
-    """When a follower first listed the story as ready."""
-    for stories in lists:
-        if any(it["title"] == title and it["ready"] for it in stories["entries"]):
-            return float(stories["start"])
-    return math.inf
+def first_times(lists: list[Event], must_be_ready: bool) -> dict[str, float]:
+    """When a follower first listed each title."""
+    return {
+        entry["title"]: stories["start"]
+        for stories in reversed(lists)
+        for entry in stories["entries"]
+        if entry["ready"] or not must_be_ready
+    }

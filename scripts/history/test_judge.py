@@ -379,6 +379,13 @@ class JudgeTest(unittest.TestCase):
             record["outage"]["start"] = start
             self.assertEqual(broken(record), expected)
 
+    def test_a_story_may_queue_only_for_as_long_as_the_others_take(self) -> None:
+        for time, expected in [(130, []), (131, ["R19"])]:
+            waiting = entry(2, ready=False), entry(1)
+            record = arriving_at(time) | {"list 1": stories(16, *waiting)}
+            record["outage"]["start"] = record["failed fetch"]["start"] = 140
+            self.assertEqual(broken(record), expected)
+
     def test_a_blackout_lets_a_thief_spend_once_more(self) -> None:
         self.assertNotIn("R22", broken(theft(8, "kill")))
 
