@@ -4,12 +4,15 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use shelf_format::{BlockAddress, COLUMNS, CheckedBlock, DATA_COLUMNS};
-use shelf_net::errand::Refusal;
+use shelf_net::{errand::Refusal, placement::COPIES};
 
-use crate::repair::{
-    Repair,
-    calls::{Need, Pull},
-    machine::{Delivery, Event, Fetch},
+use crate::{
+    holder::Space,
+    repair::{
+        Repair,
+        calls::{Need, Pull},
+        machine::{Delivery, Event, Fetch},
+    },
 };
 
 /// The time that a pull gets on top of its wait for a turn.
@@ -70,10 +73,17 @@ impl Repair {
     ) -> Vec<Delivery> {
         let offered = blocks.iter().zip(&fetch.seconders);
         let offered = offered.filter_map(|(block, other)| Some((block.as_ref()?.address, *other)));
-        let invented = &self.invented(offered.collect(), fetch.source).await;
+        let mut unwanted = self.invented(offered.collect(), fetch.source).await;
+        // The reserve is for missing copies, so the source's word that one is missing is checked.
+        if fetch.need != Need::Move && self.holder.room(Space::Open) < blocks.len() {
+            let addresses = blocks.iter().flatten().map(|it| it.address);
+            let admitted = addresses.filter(|it| !unwanted.contains(it)).collect();
+            let groups = self.look_up(admitted, |all| all.to_vec()).await.into_iter();
+            unwanted.extend(groups.filter(|it| it.1.holders(0).len() >= COPIES).map(|it| it.0));
+        }
         let keep = async |block: Option<CheckedBlock>| match block {
             None => Delivery::Absent,
-            Some(block) if invented.contains(&block.address) => Delivery::Rejected,
+            Some(block) if unwanted.contains(&block.address) => Delivery::Rejected,
             Some(block) => match self.holder.keep_copy(block, self.space_for(fetch.need)).await {
                 Ok(()) => Delivery::Kept,
                 Err(Refusal::Full) => Delivery::NoRoom,
