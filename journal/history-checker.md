@@ -131,13 +131,41 @@ The runs above are of 0.2 and earlier. For 0.3 the load gained rationed passes, 
 - **A small file paid twice.** All 4 files of one stripe that were killed after paying paid again. I blamed the 100 ms in which the client has finished and the
   command has not yet printed, and fixed that first. The new test still failed: such a file had no checkpoint at all, since before tokens it had nothing to resume.
   Both are fixed in `7cf07a6`. The excuse for a token lost in a fault hid three of the four, and only the one in a calm moment was reported.
+- **The remains of an upload starved repair.** In seed 1007955 of 10,000 new ones, a holder lost power during an upload, which made its unsaved copies permanent. It offered them for ever,
+  2,931 pulls in half an hour, and nobody admitted them. They took its turns and the receivers' last slots, so two saved blocks that only it had stayed at one copy. A rejected
+  block now counts as a move for 10 minutes, and the seed heals in 24 s.
+- **That fix uncovered another.** The test in which a rogue tries to fill the repair reserve began to fail. Its real blocks had been starved by its invented ones, and now went into the reserve as
+  fourth copies. A holder now asks who has a block before it uses the reserve (`aacf253`). The test is unchanged.
+- **Not fixed.** In two seeds both couriers say "full" to everything, and the publish fails with that reason. Waiting for a third would make every true refusal take a circuit's life.
 
 ### Where the checker was wrong
 
 - **Too short a run.** A build whose witnesses sign for any number of stripes passed R22, because the thief's only try came after the blackout, which excuses it. R22 now
-  counts as untested without an earlier try. A planted file of follows was caught at once.
+  counts as untested without an earlier try. A longer run then caught it, and both caught a planted file of follows.
 - **P6, for a reader whose guards failed twice in a minute.** It "sent" 7,434 B/s busy and 4,053 idle. In 5 of its 13 usable busy seconds a new link was opening, at the higher rate that the protocol
   states. Those seconds are now left out of the rates on both sides. My first version also left them out of the count of links, which failed a sound record.
 - **P6, in the first trial of the several-machine commands on one busy machine.** Three clients received 6.5% less when busy. For 20 s their guards fell behind, for idle clients of the
   same guards too, which lengthened the transfers. The script had started all 60 servers in one session, which Linux schedules as one program, at a load of 120. Each now has its own.
 - **No evidence.** At that load, a look at the counters took over 0.2 s, and P6 had no windows. The runs now have a network namespace of their own, or a machine.
+- **R19 on `pocket`.** On 20 machines a story of 10 KB was not ready after 270 s. The feeds posted about all that half the lane carries, and the follower fetched the newest first, without a pause.
+  The judge now adds the lane's time for the stories that came first. The limit for listing an entry is unchanged.
+- **The simulator's R17.** Three seeds "reclaimed a sealed copy". Each was a surplus copy, removed on a proof from a server that was wiped a moment later, with a look at the disks in between.
+  Such a copy now counts for 2 s, and the three replay with the same digests.
+- **Disks that I did not read.** The second run on 20 machines first failed P1 and P7, because the reading after the last loss left out the two lost machines. Their disks, last written
+  110 s before the loss, had the missing copies.
+
+### Every run
+
+Added wait with servers down, in seconds.
+
+| Run | Commit | p99 | Worst | Result |
+|---|---|---|---|---|
+| 60 servers; full; 300 servers | Before `fac11d5` | 1.6; 2.8; 1.4 | 2.6; 6.2; 5.4 | R22 failed in the first and the third |
+| Full; `ambush`; 60 servers as ten machines on one | `7cf07a6` | 4.5; 2.3; 5.0 | 5.5; 8.7; 5.5 | Kept |
+| 1,000 servers | `8955571`; `8d84ae1` | 4.5; 4.6 | 6.2; 8.9 | Kept |
+| 1,000 on 20 machines | `47bc068`; `8d84ae1` | 5.3; 4.5 | 14.6; 6.0 | Kept, after the two corrections above |
+| 300 servers | `47bc068` | 3.5 | 8.8 | Kept, as were the full network, `ambush` and `crowd` |
+| Full; `ambush` | `8d84ae1` | 4.1; 3.7 | 6.1; 6.9 | Kept, as was `crowd` |
+| 10,000 seeds | `47bc068` | | | 6 failed |
+
+`docs/reliability.md` has the runs of `8d84ae1` for its last two columns, and of `aacf253` for the rest and the seeds.
