@@ -136,6 +136,8 @@ The runs above are of 0.2 and earlier. For 0.3 the load gained rationed passes, 
   block now counts as a move for 10 minutes, and the seed heals in 24 s.
 - **That fix uncovered another.** The test in which a rogue tries to fill the repair reserve began to fail. Its real blocks had been starved by its invented ones, and now went into the reserve as
   fourth copies. A holder now asks who has a block before it uses the reserve (`aacf253`). The test is unchanged.
+- **Not fixed, and not explained.** The last `ambush` run broke R22. A file of 16 stripes paid 5 tokens, was killed, and paid 15 more while 6 of 40 holders were frozen; another paid 2 and 16.
+  That is more than silent witnesses may cost. I suspect that a resume counts a randomizer with silent holders as gone, and makes a new stack: `can_seal` wants 3 copies of 12 columns, which about one stripe in ten lacks with 15% of the holders down. Three earlier runs of the case kept R22.
 - **Not fixed.** In two seeds both couriers say "full" to everything, and the publish fails with that reason. Waiting for a third would make every true refusal take a circuit's life.
 
 ### Where the checker was wrong
