@@ -220,3 +220,28 @@ fn a_revoked_guard_loses_the_relay_links_that_it_has() {
         assert!(lasts(5).await.is_err());
     });
 }
+
+#[test]
+fn frozen_clients_share_one_bound_and_cost_the_others_nothing() {
+    World::run(1, async |world| {
+        let cluster = Cluster::start(&world, Plan { servers: 9, ..Plan::default() });
+        let start = |lane| cluster.start_client(world.machine(None), lane, None);
+        let (awake, frozen) =
+            ([Lane::Reader, Lane::Newsroom].map(start), [Lane::Newsroom; 40].map(start));
+        for client in awake.iter().chain(&frozen) {
+            client.carrier().ready().await;
+        }
+        sleep(SECOND).await;
+        let paths = || awake.each_ref().map(|it| it.carrier().paths());
+        let (before, mut most) = (paths(), 0.0_f64);
+        frozen.iter().for_each(|it| it.machine.pause());
+        for _ in 0..50 {
+            sleep(SECOND / 10).await;
+            let queued = cluster.house(House::Guard).map(|it| it.metric("relay_queued_bytes"));
+            most = queued.fold(most, f64::max);
+        }
+        println!("a guard queued {:.0} MB at most", most / 1e6);
+        assert!((40e6..=(64 << 20).into()).contains(&most));
+        assert_eq!(paths(), before);
+    });
+}

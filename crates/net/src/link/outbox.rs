@@ -4,6 +4,9 @@ use std::collections::VecDeque;
 
 use super::frame::{self, CircuitId, HEADER_BYTES, Kind, NO_CIRCUIT};
 
+/// A queue shorter than this is no backlog.
+const BACKLOG_BYTES_MIN: usize = 4096;
+
 #[derive(Default)]
 pub struct Outbox {
     frames: VecDeque<u8>,
@@ -74,6 +77,10 @@ fn take(queue: &mut VecDeque<u8>, bytes_max: usize, batch: &mut Vec<u8>) {
     batch.extend_from_slice(&front[..from_front]);
     batch.extend_from_slice(&back[..count - from_front]);
     queue.drain(..count);
+    // The memory of a backlog goes back once it has left.
+    if queue.capacity() > 8 * queue.len().max(bytes_max).max(BACKLOG_BYTES_MIN) {
+        queue.shrink_to(queue.capacity() / 2);
+    }
 }
 
 #[cfg(test)]

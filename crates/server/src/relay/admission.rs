@@ -9,7 +9,10 @@ use prometheus_client::{
 };
 use shelf_net::{identity::ServerId, lane::Lane};
 
-use super::bandwidth::{Bandwidth, Priority};
+use super::{
+    backlog::Backlog,
+    bandwidth::{Bandwidth, Priority},
+};
 use crate::Node;
 
 /// Every client keeps two warm links beside its active one; the rest is for those being refused,
@@ -25,6 +28,7 @@ pub struct Admission {
     pub client_links: Quota,
     pub circuits: Quota,
     pub bandwidth: Bandwidth,
+    pub backlog: Backlog,
     pub refusals: Counter,
     /// Bytes a second that opening links send beyond their steady beat.
     openings: Quota,
@@ -49,6 +53,7 @@ pub struct Share {
 impl Admission {
     pub fn new(node: &Node, registry: &mut Registry) -> Self {
         let clients = node.limits.clients_max as u64;
+        let backlog = Backlog::new(&node.limits, registry);
         let mut quota = |name, help, limit, taken: Gauge| {
             registry.register(name, help, taken.clone());
             Quota { taken, limit }
@@ -66,6 +71,7 @@ impl Admission {
                 node.circuits.clone(),
             ),
             bandwidth: Bandwidth::default(),
+            backlog,
             openings: Quota::new(node.limits.opening_budget().unwrap_or(u64::MAX)),
             refusals: Counter::default(),
             neighbours: Mutex::default(),

@@ -206,6 +206,7 @@ impl Endpoint for ClientLink {
         }
         let lane = self.port.lane;
         let backlog_max = lane.batch_bytes(Direction::Down) * lane.ticks_in(BACKLOG_MAX) as usize;
+        self.port.queue.lock().handle_tick()?;
         let outbox = &self.port.queue.lock().outbox;
         let is_clogged =
             outbox.queued_bytes() > backlog_max || outbox.bulk_bytes() > BULK_BACKLOG_BYTES_MAX;

@@ -96,7 +96,7 @@ impl Relay {
         self.node.host.spawn(Pool::Paced, async move {
             let (_share, Ok(())) = (share, stream.adopt()) else { return };
             hold_from(GUARDS_HOLD_FROM, lane, &mut *stream);
-            let (port, waker) = (Port::new(lane), AtomicWaker::new());
+            let (port, waker) = (Port::new(lane, &relay.admission.backlog), AtomicWaker::new());
             let mut end = ClientLink::new(relay, port.clone(), place);
             tokio::select! {
                 biased;

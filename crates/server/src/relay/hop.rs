@@ -320,6 +320,9 @@ impl Leg {
     }
 
     fn send_cell(&self, now: Instant, due: Instant, parts: &[&[u8]]) {
-        self.port.queue.lock().push_cell(now, due, self.circuit, parts);
+        let mut queue = self.port.queue.lock();
+        if queue.admit(parts.iter().map(|part| part.len()).sum(), self.port.running()) {
+            queue.push_cell(now, due, self.circuit, parts);
+        }
     }
 }

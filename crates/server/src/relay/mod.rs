@@ -1,6 +1,7 @@
 //! A server's part in circuits: guard, middle or courier, as its house decides.
 
 mod admission;
+mod backlog;
 mod bandwidth;
 mod client_link;
 mod courier_link;
@@ -95,7 +96,7 @@ impl Relay {
                 let (mut end, waker) = (CourierLink::new(relay, lane), AtomicWaker::new());
                 node.while_admitted(&peer, link::run(stream, &mut end, &waker)).await;
             } else {
-                let port = Port::new(lane);
+                let port = Port::new(lane, &relay.admission.backlog);
                 let mut end = RelayLink::inbound(relay, port.clone());
                 node.while_admitted(&peer, link::run(stream, &mut end, &port.waker)).await;
                 port.close();
@@ -126,7 +127,7 @@ impl Relay {
         if !roster.may_relay(&self.node.id, &next) {
             return None;
         }
-        let port = Port::new(lane);
+        let port = Port::new(lane, &self.admission.backlog);
         ports.insert((next, lane), port.clone());
         self.node.host.spawn(Pool::Paced, self.clone().run_onward(contact, port.clone()));
         Some(port)

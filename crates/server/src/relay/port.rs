@@ -17,7 +17,7 @@ use shelf_net::{
     link::frame::{CircuitId, NO_CIRCUIT},
 };
 
-use super::{hop::Hop, queue::Queue};
+use super::{backlog::Backlog, hop::Hop, queue::Queue};
 
 pub struct Port {
     pub lane: Lane,
@@ -40,10 +40,10 @@ struct Table {
 pub struct RunningSlot(Arc<Port>);
 
 impl Port {
-    pub fn new(lane: Lane) -> Arc<Self> {
+    pub fn new(lane: Lane, backlog: &Backlog) -> Arc<Self> {
         Arc::new(Self {
             lane,
-            queue: Mutex::default(),
+            queue: Mutex::new(Queue::new(backlog.for_link())),
             waker: AtomicWaker::new(),
             met_no_room: AtomicBool::new(false),
             running: AtomicUsize::new(0),

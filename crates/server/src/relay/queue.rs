@@ -4,33 +4,62 @@
 use std::collections::BTreeMap;
 
 use shelf_net::link::{
-    Outbox,
-    frame::{CircuitId, Kind},
+    LinkError, Outbox,
+    frame::{CircuitId, HEADER_BYTES, Kind},
 };
 use tokio::time::Instant;
 
-#[derive(Default)]
+use super::backlog::Backlog;
+
 pub struct Queue {
     pub outbox: Outbox,
     /// By the time at which each joins the outbox in any case.
     early: BTreeMap<(Instant, CircuitId), Vec<u8>>,
+    early_bytes: usize,
+    backlog: Backlog,
+    has_overflowed: bool,
 }
 
 impl Queue {
+    pub fn new(backlog: Backlog) -> Self {
+        let (outbox, early) = Default::default();
+        Self { outbox, early, early_bytes: 0, backlog, has_overflowed: false }
+    }
+
+    /// Whether the server has room for a cell of `bytes` on this link, which runs `circuits`.
+    pub fn admit(&mut self, bytes: usize, circuits: usize) -> bool {
+        self.has_overflowed |= !self.backlog.has_room(HEADER_BYTES + bytes, circuits);
+        !self.has_overflowed
+    }
+
+    /// Counts what is still queued, on each tick. Fails once a cell was lost for lack of room.
+    pub fn handle_tick(&mut self) -> Result<(), LinkError> {
+        self.count();
+        if self.has_overflowed { Err(LinkError::Silent) } else { Ok(()) }
+    }
+
+    fn count(&mut self) {
+        self.backlog.set(self.outbox.queued_bytes() + self.early_bytes);
+    }
+
     /// Queues a cell. Each cell of a circuit must be due later than the one before.
     pub fn push_cell(&mut self, now: Instant, due: Instant, circuit: CircuitId, parts: &[&[u8]]) {
         if due > now {
-            self.early.insert((due, circuit), parts.concat());
+            let cell = parts.concat();
+            self.early_bytes += cell.len();
+            self.early.insert((due, circuit), cell);
         } else {
             self.release(now, 0);
             self.outbox.push(Kind::Cell, circuit, parts);
         }
+        self.count();
     }
 
     /// Queues any other frame.
     pub fn push(&mut self, kind: Kind, circuit: CircuitId, parts: &[&[u8]]) {
         if kind == Kind::Close {
             self.early.retain(|(_, other), _| *other != circuit);
+            self.early_bytes = self.early.values().map(Vec::len).sum();
         }
         self.outbox.push_by_kind(kind, circuit, parts);
     }
@@ -41,6 +70,7 @@ impl Queue {
             && (first.key().0 <= now || self.outbox.queued_bytes() < room)
         {
             let ((_, circuit), cell) = first.remove_entry();
+            self.early_bytes -= cell.len();
             self.outbox.push(Kind::Cell, circuit, &[&cell]);
         }
     }
@@ -50,7 +80,7 @@ impl Queue {
 mod tests {
     use std::time::Duration;
 
-    use shelf_net::link::frame::{Deframer, HEADER_BYTES};
+    use shelf_net::link::frame::Deframer;
 
     use super::*;
 
@@ -68,7 +98,7 @@ mod tests {
     fn early_cells_yield_to_other_circuits_keep_their_order_and_die_with_their_circuit() {
         let start = Instant::now();
         let at = |second: u8| start + Duration::from_secs(second.into());
-        let mut queue = Queue::default();
+        let mut queue = Queue::new(Backlog::new(&Default::default(), &mut Default::default()));
         for cell in 1..=3 {
             queue.push_cell(start, at(cell), 1, &[&[cell]]);
         }

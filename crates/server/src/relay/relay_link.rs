@@ -67,6 +67,7 @@ impl Endpoint for RelayLink {
     }
 
     fn handle_tick(&mut self, now: Instant, silence: Duration) -> Result<(), LinkError> {
+        self.port.queue.lock().handle_tick()?;
         self.pace.handle_tick(now, silence, self.port.running(), &self.port.queue.lock().outbox)?;
         if self.inbound.is_some() {
             return Ok(());
