@@ -18,6 +18,8 @@ use crate::{
 pub const READ_STRIPES_MAX: usize = 3;
 /// The most names that one [`Errand::Pick`] asks for.
 pub const PICK_COUNT_MAX: u8 = 64;
+/// A courier answers every errand within this time of starting it, if only with a refusal.
+pub const ANSWER_WITHIN: Duration = Duration::from_secs(8);
 /// How long the room that an [`Errand::Room`] was granted stays promised, unless it is asked again.
 pub const ROOM_PROMISED_FOR: Duration = Duration::from_secs(10);
 

@@ -2,7 +2,7 @@
 //!
 //! It is judged by its cells alone, which are the same busy or idle.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use rand::Rng;
 use shelf_net::{
@@ -23,19 +23,10 @@ use tokio::time::Instant;
 
 use super::{
     Shared,
-    paths::{PATHS_PER_GUARD, Path},
+    paths::Path,
     pipe::PipeEnd,
+    timing::{self, DISTRUST_DELAY},
 };
-
-const DISTRUST_DELAY: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(10);
-const PROBE_WAIT: Duration = Duration::from_millis(800);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
-/// In link ticks. After this long a handshake no longer holds up the building of other circuits.
-const HANDSHAKE_SLOW_TICKS: u32 = 10;
-/// Added to the patience for a circuit's first cell, which takes a round trip.
-const FIRST_CELL: Duration = Duration::from_millis(800);
-/// How far a circuit may fall behind two thirds of its rate.
-const DEFICIT_MAX: Duration = Duration::from_secs(4);
 
 /// One circuit, in whichever stage.
 pub struct Circuit {
@@ -84,7 +75,7 @@ impl Circuit {
     }
 
     pub fn is_being_built(&self, link: &Schedule) -> bool {
-        let slow_after = link.reply_time().max(link.tick() * HANDSHAKE_SLOW_TICKS);
+        let slow_after = timing::handshake_slow_after(link);
         self.handshake.is_some() && !self.stalled && self.silence < slow_after
     }
 
@@ -130,7 +121,7 @@ impl Circuit {
         now: Instant,
     ) {
         let mut rng = shared.host.rng();
-        let retire_at = now + rng.random_range(lifetime(self.lane, is_long_lived));
+        let retire_at = now + rng.random_range(timing::lifetime(self.lane, is_long_lived));
         let hops = [guard, self.path.middle, self.path.courier];
         self.silence = Duration::ZERO;
         self.running = Some(Running {
@@ -171,9 +162,7 @@ impl Circuit {
     /// Whether to close it. `patience` is for how long its cells may be missing.
     pub fn has_failed(&self, link: &Schedule, patience: Duration, has_spare: bool) -> bool {
         let Some(running) = &self.running else {
-            // The replies for all other paths, and a piece of the roster, may be ahead of its own.
-            let queue = link.reply_time() * (PATHS_PER_GUARD as u32 + 1);
-            return self.silence > HANDSHAKE_TIMEOUT.max(queue);
+            return self.silence > timing::handshake_timeout(link);
         };
         let limit = match running.has_served {
             _ if running.draining == Some(0) => return true,
@@ -183,20 +172,20 @@ impl Circuit {
             true if self.stalled => patience * 3 / 4,
             true => patience,
             false if self.stalled => return true,
-            false => patience + self.lane.longer_of(FIRST_CELL, 3),
+            false => patience + timing::round_trip(self.lane),
         };
-        self.silence > limit || running.deficit > self.lane.longer_of(DEFICIT_MAX, 12)
+        self.silence > limit || running.deficit > timing::deficit_max(self.lane)
     }
 
     /// Whether this spare's hops have lately had time to say that they lack room for it.
     pub fn has_passed_probe(&self, now: Instant) -> bool {
-        let wait = self.lane.longer_of(PROBE_WAIT, 3);
+        let wait = timing::round_trip(self.lane);
         self.probed_at.is_some_and(|at| (wait..3 * wait).contains(&(now - at)))
     }
 
     /// Asks this spare's hops whether they have room for it, unless an answer is still awaited.
     pub fn probe(&mut self, id: CircuitId, outbox: &mut Outbox, now: Instant) {
-        if self.probed_at.is_none_or(|at| now - at >= self.lane.longer_of(PROBE_WAIT, 3)) {
+        if self.probed_at.is_none_or(|at| now - at >= timing::round_trip(self.lane)) {
             self.probed_at = Some(now);
             outbox.push(Kind::Probe, id, &[]);
         }
@@ -261,24 +250,6 @@ impl Circuit {
         }
         Ok(())
     }
-}
-
-/// How long a circuit runs before a timer replaces it.
-///
-/// One circuit of a link lasts long enough to upload a stripe. The other goes round the link's
-/// paths, busy or idle: a client whose two couriers both withhold a file cannot react without
-/// showing its guard that it wants one, so the timer does it. It serves one feed, so a shorter life
-/// brings stories sooner; but on a fast lane it also carries uploads, and on `pocket` the handshakes for one
-/// circuit take most of a minute.
-fn lifetime(lane: Lane, is_long_lived: bool) -> Range<Duration> {
-    let (from, to) = match (is_long_lived, lane) {
-        (true, Lane::Pocket) => (150 * 60, 210 * 60),
-        (true, _) => (30 * 60, 45 * 60),
-        (false, Lane::Pocket) => (90, 120),
-        (false, Lane::Reader) => (12, 18),
-        (false, _) => (25, 35),
-    };
-    Duration::from_secs(from)..Duration::from_secs(to)
 }
 
 fn wrap(layers: &mut [Layer], body: &mut Vec<u8>) {

@@ -22,6 +22,7 @@ use super::{
     guard_set::{LinkHealth, Role},
     liveness::Liveness,
     paths::{self, Guard, PATHS_PER_GUARD, Path},
+    timing::{self, DEAD_AFTER, DISTRUST_FOR, FIRST_TICK, FULL_FOR, REBUILD_WITH_ENOUGH},
 };
 
 /// Every path has a circuit, so that no working one is found out only when it is needed. With
@@ -29,19 +30,10 @@ use super::{
 const CIRCUITS_ENOUGH: usize = 4;
 /// More at once would only delay the first of them on a slow uplink, once it has opened.
 const BUILDING_MAX: usize = 2;
-const DEAD_AFTER: Duration = Duration::from_secs(6);
-/// Long enough for the dispatcher to put waiting errands in the first cells.
-const FIRST_TICK: Duration = Duration::from_millis(3);
 /// Below this much slack in a batch, a handshake takes one cell's place.
 const HANDSHAKE_ROOM_MIN: usize = 128;
-const RETRY_STEP: Duration = Duration::from_secs(2);
-const RETRY_STEPS_MAX: u32 = 5;
-/// A handshake takes half of a reader's uplink for two seconds.
-const RETRY_WITH_ENOUGH: Duration = Duration::from_secs(30);
 /// Stewards sign at least hourly, so this hides up to a few days.
 const VERSION_STEP: u64 = 64;
-const FULL_FOR: Duration = Duration::from_secs(120);
-const DISTRUST_FOR: Duration = Duration::from_secs(600);
 
 /// One link, warm or active.
 pub struct GuardLink {
@@ -199,7 +191,7 @@ impl GuardLink {
             slot.failures = 0;
         }
         slot.failures += u32::from(blame && !circuit.is_draining());
-        slot.retry_at = now + RETRY_STEP * slot.failures.min(RETRY_STEPS_MAX);
+        slot.retry_at = now + timing::rebuild_after(slot.failures);
         self.remember_distrust(circuit.liar(), now);
     }
 
@@ -314,7 +306,7 @@ impl GuardLink {
         }
         let has_enough = self.count(Circuit::is_usable) + building >= CIRCUITS_ENOUGH;
         let is_due = |slot: &&Slot| {
-            slot.retry_at + RETRY_WITH_ENOUGH * u32::from(has_enough && slot.failures > 0) <= now
+            slot.retry_at + REBUILD_WITH_ENOUGH * u32::from(has_enough && slot.failures > 0) <= now
         };
         let free = self.slots.iter().filter(|slot| self.count(|used| used.path == slot.path) == 0);
         let best = free.filter(is_due).min_by_key(|slot| {

@@ -6,7 +6,6 @@ use std::{
         ErrorKind::{ConnectionRefused, InvalidData},
     },
     sync::Arc,
-    time::Duration,
 };
 
 use futures::{StreamExt, stream::FuturesUnordered, task::AtomicWaker};
@@ -24,12 +23,8 @@ use super::{
     guard_link::GuardLink,
     guard_set::Loss,
     paths::{self, Guard},
+    timing::{DIAL_TIMEOUT, REVIEW_INTERVAL},
 };
-
-const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
-const SETTLED_REVIEW_INTERVAL: Duration = Duration::from_secs(1);
-/// Generous, because a SOCKS5 proxy may have to build a circuit of its own first.
-const DIAL_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Keeps the links. `generation` is that of the roster that the list of guards was made from.
 pub async fn supervise(shared: Arc<Shared>, mut generation: u64) {
@@ -49,7 +44,7 @@ pub async fn supervise(shared: Arc<Shared>, mut generation: u64) {
         tokio::select! {
             biased;
             Some(()) = links.next() => {}
-            () = sleep(if is_settled { SETTLED_REVIEW_INTERVAL } else { REVIEW_INTERVAL }) => {}
+            () = sleep(REVIEW_INTERVAL[usize::from(is_settled)]) => {}
         }
     }
 }

@@ -8,8 +8,7 @@ use shelf_net::{
 };
 use tokio::time::Instant;
 
-/// What a guard gets, beyond the patience, to answer a ping or a change of mode.
-const ROUND_TRIP: Duration = Duration::from_millis(150);
+use super::timing::LINK_ROUND_TRIP;
 
 /// The times at which one link's batches are due.
 pub struct Liveness {
@@ -36,7 +35,7 @@ impl Liveness {
     pub fn set_mode(&mut self, mode: Mode, now: Instant) {
         self.mode = mode;
         self.interval = Beat::steady(self.lane, mode, Direction::Down).tick;
-        self.settled_at = now + ROUND_TRIP;
+        self.settled_at = now + LINK_ROUND_TRIP;
         if mode == Mode::Active || self.due_at > now {
             (self.due_at, self.is_on_beat) = (self.settled_at + self.interval, false);
         }
@@ -44,7 +43,7 @@ impl Liveness {
 
     /// Notes that the guard is asked for a batch at once.
     pub fn pinged(&mut self, now: Instant) {
-        self.due_at = self.due_at.min(now + ROUND_TRIP);
+        self.due_at = self.due_at.min(now + LINK_ROUND_TRIP);
     }
 
     /// Notes an arrival. Returns how late it was, if it belonged to an active link's beat.
@@ -88,7 +87,7 @@ mod tests {
 
         assert_eq!(link.lateness(start + ms(2000)), Duration::ZERO);
         link.pinged(start + ms(1500));
-        assert_eq!(link.lateness(start + ms(2000)), ms(500) - ROUND_TRIP);
+        assert_eq!(link.lateness(start + ms(2000)), ms(500) - LINK_ROUND_TRIP);
         assert_eq!(link.heard(start + ms(2000)), None);
     }
 }

@@ -15,6 +15,7 @@ pub mod paths;
 mod patience;
 mod pipe;
 mod status;
+mod timing;
 mod weights;
 
 use std::{sync::Arc, time::Duration};
@@ -34,15 +35,12 @@ use self::{
     dispatch::Dispatcher,
     guard_set::GuardSet,
     pipe::{Mailbox, Pipes},
+    timing::{FULL_RATE_WAIT, READY_POLL},
 };
 pub use self::{
     flow::{CircuitHandle, Delivered, Failure, Flow, Route},
     status::{Outage, State, Status},
 };
-
-/// How long `ready` waits for the whole lane once part of it works.
-const FULL_RATE_WAIT: Duration = Duration::from_secs(4);
-const READY_POLL: Duration = Duration::from_millis(20);
 
 /// What a carrier starts with.
 pub struct Settings {

@@ -7,10 +7,7 @@ use std::time::Duration;
 use shelf_net::lane::Lane;
 use tokio::time::Instant;
 
-/// A delay is remembered for one to two periods of this many ticks, or 30 s if that is longer.
-const MEMORY_TICKS: u32 = 300;
-const MEMORY_MIN: Duration = Duration::from_secs(30);
-const LOSS_DELAY_MAX: Duration = Duration::from_millis(360);
+use super::timing::{self, LOSS_DELAY_MAX};
 
 /// Twice the longest recent delay, within limits that suit the lane.
 pub struct Patience {
@@ -27,11 +24,11 @@ impl Patience {
 
     /// Notes that something came `delay` after it was due. Call it for punctual arrivals too.
     pub fn observe(&mut self, delay: Duration, now: Instant) {
-        if now - self.period_start >= self.lane.longer_of(MEMORY_MIN, MEMORY_TICKS) {
+        if now - self.period_start >= timing::patience_memory(self.lane) {
             (self.worst, self.period_start) = ([self.worst[1], Duration::ZERO], now);
         }
         // No patience would have covered a longer one, so it was an outage.
-        if delay < self.max() {
+        if delay < timing::patience(self.lane).end {
             self.worst[1] = self.worst[1].max(delay);
         }
     }
@@ -42,21 +39,8 @@ impl Patience {
     /// must not look like a failure. `round_trip` is a circuit's shortest.
     pub fn limit(&self, round_trip: Duration) -> Duration {
         let for_a_loss = (round_trip + self.lane.tick()).min(LOSS_DELAY_MAX);
-        (2 * self.worst[0].max(self.worst[1])).max(for_a_loss).clamp(self.min(), self.max())
-    }
-
-    fn min(&self) -> Duration {
-        match self.lane {
-            // A lost packet comes again this late, since no other follows it soon.
-            Lane::Pocket => self.lane.tick(),
-            Lane::Reader => Duration::from_millis(200),
-            // A needless change would lose the uploads that are under way.
-            _ => LOSS_DELAY_MAX,
-        }
-    }
-
-    fn max(&self) -> Duration {
-        self.lane.longer_of(Duration::from_secs(2), 4)
+        let limits = timing::patience(self.lane);
+        (2 * self.worst[0].max(self.worst[1])).max(for_a_loss).clamp(limits.start, limits.end)
     }
 }
 

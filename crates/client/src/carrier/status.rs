@@ -1,15 +1,10 @@
 //! Whether a carrier has its lane, and if not, why.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 use shelf_net::lane::CIRCUITS_PER_LINK;
 use tokio::time::Instant;
 
-use super::Carrier;
-
-/// Without a circuit for this long, the client calls itself offline.
-const OFFLINE_AFTER: Duration = Duration::from_secs(15);
+use super::{Carrier, timing::NO_CIRCUIT_TIMEOUT};
 
 /// How a carrier's links are doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,7 +51,7 @@ impl Carrier {
         let state = match circuits {
             1.. => State::Online,
             0 if outage == Outage::Full => State::Busy,
-            0 if now - changed_at < OFFLINE_AFTER => State::Connecting,
+            0 if now - changed_at < NO_CIRCUIT_TIMEOUT => State::Connecting,
             0 => State::Offline,
         };
         let is_short = circuits < self.lane().links() * CIRCUITS_PER_LINK;

@@ -17,6 +17,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use prometheus_client::registry::Registry;
 use serde::Serialize;
+pub use shelf_net::errand::ANSWER_WITHIN;
 use shelf_net::{
     errand::{Answer, Errand, Refusal},
     notices::FeedErrand,
@@ -34,8 +35,6 @@ pub use self::{
 };
 use crate::{node::Node, notices, witness::redeem};
 
-/// Every errand is answered within this time, rounding included.
-pub const ANSWER_WITHIN: Duration = Duration::from_secs(8);
 const DRAW_CALL_MAX: Duration = Duration::from_secs(6);
 
 /// Runs errands.

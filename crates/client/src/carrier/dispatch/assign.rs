@@ -13,13 +13,9 @@ use crate::carrier::{
     Failure, Route,
     flow::{FlowState, Question},
     pipe::Serial,
+    timing,
 };
 
-/// How far ahead one flow asks: a round trip over three hops and a slow holder.
-const FLOW_AHEAD: Duration = Duration::from_millis(1500);
-/// The same for all flows together. The courier works on 4 s at most.
-const LANE_AHEAD: Duration = Duration::from_millis(2500);
-const IDLE_AHEAD: Duration = Duration::from_secs(1);
 /// Smaller slices would need more requests than a reader's uplink carries.
 const AHEAD_BYTES_MIN: usize = 4096;
 
@@ -37,8 +33,8 @@ impl Dispatcher {
         for flow in turns {
             let Some(mut queue) = self.queues.remove(&flow) else { continue };
             let ahead = match queue.flow.idle {
-                true => self.lane.longer_of(IDLE_AHEAD, 5),
-                false => self.flow_ahead().min(self.lane.longer_of(LANE_AHEAD, 12) / flows),
+                true => timing::idle_ahead(self.lane),
+                false => timing::flow_ahead(self.lane).min(timing::lane_ahead(self.lane) / flows),
             };
             self.assign_calls(&mut queue, now);
             self.assign_reads(&mut queue, ahead);
@@ -46,10 +42,6 @@ impl Dispatcher {
                 self.queues.insert(flow, queue);
             }
         }
-    }
-
-    fn flow_ahead(&self) -> Duration {
-        self.lane.longer_of(FLOW_AHEAD, 8)
     }
 
     fn assign_calls(&mut self, queue: &mut Queue, now: Instant) {
@@ -79,7 +71,7 @@ impl Dispatcher {
 
     fn assign_reads(&mut self, queue: &mut Queue, ahead: Duration) {
         let (lane, flow) = (self.lane, &*queue.flow);
-        let flow_ahead = self.flow_ahead();
+        let flow_ahead = timing::flow_ahead(self.lane);
         let allowance = lane.circuit_bytes_in(Direction::Down, ahead).max(AHEAD_BYTES_MIN);
         // Less than this is not worth a slice of its own.
         let sliver = lane.payload_bytes(Direction::Down) / 4;

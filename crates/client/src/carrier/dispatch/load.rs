@@ -17,18 +17,13 @@ use super::Part;
 use crate::carrier::{
     flow::FlowState,
     pipe::{Pipe, Serial},
+    timing::{self, PROGRESS_INTERVAL, READ_TIME, STORE_TIME},
 };
 
-/// An honest courier answers within 8 s of starting an errand, if only with a refusal.
-const STALLING_AFTER: Duration = Duration::from_secs(14);
-/// What a courier usually takes to store a stripe.
-const STORE_TIME: Duration = Duration::from_millis(500);
 /// Kept free of other errands, so that there is always room for reads.
 const READS_ROOM_BYTES: usize = 16 * 1024;
 /// Every errand but an upload is shorter.
 const SMALL_BYTES_MAX: usize = 128;
-/// What a courier usually takes to have a read's answer ready.
-const READ_TIME: Duration = Duration::from_millis(300);
 
 pub struct Load {
     pub pipe: Arc<Pipe>,
@@ -197,7 +192,7 @@ impl Load {
 
     /// Gives, once a second, the earliest errand whose answer has moved in that time.
     pub fn take_served(&mut self, now: Instant) -> Option<Turn> {
-        let served = self.served.take_if(|_| now - self.served_since >= Duration::from_secs(1))?;
+        let served = self.served.take_if(|_| now - self.served_since >= PROGRESS_INTERVAL)?;
         self.served_since = now;
         Some(served)
     }
@@ -230,7 +225,7 @@ impl Load {
             *cover += self.lane.tick() * u32::from(is_cover);
         }
         let held_back = self.hold_back(is_cover);
-        let is_stalling = held_back > STALLING_AFTER;
+        let is_stalling = held_back > timing::stalling_after(self.lane);
         if is_stalling {
             self.pipe.distrust();
             self.oldest_for = Duration::ZERO;

@@ -29,12 +29,11 @@ use super::{
     Delivered, Failure,
     flow::{FlowState, Question, Request},
     pipe::{Event, Mailbox, Serial},
+    timing,
 };
 
 /// Far above the largest honest answer, which is one stripe's receipts.
 const ANSWER_BYTES_MAX: usize = 64 * 1024;
-/// Cover where a read's answer could have been, before another courier is asked. Doubles each time.
-const READ_PATIENCE: Duration = Duration::from_secs(2);
 const EVENTS_PER_ROUND: usize = 256;
 
 pub struct Dispatcher {
@@ -149,12 +148,8 @@ impl Dispatcher {
             Question::Whole { .. } => 0..0,
         };
         let (serial, missing) = (self.mailbox.serial(), range.len());
-        let part = Part {
-            job: serial,
-            range,
-            patience: self.lane.longer_of(READ_PATIENCE, 7),
-            slow: None,
-        };
+        let part =
+            Part { job: serial, range, patience: timing::read_patience(self.lane), slow: None };
         queue_of(&mut self.queues, &job.flow, &part).push_back(part);
         self.jobs.insert(serial, Pending { job, bytes: Vec::new(), missing, couriers: Vec::new() });
     }

@@ -139,7 +139,7 @@ fn withheld_reads_move_after_their_patience_whatever_fills_the_cells() {
         let [low, high] = rig.asked(0)[0].0.to_le_bytes();
         let count = if fills_with_empty_fragments { CELL_BYTES / mux::HEADER_BYTES } else { 0 };
         let progress = rig.flow.last_progress();
-        for _ in 0..LANE.ticks_in(READ_PATIENCE) {
+        for _ in 0..LANE.ticks_in(timing::read_patience(LANE)) {
             assert!(rig.asked(0).is_empty());
             rig.cell(0, [low, high, 0, 0].repeat(count));
         }
@@ -157,7 +157,7 @@ fn a_courier_that_never_answers_is_passed_over_and_then_distrusted() {
     let mut rig = Rig::new();
     let mut outcome = rig.read(0..100, Route::Any);
     assert_eq!(rig.asked(0).len(), 1);
-    (0..LANE.ticks_in(READ_PATIENCE)).for_each(|_| rig.cell(0, Vec::new()));
+    (0..LANE.ticks_in(timing::read_patience(LANE))).for_each(|_| rig.cell(0, Vec::new()));
     rig.answer_all(1);
     assert_eq!(outcome.try_recv().unwrap().unwrap().couriers, [courier(1)]);
 
@@ -245,6 +245,6 @@ fn idle_answers_do_not_excuse_a_courier_that_withholds_an_ordinary_read() {
     rig.flow = ordinary;
     let _outcome = rig.read(0..100, Route::Any);
     assert_eq!(rig.asked(0).len(), 1);
-    rig.answer(0, idle, content(0..32_768), LANE.ticks_in(READ_PATIENCE) as usize);
+    rig.answer(0, idle, content(0..32_768), LANE.ticks_in(timing::read_patience(LANE)) as usize);
     assert_eq!(rig.asked(1).len(), 1);
 }

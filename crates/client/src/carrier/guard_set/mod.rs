@@ -5,7 +5,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::{cmp::Reverse, sync::Arc, time::Duration};
+use std::{cmp::Reverse, sync::Arc};
 
 use futures::task::AtomicWaker;
 use shelf_net::{
@@ -14,28 +14,15 @@ use shelf_net::{
 };
 use tokio::time::Instant;
 
-use super::{Outage, paths::Guard, patience::Patience};
-
-/// How long a dial holds up the guards after it in the list.
-const DIAL_HEAD_START: Duration = Duration::from_millis(1500);
-/// A better guard gets its place back once it has answered for this long. The faults of middles
-/// and couriers do not start the count again (R7).
-const RETURN_AFTER: Duration = Duration::from_secs(60);
-/// An active link that is short of circuits for this long gives way to a warm one with more.
-const STARVED_AFTER: [Duration; CIRCUITS_PER_LINK] =
-    [Duration::from_millis(1500), Duration::from_secs(10)];
-/// A link with no circuit for this long no longer counts as one of those to keep.
-const NO_CIRCUIT_TIMEOUT: Duration = Duration::from_secs(15);
-/// While the active links are sound, a warm one gets time to try all its paths.
-/// Otherwise one middle's crash could open a link (R7).
-const WARM_NO_CIRCUIT_TIMEOUT: Duration = Duration::from_secs(60);
-/// A new link gets this long to build its first circuits, before a quicker one may take its place.
-const FIRST_CIRCUITS_TIME: Duration = Duration::from_secs(6);
-/// A guard that had no room gets no place back for this long, since each try interrupts the lane.
-const RETURN_AFTER_REFUSAL: Duration = Duration::from_secs(30 * 60);
-/// For this long after its last cell, a client counts as one whose guard has failed.
-const SERVED_FOR: Duration = Duration::from_secs(120);
-const BUSY_FOR: Duration = Duration::from_secs(30);
+use super::{
+    Outage,
+    paths::Guard,
+    patience::Patience,
+    timing::{
+        BUSY_FOR, DIAL_HEAD_START, FIRST_CIRCUITS_TIME, NO_CIRCUIT_TIMEOUT, REDIAL_AFTER,
+        RETURN_AFTER, RETURN_AFTER_REFUSAL, SERVED_FOR, STARVED_AFTER, WARM_NO_CIRCUIT_TIMEOUT,
+    },
+};
 
 /// The client's guards, and the state of its link to each.
 pub struct GuardSet {
@@ -193,7 +180,7 @@ impl GuardSet {
             self.refused(now);
         }
         if let Some(entry) = self.entry(guard) {
-            let delay = Duration::from_secs(1 << entry.failures.min(3)).mul_f64(1.0 + spread);
+            let delay = (REDIAL_AFTER * (1 << entry.failures.min(3))).mul_f64(1.0 + spread);
             entry.state = Connection::Down { retry_at: now + delay };
             entry.failures += 1;
             entry.last_loss = Some((loss, now));

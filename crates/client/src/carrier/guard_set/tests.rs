@@ -1,4 +1,4 @@
-use std::net::SocketAddr;
+use std::{net::SocketAddr, time::Duration};
 
 use shelf_format::signing::PublicKey;
 use shelf_net::identity::Contact;

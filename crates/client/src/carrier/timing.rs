@@ -1,0 +1,248 @@
+//! Every duration of the carrier.
+//!
+//! They follow from a lane's tick and rates, and from the four constants at the top. None names a
+//! lane, and the test checks how they relate on all of them.
+
+use std::{ops::Range, time::Duration};
+
+use shelf_format::{BLOCK_BYTES, STRIPE_DATA_BYTES};
+use shelf_net::{
+    circuit::window::round_trip_max,
+    errand::ANSWER_WITHIN,
+    lane::{CIRCUITS_PER_LINK, Direction, Lane},
+    link::schedule::{Mode, Schedule},
+};
+use tokio::time::Instant;
+
+use super::paths::PATHS_PER_GUARD;
+
+/// What a guard gets, beyond the patience, to answer a ping or a change of mode.
+pub const LINK_ROUND_TRIP: Duration = Duration::from_millis(150);
+/// The longest pause that is ordinary for the client's own line.
+const LINE_PAUSE: Duration = Duration::from_secs(2);
+/// The shortest life of a circuit, and so the time that one feed has it for.
+const TURN: Duration = Duration::from_secs(12);
+/// For how long a delay, a refusal or a failure is held against whatever caused it.
+const MEMORY: Duration = Duration::from_secs(30);
+
+const fn tenths(span: Duration, tenths: u64) -> Duration {
+    Duration::from_millis(span.as_millis() as u64 * tenths / 10)
+}
+
+// What follows from a lane.
+
+/// A generous round trip of a circuit: three links, a holder, and the waits for ticks.
+pub fn round_trip(lane: Lane) -> Duration {
+    lane.longer_of(LINK_ROUND_TRIP * 4 + Duration::from_millis(200), 3)
+}
+
+/// What one circuit takes over `bytes`.
+pub fn transfer_time(lane: Lane, direction: Direction, bytes: usize) -> Duration {
+    let per_second = lane.circuit_bytes_in(direction, Duration::from_secs(1));
+    Duration::from_secs_f64(bytes as f64 / per_second as f64)
+}
+
+fn block_time(lane: Lane) -> Duration {
+    transfer_time(lane, Direction::Down, BLOCK_BYTES)
+}
+
+fn upload_time(lane: Lane) -> Duration {
+    transfer_time(lane, Direction::Up, STRIPE_DATA_BYTES)
+}
+
+/// Whether a short-lived circuit has the time to upload a stripe.
+fn uploads_in_a_turn(lane: Lane) -> bool {
+    upload_time(lane) < TURN / 2
+}
+
+/// What a circuit's two handshakes take in the room that running circuits leave.
+fn build_time(lane: Lane) -> Duration {
+    let mut link = Schedule::new(lane, Mode::Active, Instant::now());
+    link.end_opening();
+    2 * link.reply_time()
+}
+
+// Telling a failure from a delay.
+
+/// How late a lost packet can be on a long link.
+pub const LOSS_DELAY_MAX: Duration = tenths(LINK_ROUND_TRIP, 24);
+
+/// The limits of the time for which a batch or a cell may be late.
+pub fn patience(lane: Lane) -> Range<Duration> {
+    // A needless change would lose the uploads that are under way.
+    let least = if uploads_in_a_turn(lane) { LOSS_DELAY_MAX } else { LINK_ROUND_TRIP * 4 / 3 };
+    // A lost packet comes again a tick late, if no other follows it sooner.
+    lane.longer_of(least, 1)..lane.longer_of(LINE_PAUSE, 4)
+}
+
+/// A delay is remembered for one to two of these.
+pub fn patience_memory(lane: Lane) -> Duration {
+    lane.longer_of(MEMORY, 300)
+}
+
+/// A link that is silent for this long is closed.
+pub const DEAD_AFTER: Duration = tenths(LINE_PAUSE, 30);
+
+/// How far a circuit may fall behind two thirds of its rate.
+pub fn deficit_max(lane: Lane) -> Duration {
+    round_trip_max(lane) * 4 / 3
+}
+
+// Guards.
+
+/// Generous, because a SOCKS5 proxy may have to build a circuit of its own first.
+pub const DIAL_TIMEOUT: Duration = tenths(MEMORY, 5);
+/// How long a dial holds up the guards after it in the list.
+pub const DIAL_HEAD_START: Duration = tenths(LINK_ROUND_TRIP, 100);
+/// The wait before a lost guard is dialled again. It doubles with each failure, three times.
+pub const REDIAL_AFTER: Duration = tenths(LINE_PAUSE, 5);
+/// How often the set of links is looked over, while one is missing and while none is.
+pub const REVIEW_INTERVAL: [Duration; 2] = [Duration::from_millis(250), REDIAL_AFTER];
+/// A new link gets this long to build its first circuits, before a quicker one may take its place.
+pub const FIRST_CIRCUITS_TIME: Duration = tenths(MEMORY, 2);
+/// An active link with so many circuits for this long gives way to a warm one with more.
+pub const STARVED_AFTER: [Duration; CIRCUITS_PER_LINK] = [DIAL_HEAD_START, tenths(LINE_PAUSE, 50)];
+/// A link with no circuit for this long no longer counts as one of those to keep, and a client
+/// with none calls itself offline.
+pub const NO_CIRCUIT_TIMEOUT: Duration = DIAL_TIMEOUT;
+/// While the active links are sound, a warm one gets time to try all its paths.
+/// Otherwise one middle's crash could open a link (R7).
+pub const WARM_NO_CIRCUIT_TIMEOUT: Duration = tenths(MEMORY, 20);
+/// A better guard gets its place back once it has answered for this long. The faults of middles
+/// and couriers do not start the count again (R7).
+pub const RETURN_AFTER: Duration = tenths(MEMORY, 20);
+/// A guard that had no room gets no place back for this long, since each try interrupts the lane.
+pub const RETURN_AFTER_REFUSAL: Duration = tenths(MEMORY, 600);
+/// For this long after its last cell, a client counts as one whose guard has failed.
+pub const SERVED_FOR: Duration = tenths(MEMORY, 40);
+/// For this long after a refusal, the client puts a lack of circuits down to full servers.
+pub const BUSY_FOR: Duration = MEMORY;
+/// How long `ready` waits for the whole lane once part of it works.
+pub const FULL_RATE_WAIT: Duration = tenths(LINE_PAUSE, 20);
+pub const READY_POLL: Duration = Duration::from_millis(20);
+/// Long enough for the dispatcher to put waiting errands in a promoted link's first cells.
+pub const FIRST_TICK: Duration = Duration::from_millis(3);
+
+// Circuits.
+
+/// After this long a handshake no longer holds up the building of other circuits.
+pub fn handshake_slow_after(link: &Schedule) -> Duration {
+    link.reply_time().max(link.tick() * 10)
+}
+
+/// The replies for all other paths, and a piece of the roster, may be ahead of a handshake's own.
+pub fn handshake_timeout(link: &Schedule) -> Duration {
+    (link.reply_time() * (PATHS_PER_GUARD as u32 + 1)).max(LINE_PAUSE * 4)
+}
+
+/// The wait before a path is built again, after so many `failures` in a row.
+pub fn rebuild_after(failures: u32) -> Duration {
+    LINE_PAUSE * failures.min(5)
+}
+
+/// Added to that while the link has enough circuits, since a handshake takes room from cells.
+pub const REBUILD_WITH_ENOUGH: Duration = MEMORY;
+/// A path on which a hop had no room is run only in place of a failed one for this long.
+pub const FULL_FOR: Duration = tenths(MEMORY, 40);
+/// A distrusted courier's paths come last for this long.
+pub const DISTRUST_FOR: Duration = tenths(MEMORY, 200);
+/// From distrust to the end of the circuit. It is random, so that the guard cannot time the cause.
+pub const DISTRUST_DELAY: Range<Duration> = LINE_PAUSE..tenths(LINE_PAUSE, 50);
+
+/// How long a circuit runs before a timer replaces it.
+///
+/// One circuit of a link lasts long enough to upload a stripe. The other goes round the link's
+/// paths, busy or idle: a client whose two couriers both withhold a file cannot react without
+/// showing its guard that it wants one, so the timer does it. It serves one feed, so a shorter life
+/// brings stories sooner, but its successor must be built meanwhile, and it may carry uploads.
+pub fn lifetime(lane: Lane, is_long_lived: bool) -> Range<Duration> {
+    if is_long_lived {
+        let least = (upload_time(lane) * 11 / 4).max(TURN * 150);
+        return least..least * 3 / 2;
+    }
+    let turn = if uploads_in_a_turn(lane) { TURN * 2 } else { TURN };
+    let least = turn.max(build_time(lane) * 8 / 3);
+    least..least + build_time(lane).max(turn / 2)
+}
+
+// Errands.
+
+/// What a courier usually takes to have a read's answer ready.
+pub const READ_TIME: Duration = tenths(LINK_ROUND_TRIP, 20);
+/// What it usually takes to store a stripe.
+pub const STORE_TIME: Duration = tenths(LINK_ROUND_TRIP, 35);
+/// How often the flows that wait in line are told that the line moves.
+pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+
+/// How far ahead one flow asks: a round trip over three hops and a slow holder.
+pub fn flow_ahead(lane: Lane) -> Duration {
+    lane.longer_of(LINK_ROUND_TRIP * 10, 8)
+}
+
+/// The same for all flows together.
+pub fn lane_ahead(lane: Lane) -> Duration {
+    flow_ahead(lane) * 5 / 3
+}
+
+/// The same for a flow that only takes the place of cover.
+pub fn idle_ahead(lane: Lane) -> Duration {
+    flow_ahead(lane) * 2 / 3
+}
+
+/// Cover where a read's answer could have been, before another courier is asked.
+pub fn read_patience(lane: Lane) -> Duration {
+    round_trip(lane) * 5 / 2
+}
+
+/// A courier that holds an errand back for longer is distrusted. An honest one answers, if only
+/// with a refusal, and the answer may then find a block in its way.
+pub fn stalling_after(lane: Lane) -> Duration {
+    ANSWER_WITHIN + round_trip_max(lane) + round_trip(lane) + block_time(lane)
+}
+
+#[cfg(test)]
+mod tests {
+    use shelf_net::link::schedule::opening_time;
+
+    use super::*;
+
+    /// Asserts that each duration is no longer than the next.
+    macro_rules! ascending {
+        ($lane:expr => $($span:expr),+) => {
+            let spans = [$($span),+];
+            assert!(spans.is_sorted(), "{}: {} are {spans:?}", $lane, stringify!($($span),+));
+        };
+    }
+
+    #[test]
+    fn the_durations_fit_together_on_every_lane() {
+        for lane in Lane::ALL {
+            let (trip, trip_max, late) = (round_trip(lane), round_trip_max(lane), patience(lane));
+            let [short, long] = [false, true].map(|is_long_lived| lifetime(lane, is_long_lived));
+            // A link or circuit is replaced before it is given up, and not for one late tick.
+            ascending!(lane => lane.tick(), late.start, late.end, trip_max, deficit_max(lane));
+            ascending!(lane => LOSS_DELAY_MAX, LINE_PAUSE, late.end, DEAD_AFTER / 2);
+            ascending!(lane => 10 * late.end, patience_memory(lane));
+            // Reads keep a circuit full, and an honest courier's answers are waited for.
+            ascending!(lane => trip, idle_ahead(lane), flow_ahead(lane), lane_ahead(lane));
+            ascending!(lane => trip + READ_TIME, read_patience(lane), trip_max);
+            ascending!(lane => ANSWER_WITHIN + trip_max + block_time(lane), stalling_after(lane));
+            // A circuit lasts for its work, and for the building of the next.
+            ascending!(lane => 2 * build_time(lane), short.start);
+            ascending!(lane => 2 * (block_time(lane) + trip) + 3 * trip, short.start);
+            ascending!(lane => DISTRUST_DELAY.end, short.start, short.end, DISTRUST_FOR, long.start);
+            ascending!(lane => 2 * (upload_time(lane) + STORE_TIME), long.start);
+            // A link is not judged before it has had its chance.
+            ascending!(lane => opening_time(lane), FIRST_CIRCUITS_TIME, NO_CIRCUIT_TIMEOUT);
+            ascending!(lane => STARVED_AFTER[0], STARVED_AFTER[1], WARM_NO_CIRCUIT_TIMEOUT);
+            for mode in [Mode::Warm, Mode::Active] {
+                let mut link = Schedule::new(lane, mode, Instant::now());
+                for _ in ["opening", "steady"] {
+                    ascending!(lane => handshake_slow_after(&link), handshake_timeout(&link));
+                    ascending!(lane => trip_max, handshake_timeout(&link));
+                    link.end_opening();
+                }
+            }
+        }
+    }
+}
