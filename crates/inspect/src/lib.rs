@@ -11,7 +11,6 @@
 //! | `names` | What a field holds, going by its name |
 //! | `sweep` | Searches bytes of unknown layout for paths, addresses and embedded files |
 //! | `input`, `scan` | What a format reads from and reports to. They enforce the limits |
-//! | [`summary`] | What a reporter sees before a publish |
 
 mod formats;
 mod input;
@@ -19,7 +18,6 @@ mod metadata;
 mod names;
 mod report;
 mod scan;
-pub mod summary;
 mod sweep;
 
 use std::io::{self, Read, Seek};

@@ -55,7 +55,7 @@ pub async fn review(site: Shared, Json(selection): Json<Selection>) -> Answer<Re
         let source = Source::survey(&selection.place.into_path(), hidden)?;
         source.size().context("that is neither a file nor a folder. Choose another")?;
         let mut summary = Vec::new();
-        shelf_inspect::summary::write_json(&source, status.lane, &mut summary)?;
+        shelf_summary::write_json(&source, status.lane, &mut summary)?;
         let summary = RawValue::from_string(String::from_utf8(summary)?)?;
         let paths = source.folder().map(|survey| paths_in(&survey.manifest));
         Ok((Arc::new(source), Review { id: random_id(), paths, summary }))

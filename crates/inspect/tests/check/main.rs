@@ -4,7 +4,6 @@ mod build;
 mod documents;
 mod limits;
 mod media;
-mod summary;
 
 use std::io::Cursor;
 

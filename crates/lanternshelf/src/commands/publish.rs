@@ -11,11 +11,11 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use shelf_client::PublishError;
 use shelf_format::layout::NAME_BYTES_MAX;
-use shelf_inspect::summary;
 use shelf_sdk::{
     home::Home,
     source::{Source, SourceError},
 };
+use shelf_summary as summary;
 use zeroize::Zeroizing;
 
 use super::{

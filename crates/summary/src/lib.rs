@@ -2,6 +2,8 @@
 
 mod json;
 mod tally;
+#[cfg(test)]
+mod tests;
 
 use std::{
     io::{self, Write},
@@ -18,7 +20,7 @@ use shelf_net::lane::Lane;
 use shelf_sdk::source::{Source, open_surveyed};
 use tally::{List, Tally};
 
-use crate::{Report, inspect};
+use shelf_inspect::{Report, inspect};
 
 /// What will go, for how long, and what it may reveal.
 ///

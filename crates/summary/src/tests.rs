@@ -3,11 +3,10 @@
 use std::fs;
 
 use serde_json::{Value, json};
-use shelf_inspect::summary::{summarise, write_json};
 use shelf_sdk::source::Source;
 use tempfile::TempDir;
 
-use crate::{build::*, join};
+use crate::{summarise, write_json};
 
 /// A folder of 250 positions, one author, and files that cannot be fully checked.
 fn folder() -> (TempDir, Source) {
@@ -15,14 +14,12 @@ fn folder() -> (TempDir, Source) {
     let folder = above.path().join("leak");
     fs::create_dir(&folder).unwrap();
     for number in 0..250 {
-        let file = png(&[(b"tEXt", format!("GPSPosition\0{number} N").as_bytes())]);
-        fs::write(folder.join(format!("{number:03}.png")), file).unwrap();
+        let file = format!("<svg><metadata><GPSPosition>{number} N</GPSPosition></metadata></svg>");
+        fs::write(folder.join(format!("{number:03}.svg")), file).unwrap();
     }
-    let memo = pdf("<</Author(Clerk)>>");
-    let extra = join![memo, b"secret"];
-    for (name, bytes) in
-        [("a.pdf", &memo), ("b.pdf", &extra), ("c.txt", &b"c".into()), ("gone", &memo)]
-    {
+    let memo = "%PDF-1.7\n<</Author(Clerk)>>\n%%EOF\n";
+    let extra = format!("{memo}secret");
+    for (name, bytes) in [("a.pdf", memo), ("b.pdf", &extra), ("c.txt", "c"), ("gone", memo)] {
         fs::write(folder.join(name), bytes).unwrap();
     }
     let source = Source::survey(&folder, false).unwrap();
@@ -54,7 +51,7 @@ fn a_short_summary_still_counts_every_kind() {
 #[test]
 fn a_whole_summary_names_every_file() {
     let text = text(usize::MAX);
-    assert!((0..250).all(|number| text.contains(&format!("{number} N (in leak/{number:03}.png)"))));
+    assert!((0..250).all(|number| text.contains(&format!("{number} N (in leak/{number:03}.svg)"))));
     assert!(!text.contains(" more\n"), "{text}");
 }
 

@@ -6,7 +6,7 @@ use std::{
     io::{self, Write},
 };
 
-use crate::{Coverage, Kind, Report, Topic, Unread};
+use shelf_inspect::{Coverage, Kind, Report, Topic, Unread};
 
 /// The first lines of a list, and a count of all of them.
 pub struct List {

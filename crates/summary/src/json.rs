@@ -12,7 +12,7 @@ use shelf_net::lane::Lane;
 use shelf_sdk::source::Source;
 
 use super::{Tally, publish_time, reports};
-use crate::{Coverage, Detail, Report, Unread};
+use shelf_inspect::{Coverage, Detail, Report, Unread};
 
 const VERSION: u32 = 1;
 
