@@ -69,6 +69,7 @@ pub(crate) fn routes(
         let directory = asked.clone();
         async move { (directory.versions(), updates_for(&directory, &theirs)) }
     });
+    crate::version::route(router);
     let told = directory.clone();
     router.route::<Tell>(move |peer, Tell(updates)| {
         let (directory, on_call) = (told.clone(), on_call.clone());

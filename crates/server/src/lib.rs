@@ -16,6 +16,7 @@ mod server;
 pub mod steward;
 mod throttle;
 pub mod usage;
+pub mod version;
 mod visitors;
 pub mod witness;
 

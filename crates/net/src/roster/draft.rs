@@ -64,6 +64,10 @@ impl Draft {
             notes.passes = roster.passes().take(PASSES_MAX).map(|it| (*it.0, *it.1)).collect();
             notes.front_page = roster.front_page().map(Bytes::copy_from_slice);
         });
+        if roster.is_switched_over() {
+            // A list that is full of passes has no room for the vote.
+            let _ = draft.switch_over();
+        }
         Self { amended: true, ..draft }
     }
 
@@ -93,7 +97,7 @@ impl Draft {
 
     /// The passes that the draft names.
     pub fn passes(&self) -> &[(PassKey, PassState)] {
-        &self.list.notes.passes
+        self.list.notes.real_passes()
     }
 
     /// Adds a server, or replaces what the list says about it. An old address stays as its alternate.
@@ -177,7 +181,9 @@ impl Draft {
         let passes = &self.list.notes.passes;
         match passes.iter().position(|(other, _)| *other == key) {
             Some(index) => self.edit_notes(|notes| notes.passes[index].1 = state),
-            None if passes.len() < PASSES_MAX => self.edit_notes(|it| it.passes.push((key, state))),
+            None if passes.len() < PASSES_MAX => {
+                self.edit_notes(|it| it.passes.insert(it.real_passes().len(), (key, state)));
+            }
             None => return Err(DraftError::Full),
         }
         Ok(())

@@ -166,6 +166,18 @@ pub fn found<'a>(
     now: Duration,
 ) -> Result<NetworkFile, DraftError> {
     let mut draft = Draft::first(now);
+    draft.switch_over()?;
+    found_from(draft, network, stewards, members, pass)
+}
+
+/// As [`found`], with lists that begin as `draft`.
+pub fn found_from<'a>(
+    mut draft: Draft,
+    network: Network,
+    stewards: impl IntoIterator<Item = &'a Identity>,
+    members: &[Member],
+    pass: PassKey,
+) -> Result<NetworkFile, DraftError> {
     members.iter().try_for_each(|member| draft.admit(*member))?;
     draft.set_pass(pass, PassState::Current)?;
     let lists = stewards.into_iter().map(|steward| draft.clone().sign(&network, steward));

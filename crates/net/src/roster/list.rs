@@ -185,7 +185,7 @@ impl SignedList {
     }
 
     pub fn passes(&self) -> &[(PassKey, PassState)] {
-        &self.list.notes.passes
+        self.list.notes.real_passes()
     }
 
     /// The address of the feed that this steward wants as the front page.

@@ -11,6 +11,7 @@ mod legacy;
 mod list;
 mod member;
 mod network;
+mod switch;
 mod tally;
 #[cfg(test)]
 mod tests;
@@ -21,13 +22,14 @@ pub use address::is_public;
 pub use chain::{Amendment, Chain};
 pub use directory::{Directory, Versions};
 pub use draft::{ALTERNATE_LIFETIME, Draft, DraftError};
-pub use file::{NetworkFile, found};
+pub use file::{NetworkFile, found, found_from};
 pub use list::{BadList, Decision, SERVERS_MAX, SignedList};
 pub use member::{
     BANDWIDTH_MAX, BANDWIDTH_USUAL, House, Member, Operator, POINTS_MAX, POINTS_USUAL, PassState,
     Standing,
 };
 pub use network::{BadNetwork, Network, STEWARDS_MAX};
+pub use switch::NotSwitchedOver;
 pub use tally::{NEIGHBOURS, Roster};
 pub use update::{UPDATE_BYTES_MAX, Update};
 pub use vote::{Bound, Poll, Vote};

@@ -29,6 +29,7 @@ pub struct Roster {
     passes: BTreeMap<PassKey, PassState>,
     front_page: Option<Bytes>,
     issuers: Vec<(Contact, Bytes)>,
+    pub(super) switched_over: bool,
     ring: Ring,
 }
 
@@ -73,6 +74,8 @@ impl Roster {
             passes: tally_passes(&lists, majority),
             front_page: most_common(front_pages, majority).cloned(),
             issuers: issuers.collect(),
+            switched_over: lists.iter().filter(|it| it.notes.is_switched_over()).count()
+                >= majority,
             ring,
         }
     }

@@ -9,6 +9,7 @@ mod fleet;
 mod orders;
 mod probes;
 mod signer;
+mod switch;
 
 use std::{
     io,

@@ -2,11 +2,13 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use futures::future::join;
 use rand::Rng;
 use shelf_net::{
     host::{Pool, Task},
     identity::{Contact, ServerId},
     roster::{House, SignedList},
+    rpc::CallError,
 };
 use tokio::{
     sync::Notify,
@@ -14,7 +16,10 @@ use tokio::{
 };
 
 use super::Shared;
-use crate::gossip;
+use crate::{
+    gossip::{self, Swapped},
+    version::Version,
+};
 
 /// A steward makes about a hundred probes a second.
 const BEAT_PER_SERVER: Duration = Duration::from_millis(10);
@@ -36,6 +41,8 @@ struct Probe {
     wake: Arc<Notify>,
     /// Whether the last probe left us with all the lists that the peer has. `None` before the first.
     level: Option<bool>,
+    /// What the peer ran when it last said.
+    version: Option<Version>,
     _task: Task,
 }
 
@@ -61,7 +68,8 @@ impl Probes {
                 let wake = Arc::new(Notify::new());
                 let task = run(shared.clone(), contact, wake.clone());
                 let _task = shared.host.spawn_owned(Pool::Work, task);
-                Probe { contact, alternate: None, moved_to: None, wake, level: None, _task }
+                let (alternate, moved_to, level, version) = Default::default();
+                Probe { contact, alternate, moved_to, wake, level, version, _task }
             });
             probe.alternate = alternates.get(&id).map(|&address| Contact { id, address });
         }
@@ -89,9 +97,18 @@ impl Probes {
         self.0.get(id).is_some_and(|probe| probe.level == Some(true))
     }
 
+    pub fn version(&self, id: &ServerId) -> Option<Version> {
+        self.0.get(id)?.version
+    }
+
     pub fn all_tried(&self) -> bool {
         self.0.values().all(|probe| probe.level.is_some())
     }
+}
+
+async fn probe(shared: &Shared, peer: &Contact) -> (Result<Swapped, CallError>, Option<Version>) {
+    let Shared { directory, peers, .. } = shared;
+    join(gossip::swap(directory, peers, peer), Version::of(peer, peers)).await
 }
 
 async fn run(shared: Arc<Shared>, contact: Contact, wake: Arc<Notify>) {
@@ -100,23 +117,26 @@ async fn run(shared: Arc<Shared>, contact: Contact, wake: Arc<Notify>) {
     loop {
         let started = Instant::now();
         shared.detector.lock().asked(&contact.id, started);
-        let mut outcome = gossip::swap(&shared.directory, &shared.peers, &contact).await;
+        let (mut outcome, mut version) = probe(&shared, &contact).await;
         let alternate = shared.probes.lock().0.get(&contact.id).and_then(|probe| probe.alternate);
         let alternate = alternate.filter(|_| outcome.is_err());
         if let Some(alternate) = alternate {
-            outcome = gossip::swap(&shared.directory, &shared.peers, &alternate).await;
+            (outcome, version) = probe(&shared, &alternate).await;
         }
-        if outcome.is_ok() {
-            shared.detector.lock().answered(&contact.id);
-        }
+        let has_answered = outcome.is_ok();
         let mut pause = {
             let mut probes = shared.probes.lock();
             if let Some(probe) = probes.0.get_mut(&contact.id) {
+                probe.version = version.or(probe.version);
                 probe.moved_to = alternate.filter(|_| outcome.is_ok());
                 probe.level = Some(outcome.is_ok_and(|swapped| swapped.level));
             }
             probes.beat(grace)
         };
+        // Only now, so that no server is taken back under the version that it ran before.
+        if has_answered {
+            shared.detector.lock().answered(&contact.id);
+        }
         // A server that returns just within the grace period must be seen in time.
         if shared.detector.lock().is_in_grace(&contact.id) {
             pause = pause.min((grace / 60).max(BEAT_MIN / 2));

@@ -9,7 +9,7 @@ use std::{
 use shelf_net::roster::{Draft, DraftError, NetworkFile, Poll, SignedList, Standing};
 use tokio::time::{Instant, sleep};
 
-use super::{Order, OrderError, Save, Shared, detector::TICK};
+use super::{Order, OrderError, Save, Shared, detector::TICK, switch::Readiness};
 
 /// An unchanged list is signed again this often, so that clients can tell a wrong clock.
 const RENEWAL: Duration = Duration::from_secs(3600);
@@ -80,14 +80,14 @@ impl Shared {
     pub(super) async fn keep_list(self: Arc<Self>) {
         let grace = self.directory.network().grace;
         let (mut signed_at, mut saved_at) = (Instant::now(), Instant::now());
-        let mut saved = self.directory.revision();
+        let (mut saved, mut readiness) = (self.directory.revision(), Readiness::default());
         loop {
             sleep(TICK).await;
             let save = self.save.lock().await;
             let batch = self.probes.lock().beat(grace) / 2;
             if self.caught_up.load(Ordering::Acquire)
                 && signed_at.elapsed() >= batch
-                && self.sign_verdicts(signed_at.elapsed() >= RENEWAL)
+                && self.sign_verdicts(signed_at.elapsed() >= RENEWAL, &mut readiness)
             {
                 signed_at = Instant::now();
             }
@@ -101,14 +101,23 @@ impl Shared {
     }
 
     /// Says whether there was anything to sign.
-    fn sign_verdicts(&self, renew: bool) -> bool {
-        let verdicts = self.detector.lock().verdicts();
+    fn sign_verdicts(&self, renew: bool, readiness: &mut Readiness) -> bool {
+        let mut verdicts = self.detector.lock().verdicts();
         let moves = self.probes.lock().take_moves();
-        let Some(own) = self.own_list().filter(|_| renew || verdicts.len() + moves.len() > 0)
-        else {
+        let Some(own) = self.own_list() else { return false };
+        let switches = self.should_switch_over(&own, readiness);
+        if switches || own.is_switched_over() {
+            self.keep_old_servers_out(&own, &mut verdicts);
+        }
+        if !renew && !switches && verdicts.is_empty() && moves.is_empty() {
             return false;
-        };
+        }
         let mut draft = self.draft(Some(&own));
+        match switches.then(|| draft.switch_over()) {
+            Some(Ok(())) => log::info!("voting to switch the network over"),
+            Some(Err(error)) => log::error!("cannot vote to switch the network over: {error}"),
+            None => {}
+        }
         draft.judge(|id, old| verdicts.get(id).copied().unwrap_or(old));
         moves.iter().for_each(|to| draft.complete_move(to));
         self.revoke_the_long_silent(&own, &mut draft);
@@ -138,7 +147,12 @@ impl Shared {
         match own {
             Some(own) => own.amend(now),
             None if self.is_newcomer() => Draft::copying(&self.directory.current(), now),
-            None => Draft::first(now),
+            None => {
+                let mut draft = Draft::first(now);
+                // A new network starts switched over. An empty list has room for the vote.
+                let _ = self.directory.current().is_empty().then(|| draft.switch_over());
+                draft
+            }
         }
     }
 

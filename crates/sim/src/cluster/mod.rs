@@ -39,6 +39,8 @@ pub struct Plan {
     pub limits: Limits,
     /// Stripes that are on the disks from the start, as the first randomizers.
     pub seed_stripes: usize,
+    /// If not, the stewards' lists are as version 0.3 left them.
+    pub switched_over: bool,
 }
 
 pub struct Cluster {
@@ -62,6 +64,7 @@ impl Default for Plan {
             grace: Duration::from_secs(20),
             limits: Limits::default(),
             seed_stripes: 4,
+            switched_over: true,
         }
     }
 }
@@ -89,12 +92,16 @@ impl Cluster {
             .map(|(i, it)| Member { bandwidth: bandwidth(i).unwrap_or(it.bandwidth), ..it })
             .collect();
         let contacts = stewards.iter().map(|(machine, _)| machine.contact()).collect();
-        let network = roster::found(
+        let mut draft = roster::Draft::first(servers[0].0.host().unix_time());
+        if plan.switched_over {
+            draft.switch_over().expect("the list is empty");
+        }
+        let network = roster::found_from(
+            draft,
             Network::new(contacts, plan.grace, true),
             stewards.iter().map(|(_, identity)| &**identity),
             &members[..plan.servers],
             pass.key(),
-            servers[0].0.host().unix_time(),
         )
         .expect("every server has an operator of its own");
 

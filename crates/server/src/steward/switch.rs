@@ -1,0 +1,94 @@
+//! Decides when a steward votes to switch the network over, and keeps older servers out after it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use shelf_net::{
+    identity::ServerId,
+    roster::{House, SignedList, Standing},
+};
+use tokio::time::Instant;
+
+use super::Shared;
+use crate::version::Version;
+
+/// The share of a house that may be left behind. Files survive the loss of a tenth (P3).
+const LEFT_BEHIND_PERCENT: usize = 10;
+/// Those servers get this many grace periods to follow the rest: an hour by default.
+const WAIT_GRACES: u32 = 12;
+
+/// Times how long the fleet has been nearly ready.
+#[derive(Default)]
+pub(super) struct Readiness {
+    nearly_since: Option<Instant>,
+}
+
+impl Readiness {
+    /// `houses` gives each house's present servers, and how many of them are not upgraded.
+    fn is_ready(&mut self, houses: [(usize, usize); 3], grace: Duration, now: Instant) -> bool {
+        let is_near = houses.iter().all(|(all, old)| 100 * old <= LEFT_BEHIND_PERCENT * all);
+        self.nearly_since = is_near.then(|| self.nearly_since.unwrap_or(now));
+        houses.iter().all(|(_, old)| *old == 0)
+            || self.nearly_since.is_some_and(|since| now - since >= grace * WAIT_GRACES)
+    }
+}
+
+impl Shared {
+    /// Whether our next list should add the vote to switch over.
+    pub(super) fn should_switch_over(&self, own: &SignedList, readiness: &mut Readiness) -> bool {
+        if own.is_switched_over() {
+            return false;
+        }
+        let (roster, grace) = (self.directory.current(), self.directory.network().grace);
+        let probes = self.probes.lock();
+        let is_old = |id: &ServerId| probes.version(id).is_none_or(|it| it == Version::Old);
+        let mut old = roster.members().map(|member| member.id()).filter(is_old);
+        let houses = House::ALL.map(|house| roster.house(house));
+        let houses =
+            houses.map(|all| (all.len(), all.iter().filter(|it| is_old(&it.id())).count()));
+        // We can vote a server silent only if our own list has it.
+        probes.all_tried()
+            && (roster.is_switched_over()
+                || readiness.is_ready(houses, grace, Instant::now())
+                    && old.all(|id| own.member(&id).is_some()))
+    }
+
+    /// From our vote on, a server is present only once it has shown that it is upgraded.
+    pub(super) fn keep_old_servers_out(
+        &self,
+        own: &SignedList,
+        verdicts: &mut BTreeMap<ServerId, Standing>,
+    ) {
+        let probes = self.probes.lock();
+        for (member, standing) in own.members() {
+            let is_out = match probes.version(&member.id()) {
+                Some(version) => version == Version::Old,
+                // After a restart we know no version, but our list says whom we found upgraded.
+                None => !own.is_switched_over() || standing != Standing::Present,
+            };
+            match standing {
+                _ if !is_out => None,
+                Standing::Present => verdicts.insert(member.id(), Standing::Silent),
+                _ => verdicts.remove(&member.id()),
+            };
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fleet_is_ready_when_all_are_upgraded_or_a_tenth_of_each_house_has_had_its_time() {
+        let (grace, start) = (Duration::from_secs(300), Instant::now());
+        let mut readiness = Readiness::default();
+        let mut is_ready = |old: [usize; 3], graces: u32| {
+            readiness.is_ready(old.map(|old| (20, old)), grace, start + grace * graces)
+        };
+        assert!(!is_ready([0, 0, 3], 0) && !is_ready([0, 0, 3], 100));
+        assert!(!is_ready([2, 2, 2], 100) && !is_ready([2, 2, 2], 111));
+        assert!(is_ready([2, 2, 2], 112));
+        assert!(!is_ready([3, 0, 0], 113) && !is_ready([1, 0, 0], 114));
+        assert!(is_ready([0, 0, 0], 114));
+    }
+}
