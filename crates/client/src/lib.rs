@@ -11,6 +11,6 @@ pub mod wallet;
 pub use feeds::Feeds;
 pub use shelf_format::layout::{About, Kind};
 pub use transfer::{
-    Checkpoint, Client, Draft, FetchError, Health, PUBLISH_BYTES_MAX, Progress, Publication,
-    PublishError, Sink,
+    Checkpoint, Checkpoints, CheckpointsInMemory, Client, Cost, Draft, FetchError, Health, Meter,
+    PUBLISH_BYTES_MAX, Plan, Progress, Publication, PublishError, Sink, Ticket, Work,
 };

@@ -4,71 +4,97 @@
 //! public. So they are encrypted again under the source's ticket, which is not kept.
 
 use std::{
-    fs::{self, File},
-    io::{self, Read, Seek, Write},
+    fs,
+    io::{self, Read, Write},
     path::PathBuf,
-    sync::Arc,
     time::Duration,
 };
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use shelf_client::Checkpoint;
-use shelf_runtime::files;
+use parking_lot::Mutex;
+use shelf_client::{Checkpoints, Ticket};
+use shelf_runtime::{disk::private_options, files};
+use zeroize::Zeroizing;
 
-use super::Service;
-use crate::home::Home;
+use crate::{home::Home, service::derive};
 
 const VERSION: u8 = 1;
-const AGE_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
-const COUNT_MAX: usize = 64;
-/// A killed command's publish lets go within one progress report.
-const LOCK_TRIES: u32 = 25;
-const LOCK_PAUSE: Duration = Duration::from_millis(20);
+/// A period of the allowance and a day, so that a publish can wait for a renewal.
+const AGE_MAX: Duration = Duration::from_secs(31 * 24 * 3600);
+/// A post with the most copies has about 60.
+const COUNT_MAX: usize = 256;
+
+/// A home's checkpoints, one file for each ticket.
+pub struct Journals {
+    folder: PathBuf,
+    secret: Zeroizing<[u8; 32]>,
+    /// With tokens at stake, a note must be on the disk before its stripe is paid for. Without,
+    /// a publish goes ahead even if the home cannot be written.
+    guards_tokens: bool,
+    /// Keeps a load from cutting off a record that is half written.
+    turn: Mutex<()>,
+}
 
 /// Records of a 4-byte length, a nonce and sealed bytes.
-pub struct Journal {
+struct Journal {
     path: PathBuf,
-    file: File,
     key: LessSafeKey,
 }
 
-impl Journal {
-    /// `None` if the same source is being published already, or the home cannot be written.
-    /// The publish then goes ahead without.
-    pub async fn open(service: &Service, home: &Home, ticket: &[u8; 32]) -> Option<Arc<Self>> {
-        let name = service.derive("lanternshelf 1 checkpoint name", &[ticket]).to_hex();
-        let key = service.derive("lanternshelf 1 checkpoint key", &[ticket]);
-        let folder = home.checkpoints_path();
-        for _ in 0..LOCK_TRIES {
-            let (folder, path) = (folder.clone(), folder.join(&name[..32]));
-            let journal = service.host().blocking(move || {
-                files::create_private_dir(&folder).ok()?;
-                Self::at(path, key.as_bytes()).ok()
-            });
-            if let Some(journal) = journal.await
-                && journal.file.try_lock().is_ok()
-            {
-                return Some(Arc::new(journal));
+impl Journals {
+    pub fn new(home: &Home, secret: &[u8; 32], guards_tokens: bool) -> Self {
+        let (folder, secret) = (home.checkpoints_path(), Zeroizing::new(*secret));
+        Self { folder, secret, guards_tokens, turn: Mutex::default() }
+    }
+
+    fn of(&self, ticket: &Ticket) -> Journal {
+        let name = derive(&self.secret, "lanternshelf 1 checkpoint name", &[ticket]).to_hex();
+        let key = derive(&self.secret, "lanternshelf 1 checkpoint key", &[ticket]);
+        Journal::at(self.folder.join(&name[..32]), key.as_bytes())
+    }
+
+    fn if_it_matters<T: Default>(&self, outcome: io::Result<T>) -> io::Result<T> {
+        if self.guards_tokens { outcome } else { Ok(outcome.unwrap_or_default()) }
+    }
+}
+
+impl Checkpoints for Journals {
+    fn load(&self, ticket: &Ticket) -> io::Result<Vec<u8>> {
+        let _turn = self.turn.lock();
+        self.if_it_matters(self.of(ticket).load())
+    }
+
+    fn append(&self, ticket: &Ticket, bytes: &[u8]) -> io::Result<()> {
+        let append = || {
+            let (turn, journal) = (self.turn.lock(), self.of(ticket));
+            let is_new = !journal.path.exists();
+            files::create_private_dir(&self.folder).map_err(io::Error::other)?;
+            let file = journal.append(bytes)?;
+            drop(turn);
+            if self.guards_tokens {
+                file.sync_data()?;
+                // Not every system can flush a folder.
+                for folder in self.folder.ancestors().take(if is_new { 2 } else { 0 }) {
+                    let _ = fs::File::open(folder).and_then(|folder| folder.sync_all());
+                }
             }
-            tokio::time::sleep(LOCK_PAUSE).await;
-        }
-        None
+            Ok(())
+        };
+        self.if_it_matters(append())
     }
 
-    fn at(path: PathBuf, key: &[u8; 32]) -> io::Result<Self> {
-        let file = shelf_runtime::disk::private_options()
-            .create(true)
-            .read(true)
-            .write(true)
-            .open(&path)?;
-        let key = UnboundKey::new(&AES_256_GCM, key).map_err(io::Error::other)?;
-        Ok(Self { path, file, key: LessSafeKey::new(key) })
-    }
-
-    pub fn remove(&self) {
-        let _ = fs::remove_file(&self.path);
+    fn remove(&self, ticket: &Ticket) {
+        let _turn = self.turn.lock();
+        let _ = fs::remove_file(self.of(ticket).path);
         // Left empty, the folder would still show when the last publish ended.
-        let _ = self.path.parent().map(fs::remove_dir);
+        let _ = fs::remove_dir(&self.folder);
+    }
+}
+
+impl Journal {
+    fn at(path: PathBuf, key: &[u8; 32]) -> Self {
+        let key = UnboundKey::new(&AES_256_GCM, key).expect("it has 32 bytes");
+        Self { path, key: LessSafeKey::new(key) }
     }
 
     /// The first record's text, and what follows the record.
@@ -80,30 +106,34 @@ impl Journal {
         let text = self.key.open_in_place(Nonce::from(nonce), Aad::from([VERSION]), &mut sealed);
         Some((text.ok()?.to_vec(), rest))
     }
-}
 
-impl Checkpoint for Journal {
+    /// Cuts off a torn end, so that later records can be read.
     fn load(&self) -> io::Result<Vec<u8>> {
-        let (mut file, mut stored, mut text) = (&self.file, Vec::new(), Vec::new());
-        file.rewind()?;
+        let mut file = match private_options().read(true).write(true).open(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            opened => opened?,
+        };
+        let (mut stored, mut text) = (Vec::new(), Vec::new());
         file.read_to_end(&mut stored)?;
         let mut rest = stored.as_slice();
         while let Some((record, after)) = self.open_record(rest) {
             text.extend(record);
             rest = after;
         }
-        file.set_len((stored.len() - rest.len()) as u64)?;
+        if !rest.is_empty() {
+            file.set_len((stored.len() - rest.len()) as u64)?;
+        }
         Ok(text)
     }
 
-    fn append(&self, text: &[u8]) -> io::Result<()> {
+    fn append(&self, text: &[u8]) -> io::Result<fs::File> {
         let (nonce, mut sealed) = (shelf_runtime::random::<NONCE_LEN>(), text.to_vec());
         self.key
             .seal_in_place_append_tag(Nonce::from(&nonce), Aad::from([VERSION]), &mut sealed)
             .map_err(io::Error::other)?;
-        (&self.file).seek(io::SeekFrom::End(0))?;
-        (&self.file)
-            .write_all(&[&(sealed.len() as u32).to_le_bytes()[..], &nonce, &sealed].concat())
+        let mut file = private_options().create(true).append(true).open(&self.path)?;
+        file.write_all(&[&(sealed.len() as u32).to_le_bytes()[..], &nonce, &sealed].concat())?;
+        Ok(file)
     }
 }
 
@@ -130,14 +160,19 @@ mod tests {
     fn a_torn_tail_is_cut_off_and_nothing_is_readable_without_the_ticket() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("journal");
-        let journal = Journal::at(path.clone(), &[1; 32]).unwrap();
+        let journal = Journal::at(path.clone(), &[1; 32]);
         journal.append(b"stripe one ").unwrap();
         journal.append(b"stripe two ").unwrap();
-        journal.file.set_len(path.metadata().unwrap().len() - 1).unwrap();
+        fs::File::options()
+            .write(true)
+            .open(&path)
+            .unwrap()
+            .set_len(path.metadata().unwrap().len() - 1)
+            .unwrap();
         assert_eq!(journal.load().unwrap(), b"stripe one ");
         journal.append(b"stripe three").unwrap();
         assert_eq!(journal.load().unwrap(), b"stripe one stripe three");
         assert!(fs::read(&path).unwrap().windows(6).all(|text| text != b"stripe"));
-        assert!(Journal::at(path, &[2; 32]).unwrap().load().unwrap().is_empty());
+        assert!(Journal::at(path, &[2; 32]).load().unwrap().is_empty());
     }
 }

@@ -1,30 +1,46 @@
-//! Publishing through a running client, with a checkpoint in its home.
+//! Publishing through a running client. The paid work itself is [`shelf_client::Work`].
 
 use std::{io, sync::Arc, thread};
 
 use bytes::Bytes;
 use futures::stream;
-use shelf_client::{Draft, Kind, Progress, PublishError};
+use shelf_client::{Cost, Draft, Kind, Progress, PublishError, Ticket};
 use shelf_format::FileKey;
 use tokio::{io::AsyncRead, sync::mpsc};
 use tokio_util::io::StreamReader;
 
 use crate::{
     Error, Service,
-    checkpoint::Journal,
     source::{Source, SourceError},
 };
 
 const CHUNKS_AHEAD: usize = 4;
 
 impl Source {
-    /// Whether to publish this again after so many `runs` have ended in [`PublishError::Reclaimed`].
-    pub fn may_run_again(&self, runs: usize) -> bool {
-        self.size().is_some() && runs < 3
+    /// What the client is told of this source. For a pass with an allowance, its size is exact.
+    pub fn draft(&self, is_rationed: bool) -> Result<Draft, SourceError> {
+        let draft = Draft { ticket: self.ticket(), ..Draft::new(self.name.clone(), self.kind()) };
+        Ok(if is_rationed {
+            draft.of_stripes(self.stripes()?.unwrap_or(0))
+        } else {
+            Draft { stored_bytes_min: self.stored_bytes_min(), ..draft }
+        })
+    }
+
+    pub(crate) fn kind(&self) -> Kind {
+        if self.folder().is_some() { Kind::Folder } else { Kind::File }
     }
 }
 
 impl Service {
+    /// What publishing `source` would cost and leave. `None` for a pipe, or a pass with no limit.
+    pub async fn cost_of(&self, source: &Arc<Source>) -> Result<Option<Cost>, Error> {
+        if source.size().is_none() || self.client().wallet().is_none() {
+            return Ok(None);
+        }
+        Ok(self.client().cost(&self.draft_of(source).await?.plan()).await?)
+    }
+
     /// Publishes a surveyed source, resuming an earlier try. It gives a key only once every block
     /// is saved, and only if the source is still what was surveyed.
     pub async fn publish_source(
@@ -32,43 +48,14 @@ impl Service {
         source: Arc<Source>,
         progress: &Progress,
     ) -> Result<FileKey, Error> {
-        let (measured, mut runs) = (source.clone(), 0);
-        let stored_bytes_min = self.host().blocking(move || measured.stored_bytes_min()).await;
-        loop {
-            runs += 1;
-            match self.run_publish(source.clone(), stored_bytes_min, progress).await {
-                Err(Error::Publish(PublishError::Reclaimed)) if source.may_run_again(runs) => {
-                    progress.restart();
-                }
-                outcome => return outcome,
-            }
-        }
-    }
-
-    async fn run_publish(
-        &self,
-        source: Arc<Source>,
-        stored_bytes_min: u64,
-        progress: &Progress,
-    ) -> Result<FileKey, Error> {
-        let (chunks, mut queue) = mpsc::channel(CHUNKS_AHEAD);
-        let reading = source.clone();
-        let read = move || {
-            let send = |chunk| {
-                let sent = chunks.blocking_send(Ok(Bytes::from(chunk)));
-                sent.map_err(|_| io::ErrorKind::BrokenPipe.into())
-            };
-            if let Err(error) = reading.read_chunks(send) {
-                let _ = chunks.blocking_send(Err(io::Error::other(error)));
-            }
+        let draft = self.draft_of(&source).await?;
+        let work = self.client().begin(&draft.plan()).await?;
+        let mut is_unread = true;
+        let open = || {
+            let can_read = std::mem::take(&mut is_unread) || source.size().is_some();
+            can_read.then(|| read_in_background(source.clone()))
         };
-        // A thread of its own, since on a slow lane it would hold a pooled one for hours.
-        thread::Builder::new().spawn(read).map_err(PublishError::Source)?;
-        let reader = StreamReader::new(stream::poll_fn(move |context| queue.poll_recv(context)));
-        let kind = if source.folder().is_some() { Kind::Folder } else { Kind::File };
-        let draft = Draft { stored_bytes_min, ..Draft::new(source.name.clone(), kind) };
-        let published = self.publish(draft, source.ticket(), reader, progress);
-        let key = published.await.map_err(|error| match error {
+        let key = work.publish(draft, open, progress).await.map_err(|error| match error {
             PublishError::Source(cause) => match cause.downcast::<SourceError>() {
                 Ok(cause) => Error::Source(cause),
                 Err(cause) => PublishError::Source(cause).into(),
@@ -76,6 +63,7 @@ impl Service {
             error => error.into(),
         })?;
         self.host().blocking(move || source.ensure_unchanged()).await?;
+        work.finish().await;
         Ok(key)
     }
 
@@ -84,7 +72,7 @@ impl Service {
     pub async fn publish(
         &self,
         draft: Draft,
-        ticket: Option<[u8; 32]>,
+        ticket: Option<Ticket>,
         source: impl AsyncRead + Unpin + Send,
         progress: &Progress,
     ) -> Result<FileKey, PublishError> {
@@ -100,30 +88,40 @@ impl Service {
     pub async fn publish_keeping_checkpoint(
         &self,
         draft: Draft,
-        ticket: Option<[u8; 32]>,
+        ticket: Option<Ticket>,
         source: impl AsyncRead + Unpin + Send,
         progress: &Progress,
     ) -> Result<FileKey, PublishError> {
-        let journal = match ticket {
-            Some(ticket) => Journal::open(self, self.home(), &ticket).await,
-            None => None,
-        };
-        let checkpoint = journal.clone().map(|journal| journal as _);
-        let draft = Draft { checkpoint: checkpoint.or(draft.checkpoint), ..draft };
-        let result = self.client().publish(draft, source, progress).await;
-        if let Some(journal) = journal {
-            // Stacks that cannot be sealed would fail every resumed try in the same way.
-            if matches!(result, Err(PublishError::TooFewReceipts)) {
-                self.host().blocking(move || journal.remove()).await;
-            }
-        }
-        result
+        let ticket = ticket.or(draft.ticket);
+        self.client().publish(Draft { ticket, ..draft }, source, progress).await
     }
 
     /// Removes what would let the publish of this source resume.
-    pub async fn remove_checkpoint(&self, ticket: &[u8; 32]) {
-        if let Some(journal) = Journal::open(self, self.home(), ticket).await {
-            self.host().blocking(move || journal.remove()).await;
-        }
+    pub async fn remove_checkpoint(&self, ticket: &Ticket) {
+        self.client().remove_checkpoint(*ticket).await;
     }
+
+    async fn draft_of(&self, source: &Arc<Source>) -> Result<Draft, SourceError> {
+        let (source, is_rationed) = (source.clone(), self.client().wallet().is_some());
+        self.host().blocking(move || source.draft(is_rationed)).await
+    }
+}
+
+fn read_in_background(source: Arc<Source>) -> impl AsyncRead + Send {
+    let (chunks, mut queue) = mpsc::channel(CHUNKS_AHEAD);
+    let failures = chunks.clone();
+    let read = move || {
+        let send = |chunk| {
+            let sent = chunks.blocking_send(Ok(Bytes::from(chunk)));
+            sent.map_err(|_| io::ErrorKind::BrokenPipe.into())
+        };
+        if let Err(error) = source.read_chunks(send) {
+            let _ = chunks.blocking_send(Err(io::Error::other(error)));
+        }
+    };
+    // A thread of its own, since on a slow lane it would hold a pooled one for hours.
+    if let Err(error) = thread::Builder::new().spawn(read) {
+        let _ = failures.try_send(Err(error));
+    }
+    StreamReader::new(stream::poll_fn(move |context| queue.poll_recv(context)))
 }

@@ -52,6 +52,8 @@ impl Service {
             }
             pass => Client::start(host, carrier, pass),
         };
+        let journals = checkpoint::Journals::new(&home, &secret, client.wallet().is_some());
+        client.keep_checkpoints_in(Arc::new(journals));
         guard_list::save(&home, &settings, client.carrier().guards())?;
         let ahead = feeds::Settings::for_lane(settings.lane);
         let feeds =
@@ -194,11 +196,16 @@ impl Service {
 
     /// A value that only this home can compute from `parts`.
     pub(crate) fn derive(&self, label: &str, parts: &[&[u8]]) -> blake3::Hash {
-        let mut hasher = blake3::Hasher::new_derive_key(label);
-        hasher.update(&*self.secret);
-        for part in parts {
-            hasher.update(&(part.len() as u64).to_le_bytes()).update(part);
-        }
-        hasher.finalize()
+        derive(&self.secret, label, parts)
     }
+}
+
+/// A value that only the home with this `secret` can compute from `parts`.
+pub(crate) fn derive(secret: &[u8; 32], label: &str, parts: &[&[u8]]) -> blake3::Hash {
+    let mut hasher = blake3::Hasher::new_derive_key(label);
+    hasher.update(secret);
+    for part in parts {
+        hasher.update(&(part.len() as u64).to_le_bytes()).update(part);
+    }
+    hasher.finalize()
 }

@@ -35,7 +35,7 @@ pub use self::{
     snapshot::Snapshot,
 };
 use crate::{
-    Client,
+    Client, Plan,
     carrier::{Flow, Route},
 };
 
@@ -184,6 +184,11 @@ impl Feeds {
     /// Adds an entry, and returns once it is saved. It appears at the feed's next edition.
     pub async fn post(&self, secret: &FeedSecret, post: Post) -> Result<Posted, PostError> {
         self.post_all(secret, vec![post]).await
+    }
+
+    /// All that [`Self::post`] would pay for. It reads the feed and the story, and spends nothing.
+    pub async fn plan_post(&self, secret: &FeedSecret, post: &Post) -> Result<Plan, PostError> {
+        self.poster.plan(secret, post).await
     }
 
     /// Adds up to 20 entries in one step, and returns the number of the first.

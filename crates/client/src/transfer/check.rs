@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use shelf_format::{COLUMNS, DATA_COLUMNS, StripeName};
 use shelf_net::{
     errand::{Errand, Refusal},
+    identity::ServerId,
     placement::COPIES,
 };
 
@@ -14,6 +15,7 @@ use super::{
     fetch::{FetchError, Publication},
     session::{Session, Trouble},
 };
+use crate::carrier::Route;
 
 const CHECKS_AT_ONCE: usize = 128;
 const FAILURES_MAX: u32 = 3;
@@ -81,17 +83,41 @@ impl Health {
 impl Copies {
     /// `None` if couriers answer, but none will say.
     pub(super) async fn of(session: &Session, name: StripeName) -> Result<Option<Self>, Trouble> {
+        Ok(Self::ask(session, name, Route::Any).await?.map(|(copies, _)| copies))
+    }
+
+    /// As [`Self::of`], but it takes two couriers to say that the stripe cannot be sealed.
+    pub(super) async fn confirmed(
+        session: &Session,
+        name: StripeName,
+    ) -> Result<Option<Self>, Trouble> {
+        match Self::ask(session, name, Route::Any).await? {
+            Some((copies, by)) if !copies.can_seal() => {
+                let second = Self::ask(session, name, Route::Avoid(by)).await?;
+                let most = |(other, _): (Self, _)| {
+                    Self(other.0.into_iter().zip(copies.0).map(|(a, b)| a.max(b)).collect())
+                };
+                Ok(second.map(most))
+            }
+            report => Ok(report.map(|(copies, _)| copies)),
+        }
+    }
+
+    async fn ask(
+        session: &Session,
+        name: StripeName,
+        mut route: Route,
+    ) -> Result<Option<(Self, Vec<ServerId>)>, Trouble> {
         let mut tries = session.tries_up_to(FAILURES_MAX);
         loop {
-            let route = tries.route();
             match tries.ask::<Vec<u8>>(Errand::Check { name }, route).await {
-                Ok(Some((mut copies, _))) => {
+                Ok(Some((mut copies, by))) => {
                     copies.resize(COLUMNS, 0);
-                    return Ok(Some(Self(copies)));
+                    return Ok(Some((Self(copies), by)));
                 }
-                Ok(None) => {}
+                Ok(None) => route = tries.route(),
                 Err(Trouble::Refused(Refusal::NotFound)) => {
-                    return Ok(Some(Self(vec![0; COLUMNS])));
+                    return Ok(Some((Self(vec![0; COLUMNS]), tries.last_failed().to_vec())));
                 }
                 Err(Trouble::Refused(_) | Trouble::Wrong) => return Ok(None),
                 Err(stall) => return Err(stall),
@@ -99,15 +125,20 @@ impl Copies {
         }
     }
 
-    fn can_rebuild(&self) -> bool {
+    pub(super) fn can_rebuild(&self) -> bool {
         self.columns() >= DATA_COLUMNS
     }
 
     /// Whether a seal could put back what is missing. Holders take such copies only if both houses
-    /// still have some of the stripe.
+    /// still have some of the stripe, which one block with all its copies shows.
     pub(super) fn can_seal(&self) -> bool {
-        let whole = self.0.iter().filter(|seen| usize::from(**seen) >= COPIES).count();
-        self.can_rebuild() && whole >= COLUMNS / 2
+        self.can_rebuild() && self.0.iter().any(|seen| usize::from(*seen) >= COPIES)
+    }
+
+    /// Whether three copies in four were seen. Losing so few makes no stripe unreadable.
+    pub(super) fn is_well(&self) -> bool {
+        let seen: usize = self.0.iter().map(|seen| COPIES.min((*seen).into())).sum();
+        4 * seen >= 3 * COLUMNS * COPIES
     }
 
     fn columns(&self) -> usize {

@@ -11,12 +11,19 @@ mod session;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use shelf_format::{FileKey, Pass, StripeName, feed::Address, layout::About};
+use shelf_format::{
+    FileKey, Pass, StripeName,
+    feed::Address,
+    layout::{About, Kind},
+};
 use shelf_net::{
     host::{Host, Task},
     token::witness::Voucher,
 };
-use tokio::time::{sleep, timeout};
+use tokio::{
+    io::AsyncRead,
+    time::{sleep, timeout},
+};
 
 pub(crate) use self::fetch::Prefetched;
 use self::{
@@ -28,7 +35,10 @@ pub use self::{
     check::Health,
     fetch::{FetchError, Publication, Sink},
     progress::Progress,
-    publish::{Checkpoint, Draft, PUBLISH_BYTES_MAX, PublishError},
+    publish::{
+        Checkpoint, Checkpoints, CheckpointsInMemory, Cost, Draft, Meter, PUBLISH_BYTES_MAX, Plan,
+        PublishError, Ticket, Work,
+    },
 };
 use crate::{
     carrier::{Carrier, Flow, Settings},
@@ -37,6 +47,7 @@ use crate::{
 
 /// How long a start waits for a first draw, and for the circuit that it took to be replaced.
 const FIRST_DRAW_WAIT: Duration = Duration::from_secs(40);
+const METERED_AT_ONCE: usize = 1 << 20;
 const READY_POLL: Duration = Duration::from_millis(50);
 
 /// A running client. It stops when the last clone, and the last [`Publication`], is dropped.
@@ -123,18 +134,64 @@ impl Client {
         Ok(sink.take())
     }
 
-    /// Returns a key only once every block has its receipts (P1).
+    /// Keeps checkpoints in `store` from now on. Until then they last as long as the client.
+    pub fn keep_checkpoints_in(&self, store: Arc<dyn Checkpoints>) {
+        if let Ok(publisher) = self.publisher() {
+            publisher.tickets.keep_in(store);
+        }
+    }
+
+    /// What `plan` would cost and leave, or `None` if the pass has no limit. It asks nobody.
+    pub async fn cost(&self, plan: &Plan) -> Result<Option<Cost>, PublishError> {
+        let Some(wallet) = self.wallet() else { return self.publisher().map(|_| None) };
+        self.publisher()?.cost(wallet, plan).await.map(Some)
+    }
+
+    /// Checks that the pass can pay for all of `plan`. Everything that is paid for starts here.
+    pub async fn begin(&self, plan: &Plan) -> Result<Work, PublishError> {
+        Work::begin(self.publisher()?.clone(), plan).await
+    }
+
+    /// Publishes one thing, as [`Work::publish`] does. The checkpoint of the draft's ticket stays
+    /// until [`Self::remove_checkpoint`], since the caller may die before it has passed the key on.
+    pub async fn publish_from<R: AsyncRead + Send>(
+        &self,
+        draft: Draft,
+        open: impl FnMut() -> Option<R>,
+        progress: &Progress,
+    ) -> Result<FileKey, PublishError> {
+        self.begin(&draft.plan()).await?.publish(draft, open, progress).await
+    }
+
+    /// As [`Self::publish_from`], for content that can be read only once.
     pub async fn publish(
         &self,
         draft: Draft,
-        source: impl tokio::io::AsyncRead + Send + Unpin,
+        source: impl AsyncRead + Send + Unpin,
         progress: &Progress,
     ) -> Result<FileKey, PublishError> {
-        self.publisher()?.publish(draft, Box::pin(source), progress).await
+        let mut source = Some(source);
+        self.publish_from(draft, move || source.take(), progress).await
     }
 
     pub async fn publish_bytes(&self, name: &str, content: Bytes) -> Result<FileKey, PublishError> {
-        self.publisher()?.publish_bytes(name, &content).await
+        let mut draft = Draft::new(name, Kind::File);
+        if self.wallet().is_some() {
+            let (mut meter, content) = (Meter::new(name, Kind::File)?, content.clone());
+            let measure = move || {
+                content.chunks(METERED_AT_ONCE).for_each(|part| meter.push(part));
+                meter.finish()
+            };
+            draft = draft.of_stripes(self.carrier.host().blocking(measure).await);
+        }
+        self.publish_from(draft, || Some(&content[..]), &Progress::default()).await
+    }
+
+    /// Removes what would let the publish with this ticket be repeated at no cost.
+    pub async fn remove_checkpoint(&self, ticket: Ticket) {
+        if let Ok(publisher) = self.publisher() {
+            publisher.tickets.remove(ticket).await;
+        }
     }
 
     /// Stores `count` stripes of noise, for the first files of a network to be stacked on.
@@ -207,7 +264,7 @@ impl Client {
         Origin { carrier, budget, prefetched, background: Some(flow) }
     }
 
-    fn publisher(&self) -> Result<&Publisher, PublishError> {
-        self.publisher.as_ref().map(|(publisher, _)| &**publisher).ok_or(PublishError::NoPass)
+    fn publisher(&self) -> Result<&Arc<Publisher>, PublishError> {
+        self.publisher.as_ref().map(|(publisher, _)| publisher).ok_or(PublishError::NoPass)
     }
 }

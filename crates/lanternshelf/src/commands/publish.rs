@@ -9,9 +9,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use shelf_client::PublishError;
+use shelf_client::{Cost, Draft, Kind, PublishError};
 use shelf_format::layout::NAME_BYTES_MAX;
 use shelf_sdk::{
+    Status,
     home::Home,
     source::{Source, SourceError},
 };
@@ -24,7 +25,7 @@ use super::{
 };
 use crate::{
     commands::HomeArg,
-    control::{self, Connection, Reply, Request, UNEXPECTED},
+    control::{self, Connection, Reply, Request, UNEXPECTED, Uploader},
 };
 
 const SUMMARY_LINES_MAX: usize = 20;
@@ -65,12 +66,12 @@ pub fn run(args: Args) -> Result<()> {
     let home = args.home.locate()?;
     if args.dry_run {
         let (source, mut out) = (survey(&args)?, io::BufWriter::new(io::stdout()));
-        let lane = home.settings()?.lane;
+        let (lane, cost) = (home.settings()?.lane, cost_if_running(&home, &source)?);
         if args.json {
             summary::write_json(&source, lane, &mut out)?;
         } else {
             summary::summarise(&source, lane, usize::MAX, &mut out)?;
-            control::status(&home).map_or(Ok(()), |status| write_allowance(&status, &mut out))?;
+            write_cost(cost.as_ref(), control::status(&home).ok().as_ref(), &mut out)?;
         }
         return Ok(out.flush()?);
     }
@@ -78,6 +79,8 @@ pub fn run(args: Args) -> Result<()> {
     let status = control::status(&home)?;
     ensure!(status.has_pass, "publishing needs a pass. Start the client with --pass FILE");
     let source = survey(&args)?;
+    let draft = source.draft(status.allowance.is_some())?;
+    let cost = if status.allowance.is_some() { cost_of(&home, &source)? } else { None };
     if let Some(terminal) = terminal {
         let mut text = Vec::new();
         summary::summarise(&source, status.lane, SUMMARY_LINES_MAX, &mut text)?;
@@ -87,18 +90,18 @@ pub fn run(args: Args) -> Result<()> {
                 "--dry-run shows every list in full, and --hidden takes in hidden files."
             )?;
         }
-        write_allowance(&status, &mut text)?;
+        write_cost(cost.as_ref(), Some(&status), &mut text)?;
         let question = String::from_utf8(text)? + "Publish?";
         ensure!(terminal.confirm(&question)?, "nothing was published");
         // The summary may have been on the screen for a long time.
         source.ensure_unchanged()?;
     } else {
         summary::list_skipped(&source, usize::MAX, &mut io::stderr())?;
-        write_allowance(&status, &mut io::stderr())?;
+        write_cost(cost.as_ref(), Some(&status), &mut io::stderr())?;
     }
 
-    let ticket = source.ticket();
-    let key = publish(&home, Arc::new(source))?;
+    let ticket = draft.ticket;
+    let key = publish(&home, &Arc::new(source), draft)?;
     print_key(&key)?;
     // Only now, or a command that is killed at the very end would pay for the file again.
     // If the client has just stopped, the checkpoint expires like any other.
@@ -109,9 +112,37 @@ pub fn run(args: Args) -> Result<()> {
     if args.qr { terminal::write_qr(&key, &mut io::stderr()) } else { Ok(()) }
 }
 
-fn write_allowance(status: &shelf_sdk::Status, out: &mut impl Write) -> io::Result<()> {
-    let Some(allowance) = &status.allowance else { return Ok(()) };
-    writeln!(out, "Allowance: {allowance}. After a raise, run `client allowance --refresh`.")
+/// Asks the running client. `None` for a pipe, or if its pass has no limit.
+fn cost_of(home: &Home, source: &Source) -> Result<Option<Cost>> {
+    let Some(stripes) = source.stripes()? else { return Ok(None) };
+    let request = Request::Cost { stripes, ticket: source.ticket() };
+    let Reply::Cost(cost) = Connection::open(home, &request)?.finish(drop)? else {
+        bail!(UNEXPECTED)
+    };
+    Ok(cost)
+}
+
+/// A dry run needs no client. Without one, it cannot say what is left.
+fn cost_if_running(home: &Home, source: &Source) -> Result<Option<Cost>> {
+    match control::status(home) {
+        Ok(status) if status.allowance.is_some() => cost_of(home, source),
+        Ok(status) if status.has_pass => Ok(None),
+        _ => Ok(source.stripes()?.map(Cost::without_client)),
+    }
+}
+
+fn write_cost(
+    cost: Option<&Cost>,
+    status: Option<&Status>,
+    out: &mut impl Write,
+) -> io::Result<()> {
+    match (cost, status.and_then(|status| status.allowance.as_ref())) {
+        (Some(cost), _) => writeln!(out, "{cost}"),
+        (None, Some(allowance)) => {
+            writeln!(out, "Cost: not known until the pipe ends. Of the allowance, {allowance}.")
+        }
+        (None, None) => Ok(()),
+    }
 }
 
 fn survey(args: &Args) -> Result<Source> {
@@ -141,44 +172,42 @@ fn print_key(key: &str) -> Result<()> {
     })
 }
 
-fn publish(home: &Home, source: Arc<Source>) -> Result<Zeroizing<String>> {
-    let (stored_bytes_min, mut runs) = (source.stored_bytes_min(), 0);
+/// Sends the source to the running client, as often as it asks, and waits for the key.
+fn publish(home: &Home, source: &Arc<Source>, draft: Draft) -> Result<Zeroizing<String>> {
+    let Draft { name, kind, ticket, stored_bytes_min, .. } = draft;
+    let request = Request::Publish { name, folder: kind == Kind::Folder, ticket, stored_bytes_min };
+    let mut connection = Connection::open(home, &request)?;
+    let bar = Bar::new("Publishing", source.size());
     loop {
-        runs += 1;
-        match send(home, &source, stored_bytes_min)? {
+        let source_error = send(source.clone(), connection.uploader());
+        let reply = connection.next(|step| bar.show(step));
+        if let Ok(error) = source_error.try_recv() {
+            return Err(error.into());
+        }
+        match reply? {
             Reply::Published(key) => {
                 source.ensure_unchanged()?;
                 return Ok(key);
             }
-            Reply::Reclaimed if source.may_run_again(runs) => {}
-            Reply::Reclaimed => bail!(PublishError::Reclaimed),
+            Reply::SendAgain => {}
             _ => bail!(UNEXPECTED),
         }
     }
 }
 
-/// Sends the whole source to the running client, and waits for its last word.
-fn send(home: &Home, source: &Arc<Source>, stored_bytes_min: u64) -> Result<Reply> {
-    let (name, folder, ticket) = (source.name.clone(), source.folder().is_some(), source.ticket());
-    let request = Request::Publish { name, folder, ticket, stored_bytes_min };
-    let connection = Connection::open(home, &request)?;
-    let (uploader, reading) = (connection.uploader(), source.clone());
+/// Sends the whole source on a thread that is never joined, since a pipe may stay silent after
+/// the client has refused.
+fn send(source: Arc<Source>, uploader: Uploader) -> mpsc::Receiver<SourceError> {
     let (report, source_error) = mpsc::channel();
-    // Never joined: a pipe may stay silent after the client has refused.
     thread::spawn(move || {
         let end = |()| uploader.send(Vec::new()).map_err(SourceError::Cancelled);
         // A failure to send is the client's to explain.
-        if let Err(error) = reading.read_chunks(|chunk| uploader.send(chunk)).and_then(end)
+        if let Err(error) = source.read_chunks(|chunk| uploader.send(chunk)).and_then(end)
             && !matches!(error, SourceError::Cancelled(_))
         {
             let _ = report.send(error);
             uploader.abort();
         }
     });
-    let bar = Bar::new("Publishing", source.size());
-    let reply = connection.finish(|step| bar.show(step));
-    if let Ok(error) = source_error.try_recv() {
-        return Err(error.into());
-    }
-    reply
+    source_error
 }

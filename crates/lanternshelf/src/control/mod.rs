@@ -10,7 +10,7 @@ use std::{ffi::OsString, io, sync::Arc, time::Duration};
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use shelf_client::Health;
+use shelf_client::{Cost, Health};
 use shelf_format::folder::MANIFEST_BYTES_MAX;
 use shelf_net::wire;
 use shelf_runtime::local;
@@ -31,7 +31,7 @@ use zeroize::Zeroizing;
 use self::feeds::{FeedReply, FeedRequest};
 
 /// Sent first, so that a client left running across an upgrade says so.
-pub const VERSION: u8 = 2;
+pub const VERSION: u8 = 3;
 pub const REQUEST_BYTES_MAX: usize = 2 * CHUNK_BYTES;
 const REPLY_BYTES_MAX: usize = 32 * MANIFEST_BYTES_MAX;
 /// A working client reports several times a second.
@@ -73,6 +73,11 @@ pub enum Request {
     KeyPrinted {
         ticket: [u8; 32],
     },
+    /// Asks what a publish of this many stripes would cost and leave.
+    Cost {
+        stripes: u32,
+        ticket: Option<[u8; 32]>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -90,8 +95,9 @@ pub enum Reply {
     },
     Checked(Health),
     Published(KeyText),
-    /// Part of an upload gave way to others, so the source must be sent again.
-    Reclaimed,
+    /// Part of an upload gave way to others, so the source must be sent again. Not final.
+    SendAgain,
+    Cost(Option<Cost>),
     Page(Zeroizing<String>),
     Feed(FeedReply),
 }
@@ -168,7 +174,12 @@ impl Connection {
     }
 
     /// Waits for the final reply.
-    pub fn finish(mut self, mut progress: impl FnMut(Step)) -> Result<Reply> {
+    pub fn finish(mut self, progress: impl FnMut(Step)) -> Result<Reply> {
+        self.next(progress)
+    }
+
+    /// Waits for a reply other than progress.
+    pub fn next(&mut self, mut progress: impl FnMut(Step)) -> Result<Reply> {
         let Uploader { aborted, runtime, .. } = &self.uploader;
         loop {
             let next =

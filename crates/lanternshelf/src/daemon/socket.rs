@@ -5,7 +5,7 @@ use std::{io, sync::Arc, time::Duration};
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use shelf_client::{Draft, Kind, Progress, PublishError};
+use shelf_client::{Draft, Kind, Plan, Progress};
 use shelf_format::FileKey;
 use shelf_net::host::Pool;
 use shelf_runtime::local::{Accepted, Listener};
@@ -16,7 +16,7 @@ use shelf_sdk::{
 };
 use tokio::{
     io::{AsyncRead, AsyncWriteExt, ReadHalf},
-    sync::{Semaphore, oneshot},
+    sync::{Mutex, Semaphore, mpsc},
     time::{sleep, timeout},
 };
 use tokio_util::io::StreamReader;
@@ -63,16 +63,20 @@ pub async fn serve(mut listener: Listener, service: Arc<Service>) {
 async fn answer(socket: Accepted, service: Arc<Service>, page: Arc<Page>) -> io::Result<()> {
     let (reader, mut writer) = tokio::io::split(socket);
     let progress = Progress::default();
-    let (finish, mut finished) = oneshot::channel();
+    // A publish asks for its source again a few times at most.
+    let (reply, mut replies) = mpsc::unbounded_channel();
     let work = async {
-        let result = perform(reader, &service, &page, &progress).await;
-        let _ = finish.send(result.unwrap_or_else(|error| Reply::Failed(service.explain(&*error))));
+        let result = perform(reader, &service, &page, &progress, &reply).await;
+        let _ = reply.send(result.unwrap_or_else(|error| Reply::Failed(service.explain(&*error))));
         Ok(())
     };
     let report = async {
         loop {
-            if let Ok(Ok(reply)) = timeout(REPORT_INTERVAL, &mut finished).await {
-                return writer.write_all(&control::frame(&reply)).await;
+            if let Ok(Some(reply)) = timeout(REPORT_INTERVAL, replies.recv()).await {
+                writer.write_all(&control::frame(&reply)).await?;
+                if !matches!(reply, Reply::SendAgain) {
+                    return io::Result::Ok(());
+                }
             }
             let step = Step {
                 done: progress.done(),
@@ -90,6 +94,7 @@ async fn perform(
     service: &Arc<Service>,
     page: &Page,
     progress: &Progress,
+    interim: &mpsc::UnboundedSender<Reply>,
 ) -> Result<Reply> {
     let body =
         timeout(REQUEST_PATIENCE, control::receive(&mut reader, REQUEST_BYTES_MAX)).await??;
@@ -122,12 +127,19 @@ async fn perform(
         }
         Request::Publish { name, folder, ticket, stored_bytes_min } => {
             let kind = if folder { Kind::Folder } else { Kind::File };
-            let draft = Draft { stored_bytes_min, ..Draft::new(name, kind) };
-            match service.publish_keeping_checkpoint(draft, ticket, chunks(reader), progress).await
-            {
-                Err(PublishError::Reclaimed) => Reply::Reclaimed,
-                published => Reply::Published(published?.expose_text()),
-            }
+            let draft = Draft { stored_bytes_min, ticket, ..Draft::new(name, kind) };
+            let (reader, mut is_unread) = (&Mutex::new(reader), true);
+            // Only a pipe has no ticket, and it cannot be sent twice.
+            let open = || {
+                let comes = std::mem::take(&mut is_unread)
+                    || ticket.is_some() && interim.send(Reply::SendAgain).is_ok();
+                comes.then(|| chunks(reader))
+            };
+            let key = service.client().publish_from(draft, open, progress).await?;
+            Reply::Published(key.expose_text())
+        }
+        Request::Cost { stripes, ticket } => {
+            Reply::Cost(service.client().cost(&Plan::of(stripes, ticket)).await?)
         }
         Request::KeyPrinted { ticket } => {
             service.remove_checkpoint(&ticket).await;
@@ -166,10 +178,10 @@ async fn fetch(
 }
 
 /// The source of a publish. Only an empty chunk ends it, so a killed command publishes nothing.
-fn chunks(reader: ReadHalf<Accepted>) -> impl AsyncRead + Unpin + Send {
-    let chunks = stream::try_unfold(reader, |mut reader| async move {
-        let chunk: Bytes =
-            control::decode(&control::receive(&mut reader, REQUEST_BYTES_MAX).await?)?;
+fn chunks(reader: &Mutex<ReadHalf<Accepted>>) -> impl AsyncRead + Unpin + Send {
+    let chunks = stream::try_unfold(reader, |reader| async move {
+        let body = control::receive(&mut *reader.lock().await, REQUEST_BYTES_MAX).await?;
+        let chunk: Bytes = control::decode(&body)?;
         io::Result::Ok((!chunk.is_empty()).then_some((chunk, reader)))
     });
     StreamReader::new(chunks.fuse().boxed())

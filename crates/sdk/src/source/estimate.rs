@@ -1,14 +1,15 @@
-//! The least that a large source takes once compressed, judged from a sample of its pieces.
+//! How much a source takes once compressed: exactly, or at least, from a sample of its pieces.
 
 use std::{
     io::{self, Read, Seek, SeekFrom},
     path::{Path, PathBuf},
 };
 
+use shelf_client::Meter;
 use shelf_format::layout::{PIECE_BYTES, stored_bytes};
 use shelf_runtime::disk::open_regular;
 
-use super::Source;
+use super::{Source, SourceError};
 
 /// A client compresses a smaller source whole before it asks for room.
 const SAMPLED_FROM: u64 = 32 << 20;
@@ -17,6 +18,25 @@ const SAMPLES: u64 = 1024;
 const ERROR_PERCENT: u64 = 8;
 
 impl Source {
+    /// Exactly how many new stripes it takes, and so how many tokens. `None` for a pipe.
+    /// The first call compresses all of it.
+    pub fn stripes(&self) -> Result<Option<u32>, SourceError> {
+        // The publish refuses a name that is too long, in words of its own.
+        let (Some(_), Ok(mut meter)) = (self.size(), Meter::new(&self.name, self.kind())) else {
+            return Ok(None);
+        };
+        if let Some((_, stripes)) = self.metered.get().filter(|it| it.0 == self.name.len()) {
+            return Ok(Some(*stripes));
+        }
+        self.read(&mut |part| {
+            meter.push(part);
+            Ok(())
+        })?;
+        let stripes = meter.finish();
+        let _ = self.metered.set((self.name.len(), stripes));
+        Ok(Some(stripes))
+    }
+
     /// A lower bound on the stored size, so that a publish which cannot fit is refused at its start.
     /// It is 0 for a pipe, a small source, or one that cannot be read now.
     pub fn stored_bytes_min(&self) -> u64 {

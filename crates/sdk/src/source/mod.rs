@@ -14,6 +14,7 @@ use std::{
     ffi::{OsStr, OsString},
     io,
     path::{Path, PathBuf},
+    sync::OnceLock,
 };
 
 pub use error::SourceError;
@@ -32,6 +33,8 @@ pub struct Source {
     pub name: String,
     path: PathBuf,
     content: Content,
+    /// Its stripes, and the length of the name that they were counted with.
+    metered: OnceLock<(usize, u32)>,
 }
 
 enum Content {
@@ -47,7 +50,7 @@ impl Source {
     /// Reads all of a file or folder once. `-` means standard input, and `hidden` takes in a
     /// folder's names that start with a dot.
     pub fn survey(path: &Path, hidden: bool) -> Result<Self, SourceError> {
-        let pipe = Self { name: UNTITLED.into(), path: path.into(), content: Content::Pipe };
+        let pipe = Self::untitled(path.into(), Content::Pipe);
         if path == "-" {
             return Ok(pipe);
         }
@@ -73,12 +76,19 @@ impl Source {
             Content::File(Snapshot::take(&real)?)
         };
         let name = path.file_name().or(real.file_name()).map(OsStr::to_string_lossy);
-        Ok(Self { name: name.map_or(pipe.name, Into::into), path: real, content })
+        Ok(Self {
+            name: name.map_or(pipe.name, Into::into),
+            ..Self::untitled(real.clone(), content)
+        })
     }
 
     /// What `program` prints. It runs when the source is read, and its failure fails the publish.
     pub fn output_of(program: PathBuf, arguments: Vec<OsString>) -> Self {
-        Self { name: UNTITLED.into(), path: program, content: Content::Output(arguments) }
+        Self::untitled(program, Content::Output(arguments))
+    }
+
+    fn untitled(path: PathBuf, content: Content) -> Self {
+        Self { name: UNTITLED.into(), path, content, metered: OnceLock::new() }
     }
 
     /// A folder's entries, and what was left out.

@@ -1,72 +1,153 @@
 //! Publishes the same content several times, so that taking one copy's holders hides nothing.
+//!
+//! Each copy has a ticket that follows from the feed's secret, so a repeated post finds its copies
+//! paid for, and nobody without that secret can tell what the checkpoints are of.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, io};
 
 use futures::TryStreamExt;
 use shelf_format::{
-    FileKey,
-    feed::{Keys, Page},
-    layout::{About, Kind, PIECE_BYTES},
+    FileKey, StripeName,
+    feed::{Ballot, FeedSecret, Keys, Link, PAGE_ENTRIES_MAX, Page, Pointer},
+    layout::{About, Kind},
 };
-use tokio::io::AsyncWriteExt;
+use shelf_net::wire;
+use tokio::io::AsyncRead;
+use tokio_util::io::StreamReader;
 
-use super::PostError;
-use crate::{Client, Draft, Progress, Publication};
+use super::{Post, PostError};
+use crate::{Client, Draft, FetchError, Plan, Progress, Publication, PublishError, Ticket, Work};
 
-/// The keys of `count` copies of a story, starting with `key`, and its size.
-pub(super) async fn of_story(
-    client: &Client,
+/// A story that is to have several copies.
+pub(super) struct Story {
+    client: Client,
     key: FileKey,
-    count: usize,
-) -> Result<(Keys, u64), PostError> {
-    let story = client.open(&key).await?;
-    let About { name, kind, size } = story.about();
-    let publish = |draft| copy(client, &story, draft);
-    Ok((apart(client, vec![key], count, || Draft::new(name, *kind), publish).await?, *size))
+    publication: Publication,
+    /// What each new copy costs.
+    stripes: u32,
+    /// One for each new copy.
+    tickets: Vec<Ticket>,
 }
 
-/// The keys of `count` copies of a page.
-pub(super) async fn of_page(client: &Client, page: &Page, count: usize) -> Result<Keys, PostError> {
-    let (content, progress) = (&page.encode(), &Progress::default());
-    let publish = |draft| async move { Ok(client.publish(draft, &content[..], progress).await?) };
-    apart(client, Vec::new(), count, || Draft::new("", Kind::File), publish).await
+impl Story {
+    /// Reads the story's head, and its index if it is to be copied. It spends nothing.
+    pub(super) async fn open(
+        client: &Client,
+        secret: &FeedSecret,
+        key: FileKey,
+        count: usize,
+    ) -> Result<Self, PostError> {
+        let publication = client.open(&key).await?;
+        let stripes = if count > 1 { stacks(&publication).await?.len() as u32 } else { 0 };
+        let text = key.expose_text();
+        let tickets = (1..count).map(|copy| ticket(secret, text.as_bytes(), copy)).collect();
+        Ok(Self { client: client.clone(), key, publication, stripes, tickets })
+    }
+
+    pub(super) fn size(&self) -> u64 {
+        self.publication.about().size
+    }
+
+    /// Adds the new copies to `plan`.
+    pub(super) fn plan(&self, plan: &mut Plan) {
+        self.tickets.iter().for_each(|ticket| plan.add(self.stripes, Some(*ticket)));
+    }
+
+    /// Publishes the new copies, and returns the keys of all, starting with the story's own.
+    pub(super) async fn keys(&self, work: &Work) -> Result<Keys, PostError> {
+        let About { name, kind, size } = self.publication.about();
+        let draft = Draft::new(name, *kind).of_stripes(self.stripes);
+        // A failed read fails the publish, so no shortened copy is saved.
+        let open = || StreamReader::new(self.publication.read(0..*size).map_err(io::Error::other));
+        apart(&self.client, work, vec![self.key.clone()], &self.tickets, draft, open).await
+    }
 }
 
-/// Adds copies to `keys` until there are `count`. Each avoids the stripes of those before it,
-/// since one lost stripe would take all the copies that share it.
-async fn apart<F: Future<Output = Result<FileKey, PostError>>>(
+/// The copies of the page that adds some posts to one state of a feed.
+pub(super) struct Pages(Vec<Ticket>);
+
+impl Pages {
+    /// It can be planned before the page's content is known.
+    pub(super) fn new(secret: &FeedSecret, posts: &[Post], base: &Pointer) -> Self {
+        let asked =
+            posts.iter().map(|it| (&it.title, it.key.expose_text(), it.replaces, it.copies));
+        let subject = wire::encode(&(base, asked.collect::<Vec<_>>()));
+        let copies = posts.iter().map(|post| post.copies).max().unwrap_or(1);
+        // It is the only way to the mirrored pages before it, so it has as many copies.
+        let mirrored = base.latest_mirrored().filter(|_| copies > 1);
+        let count = mirrored.map_or(copies, |link| link.keys.len().max(copies));
+        Self((0..count).map(|copy| ticket(secret, &subject, copy)).collect())
+    }
+
+    /// Adds a stripe for each copy, and a voucher for each share of room that the feed will need
+    /// beyond the `held` that it has. `any` is any key, as they are all as long.
+    pub(super) fn plan(
+        &self,
+        plan: &mut Plan,
+        secret: &FeedSecret,
+        (base, held): (&Pointer, u8),
+        any: &FileKey,
+    ) -> Result<(), PostError> {
+        self.0.iter().for_each(|ticket| plan.add(1, Some(*ticket)));
+        let keys = Keys::new(vec![any.clone(); self.0.len()]).ok_or(PostError::Copies)?;
+        let number = base.last() + PAGE_ENTRIES_MAX as u64;
+        let next = base.advanced(Link { number, edition: u32::MAX.into(), keys });
+        let notice = secret.notice(Ballot { round: 0, draw: [0; 8] }, 0, None, &next);
+        (held..notice.shares()).for_each(|share| plan.add_voucher(room_ticket(secret, share)));
+        Ok(())
+    }
+
+    pub(super) async fn keys(
+        &self,
+        client: &Client,
+        work: &Work,
+        page: &Page,
+    ) -> Result<Keys, PostError> {
+        let content = page.encode();
+        apart(client, work, Vec::new(), &self.0, Draft::new("", Kind::File), || &content[..]).await
+    }
+}
+
+/// The ticket of the voucher for one share of a feed's room.
+pub(super) fn room_ticket(secret: &FeedSecret, share: u8) -> Ticket {
+    ticket(secret, b"room", share.into())
+}
+
+/// The ticket of one copy of whatever `subject` names.
+fn ticket(secret: &FeedSecret, subject: &[u8], copy: usize) -> Ticket {
+    let mut ticket = blake3::Hasher::new_derive_key("lanternshelf 4 feed ticket");
+    ticket.update(&(copy as u64).to_le_bytes()).update(blake3::hash(subject).as_bytes());
+    ticket.update(secret.expose_text().as_bytes()).finalize().into()
+}
+
+/// Adds a copy to `keys` for each ticket. Each avoids the stripes of those before it, since one
+/// lost stripe would take all the copies that share it.
+async fn apart<R: AsyncRead + Send>(
     client: &Client,
+    work: &Work,
     mut keys: Vec<FileKey>,
-    count: usize,
-    draft: impl Fn() -> Draft,
-    publish: impl Fn(Draft) -> F,
+    tickets: &[Ticket],
+    mut draft: Draft,
+    open: impl Fn() -> R,
 ) -> Result<Keys, PostError> {
-    let mut avoid = BTreeSet::new();
-    while keys.len() < count {
+    let progress = Progress::default();
+    for ticket in tickets {
         if let Some(last) = keys.last() {
-            let stacks: Vec<_> = client.open(last).await?.stacks().try_collect().await?;
-            avoid.extend(stacks.iter().flat_map(|stack| *stack.stripes()));
+            draft.avoid.extend(stacks(&client.open(last).await?).await?.iter().flatten());
         }
-        keys.push(publish(Draft { avoid: avoid.clone(), ..draft() }).await?);
+        draft.ticket = Some(*ticket);
+        let published = work.publish(draft.clone(), || Some(open()), &progress).await;
+        keys.push(published.map_err(|error| match error {
+            PublishError::Source(cause) => match cause.downcast::<FetchError>() {
+                Ok(cause) => PostError::Story(cause),
+                Err(cause) => PublishError::Source(cause).into(),
+            },
+            error => error.into(),
+        })?);
     }
     Keys::new(keys).ok_or(PostError::Copies)
 }
 
-async fn copy(client: &Client, story: &Publication, draft: Draft) -> Result<FileKey, PostError> {
-    let progress = Progress::default();
-    let (mut pipe, source) = tokio::io::duplex(4 * PIECE_BYTES);
-    // After a failed read the pipe stays open, so that no shortened copy is published.
-    let read = async {
-        let mut parts = story.read(0..story.about().size);
-        while let Some(part) = parts.try_next().await? {
-            // A write fails only after the publish has, which says why.
-            if pipe.write_all(&part).await.is_err() {
-                break;
-            }
-        }
-        let _ = pipe.shutdown().await;
-        Ok::<_, PostError>(())
-    };
-    let publish = client.publish(draft, source, &progress);
-    Ok(tokio::try_join!(read, async { Ok(publish.await?) })?.1)
+async fn stacks(publication: &Publication) -> Result<BTreeSet<[StripeName; 3]>, FetchError> {
+    publication.stacks().map_ok(|stack| *stack.stripes()).try_collect().await
 }

@@ -4,6 +4,7 @@
 //! at once get different numbers, and neither entry is lost.
 
 mod copies;
+mod order;
 mod proposer;
 
 use std::{
@@ -11,7 +12,6 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use shelf_format::{
     FileKey,
@@ -21,9 +21,12 @@ use shelf_format::{
     },
 };
 
-use self::proposer::Proposer;
+use self::{
+    order::{Order, Placed},
+    proposer::Proposer,
+};
 use super::worker::read_page;
-use crate::{Client, FetchError, PublishError};
+use crate::{Client, FetchError, Plan, PublishError};
 
 /// A poster that has lost this many races in a row gives up.
 const ATTEMPTS_MAX: u32 = 64;
@@ -95,6 +98,7 @@ pub(super) struct Poster {
 struct Attempts<'a> {
     client: &'a Client,
     secret: &'a FeedSecret,
+    placed: &'a Placed<'a>,
     entries: Vec<Entry>,
     /// The page that was last published, and the state that it builds on.
     draft: Option<(Link, Pointer)>,
@@ -113,28 +117,44 @@ impl Poster {
         posts: Vec<Post>,
     ) -> Result<Posted, PostError> {
         let client = &self.client;
+        let placed = &self.order(secret, &posts).await?.place().await?;
+        let entries = posts.iter().zip(placed.stories().await?).map(|it| self.entry(it)).collect();
+
+        let _turn = self.turn(secret).lock_owned().await;
+        let mut proposer = Proposer::new(client, secret)?.paying_through(placed);
+        let mut attempts =
+            Attempts { client, secret, placed, entries, draft: None, announced_from: None };
+        let posted = attempts.run(&mut proposer).await.map_err(|error| match error {
+            PostError::Closed => error,
+            _ if proposer.may_have_announced() => PostError::Unconfirmed,
+            _ => error,
+        })?;
+        placed.finish().await;
+        Ok(posted)
+    }
+
+    pub(super) async fn plan(&self, secret: &FeedSecret, post: &Post) -> Result<Plan, PostError> {
+        Ok(self.order(secret, std::slice::from_ref(post)).await?.plan)
+    }
+
+    /// Copies cost room for good, so a post that is sure to fail must fail here.
+    async fn order<'a>(
+        &'a self,
+        secret: &'a FeedSecret,
+        posts: &'a [Post],
+    ) -> Result<Order<'a>, PostError> {
         if !(1..=PAGE_ENTRIES_MAX).contains(&posts.len()) {
             return Err(PostError::Entries);
         }
         posts.iter().try_for_each(Post::check)?;
-        let mut proposer = Proposer::new(client, secret)?;
-        if posts.iter().any(|post| post.copies > 1) {
-            // Copies cost room for good, so a post that is sure to fail must fail first.
+        let (mut proposer, mut newest) = (Proposer::new(&self.client, secret)?, None);
+        if self.client.wallet().is_some() || posts.iter().any(|post| post.copies > 1) {
             let _turn = self.turn(secret).lock_owned().await;
-            let last = proposer.claim().await?.last();
-            check_corrections(posts.iter().map(|post| post.replaces), last)?;
+            let base;
+            (base, newest) = proposer.look().await?;
+            check_corrections(posts.iter().map(|post| post.replaces), base.last())?;
         }
-        let entries = stream::iter(posts).map(|post| self.entry(post)).buffered(PAGE_ENTRIES_MAX);
-        let entries = entries.try_collect().await?;
-
-        let _turn = self.turn(secret).lock_owned().await;
-        let mut attempts = Attempts { client, secret, entries, draft: None, announced_from: None };
-        let outcome = attempts.run(&mut proposer).await;
-        outcome.map_err(|error| match error {
-            PostError::Closed => error,
-            _ if proposer.may_have_announced() => PostError::Unconfirmed,
-            _ => error,
-        })
+        Order::new(&self.client, secret, posts, newest.as_ref()).await
     }
 
     pub(super) async fn close(
@@ -145,17 +165,9 @@ impl Poster {
         Proposer::new(&self.client, secret)?.close(trusted).await
     }
 
-    async fn entry(&self, post: Post) -> Result<Entry, PostError> {
-        let Post { title, key, replaces, copies } = post;
-        let (keys, size) = copies::of_story(&self.client, key, copies).await?;
-        Ok(Entry {
-            id: self.client.carrier().host().random(),
-            title,
-            keys,
-            size,
-            replaces,
-            edition: 0,
-        })
+    fn entry(&self, (post, (keys, size)): (&Post, (Keys, u64))) -> Entry {
+        let id = self.client.carrier().host().random();
+        Entry { id, title: post.title.clone(), keys, size, replaces: post.replaces, edition: 0 }
     }
 
     fn turn(&self, secret: &FeedSecret) -> Arc<tokio::sync::Mutex<()>> {
@@ -227,10 +239,7 @@ impl Attempts<'_> {
             None => None,
         };
         let page = Page::after(self.secret.name(), pointer, newest, &self.entries);
-        // It is the only way to the mirrored pages before it, so it has as many copies.
-        let copies = self.entries.iter().map(|entry| &entry.keys);
-        let copies = copies.chain(page.mirrored.iter().map(|link| &link.keys)).map(|it| it.len());
-        let keys: Keys = copies::of_page(self.client, &page, copies.max().unwrap_or(1)).await?;
+        let keys = self.placed.page(&page, pointer).await?;
         Ok(Link { number: page.last(), edition: 0, keys })
     }
 

@@ -16,7 +16,7 @@ use shelf_net::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{PostError, Posted};
+use super::{PostError, Posted, order::Placed};
 use crate::{
     Client, PublishError,
     carrier::{Failure, Flow, Route, State},
@@ -40,6 +40,8 @@ pub(super) struct Proposer<'a> {
     vouchers: BTreeMap<u8, Voucher>,
     /// The shares of room that the witnesses last said the feed has.
     held: u8,
+    newest: Option<Notice>,
+    placed: Option<&'a Placed<'a>>,
     ballot: Ballot,
     /// The witnesses' time, and when they gave it.
     clock: (u64, Instant),
@@ -57,6 +59,8 @@ impl<'a> Proposer<'a> {
             flow: client.carrier().flow(),
             vouchers: BTreeMap::new(),
             held: 0,
+            newest: None,
+            placed: None,
             ballot: Ballot { round: 0, draw: [0; 8] },
             clock: (0, Instant::now()),
             losses: 0,
@@ -67,6 +71,23 @@ impl<'a> Proposer<'a> {
     /// Whether a notice has left this client, so that it may yet appear.
     pub(super) fn may_have_announced(&self) -> bool {
         self.may_have_announced
+    }
+
+    /// The same proposer, with its vouchers counted in an order.
+    pub(super) fn paying_through(self, placed: &'a Placed<'a>) -> Self {
+        Self { placed: Some(placed), ..self }
+    }
+
+    /// The feed's state and its newest notice. It pays for nothing, so a new feed stays unknown.
+    pub(super) async fn look(&mut self) -> Result<(Pointer, Option<Notice>), PostError> {
+        let step = Step::Claim(self.secret.claim(self.ballot));
+        let stamp = self.client.permit_key().await?.stamp(&step.subject());
+        let nonce = self.client.carrier().host().random();
+        let proposal = Proposal { step, stamp, nonce, vouchers: BTreeMap::new() };
+        if self.collect_votes(&proposal).await?.is_none() {
+            return Ok((Pointer::default(), None));
+        }
+        Ok((self.claim().await?, self.newest.clone()))
     }
 
     /// Wins a ballot, and returns the feed's state.
@@ -148,6 +169,7 @@ impl<'a> Proposer<'a> {
         self.ballot = Ballot { round: self.ballot.round.saturating_add(step), draw };
         let verdict = self.propose(Step::Claim(self.secret.claim(self.ballot))).await?;
         self.held = verdict.newest.as_ref().map_or(1, Notice::shares);
+        self.newest.clone_from(&verdict.newest);
         Ok(verdict)
     }
 
@@ -163,7 +185,11 @@ impl<'a> Proposer<'a> {
                 return Ok(verdict);
             }
             for share in self.unpaid(&proposal.step) {
-                self.vouchers.insert(share, self.client.voucher(feed_subject(feed, share)).await?);
+                let voucher = match self.placed {
+                    Some(placed) => placed.voucher(share).await?,
+                    None => self.client.voucher(feed_subject(feed, share)).await?,
+                };
+                self.vouchers.insert(share, voucher);
             }
         }
     }

@@ -4,7 +4,11 @@
 //! the seed, the compressor and the start of the content, and each record is encrypted under its own stack's
 //! ciphertext. So only someone who has the content can read any of it.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use parking_lot::Mutex;
@@ -47,8 +51,17 @@ pub(super) struct Log {
     host: Host,
     /// Unlike the salt, it is in no file, so no reader of the file can work it out.
     secret: [u8; 32],
-    file: Option<Arc<dyn Checkpoint>>,
+    file: Arc<dyn Checkpoint>,
     records: BTreeMap<[u8; TAG_BYTES], Vec<u8>>,
+    /// The tag of the record which says that the publish was saved.
+    saved_tag: [u8; TAG_BYTES],
+}
+
+/// How far earlier runs of a publish got. It can be read without the content.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Earlier {
+    stacks: u32,
+    was_saved: bool,
 }
 
 /// What finds and opens the record of one load.
@@ -66,36 +79,35 @@ impl Log {
         file: Option<Arc<dyn Checkpoint>>,
         first_chunk: &[u8],
     ) -> Result<(Self, [u8; 32]), PublishError> {
-        let mut log = Self { host: host.clone(), secret: [0; 32], file, records: BTreeMap::new() };
-        let Some(file) = log.file.clone() else { return Ok((log, host.random())) };
-        let fresh = host.random::<RECORD_BYTES>();
+        let file = file.unwrap_or_else(|| Arc::new(InMemory::default()));
+        let (fresh, loaded) = (host.random::<RECORD_BYTES>(), file.clone());
         let saved =
-            host.blocking(move || load(&*file, fresh)).await.map_err(PublishError::Checkpoint)?;
-        let (header, records) = saved.split_at(RECORD_BYTES);
-        // A later record of the same load replaces an earlier one.
-        let records = records.chunks_exact(RECORD_BYTES).take(RECORDS_MAX);
-        log.records = records
-            .filter_map(|r| r.split_first_chunk())
-            .map(|(tag, rest)| (*tag, rest.to_vec()))
-            .collect();
-        log.secret = blake3::derive_key("lanternshelf 2 filler secret", header);
+            host.blocking(move || load(&*loaded, fresh)).await.map_err(PublishError::Checkpoint)?;
+        let header = &saved[..RECORD_BYTES];
+        let log = Self {
+            host: host.clone(),
+            secret: blake3::derive_key("lanternshelf 2 filler secret", header),
+            file,
+            // A later record of the same load replaces an earlier one.
+            records: records(&saved).map(|(tag, rest)| (*tag, rest.to_vec())).collect(),
+            saved_tag: saved_tag(header),
+        };
         Ok((log, salt(COMPRESSOR, first_chunk, header)))
     }
 
-    /// How many loads an earlier run made a stack for.
-    pub(super) fn stacks(&self) -> usize {
-        self.records.len()
+    pub(super) fn earlier(&self) -> Earlier {
+        Earlier::of(self.records.keys().collect(), &self.saved_tag)
     }
 
-    /// `None` when there is no checkpoint.
-    pub(super) async fn mark(&self, load: bytes::Bytes) -> Option<Mark> {
-        self.file.as_ref()?;
+    pub(super) async fn mark(&self, load: bytes::Bytes) -> Mark {
         let digest =
             self.host.blocking(move || blake3::derive_key("lanternshelf 1 load", &load)).await;
-        let tag = *blake3::derive_key("lanternshelf 1 load tag", &digest).first_chunk()?;
         let key = blake3::derive_key("lanternshelf 1 load key", &digest);
-        let filler = blake3::keyed_hash(&self.secret, &digest).into();
-        Some(Mark { tag, filler, key: LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &key).ok()?) })
+        Mark {
+            tag: tag("lanternshelf 1 load tag", &digest),
+            key: LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &key).expect("it has 32 bytes")),
+            filler: blake3::keyed_hash(&self.secret, &digest).into(),
+        }
     }
 
     /// The stack that an earlier run made for this load, and its new stripe.
@@ -117,7 +129,6 @@ impl Log {
         stack: Stack,
         new: StripeName,
     ) -> Result<(), PublishError> {
-        let Some(file) = self.file.clone() else { return Ok(()) };
         let mut sealed = stack.to_bytes().to_vec();
         sealed.push(stack.stripes().partition_point(|name| *name < new) as u8);
         let nonce: [u8; NONCE_LEN] = self.host.random();
@@ -128,9 +139,63 @@ impl Log {
                 &mut sealed,
             )
             .expect("a record is far below the cipher's limit");
-        let record = [&mark.tag[..], &nonce, &sealed].concat();
+        self.append([&mark.tag[..], &nonce, &sealed].concat()).await
+    }
+
+    /// Notes that every stack is sealed, before the wallet forgets which tokens paid for them.
+    pub(super) async fn note_saved(&self) -> Result<(), PublishError> {
+        let mut record = self.host.random::<RECORD_BYTES>();
+        record[..TAG_BYTES].copy_from_slice(&self.saved_tag);
+        self.append(record.into()).await
+    }
+
+    async fn append(&self, record: Vec<u8>) -> Result<(), PublishError> {
+        let file = self.file.clone();
         self.host.blocking(move || file.append(&record)).await.map_err(PublishError::Checkpoint)
     }
+}
+
+impl Earlier {
+    pub(super) fn in_file(saved: &[u8]) -> Self {
+        match saved.get(..RECORD_BYTES).filter(|header| is_sound(header)) {
+            Some(header) => Self::of(records(saved).map(|it| it.0).collect(), &saved_tag(header)),
+            None => Self::default(),
+        }
+    }
+
+    fn of(mut tags: BTreeSet<&[u8; TAG_BYTES]>, saved_tag: &[u8; TAG_BYTES]) -> Self {
+        let was_saved = tags.remove(saved_tag);
+        Self { stacks: tags.len() as u32, was_saved }
+    }
+
+    /// How many stripes need no new token. A stack is noted before it is paid for, so an unfinished
+    /// publish counts only as many as it can take from the wallet's `resumable` tokens.
+    pub(super) fn credit(self, resumable: &mut u32) -> u32 {
+        if self.was_saved {
+            return self.stacks;
+        }
+        let credit = self.stacks.min(*resumable);
+        *resumable -= credit;
+        credit
+    }
+}
+
+/// The tag and the rest of each record after the header.
+fn records(saved: &[u8]) -> impl Iterator<Item = (&[u8; TAG_BYTES], &[u8])> {
+    saved.chunks_exact(RECORD_BYTES).skip(1).take(RECORDS_MAX).filter_map(<[u8]>::split_first_chunk)
+}
+
+fn saved_tag(header: &[u8]) -> [u8; TAG_BYTES] {
+    tag("lanternshelf 4 saved tag", header)
+}
+
+fn tag(context: &str, of: &[u8]) -> [u8; TAG_BYTES] {
+    *blake3::derive_key(context, of).first_chunk().expect("a hash is longer than a tag")
+}
+
+/// The header of another version, or one that a crash zeroed, must not become a salt.
+fn is_sound(header: &[u8]) -> bool {
+    header[0] == VERSION && !header.ends_with(&[0; 16])
 }
 
 /// A piece's key stream follows from the salt and its content, but encrypts its compressed form.
@@ -151,11 +216,7 @@ fn load(file: &dyn Checkpoint, mut fresh: [u8; RECORD_BYTES]) -> io::Result<Vec<
         file.append(&fresh[torn..])?;
         saved.extend(&fresh[torn..]);
     }
-    // The header of another version, or one that a crash zeroed, must not become a salt.
-    if saved[0] != VERSION || saved[..RECORD_BYTES].ends_with(&[0; 16]) {
-        return Ok(fresh.to_vec());
-    }
-    Ok(saved)
+    Ok(if is_sound(&saved[..RECORD_BYTES]) { saved } else { fresh.to_vec() })
 }
 
 #[cfg(test)]

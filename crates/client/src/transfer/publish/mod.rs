@@ -4,19 +4,24 @@
 //! After the last upload every stripe is *sealed*, in one shuffled burst, which makes it permanent.
 
 mod checkpoint;
+mod meter;
 mod payer;
+mod plan;
 mod randomizers;
 mod receipts;
+mod resume;
 mod room;
 mod source;
 mod staging;
 mod stock;
+mod tickets;
+mod work;
 
 use std::{collections::BTreeSet, io, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use shelf_format::{
-    FileKey, StripeName,
+    FileKey, STRIPE_DATA_BYTES, StripeName,
     layout::{Kind, NAME_BYTES_MAX},
 };
 use shelf_net::{
@@ -26,23 +31,27 @@ use shelf_net::{
 };
 use tokio::{sync::Semaphore, time::Instant};
 
-pub use self::checkpoint::Checkpoint;
 pub(crate) use self::payer::Payer;
+pub use self::{
+    checkpoint::Checkpoint,
+    meter::Meter,
+    plan::{Cost, Plan},
+    tickets::{Checkpoints, CheckpointsInMemory, Ticket},
+    work::Work,
+};
 use self::{
     receipts::stage_noise,
     room::Room,
     source::{Reader, Source},
     staging::Staging,
     stock::Stock,
+    tickets::Tickets,
 };
 use super::{
     progress::Progress,
     session::{Session, Trouble},
 };
-use crate::{
-    carrier::Carrier,
-    wallet::{Budget, WalletError},
-};
+use crate::{carrier::Carrier, wallet::WalletError};
 
 /// The most that a client has in publishing at once. Their indexes stay in memory: 50 MB for this.
 pub const PUBLISH_BYTES_MAX: u64 = 32 << 30;
@@ -53,17 +62,18 @@ const STACKS_MAX: usize = 44;
 const SEEDS_AT_ONCE: usize = 16;
 /// Loads that all publishes together may read ahead, to learn early whether they fit: 64 MiB.
 const LOADS_AHEAD_MAX: usize = 128;
-/// How often content in memory is uploaded again, when other publishes keep taking its room.
-const RUNS_MAX: usize = 3;
 
 // A publish holds one place for its root while it waits for others.
 const _: () = assert!(STACKS_MAX > RUNNING_MAX);
 
 /// What is to be published, apart from its content.
+#[derive(Clone)]
 pub struct Draft {
     pub name: String,
     pub kind: Kind,
-    /// Lets a later publish of the same content skip what this one uploaded.
+    /// Lets a later publish of the same content skip what this one uploaded and paid for.
+    pub ticket: Option<Ticket>,
+    /// Does the same without a ticket, for a caller that keeps the checkpoint itself.
     pub checkpoint: Option<Arc<dyn Checkpoint>>,
     /// The least that the content takes once compressed, or 0 if that is not known. With it, a
     /// large publish that cannot fit is refused at its start.
@@ -78,10 +88,27 @@ impl Draft {
         Self {
             name: name.into(),
             kind,
+            ticket: None,
             checkpoint: None,
             stored_bytes_min: 0,
             avoid: BTreeSet::new(),
         }
+    }
+
+    /// The same draft, for content that is known to take this many stripes.
+    pub fn of_stripes(self, stripes: u32) -> Self {
+        Self { stored_bytes_min: u64::from(stripes) * STRIPE_DATA_BYTES as u64, ..self }
+    }
+
+    /// What is known of its cost. The rest is checked as the content is read.
+    pub fn plan(&self) -> Plan {
+        // Only a publish can say what the caller's own checkpoint has paid for.
+        let stripes = if self.checkpoint.is_some() { 0 } else { self.stripes_min() };
+        Plan::of(stripes, self.ticket)
+    }
+
+    fn stripes_min(&self) -> u32 {
+        self.stored_bytes_min.div_ceil(STRIPE_DATA_BYTES as u64).try_into().unwrap_or(u32::MAX)
     }
 }
 
@@ -108,8 +135,13 @@ pub enum PublishError {
     Busy,
     #[error("the network offered no stored data to mix the file with. Ask a steward to seed it")]
     NoRandomizers,
-    #[error("too few servers gave receipts, so the file is not saved. Try again later")]
+    #[error(
+        "too few servers gave receipts, so the file is not saved. Try again later: what went up \
+         is not paid for again"
+    )]
     TooFewReceipts,
+    #[error("the same thing is being published already. Wait for that, or cancel it")]
+    UnderWay,
     #[error("a client can publish 32 GiB at once. Publish smaller parts, one after another")]
     TooLarge,
     #[error("the name is longer than {NAME_BYTES_MAX} bytes. Rename it")]
@@ -124,6 +156,7 @@ pub enum PublishError {
 pub(super) struct Publisher {
     carrier: Carrier,
     pub(super) payer: Payer,
+    pub(super) tickets: Tickets,
     stock: Arc<Stock>,
     running: Arc<Semaphore>,
     stacks: Arc<Semaphore>,
@@ -137,6 +170,7 @@ impl Publisher {
         let semaphore = |permits| Arc::new(Semaphore::new(permits));
         Self {
             stock: Arc::new(Stock::new(&carrier, payer.clone())),
+            tickets: Tickets::new(carrier.host().clone()),
             payer,
             carrier,
             running: semaphore(RUNNING_MAX),
@@ -150,8 +184,10 @@ impl Publisher {
         self.stock.clone().keep_full()
     }
 
-    pub(super) async fn publish(
+    /// One try at a publish. Only [`Work::publish`] calls it.
+    async fn run(
         &self,
+        work: &Work,
         mut draft: Draft,
         reader: Reader<'_>,
         progress: &Progress,
@@ -159,14 +195,13 @@ impl Publisher {
         if draft.name.len() > NAME_BYTES_MAX {
             return Err(PublishError::NameTooLong);
         }
-        self.check_pass().await?;
         let avoid = std::mem::take(&mut draft.avoid);
         let (mut source, log) = Source::open(self, draft, reader).await?;
         let permit_key = self.payer.permit_key().await;
         let (room, began) = (Room::new(&self.carrier, permit_key.clone()), Instant::now());
-        let budget = self.payer.wallet().map(|wallet| Budget::new(wallet.clone(), log.stacks()));
-        source.size_up(&room, budget.as_ref()).await?;
-        let staging = Staging::new(self, log, avoid, &room, budget.as_ref(), progress);
+        let bill = work.bill(log.earlier());
+        source.size_up(&room, bill.as_ref()).await?;
+        let staging = Staging::new(self, &log, avoid, &room, bill.as_ref(), progress);
         let (key, stripes) = tokio::select! {
             biased;
             staged = staging.run(&mut source) => staged?,
@@ -193,27 +228,13 @@ impl Publisher {
         }
         sealed?;
         if let Some(wallet) = self.payer.wallet() {
+            // The key must come out even if the disk is full.
+            if let Err(error) = log.note_saved().await {
+                log::warn!("{error}");
+            }
             wallet.settle(&stripes).await;
         }
         Ok(key)
-    }
-
-    /// Publishes content that is in memory, and so can be uploaded again if part of it gives way.
-    pub(super) async fn publish_bytes(
-        &self,
-        name: &str,
-        content: &[u8],
-    ) -> Result<FileKey, PublishError> {
-        let (checkpoint, mut runs) = (Arc::new(checkpoint::InMemory::default()), 0);
-        loop {
-            let draft =
-                Draft { checkpoint: Some(checkpoint.clone()), ..Draft::new(name, Kind::File) };
-            runs += 1;
-            match self.publish(draft, Box::pin(content), &Progress::default()).await {
-                Err(PublishError::Reclaimed) if runs < RUNS_MAX => {}
-                outcome => return outcome,
-            }
-        }
     }
 
     pub(super) async fn seed(&self, count: usize) -> Result<(), PublishError> {

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, mem, pin::Pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use shelf_format::{
-    STRIPE_DATA_BYTES, Stack,
+    Stack,
     layout::{PIECE_BYTES, Root, Writer},
 };
 use shelf_net::{errand::RoomAnswer, host::Host};
@@ -14,8 +14,10 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 
-use super::{Draft, LOADS_AHEAD_MAX, PublishError, Publisher, checkpoint::Log, room::Room};
-use crate::{transfer::budget::acquire, wallet::Budget};
+use super::{
+    Draft, LOADS_AHEAD_MAX, PublishError, Publisher, checkpoint::Log, room::Room, work::Bill,
+};
+use crate::transfer::budget::acquire;
 
 pub(super) const CHUNK_BYTES: usize = 16 * PIECE_BYTES;
 /// A source that takes this long over one chunk lets another publish run.
@@ -72,6 +74,7 @@ impl<'a> Source<'a> {
         let (host, running) = (publisher.carrier.host(), publisher.running.clone());
         let place = Some(acquire(&running, 1).await);
         let mut input = Input { reader, chunk: Vec::new(), running, place };
+        let stacks_promised = draft.stripes_min() as usize;
         let first = input.read_chunk().await?;
         let (log, salt) = Log::open(host, draft.checkpoint, &first).await?;
         let mut source = Self {
@@ -83,7 +86,7 @@ impl<'a> Source<'a> {
             chunks: acquire(&publisher.chunks, 0).await,
             uncredited: 0,
             loads: 0,
-            stacks_promised: draft.stored_bytes_min.div_ceil(STRIPE_DATA_BYTES as u64) as usize,
+            stacks_promised,
             ahead: acquire(&publisher.loads_ahead, 0).await,
         };
         source.take_in(first).await?;
@@ -99,14 +102,14 @@ impl<'a> Source<'a> {
     pub(super) async fn size_up(
         &mut self,
         room: &Room,
-        budget: Option<&Budget>,
+        bill: Option<&Bill<'_>>,
     ) -> Result<(), PublishError> {
         self.look_ahead(GLANCE).await?;
-        if let Some(budget) = budget {
-            budget.ensure(self.stacks_min()).await?;
-            if budget.is_within(LOADS_AHEAD_MAX) {
+        if let Some(bill) = bill {
+            bill.ensure(self.stacks_min()).await?;
+            if bill.is_within(LOADS_AHEAD_MAX) {
                 self.look_ahead(LONG_LOOK).await?;
-                budget.ensure(self.stacks_min()).await?;
+                bill.ensure(self.stacks_min()).await?;
             }
         }
         // Asking for a part first would keep that room from files that fit.

@@ -13,13 +13,12 @@ use super::{
     checkpoint::{Log, Mark},
     randomizers::{Pair, Picker},
     receipts::Upload,
+    resume::{self, Resume},
     room::Room,
     source::{Load, Source},
+    work::Bill,
 };
-use crate::{
-    transfer::{budget::acquire, check::Copies, progress::Progress, session::Session},
-    wallet::Budget,
-};
+use crate::transfer::{budget::acquire, progress::Progress, session::Session};
 
 /// How far ahead of the lane each direction is fed.
 const WINDOW_SECONDS: u64 = 2;
@@ -28,10 +27,10 @@ const WINDOW_STACKS: std::ops::RangeInclusive<usize> = 3..=24;
 pub(super) struct Staging<'a> {
     publisher: &'a Publisher,
     picker: Picker,
-    log: Log,
+    log: &'a Log,
     room: &'a Room,
     /// Only with a rationed pass.
-    budget: Option<&'a Budget>,
+    bill: Option<&'a Bill<'a>>,
     progress: &'a Progress,
 }
 
@@ -60,15 +59,15 @@ type Uploads = mpsc::Sender<Box<Made>>;
 impl<'a> Staging<'a> {
     pub(super) fn new(
         publisher: &'a Publisher,
-        log: Log,
+        log: &'a Log,
         avoid: BTreeSet<StripeName>,
         room: &'a Room,
-        budget: Option<&'a Budget>,
+        bill: Option<&'a Bill<'a>>,
         progress: &'a Progress,
     ) -> Self {
         let picker = Picker::new(Session::new(&publisher.carrier), publisher.stock.clone());
         picker.avoid(avoid);
-        Self { publisher, picker, log, room, budget, progress }
+        Self { publisher, picker, log, room, bill, progress }
     }
 
     /// Returns the key, which is not safe to give out yet, and the stripes of all stacks.
@@ -122,8 +121,8 @@ impl<'a> Staging<'a> {
             stream::try_unfold((source, for_root.is_none()), |(source, root_due)| async move {
                 let load = source.next().await?;
                 self.room.need(source.stacks_min());
-                if let Some(budget) = self.budget {
-                    budget.ensure(source.stacks_min()).await?;
+                if let Some(bill) = self.bill {
+                    bill.ensure(source.stacks_min()).await?;
                 }
                 if load.is_none() && !root_due {
                     return Ok(None);
@@ -164,19 +163,15 @@ impl<'a> Staging<'a> {
         place: OwnedSemaphorePermit,
     ) -> Result<Stacked, PublishError> {
         let mark = self.log.mark(load.bytes.clone()).await;
-        if let Some((stack, new)) = mark.as_ref().and_then(|mark| self.log.find(mark)) {
-            let stripes = *stack.stripes();
-            let gone = self.gone(stripes).await?;
-            if gone.is_empty() {
-                self.picker.note(new, &stripes);
-                self.room.note_upload(new);
-                self.progress.reuse(load.credit);
-                return Ok(Stacked::Resumed(stack));
-            }
-            // The same randomizers give the same stripe, so what is left of it is not wasted.
-            let randomizers: Vec<_> = stripes.into_iter().filter(|name| *name != new).collect();
-            if let (true, &[first, second]) = (gone == [new], &randomizers[..]) {
-                pair = self.picker.pair_named([first, second]).await?.or(pair);
+        if let Some((stack, new)) = self.log.find(&mark) {
+            match resume::judge(&self.picker, stack, new).await? {
+                Resume::Keep => {
+                    self.picker.note(new, stack.stripes());
+                    self.room.note_upload(new);
+                    self.progress.reuse(load.credit);
+                    return Ok(Stacked::Resumed(stack));
+                }
+                Resume::Upload(on) => pair = Some(on),
             }
         }
         let pair = match pair {
@@ -186,23 +181,15 @@ impl<'a> Staging<'a> {
         Ok(Stacked::Made(self.make(load, pair, mark, place).await?))
     }
 
-    /// A courier's word is enough here, because sealing asks for fresh receipts anyway.
-    async fn gone(&self, stripes: [StripeName; 3]) -> Result<Vec<StripeName>, PublishError> {
-        let checks = stripes.map(|name| Copies::of(&self.picker.session, name));
-        let reports = futures::future::try_join_all(checks).await?;
-        let is_gone = |copies: &Option<Copies>| !copies.as_ref().is_some_and(Copies::can_seal);
-        Ok(stripes.into_iter().zip(reports).filter(|it| is_gone(&it.1)).map(|it| it.0).collect())
-    }
-
     async fn make(
         &self,
         load: Load,
         [first, second]: Pair,
-        mark: Option<Mark>,
+        mark: Mark,
         place: OwnedSemaphorePermit,
     ) -> Result<Box<Made>, PublishError> {
         let host = self.publisher.carrier.host();
-        let filler = mark.as_ref().map_or_else(|| host.random(), |mark| mark.filler);
+        let filler = mark.filler;
         let upload = host.blocking(move || {
             let mut used = Vec::from(load.bytes);
             for randomizer in [first.data, second.data] {
@@ -217,9 +204,7 @@ impl<'a> Staging<'a> {
         let stack = Stack::new([first.name, second.name, upload.name])
             .ok_or(PublishError::NoRandomizers)?;
         self.picker.note(upload.name, stack.stripes());
-        if let Some(mark) = mark {
-            self.log.note(mark, stack, upload.name).await?;
-        }
+        self.log.note(mark, stack, upload.name).await?;
         Ok(Box::new(Made { stack, upload, credit: load.credit, _place: place }))
     }
 
@@ -227,7 +212,7 @@ impl<'a> Staging<'a> {
         self.room.ensure().await?;
         self.room.note_upload(made.upload.name);
         if made.upload.stage(session, &self.publisher.payer).await? {
-            self.budget.into_iter().for_each(Budget::spend);
+            self.bill.into_iter().for_each(Bill::spend);
         }
         self.progress.advance(made.credit);
         Ok(())

@@ -1,0 +1,75 @@
+//! All that a post pays for: copies of its stories, copies of its page, and the feed's room (R24).
+
+use futures::future::try_join_all;
+use shelf_format::feed::{FeedSecret, Keys, Notice, Page, Pointer};
+use shelf_net::{notices::feed_subject, token::witness::Voucher};
+
+use super::{
+    Post, PostError,
+    copies::{Pages, Story, room_ticket},
+};
+use crate::{Client, Plan, Work};
+
+/// Some posts and their plan. Making it spends nothing.
+pub(super) struct Order<'a> {
+    client: &'a Client,
+    secret: &'a FeedSecret,
+    posts: &'a [Post],
+    stories: Vec<Story>,
+    pub(super) plan: Plan,
+}
+
+/// An order that the allowance covers in full. Dropping it keeps what it has paid for.
+pub(super) struct Placed<'a> {
+    order: Order<'a>,
+    work: Work,
+}
+
+impl<'a> Order<'a> {
+    /// `newest` is the feed's notice, unless the feed is new. `posts` must not be empty.
+    pub(super) async fn new(
+        client: &'a Client,
+        secret: &'a FeedSecret,
+        posts: &'a [Post],
+        newest: Option<&Notice>,
+    ) -> Result<Self, PostError> {
+        let stories = posts.iter().map(|it| Story::open(client, secret, it.key.clone(), it.copies));
+        let (stories, mut plan) = (try_join_all(stories).await?, Plan::default());
+        stories.iter().for_each(|story| story.plan(&mut plan));
+        let base = newest.and_then(|it| it.open(&secret.address()).ok()).unwrap_or_default();
+        let held = newest.map_or(0, Notice::shares);
+        Pages::new(secret, posts, &base).plan(&mut plan, secret, (&base, held), &posts[0].key)?;
+        Ok(Self { client, secret, posts, stories, plan })
+    }
+
+    pub(super) async fn place(self) -> Result<Placed<'a>, PostError> {
+        Ok(Placed { work: self.client.begin(&self.plan).await?, order: self })
+    }
+}
+
+impl Placed<'_> {
+    /// Publishes the copies of every story. Gives each post's keys, and its story's size.
+    pub(super) async fn stories(&self) -> Result<Vec<(Keys, u64)>, PostError> {
+        let copy = async |story: &Story| Ok((story.keys(&self.work).await?, story.size()));
+        let copies: Vec<_> = self.order.stories.iter().map(copy).collect();
+        try_join_all(copies).await
+    }
+
+    /// Publishes the copies of the page that adds the posts to `base`.
+    pub(super) async fn page(&self, page: &Page, base: &Pointer) -> Result<Keys, PostError> {
+        let Order { client, secret, posts, .. } = self.order;
+        Pages::new(secret, posts, base).keys(client, &self.work, page).await
+    }
+
+    /// Pays for one share of the feed's room.
+    pub(super) async fn voucher(&self, share: u8) -> Result<Voucher, PostError> {
+        let secret = self.order.secret;
+        let subject = feed_subject(secret.address().id(), share);
+        Ok(self.work.voucher(subject, room_ticket(secret, share)).await?)
+    }
+
+    /// Call it once the post is confirmed.
+    pub(super) async fn finish(&self) {
+        self.work.finish().await;
+    }
+}

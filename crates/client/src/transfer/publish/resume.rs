@@ -1,0 +1,58 @@
+//! What to do with a stack that an earlier run made.
+//!
+//! Its new stripe is paid for, and other randomizers would give another stripe and take another
+//! token. So a stack is given up only if a randomizer is lost while the network is well.
+
+use futures::future::try_join_all;
+use shelf_format::{Stack, StripeName};
+
+use super::{
+    PublishError,
+    randomizers::{Pair, Picker},
+};
+use crate::transfer::check::Copies;
+
+/// Rounds of downloading randomizers that couriers say are there.
+const DOWNLOADS_MAX: usize = 3;
+
+pub(super) enum Resume {
+    /// Sealing can put back whatever it lacks.
+    Keep,
+    /// Stack the load on these, and upload it. The old randomizers make that free.
+    Upload(Pair),
+}
+
+/// Couriers' word is enough to keep a stack, because sealing asks for fresh receipts anyway.
+pub(super) async fn judge(
+    picker: &Picker,
+    stack: Stack,
+    new: StripeName,
+) -> Result<Resume, PublishError> {
+    let mut randomizers = stack.stripes().iter().copied().filter(|name| *name != new);
+    let [first, second] = [(); 2].map(|()| randomizers.next().expect("a stack has three stripes"));
+    let reports = reports(picker, &[new, first, second]).await?;
+    if !reports[1..].iter().all(Copies::can_seal) {
+        // In an outage, stripes that are known to exist lack many copies too.
+        let pair = picker.pair().await?;
+        if self::reports(picker, &[pair[0].name, pair[1].name]).await?.iter().all(Copies::is_well) {
+            return Ok(Resume::Upload(pair));
+        }
+        let is_readable = reports.iter().all(Copies::can_rebuild);
+        return if is_readable { Ok(Resume::Keep) } else { Err(PublishError::TooFewReceipts) };
+    }
+    if reports[0].can_seal() {
+        return Ok(Resume::Keep);
+    }
+    for _ in 0..DOWNLOADS_MAX {
+        if let Some(pair) = picker.pair_named([first, second]).await? {
+            return Ok(Resume::Upload(pair));
+        }
+    }
+    Err(PublishError::TooFewReceipts)
+}
+
+async fn reports(picker: &Picker, names: &[StripeName]) -> Result<Vec<Copies>, PublishError> {
+    let checks = names.iter().map(|name| Copies::confirmed(&picker.session, *name));
+    let reports: Option<_> = try_join_all(checks).await?.into_iter().collect();
+    reports.ok_or(PublishError::TooFewReceipts)
+}

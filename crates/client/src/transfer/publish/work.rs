@@ -1,0 +1,173 @@
+//! Carrying out a plan: one check, one retry loop, and checkpoints that only success removes (R24).
+
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use shelf_format::{FileKey, StripeName};
+use shelf_net::{token::witness::Voucher, wire};
+use tokio::io::AsyncRead;
+
+use super::{
+    Checkpoint, Draft, Plan, PublishError, Publisher,
+    checkpoint::{Earlier, InMemory},
+    tickets::Ticket,
+};
+use crate::{
+    transfer::{progress::Progress, session::Session},
+    wallet::{Budget, WalletError},
+};
+
+/// How often content is uploaded, when other publishes keep taking its room.
+const RUNS_MAX: usize = 3;
+/// A killed command's publish lets go of its checkpoint well within this.
+const LOCK_PATIENCE: Duration = Duration::from_secs(10);
+/// With no tokens at stake, a publish soon goes ahead without its checkpoint.
+const UNLIMITED_LOCK_PATIENCE: Duration = Duration::from_millis(500);
+
+/// A plan that has passed its check. Its tokens are kept from other work until it is dropped.
+///
+/// Dropping it leaves its checkpoints, so the same work can be done again without paying twice.
+pub struct Work {
+    publisher: Arc<Publisher>,
+    /// Only with a rationed pass.
+    budget: Option<Budget>,
+    spent: AtomicU32,
+    tickets: Mutex<BTreeSet<Ticket>>,
+}
+
+/// What one run of a publish owes to the budget of its work.
+pub(super) struct Bill<'a> {
+    budget: &'a Budget,
+    spent_by_work: &'a AtomicU32,
+    /// Its stripes that are paid for, by this run or an earlier one.
+    paid: AtomicU32,
+}
+
+impl Work {
+    /// Refuses a plan that the pass cannot pay for in full.
+    pub(in crate::transfer) async fn begin(
+        publisher: Arc<Publisher>,
+        plan: &Plan,
+    ) -> Result<Self, PublishError> {
+        publisher.check_pass().await?;
+        let mut budget = None;
+        if let Some(wallet) = publisher.payer.wallet() {
+            let due = publisher.cost(wallet, plan).await?.due;
+            budget.insert(Budget::new(wallet.clone(), 0)).ensure(due as usize).await?;
+        }
+        Ok(Self { publisher, budget, spent: AtomicU32::new(0), tickets: Mutex::default() })
+    }
+
+    /// Returns a key only once every block has its receipts (P1).
+    ///
+    /// `open` gives the content from its start, or `None` if it cannot be read again. It is called
+    /// again if part of the upload gives way to others.
+    pub async fn publish<R: AsyncRead + Send>(
+        &self,
+        mut draft: Draft,
+        mut open: impl FnMut() -> Option<R>,
+        progress: &Progress,
+    ) -> Result<FileKey, PublishError> {
+        if let Some(ticket) = draft.ticket {
+            draft.checkpoint = self.lock(ticket).await?;
+        }
+        draft.checkpoint.get_or_insert_with(|| Arc::new(InMemory::default()));
+        for _ in 0..RUNS_MAX {
+            let Some(content) = open() else { break };
+            progress.restart();
+            match self.publisher.run(self, draft.clone(), Box::pin(content), progress).await {
+                Err(PublishError::Reclaimed) => {}
+                outcome => return outcome,
+            }
+        }
+        Err(PublishError::Reclaimed)
+    }
+
+    /// Pays for `subject` as for a stripe, unless a good voucher for it is kept under `ticket`.
+    pub async fn voucher(
+        &self,
+        subject: StripeName,
+        ticket: Ticket,
+    ) -> Result<Voucher, PublishError> {
+        let Publisher { carrier, payer, tickets, .. } = &*self.publisher;
+        let Some(budget) = &self.budget else {
+            return payer.voucher(&Session::new(carrier), subject).await;
+        };
+        self.tickets.lock().insert(ticket);
+        let kept = self.publisher.kept_voucher(ticket).await?;
+        if let Some(kept) = kept.filter(|it| it.covers(&carrier.directory().current(), &subject)) {
+            return Ok(kept);
+        }
+        let bill = Bill { budget, spent_by_work: &self.spent, paid: AtomicU32::new(0) };
+        bill.ensure(1).await?;
+        let voucher = payer.voucher(&Session::new(carrier), subject).await?;
+        bill.spend();
+        tickets.replace(ticket, wire::encode(&voucher)).await?;
+        Ok(voucher)
+    }
+
+    /// Removes the checkpoints. Call it only once the result is safe, as after the key is shown.
+    pub async fn finish(&self) {
+        let tickets = std::mem::take(&mut *self.tickets.lock());
+        for ticket in tickets {
+            self.publisher.tickets.remove(ticket).await;
+        }
+    }
+
+    /// `None` with a pass that has no limit.
+    pub(super) fn bill(&self, earlier: Earlier) -> Option<Bill<'_>> {
+        let mut resumable = self.publisher.payer.wallet()?.balance().resumable;
+        let paid = AtomicU32::new(earlier.credit(&mut resumable));
+        Some(Bill { budget: self.budget.as_ref()?, spent_by_work: &self.spent, paid })
+    }
+
+    async fn lock(&self, ticket: Ticket) -> Result<Option<Arc<dyn Checkpoint>>, PublishError> {
+        let is_rationed = self.budget.is_some();
+        let patience = if is_rationed { LOCK_PATIENCE } else { UNLIMITED_LOCK_PATIENCE };
+        match self.publisher.tickets.lock(ticket, patience).await {
+            None if is_rationed => Err(PublishError::UnderWay),
+            None => Ok(None),
+            locked => {
+                self.tickets.lock().insert(ticket);
+                Ok(locked)
+            }
+        }
+    }
+}
+
+impl Publisher {
+    pub(super) async fn kept_voucher(
+        &self,
+        ticket: Ticket,
+    ) -> Result<Option<Voucher>, PublishError> {
+        Ok(wire::decode(&self.tickets.load(ticket).await?).ok())
+    }
+}
+
+impl Bill<'_> {
+    /// Returns once this many stripes of the publish can be paid for. That is more than was
+    /// planned only if its size was not known.
+    pub(super) async fn ensure(&self, stripes: usize) -> Result<(), WalletError> {
+        let due = stripes.saturating_sub(self.paid.load(Relaxed) as usize);
+        self.budget.ensure(self.spent_by_work.load(Relaxed) as usize + due).await
+    }
+
+    /// Whether this many more stripes than are known of would pass the allowance.
+    pub(super) fn is_within(&self, stripes: usize) -> bool {
+        self.budget.is_within(stripes)
+    }
+
+    /// Counts a token that the publish has just spent.
+    pub(super) fn spend(&self) {
+        self.budget.spend();
+        self.paid.fetch_add(1, Relaxed);
+        self.spent_by_work.fetch_add(1, Relaxed);
+    }
+}
