@@ -136,6 +136,34 @@ def crowd(args: argparse.Namespace) -> None:
         )
 
 
+def throttled(args: argparse.Namespace) -> None:
+    """Reporters publish at once through couriers that have a small bandwidth."""
+    size, couriers = args.megabytes * MB, range(2, 12, 3)
+    with network(12, "--capacity", capacity_for(2 * args.reporters * size, 12)) as net:
+        net.fault("kill", couriers)
+        for index in couriers:
+            settings = net.server_dir(index) / "server.toml"
+            limit = f'bandwidth = "{args.mbit} Mbit/s"\n'
+            settings.write_text(limit + settings.read_text())
+        net.fault("restart", couriers)
+        clients = [net.client(args.lane) for _ in range(args.reporters)]
+
+        def publish(client: Client) -> str:
+            try:
+                client.publish(size)
+            except CommandError as error:
+                return str(error)
+            return "saved"
+
+        before, start = net.totals(), time.monotonic()
+        outcomes = Counter(at_once(publish, clients))
+        seconds = time.monotonic() - start
+        time.sleep(2)
+        writes = (net.totals() - before)["holder_published_blocks"]
+        blocks = args.reporters * math.ceil(size / STRIPE_BYTES) * COLUMNS
+        print(f"{dict(outcomes)} in {seconds:.0f} s; {writes / blocks:.2f} copies")
+
+
 def reuse(args: argparse.Namespace) -> None:
     """Steady publishing. Counts the files that use each stripe over ten minutes old."""
     stripes_max = args.minutes * 60 / args.every * 2
@@ -201,6 +229,11 @@ def main() -> None:
     it = command(crowd)
     it.add_argument("--reporters", type=int, default=60)
     it.add_argument("--lane", default="newsroom")
+    it = command(throttled)
+    it.add_argument("--reporters", type=int, default=16)
+    it.add_argument("--lane", default="desk")
+    it.add_argument("--megabytes", type=int, default=4)
+    it.add_argument("--mbit", type=int, default=50, help="each courier's bandwidth")
     it = command(reuse)
     it.add_argument("--servers", type=int, default=60)
     it.add_argument("--minutes", type=float, default=20)

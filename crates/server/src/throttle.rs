@@ -31,12 +31,44 @@ const BURST: Duration = Duration::from_millis(100);
 
 /// One allowance, shared by every stream that it wraps.
 #[derive(Clone)]
-pub struct Throttle(Option<Arc<Mutex<TokenBucket>>>);
+pub struct Throttle(Option<Arc<Allowance>>);
+
+struct Allowance {
+    bucket: Mutex<TokenBucket>,
+    /// Bytes that [`Throttle::pay_ahead`] has paid for, and that no stream has sent yet.
+    prepaid: Mutex<usize>,
+    /// Those who pay ahead share one place among the streams, so they delay a reply little.
+    payers: tokio::sync::Mutex<()>,
+}
 
 impl Throttle {
     pub fn new(bytes_per_second: Option<u64>) -> Self {
-        let bucket = |rate| TokenBucket::new(rate, BURST, Instant::now());
-        Self(bytes_per_second.map(|rate| Arc::new(Mutex::new(bucket(rate)))))
+        Self(bytes_per_second.map(|rate| {
+            let bucket = Mutex::new(TokenBucket::new(rate, BURST, Instant::now()));
+            Arc::new(Allowance { bucket, prepaid: Mutex::new(0), payers: Default::default() })
+        }))
+    }
+
+    /// How long it takes to send `bytes`, if nothing else is sent.
+    pub fn time_for(&self, bytes: usize) -> Duration {
+        self.0.as_ref().map_or(Duration::ZERO, |it| it.bucket.lock().time_for(bytes))
+    }
+
+    /// Waits, in the order of asking, until `bytes` can be sent at once.
+    ///
+    /// A call that waits inside its connection holds up pings, and makes its peer look slow.
+    pub async fn pay_ahead(&self, bytes: usize) {
+        let Some(allowance) = &self.0 else { return };
+        let _first = allowance.payers.lock().await;
+        let (paid_at, burst) = {
+            let mut bucket = allowance.bucket.lock();
+            (bucket.take(Instant::now(), bytes), bucket.tokens_in(BURST))
+        };
+        if paid_at > Instant::now() {
+            sleep_until(paid_at).await;
+        }
+        let mut prepaid = allowance.prepaid.lock();
+        *prepaid = bytes + burst.min(*prepaid);
     }
 
     pub fn stream(&self, stream: Box<dyn Stream>) -> Box<dyn Stream> {
@@ -54,10 +86,10 @@ impl Throttle {
     }
 
     fn wrap(&self, stream: Box<dyn Stream>, waits: bool) -> Box<dyn Stream> {
-        let Some(bucket) = self.0.clone() else { return stream };
+        let Some(allowance) = self.0.clone() else { return stream };
         Box::new(Throttled {
             stream,
-            bucket,
+            allowance,
             turn: Box::pin(sleep_until(Instant::now())),
             turn_cost: 0,
             booked: 0,
@@ -67,9 +99,19 @@ impl Throttle {
     }
 }
 
+impl Allowance {
+    /// What is left to pay of `bytes`.
+    fn less_prepaid(&self, bytes: usize) -> usize {
+        let mut prepaid = self.prepaid.lock();
+        let used = bytes.min(*prepaid);
+        *prepaid -= used;
+        bytes - used
+    }
+}
+
 struct Throttled {
     stream: Box<dyn Stream>,
-    bucket: Arc<Mutex<TokenBucket>>,
+    allowance: Arc<Allowance>,
     turn: Pin<Box<Sleep>>,
     /// Bytes that may be written once `turn` has come.
     booked: usize,
@@ -83,7 +125,7 @@ impl Drop for Throttled {
     /// Gives back a turn that never came, or callers that hang up could run up any debt.
     fn drop(&mut self) {
         if self.waits && self.turn.deadline() > Instant::now() {
-            self.bucket.lock().refund(self.turn_cost);
+            self.allowance.bucket.lock().refund(self.turn_cost);
         }
     }
 }
@@ -97,8 +139,11 @@ impl AsyncWrite for Throttled {
         if self.booked == 0 {
             self.booked = bytes.len().min(TURN_BYTES);
             let overhead = RECORD_BYTES + std::mem::take(&mut self.unpaid);
-            self.turn_cost = self.booked + overhead;
-            let at = self.bucket.lock().take(Instant::now(), self.turn_cost);
+            self.turn_cost = self.allowance.less_prepaid(self.booked + overhead);
+            let at = match self.turn_cost {
+                0 => Instant::now(),
+                cost => self.allowance.bucket.lock().take(Instant::now(), cost),
+            };
             self.turn.as_mut().reset(at);
         }
         if self.waits && self.turn.deadline() > Instant::now() {

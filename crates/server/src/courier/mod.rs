@@ -35,6 +35,10 @@ pub use self::{
 };
 use crate::{node::Node, notices, witness::redeem};
 
+/// What a store needs beside the time to send its blocks: witnesses, round trips and a flush.
+const STORE_SLACK: Duration = Duration::from_millis(1500);
+/// Stores that run at once have about this much to send. More would only finish later.
+const STORES_AHEAD: Duration = Duration::from_secs(3);
 const DRAW_CALL_MAX: Duration = Duration::from_secs(6);
 
 /// Runs errands.
@@ -60,6 +64,7 @@ pub struct Courier {
 struct Queue {
     running: Semaphore,
     admitted: Semaphore,
+    wait_max: Duration,
 }
 
 impl Courier {
@@ -74,7 +79,7 @@ impl Courier {
             gatherer,
             metrics,
             reads: Semaphore::new(4096),
-            stores: Queue::new(16, 64),
+            stores: Queue::of_stores(node.throttle.time_for(write::STORE_BYTES)),
             seals: Queue::new(32, 512),
             draws: Semaphore::new(64),
             proposals: Semaphore::new(32),
@@ -136,12 +141,24 @@ impl Courier {
 
 impl Queue {
     fn new(running_max: usize, admitted_max: usize) -> Self {
-        Self { running: Semaphore::new(running_max), admitted: Semaphore::new(admitted_max) }
+        let (running, admitted) = (Semaphore::new(running_max), Semaphore::new(admitted_max));
+        Self { running, admitted, wait_max: ANSWER_WITHIN / 2 }
+    }
+
+    /// Starts only the stores that can end in time, if the blocks of one take `each` to send.
+    fn of_stores(each: Duration) -> Self {
+        let running_max = (STORES_AHEAD.div_duration_f64(each) as usize).clamp(1, 16);
+        match ANSWER_WITHIN.checked_sub(each * running_max as u32 + STORE_SLACK) {
+            Some(left) => {
+                Self { wait_max: left.min(ANSWER_WITHIN / 2), ..Self::new(running_max, 64) }
+            }
+            None => Self::new(0, 0),
+        }
     }
 
     async fn run<T: Serialize>(&self, work: impl Future<Output = Result<T, Refusal>>) -> Answer {
         let _place = self.admitted.try_acquire().map_err(|_| Refusal::Busy)?;
-        let turn = timeout(ANSWER_WITHIN / 2, self.running.acquire());
+        let turn = timeout(self.wait_max, self.running.acquire());
         let _turn = turn.await.map_err(|_| Refusal::Busy)?;
         Ok(Bytes::from(wire::encode(&work.await?)))
     }

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use shelf_format::{
-    BlockAddress, COLUMNS, CheckedBlock, DATA_COLUMNS, STRIPE_DATA_BYTES, Stripe, StripeName,
+    BLOCK_BYTES, BlockAddress, COLUMNS, CheckedBlock, DATA_COLUMNS, STRIPE_DATA_BYTES, Stripe,
+    StripeName,
 };
 use shelf_net::{
     errand::Refusal,
@@ -37,6 +38,10 @@ use crate::{
     witness,
 };
 
+/// A [`Put`] with its proof, payment and framing.
+const PUT_BYTES: usize = BLOCK_BYTES + 2048;
+/// What a courier sends to store one stripe.
+pub const STORE_BYTES: usize = COLUMNS * COPIES * PUT_BYTES;
 /// The longest wait for a call that writes.
 pub const WRITE_CALL_MAX: Duration = Duration::from_secs(6);
 /// Moving on too soon leaves a surplus copy, so writes are more patient than reads by this much.
@@ -74,6 +79,9 @@ struct Signed {
     rightful: usize,
     met_full: bool,
 }
+
+/// Since when a holder has owed its receipt. `None` while its block waits for our own bandwidth.
+type OwedSince = Mutex<Option<Instant>>;
 
 /// Why one holder gave no receipt.
 enum Failure {
@@ -170,7 +178,7 @@ impl StripeWrite<'_> {
         let roster = node.directory.current();
         let placement = Placement::of(roster.ring(), self.address(column).position());
         let mut attempts = FuturesUnordered::new();
-        let mut asked: BTreeMap<ServerId, Instant> = BTreeMap::new();
+        let mut asked: BTreeMap<ServerId, Arc<OwedSince>> = BTreeMap::new();
         let (mut signed, mut failed) = (BTreeMap::new(), BTreeSet::new());
         let (mut refusal, mut met_full) = (Refusal::Unreachable, false);
         loop {
@@ -187,7 +195,10 @@ impl StripeWrite<'_> {
                 let patience = stats.latency.patience(peers.is_connected(id));
                 !peers.is_deaf(id, patience + WRITE_SLACK)
                     && !stats.is_cheat(id)
-                    && asked.get(id).is_none_or(|at| at.elapsed() < STALLED_AFTER)
+                    && asked
+                        .get(id)
+                        .and_then(|it| *it.lock())
+                        .is_none_or(|at| at.elapsed() < STALLED_AFTER)
             };
             let mut chosen = placement.choose(|it| {
                 signed.contains_key(&it.id()) || !failed.contains(&it.id()) && is_sound(&it.id())
@@ -210,8 +221,12 @@ impl StripeWrite<'_> {
             }
             for holder in chosen {
                 asked.entry(holder.id()).or_insert_with(|| {
-                    attempts.push(async move { (holder.id(), self.attempt(column, holder).await) });
-                    Instant::now()
+                    let since = Arc::new(Mutex::new(Some(Instant::now())));
+                    let own = since.clone();
+                    attempts.push(async move {
+                        (holder.id(), self.attempt(column, holder, &own).await)
+                    });
+                    since
                 });
             }
             match timeout(WRITE_SLACK / 2, attempts.next()).await {
@@ -231,15 +246,19 @@ impl StripeWrite<'_> {
     }
 
     /// One holder's receipt, checked.
-    async fn attempt(&self, column: u8, holder: &Member) -> Result<Receipt, Failure> {
-        let started = Instant::now();
-        let mut outcome = self.request(column, holder).await;
+    async fn attempt(
+        &self,
+        column: u8,
+        holder: &Member,
+        since: &OwedSince,
+    ) -> Result<Receipt, Failure> {
+        let mut outcome = self.request(column, holder, since).await;
         // A busy holder soon has time again, while a copy elsewhere would have to be moved later.
         while matches!(outcome, Err(Failure::Theirs(Refusal::Busy)))
-            && started.elapsed() < STALLED_AFTER
+            && since.lock().is_some_and(|at| at.elapsed() < STALLED_AFTER)
         {
             sleep(BUSY_RETRY).await;
-            outcome = self.request(column, holder).await;
+            outcome = self.request(column, holder, since).await;
         }
         let (receipt, stage) = (outcome?, self.reason.stage());
         if receipt.server == holder.id() && receipt.holds(&self.address(column), &self.nonce, stage)
@@ -250,7 +269,12 @@ impl StripeWrite<'_> {
         Err(Failure::Theirs(Refusal::Unreachable))
     }
 
-    async fn request(&self, column: u8, holder: &Member) -> Result<Receipt, Failure> {
+    async fn request(
+        &self,
+        column: u8,
+        holder: &Member,
+        since: &OwedSince,
+    ) -> Result<Receipt, Failure> {
         let (address, nonce, reason) = (self.address(column), self.nonce, self.reason.clone());
         let is_full = self.writer.full.lock().get(&holder.id()).is_some();
         let seal = if let Reason::Seal(permit) = reason { Some(permit) } else { None };
@@ -264,6 +288,7 @@ impl StripeWrite<'_> {
         }
         let block = self.blocks[usize::from(column)].get_or_init(|| Box::pin(self.fetch(column)));
         let block = block.await.clone().map_err(Failure::Ours)?.into_inner();
+        self.wait_for_bandwidth(holder, since).await;
         self.call(holder, &Put { block, reason, nonce }).await.map_err(|refusal| {
             if refusal == Refusal::Full {
                 self.writer.full.lock().insert(holder.id(), ());
@@ -275,6 +300,16 @@ impl StripeWrite<'_> {
                 refusal => refusal,
             })
         })
+    }
+
+    /// The wait is ours, so it does not count against the holder. A fallback would only lengthen it.
+    async fn wait_for_bandwidth(&self, holder: &Member, since: &OwedSince) {
+        let node = &self.writer.gatherer.node;
+        if holder.id() != node.id {
+            let (earlier, began) = (since.lock().take(), Instant::now());
+            node.throttle.pay_ahead(PUT_BYTES).await;
+            *since.lock() = earlier.map(|at| at + began.elapsed());
+        }
     }
 
     async fn call<C>(&self, holder: &Member, call: &C) -> Result<Receipt, Refusal>
