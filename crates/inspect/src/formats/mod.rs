@@ -102,6 +102,6 @@ fn document_part(input: Input, scan: &mut Scan) -> Result {
 }
 
 /// The name of a chunk or box, for the list of unread parts.
-fn chunk_name(id: &[u8]) -> String {
+pub fn chunk_name(id: &[u8]) -> String {
     format!("\"{}\" block", crate::metadata::decode(id))
 }

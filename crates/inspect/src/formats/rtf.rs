@@ -34,6 +34,8 @@ struct Group {
     bytes: Vec<u8>,
     /// What is already decoded of it. Unicode characters come by number, between the bytes.
     text: String,
+    /// Whether it is marked as no part of the running text, as a bookmark's name is.
+    is_aside: bool,
 }
 
 /// Checks a document.
@@ -52,8 +54,8 @@ pub fn scan(input: Input, scan: &mut Scan) -> Result {
             // A list's entries are groups of their own, but a picture's inner groups are settings.
             let holds = groups.last().map(|outer| outer.holds);
             let holds = holds.filter(|holds| !matches!(holds, Holds::Hex | Holds::Object));
-            let (bytes, text) = Default::default();
-            groups.push(Group { holds: holds.unwrap_or(Holds::Content), bytes, text });
+            let (bytes, text, is_aside) = Default::default();
+            groups.push(Group { holds: holds.unwrap_or(Holds::Content), bytes, text, is_aside });
             if groups.len() > DEPTH_MAX {
                 return Err(TooDeep);
             }
@@ -64,7 +66,18 @@ pub fn scan(input: Input, scan: &mut Scan) -> Result {
             b'\\' => control(&mut rest, group, &mut encoding)?,
             b'\r' | b'\n' => {}
             b'}' => {
-                finish(groups.pop().ok_or(Damaged)?, encoding, scan);
+                let inner = groups.pop().ok_or(Damaged)?;
+                // Each change of style starts a group, even inside an address.
+                if let Some(outer) = groups.last_mut().filter(|outer| outer.holds == Holds::Content)
+                    && inner.holds == Holds::Content
+                    && !inner.is_aside
+                {
+                    scan.spend((inner.text.len() + inner.bytes.len()) as u64)?;
+                    outer.text += &encoding.decode(&std::mem::take(&mut outer.bytes)).0;
+                    outer.text += &inner.text;
+                    outer.text += &encoding.decode(&inner.bytes).0;
+                }
+                finish(inner, encoding, scan);
                 if groups.is_empty() {
                     scan.file("data after the end", scan.input(rest));
                     return Ok(());
@@ -84,6 +97,7 @@ fn control(rest: &mut &[u8], group: &mut Group, encoding: &mut &'static Encoding
         match *rest.split_off_first().ok_or(Damaged)? {
             b'\'' => group.bytes.extend(hex(rest.split_off(..2).ok_or(Damaged)?)),
             byte @ (b'\\' | b'{' | b'}') => group.bytes.push(byte),
+            b'*' => group.is_aside = true,
             _ => {}
         }
         return Ok(());

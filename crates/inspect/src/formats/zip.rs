@@ -4,7 +4,7 @@ use std::io::{self, BufReader, Read, Seek, SeekFrom};
 
 use ::zip::{CompressionMethod, ZipArchive};
 
-use super::{any, document_part};
+use super::{START_BYTES, any, document_part};
 use crate::{
     Kind,
     Reason::{Damaged, Encrypted, TooLarge, UnknownFormat},
@@ -20,6 +20,9 @@ const INNER_LIST_BYTES_MAX: u64 = 1 << 20;
 /// A member's sizes and checksum may follow it, in up to this many bytes.
 const DESCRIPTOR_BYTES_MAX: u64 = 24;
 const END_RECORD_BYTES: u64 = 22;
+/// The folders whose parts are in Office's own vocabularies.
+const OFFICE_FOLDERS: [&str; 8] =
+    ["word", "xl", "ppt", "visio", "theme", "drs", "docprops", "_xmlsignatures"];
 
 /// Checks an archive.
 pub fn scan(input: Input, scan: &mut Scan) -> Result {
@@ -27,9 +30,12 @@ pub fn scan(input: Input, scan: &mut Scan) -> Result {
         scan.part("", |scan| sweep::bytes(input, scan));
     })?;
     scan.field("comment", &decode(archive.comment()));
-    let is_document = ["[Content_Types].xml", "META-INF/manifest.xml", "META-INF/container.xml"]
-        .iter()
-        .any(|name| archive.index_for_name(name).is_some());
+    let has = |wanted: &str| {
+        let mut entries = (0..archive.len()).filter_map(|index| archive.by_index_data(index).ok());
+        entries.any(|entry| part_name(&decode(entry.name_raw())) == wanted)
+    };
+    let is_office = has("[content_types].xml");
+    let is_document = is_office || has("meta-inf/manifest.xml") || has("meta-inf/container.xml");
 
     // Small members go first, so that a huge sheet cannot use up the allowance before the author.
     let mut order: Vec<_> = (0..archive.len()).collect();
@@ -44,7 +50,11 @@ pub fn scan(input: Input, scan: &mut Scan) -> Result {
         let packed = input.slice(start, entry.compressed_size())?;
         ranges.push(entry.header_start()..start + packed.len());
         let read = |body: Input, scan: &mut Scan| {
-            if is_document { part_of_document(&name, body, scan) } else { any(body, scan) }
+            if is_document {
+                part_of_document(&name, is_office, body, scan)
+            } else {
+                any(body, scan)
+            }
         };
         scan.part(&name, |scan| match entry.compression() {
             _ if entry.encrypted() => Err(Encrypted),
@@ -73,22 +83,37 @@ fn open<'a>(input: Input<'a>, scan: &Scan) -> Result<ZipArchive<BufReader<Reader
     ZipArchive::new(BufReader::with_capacity(512, input.reader())).map_err(|_| Damaged)
 }
 
-fn part_of_document(name: &str, body: Input, scan: &mut Scan) -> Result {
-    let ending = name.rsplit_once('.').map_or(name, |(_, ending)| ending).to_ascii_lowercase();
-    match ending.as_str() {
+/// Office reads a part's name without regard to case or to the kind of slash.
+fn part_name(name: &str) -> String {
+    name.to_ascii_lowercase().replace('\\', "/").trim_start_matches('/').into()
+}
+
+/// Whether a part holds data that a company's systems attach, in a vocabulary of their own.
+/// They may put it in any folder.
+fn is_custom(name: &str) -> bool {
+    let is_foreign = name.split_once('/').is_some_and(|(top, _)| !OFFICE_FOLDERS.contains(&top));
+    (is_foreign || name.contains("/customxml/") || name.contains("/customdata/"))
+        && !name.ends_with(".rels")
+}
+
+fn part_of_document(name: &str, is_office: bool, body: Input, scan: &mut Scan) -> Result {
+    let name = part_name(name);
+    match name.rsplit('.').next().unwrap_or_default() {
         "mimetype" | "layout-cache" | "css" => sweep::strings(body, scan),
         // Fonts are content, as is a bitmap, which has no metadata.
         "odttf" | "fntdata" | "ttf" | "otf" | "woff" => Ok(()),
         "bmp" if body.starts_with(b"BM") => sweep::bytes(body, scan),
-        "bin" if name.contains("printerSettings") => {
+        "bin" if name.contains("printersettings") => {
             // The printer's name, then its driver's private data.
             let printer = wide_text(body.up_to(64))?;
             scan.add(Kind::Computer, printer.split('\0').next().unwrap_or_default());
             scan.unknown("", body);
             Ok(())
         }
-        // Data that a company's systems attach, in a vocabulary of their own.
-        "xml" if name.starts_with("customXml/") => xml::properties(body, scan),
+        _ if is_office && is_custom(&name) && xml::is_xml(&body.up_to(START_BYTES).bytes()?) => {
+            scan.nested("", |scan| xml::properties(body, scan));
+            Ok(())
+        }
         _ => document_part(body, scan),
     }
 }

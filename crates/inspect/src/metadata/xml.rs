@@ -32,6 +32,27 @@ const SETTINGS: [&str; 12] = [
     "hdrgm",
 ];
 
+/// The elements in which Office, OpenDocument, XHTML and SVG keep a paragraph's characters.
+const PROSE: [&str; 13] =
+    ["t", "instrText", "delText", "p", "h", "span", "a", "b", "i", "em", "strong", "text", "tspan"];
+/// And those that part its words.
+const BREAKS: [&str; 14] = [
+    "p",
+    "h",
+    "si",
+    "is",
+    "text",
+    "br",
+    "cr",
+    "tab",
+    "s",
+    "line-break",
+    "fldChar",
+    "td",
+    "li",
+    "div",
+];
+
 /// Whether a file that starts with these bytes is XML.
 pub fn is_xml(start: &[u8]) -> bool {
     let start = characters(start);
@@ -67,6 +88,7 @@ fn document(input: Input, region: Region, scan: &mut Scan) -> Result {
     reader.config_mut().allow_unmatched_ends = true;
     // The open elements, and the text since the last tag.
     let (mut open, mut value) = (Vec::new(), String::new());
+    let mut paragraph = Paragraph::default();
     let root = Context { region, ..Context::default() };
     loop {
         scan.spend(EVENT_COST)?;
@@ -78,8 +100,21 @@ fn document(input: Input, region: Region, scan: &mut Scan) -> Result {
             Event::GeneralRef(name) => {
                 value.push_str(&unescaped(&format!("&{};", name.xml10_content())));
             }
-            _ if !value.is_empty() => context.report(&std::mem::take(&mut value), scan),
+            _ if !value.is_empty() => {
+                if context.is_prose {
+                    paragraph.push(&value);
+                }
+                context.report(&std::mem::take(&mut value), scan);
+            }
             _ => {}
+        }
+        let ends_paragraph = match &event {
+            Event::Start(tag) | Event::Empty(tag) => BREAKS.contains(&tag.local_name().as_ref()),
+            Event::End(tag) => BREAKS.contains(&tag.local_name().as_ref()),
+            other => matches!(other, Event::Eof),
+        };
+        if ends_paragraph {
+            paragraph.end(scan);
         }
         match event {
             Event::Start(_) if open.len() == DEPTH_MAX => return Err(TooDeep),
@@ -92,6 +127,28 @@ fn document(input: Input, region: Region, scan: &mut Scan) -> Result {
             Event::Eof => return Ok(()),
             _ => {}
         }
+    }
+}
+
+/// Editors cut a paragraph wherever its style or history changes, even inside an address.
+#[derive(Default)]
+struct Paragraph {
+    text: String,
+    pieces: usize,
+}
+
+impl Paragraph {
+    fn push(&mut self, piece: &str) {
+        self.text.push_str(piece);
+        self.pieces += 1;
+    }
+
+    fn end(&mut self, scan: &mut Scan) {
+        // A single piece has been swept already.
+        if self.pieces > 1 {
+            sweep::text(self.text.as_bytes(), scan);
+        }
+        *self = Self::default();
     }
 }
 
@@ -125,6 +182,7 @@ struct Context {
     kind: Option<Kind>,
     /// The name under which text of no known kind is shown, if it is.
     label: Option<String>,
+    is_prose: bool,
 }
 
 impl Context {
@@ -191,7 +249,7 @@ impl Context {
     fn child(&self, name: &str, local: &str) -> Self {
         let kind = person_field(local);
         if self.region == Region::Content {
-            return Self { kind, ..Self::default() };
+            return Self { kind, is_prose: PROSE.contains(&local), ..Self::default() };
         }
         let prefix = name.split_once(':').map_or("", |(prefix, _)| prefix);
         if matches!(prefix, "rdf" | "vt") {
@@ -209,6 +267,7 @@ impl Context {
             region: self.region,
             kind,
             label: is_shown.then(|| local.chars().take(40).collect()),
+            is_prose: false,
         }
     }
 

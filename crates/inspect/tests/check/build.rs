@@ -204,3 +204,19 @@ pub fn mail(name: &str, attachment: &[u8]) -> Vec<u8> {
     )
     .into()
 }
+
+/// A colour profile with this description, and these further tags: a name, a type and a body.
+pub fn profile(description: &str, tags: &[(&[u8; 4], &[u8; 4], &[u8])]) -> Vec<u8> {
+    let description = join![be(description.len()), description];
+    let all = [&[(b"desc", b"desc", &description[..])], tags].concat();
+    let (mut table, mut bodies) = (join![be(all.len())], Vec::new());
+    for (name, kind, body) in &all {
+        table.extend(join![name, be(132 + 12 * all.len() + bodies.len()), be(body.len() + 8)]);
+        bodies.extend(join![kind, [0; 4], body]);
+    }
+    join![[0; 36], b"acsp", [0; 88], table, bodies]
+}
+
+pub fn screenshot(profile: &[u8]) -> Vec<u8> {
+    png(&[(b"iCCP", &join![b"ICC Profile\0\0", zlib(profile)])])
+}

@@ -102,6 +102,10 @@ pub fn samples() -> Vec<(Vec<u8>, Vec<&'static str>)> {
         (word(), vec!["author: Ян", "comment or change by: Lawyer", POSITION]),
         (excel(&sheet), vec!["last handled by: Ann", "comment or change by: Bo", POSITION]),
         (ole(&[("PowerPoint Document", &slides)]), vec!["comment or change by: Bo", "author: Ян"]),
+        (
+            br"{\rtf1{\b an}{\*\bkmkstart x}{n@exam}ple.org\par}".into(),
+            vec!["mail address: ann@example.org"],
+        ),
         (outlook, vec!["sender or recipient: Ann", POSITION]),
         (rtf.into(), vec!["author: Zoë 李", "comment or change by: Bo", POSITION]),
         (
@@ -154,6 +158,19 @@ fn office_files_give_paths_accounts_and_addresses_from_any_part() {
         ),
         ("word/people.xml", r#"<w15:presenceInfo w15:userId="5f3a"/>"#, "account: 5f3a"),
         ("docProps/custom.xml", sender, "mail address: ann@example.org"),
+        ("customXML/item1.xml", "<form><Company>Acme</Company></form>", "organisation: Acme"),
+        (r"\CUSTOMXML\item1", "<form><Company>Acme</Company></form>", "organisation: Acme"),
+        (
+            "dms/profile.xml",
+            "<form><street>1 Elm St</street></form>",
+            "other text: street: 1 Elm St",
+        ),
+        (
+            "word/document.xml",
+            "<w:p><w:r><w:t>Ask</w:t><w:tab/><w:t>an</w:t></w:r><w:r><w:t>n@exam</w:t></w:r>\
+             <w:r><w:t>ple.org</w:t></w:r></w:p><w:p><w:r><w:t>today</w:t></w:r></w:p>",
+            "mail address: ann@example.org",
+        ),
         ("customXml/item1.xml", "<label><setBy>Ann</setBy></label>", "other text: setBy: Ann"),
     ] {
         assert_holds(&docx(name, part.as_bytes()), &[detail], &[]);

@@ -170,3 +170,25 @@ fn other_formats_are_never_called_checked() {
         assert_eq!(report(file).coverage(), Coverage::NotChecked);
     }
 }
+
+#[test]
+fn every_tag_of_a_colour_profile_counts_whatever_the_profile_is_called() {
+    let monitor = [0x610, 0xa050, 4_251_086_178, 0, 0, 0, 0, 0].map(be).concat();
+    let texts: Vec<_> = "EDID_serialCN0H7".encode_utf16().flat_map(u16::to_be_bytes).collect();
+    let notes = join![[1, 16, 32, 22, 54, 10].map(be).concat(), texts];
+    let tags = [(b"mmod", b"mmod", &monitor[..]), (b"meta", b"dict", &notes)];
+    let details = [
+        "serial number: monitor 4251086178 (colour profile)",
+        "make or model: monitor 0610:a050 (colour profile)",
+        "serial number: CN0H7 (colour profile)",
+    ];
+    for name in ["Color LCD", "Display P3"] {
+        assert_holds(&screenshot(&profile(name, &tags)), &details, &[]);
+    }
+    let private = screenshot(&profile("sRGB", &[(b"XYZ1", b"data", b"secret")]));
+    assert_holds(&private, &[], &[("colour profile > \"XYZ1\" block", UnknownFormat)]);
+    let named = screenshot(&profile("Ann's sRGB", &[]));
+    assert_holds(&named, &["make or model: Ann's sRGB (colour profile)"], &[]);
+    let common = screenshot(&profile("sRGB", &[(b"wtpt", b"XYZ ", &[1; 12])]));
+    assert!(crate::report(&common).details.is_empty());
+}
