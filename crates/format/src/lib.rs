@@ -16,6 +16,7 @@ pub mod printable;
 pub mod signing;
 pub mod stack;
 pub mod stripe;
+pub mod windows_names;
 
 pub use block::{BLOCK_BYTES, BadBlock, Block, BlockAddress, CheckedBlock};
 pub use erasure::forgo_large_tables;

@@ -3,7 +3,10 @@
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
-use shelf_format::printable::{is_unprintable, printable_path};
+use shelf_format::{
+    printable::{is_unprintable, printable_path},
+    windows_names::legal_on_windows,
+};
 
 const NAME_BYTES_MAX: usize = 255;
 const ENDING_BYTES_MAX: usize = 16;
@@ -24,23 +27,12 @@ pub enum Viewer {
 /// A plain, visible name that is safe in any folder, on a memory stick too.
 pub fn save_name(published: &[u8]) -> String {
     let published = String::from_utf8_lossy(published);
-    let name = published.replace(|c| is_unprintable(c) || r#"/\:*?"<>|"#.contains(c), "_");
+    let name = published.replace(is_unprintable, "_");
     let name = name.trim_start_matches(|c: char| c.is_whitespace() || ".-".contains(c));
-    let (stem, ending) = split(name.trim_end_matches(|c: char| c.is_whitespace() || c == '.'));
-    let first = stem.split('.').next().unwrap_or_default().trim_end().to_ascii_uppercase();
-    let is_device = matches!(
-        first.as_bytes(),
-        b"CON"
-            | b"PRN"
-            | b"AUX"
-            | b"NUL"
-            | [b'C', b'O', b'M', b'0'..=b'9']
-            | [b'L', b'P', b'T', b'0'..=b'9']
-    );
-    match stem {
-        "" => "untitled".into(),
-        _ if is_device => fitted(&format!("_{stem}"), ending),
-        _ => fitted(stem, ending),
+    let name = legal_on_windows(name.trim_end_matches(|c: char| c.is_whitespace() || c == '.'));
+    match split(&name) {
+        ("", _) => "untitled".into(),
+        (stem, ending) => fitted(stem, ending),
     }
 }
 
@@ -106,6 +98,8 @@ mod tests {
             ("..", "untitled"),
             ("", "untitled"),
             ("con.tar.gz", "_con.tar.gz"),
+            ("COM².txt", "_COM².txt"),
+            ("conin$", "_conin$"),
             ("memo\u{202e}fdp.exe", "memo_fdp.exe"),
             ("a\r\nb\0\"c\". ", "a__b__c_"),
         ] {

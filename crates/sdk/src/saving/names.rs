@@ -9,9 +9,8 @@ use std::{
     path::Path,
 };
 
-/// What Windows, FAT and exFAT forbid, besides control codes.
-const FORBIDDEN: [char; 9] = ['<', '>', ':', '"', '/', '\\', '|', '?', '*'];
-const DEVICES: [&str; 6] = ["CON", "PRN", "AUX", "NUL", "CONIN$", "CONOUT$"];
+use shelf_format::windows_names::legal_on_windows;
+
 /// The longest name on most disks, and on the strictest in use, which is eCryptfs.
 const NAME_BYTES_MAX: [usize; 2] = [255, 143];
 /// A longer ending is taken for a part of the name.
@@ -41,9 +40,10 @@ impl Rules {
     pub(super) fn exact(self, name: &[u8]) -> Option<OsString> {
         match self {
             Self::Unix => Some(shelf_runtime::disk::name_from_bytes(name)),
-            Self::Windows => {
-                str::from_utf8(name).ok().filter(|name| cleaned(name) == *name).map(Into::into)
-            }
+            Self::Windows => str::from_utf8(name)
+                .ok()
+                .filter(|name| legal_on_windows(name) == *name)
+                .map(Into::into),
         }
     }
 }
@@ -51,28 +51,14 @@ impl Rules {
 /// Names like `name` that any disk allows, for try `number`, counted from 1. The second is for a
 /// disk that finds the first too long.
 pub(super) fn substitutes(name: &[u8], number: usize) -> [OsString; 2] {
-    let name = cleaned(&String::from_utf8_lossy(name));
+    let name = legal_on_windows(&String::from_utf8_lossy(name));
     let dot = name.rfind('.').filter(|&at| at > 0 && name.len() - at <= ENDING_BYTES_MAX);
     let (stem, ending) = name.split_at(dot.unwrap_or(name.len()));
     let ending = if number > 1 { format!(" ({number}){ending}") } else { ending.to_owned() };
     NAME_BYTES_MAX.map(|bytes_max| {
         let stem = &stem[..stem.floor_char_boundary(bytes_max - ending.len())];
-        cleaned(&format!("{stem}{ending}")).into()
+        legal_on_windows(&format!("{stem}{ending}")).into()
     })
-}
-
-/// `name` with `_` for whatever Windows forbids, drops or takes for a device.
-fn cleaned(name: &str) -> String {
-    let kept = name.trim_end_matches(['.', ' ']);
-    let mut legal = kept.replace(|c: char| c < ' ' || FORBIDDEN.contains(&c), "_");
-    legal.extend(std::iter::repeat_n('_', name.len() - kept.len()));
-    let base = legal.split('.').next().unwrap_or_default().trim_end().to_ascii_uppercase();
-    let port = base.strip_prefix("COM").or(base.strip_prefix("LPT"));
-    let is_port = port.is_some_and(|it| it.chars().count() == 1 && "0123456789¹²³".contains(it));
-    if is_port || DEVICES.contains(&base.as_str()) {
-        legal.insert(0, '_');
-    }
-    legal
 }
 
 #[cfg(test)]
