@@ -17,6 +17,7 @@ use rustix::{
     process::geteuid,
 };
 
+pub use super::marks::{is_marked_hidden, mark_downloaded};
 use crate::files::Room;
 
 /// Creates one folder that only this user can enter.

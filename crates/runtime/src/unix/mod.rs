@@ -2,5 +2,6 @@
 
 pub mod disk;
 pub mod local;
+mod marks;
 pub(crate) mod process;
 pub mod terminal;

@@ -12,8 +12,8 @@ use std::{
 use windows_sys::Win32::{
     Foundation::{ERROR_INVALID_FUNCTION, ERROR_NOT_SUPPORTED, ERROR_SHARING_VIOLATION},
     Storage::FileSystem::{
-        CreateDirectoryW, FILE_FLAG_DELETE_ON_CLOSE, FILE_SHARE_DELETE, GetDiskFreeSpaceExW,
-        MOVEFILE_WRITE_THROUGH, MoveFileExW,
+        CreateDirectoryW, FILE_ATTRIBUTE_HIDDEN, FILE_FLAG_DELETE_ON_CLOSE, FILE_SHARE_DELETE,
+        GetDiskFreeSpaceExW, MOVEFILE_WRITE_THROUGH, MoveFileExW,
     },
 };
 
@@ -64,6 +64,18 @@ pub fn umask() -> u32 {
 
 /// An output keeps the private access list that it inherited while it was fetched.
 pub fn set_output_mode(_: &Path, _: bool, _: u32, _: Option<Metadata>) {}
+
+pub fn is_marked_hidden(path: &Path) -> bool {
+    path.symlink_metadata().is_ok_and(|found| found.file_attributes() & FILE_ATTRIBUTE_HIDDEN != 0)
+}
+
+/// Says that a file came from the internet, and not from where, so that Office opens it in
+/// Protected View. FAT cannot keep the mark and refuses, which is no failure.
+pub fn mark_downloaded(path: &Path) {
+    let mut stream = path.as_os_str().to_owned();
+    stream.push(":Zone.Identifier");
+    let _ = std::fs::write(stream, "[ZoneTransfer]\r\nZoneId=3\r\n");
+}
 
 pub fn open_regular(path: &Path) -> io::Result<File> {
     if !path.symlink_metadata()?.is_file() {

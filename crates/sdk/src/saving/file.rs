@@ -39,7 +39,7 @@ impl FileSink {
     pub fn deliver(&self) -> io::Result<()> {
         self.file()?.sync_all()?;
         self.file.lock().take();
-        self.partial.set_mode(&self.path(), false);
+        self.partial.set_attributes(&self.path(), false);
         self.partial.deliver(&self.path())
     }
 

@@ -83,8 +83,11 @@ impl Partial {
     }
 
     /// Gives a finished file or folder the caller's permissions, and none that a replaced file
-    /// lacked.
-    pub fn set_mode(&self, finished: &Path, is_folder: bool) {
+    /// lacked. A file is marked as downloaded first, while it can still be written.
+    pub fn set_attributes(&self, finished: &Path, is_folder: bool) {
+        if !is_folder {
+            disk::mark_downloaded(finished);
+        }
         let replaced = self.to.replace.then(|| self.to.path.metadata().ok()).flatten();
         disk::set_output_mode(finished, is_folder, self.to.umask, replaced);
     }

@@ -87,7 +87,7 @@ impl TreeSink {
             if one_by_one {
                 File::options().write(true).open(path)?.sync_all()?;
             }
-            self.partial.set_mode(path, false);
+            self.partial.set_attributes(path, false);
             Ok(())
         };
         let rules = Rules::of(self.partial.path());
@@ -98,7 +98,7 @@ impl TreeSink {
         } else {
             disk::flush_disk(&root)?;
         }
-        folders.iter().rev().for_each(|folder| self.partial.set_mode(folder, true));
+        folders.iter().rev().for_each(|folder| self.partial.set_attributes(folder, true));
         self.partial.deliver(&root)?;
         Ok(renamed)
     }

@@ -48,7 +48,7 @@ enum Content {
 
 impl Source {
     /// Reads all of a file or folder once. `-` means standard input, and `hidden` takes in a
-    /// folder's names that start with a dot.
+    /// folder's hidden entries.
     pub fn survey(path: &Path, hidden: bool) -> Result<Self, SourceError> {
         let pipe = Self::untitled(path.into(), Content::Pipe);
         if path == "-" {

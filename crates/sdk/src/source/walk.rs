@@ -1,13 +1,30 @@
 //! Surveys a folder in the order that its manifest needs.
 
-use std::path::{Path, PathBuf};
+use std::{
+    ffi::OsStr,
+    path::{Path, PathBuf},
+};
 
 use shelf_client::PUBLISH_BYTES_MAX;
 use shelf_format::folder::{ENTRIES_MAX, FolderError, Manifest};
-use shelf_runtime::disk::name_from_bytes;
+use shelf_runtime::disk::{is_marked_hidden, name_from_bytes};
 
 use super::{Snapshot, SourceError, unreadable};
 use crate::home;
+
+/// What Windows and macOS leave in folders. A copy to another disk drops the mark that hid them.
+const SYSTEM_NAMES: [&str; 10] = [
+    "desktop.ini",
+    "thumbs.db",
+    "ehthumbs.db",
+    "ehthumbs_vista.db",
+    "$recycle.bin",
+    "recycler",
+    "system volume information",
+    "__macosx",
+    "icon\r",
+    "network trash folder",
+];
 
 /// An entry that stays out of the publication.
 pub struct Skipped {
@@ -65,7 +82,7 @@ impl Survey {
         names.sort_unstable_by(|a, b| a.as_encoded_bytes().cmp(b.as_encoded_bytes()));
         for name in names {
             let path = folder.join(&name);
-            if !hidden && name.as_encoded_bytes().starts_with(b".") {
+            if !hidden && (is_hidden_name(&name) || is_marked_hidden(&path)) {
                 self.skipped.push(Skipped { path, reason: "hidden" });
                 continue;
             }
@@ -92,5 +109,68 @@ impl Survey {
             }
         }
         Ok(())
+    }
+}
+
+/// Whether some system's file manager would not show an entry of this name.
+fn is_hidden_name(name: &OsStr) -> bool {
+    let name = name.to_string_lossy().to_ascii_lowercase();
+    name.starts_with('.')
+        || SYSTEM_NAMES.contains(&&*name)
+        // Office's note of who has a document open, and its working copies.
+        || name.starts_with("~$")
+        || name.starts_with('~') && name.ends_with(".tmp")
+        // An editor's copy of the text before the last save.
+        || name.ends_with('~')
+        // Where a download came from, once it is copied off NTFS. WSL spells the colon both ways.
+        || name.strip_suffix("zone.identifier").is_some_and(|it| it.ends_with([':', '\u{f03a}']))
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    /// The names that go, and how many entries are skipped.
+    fn survey(folder: &Path, hidden: bool) -> (Vec<String>, usize) {
+        let survey = Survey::of(folder, hidden).unwrap();
+        let name = |path: PathBuf| path.file_name().unwrap().to_str().unwrap().to_owned();
+        (survey.paths(folder).map(name).collect(), survey.skipped.len())
+    }
+
+    #[test]
+    fn what_windows_and_editors_hide_goes_only_when_asked_for() {
+        let folder = tempfile::tempdir().unwrap();
+        let shown = ["Zone.Identifier", "a.tmp", "memo.docx", "setup.ini", "~5 million.xlsx"];
+        let hidden = [
+            "~$memo.docx",
+            "Desktop.ini",
+            "Thumbs.db",
+            "~WRL0003.tmp",
+            "memo.txt~",
+            "memo.docx:Zone.Identifier",
+            "$RECYCLE.BIN/draft",
+        ];
+        fs::create_dir(folder.path().join("$RECYCLE.BIN")).unwrap();
+        for name in shown.iter().chain(&hidden) {
+            fs::write(folder.path().join(name), "text").unwrap();
+        }
+        assert_eq!(survey(folder.path(), false), (shown.map(String::from).into(), hidden.len()));
+        assert_eq!(survey(folder.path(), true).0.len(), shown.len() + hidden.len());
+    }
+
+    /// A Windows share gives its attributes under a name that any Linux disk can store.
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn the_hidden_attribute_counts() {
+        let folder = tempfile::tempdir().unwrap();
+        for (name, attributes) in [("archived", 0x20_u32), ("hidden", 0x22)] {
+            let (path, flags) = (folder.path().join(name), rustix::fs::XattrFlags::empty());
+            fs::write(&path, "text").unwrap();
+            rustix::fs::setxattr(path, "user.cifs.dosattrib", &attributes.to_le_bytes(), flags)
+                .unwrap();
+        }
+        assert_eq!(survey(folder.path(), false), (vec!["archived".into()], 1));
     }
 }
