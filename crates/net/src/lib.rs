@@ -1,5 +1,6 @@
 //! What clients, servers and stewards share: roster, ring, links and messages.
 
+pub mod awake;
 pub mod circuit;
 pub mod entry;
 pub mod errand;

@@ -6,7 +6,6 @@ use shelf_client::{Client, carrier::Settings};
 use shelf_format::Pass;
 use shelf_net::{lane::Lane, roster::NetworkFile};
 use shelf_runtime::{Machine, Reach, files};
-use tokio::time::timeout;
 
 use crate::{
     Error,
@@ -41,7 +40,7 @@ impl Entrance {
         let host = machine.client_host(Reach { private: self.file.network.private, socks5: None });
         let settings = Settings::new(lane, self.file.directory(), shelf_runtime::random());
         let client = Client::start(host, settings, self.pass.clone());
-        let ready = timeout(JOIN_PATIENCE, client.carrier().ready()).await;
+        let ready = shelf_net::awake::timeout(JOIN_PATIENCE, client.carrier().ready()).await;
         ready.map_err(|_| Error::NoCircuit)?;
         Ok(client)
     }

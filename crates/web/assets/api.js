@@ -7,7 +7,7 @@ const STOPPED = "the client has stopped. Run `lanternshelf open` to start it aga
 
 let locked = null;
 
-export async function call(name, body = {}, options = {}) {
+export async function call(name, body = {}, options = {}, isRepeat = false) {
   // Once the client has gone, another user's program could take its port. It must get no key.
   if (locked) throw locked;
   let response;
@@ -23,6 +23,8 @@ export async function call(name, body = {}, options = {}) {
     });
   } catch (error) {
     if (error.name === "AbortError") throw error;
+    // Sleep breaks a request that is under way. This one holds no key, so it is safe to repeat.
+    if (name === "state" && !isRepeat) return call(name, body, options, true);
     // A reload breaks requests too, so the token stays for the next page.
     throw lock(STOPPED);
   }

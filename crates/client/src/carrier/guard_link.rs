@@ -139,6 +139,7 @@ impl GuardLink {
         }
         self.unjudged_bytes %= beat.bytes;
         let (time, uplink_free) = (beat.tick * batches as u32, self.outbox.bulk_bytes() == 0);
+        let time = if self.liveness.is_recovering(now) { Duration::ZERO } else { time };
         let gaps = self.circuits.values_mut().map(|circuit| circuit.age(time, uplink_free));
         let gap = gaps.max().unwrap_or_default();
         let patience = {
@@ -450,10 +451,8 @@ impl Endpoint for GuardLink {
         let (due_at, patience) =
             (self.liveness.due_at(), guards.link_patience.limit(self.round_trip()));
         let (overdue_at, silent_at) = (due_at + patience / 2, due_at + patience);
-        if now >= overdue_at {
-            guards.overdue(&self.guard, now);
-        }
+        let leave_at = if now >= overdue_at { guards.overdue(&self.guard, now) } else { None };
         guards.report(&self.guard, LinkHealth { silent: now >= silent_at, circuits }, now);
-        [overdue_at, silent_at].into_iter().find(|at| *at > now)
+        [overdue_at, silent_at].into_iter().chain(leave_at).filter(|at| *at > now).min()
     }
 }

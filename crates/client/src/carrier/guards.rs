@@ -31,6 +31,7 @@ pub async fn supervise(shared: Arc<Shared>, mut generation: u64) {
     let mut links = FuturesUnordered::new();
     loop {
         let now = Instant::now();
+        shared.wakefulness.lock().observe(now);
         if generation != shared.directory.generation() {
             generation = shared.directory.generation();
             let old = shared.guards.lock().ids();

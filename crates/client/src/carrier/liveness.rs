@@ -8,7 +8,7 @@ use shelf_net::{
 };
 use tokio::time::Instant;
 
-use super::timing::LINK_ROUND_TRIP;
+use super::timing::{self, LINK_ROUND_TRIP, LOSS_DELAY_MAX};
 
 /// The times at which one link's batches are due.
 pub struct Liveness {
@@ -21,6 +21,7 @@ pub struct Liveness {
     /// Whether the batch that is due belongs to the beat of an active link.
     is_on_beat: bool,
     mode: Mode,
+    recovered_at: Instant,
 }
 
 impl Liveness {
@@ -28,7 +29,15 @@ impl Liveness {
     pub fn new(lane: Lane, now: Instant) -> Self {
         let interval = Beat::steady(lane, Mode::Warm, Direction::Down).tick;
         let due_at = now + interval;
-        Self { lane, interval, due_at, settled_at: now, is_on_beat: false, mode: Mode::Warm }
+        Self {
+            lane,
+            interval,
+            due_at,
+            settled_at: now,
+            is_on_beat: false,
+            mode: Mode::Warm,
+            recovered_at: now,
+        }
     }
 
     /// Notes that the guard is told to change mode. A batch that is overdue stays so.
@@ -49,6 +58,9 @@ impl Liveness {
     /// Notes an arrival. Returns how late it was, if it belonged to an active link's beat.
     pub fn heard(&mut self, now: Instant) -> Option<Duration> {
         let delay = self.is_on_beat.then(|| self.lateness(now));
+        if delay.is_some_and(|delay| delay >= LOSS_DELAY_MAX.max(self.interval)) {
+            self.recovered_at = now + timing::round_trip(self.lane);
+        }
         self.is_on_beat = self.mode == Mode::Active;
         self.due_at = now.max(self.settled_at) + self.interval;
         delay
@@ -57,6 +69,11 @@ impl Liveness {
     /// Puts the next batch off by a time for which this process did not run, and could not listen.
     pub fn excuse(&mut self, pause: Duration) {
         self.due_at += pause;
+    }
+
+    /// Whether the link has just paused for so long that couriers, lacking our cells, held theirs.
+    pub fn is_recovering(&self, now: Instant) -> bool {
+        now < self.recovered_at
     }
 
     /// When the next batch is due.

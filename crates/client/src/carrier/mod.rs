@@ -16,6 +16,7 @@ mod patience;
 mod pipe;
 mod status;
 mod timing;
+mod wakefulness;
 mod weights;
 
 use std::{sync::Arc, time::Duration};
@@ -36,6 +37,7 @@ use self::{
     guard_set::GuardSet,
     pipe::{Mailbox, Pipes},
     timing::{FULL_RATE_WAIT, READY_POLL},
+    wakefulness::Wakefulness,
 };
 pub use self::{
     flow::{CircuitHandle, Delivered, Failure, Flow, Route},
@@ -78,6 +80,7 @@ struct Shared {
     guards: Mutex<GuardSet>,
     mailbox: Arc<Mailbox>,
     pipes: Pipes,
+    wakefulness: Mutex<Wakefulness>,
 }
 
 impl Carrier {
@@ -94,6 +97,7 @@ impl Carrier {
             guards: Mutex::new(GuardSet::new(lane, Instant::now())),
             mailbox: mailbox.clone(),
             pipes: Pipes::new(),
+            wakefulness: Mutex::new(Wakefulness::new(Instant::now())),
         });
         let generation = shared.directory.generation();
         guards::renew(&shared, &guards);
@@ -123,6 +127,12 @@ impl Carrier {
     fn is_opening(&self) -> bool {
         let opened = self.shared.guards.lock().last_opened().filter(|_| !self.lane().is_fast());
         opened.is_some_and(|at| at.elapsed() < opening_time(self.lane()))
+    }
+
+    /// The time since `start`, or since the process last woke from a freeze if that is less.
+    /// Limits that give work up are measured with this, so that a sleeping laptop fails nothing.
+    pub fn awake_since(&self, start: Instant) -> Duration {
+        start.elapsed().min(self.shared.wakefulness.lock().observe(Instant::now()))
     }
 
     /// The client's guards, best first, to be kept for its next start. Never log them (R15).

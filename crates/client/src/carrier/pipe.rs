@@ -7,7 +7,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -35,7 +35,7 @@ pub struct Pipe {
     /// The one flow that may use the circuit, if it is private.
     pub owner: OnceLock<Serial>,
     pub outgoing: Mutex<Sender>,
-    distrusted: AtomicBool,
+    distrusts: AtomicU32,
 }
 
 /// The circuit's end of a [`Pipe`], which closes it when dropped.
@@ -78,8 +78,8 @@ impl Pipe {
         retire_at: Instant,
         is_long_lived: bool,
     ) -> Arc<Self> {
-        let (owner, outgoing, distrusted) = Default::default();
-        Arc::new(Self { serial, hops, retire_at, is_long_lived, owner, outgoing, distrusted })
+        let (owner, outgoing, distrusts) = Default::default();
+        Arc::new(Self { serial, hops, retire_at, is_long_lived, owner, outgoing, distrusts })
     }
 
     pub fn courier(&self) -> ServerId {
@@ -87,11 +87,16 @@ impl Pipe {
     }
 
     pub fn distrust(&self) {
-        self.distrusted.store(true, Relaxed);
+        self.distrusts.fetch_add(1, Relaxed);
     }
 
     pub fn is_distrusted(&self) -> bool {
-        self.distrusted.load(Relaxed)
+        self.distrusts() > 0
+    }
+
+    /// How often its courier has been distrusted.
+    pub fn distrusts(&self) -> u32 {
+        self.distrusts.load(Relaxed)
     }
 }
 

@@ -19,7 +19,7 @@ use super::paths::PATHS_PER_GUARD;
 /// What a guard gets, beyond the patience, to answer a ping or a change of mode.
 pub const LINK_ROUND_TRIP: Duration = Duration::from_millis(150);
 /// The longest pause that is ordinary for the client's own line.
-const LINE_PAUSE: Duration = Duration::from_secs(2);
+pub const LINE_PAUSE: Duration = Duration::from_secs(2);
 /// The shortest life of a circuit, and so the time that one feed has it for.
 const TURN: Duration = Duration::from_secs(12);
 /// For how long a delay, a refusal or a failure is held against whatever caused it.
@@ -78,6 +78,13 @@ pub fn patience(lane: Lane) -> Range<Duration> {
 /// A delay is remembered for one to two of these.
 pub fn patience_memory(lane: Lane) -> Duration {
     lane.longer_of(MEMORY, 300)
+}
+
+/// What an overdue guard gets to be heard in, once another has answered a ping in `answer_time`.
+/// A slow answer shows that our own line had paused, and TCP may take twice as long on each link.
+pub fn catch_up_time(answer_time: Duration) -> Duration {
+    let paused = answer_time.saturating_sub(LINK_ROUND_TRIP);
+    (LINK_ROUND_TRIP / 2 + 2 * paused).min(LINE_PAUSE)
 }
 
 /// A link that is silent for this long is closed.
@@ -200,6 +207,12 @@ pub fn stalling_after(lane: Lane) -> Duration {
     ANSWER_WITHIN + round_trip_max(lane) + round_trip(lane) + block_time(lane)
 }
 
+/// For how long a distrusted circuit gets no errands, the first time. By then a spare has taken
+/// its place, if there is one.
+pub fn shunned_for(lane: Lane) -> Duration {
+    DISTRUST_DELAY.end + 2 * round_trip(lane)
+}
+
 #[cfg(test)]
 mod tests {
     use shelf_net::link::schedule::opening_time;
@@ -223,10 +236,12 @@ mod tests {
             ascending!(lane => lane.tick(), late.start, late.end, trip_max, deficit_max(lane));
             ascending!(lane => LOSS_DELAY_MAX, LINE_PAUSE, late.end, DEAD_AFTER / 2);
             ascending!(lane => 10 * late.end, patience_memory(lane));
+            ascending!(lane => catch_up_time(Duration::ZERO), late.start / 2);
             // Reads keep a circuit full, and an honest courier's answers are waited for.
             ascending!(lane => trip, idle_ahead(lane), flow_ahead(lane), lane_ahead(lane));
             ascending!(lane => trip + READ_TIME, read_patience(lane), trip_max);
             ascending!(lane => ANSWER_WITHIN + trip_max + block_time(lane), stalling_after(lane));
+            ascending!(lane => DISTRUST_DELAY.end + trip, shunned_for(lane), stalling_after(lane));
             // A circuit lasts for its work, and for the building of the next.
             ascending!(lane => 2 * build_time(lane), short.start);
             ascending!(lane => 2 * (block_time(lane) + trip) + 3 * trip, short.start);

@@ -211,14 +211,10 @@ impl Session {
         }
     }
 
-    /// Counts checks, not time, so that a process that was paused does not wake up to a failure.
     async fn stalled(&self) {
-        let (mut seen, mut quiet) = (Instant::now(), Duration::ZERO);
-        while quiet < PATIENCE {
+        let began = Instant::now();
+        while self.carrier.awake_since(began.max(self.current_flow().last_progress())) < PATIENCE {
             sleep(STALL_CHECK).await;
-            let latest = self.current_flow().last_progress();
-            (seen, quiet) =
-                if latest > seen { (latest, Duration::ZERO) } else { (seen, quiet + STALL_CHECK) };
         }
     }
 }
@@ -252,7 +248,8 @@ impl Tries<'_> {
         let is_another = couriers != self.avoid;
         self.avoid = couriers;
         let since = self.started.max(*self.session.last_success.lock());
-        let hopeless = self.failures >= TRIES_MIN && since.elapsed() >= PATIENCE;
+        let hopeless =
+            self.failures >= TRIES_MIN && self.session.carrier.awake_since(since) >= PATIENCE;
         let is_final = matches!(trouble, Trouble::Refused(it) if self.final_refusals.contains(&it));
         self.verdicts = if is_final { self.verdicts + u32::from(is_another) } else { 0 };
         // One courier's word is not enough, however often it repeats it.

@@ -157,17 +157,19 @@ fn wait_until(
     mut child: Option<&mut Child>,
     will_do: fn(&Status) -> bool,
 ) -> Result<Status> {
-    let deadline = Instant::now() + START_PATIENCE;
-    let mut first_refused = None;
+    let (mut waited, mut first_refused) = (Duration::ZERO, None);
     loop {
-        match control::status(home) {
+        let (began, is_late) = (Instant::now(), waited > START_PATIENCE);
+        let status = control::status(home);
+        let has_answered = status.is_ok();
+        match status {
             Ok(status) if will_do(&status) => return Ok(status),
-            Ok(status) if Instant::now() > deadline => bail!("{}\n{OPTIONS}", status.trouble()),
+            Ok(status) if is_late => bail!("{}\n{OPTIONS}", status.trouble()),
             Ok(status) if status.state == shelf_sdk::State::Busy => {
-                let since = first_refused.get_or_insert_with(Instant::now);
-                ensure!(since.elapsed() < BUSY_PATIENCE, "{}\n{OPTIONS}", status.trouble());
+                let since = *first_refused.get_or_insert(waited);
+                ensure!(waited - since < BUSY_PATIENCE, "{}\n{OPTIONS}", status.trouble());
             }
-            Err(error) if Instant::now() > deadline => return Err(error),
+            Err(error) if is_late => return Err(error),
             _ => {}
         }
         let ended = match &mut child {
@@ -176,6 +178,9 @@ fn wait_until(
         };
         ensure!(!ended, "the client could not start: {}", process::last_words(&home.log_path()));
         sleep(POLL);
+        // A round in which the client answered is short, unless the machine slept.
+        waited +=
+            if has_answered { began.elapsed().min(BUSY_PATIENCE / 2) } else { began.elapsed() };
     }
 }
 

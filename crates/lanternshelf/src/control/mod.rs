@@ -12,7 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use shelf_client::{Cost, Health};
 use shelf_format::folder::MANIFEST_BYTES_MAX;
-use shelf_net::wire;
+use shelf_net::{awake::timeout, wire};
 use shelf_runtime::local;
 use shelf_sdk::{
     Status,
@@ -23,7 +23,6 @@ use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf},
     runtime::{Builder, Runtime},
     sync::Mutex,
-    time::timeout,
 };
 use tokio_util::sync::CancellationToken;
 use zeroize::Zeroizing;

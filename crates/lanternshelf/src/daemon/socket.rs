@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use shelf_client::{Draft, Kind, Plan, Progress};
 use shelf_format::FileKey;
-use shelf_net::host::Pool;
+use shelf_net::{awake, host::Pool};
 use shelf_runtime::local::{Accepted, Listener};
 use shelf_sdk::{
     Error, FetchError,
@@ -96,8 +96,8 @@ async fn perform(
     progress: &Progress,
     interim: &mpsc::UnboundedSender<Reply>,
 ) -> Result<Reply> {
-    let body =
-        timeout(REQUEST_PATIENCE, control::receive(&mut reader, REQUEST_BYTES_MAX)).await??;
+    let body = awake::timeout(REQUEST_PATIENCE, control::receive(&mut reader, REQUEST_BYTES_MAX))
+        .await??;
     let Some((&control::VERSION, request)) = body.split_first() else {
         bail!("the running client is another version of Lanternshelf. Stop it and start it again");
     };

@@ -8,6 +8,7 @@ mod folders;
 mod founding;
 mod full_size;
 mod guards;
+mod interruptions;
 mod messages;
 mod page;
 mod passes;

@@ -6,7 +6,7 @@ use std::{
     net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream},
     sync::Arc,
     thread,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
@@ -47,6 +47,12 @@ impl Proxy {
             }
         });
         proxy
+    }
+
+    /// Holds every link for `pause`, in both directions.
+    pub fn hold(&self, pause: Duration) {
+        let _records = self.records.lock();
+        thread::sleep(pause);
     }
 
     /// The records that pass while `work` runs.

@@ -24,6 +24,7 @@ use crate::carrier::{
 const READS_ROOM_BYTES: usize = 16 * 1024;
 /// Every errand but an upload is shorter.
 const SMALL_BYTES_MAX: usize = 128;
+const DOUBLINGS_MAX: u32 = 5;
 
 pub struct Load {
     pub pipe: Arc<Pipe>,
@@ -35,6 +36,10 @@ pub struct Load {
     reading: [BTreeMap<Serial, usize>; 2],
     /// Reads that were asked again elsewhere, and that this courier still owes.
     overdue: usize,
+    /// The distrusts that it has been shunned for, and the age at which that ends.
+    distrusts: u32,
+    shunned_until: Duration,
+    shuns: u32,
     /// The cells that have arrived, as time.
     age: Duration,
     /// Cover that arrived where answers could have been: for ordinary flows, then idle ones.
@@ -42,6 +47,8 @@ pub struct Load {
     /// The order of the oldest errand, and for how long it has been that.
     oldest: u64,
     oldest_for: Duration,
+    /// The most of that time that other traffic has been able to explain.
+    oldest_excused: Duration,
     /// Of errands that have not left yet, when last seen.
     queued_bytes: usize,
     /// The earliest errand that has had bytes of its answer since `served_since`.
@@ -81,6 +88,10 @@ pub struct Sent {
     /// The cover at which a read is asked again elsewhere.
     overdue_at: Option<Duration>,
     overdue: bool,
+    /// The courier has been distrusted for it, and is not expected to answer it any more.
+    written_off: bool,
+    /// Bytes that a read asks for.
+    asked: usize,
     /// Bytes of its answer that have come.
     received: usize,
 }
@@ -95,19 +106,24 @@ impl Load {
             message_bytes: 0,
             reading: Default::default(),
             overdue: 0,
+            distrusts: 0,
+            shuns: 0,
+            shunned_until: Duration::ZERO,
             age: Duration::ZERO,
             cover: Default::default(),
             oldest: 0,
             oldest_for: Duration::ZERO,
+            oldest_excused: Duration::ZERO,
             queued_bytes: 0,
             served: None,
             served_since: Instant::now(),
         }
     }
 
-    /// Whether new errands should go elsewhere if they can.
+    /// Whether new errands should go elsewhere if they can. That always ends, since the courier may
+    /// be honest, and the link may have no spare to put in its place.
     pub fn is_avoided(&self) -> bool {
-        self.overdue > 0 || self.pipe.is_distrusted()
+        self.overdue > 0 || self.pipe.distrusts() > self.distrusts || self.age < self.shunned_until
     }
 
     /// Whether `flow` may use this circuit at all.
@@ -173,6 +189,8 @@ impl Load {
             message_bytes,
             reading,
             overdue: false,
+            written_off: false,
+            asked: reading,
             received: 0,
         };
         self.sent.insert(id, sent);
@@ -228,8 +246,8 @@ impl Load {
         let is_stalling = held_back > timing::stalling_after(self.lane);
         if is_stalling {
             self.pipe.distrust();
-            self.oldest_for = Duration::ZERO;
         }
+        self.shun_if_distrusted();
         let mut moved = Vec::new();
         for sent in self.sent.values_mut() {
             let Some(part) = &sent.part else { continue };
@@ -248,20 +266,31 @@ impl Load {
                 sent.release(usize::MAX, &mut self.reading);
             }
         }
+        if is_stalling {
+            self.overdue = 0;
+            self.sent.values_mut().for_each(|it| (it.overdue, it.written_off) = (false, true));
+        }
         moved
+    }
+
+    /// Each time that the courier is distrusted anew, it is shunned for twice as long.
+    fn shun_if_distrusted(&mut self) {
+        let distrusts = self.pipe.distrusts();
+        let is_new = std::mem::replace(&mut self.distrusts, distrusts) < distrusts;
+        if is_new && self.age >= self.shunned_until {
+            self.shunned_until = self.age + timing::shunned_for(self.lane) * (1 << self.shuns);
+            self.shuns = DOUBLINGS_MAX.min(self.shuns + 1);
+        }
     }
 
     /// Ages the oldest errand, and returns how much longer it has waited than the traffic
     /// explains. Cover alone would miss a courier that drops one errand and serves the rest.
     fn hold_back(&mut self, is_cover: [bool; 2]) -> Duration {
-        let waiting = self.sent.values().filter(|sent| !sent.is_idle);
-        let oldest = waiting.min_by_key(|sent| sent.order);
-        let Some(oldest) = oldest.or_else(|| self.sent.values().min_by_key(|sent| sent.order))
-        else {
-            return Duration::ZERO;
-        };
+        let expected = || self.sent.values().filter(|sent| !sent.written_off);
+        let Some(oldest) = expected().min_by_key(|sent| sent.turn()) else { return Duration::ZERO };
         if self.oldest != oldest.order {
-            (self.oldest, self.oldest_for) = (oldest.order, Duration::ZERO);
+            self.oldest = oldest.order;
+            (self.oldest_for, self.oldest_excused) = Default::default();
         }
         let is_leaving = oldest.message_bytes > SMALL_BYTES_MAX && self.queued_bytes > 0;
         let class = usize::from(oldest.is_idle);
@@ -269,10 +298,19 @@ impl Load {
             self.oldest_for += self.lane.tick();
         }
         let cells = |bytes: usize, direction| (bytes / self.lane.payload_bytes(direction)) as u32;
-        let owed: usize = self.reading[..=class].iter().flat_map(BTreeMap::values).sum();
+        // Reads that were asked again elsewhere still come, and flows take turns.
+        let (mut owed, mut in_its_flow) = (0, 0);
+        for sent in expected().filter(|sent| oldest.is_idle || !sent.is_idle) {
+            let bytes = sent.asked.saturating_sub(sent.received);
+            owed += bytes;
+            in_its_flow += if sent.flow == oldest.flow { bytes } else { 0 };
+        }
+        let owed = owed.max(in_its_flow * self.flows() / 2);
         let ahead = cells(owed + oldest.received.min(BLOCK_BYTES), Direction::Down)
             + cells(self.sent.len() * SMALL_BYTES_MAX, Direction::Up);
-        self.oldest_for.saturating_sub(self.lane.tick() * ahead * 2)
+        // What was ahead of it explains its wait even once that has come.
+        self.oldest_excused = self.oldest_excused.max(self.lane.tick() * ahead * 2);
+        self.oldest_for.saturating_sub(self.oldest_excused)
     }
 
     /// Returns all that is wanted but the start of each flow's reads, which `cells` will bring.

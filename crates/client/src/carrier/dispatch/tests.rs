@@ -23,13 +23,17 @@ struct Rig {
 
 impl Rig {
     fn new() -> Self {
+        Self::on(LANE)
+    }
+
+    fn on(lane: Lane) -> Self {
         let (mailbox, _) = Mailbox::new();
         let retire_at = Instant::now() + Duration::from_secs(3600);
         let pipes = [0, 1]
             .map(|side| Pipe::new(mailbox.serial(), [courier(side); 3], retire_at, side == 0));
         let flow = FlowState::new(mailbox.serial(), false, None);
         let mut rig =
-            Self { dispatcher: Dispatcher::new(LANE, mailbox), pipes: pipes.clone(), flow };
+            Self { dispatcher: Dispatcher::new(lane, mailbox), pipes: pipes.clone(), flow };
         pipes.into_iter().for_each(|pipe| rig.handle(Event::Opened(pipe)));
         rig
     }
@@ -59,8 +63,12 @@ impl Rig {
         reads
     }
 
+    fn cell_bytes(&self) -> usize {
+        self.dispatcher.lane.payload_bytes(Direction::Down) - 2
+    }
+
     fn cell(&mut self, side: usize, mut fragments: Vec<u8>) {
-        fragments.resize(CELL_BYTES, 0);
+        fragments.resize(self.cell_bytes(), 0);
         self.handle(Event::Cell { serial: self.pipes[side].serial, fragments, after_gap: false });
     }
 
@@ -69,7 +77,7 @@ impl Rig {
         sender.push(1, id, bytes.into());
         for _ in 0..cells_max {
             let mut cell = Vec::new();
-            sender.fill(&mut cell, CELL_BYTES);
+            sender.fill(&mut cell, self.cell_bytes());
             if !cell.is_empty() {
                 self.cell(side, cell);
             }
@@ -164,6 +172,45 @@ fn a_courier_that_never_answers_is_passed_over_and_then_distrusted() {
     assert!(!rig.pipes[0].is_distrusted());
     (0..LANE.ticks_in(Duration::from_secs(13))).for_each(|_| rig.cell(0, Vec::new()));
     assert!(rig.pipes[0].is_distrusted() && !rig.pipes[1].is_distrusted());
+}
+
+#[test]
+fn a_distrusted_courier_gets_reads_again_and_is_shunned_for_longer_the_next_time() {
+    let mut rig = Rig::new();
+    let (_withheld, mut outcomes) = (rig.read(0..100, Route::Any), Vec::new());
+    while !rig.pipes[0].is_distrusted() {
+        rig.cell(0, Vec::new());
+    }
+    rig.asked(0);
+    for times in [1, 2] {
+        for _ in 0..LANE.ticks_in(timing::shunned_for(LANE) * times) {
+            assert!(rig.dispatcher.circuits[&rig.pipes[0].serial].is_avoided());
+            rig.cell(0, Vec::new());
+        }
+        rig.answer_all(1);
+        outcomes.push(rig.read(0..2000, Route::Any));
+        rig.answer_all(0);
+        rig.answer_all(1);
+        assert_eq!(outcomes.pop().unwrap().try_recv().unwrap().unwrap().couriers.len(), 2);
+        rig.pipes[0].distrust();
+        rig.cell(0, Vec::new());
+    }
+}
+
+#[test]
+fn a_read_that_a_whole_block_overtakes_stays_with_its_courier_on_every_lane() {
+    for lane in Lane::ALL {
+        let mut rig = Rig::on(lane);
+        let block = 0..shelf_format::BLOCK_BYTES as u32;
+        let load = rig.dispatcher.circuits.get_mut(&rig.pipes[0].serial).unwrap();
+        for range in [0..100, block.clone()] {
+            let part = Part { job: 99, range, patience: timing::read_patience(lane), slow: None };
+            load.send(&rig.flow, part, vec![1; 100].into(), true);
+        }
+        rig.asked(0);
+        rig.answer(0, 2, content(block), 99);
+        assert!(!rig.dispatcher.circuits[&rig.pipes[0].serial].is_avoided(), "{lane}");
+    }
 }
 
 #[test]

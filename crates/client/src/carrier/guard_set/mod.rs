@@ -19,8 +19,9 @@ use super::{
     paths::Guard,
     patience::Patience,
     timing::{
-        BUSY_FOR, DIAL_HEAD_START, FIRST_CIRCUITS_TIME, NO_CIRCUIT_TIMEOUT, REDIAL_AFTER,
-        RETURN_AFTER, RETURN_AFTER_REFUSAL, SERVED_FOR, STARVED_AFTER, WARM_NO_CIRCUIT_TIMEOUT,
+        self, BUSY_FOR, DIAL_HEAD_START, FIRST_CIRCUITS_TIME, LINE_PAUSE, NO_CIRCUIT_TIMEOUT,
+        REDIAL_AFTER, RETURN_AFTER, RETURN_AFTER_REFUSAL, SERVED_FOR, STARVED_AFTER,
+        WARM_NO_CIRCUIT_TIMEOUT,
     },
 };
 
@@ -75,6 +76,8 @@ struct Link {
     heard: Option<Instant>,
     /// Since when its next batch has been overdue.
     overdue_since: Option<Instant>,
+    /// From when it may be left for that. Set once another link shows that our own line works.
+    leave_at: Option<Instant>,
     should_ping: bool,
     waker: Arc<AtomicWaker>,
 }
@@ -128,8 +131,11 @@ impl GuardSet {
         let (mut promising, mut sound, mut dials) = (0, 0, Vec::new());
         let wanted = self.active_wanted + WARM_LINKS;
         let working = self.links(Role::Active).filter(|(_, link)| link.is_sound()).count();
-        let timeout =
-            if working < self.active_wanted { NO_CIRCUIT_TIMEOUT } else { WARM_NO_CIRCUIT_TIMEOUT };
+        let is_in_need = working < self.active_wanted;
+        let timeout = if is_in_need { NO_CIRCUIT_TIMEOUT } else { WARM_NO_CIRCUIT_TIMEOUT };
+        // Silence may be a pause of our own line, from which the links recover one by one.
+        let is_recovering = self.links(Role::Active).any(|(_, link)| link.leave_at > Some(now));
+        let silence_max = if is_in_need && !is_recovering { LINE_PAUSE } else { 2 * LINE_PAUSE };
         for entry in &mut self.entries {
             match &mut entry.state {
                 Connection::Down { retry_at } if promising < wanted && *retry_at <= now => {
@@ -144,7 +150,8 @@ impl GuardSet {
                 }
                 Connection::Linked(link) => {
                     let is_useless = link.health.circuits == 0 && now - link.since >= timeout;
-                    promising += usize::from(!link.health.silent && !is_useless);
+                    let is_lost = link.health.silent && now - link.since >= silence_max;
+                    promising += usize::from(!is_lost && !is_useless);
                     sound += usize::from(link.is_sound());
                 }
             }
@@ -166,6 +173,7 @@ impl GuardSet {
                 opened_at: now,
                 heard: None,
                 overdue_since: None,
+                leave_at: None,
                 should_ping: false,
                 waker,
             };
@@ -190,24 +198,38 @@ impl GuardSet {
 
     /// Notes that bytes came from the guard.
     pub fn heard(&mut self, guard: &Guard, now: Instant) {
-        if let Some(Connection::Linked(link)) = self.entry(guard).map(|entry| &mut entry.state) {
-            (link.heard, link.overdue_since) = (Some(now), None);
-            // A silent active link may be waiting for just this.
-            if link.role == Role::Warm {
-                self.assign_roles(now);
+        let Some(link) = self.link_mut(guard) else { return };
+        (link.heard, link.overdue_since, link.leave_at) = (Some(now), None, None);
+        if link.role != Role::Warm {
+            return;
+        }
+        let opened_at = link.opened_at;
+        for active in self.links_mut(Role::Active).filter(|link| link.leave_at.is_none()) {
+            if let Some(pinged_at) = active.overdue_since {
+                active.leave_at = Some(now + timing::catch_up_time(now - pinged_at.max(opened_at)));
+                active.waker.wake();
             }
         }
+        // A silent active link may be waiting for just this.
+        self.assign_roles(now);
     }
 
     /// Notes that a batch is late. If its link is active, each warm link is asked to ping its guard.
-    pub fn overdue(&mut self, guard: &Guard, now: Instant) {
-        let Some(link) = self.link_mut(guard).filter(|link| link.overdue_since.is_none()) else {
-            return;
-        };
-        link.overdue_since = Some(now);
-        if link.role == Role::Active {
-            self.ping_warm_links();
+    /// Returns when to say so again.
+    pub fn overdue(&mut self, guard: &Guard, now: Instant) -> Option<Instant> {
+        let link = self.link_mut(guard)?;
+        let (is_news, leave_at) = (link.overdue_since.is_none(), link.leave_at);
+        link.overdue_since.get_or_insert(now);
+        if is_news && link.role == Role::Active {
+            for warm in self.links_mut(Role::Warm) {
+                warm.should_ping = true;
+                warm.waker.wake();
+            }
         }
+        if leave_at? <= now {
+            self.assign_roles(now);
+        }
+        leave_at
     }
 
     /// Whether the link should ping its guard now. True once for each request.
@@ -299,13 +321,11 @@ impl GuardSet {
         }
     }
 
-    fn ping_warm_links(&mut self) {
-        for entry in &mut self.entries {
-            if let Connection::Linked(link @ Link { role: Role::Warm, .. }) = &mut entry.state {
-                link.should_ping = true;
-                link.waker.wake();
-            }
-        }
+    fn links_mut(&mut self, role: Role) -> impl Iterator<Item = &mut Link> {
+        self.entries.iter_mut().filter_map(move |entry| match &mut entry.state {
+            Connection::Linked(link) if link.role == role => Some(link),
+            _ => None,
+        })
     }
 
     fn links(&self, role: Role) -> impl DoubleEndedIterator<Item = (usize, &Link)> {
@@ -386,7 +406,7 @@ impl Link {
     fn yields_to(&self, warm: &Self, warm_is_preferred: bool, now: Instant) -> bool {
         if self.health.silent {
             // Otherwise it may be our own network that is down.
-            return self.overdue_since.is_some_and(|since| warm.heard > Some(since));
+            return self.leave_at.is_some_and(|at| at <= now) && warm.heard > self.overdue_since;
         }
         if let Some(limit) = STARVED_AFTER.get(self.health.circuits) {
             let has_had_time =
@@ -402,7 +422,7 @@ impl Link {
     }
 
     fn set_role(&mut self, role: Role, now: Instant) {
-        (self.role, self.since, self.overdue_since) = (role, now, None);
+        (self.role, self.since, self.overdue_since, self.leave_at) = (role, now, None, None);
         self.waker.wake();
     }
 }

@@ -57,7 +57,10 @@ fn a_silent_guard_is_left_only_once_another_is_heard() {
     guards.report(&guard(0), SILENT, now + SECOND);
     assert_eq!(active(&mut guards), [0]);
     guards.heard(&guard(2), now + SECOND);
-    guards.report(&guard(0), SILENT, now + SECOND);
+    let leave_at = guards.overdue(&guard(0), now + SECOND).unwrap();
+    assert_eq!(leave_at, now + SECOND + timing::catch_up_time(SECOND / 2));
+    assert_eq!(active(&mut guards), [0]);
+    guards.overdue(&guard(0), leave_at);
     assert_eq!(active(&mut guards), [2]);
 }
 
@@ -127,7 +130,7 @@ fn a_guard_that_fell_silent_or_starved_waits_its_minute_again() {
         let (mut guards, start) = settled();
         let now = start + RETURN_AFTER;
         guards.overdue(&guard(0), now - SECOND);
-        guards.heard(&guard(1), now);
+        guards.heard(&guard(1), now - SECOND * 9 / 10);
         guards.report(&guard(0), trouble, now);
         let back = now + 2 * SECOND;
         guards.dial(back);
@@ -155,6 +158,7 @@ fn a_warm_link_without_circuits_is_replaced_early_only_in_need() {
 fn a_silent_guard_is_not_left_for_a_link_without_circuits_while_a_better_one_may_answer() {
     let (mut guards, now) = settled();
     guards.overdue(&guard(0), now);
+    guards.heard(&guard(1), now);
     guards.report(&guard(0), SILENT, now + SECOND);
     guards.linked(&guard(3), Arc::default(), now + SECOND);
     assert_eq!(active(&mut guards), [0]);
@@ -163,7 +167,7 @@ fn a_silent_guard_is_not_left_for_a_link_without_circuits_while_a_better_one_may
 
     let later = now + 2 * SECOND;
     guards.overdue(&guard(2), now + SECOND);
-    guards.heard(&guard(3), later);
+    guards.heard(&guard(3), now + SECOND * 11 / 10);
     guards.report(&guard(2), SILENT, later);
     assert_eq!(active(&mut guards), [2]);
     guards.report(&guard(1), SILENT, later);
