@@ -129,12 +129,12 @@ class Network:
     def server_dir(self, index: int) -> Path:
         return self.dir / "servers" / str(index)
 
-    def client(self, lane: str) -> Client:
+    def client(self, lane: str, *flags: str) -> Client:
         home = Path(tempfile.mkdtemp(dir=self.folder, prefix="client"))
         network, publish_pass = self.dir / "network.toml", self.dir / "publish.pass"
         self.cleanup.callback(run, "client", "stop", "--home", home)
         options = ["--network", network, "--pass", publish_pass, "--lane", lane]
-        run("client", "start", "--home", home, *options)
+        run("client", "start", "--home", home, *options, *flags)
         return Client(home)
 
     def fill(self, sizes: Iterable[int]) -> None:

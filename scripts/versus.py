@@ -60,7 +60,7 @@ def seed(net: Network, stripes: int) -> None:
 
 def round_trips(net: Network, lane: str, size: int, runs: int) -> Document:
     """Publishes after a rest, and fetches each file back on the same lane."""
-    client, publishes, fetches = net.client(lane), [], []
+    client, publishes, fetches = net.client(lane, "--steady"), [], []
     for _ in range(runs):
         time.sleep(SETTLE_SECONDS)
         seconds, document = timed_publish(client, size)
@@ -155,7 +155,7 @@ def main() -> None:
                 times.append(timed_fetch(client, large))
         report("fetch_300mb_tenth_frozen_s", times)
         run("client", "stop", "--home", client.home)
-        client = net.client("reader")
+        client = net.client("reader", "--steady")
         time.sleep(SETTLE_SECONDS)
         report("fetch_10kb_s", [timed_fetch(client, memo) for _ in range(RUNS)])
         report("fetch_1mb_s", [timed_fetch(client, filing)])

@@ -51,6 +51,8 @@ class Desk:
     def link(self, *options: object) -> str:
         """Starts the client if need be, with the desk's folder as the user's home."""
         command = [PROGRAM, "open", "--home", self.home, "--no-browser", *options]
+        # Most checks count on the lane's own rate.
+        command += [] if "--no-steady" in options else ["--steady"]
         return subprocess.check_output(
             [str(it) for it in command],
             env={**os.environ, "HOME": str(self.folder)},

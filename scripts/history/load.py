@@ -133,6 +133,7 @@ class Load:
     ) -> Client | None:
         client, start = Client(home or self.new_home(lane), lane), time.time()
         options += ("--network", self.network / "network.toml", "--lane", lane)
+        options += ("--steady",)
         _, error = attempt("client", "start", "--home", client.home, *options)
         fields = {"client": client.home.name, "lane": lane, "has_room": has_room}
         self.record.note("join", start, error=error, **fields)

@@ -118,7 +118,7 @@ class Run:
         ]
         words += ["--pass", net / "publish.pass"] * client.publishes
         self.stack.callback(self.program, "client", "stop", "--home", client.home)
-        self.program("client", "start", *words, prefix=client.wrapper)
+        self.program("client", "start", "--steady", *words, prefix=client.wrapper)
 
     def publish_on(
         self, net: Path, capacity: str, size: int, with_feed: bool = False

@@ -6,6 +6,7 @@ use std::io;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::{
+    fast_start::Tier,
     host::{Host, Stream},
     lane::Lane,
     link::LinkError,
@@ -39,6 +40,19 @@ pub async fn enter(host: &Host, stream: &mut dyn Stream, lane: Lane) -> Result<(
     let solve = move || (0..u64::MAX).find(|answer| puzzle.is_solved_by(*answer));
     send(stream, &host.blocking(solve).await.unwrap_or_default().to_le_bytes()).await?;
     if stream.read_u8().await? == 0 { Ok(()) } else { Err(LinkError::Refused) }
+}
+
+/// The client's side of a fast link. It returns the tier that the guard grants: `asked`, or a lower
+/// one. A guard from before fast starts hangs up, which counts as a refusal.
+pub async fn enter_fast(stream: &mut dyn Stream, asked: Tier) -> Result<Tier, LinkError> {
+    send(stream, &[asked.byte()]).await?;
+    let answer = stream.read_u8().await.ok();
+    asked.and_below().find(|tier| Some(tier.byte()) == answer).ok_or(LinkError::Refused)
+}
+
+/// The guard's only word before a fast link starts.
+pub async fn decide_fast(stream: &mut dyn Stream, granted: Option<Tier>) -> io::Result<()> {
+    send(stream, &[granted.map_or(FULL, Tier::byte)]).await
 }
 
 /// Sets the client a puzzle, and fails unless it sends the answer.

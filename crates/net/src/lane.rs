@@ -46,6 +46,11 @@ pub enum Lane {
     Newsroom,
     Archive,
     Pocket,
+    /// No client runs on this lane or the next. They are for a fast start's key circuits.
+    #[serde(skip)]
+    Sprint,
+    #[serde(skip)]
+    Jog,
 }
 
 /// Up is from the client towards the courier.
@@ -61,38 +66,46 @@ pub enum Direction {
 pub struct UnknownLane;
 
 impl Lane {
-    /// Slowest first.
+    /// Those that a client can run on, slowest first.
     pub const ALL: [Self; 5] =
         [Self::Pocket, Self::Reader, Self::Desk, Self::Newsroom, Self::Archive];
 
+    /// Those that run only in room that no other lane wants.
+    pub const SPARE: [Self; 2] = [Self::Jog, Self::Sprint];
+
     /// The inverse of `lane as u8`.
     pub fn from_byte(byte: u8) -> Option<Self> {
-        Self::ALL.into_iter().find(|lane| *lane as u8 == byte)
+        Self::ALL.into_iter().chain(Self::SPARE).find(|lane| *lane as u8 == byte)
+    }
+
+    /// Whether it is one of [`Self::SPARE`].
+    pub fn is_spare(self) -> bool {
+        Self::SPARE.contains(&self)
     }
 
     /// As users write it.
     pub const fn name(self) -> &'static str {
-        ["reader", "desk", "newsroom", "archive", "pocket"][self as usize]
+        ["reader", "desk", "newsroom", "archive", "pocket", "sprint", "jog"][self as usize]
     }
 
     /// File bytes a second.
     pub const fn down_rate(self) -> u64 {
-        [32 * KIB, 512 * KIB, 8 * MIB, 96 * MIB, 4 * KIB][self as usize]
+        [32 * KIB, 512 * KIB, 8 * MIB, 96 * MIB, 4 * KIB, 864 * KIB, 256 * KIB][self as usize]
     }
 
     /// File bytes a second.
     pub const fn up_rate(self) -> u64 {
-        [2 * KIB, 512 * KIB, 8 * MIB, 8 * MIB, 320][self as usize]
+        [2 * KIB, 512 * KIB, 8 * MIB, 8 * MIB, 320, 14 * KIB, 5 * KIB][self as usize]
     }
 
     /// How many guards carry the lane at once.
     pub const fn links(self) -> usize {
-        [1, 1, 1, 8, 1][self as usize]
+        [1, 1, 1, 8, 1, 1, 1][self as usize]
     }
 
     /// The time between a client link's batches, and between a circuit's cells.
     pub const fn tick(self) -> Duration {
-        Duration::from_millis([100, 50, 40, 40, 625][self as usize])
+        Duration::from_millis([100, 50, 40, 40, 625, 50, 50][self as usize])
     }
 
     /// Whether it is one of the costly lanes, which give way to readers when servers are full.
@@ -159,12 +172,12 @@ impl Lane {
 
     /// The most errands that one circuit may have unanswered.
     pub const fn errands_max(self) -> usize {
-        [256, 1024, 4096, 4096, 256][self as usize]
+        [256, 1024, 4096, 4096, 256, 1024, 256][self as usize]
     }
 
     /// Errands that a courier starts each tick: several times what it takes to fill the lane.
     pub const fn errands_per_tick(self) -> u32 {
-        [2, 8, 32, 32, 4][self as usize]
+        [2, 8, 32, 32, 4, 4, 2][self as usize]
     }
 
     /// The most bytes that unanswered errands may add up to.

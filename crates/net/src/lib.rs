@@ -4,6 +4,7 @@ pub mod awake;
 pub mod circuit;
 pub mod entry;
 pub mod errand;
+pub mod fast_start;
 pub mod host;
 pub mod identity;
 pub mod lane;

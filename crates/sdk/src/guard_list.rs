@@ -39,7 +39,8 @@ pub(crate) fn carrier_settings(
     let guards: Result<_, _> = guards.iter().map(|id| id.parse()).collect();
     let guards = guards.map_err(|_| HomeError::DamagedSecret(home.path().join(GUARDS)))?;
     let fresh = carrier::Settings::new(settings.lane, directory, *secret);
-    Ok(carrier::Settings { guards, hides_last_visit, ..fresh })
+    let fast_record = (!settings.steady).then(|| home.fast_record().unwrap_or_default());
+    Ok(carrier::Settings { guards, hides_last_visit, fast_record, ..fresh })
 }
 
 /// Saves the list of a client that runs with `settings`, if it has changed.

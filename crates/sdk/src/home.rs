@@ -20,6 +20,7 @@ const SETTINGS: &str = "client.toml";
 const NETWORK: &str = "saved-network.toml";
 const SECRET: &str = "secret";
 pub(crate) const GUARDS: &str = "saved-guards.toml";
+pub(crate) const VISITS: &str = "saved-visits.toml";
 const PASS: &str = "saved.pass";
 const TOKENS: &str = "saved-tokens";
 const FOLLOWS: &str = "kept-follows";
@@ -36,6 +37,7 @@ pub(crate) const OWN_FILES: &[&str] = &[
     TOKENS,
     SECRET,
     GUARDS,
+    VISITS,
     FOLLOWS,
     CHECKPOINTS,
     NETWORK,
@@ -98,11 +100,14 @@ pub struct Settings {
     /// Whether to follow the feed that the network names as its front page.
     #[serde(default = "yes")]
     pub front_page: bool,
+    /// Whether to go without fast starts.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub steady: bool,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { version: VERSION, lane: Lane::Reader, socks5: None, front_page: true }
+        Self { version: VERSION, lane: Lane::Reader, socks5: None, front_page: true, steady: false }
     }
 }
 

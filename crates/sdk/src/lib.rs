@@ -20,6 +20,7 @@ pub mod saving;
 mod service;
 pub mod source;
 mod status;
+mod visits;
 
 pub use allowance::Allowance;
 pub use entrance::Entrance;
@@ -39,4 +40,9 @@ use shelf_net::lane::Lane;
 /// What a client sends and receives in 30 days, before TCP and IP add their headers.
 pub fn monthly_bytes(lane: Lane) -> u64 {
     lane.monthly_bytes()
+}
+
+/// What a fast start on `lane` sends and receives, before TCP and IP add their headers.
+pub fn fast_start_bytes(lane: Lane) -> u64 {
+    shelf_net::fast_start::Tier::first(lane).bytes()
 }

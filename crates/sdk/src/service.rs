@@ -81,7 +81,7 @@ impl Service {
     /// Saves new lists and kept follows, and drops old checkpoints, for ever. Timers drive it, so
     /// that file times show no demand.
     pub async fn maintain(&self) {
-        tokio::join!(self.keep_roster_saved(), self.keep_follows_saved());
+        tokio::join!(self.keep_roster_saved(), self.keep_follows_saved(), self.keep_visits_saved());
     }
 
     async fn keep_roster_saved(&self) {
@@ -104,8 +104,9 @@ impl Service {
         }
     }
 
-    /// Saves the newest roster and list of guards in the home. Call it before stopping.
+    /// Saves the newest roster, the list of guards and the record of visits. Call it before stopping.
     pub fn save_roster(&self) -> Result<(), HomeError> {
+        self.save_visits()?;
         self.home.save_network(&self.client.carrier().directory().to_file())?;
         guard_list::save(&self.home, &self.settings, self.client.carrier().guards())
     }

@@ -38,6 +38,15 @@ pub struct Status {
     pub settled: bool,
     pub state: State,
     pub circuits: usize,
+    /// File bytes a second that a fetch can get now.
+    #[serde(default)]
+    pub down_bytes_per_second: u64,
+    /// For how much longer that is more than the lane's rate. A guard may end it sooner.
+    #[serde(default)]
+    pub fast_seconds_left: u64,
+    /// Whether the client goes without fast starts.
+    #[serde(default)]
+    pub steady: bool,
     /// Why the client lacks its lane, or part of it.
     pub outage: Option<Outage>,
     pub servers: usize,
@@ -65,6 +74,7 @@ impl Status {
         let roster = directory.current();
         let operators: BTreeSet<_> = roster.members().map(|member| member.operator).collect();
         let caught_up = link.ready && settled_for > Some(CATCH_UP);
+        let fast_start = carrier.fast_start().filter(|it| it.tier.key_circuits() > 0);
         Self {
             pid: std::process::id(),
             lane: settings.lane,
@@ -77,6 +87,10 @@ impl Status {
                 carrier::State::Busy => State::Busy,
             },
             circuits: link.circuits,
+            down_bytes_per_second: carrier.down_rate(),
+            fast_seconds_left: fast_start
+                .map_or(0, |it| it.time_left().as_secs_f64().ceil() as u64),
+            steady: settings.steady,
             outage: link.outage,
             servers: roster.len(),
             socks5: settings.socks5.clone(),

@@ -67,9 +67,16 @@ const showPosts = onChange((stories) => {
   byId("item-posts").replaceChildren(...(stories.length > 0 ? stories.flatMap(post) : [nobody]));
 });
 
+/** A fast start brings what it has time for, and the lane the rest. */
+function expectedWait(size) {
+  const { secondsLeft, rate } = state.fastStart ?? { secondsLeft: 0, rate: state.lane.rate };
+  const fastBytes = Math.min(size, secondsLeft * rate);
+  return fastBytes / rate + (size - fastBytes) / state.lane.rate + ADDED_SECONDS;
+}
+
 function showStories(stories) {
   const isReady = stories.some(({ ready }) => ready);
-  setText(byId("item-wait"), isReady ? "None: it has arrived" : `about ${duration(item.size / state.lane.rate + ADDED_SECONDS)}`);
+  setText(byId("item-wait"), isReady ? "None: it has arrived" : `about ${duration(expectedWait(item.size))}`);
   showPosts(stories);
 }
 

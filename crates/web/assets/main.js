@@ -2,7 +2,7 @@
 
 import "/allowance.js";
 import { Locked, enter, lock } from "/api.js";
-import { bytes, sentence } from "/format.js";
+import { bytes, duration, sentence } from "/format.js";
 import "/keeping.js";
 import "/lookup.js";
 import "/post.js";
@@ -38,8 +38,17 @@ function showLane({ lane, lanes, proxied }) {
   byId("lanes").replaceChildren(...lanes.map(row));
 }
 
+function showFastStart({ fastStart }) {
+  byId("fast-start").hidden = !fastStart;
+  if (!fastStart) return;
+  const { secondsLeft, rate } = fastStart;
+  setText(byId("fast-bytes"), bytes(fastStart.bytes));
+  setText(byId("fast-left"), secondsLeft > 0 ? `${bytes(rate)}/s for up to ${duration(secondsLeft)} more.` : "");
+}
+
 onState((state) => {
   showConnection(state);
+  showFastStart(state);
   if (!byId("page").hidden) return;
   showLane(state);
   byId("page").hidden = false;

@@ -6,7 +6,7 @@ use axum::Json;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use shelf_net::{host::Pool, lane::Lane};
-use shelf_sdk::monthly_bytes;
+use shelf_sdk::{fast_start_bytes, monthly_bytes};
 
 use super::{api::Shared, names};
 
@@ -35,6 +35,11 @@ pub async fn state(site: Shared) -> Json<Value> {
         "state": status.state,
         "warnings": status.warnings(),
         "lane": lane(status.lane),
+        "fastStart": (!status.steady).then(|| json!({
+            "bytes": fast_start_bytes(status.lane),
+            "secondsLeft": status.fast_seconds_left,
+            "rate": status.down_bytes_per_second,
+        })),
         "lanes": Lane::ALL.map(lane),
         "proxied": status.socks5.is_some(),
         "hasPass": status.has_pass,

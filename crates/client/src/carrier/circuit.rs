@@ -24,14 +24,14 @@ use tokio::time::Instant;
 use super::{
     Shared,
     paths::Path,
-    pipe::PipeEnd,
+    pipe::{PipeEnd, Role},
     timing::{self, DISTRUST_DELAY},
 };
 
 /// One circuit, in whichever stage.
 pub struct Circuit {
     pub path: Path,
-    lane: Lane,
+    pub lane: Lane,
     /// The middle's, then the courier's.
     layers: Vec<Layer>,
     handshake: Option<Handshake>,
@@ -59,9 +59,16 @@ struct Running {
 }
 
 impl Circuit {
-    pub fn create(path: Path, lane: Lane, id: CircuitId, outbox: &mut Outbox) -> Self {
+    /// `prefix` is what the link's `Create` frames start with.
+    pub fn create(
+        path: Path,
+        lane: Lane,
+        id: CircuitId,
+        prefix: &[u8],
+        outbox: &mut Outbox,
+    ) -> Self {
         let handshake = Handshake::start(path.middle, lane);
-        outbox.push_by_kind(Kind::Create, id, &[path.middle.as_bytes(), handshake.share()]);
+        outbox.push_by_kind(Kind::Create, id, &[prefix, path.middle.as_bytes(), handshake.share()]);
         Self {
             path,
             lane,
@@ -113,26 +120,18 @@ impl Circuit {
         self.is_running() && self.running.as_ref().is_some_and(|running| running.is_long_lived)
     }
 
-    pub fn run(
-        &mut self,
-        shared: &Arc<Shared>,
-        guard: ServerId,
-        is_long_lived: bool,
-        now: Instant,
-    ) {
-        let mut rng = shared.host.rng();
-        let retire_at = now + rng.random_range(timing::lifetime(self.lane, is_long_lived));
+    pub fn run(&mut self, shared: &Arc<Shared>, guard: ServerId, role: Role, retire_at: Instant) {
         let hops = [guard, self.path.middle, self.path.courier];
         self.silence = Duration::ZERO;
         self.running = Some(Running {
             window: Window::new(self.lane),
-            pipe: PipeEnd::open(shared.clone(), hops, retire_at, is_long_lived),
-            is_long_lived,
+            pipe: PipeEnd::open(shared.clone(), hops, self.lane, role, retire_at),
+            is_long_lived: role == Role::LongLived,
             has_served: false,
             new_cells: 0,
             deficit: Duration::ZERO,
             retire_at,
-            distrust_delay: rng.random_range(DISTRUST_DELAY),
+            distrust_delay: shared.host.rng().random_range(DISTRUST_DELAY),
             draining: None,
             cell: Vec::new(),
         });
@@ -160,9 +159,14 @@ impl Circuit {
     }
 
     /// Whether to close it. `patience` is for how long its cells may be missing.
-    pub fn has_failed(&self, link: &Schedule, patience: Duration, has_spare: bool) -> bool {
+    pub fn has_failed(
+        &self,
+        handshake_timeout: Duration,
+        patience: Duration,
+        has_spare: bool,
+    ) -> bool {
         let Some(running) = &self.running else {
-            return self.silence > timing::handshake_timeout(link);
+            return self.silence > handshake_timeout;
         };
         let limit = match running.has_served {
             _ if running.draining == Some(0) => return true,

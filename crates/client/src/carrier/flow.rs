@@ -9,6 +9,7 @@ use shelf_net::{
     circuit::mux::{FlowTag, IDLE_FLOW},
     errand::{Errand, Refusal},
     identity::ServerId,
+    lane::Lane,
 };
 use tokio::{sync::oneshot, time::Instant};
 
@@ -68,9 +69,18 @@ pub enum Failure {
 pub struct FlowState {
     pub serial: Serial,
     pub idle: bool,
-    /// The one circuit that the flow may use, whatever an errand's route says.
-    pub pinned_to: Option<Serial>,
+    pub reach: Reach,
     last_progress: Mutex<Instant>,
+}
+
+/// The circuits that a flow may use.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reach {
+    Steady,
+    /// Those, and a fast start's key circuits.
+    Fastest,
+    /// This one, whatever an errand's route says.
+    Only(Serial),
 }
 
 pub struct Request {
@@ -98,6 +108,16 @@ impl CircuitHandle {
         self.pipe.courier()
     }
 
+    /// The lane whose rate it has half of.
+    pub fn lane(&self) -> Lane {
+        self.pipe.lane
+    }
+
+    /// Its guard, middle and courier. For measurements; never log it (R15).
+    pub fn path(&self) -> [ServerId; 3] {
+        self.pipe.hops
+    }
+
     /// When it is due to be replaced. It runs on until a spare is ready, and may fail sooner.
     pub fn retire_at(&self) -> Instant {
         self.pipe.retire_at
@@ -105,13 +125,14 @@ impl CircuitHandle {
 
     /// Whether it still takes errands.
     pub fn is_running(&self) -> bool {
-        self.carrier.shared.pipes.contains(self.pipe.serial) && self.pipe.owner.get().is_none()
+        self.carrier.shared.pipes_for(self.pipe.role).contains(self.pipe.serial)
+            && self.pipe.owner.get().is_none()
     }
 }
 
 impl Flow {
-    pub(super) fn new(carrier: Carrier, idle: bool, pinned_to: Option<Serial>) -> Self {
-        let state = FlowState::new(carrier.shared.mailbox.serial(), idle, pinned_to);
+    pub(super) fn new(carrier: Carrier, idle: bool, reach: Reach) -> Self {
+        let state = FlowState::new(carrier.shared.mailbox.serial(), idle, reach);
         Self { carrier, state }
     }
 
@@ -122,12 +143,26 @@ impl Flow {
         mailbox.send(Event::Reserve(serial, reply));
         // The dispatcher is gone only when the machine stops, which ends the caller too.
         let Ok(circuit) = circuit.await else { return std::future::pending().await };
-        Self { state: FlowState::new(serial, false, Some(circuit)), carrier }
+        Self { state: FlowState::new(serial, false, Reach::Only(circuit)), carrier }
     }
 
     /// When a byte of an answer last came in, or an upload that this flow waits on last moved.
     pub fn last_progress(&self) -> Instant {
         self.state.last_progress()
+    }
+
+    /// The most file bytes a second that it may come to get.
+    pub fn peak_rate(&self) -> u64 {
+        match self.state.reach {
+            Reach::Steady => self.carrier.lane().down_rate(),
+            Reach::Fastest | Reach::Only(_) => self.carrier.peak_rate(),
+        }
+    }
+
+    /// The couriers of the key circuits that it may use.
+    pub fn fast_couriers(&self) -> Vec<ServerId> {
+        let circuits = self.carrier.fast_circuits().into_iter();
+        circuits.filter(|_| self.state.reach == Reach::Fastest).map(|it| it.courier()).collect()
     }
 
     /// The XOR of `range` of one column of each stripe.
@@ -153,7 +188,7 @@ impl Flow {
     }
 
     async fn ask(&self, question: Question, route: Route) -> Result<Delivered, Failure> {
-        let route = if self.state.pinned_to.is_some() { Route::Any } else { route };
+        let route = if self.state.is_pinned() { Route::Any } else { route };
         let (reply, answer) = oneshot::channel();
         let job = Request { flow: self.state.clone(), question, route, reply };
         self.carrier.shared.mailbox.send(Event::Ask(job));
@@ -162,8 +197,12 @@ impl Flow {
 }
 
 impl FlowState {
-    pub fn new(serial: Serial, idle: bool, pinned_to: Option<Serial>) -> Arc<Self> {
-        Arc::new(Self { serial, idle, pinned_to, last_progress: Mutex::new(Instant::now()) })
+    pub fn new(serial: Serial, idle: bool, reach: Reach) -> Arc<Self> {
+        Arc::new(Self { serial, idle, reach, last_progress: Mutex::new(Instant::now()) })
+    }
+
+    pub fn is_pinned(&self) -> bool {
+        matches!(self.reach, Reach::Only(_))
     }
 
     pub fn last_progress(&self) -> Instant {

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use rand::Rng;
 use shelf_net::{
     circuit::window::round_trip_max,
     identity::ServerId,
@@ -22,6 +23,7 @@ use super::{
     guard_set::{LinkHealth, Role},
     liveness::Liveness,
     paths::{self, Guard, PATHS_PER_GUARD, Path},
+    pipe,
     timing::{self, DEAD_AFTER, DISTRUST_FOR, FIRST_TICK, FULL_FOR, REBUILD_WITH_ENOUGH},
 };
 
@@ -150,8 +152,9 @@ impl GuardLink {
             guards.circuit_patience.observe(gap, now);
             guards.circuit_patience.limit(self.round_trip())
         };
-        let (link, has_spare) = (self.schedule, self.count(Circuit::is_spare) > 0);
-        self.close_where(now, true, |circuit| circuit.has_failed(&link, patience, has_spare));
+        let (timeout, has_spare) =
+            (timing::handshake_timeout(&self.schedule), self.count(Circuit::is_spare) > 0);
+        self.close_where(now, true, |circuit| circuit.has_failed(timeout, patience, has_spare));
         self.retire_one(now);
         self.run_spares(now);
     }
@@ -258,7 +261,10 @@ impl GuardLink {
     fn run(&mut self, id: CircuitId, now: Instant) {
         let is_long_lived = self.count(Circuit::is_long_lived) == 0;
         let circuit = self.circuits.get_mut(&id).expect("the caller found it");
-        circuit.run(&self.shared, self.guard.contact.id, is_long_lived, now);
+        let role = if is_long_lived { pipe::Role::LongLived } else { pipe::Role::ShortLived };
+        let life = timing::lifetime(self.shared.lane, is_long_lived);
+        let retire_at = now + self.shared.host.rng().random_range(life);
+        circuit.run(&self.shared, self.guard.contact.id, role, retire_at);
         self.outbox.push(Kind::Run, id, &[]);
     }
 
@@ -318,7 +324,8 @@ impl GuardLink {
         let id = self.last_id.checked_add(1).unwrap_or(1);
         self.last_id = id;
         (!self.circuits.contains_key(&id) && self.circuits.len() < PATHS_PER_GUARD).then(|| {
-            self.circuits.insert(id, Circuit::create(path, self.shared.lane, id, &mut self.outbox));
+            self.circuits
+                .insert(id, Circuit::create(path, self.shared.lane, id, &[], &mut self.outbox));
         })
     }
 

@@ -1,11 +1,12 @@
 //! Carries errands to couriers and their answers back, inside links that never change with them.
 //!
-//! Two halves meet only in [`pipe`]. The paced half ([`guards`], [`guard_link`], [`circuit`])
-//! keeps the links and knows nothing of demand. The other ([`dispatch`]) spreads errands over
+//! Two halves meet only in [`pipe`]. The paced half ([`guards`], [`guard_link`], [`fast`],
+//! [`circuit`]) keeps the links and knows nothing of demand. The other ([`dispatch`]) spreads errands over
 //! whatever circuits are running, and cannot touch a link.
 
 mod circuit;
 mod dispatch;
+mod fast;
 mod flow;
 mod guard_link;
 mod guard_set;
@@ -34,12 +35,15 @@ use zeroize::Zeroizing;
 
 use self::{
     dispatch::Dispatcher,
+    fast::FastState,
+    flow::Reach,
     guard_set::GuardSet,
-    pipe::{Mailbox, Pipes},
+    pipe::{Mailbox, Pipes, Role},
     timing::{FULL_RATE_WAIT, READY_POLL},
     wakefulness::Wakefulness,
 };
 pub use self::{
+    fast::{FastRecord, FastStart},
     flow::{CircuitHandle, Delivered, Failure, Flow, Route},
     status::{Outage, State, Status},
 };
@@ -55,12 +59,22 @@ pub struct Settings {
     /// Whether to tell guards only roughly how old our roster is. The exact age could match this
     /// client to the one that last left from the same home under another secret.
     pub hides_last_visit: bool,
+    /// What [`Carrier::fast_record`] last gave. Without one the client is steady: it asks for no
+    /// fast start.
+    pub fast_record: Option<FastRecord>,
 }
 
 impl Settings {
-    /// For a client that has never run.
+    /// For a steady client that has never run.
     pub fn new(lane: Lane, directory: Directory, secret: [u8; 32]) -> Self {
-        Self { lane, directory, secret, guards: Vec::new(), hides_last_visit: false }
+        Self {
+            lane,
+            directory,
+            secret,
+            guards: Vec::new(),
+            hides_last_visit: false,
+            fast_record: None,
+        }
     }
 }
 
@@ -68,7 +82,7 @@ impl Settings {
 #[derive(Clone)]
 pub struct Carrier {
     shared: Arc<Shared>,
-    _tasks: Arc<[Task; 2]>,
+    _tasks: Arc<Vec<Task>>,
 }
 
 struct Shared {
@@ -79,14 +93,27 @@ struct Shared {
     hides_last_visit: bool,
     guards: Mutex<GuardSet>,
     mailbox: Arc<Mailbox>,
+    /// The circuits of the steady links.
     pipes: Pipes,
     wakefulness: Mutex<Wakefulness>,
+    /// Those of a fast start. They are listed apart, so that they affect no steady link (R8).
+    fast_pipes: Pipes,
+    fast: Mutex<FastState>,
+}
+
+impl Shared {
+    fn pipes_for(&self, role: Role) -> &Pipes {
+        match role {
+            Role::LongLived | Role::ShortLived => &self.pipes,
+            Role::Keys | Role::Feed | Role::Unused => &self.fast_pipes,
+        }
+    }
 }
 
 impl Carrier {
     /// Starts to dial its guards, and does not wait for them.
     pub fn start(host: Host, settings: Settings) -> Self {
-        let Settings { lane, directory, secret, guards, hides_last_visit } = settings;
+        let Settings { lane, directory, secret, guards, hides_last_visit, fast_record } = settings;
         let (mailbox, inbox) = Mailbox::new();
         let shared = Arc::new(Shared {
             host: host.clone(),
@@ -98,13 +125,18 @@ impl Carrier {
             mailbox: mailbox.clone(),
             pipes: Pipes::new(),
             wakefulness: Mutex::new(Wakefulness::new(Instant::now())),
+            fast_pipes: Pipes::new(),
+            fast: Mutex::new(FastState::new(fast_record)),
         });
         let generation = shared.directory.generation();
         guards::renew(&shared, &guards);
-        let tasks = [
+        let mut tasks = vec![
             host.spawn_owned(Pool::Paced, guards::supervise(shared.clone(), generation)),
             host.spawn_owned(Pool::Work, Dispatcher::new(lane, mailbox).run(inbox)),
         ];
+        if fast_record.is_some() {
+            tasks.push(host.spawn_owned(Pool::Paced, fast::supervise(shared.clone())));
+        }
         Self { shared, _tasks: Arc::new(tasks) }
     }
 
@@ -171,37 +203,54 @@ impl Carrier {
         self.shared.pipes.all().iter().map(|pipe| pipe.hops).collect()
     }
 
-    /// One transfer's share of the lane.
+    /// One transfer's share of the steady lane. A guard cannot hurry it by granting a fast start,
+    /// so it suits whatever others can see the end of: publishes, posts and draws (R23).
     pub fn flow(&self) -> Flow {
-        Flow::new(self.clone(), false, None)
+        Flow::new(self.clone(), false, Reach::Steady)
+    }
+
+    /// One fetch's share of the fastest circuits that there are.
+    pub fn fast_flow(&self) -> Flow {
+        Flow::new(self.clone(), false, Reach::Fastest)
     }
 
     /// A flow that only takes the place of cover.
     pub fn idle_flow(&self) -> Flow {
-        Flow::new(self.clone(), true, None)
+        Flow::new(self.clone(), true, Reach::Steady)
     }
 
     /// The running circuits that a timer will soon replace: one on each active link.
     pub fn short_lived(&self) -> Vec<CircuitHandle> {
-        self.circuits(false)
+        self.circuits(Role::ShortLived)
     }
 
     /// The running circuits that last for half an hour or more: one on each active link.
     pub fn long_lived(&self) -> Vec<CircuitHandle> {
-        self.circuits(true)
+        self.circuits(Role::LongLived)
     }
 
-    fn circuits(&self, long_lived: bool) -> Vec<CircuitHandle> {
-        let pipes = self.shared.pipes.all().into_iter();
-        let open =
-            pipes.filter(|pipe| pipe.is_long_lived == long_lived && pipe.owner.get().is_none());
+    /// A fast start's key circuits. They are on the steady link's six paths, so they are for what
+    /// the reader asks for and what everyone does, and never for a followed feed (R20).
+    pub fn fast_circuits(&self) -> Vec<CircuitHandle> {
+        self.circuits(Role::Keys)
+    }
+
+    /// A fast start's running feed circuits, oldest first. Each lasts a few seconds, and no flow
+    /// uses one unless it keeps to it.
+    pub fn feed_circuits(&self) -> Vec<CircuitHandle> {
+        self.circuits(Role::Feed)
+    }
+
+    fn circuits(&self, role: Role) -> Vec<CircuitHandle> {
+        let pipes = self.shared.pipes_for(role).all().into_iter();
+        let open = pipes.filter(|pipe| pipe.role == role && pipe.owner.get().is_none());
         open.map(|pipe| CircuitHandle { carrier: self.clone(), pipe }).collect()
     }
 
     /// A flow that only takes the place of cover on `circuit`. Its errands ignore their route, are
     /// never asked elsewhere, and fail with [`Failure::CourierGone`] once the circuit is replaced.
     pub fn flow_on(&self, circuit: &CircuitHandle) -> Flow {
-        Flow::new(self.clone(), true, Some(circuit.serial()))
+        Flow::new(self.clone(), true, Reach::Only(circuit.serial()))
     }
 
     /// Waits for the next short-lived circuit, and keeps every other flow off it for its whole life.
@@ -215,8 +264,7 @@ impl Carrier {
     /// Its circuit ends some random time later, as if the courier had failed. The guard sees
     /// that, so nothing that a mere file can cause may lead here.
     pub fn distrust(&self, courier: ServerId) {
-        for pipe in self.shared.pipes.all().iter().filter(|pipe| pipe.courier() == courier) {
-            pipe.distrust();
-        }
+        let pipes = [self.shared.pipes.all(), self.shared.fast_pipes.all()].concat();
+        pipes.iter().filter(|pipe| pipe.courier() == courier).for_each(|pipe| pipe.distrust());
     }
 }

@@ -97,7 +97,7 @@ fn sort_by(members: &mut [Member], key: impl Fn(&Member) -> f64) {
 }
 
 /// A number from 0 to 1 that only this client can work out.
-fn lot(secret: &[u8; 32], draw: &[u8], member: &Member) -> f64 {
+pub fn lot(secret: &[u8; 32], draw: &[u8], member: &Member) -> f64 {
     (score(secret, draw, member.id().as_bytes()) >> 11) as f64 / (1u64 << 53) as f64
 }
 
@@ -107,7 +107,7 @@ fn score(secret: &[u8; 32], draw: &[u8], subject: &[u8]) -> u64 {
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use std::{collections::BTreeSet, net::SocketAddr, sync::Arc};
 
     use shelf_format::Pass;
@@ -126,7 +126,7 @@ mod tests {
     }
 
     /// A roster of `servers`, of which those that `is_silent` picks have gone silent.
-    fn roster(servers: u8, is_silent: impl Fn(&ServerId) -> bool) -> Arc<Roster> {
+    pub fn roster(servers: u8, is_silent: impl Fn(&ServerId) -> bool) -> Arc<Roster> {
         let (steward, now) = (Identity::from_seed([0; 32]), Duration::ZERO);
         let network = Network::new(vec![contact(0)], Duration::from_secs(20), true);
         let member = |number| Member::new(contact(number), House::ALL[number as usize % 3], [0; 8]);

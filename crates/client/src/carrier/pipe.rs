@@ -12,7 +12,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use shelf_net::{circuit::mux::Sender, identity::ServerId};
+use shelf_net::{circuit::mux::Sender, identity::ServerId, lane::Lane};
 use tokio::{
     sync::{mpsc, oneshot},
     time::Instant,
@@ -25,13 +25,28 @@ const BACKLOG_BYTES_MAX: usize = 48 << 20;
 
 pub type Serial = u64;
 
+/// What a running circuit is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// One of the steady link's two, which any flow may use.
+    LongLived,
+    ShortLived,
+    /// A fast start's, for fetches and for flows that keep to it.
+    Keys,
+    /// A fast start's, only for flows that keep to it.
+    Feed,
+    /// A feed circuit that runs only because the timetable says so.
+    Unused,
+}
+
 /// A running circuit, as the dispatcher sees it.
 pub struct Pipe {
     pub serial: Serial,
     pub hops: [ServerId; 3],
     /// When the circuit is due to be replaced, if it does not fail first.
     pub retire_at: Instant,
-    pub is_long_lived: bool,
+    pub lane: Lane,
+    pub role: Role,
     /// The one flow that may use the circuit, if it is private.
     pub owner: OnceLock<Serial>,
     pub outgoing: Mutex<Sender>,
@@ -75,11 +90,12 @@ impl Pipe {
     pub fn new(
         serial: Serial,
         hops: [ServerId; 3],
+        lane: Lane,
+        role: Role,
         retire_at: Instant,
-        is_long_lived: bool,
     ) -> Arc<Self> {
         let (owner, outgoing, distrusts) = Default::default();
-        Arc::new(Self { serial, hops, retire_at, is_long_lived, owner, outgoing, distrusts })
+        Arc::new(Self { serial, hops, retire_at, lane, role, owner, outgoing, distrusts })
     }
 
     pub fn courier(&self) -> ServerId {
@@ -104,12 +120,13 @@ impl PipeEnd {
     pub fn open(
         shared: Arc<Shared>,
         hops: [ServerId; 3],
+        lane: Lane,
+        role: Role,
         retire_at: Instant,
-        is_long_lived: bool,
     ) -> Self {
-        let pipe = Pipe::new(shared.mailbox.serial(), hops, retire_at, is_long_lived);
+        let pipe = Pipe::new(shared.mailbox.serial(), hops, lane, role, retire_at);
         shared.mailbox.send(Event::Opened(pipe.clone()));
-        shared.pipes.change(|pipes| drop(pipes.insert(pipe.serial, pipe.clone())));
+        shared.pipes_for(role).change(|pipes| drop(pipes.insert(pipe.serial, pipe.clone())));
         Self { shared, pipe, dropped_cells: false }
     }
 
@@ -118,8 +135,12 @@ impl PipeEnd {
     }
 
     pub fn drain(&self, cells: u32) {
-        self.shared.pipes.change(|pipes| drop(pipes.remove(&self.pipe.serial)));
+        self.unlist();
         self.shared.mailbox.send(Event::Draining(self.pipe.serial, cells));
+    }
+
+    fn unlist(&self) {
+        self.shared.pipes_for(self.pipe.role).change(|pipes| drop(pipes.remove(&self.pipe.serial)));
     }
 
     pub fn fill(&self, cell: &mut Vec<u8>, size: usize) {
@@ -142,7 +163,7 @@ impl PipeEnd {
 
 impl Drop for PipeEnd {
     fn drop(&mut self) {
-        self.shared.pipes.change(|pipes| drop(pipes.remove(&self.pipe.serial)));
+        self.unlist();
         self.shared.mailbox.send(Event::Closed(self.pipe.serial));
     }
 }

@@ -149,6 +149,8 @@ pub fn rebuild_after(failures: u32) -> Duration {
 
 /// Added to that while the link has enough circuits, since a handshake takes room from cells.
 pub const REBUILD_WITH_ENOUGH: Duration = MEMORY;
+/// A feed circuit is begun this long before it runs, which allows for dialling both links behind it.
+pub const BUILD_AHEAD: Duration = tenths(LINK_ROUND_TRIP, 120);
 /// A path on which a hop had no room is run only in place of a failed one for this long.
 pub const FULL_FOR: Duration = tenths(MEMORY, 40);
 /// A distrusted courier's paths come last for this long.

@@ -59,6 +59,8 @@ pub struct Client {
     budget: Arc<Budget>,
     prefetched: Arc<PrefetchIndex>,
     publisher: Option<(Arc<Publisher>, Arc<Vec<Task>>)>,
+    /// Whether this handle's fetches keep off a fast start's circuits.
+    is_steady: bool,
 }
 
 impl Client {
@@ -83,7 +85,13 @@ impl Client {
             tasks.push(publisher.keep_stocked());
             (Arc::new(publisher), Arc::new(tasks))
         });
-        Self { carrier, budget: Arc::new(Budget::new()), prefetched: Arc::default(), publisher }
+        Self {
+            carrier,
+            budget: Arc::new(Budget::new()),
+            prefetched: Arc::default(),
+            publisher,
+            is_steady: false,
+        }
     }
 
     /// Waits until the lane is up, and a little for a wallet's first tokens. Never gives up.
@@ -106,6 +114,12 @@ impl Client {
 
     pub fn carrier(&self) -> &Carrier {
         &self.carrier
+    }
+
+    /// The same client, with fetches that no fast start hurries. A post reads through this, or a
+    /// guard could move the post in time by granting one (R23).
+    pub(crate) fn at_steady_pace(&self) -> Self {
+        Self { is_steady: true, ..self.clone() }
     }
 
     pub fn has_pass(&self) -> bool {
@@ -255,13 +269,19 @@ impl Client {
     /// For a fetch that the reader waits for.
     fn origin(&self, key: &FileKey) -> Origin {
         let (carrier, budget) = (self.carrier.clone(), self.budget.clone());
-        Origin { carrier, budget, prefetched: self.prefetched.find(key), background: None }
+        Origin {
+            carrier,
+            budget,
+            prefetched: self.prefetched.find(key),
+            background: None,
+            is_steady: self.is_steady,
+        }
     }
 
     /// For a fetch that serves one feed, and so must not use what another has brought.
     fn origin_on(&self, flow: Flow, prefetched: Option<Arc<Prefetched>>) -> Origin {
         let (carrier, budget) = (self.carrier.clone(), self.budget.clone());
-        Origin { carrier, budget, prefetched, background: Some(flow) }
+        Origin { carrier, budget, prefetched, background: Some(flow), is_steady: self.is_steady }
     }
 
     fn publisher(&self) -> Result<&Arc<Publisher>, PublishError> {

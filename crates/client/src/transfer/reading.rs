@@ -131,8 +131,13 @@ impl<'a> Reading<'a> {
             .extend(parts.map(|(i, part)| (i, blake3::hash(&part.bytes), part.couriers.clone())));
         self.rejected.truncate(REJECTED_MAX);
         self.tries.failed(Trouble::Wrong, Vec::new()).await?;
-        let mut couriers = self.session.carrier.couriers();
         let suspected = |id: &ServerId| self.latest.iter().any(|part| part.couriers.contains(id));
+        // One fast liar can spoil more than the steady lane would bring in a long time.
+        let fast = self.session.flow.fast_couriers();
+        if fast.len() > 1 && self.tries.failures() as usize <= fast.len() {
+            return Ok(fast.into_iter().min_by_key(suspected));
+        }
+        let mut couriers = self.session.carrier.couriers();
         if !couriers.iter().all(suspected) {
             couriers.retain(|id| !suspected(id));
         }

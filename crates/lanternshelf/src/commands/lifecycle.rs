@@ -68,6 +68,12 @@ fn show(status: &Status, json: bool) -> Result<()> {
     let yes_or_no = |yes| if yes { "yes" } else { "no" };
     writeln!(out, "Ready:       {}", yes_or_no(status.ready))?;
     writeln!(out, "Lane:        {}", status.lane)?;
+    writeln!(out, "Speed:       {}/s", ByteSize(status.down_bytes_per_second).display().si())?;
+    match status.fast_seconds_left {
+        0 if status.steady => writeln!(out, "Fast start:  off")?,
+        0 => writeln!(out, "Fast start:  not now")?,
+        seconds => writeln!(out, "Fast start:  up to {seconds} s more")?,
+    }
     writeln!(out, "Proxy:       {}", status.socks5.as_deref().unwrap_or("none"))?;
     writeln!(out, "Servers:     {}", status.servers)?;
     writeln!(out, "Can publish: {}", yes_or_no(status.can_publish))?;

@@ -8,8 +8,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
 use shelf_format::Pass;
-use shelf_net::{lane::Lane, roster::NetworkFile};
+use shelf_net::{fast_start, lane::Lane, roster::NetworkFile};
 use shelf_runtime::{disk::FolderLock, files, process};
 use shelf_sdk::{
     Status,
@@ -37,6 +38,12 @@ pub struct StartArgs {
     /// The fixed rate of the link: pocket, reader, desk, newsroom or archive [default: reader]
     #[arg(long)]
     lane: Option<Lane>,
+    /// Go without the fast start, which costs about 200 MB on reader and has a smaller crowd
+    #[arg(long)]
+    steady: bool,
+    /// Have fast starts again
+    #[arg(long, conflicts_with = "steady")]
+    no_steady: bool,
     /// The pass that lets this client publish
     #[arg(long, value_name = "FILE")]
     pass: Option<PathBuf>,
@@ -86,6 +93,7 @@ pub fn start_until(args: &StartArgs, will_do: fn(&Status) -> bool) -> Result<Sta
     settings.lane = args.lane.unwrap_or(old.lane);
     settings.socks5 = args.socks5.clone().or(old.socks5.clone()).filter(|_| !args.no_socks5);
     settings.front_page = (old.front_page || args.front_page) && !args.no_front_page;
+    settings.steady = (old.steady || args.steady) && !args.no_steady;
     // What is given replaces what is remembered, even if that is damaged.
     let old_network =
         home.network().or_else(|error| given_network.as_ref().map(|_| None).ok_or(error))?;
@@ -109,6 +117,9 @@ pub fn start_until(args: &StartArgs, will_do: fn(&Status) -> bool) -> Result<Sta
         if !same_pass && pass.as_ref().is_some_and(Pass::is_rationed) {
             eprintln!("Drawing the pass's allowance. This first start can take 40 s.");
         }
+        if !settings.steady && home.fast_record().is_none() {
+            explain_fast_start(settings.lane);
+        }
         child = Some(launch(&home, &settings, &network, pass.as_ref())?);
     }
     let was_stopped = child.is_some();
@@ -121,6 +132,15 @@ pub fn start_until(args: &StartArgs, will_do: fn(&Status) -> bool) -> Result<Sta
         eprintln!("This home has kept follows. `lanternshelf keep` brings them back.");
     }
     Ok(status)
+}
+
+fn explain_fast_start(lane: Lane) {
+    eprintln!(
+        "A fast start uses up to {} in the first {} minutes, whether or not you read anything, and \
+         up to 8 times a day. --steady turns it off.",
+        ByteSize(shelf_sdk::fast_start_bytes(lane)).display().si(),
+        fast_start::LENGTH.as_secs() / 60,
+    );
 }
 
 /// The newest lists of both files, and whether the network is the remembered one.

@@ -63,8 +63,10 @@ impl Home<'_> {
         Run { command, input: Vec::new() }
     }
 
+    /// Steady unless `flags` say otherwise, since most tests count on the lane's own rate.
     pub fn start(&self, flags: &str) -> Run {
-        self.run(&format!("client start {flags}"))
+        let steady = if flags.contains("steady") { "" } else { "--steady" };
+        self.run(&format!("client start {steady} {flags}"))
             .flag("--network", self.net.dir().join("network.toml"))
     }
 

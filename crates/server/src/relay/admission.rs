@@ -20,12 +20,15 @@ use crate::Node;
 const LINKS_PER_CLIENT: u64 = 5;
 /// Running and spare circuits over all of a client's links, with the same room to spare.
 const CIRCUITS_PER_CLIENT: u64 = 30;
+/// So few links of fast starts cannot use up the circuits that are there to spare.
+const CLIENTS_PER_FAST_LINK: u64 = 8;
 /// One for each lane, and as many again that are dead but not yet noticed.
-const LINKS_PER_NEIGHBOUR: u64 = 2 * Lane::ALL.len() as u64;
+const LINKS_PER_NEIGHBOUR: u64 = 2 * (Lane::ALL.len() + Lane::SPARE.len()) as u64;
 
 /// A server's quotas for links, circuits and bandwidth.
 pub struct Admission {
     pub client_links: Quota,
+    pub fast_links: Quota,
     pub circuits: Quota,
     pub bandwidth: Bandwidth,
     pub backlog: Backlog,
@@ -60,8 +63,10 @@ impl Admission {
         };
         let (links, circuits) = (clients * LINKS_PER_CLIENT, clients * CIRCUITS_PER_CLIENT);
         let (clients_reserved, active) = (clients.div_ceil(3), "Client links that are active");
+        let fast_links = clients.div_ceil(CLIENTS_PER_FAST_LINK);
         let admission = Self {
             client_links: quota("client_links", "Client links", links, Gauge::default()),
+            fast_links: quota("fast_links", "Fast starts", fast_links, Gauge::default()),
             clients: quota("clients", active, clients + clients_reserved, Gauge::default()),
             clients_reserved,
             circuits: quota(
@@ -76,7 +81,8 @@ impl Admission {
             refusals: Counter::default(),
             neighbours: Mutex::default(),
         };
-        let Bandwidth { promised, revocations, .. } = admission.bandwidth.clone();
+        let Bandwidth { promised, revocations, spare, .. } = admission.bandwidth.clone();
+        spare.register(registry);
         registry.register("lane_rate_bytes", "Bytes a second promised to lanes", promised);
         let help = "Links and circuits of fast lanes that gave way to readers";
         registry.register("relay_revocations", help, revocations);

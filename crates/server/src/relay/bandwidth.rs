@@ -2,6 +2,7 @@
 //!
 //! Guards admit newcomers only while the fleet could still carry them with a tenth of its servers
 //! down. Clients that were already served may use the rest, and then the room of fast lanes.
+//! What is promised to nobody goes to fast starts, which count for nothing here: see [`Spare`].
 
 use std::{
     collections::BTreeMap,
@@ -16,8 +17,10 @@ use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use shelf_net::{
     lane::Lane,
     roster::{House, Roster},
+    source::Source,
 };
 
+use super::spare::{Loan, Spare};
 use crate::{Limits, Node};
 
 /// The share of a house that newcomers leave free: a tenth, and some for uneven luck.
@@ -26,6 +29,11 @@ const RESERVE: f64 = 0.15;
 const SMALL_HOUSE_MIN: usize = 4;
 /// The share of what newcomers may take that is open to fast lanes.
 const FAST_SHARE: f64 = 0.75;
+/// Guards lend until the narrowest house is this full. Luck is uneven, so more would only have
+/// middles and couriers refuse what guards have lent.
+const LENT_SHARE: f64 = 0.93;
+/// What a middle or courier does not lend, so that not every new circuit has to take some back.
+const UNLENT_SHARE: f64 = 0.02;
 
 /// Who asks for bandwidth.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +50,7 @@ pub struct Bandwidth {
     pub promised: Gauge,
     /// Counts the grants that fast lanes gave up for slower ones.
     pub revocations: Counter,
+    pub spare: Spare,
     books: Arc<Mutex<Books>>,
 }
 
@@ -58,10 +67,19 @@ struct Books {
 struct Budget {
     total: u64,
     newcomers: u64,
+    /// Promises and loans together may come to this much once a loan is made.
+    lendable: u64,
+    /// Past this, loans are taken back.
+    with_loans: u64,
 }
 
-/// A promised rate, given back on drop.
-pub struct Grant {
+/// A rate that its owner may send at, given back on drop.
+pub enum Grant {
+    Promised(Promised),
+    Lent(Loan),
+}
+
+pub struct Promised {
     bandwidth: Bandwidth,
     /// Its rate and serial.
     key: (u64, u64),
@@ -71,7 +89,16 @@ pub struct Grant {
 impl Bandwidth {
     /// Promises `rate` to a client of `lane`, if there is room for its priority.
     pub fn grant(&self, node: &Node, lane: Lane, rate: u64, priority: Priority) -> Option<Grant> {
+        if lane.is_spare() {
+            return self.lend(node, rate, None).map(Grant::Lent);
+        }
         self.grant_within(self.budget(node), lane.is_fast(), rate, priority)
+    }
+
+    /// Lends `rate` to a fast start, which a guard knows the `source` of.
+    pub fn lend(&self, node: &Node, rate: u64, source: Option<Source>) -> Option<Loan> {
+        let room = self.budget(node).lendable.saturating_sub(self.promised.get() as u64);
+        self.spare.lend(room, rate, source)
     }
 
     /// Whether an admitted client of `lane` would be granted `rate` now.
@@ -87,9 +114,9 @@ impl Bandwidth {
         self.budget(node).for_newcomers(lane.is_fast())
     }
 
-    /// What is promised to nobody.
+    /// What is neither promised nor lent.
     pub fn unpromised(&self, node: &Node) -> u64 {
-        self.budget(node).total.saturating_sub(self.promised.get() as u64)
+        self.budget(node).total.saturating_sub(self.promised.get() as u64 + self.spare.lent())
     }
 
     fn budget(&self, node: &Node) -> Budget {
@@ -121,21 +148,25 @@ impl Bandwidth {
             self.revocations.inc();
         }
         self.promised.inc_by(rate as i64);
+        self.spare.take_back(budget.with_loans.saturating_sub(self.promised.get() as u64));
         books.serials += 1;
         let (key, is_revoked) = ((rate, books.serials), is_fast.then(Arc::default));
         books.fast.extend(is_revoked.clone().map(|flag| (key, flag)));
-        Some(Grant { bandwidth: self.clone(), key, is_revoked })
+        Some(Grant::Promised(Promised { bandwidth: self.clone(), key, is_revoked }))
     }
 }
 
 impl Grant {
     /// Whether a slower lane has taken its room. Its owner must then stop sending.
     pub fn is_revoked(&self) -> bool {
-        self.is_revoked.as_ref().is_some_and(|flag| flag.load(Relaxed))
+        match self {
+            Self::Promised(it) => it.is_revoked.as_ref().is_some_and(|flag| flag.load(Relaxed)),
+            Self::Lent(loan) => loan.is_revoked(),
+        }
     }
 }
 
-impl Drop for Grant {
+impl Drop for Promised {
     fn drop(&mut self) {
         let mut books = self.bandwidth.books.lock();
         if self.is_revoked.is_none() || books.fast.remove(&self.key).is_some() {
@@ -154,24 +185,37 @@ impl Budget {
         let roster = node.directory.current();
         let house = roster.admitted(&node.id).map_or(House::Middle, |member| member.house);
         let Some(total) = node.limits.lane_budget(house) else {
-            return Self { total: u64::MAX, newcomers: u64::MAX };
+            let all = u64::MAX;
+            return Self { total: all, newcomers: all, lendable: all, with_loans: all };
         };
-        let share = if house == House::Guard { newcomers_share(&roster) } else { 1.0 };
-        Self { total, newcomers: (total as f64 * share) as u64 }
+        let part = |share: f64| (total as f64 * share) as u64;
+        if house != House::Guard {
+            return Self {
+                total,
+                newcomers: total,
+                lendable: part(1.0 - UNLENT_SHARE),
+                with_loans: total,
+            };
+        }
+        let newcomers = part(guards_share(&roster, reserve_of));
+        let full = guards_share(&roster, |_| 0.0);
+        Self { total, newcomers, lendable: part(full * LENT_SHARE), with_loans: part(full) }
     }
 }
 
-/// How full guards can be, so that the narrowest house still has its reserve.
-fn newcomers_share(roster: &Roster) -> f64 {
+/// The share that newcomers leave free in a house of so many `servers`.
+fn reserve_of(servers: usize) -> f64 {
+    if servers < SMALL_HOUSE_MIN { RESERVE } else { RESERVE.max(1.0 / servers as f64) }
+}
+
+/// How full guards can be, so that the narrowest house still has its `reserve`.
+fn guards_share(roster: &Roster, reserve: impl Fn(usize) -> f64) -> f64 {
     let budget = |house| -> f64 {
         let limits = |bandwidth| Limits { bandwidth: Some(bandwidth), ..Limits::default() };
         let members = roster.house(house).iter();
         members.filter_map(|it| limits(it.bandwidth).lane_budget(house)).sum::<u64>() as f64
     };
-    let usable = |house| match roster.house(house).len() {
-        servers @ SMALL_HOUSE_MIN.. => budget(house) * (1.0 - RESERVE.max(1.0 / servers as f64)),
-        _ => budget(house) * (1.0 - RESERVE),
-    };
+    let usable = |house| budget(house) * (1.0 - reserve(roster.house(house).len()));
     let narrowest = House::ALL.map(usable).into_iter().fold(f64::INFINITY, f64::min);
     narrowest / budget(House::Guard).max(1.0)
 }
@@ -182,7 +226,8 @@ mod tests {
 
     #[test]
     fn admitted_readers_get_the_reserve_and_then_the_room_of_the_largest_fast_lane() {
-        let (bandwidth, budget) = (Bandwidth::default(), Budget { total: 100, newcomers: 80 });
+        let bandwidth = Bandwidth::default();
+        let budget = Budget { total: 100, newcomers: 80, lendable: 90, with_loans: 100 };
         let ask = |is_fast, rate, priority| bandwidth.grant_within(budget, is_fast, rate, priority);
         let fast = [40, 20].map(|rate| ask(true, rate, Newcomer).unwrap());
         assert!(ask(true, 1, Newcomer).is_none() && ask(true, 41, Admitted).is_none());

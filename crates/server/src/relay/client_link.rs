@@ -251,7 +251,7 @@ impl Endpoint for ClientLink {
                 self.roster = Some(RosterFeed::new(versions));
             }
             Kind::Create if self.port.circuits() < CIRCUITS_MAX => {
-                Hop::create_at_guard(&self.relay, &self.port, frame);
+                Hop::create_at_guard(&self.relay, &self.port, self.port.lane, frame);
             }
             Kind::Run if self.active.is_none() || self.port.running() >= CIRCUITS_PER_LINK => {
                 return Err(LinkError::Violation);

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
 use shelf_net::{
     entry::{self, PUZZLE_BITS_MAX},
+    fast_start::Tier,
     host::{Pool, Stream},
     lane::{Direction, Lane},
     link::{
@@ -25,7 +26,7 @@ use super::{
     hold_from,
     meter::Meter,
     port::Port,
-    read_lane,
+    read_first_byte,
     sources::{Sources, WHOLE},
 };
 
@@ -84,7 +85,12 @@ impl Relay {
         if self.house() != Some(House::Guard) {
             return Ok(());
         }
-        let lane = read_lane(&mut stream).await?;
+        let byte = read_first_byte(&mut stream).await?;
+        if let Some(tier) = Tier::from_byte(byte) {
+            return self.accept_fast(stream, source, tier).await;
+        }
+        let lane = Lane::from_byte(byte).filter(|lane| !lane.is_spare());
+        let lane = lane.ok_or(io::ErrorKind::InvalidData)?;
         let is_admitted = self.admit(&mut *stream, source, lane).await?;
         let Some(share) = is_admitted.then(|| self.admission.client_links.take(1)).flatten() else {
             self.admission.refusals.inc();

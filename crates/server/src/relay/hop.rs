@@ -11,7 +11,7 @@ use shelf_net::{
         DRAIN,
         onion::{self, HANDSHAKE_BYTES_MAX, Layer, REPLY_BYTES, SHARE_BYTES, TAG_BYTES},
     },
-    lane::Direction,
+    lane::{Direction, Lane},
     link::frame::{CircuitId, Frame, Kind},
     wire,
 };
@@ -33,6 +33,8 @@ const BURST_TICKS: u32 = 15;
 const LEAD_TICKS: u32 = 3;
 
 pub struct Hop {
+    /// That of its links, except that a fast link carries circuits of two lanes.
+    pub lane: Lane,
     back: Leg,
     state: Mutex<State>,
 }
@@ -56,7 +58,7 @@ struct State {
 }
 
 struct Running {
-    room: Option<(Grant, [RunningSlot; 2])>,
+    room: Option<(Option<Grant>, [RunningSlot; 2])>,
     /// No more cells may go up.
     draining: bool,
     /// By direction.
@@ -71,15 +73,15 @@ pub enum End {
 
 impl Hop {
     /// Answers a client's `Create` by passing its share to the middle that it names.
-    pub fn create_at_guard(relay: &Arc<Relay>, port: &Arc<Port>, frame: Frame<'_>) {
-        let Some(hop) = Self::create(relay, port, frame.circuit) else { return };
+    pub fn create_at_guard(relay: &Arc<Relay>, port: &Arc<Port>, lane: Lane, frame: Frame<'_>) {
+        let Some(hop) = Self::create(relay, port, lane, frame.circuit) else { return };
         let result = hop.connect(relay, &mut hop.state.lock(), frame.body);
         hop.settle(result);
     }
 
     /// Answers a guard's `Create` with this middle's half of the handshake.
     pub fn create_at_middle(relay: &Relay, port: &Arc<Port>, frame: Frame<'_>) {
-        let Some(hop) = Self::create(relay, port, frame.circuit) else { return };
+        let Some(hop) = Self::create(relay, port, port.lane, frame.circuit) else { return };
         match onion::answer(&relay.node.identity, port.lane, frame.body) {
             Ok((layer, reply)) => {
                 hop.state.lock().layer = Some(layer);
@@ -101,6 +103,10 @@ impl Hop {
         self.settle(result);
     }
 
+    pub fn is_running(&self) -> bool {
+        self.state.lock().running.is_some()
+    }
+
     /// Tells the client that the next link went silent, or came back.
     pub fn report_stall(&self, stalled: bool) {
         self.back.send(Kind::Stalled, &[&[stalled.into()]]);
@@ -119,7 +125,12 @@ impl Hop {
         }
     }
 
-    fn create(relay: &Relay, port: &Arc<Port>, circuit: CircuitId) -> Option<Arc<Self>> {
+    fn create(
+        relay: &Relay,
+        port: &Arc<Port>,
+        lane: Lane,
+        circuit: CircuitId,
+    ) -> Option<Arc<Self>> {
         if let Some(old) = port.hop(circuit) {
             old.close(false);
             return None;
@@ -141,7 +152,7 @@ impl Hop {
             stall_reports: Meter::new(Instant::now()),
             place,
         };
-        let hop = Arc::new(Self { back, state: Mutex::new(state) });
+        let hop = Arc::new(Self { lane, back, state: Mutex::new(state) });
         port.insert(circuit, hop.clone());
         Some(hop)
     }
@@ -156,7 +167,7 @@ impl Hop {
         let split = request.len().checked_sub(SHARE_BYTES).ok_or(End::Broken)?;
         let (next, share) = request.split_at(split);
         let next = wire::decode(next).map_err(|_| End::Broken)?;
-        let port = relay.onward(next, self.back.port.lane).ok_or(End::Broken)?;
+        let port = relay.onward(next, self.lane).ok_or(End::Broken)?;
         let circuit = port.allocate(self.clone()).ok_or(End::Broken)?;
         state.replies_due += 1;
         state.onward.insert(Leg { port, circuit }).send(Kind::Create, &[share]);
@@ -170,7 +181,7 @@ impl Hop {
         frame: Frame<'_>,
     ) -> Result<(), End> {
         let state = &mut *self.state.lock();
-        let lane = self.back.port.lane;
+        let lane = self.lane;
         match frame.kind {
             Kind::Close if frame.body == DRAIN => {
                 let running = state.running.as_mut().ok_or(End::Broken)?;
@@ -207,13 +218,7 @@ impl Hop {
                 state.onward()?.send(Kind::Probe, &[]);
             }
             Kind::Run if state.extended && state.replies_due == 0 && state.running.is_none() => {
-                // What a guard sends down was promised when the client's link became active.
-                let down = if state.layer.is_some() { lane.relay_rate(Direction::Down) } else { 0 };
-                let rate = lane.relay_rate(Direction::Up) + down;
-                let Some(rate) = relay.grant(lane, rate, Priority::Admitted) else {
-                    relay.admission.refusals.inc();
-                    return Err(End::NoRoom);
-                };
+                let rate = self.reserve(relay, state.layer.is_none())?;
                 let onward = state.onward()?;
                 onward.send(Kind::Run, &[]);
                 let slots = [self.back.port.add_running(), onward.port.add_running()];
@@ -223,6 +228,21 @@ impl Hop {
             _ => return Err(End::Broken),
         }
         Ok(())
+    }
+
+    /// Sets aside the bandwidth that the circuit needs to run, beyond what its link has.
+    fn reserve(&self, relay: &Relay, at_guard: bool) -> Result<Option<Grant>, End> {
+        let [up, down] = [Direction::Up, Direction::Down].map(|way| self.lane.relay_rate(way));
+        let rate = match at_guard {
+            // A fast link's grant covers both ways.
+            true if self.back.port.is_fast_link => return Ok(None),
+            // What goes down was set aside when the client's link became active.
+            true => up,
+            false => up + down,
+        };
+        let grant = relay.grant(self.lane, rate, Priority::Admitted);
+        relay.admission.refusals.inc_by(grant.is_none().into());
+        grant.map(Some).ok_or(End::NoRoom)
     }
 
     fn try_backward(&self, now: Instant, frame: Frame<'_>) -> Result<(), End> {
@@ -266,9 +286,9 @@ impl Hop {
         bytes: usize,
         layers: usize,
     ) -> Result<Instant, End> {
-        let lane = self.back.port.lane;
+        let lane = self.lane;
         let running = state.running.as_mut().ok_or(End::Broken)?;
-        if running.room.as_ref().is_some_and(|(rate, _)| rate.is_revoked()) {
+        if matches!(&running.room, Some((Some(rate), _)) if rate.is_revoked()) {
             return Err(End::NoRoom);
         }
         let meter = &mut running.cells[direction as usize];

@@ -7,6 +7,7 @@ mod client_link;
 mod courier_link;
 mod entrance;
 mod errands;
+mod fast_link;
 mod hop;
 mod meter;
 mod pace;
@@ -15,6 +16,7 @@ mod queue;
 mod relay_link;
 mod roster_feed;
 mod sources;
+mod spare;
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
@@ -89,7 +91,9 @@ impl Relay {
         self.node.host.spawn(Pool::Paced, async move {
             let _place = place;
             let Ok(()) = stream.adopt() else { return };
-            let Ok(lane) = read_lane(&mut stream).await else { return };
+            let Ok(Some(lane)) = read_first_byte(&mut stream).await.map(Lane::from_byte) else {
+                return;
+            };
             hold_from(RELAYS_HOLD_FROM, lane, &mut *stream);
             let node = relay.node.clone();
             if relay.house() == Some(House::Courier) {
@@ -149,10 +153,9 @@ impl Relay {
     }
 }
 
-/// Reads an accepted link's first byte.
-async fn read_lane(stream: &mut Box<dyn Stream>) -> io::Result<Lane> {
-    let byte = timeout(LANE_TIMEOUT, stream.read_u8()).await??;
-    Lane::from_byte(byte).ok_or(io::ErrorKind::InvalidData.into())
+/// Reads the byte that names an accepted link's lane, or the tier of a fast start.
+async fn read_first_byte(stream: &mut Box<dyn Stream>) -> io::Result<u8> {
+    timeout(LANE_TIMEOUT, stream.read_u8()).await?
 }
 
 fn hold_from(slowest: Lane, lane: Lane, stream: &mut dyn Stream) {

@@ -3,7 +3,10 @@
 use std::ops::Deref;
 
 use bytes::Bytes;
-use shelf_client::{Client, FetchError, PublishError, carrier::Settings};
+use shelf_client::{
+    Client, FetchError, PublishError,
+    carrier::{FastRecord, Settings},
+};
 use shelf_format::{FileKey, Pass};
 use shelf_net::lane::Lane;
 
@@ -48,6 +51,19 @@ impl Cluster {
         let host = machine.host();
         let settings = Settings::new(lane, self.network.directory(), host.random());
         SimClient { client: Client::start(host, settings, pass), machine }
+    }
+
+    /// As [`Self::start_client`], for a client that asks for a fast start, and that has `secret`.
+    pub fn visitor(
+        &self,
+        machine: Machine,
+        lane: Lane,
+        pass: Option<Pass>,
+        secret: [u8; 32],
+    ) -> SimClient {
+        let steady = Settings::new(lane, self.network.directory(), secret);
+        let settings = Settings { fast_record: Some(FastRecord::default()), ..steady };
+        SimClient { client: Client::start(machine.host(), settings, pass), machine }
     }
 
     /// Publishes through a new `desk` client.

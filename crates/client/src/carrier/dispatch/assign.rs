@@ -2,8 +2,9 @@
 //!
 //! Reads are cut so that a flow's circuits all run dry at the same moment. Handing out whole
 //! blocks would leave half of a reader's lane idle for up to two seconds at the end of each file.
+//! For the same reason a flow uses only its fastest circuits, unless something speaks against them.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use shelf_net::{errand::Errand, lane::Direction};
 use tokio::time::Instant;
@@ -32,12 +33,8 @@ impl Dispatcher {
         let flows = waiting.max(reading).max(1) as u32;
         for flow in turns {
             let Some(mut queue) = self.queues.remove(&flow) else { continue };
-            let ahead = match queue.flow.idle {
-                true => timing::idle_ahead(self.lane),
-                false => timing::flow_ahead(self.lane).min(timing::lane_ahead(self.lane) / flows),
-            };
             self.assign_calls(&mut queue, now);
-            self.assign_reads(&mut queue, ahead);
+            self.assign_reads(&mut queue, flows);
             if !queue.reads.is_empty() || !queue.calls.is_empty() {
                 self.queues.insert(flow, queue);
             }
@@ -69,14 +66,21 @@ impl Dispatcher {
         }
     }
 
-    fn assign_reads(&mut self, queue: &mut Queue, ahead: Duration) {
-        let (lane, flow) = (self.lane, &*queue.flow);
-        let flow_ahead = timing::flow_ahead(self.lane);
-        let allowance = lane.circuit_bytes_in(Direction::Down, ahead).max(AHEAD_BYTES_MIN);
-        // Less than this is not worth a slice of its own.
-        let sliver = lane.payload_bytes(Direction::Down) / 4;
-        let willing =
+    /// `flows` is how many share the lane.
+    fn assign_reads(&mut self, queue: &mut Queue, flows: u32) {
+        let flow = &*queue.flow;
+        let ahead = |lane| match flow.idle {
+            true => timing::idle_ahead(lane),
+            false => timing::flow_ahead(lane).min(timing::lane_ahead(lane) / flows),
+        };
+        let allowance = |load: &Load| {
+            let lane = load.pipe.lane;
+            lane.circuit_bytes_in(Direction::Down, ahead(lane)).max(AHEAD_BYTES_MIN)
+        };
+        let usable =
             || self.circuits.values().filter(|load| load.serves(flow) && !load.is_avoided());
+        let fastest = usable().map(Load::rate).max();
+        let willing = || usable().filter(|load| Some(load.rate()) == fastest);
         let asked: usize = willing().map(|load| load.reading(flow)).sum();
         let waiting: usize = queue.reads.iter().map(|part| part.range.len()).sum();
         let even = (asked + waiting).div_ceil(willing().count().max(1));
@@ -90,11 +94,15 @@ impl Dispatcher {
             let Question::Read { stripes, column, .. } = &pending.job.question else { return };
             let route = &pending.job.route;
             let is_free = *route == Route::Any && part.slow.is_none();
-            let level = if is_free { even.min(allowance) } else { allowance };
-            let slice_min =
-                if level == allowance { part.range.len().min(allowance / 3) } else { 1 };
+            let level = |load: &Load| allowance(load).min(if is_free { even } else { usize::MAX });
+            let has_room = |load: &Load| {
+                let (level, allowance) = (level(load), allowance(load));
+                let slice_min =
+                    if level == allowance { part.range.len().min(allowance / 3) } else { 1 };
+                load.has_room_for_read() && load.reading(flow) + slice_min <= level
+            };
             let best = eligible(&mut self.circuits, flow, route, part, |_| false)
-                .filter(|load| load.has_room_for_read() && load.reading(flow) + slice_min <= level)
+                .filter(|load| has_room(load))
                 .min_by_key(|load| load.reading(flow));
             let Some(load) = best else {
                 if is_free {
@@ -103,17 +111,20 @@ impl Dispatcher {
                 index += 1;
                 continue;
             };
+            let (lane, level, allowance) = (load.pipe.lane, level(load), allowance(load));
+            // Less than this is not worth a slice of its own.
+            let sliver = lane.payload_bytes(Direction::Down) / 4;
             let room = (level - load.reading(flow)).max(sliver);
             // Two couriers would each fetch the blocks of a cut read, so cut only near the end.
             let far_from_end = load.reading(flow) + part.range.len() + allowance / 2 <= even;
             let whole = part.range.len() < room + sliver
-                || far_from_end && ahead == flow_ahead
-                || flow.pinned_to.is_some() && part.range.len() <= 2 * allowance;
+                || far_from_end && ahead(lane) == timing::flow_ahead(lane)
+                || flow.is_pinned() && part.range.len() <= 2 * allowance;
             let len = if whole { part.range.len() } else { room } as u32;
             let offset = part.range.start;
             let read = Errand::Read { stripes: stripes.clone(), column: *column, offset, len };
             let slice = Part { range: offset..offset + len, ..part.clone() };
-            let may_move = flow.pinned_to.is_none() && !matches!(route, Route::Via(_));
+            let may_move = !flow.is_pinned() && !matches!(route, Route::Via(_));
             load.send(flow, slice, flow.encode(&read, false), may_move);
             self.last_served = flow.serial;
             part.range.start += len;
@@ -134,7 +145,7 @@ fn live<'a>(
     let mut allowed = circuits.values().filter(|load| load.serves(&job.flow));
     let stranded = match job.route {
         Route::Via(courier) => allowed.all(|load| load.pipe.courier() != courier),
-        _ => job.flow.pinned_to.is_some() && allowed.next().is_none(),
+        _ => job.flow.is_pinned() && allowed.next().is_none(),
     };
     if stranded || job.reply.is_closed() {
         jobs.remove(&part.job)?.finish(Some(Failure::CourierGone));
@@ -158,7 +169,7 @@ fn eligible<'a, F: Fn(&Load) -> bool + 'a>(
             Route::Avoid(couriers) => couriers.contains(&courier),
             Route::Via(wanted) => *wanted != courier,
         };
-        (unwanted, slow == Some(courier), load.is_avoided(), cut_short(load))
+        (unwanted, slow == Some(courier), load.is_avoided(), Reverse(load.rate()), cut_short(load))
     };
     let fewest = circuits.values().filter(|load| load.serves(flow)).map(&objections).min();
     circuits.values_mut().filter(move |load| load.serves(flow) && Some(objections(load)) == fewest)

@@ -15,8 +15,8 @@ use tokio::time::Instant;
 
 use super::Part;
 use crate::carrier::{
-    flow::FlowState,
-    pipe::{Pipe, Serial},
+    flow::{FlowState, Reach},
+    pipe::{Pipe, Role, Serial},
     timing::{self, PROGRESS_INTERVAL, READ_TIME, STORE_TIME},
 };
 
@@ -83,6 +83,8 @@ pub struct Sent {
     order: u64,
     flow: Serial,
     pub is_idle: bool,
+    /// Whether it is a read that a key circuit could answer.
+    may_go_fast: bool,
     message_bytes: usize,
     reading: usize,
     /// The cover at which a read is asked again elsewhere.
@@ -97,10 +99,10 @@ pub struct Sent {
 }
 
 impl Load {
-    pub fn new(pipe: Arc<Pipe>, lane: Lane) -> Self {
+    pub fn new(pipe: Arc<Pipe>) -> Self {
         Self {
+            lane: pipe.lane,
             pipe,
-            lane,
             sent: BTreeMap::new(),
             sent_count: 0,
             message_bytes: 0,
@@ -128,8 +130,17 @@ impl Load {
 
     /// Whether `flow` may use this circuit at all.
     pub fn serves(&self, flow: &FlowState) -> bool {
-        flow.pinned_to.is_none_or(|circuit| circuit == self.pipe.serial)
-            && self.pipe.owner.get().is_none_or(|owner| *owner == flow.serial)
+        let is_in_reach = match (flow.reach, self.pipe.role) {
+            (Reach::Only(circuit), _) => circuit == self.pipe.serial,
+            (_, Role::LongLived | Role::ShortLived) | (Reach::Fastest, Role::Keys) => true,
+            _ => false,
+        };
+        is_in_reach && self.pipe.owner.get().is_none_or(|owner| *owner == flow.serial)
+    }
+
+    /// That of its lane.
+    pub fn rate(&self) -> u64 {
+        self.lane.down_rate()
     }
 
     /// Bytes of `flow`'s reads that are still to come.
@@ -172,6 +183,7 @@ impl Load {
             }
         };
         let (tag, message_bytes, reading) = (message[0], message.len(), part.range.len());
+        let may_go_fast = may_move && flow.reach == Reach::Fastest;
         let (class, is_idle, flow) = (usize::from(flow.idle), flow.idle, flow.serial);
         self.message_bytes += message_bytes;
         self.queued_bytes += message_bytes;
@@ -186,6 +198,7 @@ impl Load {
             order: self.sent_count,
             flow,
             is_idle,
+            may_go_fast,
             message_bytes,
             reading,
             overdue: false,
@@ -335,6 +348,12 @@ impl Load {
             }
         }
         moved
+    }
+
+    /// Returns what is still to come of the reads that a key circuit could answer.
+    pub fn take_fast_reads(&mut self) -> Vec<Part> {
+        let reads = self.sent.values_mut().filter(|sent| sent.may_go_fast);
+        reads.filter_map(|sent| sent.part.take()).collect()
     }
 
     /// Forgets everything, and returns what is still wanted.

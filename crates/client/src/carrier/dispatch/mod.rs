@@ -28,7 +28,7 @@ use self::load::{Filling, Load, Sent, Turn};
 use super::{
     Delivered, Failure,
     flow::{FlowState, Question, Request},
-    pipe::{Event, Mailbox, Serial},
+    pipe::{Event, Mailbox, Role, Serial},
     timing,
 };
 
@@ -106,11 +106,19 @@ impl Dispatcher {
         match event {
             Event::Opened(pipe) => {
                 self.reserving.retain(|(_, reply)| !reply.is_closed());
-                if let Some((flow, reply)) = self.reserving.pop_front_if(|_| !pipe.is_long_lived) {
+                if let Some((flow, reply)) =
+                    self.reserving.pop_front_if(|_| pipe.role == Role::ShortLived)
+                {
                     pipe.owner.get_or_init(|| flow);
                     let _ = reply.send(pipe.serial);
                 }
-                self.circuits.insert(pipe.serial, Load::new(pipe, self.lane));
+                if pipe.role == Role::Keys {
+                    let is_slower = |load: &&mut Load| load.rate() < pipe.lane.down_rate();
+                    let slower = self.circuits.values_mut().filter(is_slower);
+                    let reads = slower.flat_map(Load::take_fast_reads).collect();
+                    self.requeue(reads);
+                }
+                self.circuits.insert(pipe.serial, Load::new(pipe));
             }
             Event::Draining(serial, cells) => {
                 if let Some(mut load) = self.circuits.remove(&serial) {

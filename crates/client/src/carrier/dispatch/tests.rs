@@ -7,7 +7,7 @@ use shelf_net::{
 use tokio::sync::oneshot;
 
 use super::*;
-use crate::carrier::{Route, pipe::Pipe};
+use crate::carrier::{Route, flow::Reach, pipe::Pipe};
 
 const LANE: Lane = Lane::Reader;
 const CELL_BYTES: usize = LANE.payload_bytes(Direction::Down) - 2;
@@ -29,9 +29,10 @@ impl Rig {
     fn on(lane: Lane) -> Self {
         let (mailbox, _) = Mailbox::new();
         let retire_at = Instant::now() + Duration::from_secs(3600);
-        let pipes = [0, 1]
-            .map(|side| Pipe::new(mailbox.serial(), [courier(side); 3], retire_at, side == 0));
-        let flow = FlowState::new(mailbox.serial(), false, None);
+        let pipes = [(0, Role::LongLived), (1, Role::ShortLived)].map(|(side, role)| {
+            Pipe::new(mailbox.serial(), [courier(side); 3], LANE, role, retire_at)
+        });
+        let flow = FlowState::new(mailbox.serial(), false, Reach::Steady);
         let mut rig =
             Self { dispatcher: Dispatcher::new(lane, mailbox), pipes: pipes.clone(), flow };
         pipes.into_iter().for_each(|pipe| rig.handle(Event::Opened(pipe)));
@@ -247,7 +248,8 @@ fn a_retired_circuit_keeps_only_what_its_last_cells_can_bring() {
 #[test]
 fn a_pinned_flow_uses_only_its_circuit_and_fails_with_it() {
     let mut rig = Rig::new();
-    rig.flow = FlowState::new(rig.dispatcher.mailbox.serial(), true, Some(rig.pipes[1].serial));
+    rig.flow =
+        FlowState::new(rig.dispatcher.mailbox.serial(), true, Reach::Only(rig.pipes[1].serial));
     let mut outcome = rig.read(0..30_000, Route::Any);
     assert!(matches!(rig.asked(1)[..], [(_, Range { start: 0, end: 30_000 })]));
     (0..500).for_each(|_| rig.cell(1, Vec::new()));
@@ -265,7 +267,8 @@ fn a_private_circuit_is_new_and_short_lived_and_carries_only_its_own_flow() {
         assert!(reserved.try_recv().is_err());
         let Pipe { serial, hops, retire_at, .. } = *rig.pipes[side];
         rig.handle(Event::Closed(serial));
-        rig.pipes[side] = Pipe::new(rig.dispatcher.mailbox.serial(), hops, retire_at, side == 0);
+        let (serial, role) = (rig.dispatcher.mailbox.serial(), rig.pipes[side].role);
+        rig.pipes[side] = Pipe::new(serial, hops, LANE, role, retire_at);
         rig.handle(Event::Opened(rig.pipes[side].clone()));
     }
     let circuit = reserved.try_recv().unwrap();
@@ -273,11 +276,11 @@ fn a_private_circuit_is_new_and_short_lived_and_carries_only_its_own_flow() {
 
     let routes = [Route::Any, Route::Avoid(vec![courier(0)]), Route::Via(courier(1))];
     let _outcomes = routes.map(|route| rig.read(0..5000, route));
-    rig.flow = FlowState::new(rig.dispatcher.mailbox.serial(), true, Some(circuit));
+    rig.flow = FlowState::new(rig.dispatcher.mailbox.serial(), true, Reach::Only(circuit));
     assert_eq!(rig.read(0..1, Route::Any).try_recv().unwrap().unwrap_err(), Failure::CourierGone);
     assert_eq!((rig.asked(0).len(), rig.asked(1).len()), (2, 0));
 
-    rig.flow = FlowState::new(owner, false, Some(circuit));
+    rig.flow = FlowState::new(owner, false, Reach::Only(circuit));
     let _outcome = rig.read(0..5000, Route::Any);
     assert_eq!((rig.asked(0).len(), rig.asked(1).len()), (0, 1));
 }
@@ -286,7 +289,8 @@ fn a_private_circuit_is_new_and_short_lived_and_carries_only_its_own_flow() {
 fn idle_answers_do_not_excuse_a_courier_that_withholds_an_ordinary_read() {
     let mut rig = Rig::new();
     let ordinary = rig.flow.clone();
-    rig.flow = FlowState::new(rig.dispatcher.mailbox.serial(), true, Some(rig.pipes[0].serial));
+    rig.flow =
+        FlowState::new(rig.dispatcher.mailbox.serial(), true, Reach::Only(rig.pipes[0].serial));
     let _ahead = rig.read(0..32_768, Route::Any);
     let idle = rig.asked(0)[0].0;
     rig.flow = ordinary;

@@ -257,6 +257,11 @@ impl GuardSet {
         self.entries.iter().filter_map(|entry| Some(entry.link()?.opened_at)).max()
     }
 
+    /// The best guard whose link is active, and when it was last heard.
+    pub fn active(&self) -> Option<(Guard, Option<Instant>)> {
+        self.links(Role::Active).next().map(|(rank, link)| (self.entries[rank].guard, link.heard))
+    }
+
     /// What a link should be doing.
     pub fn role(&mut self, guard: &Guard) -> Role {
         self.entry(guard).and_then(|entry| entry.link()).map_or(Role::Unneeded, |link| link.role)

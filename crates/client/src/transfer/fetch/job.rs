@@ -137,7 +137,7 @@ impl Job {
 
     /// How many batches to have on their way.
     fn window(&self, bytes_max: u64) -> usize {
-        let bytes = bytes_max.min(self.session.carrier.lane().down_rate() * WINDOW_SECONDS);
+        let bytes = bytes_max.min(self.session.flow.peak_rate() * WINDOW_SECONDS);
         (bytes as usize / PIECE_BYTES).max(2)
     }
 

@@ -73,6 +73,8 @@ pub(super) struct Origin {
     /// Set if nobody waits for the file: the only flow to use. Such a fetch gives up early, and
     /// adds what it reads to `prefetched`.
     pub(super) background: Option<Flow>,
+    /// Whether it keeps off a fast start's circuits.
+    pub(super) is_steady: bool,
 }
 
 struct Opened {
@@ -177,8 +179,10 @@ impl Publication {
 impl Origin {
     fn session(&self) -> Session {
         let mut session = Session::new(&self.carrier);
-        if let Some(flow) = &self.background {
-            session.flow = flow.clone();
+        match &self.background {
+            Some(flow) => session.flow = flow.clone(),
+            None if self.is_steady => {}
+            None => session.flow = self.carrier.fast_flow(),
         }
         session
     }

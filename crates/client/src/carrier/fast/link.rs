@@ -1,0 +1,291 @@
+//! The client's end of a fast link: key circuits that last as long as it does, and feed circuits
+//! that come and go by the timetable.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
+
+use shelf_net::{
+    circuit::window::round_trip_max,
+    fast_start::{FEED_LANE, OPENING, Tier},
+    lane::{Direction, Lane},
+    link::{
+        Endpoint, LinkError, Outbox,
+        frame::{CircuitId, Frame, Kind, NO_CIRCUIT},
+    },
+};
+use tokio::time::Instant;
+
+use super::{
+    FastStart,
+    line::Line,
+    timetable::{self, FeedPaths},
+};
+use crate::carrier::{
+    Shared,
+    circuit::Circuit,
+    paths::{Guard, Path},
+    patience::Patience,
+    pipe::Role,
+    timing::{self, BUILD_AHEAD, DEAD_AFTER},
+};
+
+/// Each key circuit has two spares.
+const PATHS_PER_KEY_CIRCUIT: usize = 3;
+/// Feeds get no circuit while more than half of this many have failed. Otherwise a guard could end
+/// all but those that reach its friends, and so steer every feed to them (R9).
+const OUTCOMES_KEPT: usize = 20;
+
+pub struct FastLink<'a> {
+    shared: Arc<Shared>,
+    guard: Guard,
+    grant: FastStart,
+    opened_at: Instant,
+    outbox: Outbox,
+    line: Line,
+    patience: Patience,
+    circuits: BTreeMap<CircuitId, (Circuit, Plan)>,
+    last_id: CircuitId,
+    key_slots: Vec<KeySlot>,
+    feed_paths: &'a mut FeedPaths,
+    /// The number in the timetable of the next feed circuit to build.
+    next_feed: u32,
+    /// For the latest feed circuits: whether each failed before its time was up.
+    feed_failures: VecDeque<bool>,
+    batches: u32,
+    /// What has come of the guard's batches since the circuits were last judged.
+    unjudged_bytes: usize,
+}
+
+/// What a circuit is built for.
+#[derive(Clone, PartialEq)]
+enum Plan {
+    Keys,
+    Feed(Range<Instant>),
+}
+
+struct KeySlot {
+    path: Path,
+    retry_at: Instant,
+    failures: u32,
+}
+
+impl<'a> FastLink<'a> {
+    pub fn new(
+        shared: Arc<Shared>,
+        guard: Guard,
+        grant: FastStart,
+        feed_paths: &'a mut FeedPaths,
+    ) -> Self {
+        let now = Instant::now();
+        let slot = |path: &Path| KeySlot { path: *path, retry_at: now, failures: 0 };
+        Self {
+            shared,
+            guard,
+            grant,
+            opened_at: now,
+            outbox: Outbox::default(),
+            line: Line::new(grant.tier),
+            patience: Patience::new(grant.tier.key_lane(), now),
+            circuits: BTreeMap::new(),
+            last_id: NO_CIRCUIT,
+            key_slots: feed_paths.key_paths.iter().map(slot).collect(),
+            feed_paths,
+            next_feed: 0,
+            feed_failures: VecDeque::new(),
+            batches: 0,
+            unjudged_bytes: 0,
+        }
+    }
+
+    /// The tier for the next link.
+    pub fn tier_that_fits(&self) -> Option<Tier> {
+        self.line.tier_that_fits()
+    }
+
+    fn key_circuits(&self) -> impl Iterator<Item = (CircuitId, &Circuit)> {
+        let keys = self.circuits.iter().filter(|(_, (_, plan))| *plan == Plan::Keys);
+        keys.map(|(id, (circuit, _))| (*id, circuit))
+    }
+
+    fn build(&mut self, path: Path, lane: Lane, plan: Plan) {
+        // A fast start ends long before the numbers do.
+        self.last_id += 1;
+        let circuit = Circuit::create(path, lane, self.last_id, &[lane as u8], &mut self.outbox);
+        self.circuits.insert(self.last_id, (circuit, plan));
+    }
+
+    fn build_key_circuits(&mut self, now: Instant) {
+        let tier = self.grant.tier;
+        while self.key_circuits().count() < PATHS_PER_KEY_CIRCUIT * tier.key_circuits() {
+            let is_free = |path| self.key_circuits().all(|(_, circuit)| circuit.path != path);
+            let due = self.key_slots.iter().find(|it| it.retry_at <= now && is_free(it.path));
+            let Some(slot) = due else { return };
+            self.build(slot.path, tier.key_lane(), Plan::Keys);
+        }
+    }
+
+    fn build_feed_circuits(&mut self, now: Instant) {
+        loop {
+            let span = timetable::span(self.grant.tier, self.next_feed);
+            let span = self.opened_at + span.start..self.opened_at + span.end;
+            if span.start > now + BUILD_AHEAD || span.start + BUILD_AHEAD > self.grant.ends_at {
+                return;
+            }
+            let Some(path) = self.feed_paths.next() else { return };
+            self.next_feed += 1;
+            // Those that a sleeping client missed are not made up.
+            if now + BUILD_AHEAD < span.end {
+                self.build(path, FEED_LANE, Plan::Feed(span));
+            }
+        }
+    }
+
+    /// Ends the feed circuits whose time is up, and runs whatever is built and due.
+    fn run_circuits(&mut self, now: Instant) {
+        self.close_where(now, false, |_, plan| matches!(plan, Plan::Feed(it) if it.end <= now));
+        let (guard, ends_at) = (self.guard.contact.id, self.grant.ends_at);
+        let failures = self.feed_failures.iter().filter(|failed| **failed).count();
+        let role = if 2 * failures > OUTCOMES_KEPT { Role::Unused } else { Role::Feed };
+        for (id, (circuit, plan)) in &mut self.circuits {
+            if let Plan::Feed(span) = plan
+                && span.start <= now
+                && circuit.is_spare()
+            {
+                circuit.run(&self.shared, guard, role, span.end.min(ends_at));
+                self.outbox.push(Kind::Run, *id, &[]);
+            }
+        }
+        while let Some(id) = self.next_key_circuit() {
+            let (circuit, _) = self.circuits.get_mut(&id).expect("it was just found");
+            circuit.run(&self.shared, guard, Role::Keys, ends_at);
+            self.outbox.push(Kind::Run, id, &[]);
+        }
+    }
+
+    /// The spare to run, if a key circuit is missing. It prefers a courier that has none yet.
+    fn next_key_circuit(&self) -> Option<CircuitId> {
+        let running = || self.key_circuits().filter(|(_, it)| it.is_running());
+        let is_twin =
+            |spare: &Circuit| running().any(|(_, it)| it.path.courier == spare.path.courier);
+        let spares = self.key_circuits().filter(|(_, it)| it.is_spare());
+        let best = spares.min_by_key(|(_, spare)| is_twin(spare)).map(|(id, _)| id);
+        best.filter(|_| running().count() < self.grant.tier.key_circuits())
+    }
+
+    /// Ages the circuits by the guard's batches that have come, so that none is blamed for the
+    /// guard's silence, and closes those that have failed.
+    fn judge_circuits(&mut self, now: Instant) {
+        let (beat, lane) = (self.grant.tier.beat(Direction::Down), self.grant.tier.key_lane());
+        let batches = self.unjudged_bytes / beat.bytes;
+        if batches == 0 {
+            return;
+        }
+        self.unjudged_bytes %= beat.bytes;
+        let (time, uplink_free) = (beat.tick * batches as u32, self.outbox.bulk_bytes() == 0);
+        let gaps = self.circuits.values_mut().map(|(circuit, _)| circuit.age(time, uplink_free));
+        self.patience.observe(gaps.max().unwrap_or_default(), now);
+        let round_trips = self.circuits.values().filter_map(|(circuit, _)| circuit.round_trip());
+        let patience = self.patience.limit(round_trips.min().unwrap_or(round_trip_max(lane)));
+        let has_spare = self.key_circuits().any(|(_, circuit)| circuit.is_spare());
+        self.close_where(now, true, |circuit, plan| match plan {
+            Plan::Keys => circuit.has_failed(round_trip_max(lane), patience, has_spare),
+            // Nothing takes its place, so there is less hurry.
+            Plan::Feed(_) => circuit.has_failed(round_trip_max(lane), 2 * patience, true),
+        });
+    }
+
+    fn close_where(&mut self, now: Instant, failed: bool, test: impl Fn(&Circuit, &Plan) -> bool) {
+        let chosen = self.circuits.iter().filter(|(_, (circuit, plan))| test(circuit, plan));
+        for id in Vec::from_iter(chosen.map(|(id, _)| *id)) {
+            self.close(id, now, failed);
+        }
+    }
+
+    fn close(&mut self, id: CircuitId, now: Instant, failed: bool) {
+        let Some((circuit, plan)) = self.circuits.remove(&id) else { return };
+        self.outbox.push_by_kind(Kind::Close, id, &[&[0]]);
+        if plan != Plan::Keys {
+            self.feed_failures.push_front(failed || !circuit.has_served());
+            return self.feed_failures.truncate(OUTCOMES_KEPT);
+        }
+        for slot in self.key_slots.iter_mut().filter(|slot| slot.path == circuit.path) {
+            slot.failures = if circuit.has_served() { 1 } else { slot.failures + 1 };
+            slot.retry_at = now + timing::rebuild_after(slot.failures);
+        }
+    }
+}
+
+impl Endpoint for FastLink<'_> {
+    fn cell_bytes_max(&self) -> usize {
+        self.grant.tier.cell_bytes_max(Direction::Down)
+    }
+
+    fn interval(&self) -> Duration {
+        self.grant.tier.key_lane().tick()
+    }
+
+    fn rephase(&mut self, _now: Instant) -> Option<Duration> {
+        None
+    }
+
+    fn handle_tick(&mut self, now: Instant, silence: Duration) -> Result<(), LinkError> {
+        self.line.tick();
+        if self.line.is_too_slow() {
+            return Err(LinkError::Unused);
+        }
+        if silence >= DEAD_AFTER {
+            return Err(LinkError::Silent);
+        }
+        self.run_circuits(now);
+        self.build_key_circuits(now);
+        self.build_feed_circuits(now);
+        Ok(())
+    }
+
+    fn fill(&mut self, now: Instant, batch: &mut Vec<u8>) {
+        let tier = self.grant.tier;
+        self.line.sent_batch();
+        self.batches += 1;
+        for (id, (circuit, _)) in &mut self.circuits {
+            // Circuits with a longer tick than the link's take turns.
+            let every = tier.key_lane().ticks_in(circuit.lane.tick());
+            if (self.batches + u32::from(*id)).is_multiple_of(every) {
+                circuit.queue_cell(*id, &mut self.outbox);
+            }
+        }
+        let is_opening = now - self.opened_at < OPENING;
+        let beat = if is_opening { tier.opening_beat() } else { tier.beat(Direction::Up) };
+        self.outbox.fill(batch, beat.bytes);
+    }
+
+    fn handle_frame(&mut self, now: Instant, frame: Frame<'_>) -> Result<(), LinkError> {
+        let id = frame.circuit;
+        if id == NO_CIRCUIT {
+            return Err(LinkError::Refused);
+        }
+        // A frame for an unknown circuit crossed a `Close` on the way.
+        if let Some((circuit, _)) = self.circuits.get_mut(&id)
+            && circuit.handle_frame(frame, &mut self.outbox).is_err()
+        {
+            self.close(id, now, true);
+        }
+        Ok(())
+    }
+
+    fn handle_bytes(&mut self, _now: Instant, count: usize) -> Result<(), LinkError> {
+        self.unjudged_bytes += count;
+        self.line.received(count);
+        Ok(())
+    }
+
+    /// Circuits start between two ticks, which lets the dispatcher put errands in their first cells.
+    fn check_deadlines(&mut self, now: Instant) -> Option<Instant> {
+        self.judge_circuits(now);
+        self.run_circuits(now);
+        None
+    }
+}

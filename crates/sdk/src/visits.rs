@@ -1,0 +1,58 @@
+//! Keeps the little that a home must know of its last visit, to ask for no more fast starts than
+//! it may (R23).
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shelf_client::carrier::FastRecord;
+use shelf_runtime::files;
+
+use crate::{
+    Service,
+    home::{Home, HomeError, VISITS},
+};
+
+const VERSION: u32 = 1;
+/// The record itself changes five times in a grace period.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+struct Saved {
+    version: u32,
+    #[serde(flatten)]
+    record: FastRecord,
+}
+
+impl Home {
+    /// `None` until the home has had a fast start. A damaged record costs one more at most.
+    pub fn fast_record(&self) -> Option<FastRecord> {
+        let saved: Saved = files::read_toml(&self.path().join(VISITS)).ok()?;
+        (saved.version == VERSION).then_some(saved.record)
+    }
+
+    fn save_fast_record(&self, record: FastRecord) -> Result<(), HomeError> {
+        self.write_toml(VISITS, &Saved { version: VERSION, record })
+    }
+}
+
+impl Service {
+    /// Saves the record whenever it changes, for as long as the client runs.
+    pub(crate) async fn keep_visits_saved(&self) {
+        let mut saved = self.home().fast_record().unwrap_or_default();
+        while let Some(record) = self.client().carrier().fast_record() {
+            if std::mem::replace(&mut saved, record) != record {
+                let home = self.home().clone();
+                let saving = self.host().blocking(move || home.save_fast_record(record));
+                saving.await.unwrap_or_else(|error| log::warn!("the visit was not noted: {error}"));
+            }
+            tokio::time::sleep(CHECK_INTERVAL).await;
+        }
+    }
+
+    /// For a client that is about to stop.
+    pub(crate) fn save_visits(&self) -> Result<(), HomeError> {
+        let record = self.client().carrier().fast_record();
+        let has_linked = |record: &FastRecord| *record != FastRecord::default();
+        record.filter(has_linked).map_or(Ok(()), |record| self.home().save_fast_record(record))
+    }
+}

@@ -1,0 +1,55 @@
+//! A client's first minutes: how fast they are, and who gets them.
+
+mod granting;
+mod waits;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::Rng;
+use shelf_format::FileKey;
+use shelf_net::{fast_start::Tier, lane::Lane};
+use shelf_sim::{Cluster, Conditions, World, cluster::SimClient};
+use tokio::time::Instant;
+
+const MIB: usize = 1 << 20;
+
+struct Document {
+    key: FileKey,
+    content: Bytes,
+}
+
+impl Document {
+    async fn publish(cluster: &Cluster, bytes: usize) -> Self {
+        let content = cluster.world.random_bytes(bytes);
+        Self { key: cluster.publish(&content).await.unwrap(), content }
+    }
+
+    /// The plain wait for all of it.
+    async fn wait(&self, client: &SimClient) -> Duration {
+        let began = Instant::now();
+        assert!(client.fetch_bytes(&self.key).await.unwrap() == self.content);
+        began.elapsed()
+    }
+}
+
+/// A new client that asks for a fast start, once it is ready.
+async fn visit(cluster: &Cluster, lane: Lane) -> SimClient {
+    let world = &cluster.world;
+    let client = cluster.visitor(world.machine(None), lane, None, world.rng().random());
+    client.ready().await;
+    client
+}
+
+fn tier(client: &SimClient) -> Option<Tier> {
+    client.carrier().fast_start().map(|it| it.tier)
+}
+
+/// Gives every link a round trip of about 80 ms.
+fn go_wide(world: &World) {
+    world.set_conditions(Conditions { delay: Duration::from_millis(36), ..Conditions::default() });
+}
+
+fn seconds(count: f64) -> Duration {
+    Duration::from_secs_f64(count)
+}
