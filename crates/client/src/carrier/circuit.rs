@@ -120,18 +120,29 @@ impl Circuit {
         self.is_running() && self.running.as_ref().is_some_and(|running| running.is_long_lived)
     }
 
-    pub fn run(&mut self, shared: &Arc<Shared>, guard: ServerId, role: Role, retire_at: Instant) {
+    /// Starts its cells. It is due to end at `ends_at`, or without that after a life drawn for its role.
+    pub fn run(
+        &mut self,
+        shared: &Arc<Shared>,
+        guard: ServerId,
+        role: Role,
+        ends_at: Option<Instant>,
+        now: Instant,
+    ) {
+        let (mut rng, is_long_lived) = (shared.host.rng(), role == Role::LongLived);
+        let retire_at = ends_at
+            .unwrap_or_else(|| now + rng.random_range(timing::lifetime(self.lane, is_long_lived)));
         let hops = [guard, self.path.middle, self.path.courier];
         self.silence = Duration::ZERO;
         self.running = Some(Running {
             window: Window::new(self.lane),
             pipe: PipeEnd::open(shared.clone(), hops, self.lane, role, retire_at),
-            is_long_lived: role == Role::LongLived,
+            is_long_lived,
             has_served: false,
             new_cells: 0,
             deficit: Duration::ZERO,
             retire_at,
-            distrust_delay: shared.host.rng().random_range(DISTRUST_DELAY),
+            distrust_delay: rng.random_range(DISTRUST_DELAY),
             draining: None,
             cell: Vec::new(),
         });

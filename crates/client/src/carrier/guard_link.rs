@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use rand::Rng;
 use shelf_net::{
     circuit::window::round_trip_max,
     identity::ServerId,
@@ -262,9 +261,7 @@ impl GuardLink {
         let is_long_lived = self.count(Circuit::is_long_lived) == 0;
         let circuit = self.circuits.get_mut(&id).expect("the caller found it");
         let role = if is_long_lived { pipe::Role::LongLived } else { pipe::Role::ShortLived };
-        let life = timing::lifetime(self.shared.lane, is_long_lived);
-        let retire_at = now + self.shared.host.rng().random_range(life);
-        circuit.run(&self.shared, self.guard.contact.id, role, retire_at);
+        circuit.run(&self.shared, self.guard.contact.id, role, None, now);
         self.outbox.push(Kind::Run, id, &[]);
     }
 

@@ -155,13 +155,13 @@ impl<'a> FastLink<'a> {
                 && span.start <= now
                 && circuit.is_spare()
             {
-                circuit.run(&self.shared, guard, role, span.end.min(ends_at));
+                circuit.run(&self.shared, guard, role, Some(span.end.min(ends_at)), now);
                 self.outbox.push(Kind::Run, *id, &[]);
             }
         }
         while let Some(id) = self.next_key_circuit() {
             let (circuit, _) = self.circuits.get_mut(&id).expect("it was just found");
-            circuit.run(&self.shared, guard, Role::Keys, ends_at);
+            circuit.run(&self.shared, guard, Role::Keys, Some(ends_at), now);
             self.outbox.push(Kind::Run, id, &[]);
         }
     }
