@@ -200,19 +200,22 @@ impl<'a> Input<'a> {
     }
 
     /// The whole range in memory.
-    pub fn bytes(mut self) -> Result<Cow<'a, [u8]>> {
+    pub fn bytes(self) -> Result<Cow<'a, [u8]>> {
         match self.source {
             Source::Memory(bytes) => {
                 self.allowance.spend(self.len.max(READ_COST_MIN))?;
                 Ok(bytes[self.start as usize..][..self.len as usize].into())
             }
             Source::Disk(_) if self.len > LOAD_BYTES_MAX => Err(TooLarge),
-            Source::Disk(_) => {
-                let mut bytes = vec![0; self.len as usize];
-                self.fill(&mut bytes)?;
-                Ok(bytes.into())
-            }
+            Source::Disk(_) => Ok(self.copied()?.into()),
         }
+    }
+
+    /// A copy of the whole range, however large.
+    pub fn copied(mut self) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; self.len as usize];
+        self.fill(&mut bytes)?;
+        Ok(bytes)
     }
 
     /// Whether the range starts with `prefix`.
@@ -248,11 +251,6 @@ impl<'a> Input<'a> {
     pub fn is_padding(self) -> Result<bool> {
         let is_data = |byte: &u8| !matches!(byte, 0 | 0xff | b' ' | b'\t' | b'\r' | b'\n');
         Ok(self.search(1, |bytes| bytes.iter().position(is_data))?.is_none())
-    }
-
-    /// Pays for work on the range beyond reading it.
-    pub fn spend(self, bytes: u64) -> Result {
-        self.allowance.spend(bytes)
     }
 
     /// The range as a file, for a library to read.
@@ -292,12 +290,17 @@ impl Read for Reader<'_> {
 
 impl Seek for Reader<'_> {
     fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
-        let position = match to {
-            SeekFrom::Start(offset) => Some(offset),
-            SeekFrom::End(offset) => self.input.len.checked_add_signed(offset),
-            SeekFrom::Current(offset) => self.position.checked_add_signed(offset),
-        };
-        self.position = position.ok_or(io::ErrorKind::InvalidInput)?;
+        self.position = seek_target(to, self.position, self.input.len)?;
         Ok(self.position)
     }
+}
+
+/// Where `to` leads from `position`, in a file of `len` bytes.
+pub fn seek_target(to: SeekFrom, position: u64, len: u64) -> io::Result<u64> {
+    let target = match to {
+        SeekFrom::Start(offset) => Some(offset),
+        SeekFrom::End(offset) => len.checked_add_signed(offset),
+        SeekFrom::Current(offset) => position.checked_add_signed(offset),
+    };
+    Ok(target.ok_or(io::ErrorKind::InvalidInput)?)
 }

@@ -1,8 +1,8 @@
 //! Looks in a file for details that could identify its source. It only reads.
 //!
 //! A file is a tree of parts. Each part is searched, or is content (pixels, sound, a page's text),
-//! or is listed as [`Unread`]. Leaked files are hostile input, so nothing here may panic, and
-//! depth, work and memory are limited.
+//! or is listed as [`Unread`]. Leaked files are hostile input, so depth, work and memory are
+//! limited, and a [`Checker`] does all parsing in a confined process.
 //!
 //! | Module | Job |
 //! |---|---|
@@ -11,6 +11,7 @@
 //! | `names` | What a field holds, going by its name |
 //! | `sweep` | Searches bytes of unknown layout for paths, addresses and embedded files |
 //! | `input`, `scan` | What a format reads from and reports to. They enforce the limits |
+//! | `worker` | The confined process, and its parent's hold on it |
 
 mod formats;
 mod input;
@@ -19,22 +20,29 @@ mod names;
 mod report;
 mod scan;
 mod sweep;
+mod worker;
 
 use std::io::{self, Read, Seek};
 
 pub use report::{Coverage, Detail, Kind, Reason, Report, Topic, Unread};
+pub use worker::{Checker, WORKER_COMMAND, serve};
 
 use crate::{
     input::{Allowance, Disk, Input},
-    scan::Scan,
+    scan::{Finding, Scan},
 };
 
-/// Checks one file. Its first bytes decide the format, not its name.
+/// Checks one file in this process. Use a [`Checker`] for a stranger's file.
 ///
 /// An error means that `file` could not be read. Damage inside it is part of the report.
 pub fn inspect(file: impl Read + Seek) -> io::Result<Report> {
+    inspect_telling(file, &drop)
+}
+
+/// The file's first bytes decide its format, not its name.
+fn inspect_telling(file: impl Read + Seek, tell: &dyn Fn(Finding)) -> io::Result<Report> {
     let disk = Disk::new(file)?;
     let allowance = Allowance::for_file(disk.len());
-    let report = Scan::run(Input::of_disk(&disk, &allowance), &allowance);
+    let report = Scan::run(Input::of_disk(&disk, &allowance), &allowance, tell);
     disk.into_error().map_or(Ok(report), Err)
 }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use serde::{Serialize, Serializer, ser::SerializeStruct};
+use serde::{Deserialize, Serialize, Serializer, ser::SerializeStruct};
 
 /// The details found in one file, and the parts of it that were not read.
 #[derive(Clone, Debug, Default)]
@@ -80,7 +80,7 @@ pub enum Topic {
 macro_rules! kinds {
     ($($name:ident: $topic:ident, $label:literal;)*) => {
         /// The kinds of detail, in the order in which a summary lists them.
-        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
         pub enum Kind {
             $(#[doc = $label] $name,)*
         }
@@ -125,7 +125,7 @@ kinds! {
 }
 
 /// A part of a file that was not fully searched.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Unread {
     /// Where in the file it is, safe for a terminal. Empty for the file itself.
     pub part: String,
@@ -134,7 +134,7 @@ pub struct Unread {
 }
 
 /// Why a part was not fully searched.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Reason {
     /// The check does not know its format.
@@ -151,6 +151,8 @@ pub enum Reason {
     TooDeep,
     /// It holds more details or unread parts than a report lists.
     TooMany,
+    /// The check crashed on it, or ran out of time or memory.
+    BrokeOff,
 }
 
 impl fmt::Display for Reason {
@@ -163,6 +165,7 @@ impl fmt::Display for Reason {
             Self::TooLarge => "too large",
             Self::TooDeep => "nested too deeply",
             Self::TooMany => "more than can be listed",
+            Self::BrokeOff => "the check broke off",
         })
     }
 }

@@ -6,6 +6,7 @@ use std::{
     ops::Range,
 };
 
+use serde::{Deserialize, Serialize};
 use shelf_format::printable::printable;
 
 use crate::{
@@ -26,9 +27,19 @@ const REPORT_COST: u64 = 128;
 const LIST_LEN_MAX: usize = 1000;
 const VALUE_CHARS_MAX: usize = 160;
 
+/// What a check says while it runs, so that it is not lost if the check breaks off.
+#[derive(Serialize, Deserialize)]
+pub enum Finding {
+    /// The name of the file's format.
+    Format(String),
+    /// A kind, a value, and the part that holds it.
+    Detail(Kind, String, String),
+}
+
 /// What a format's reader reports to.
 pub struct Scan<'a> {
     allowance: &'a Allowance,
+    tell: &'a dyn Fn(Finding),
     /// The names of the parts that lead to the current one.
     path: Vec<String>,
     depth: usize,
@@ -40,10 +51,11 @@ pub struct Scan<'a> {
 
 impl<'a> Scan<'a> {
     /// Checks the user's file.
-    pub fn run(file: Input, allowance: &'a Allowance) -> Report {
+    pub fn run(file: Input, allowance: &'a Allowance, tell: &'a dyn Fn(Finding)) -> Report {
         let Ok(Some(format)) = formats::identify(file) else { return Report::default() };
+        tell(Finding::Format(format.name.into()));
         let (path, details, unread) = Default::default();
-        let mut scan = Self { allowance, path, depth: 0, unpacked_bytes: 0, details, unread };
+        let mut scan = Self { allowance, tell, path, depth: 0, unpacked_bytes: 0, details, unread };
         scan.part("", |scan| (format.scan)(file, scan));
         // A parser may take a read that failed for a part that is absent.
         if allowance.is_spent() {
@@ -73,7 +85,9 @@ impl<'a> Scan<'a> {
             return;
         }
         if values.len() < LIST_LEN_MAX {
-            values.insert(value, self.path.join(" > "));
+            let part = self.path.join(" > ");
+            (self.tell)(Finding::Detail(kind, value.clone(), part.clone()));
+            values.insert(value, part);
         } else {
             self.unread.insert(Unread { part: kind.label().into(), reason: Reason::TooMany });
         }

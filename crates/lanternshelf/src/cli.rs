@@ -49,6 +49,9 @@ enum Command {
     /// Draw one page of a PDF for the client that started this process
     #[command(name = shelf_web::WORKER_COMMAND, hide = true)]
     DrawPdf,
+    /// Check files for identifying details, for the command or client that started this process
+    #[command(name = shelf_inspect::WORKER_COMMAND, hide = true)]
+    CheckFiles,
 }
 
 /// Runs the command that the program's arguments name.
@@ -89,6 +92,7 @@ fn run(command: Command) -> Result<()> {
         #[cfg(target_os = "linux")]
         Command::Bench(args) => shelf_testnet::bench::run(*args),
         Command::DrawPdf => Ok(shelf_web::serve_as_worker()?),
+        Command::CheckFiles => Ok(shelf_inspect::serve()?),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "lanternshelf", &mut script);

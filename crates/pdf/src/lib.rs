@@ -3,7 +3,7 @@
 //! All parsing and drawing happen in a worker process that has limits on memory and time, and
 //! talks only to its parent. [`Worker`] is the parent's side, and [`serve`] is the worker's.
 
-mod confine;
+mod annotations;
 mod excerpt;
 mod needs;
 mod objects;
@@ -17,10 +17,13 @@ mod xref;
 use std::ops::Range;
 
 use bytes::Bytes;
+pub use hayro::hayro_syntax as syntax;
 use serde::{Deserialize, Serialize};
 
 pub use self::{
+    annotations::Note,
     render::draw,
+    text::{Text, Transcriber, Word},
     worker::{Worker, serve},
 };
 
@@ -45,10 +48,19 @@ pub struct Page {
     pub count: u32,
     /// The picture.
     pub png: Bytes,
-    /// The page's characters, in the order that they are drawn.
-    pub text: String,
-    /// Whether a font, a picture or some content had to be left out.
+    /// The page's text, in the order of reading.
+    pub words: Vec<Word>,
+    /// Comments and form entries that the picture does not show.
+    pub notes: Vec<Note>,
+    /// Whether characters, a picture, a mark or some content had to be left out of the picture.
     pub incomplete: bool,
+}
+
+impl Page {
+    /// The page's words, joined.
+    pub fn text(&self) -> String {
+        text::joined(&self.words)
+    }
 }
 
 /// What a drawing asks for next.

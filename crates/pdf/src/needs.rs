@@ -14,8 +14,8 @@ use crate::{Error, excerpt::Excerpt};
 
 /// Keys that lead to nothing visible, or away from the page.
 const UNSEEN: [&str; 6] = ["Metadata", "PieceInfo", "PTEX.InfoDict", "OPI", "Alternates", "Parent"];
-/// The same for an annotation: its actions, targets, attachments and form values.
-const UNSEEN_IN_ANNOTATION: [&str; 14] = [
+/// The same for an annotation: its actions, targets and attachments.
+const UNSEEN_IN_ANNOTATION: [&str; 13] = [
     "P",
     "A",
     "AA",
@@ -23,7 +23,6 @@ const UNSEEN_IN_ANNOTATION: [&str; 14] = [
     "Dest",
     "Popup",
     "IRT",
-    "V",
     "DR",
     "FS",
     "Sound",
@@ -44,6 +43,8 @@ enum Role {
     /// One kind of resource, by name.
     ResourceList,
     Annotation,
+    /// A form field above an annotation, or a field's value.
+    Field,
     Other,
 }
 
@@ -151,6 +152,9 @@ impl Role {
             (Self::ResourceList, name) => (name.starts_with("Default")
                 || mentions.names.contains(&**key))
             .then_some(Self::Other),
+            (Self::Annotation | Self::Field, "Parent" | "V" | "T" | "Ff")
+            | (Self::Field, "Length" | "Filter" | "DecodeParms") => Some(Self::Field),
+            (Self::Field, _) => None,
             (Self::Annotation, key) if UNSEEN_IN_ANNOTATION.contains(&key) => None,
             (Self::Annotation | Self::Other, key) => {
                 (!UNSEEN.contains(&key)).then_some(Self::Other)

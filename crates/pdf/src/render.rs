@@ -16,9 +16,9 @@ use hayro::{
 };
 
 use crate::{
-    Error, Page, Request,
+    Error, Page, Request, Transcriber, annotations,
     excerpt::{Excerpt, Fetch},
-    needs, page_tree, text,
+    needs, page_tree,
 };
 
 const WIDTH_MAX: u16 = 3000;
@@ -60,7 +60,10 @@ fn render(page: &page::Page<'_>, count: u32, pixels: u16) -> Result<Page, Error>
     let picture =
         hayro::render(page, &RenderCache::new(), &settings, &RenderSettings::default(), &size);
     let png = picture.into_png().map_err(|_| Error::Damaged)?.into();
-    Ok(Page { count, png, text: text::of(page), incomplete: incomplete.load(Relaxed) })
+    let text = Transcriber::default().page(page);
+    let (notes, lacks_marks) = annotations::undrawn(page, &text.joined());
+    let incomplete = incomplete.load(Relaxed) || text.lacks_glyphs || lacks_marks;
+    Ok(Page { count, png, words: text.words, notes, incomplete })
 }
 
 /// The renderer skips content that does not unpack, and would show a blank page with no warning.

@@ -1,23 +1,19 @@
 //! The worker process, and its parent's hold on it.
 //!
-//! They take turns over the worker's standard input and output. Each message is a 32-bit length
-//! and that many bytes of postcard. The parent sends a [`Request`], and then [`Chunk`]s whenever
-//! the worker answers with [`Step::Fetch`].
+//! They take turns. The parent sends a [`Request`], and then [`Chunk`]s whenever the worker
+//! answers with [`Step::Fetch`].
 
-use std::{
-    io::{self, Read, Write},
-    process::Stdio,
-    time::Duration,
-};
+use std::{io, process::Stdio, time::Duration};
 
 use serde::{Serialize, de::DeserializeOwned};
+use shelf_confine::frame;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     process::{Child, Command},
     time::{Instant, timeout},
 };
 
-use crate::{Chunk, Error, Request, Step, confine, draw};
+use crate::{Chunk, Error, Request, Step, draw};
 
 /// For one page, not counting the waits for the network.
 const WORK_TIME_MAX: Duration = Duration::from_secs(20);
@@ -71,26 +67,14 @@ pub fn serve() -> io::Result<()> {
     let mut fetch = |ranges| {
         send(&Ok(Step::Fetch(ranges))).and_then(|()| receive()).map_err(|_| Error::NoWorker)
     };
-    let confined = confine::this_process().ok_or(Error::NoWorker);
+    let confined = shelf_confine::this_process().ok_or(Error::NoWorker);
     send(&confined.and_then(|()| draw(request, &mut fetch)).map(Step::Done))
 }
 
 fn send(step: &Result<Step, Error>) -> io::Result<()> {
-    io::stdout().write_all(&frame(step))?;
-    io::stdout().flush()
+    shelf_confine::send(io::stdout(), step)
 }
 
 fn receive<T: DeserializeOwned>() -> io::Result<T> {
-    let mut length = [0; 4];
-    io::stdin().read_exact(&mut length)?;
-    let mut message = vec![0; u32::from_be_bytes(length) as usize];
-    io::stdin().read_exact(&mut message)?;
-    postcard::from_bytes(&message).map_err(io::Error::other)
-}
-
-fn frame(message: &impl Serialize) -> Vec<u8> {
-    let mut frame = postcard::to_extend(message, vec![0; 4]).expect("a vector takes any message");
-    let length = (frame.len() - 4) as u32;
-    frame[..4].copy_from_slice(&length.to_be_bytes());
-    frame
+    shelf_confine::receive(io::stdin(), u32::MAX)
 }

@@ -92,7 +92,7 @@ impl File {
     fn read(&self, page: u32) -> String {
         let (drawn, fetched) = self.draw(page);
         assert!(fetched < BALLAST_BYTES / 10, "{fetched} bytes were fetched");
-        drawn.unwrap().text
+        drawn.unwrap().text()
     }
 }
 
@@ -142,6 +142,86 @@ fn content_that_does_not_unpack_is_not_passed_off_as_a_blank_page() {
     assert!(file.end_with_table().draw(0).0.unwrap().incomplete);
 }
 
+/// The first page, with this content. Its font `U` is not in the file, and takes UTF-16.
+fn page_with(content: &str, annotations: &str) -> Page {
+    let mut file = File::sample();
+    let ranges = ["00", "05", "06", "30", "fe"].map(|it| format!("<{it}00> <{it}ff> <{it}00>"));
+    let map = format!(
+        "begincmap 1 begincodespacerange <0000> <ffff> endcodespacerange 5 beginbfrange {} \
+         endbfrange endcmap",
+        ranges.join(" ")
+    );
+    file.end_with_table().stream(30, "", &map);
+    let font = "/Type/Font/Subtype/Type0/Encoding/Identity-H\
+        /DescendantFonts[<</Subtype/CIDFontType2/DW 500>>]";
+    let fonts = format!("/Font<</F 4 0 R/U<<{font}/ToUnicode 30 0 R>>/Bare<<{font}>>>>");
+    file.object(
+        10,
+        &format!("<</Type/Page/Contents 20 0 R/Resources<<{fonts}>>/Annots[{annotations}]>>"),
+    );
+    file.object(31, "<</T(Salary)/V 32 0 R/Kids[5 0 R]>>");
+    file.object(32, "(90 000)");
+    file.stream(20, "", &format!("BT /U 10 Tf 100 50 Td {content} ET"));
+    let (page, fetched) = file.end_with_table().draw(0);
+    assert!(fetched < BALLAST_BYTES / 10);
+    page.unwrap()
+}
+
+fn show(text: impl Iterator<Item = char>) -> String {
+    format!("<{}> Tj ", text.map(|it| format!("{:04x}", u32::from(it))).collect::<String>())
+}
+
+#[test]
+fn right_to_left_text_is_given_in_the_order_of_reading() {
+    let backwards = |text: &str| text.chars().rev().collect::<String>();
+    for (from_the_left, read) in [
+        (backwards("مرحبا بالعالم"), "مرحبا بالعالم"),
+        (format!("{} 2024 {}", backwards("اليوم"), backwards("رقم")), "رقم 2024 اليوم"),
+        (format!("He said {} to us", backwards("שלום עולם")), "He said שלום עולם to us"),
+        // Joined forms, one of them a ligature of two letters.
+        ("\u{fee1}\u{fefc}\u{feb3}".into(), "سلام"),
+    ] {
+        assert_eq!(page_with(&show(from_the_left.chars()), "").text(), read);
+        let leftwards = from_the_left.chars().rev().map(|it| show([it].into_iter()) + "-5 0 Td ");
+        assert_eq!(page_with(&leftwards.collect::<String>(), "").text(), read);
+    }
+}
+
+#[test]
+fn characters_without_a_font_are_placed_for_the_browser_and_admitted() {
+    let page = page_with(&show("aあい".chars()), "");
+    let places: Vec<_> = page.words.iter().map(|it| (it.undrawn, (it.x * 200.0).round())).collect();
+    assert_eq!(places, [(false, 100.0), (true, 105.0), (true, 110.0)]);
+    assert!(page.incomplete && page.text() == "aあい");
+    assert!(page_with("/Bare 10 Tf <0400> Tj", "").incomplete);
+    // The text under a scan is not meant to be seen.
+    for whole in [show("a b".chars()), format!("3 Tr {}", show("あ".chars()))] {
+        assert!(!page_with(&whole, "").incomplete);
+    }
+}
+
+#[test]
+fn entries_and_comments_without_a_picture_are_listed() {
+    let drawn = "/Rect[0 0 200 100]/AP<</N 6 0 R>>";
+    for (annotation, notes, incomplete) in [
+        ("/Subtype/Widget/Parent 31 0 R", "Salary: 90 000", true),
+        ("/Subtype/Widget/T(Guilty)/V/Yes", "Guilty: ☑ Yes", true),
+        ("/Subtype/FreeText/T(Ann)/Contents<feff674e>", "Ann: 李", true),
+        ("/Subtype/Highlight", "", true),
+        (&format!("/Subtype/Text/Contents(Untrue){drawn}"), ": Untrue", false),
+        (&format!("/Subtype/Widget/V(a form){drawn}"), "", false),
+        ("/Subtype/Widget/T(Empty)/V()", "", false),
+        ("/Subtype/Widget/V(password)/Ff 8192", "", false),
+        ("/Subtype/Text/Contents(hidden)/F 2", "", false),
+        ("/Subtype/Link", "", false),
+    ] {
+        let page = page_with("", &format!("<<{annotation}>>"));
+        let listed: String =
+            page.notes.iter().map(|it| format!("{}: {}", it.label, it.text)).collect();
+        assert_eq!((&*listed, page.incomplete), (notes, incomplete), "{annotation}");
+    }
+}
+
 #[test]
 fn a_length_may_be_wrong_or_elsewhere() {
     for length in ["7", "99999999999", "31 0 R", "20 0 R", "-1"] {
@@ -157,7 +237,7 @@ fn a_file_with_a_wrong_index_is_fetched_whole() {
     let mut file = File::sample();
     file.end_with_table().text.insert_str(0, "A mail program's line\n");
     let (page, fetched) = file.draw(3);
-    assert!(page.unwrap().text == "page 3" && fetched > BALLAST_BYTES);
+    assert!(page.unwrap().text() == "page 3" && fetched > BALLAST_BYTES);
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod tally;
 mod tests;
 
 use std::{
+    fs::File,
     io::{self, Write},
     time::Duration,
 };
@@ -20,7 +21,7 @@ use shelf_net::lane::Lane;
 use shelf_sdk::source::{Source, open_surveyed};
 use tally::{List, Tally};
 
-use shelf_inspect::{Report, inspect};
+use shelf_inspect::Report;
 
 /// What will go, for how long, and what it may reveal.
 ///
@@ -83,10 +84,23 @@ pub fn list_skipped(source: &Source, lines_max: usize, out: &mut impl Write) -> 
 /// Checks each file in turn, and gives its printable name with the outcome.
 fn reports(source: &Source) -> impl Iterator<Item = (String, io::Result<Report>)> {
     let above = source.path().parent().unwrap_or(source.path());
+    let mut check = checker();
     source.files().map(move |path| {
         let name = printable_path(path.strip_prefix(above).unwrap_or(&path));
-        (name, open_surveyed(&path).and_then(inspect))
+        (name, open_surveyed(&path).and_then(&mut check))
     })
+}
+
+#[cfg(not(test))]
+fn checker() -> impl FnMut(File) -> io::Result<Report> {
+    let mut checker = shelf_inspect::Checker::default();
+    move |file| checker.check(file)
+}
+
+/// A test's program cannot be the worker.
+#[cfg(test)]
+fn checker() -> impl FnMut(File) -> io::Result<Report> {
+    shelf_inspect::inspect
 }
 
 /// A publish downloads two randomizer bytes for each byte that it uploads.

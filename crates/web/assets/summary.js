@@ -12,6 +12,7 @@ const REASONS = {
   too_large: "too large",
   too_deep: "nested too deeply",
   too_many: "too many details",
+  broke_off: "the check broke off",
 };
 
 /** A list that opens under `title`, and makes its rows a page at a time. */

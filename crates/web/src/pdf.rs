@@ -72,7 +72,7 @@ pub async fn page(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
                     worker.supply(pieces.into_iter().map(|it| clip(it, &file)).collect()).await?;
             }
             Step::Done(page) => {
-                let text = page.text.replace(|c| c != '\n' && is_unprintable(c), "");
+                let text = page.text().replace(|c| !"\n\t".contains(c) && is_unprintable(c), "");
                 return Ok(Json(json!({
                     "count": page.count, "png": BASE64.encode(&page.png),
                     "text": text, "incomplete": page.incomplete,
@@ -147,15 +147,7 @@ impl From<Error> for Refusal {
 }
 
 fn worker_command() -> Result<Command, Error> {
-    // On Linux this still works after an upgrade has replaced the program's file.
-    let program = if cfg!(target_os = "linux") {
-        Ok("/proc/self/exe".into())
-    } else {
-        std::env::current_exe()
-    };
-    let mut command = Command::new(program.map_err(|_| Error::NoWorker)?);
-    command.arg(WORKER_COMMAND).env_clear();
-    Ok(command)
+    shelf_confine::worker(WORKER_COMMAND).map_err(|_| Error::NoWorker)
 }
 
 /// The publication's pieces that hold `ranges` of the PDF at `file`. The worker is not trusted.

@@ -105,3 +105,8 @@ fn document_part(input: Input, scan: &mut Scan) -> Result {
 pub fn chunk_name(id: &[u8]) -> String {
     format!("\"{}\" block", crate::metadata::decode(id))
 }
+
+/// Our own copy of a format's name.
+pub fn known_name(name: &str) -> Option<&'static str> {
+    FORMATS.iter().map(|format| format.name).find(|known| *known == name)
+}

@@ -220,3 +220,28 @@ pub fn profile(description: &str, tags: &[(&[u8; 4], &[u8; 4], &[u8])]) -> Vec<u
 pub fn screenshot(profile: &[u8]) -> Vec<u8> {
     png(&[(b"iCCP", &join![b"ICC Profile\0\0", zlib(profile)])])
 }
+
+/// ASCII text as a browser prints it: in numbers of glyphs, which the fonts of [`printed`] explain.
+pub fn glyphs(text: &str) -> String {
+    format!("<{}>", text.bytes().map(|byte| format!("{:04x}", byte - 29)).collect::<String>())
+}
+
+/// A PDF of one page with these text instructions, and further `objects`. Its font `F` names its
+/// characters and `Bare` does not. Its layer `Off` is switched off.
+pub fn printed(objects: &str, instructions: &str) -> Vec<u8> {
+    let font = "/Type/Font/Subtype/Type0/Encoding/Identity-H\
+        /DescendantFonts[<</Subtype/CIDFontType2/DW 500>>]";
+    let map = "begincmap 1 begincodespacerange <0000> <ffff> endcodespacerange \
+        1 beginbfrange <0003> <0061> <0020> endbfrange endcmap";
+    let start = format!(
+        "1 0 obj <</Type/Catalog/Pages 2 0 R/OCProperties<</OCGs[6 0 R]/D<</OFF[6 0 R]>>>>>> endobj
+        2 0 obj <</Type/Pages/Count 1/Kids[3 0 R]/Resources 4 0 R/MediaBox[0 0 600 800]>> endobj
+        3 0 obj <</Type/Page/Parent 2 0 R/Contents 9 0 R>> endobj
+        4 0 obj <</Font<</F<<{font}/ToUnicode 5 0 R>>/Bare<<{font}>>>>/Properties<</Off 6 0 R>>>> endobj
+        5 0 obj <</Length {}>> stream\n{map}\nendstream endobj
+        6 0 obj <</Type/OCG>> endobj\n{objects}",
+        map.len()
+    );
+    let page = pdf_stream("", format!("BT {instructions} ET").as_bytes());
+    pdf(join![start, page, b"trailer <</Root 1 0 R>>"])
+}

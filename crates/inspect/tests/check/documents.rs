@@ -4,6 +4,9 @@ use shelf_inspect::Reason::*;
 
 use crate::{assert_holds, build::*, join, report};
 
+const ADDRESS: &str = "ann@example.org";
+const FOOTER: &str = "file:///Users/ann/Desktop/memo.html";
+
 /// A record of Excel's.
 fn record(kind: u16, body: &[u8]) -> Vec<u8> {
     join![kind.to_le_bytes(), (body.len() as u16).to_le_bytes(), body]
@@ -91,6 +94,15 @@ pub fn samples() -> Vec<(Vec<u8>, Vec<&'static str>)> {
         (pdf(pdf_stream("/Subtype/Image/Filter/DCTDecode", &photo())), vec![POSITION]),
         (pdf(pdf_stream("/Type/Metadata", XMP.as_bytes())), vec![AUTHOR]),
         (pdf(attached), vec![POSITION]),
+        (pdf("1 0 obj <</Author(Ann)/Author(Bo)>> endobj"), vec!["author: Ann", "author: Bo"]),
+        (
+            pdf(pdf_stream("/Filter/RunLengthDecode", &join![[14], ADDRESS, [128]])),
+            vec!["mail address: ann@example.org"],
+        ),
+        (
+            printed("", &format!("/F 9 Tf {} Tj 400 0 Td {} Tj", glyphs(FOOTER), glyphs("1/1"))),
+            vec!["folder path: ///Users/ann/Desktop/"],
+        ),
         (
             pdf("1 0 obj <</ByteRange[]/Name(Ann)/Location(Oslo)>> endobj"),
             vec!["person named: Ann", "place: Oslo"],
@@ -222,7 +234,14 @@ fn whatever_is_skipped_is_listed() {
         (excel(&record(0x2f, b"")), "Workbook", Encrypted),
         (pdf("trailer <</Encrypt 5 0 R>>"), "", Encrypted),
         (pdf(untyped), "attachment", UnknownFormat),
-        (pdf(pdf_stream("/Filter/LZWDecode", b"secret")), "object 9", UnknownFormat),
+        (pdf(pdf_stream("/Filter/LZWDecode", b"secret")), "object 9", Damaged),
+        (pdf(pdf_stream("/Filter/Private", b"secret")), "object 9", UnknownFormat),
+        (pdf(pdf_stream("", b"BT <0102> Tj ET")), "object 9 > text", UnknownFormat),
+        (
+            printed("", &format!("/Bare 9 Tf {} Tj", glyphs(ADDRESS))),
+            "page 1 > text",
+            UnknownFormat,
+        ),
         (pdf("1 0 obj <</Author 7 0 R>> endobj"), "object 7", UnknownFormat),
         (join![pdf(""), b"secret"], "data after the end", UnknownFormat),
         (mail("a.bin", b"secret"), "a.bin", UnknownFormat),
@@ -240,4 +259,33 @@ fn a_member_that_the_list_leaves_out_is_still_found() {
     (end[8], end[10], end[12]) = (1, 1, end[12] - (file.len() - second) as u8);
     let unread = report(&join![file[..second], end]).unread;
     assert_eq!(unread.iter().map(|part| &part.part).collect::<Vec<_>>(), ["leftover data"]);
+}
+
+#[test]
+fn a_pdf_gives_up_the_text_that_only_its_fonts_explain() {
+    let shown = format!("/F 9 Tf {} Tj", glyphs(ADDRESS));
+    let kerned = format!("/F 9 Tf [{} 20 {}] TJ", glyphs("ann@e"), glyphs("xample.org"));
+    let stream = |number: u8, keys: &str, body: &str| {
+        format!(
+            "{number} 0 obj <<{keys}/Length {}>> stream\n{body}\nendstream endobj\n",
+            body.len()
+        )
+    };
+    let text = format!("BT {shown} ET");
+    let removed = stream(20, "", &text) + "21 0 obj <</Parent 2 0 R/Contents 20 0 R>> endobj\n";
+    let unused = stream(20, "/Subtype/Form/BBox[0 0 9 9]/Resources 4 0 R", &text);
+    let redaction = stream(9, "", "") + "trailer <</Root 1 0 R>>\n%%EOF\n";
+    for file in [
+        printed("", &kerned),
+        printed("", &format!("2 Tc {shown}")),
+        printed("", &format!("3 Tr {shown}")),
+        printed("", &format!("/OC/Off BDC {shown} EMC")),
+        printed("", &format!("/Span<</ActualText(nothing)>> BDC {shown} EMC")),
+        printed(&removed, ""),
+        printed(&unused, ""),
+        join![printed("", &shown), redaction],
+    ] {
+        assert!(!String::from_utf8_lossy(&file).contains("example"));
+        assert_holds(&file, &["mail address: ann@example.org"], &[]);
+    }
 }

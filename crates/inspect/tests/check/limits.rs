@@ -25,7 +25,7 @@ fn deep_structures_stop_before_the_stack_does() {
         deep(&|inner| chunk(b"RIFF", &join![b"WAVE", inner])),
         mp3(&deep(&|inner| id3_frame(b"CHAP", &join![[0; 17], inner]))),
         ole(&[("PowerPoint Document", &deep(&|inner| join![le(15), counted(inner)]))]),
-        pdf("[".repeat(100_000)),
+        pdf("[".repeat(500) + &"]".repeat(500)),
         "<svg>".repeat(100_000).into(),
         r"{\rtf".repeat(100_000).into(),
         "From: a\nContent-Type: message/rfc822\n\n".repeat(10_000).into(),
@@ -34,6 +34,8 @@ fn deep_structures_stop_before_the_stack_does() {
         let report = report(&file);
         assert!(report.unread.iter().any(|part| part.reason == TooDeep), "{report:?}");
     }
+    // The PDF library gives up on deeper ones by itself.
+    assert_holds(&pdf("[".repeat(100_000)), &[], &[("", Damaged)]);
 }
 
 #[test]
@@ -89,7 +91,7 @@ fn a_failed_read_is_an_error_and_not_damage() {
     }
 }
 
-/// A panic would end the user's client. `ROUNDS` in the environment makes the run longer.
+/// A panic would leave the rest of the file unread. `ROUNDS` in the environment makes the run longer.
 #[test]
 fn damaged_files_give_printable_reports() {
     let rounds = std::env::var("ROUNDS").map_or(500, |rounds| rounds.parse().unwrap());

@@ -27,3 +27,13 @@ fn assert_holds(file: &[u8], details: &[&str], unread: &[(&str, Reason)]) {
     let listed: Vec<_> = report.unread.iter().map(|part| (&*part.part, part.reason)).collect();
     assert_eq!(listed, unread);
 }
+
+#[test]
+#[ignore = "writes the samples to the folder CORPUS, for .fuzz/run"]
+fn corpus() {
+    let Some(folder) = std::env::var_os("CORPUS").map(std::path::PathBuf::from) else { return };
+    std::fs::create_dir_all(&folder).unwrap();
+    for (number, (file, _)) in media::samples().iter().chain(&documents::samples()).enumerate() {
+        std::fs::write(folder.join(number.to_string()), file).unwrap();
+    }
+}

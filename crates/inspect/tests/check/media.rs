@@ -32,6 +32,10 @@ pub fn samples() -> Vec<(Vec<u8>, Vec<&'static str>)> {
         data_encoding::BASE64.encode(&photo())
     );
     vec![
+        (
+            screenshot(&profile("Color LCD", &[(b"mmod", b"mmod", &[0, 0, 7].map(be).concat())])),
+            vec!["serial number: monitor 7 (colour profile)"],
+        ),
         (jpeg(&join![city, segment(0xe1, &join![XMP_PREFIX, XMP])]), vec!["place: Oslo", AUTHOR]),
         (photo(), vec![POSITION]),
         (exif(), vec![POSITION]),

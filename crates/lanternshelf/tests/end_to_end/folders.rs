@@ -121,6 +121,27 @@ fn the_summary_names_details_time_and_unchecked_formats() {
 }
 
 #[test]
+fn a_file_that_crashes_the_check_costs_only_the_rest_of_that_file() {
+    let folder = tempfile::tempdir().unwrap();
+    // Each filter makes these bytes 64 times as many, which is past the worker's memory.
+    let bomb = [
+        format!("%PDF-1.4\n{}<</Author(Ann)>>\n", " ".repeat(3 << 20)).as_bytes(),
+        b"1 0 obj <</Filter[/RunLengthDecode/RunLengthDecode/RunLengthDecode]>> stream\n",
+        &[129; 7000],
+        // The three filters' end marks, each inside the next.
+        b"\x02\0\x80\x80\x80endstream endobj",
+    ]
+    .concat();
+    fs::write(folder.path().join("a.pdf"), bomb).unwrap();
+    fs::write(folder.path().join("b.pdf"), "%PDF-1.4\n<</Author(Bo)>>").unwrap();
+    let command = program("publish --dry-run --home");
+    let files = &command.arg(folder.path().join("none")).arg(folder.path()).json()["files"];
+    assert_eq!(files[0]["unread"][0]["reason"], "broke_off");
+    assert_eq!([0, 1].map(|at| &files[at]["details"][0]["value"]), ["Ann", "Bo"]);
+    assert_eq!([0, 1].map(|at| &files[at]["coverage"]), ["partial", "checked"]);
+}
+
+#[test]
 fn a_clients_home_is_never_published() {
     let net = Net::shared();
     let client = net.publisher("--lane newsroom");

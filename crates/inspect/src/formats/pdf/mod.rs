@@ -1,16 +1,26 @@
 //! PDF. The file is read from start to end, not through its index, so that the objects of
 //! earlier revisions are seen too.
 
+mod pages;
 mod stream;
-mod syntax;
+mod tokens;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use syntax::{Dictionary, Parser, Value};
+use pages::Pages;
+use shelf_pdf::syntax::{
+    Pdf,
+    object::{
+        Array, Dict, FromBytes,
+        MaybeRef::{NotRef, Ref},
+        Object, ObjectIdentifier,
+    },
+};
+use tokens::{Token, Value, direct, is};
 
 use crate::{
     Kind::{self, *},
-    Reason::{self, Damaged, Encrypted, TooLarge, UnknownFormat},
+    Reason::{self, Damaged, Encrypted, TooDeep, TooLarge, UnknownFormat},
     input::{Input, Result},
     metadata::decode,
     scan::Scan,
@@ -20,6 +30,11 @@ use crate::{
 /// The most that is remembered about objects, in case another refers to them.
 const NOTES_BYTES_MAX: usize = 8 << 20;
 const NOTE_COST: usize = 64;
+/// The library needs the whole file in memory to read its text.
+const FILE_BYTES_MAX: u64 = 256 << 20;
+const DEPTH_MAX: usize = 40;
+/// A value takes as long as this many bytes of plain reading.
+const VALUE_COST: u64 = 16;
 /// The keys that mark the document's information, which has no type.
 const INFO_KEYS: [&str; 5] = ["Author", "Producer", "Creator", "CreationDate", "ModDate"];
 /// In a certificate, the identifier of a common name.
@@ -27,18 +42,29 @@ const COMMON_NAME: &[u8] = b"\x06\x03\x55\x04\x03";
 
 /// Checks a file.
 pub fn scan(input: Input, scan: &mut Scan) -> Result {
-    // Encrypted strings would only give nonsense, but the XMP is sometimes left plain.
+    let (mut document, mut rest) = (Document::default(), input);
+    let before = rest.split(input.find(b"%PDF-")?.unwrap_or(0))?;
     let tail = input.after(input.len().saturating_sub(4096))?;
     if tail.find(b"/Encrypt ")?.is_some() || input.up_to(4096).find(b"/Encrypt ")?.is_some() {
-        sweep::bytes(input.after(input.find(b"%PDF-")?.unwrap_or(0) + 1)?, scan)?;
+        // Encrypted strings would only give nonsense, but the XMP is sometimes left plain.
+        sweep::bytes(rest.after(1)?, scan)?;
+        // Many such files need no password. Only their last revision is decrypted.
+        scan.part("", |scan| document.decrypted(input, scan));
         return Err(Encrypted);
     }
-    let mut document = Document::default();
-    let mut rest = input;
-    scan.unknown("data before the start", rest.split(input.find(b"%PDF-")?.unwrap_or(0))?);
+    scan.unknown("data before the start", before);
     let outcome = document.objects(rest, scan);
     document.resolve(scan);
+    scan.part("", |scan| document.text(input, scan));
     outcome
+}
+
+/// The first `len` bytes of `input` as a document, if they are one.
+fn open(input: Input, len: u64) -> Result<Option<Pdf>> {
+    if len > FILE_BYTES_MAX {
+        return Err(TooLarge);
+    }
+    Ok(Pdf::new(input.up_to(len).copied()?).ok())
 }
 
 /// Checks the document at the front of `input`, up to its last end marker, and consumes it.
@@ -63,116 +89,172 @@ struct Document {
     plain_streams: BTreeSet<u64>,
     /// Objects that hold a file or a program's own data, and what to call them.
     files: BTreeMap<u64, &'static str>,
+    /// Streams that show text, which cannot be read without its fonts.
+    text_streams: BTreeSet<u64>,
+    /// For each end marker that is not the last, how many bytes follow it.
+    earlier_ends: Vec<u64>,
     notes_bytes: usize,
 }
 
+/// Where the walk through a file stops to read on by itself.
+enum Stop {
+    Stream,
+    End,
+}
+
 impl Document {
-    fn objects(&mut self, input: Input, scan: &mut Scan) -> Result {
-        let mut parser = Parser::new(input);
-        // The last two numbers, the current object, and its dictionary.
-        let (mut numbers, mut object, mut dictionary) = ([0; 2], 0, Dictionary::default());
+    fn objects(&mut self, mut rest: Input, scan: &mut Scan) -> Result {
+        // The last two numbers, the current object, and its dictionary as it is written.
+        let (mut numbers, mut object, mut written) = ([0; 2], 0, Vec::new());
         loop {
-            let before = parser.rest()?;
-            let word = match parser.next() {
-                Ok(None) => return Ok(()),
-                Ok(Some(Value::Word(word))) => word,
-                Ok(Some(value)) => {
-                    self.object(object, &value, scan)?;
-                    if let Value::Dictionary(found) = value {
-                        dictionary = found;
+            let stop = tokens::read(&mut rest, |token| {
+                match token {
+                    Token::Object(value) => {
+                        self.object(object, &value, scan)?;
+                        written =
+                            value.into_dict().map(|dict| dict.data().into()).unwrap_or_default();
                     }
-                    continue;
+                    Token::Word(b"obj") => (object, written) = (numbers[0], Vec::new()),
+                    Token::Word(b"stream") => return Ok(Some(Stop::Stream)),
+                    Token::Word(b"%%EOF") => return Ok(Some(Stop::End)),
+                    Token::Word(
+                        b"endobj" | b"xref" | b"trailer" | b"startxref" | b"n" | b"f" | b"R"
+                        | b"null" | b"true" | b"false",
+                    ) => {}
+                    Token::Word([b'%', comment @ ..]) => {
+                        if comment.is_ascii() && !comment.starts_with(b"PDF-") {
+                            scan.field("comment", &decode(comment));
+                        }
+                    }
+                    Token::Word(word)
+                        if word.iter().all(|byte| b"0123456789.+-".contains(byte)) =>
+                    {
+                        numbers = [numbers[1], tokens::number(word).unwrap_or(0)];
+                    }
+                    Token::Word(_) => return Err(Damaged),
                 }
-                Err(reason) => {
-                    parser = Parser::new(skip_object(before, reason, scan)?);
-                    continue;
+                Ok(None)
+            });
+            match stop {
+                Ok(None) => return Ok(()),
+                Ok(Some(Stop::Stream)) => {
+                    let dict = Dict::from_bytes(&written).unwrap_or_default();
+                    match stream::split(&mut rest, &dict) {
+                        Ok(body) => self.stream(object, &dict, body, scan),
+                        Err(reason) => rest = skip_object(rest, reason, scan)?,
+                    }
                 }
-            };
-            match &word[..] {
-                b"obj" => (object, dictionary) = (numbers[0], Dictionary::default()),
-                b"stream" => {
-                    let mut rest = parser.rest()?;
-                    let Ok(body) = stream::split(&mut rest, &dictionary) else {
-                        parser = Parser::new(skip_object(before, Damaged, scan)?);
-                        continue;
-                    };
-                    let name = format!("object {object}");
-                    scan.part(&name, |scan| stream::scan(self, object, &dictionary, body, scan));
-                    parser = Parser::new(rest);
-                }
-                b"endobj" | b"xref" | b"trailer" | b"startxref" | b"n" | b"f" | b"R" | b"null"
-                | b"true" | b"false" => {}
-                b"%%EOF" => {
-                    let rest = parser.rest()?;
+                Ok(Some(Stop::End)) => {
                     if rest.find(b"%%EOF")?.is_none() && rest.find(b"endobj")?.is_none() {
                         scan.file("data after the end", rest);
                         return Ok(());
                     }
+                    self.note(0)?;
+                    self.earlier_ends.push(rest.len());
                 }
-                [b'%', comment @ ..] => {
-                    if comment.is_ascii() && !comment.starts_with(b"PDF-") {
-                        scan.field("comment", &decode(comment));
-                    }
-                }
-                _ if word.iter().all(|byte| b"0123456789.+-".contains(byte)) => {
-                    numbers = [numbers[1], Value::Word(word).number().unwrap_or(0)];
-                }
-                _ => parser = Parser::new(skip_object(before, Damaged, scan)?),
+                Err(reason) => rest = skip_object(rest, reason, scan)?,
             }
         }
     }
 
-    fn object(&mut self, object: u64, value: &Value, scan: &mut Scan) -> Result {
-        if let Value::String(text) = value {
+    /// Searches the text of every revision, the newest first.
+    fn text(&self, input: Input, scan: &mut Scan) -> Result {
+        if self.plain_streams.is_empty() {
+            return Ok(());
+        }
+        let mut pages = Pages::default();
+        for after in [0].iter().chain(self.earlier_ends.iter().rev()) {
+            if let Some(pdf) = open(input, input.len() - after)? {
+                pages.scan(&pdf, scan);
+            }
+        }
+        for object in self.text_streams.iter().filter(|object| !pages.streams.contains(object)) {
+            scan.unread(&format!("object {object} > text"), UnknownFormat);
+        }
+        Ok(())
+    }
+
+    /// Reads what the index lists, if the file opens without a password.
+    fn decrypted(&mut self, input: Input, scan: &mut Scan) -> Result {
+        let Some(pdf) = open(input, input.len())? else { return Ok(()) };
+        for object in pdf.objects() {
+            scan.part("", |scan| self.value(&NotRef(object.clone()), 0, scan));
+            // The library has listed the objects of a pack by themselves.
+            if let Object::Stream(stream) = object
+                && !is(stream.dict(), "Type", "ObjStm")
+            {
+                let (number, body) = (stream.obj_id().obj_number.into(), stream.raw_data());
+                self.stream(number, stream.dict(), scan.input(&body), scan);
+            }
+        }
+        for (number, ..) in self.wanted.clone() {
+            let text = pdf.xref().get::<Object>(ObjectIdentifier::new(number as u32, 0));
+            text.filter(|it| matches!(it, Object::String(_)))
+                .map_or(Ok(()), |text| self.object(number, &text, scan))?;
+        }
+        self.resolve(scan);
+        Pages::default().scan(&pdf, scan);
+        Ok(())
+    }
+
+    fn stream(&mut self, object: u64, dict: &Dict, body: Input, scan: &mut Scan) {
+        scan.part(&format!("object {object}"), |scan| stream::scan(self, object, dict, body, scan));
+    }
+
+    fn object(&mut self, object: u64, value: &Object, scan: &mut Scan) -> Result {
+        if let Object::String(text) = value {
             let text: String = decode(text).chars().take(200).collect();
             self.note(text.len())?;
             self.strings.insert((object, text));
         }
-        self.value(value, scan)
+        self.value(&NotRef(value.clone()), 0, scan)
     }
 
-    /// Recurses as deep as the parser allowed.
-    fn value(&mut self, value: &Value, scan: &mut Scan) -> Result {
+    fn value(&mut self, value: &Value, depth: usize, scan: &mut Scan) -> Result {
+        scan.spend(VALUE_COST)?;
         match value {
-            Value::String(text) => sweep::text(decode(text).as_bytes(), scan),
-            Value::Array(values) => values.iter().try_for_each(|value| self.value(value, scan))?,
-            Value::Dictionary(dictionary) => self.dictionary(dictionary, scan)?,
+            _ if depth > DEPTH_MAX => return Err(TooDeep),
+            NotRef(Object::String(text)) => sweep::text(decode(text).as_bytes(), scan),
+            NotRef(Object::Array(values)) => {
+                scan.spend(values.data().len() as u64)?;
+                values.raw_iter().try_for_each(|value| self.value(&value, depth + 1, scan))?;
+            }
+            NotRef(Object::Dict(dict)) => self.dictionary(dict, depth, scan)?,
+            NotRef(Object::Stream(stream)) => self.dictionary(stream.dict(), depth, scan)?,
             _ => {}
         }
         Ok(())
     }
 
-    fn dictionary(&mut self, dictionary: &Dictionary, scan: &mut Scan) -> Result {
-        let has = |key: &&str| dictionary.get(key).is_some();
+    fn dictionary(&mut self, dict: &Dict, depth: usize, scan: &mut Scan) -> Result {
+        scan.spend(dict.data().len() as u64)?;
+        let has = |key: &&str| dict.contains_key(key);
         let is_annotation = has(&"Rect") && has(&"Subtype");
-        let is_comment = is_annotation && dictionary.name("Subtype") != b"Widget";
+        let is_comment = is_annotation && !is(dict, "Subtype", "Widget");
         let is_signature = has(&"ByteRange");
         let is_info = !is_annotation
-            && matches!(dictionary.name("Type"), b"" | b"Info")
+            && (!has(&"Type") || is(dict, "Type", "Info"))
             && INFO_KEYS.iter().any(has);
-        for (key, value) in &dictionary.0 {
+        for (key, value) in &tokens::entries(dict)? {
             let kind = match (&key[..], value) {
                 (b"Encrypt", _) => {
                     scan.unread("", Encrypted);
                     None
                 }
-                (b"EF", Value::Dictionary(files)) => {
-                    files.0.iter().try_for_each(|(_, file)| self.file(file, "attachment"))?;
+                (b"EF", NotRef(Object::Dict(files))) => {
+                    files.entries().try_for_each(|(_, file)| self.files(&file, "attachment"))?;
                     None
                 }
                 (b"EF", _) => {
                     scan.unread("attachment", UnknownFormat);
                     None
                 }
-                (
-                    b"Private" | b"XFA" | b"3DD" | b"Sound",
-                    Value::Reference(_) | Value::Array(_),
-                )
-                | ([b'A', b'I', ..], Value::Reference(_)) => {
-                    self.file(value, "a program's own data")?;
+                (b"Private" | b"XFA" | b"3DD" | b"Sound", Ref(_) | NotRef(Object::Array(_)))
+                | ([b'A', b'I', ..], Ref(_)) => {
+                    self.files(value, "a program's own data")?;
                     None
                 }
-                (b"Contents", Value::String(signature)) if is_signature => {
+                (b"Contents", NotRef(Object::String(signature))) if is_signature => {
                     certificate_names(signature, scan);
                     None
                 }
@@ -191,36 +273,36 @@ impl Document {
             let is_shown =
                 is_info || matches!(&key[..], b"V" | b"UF" | b"Reason" | b"PTEX.FileName");
             match value {
-                Value::String(text) if kind.is_some() || is_shown => {
+                NotRef(Object::String(text)) if kind.is_some() || is_shown => {
                     report(kind, &decode(key), &decode(text), scan);
                 }
-                Value::Name(text) if kind.is_some() => report(kind, "", &decode(text), scan),
-                Value::Array(values) if kind.is_some() || is_info => {
-                    for value in values {
-                        if let Value::String(text) = value {
-                            report(kind, &decode(key), &decode(text), scan);
-                        }
+                NotRef(Object::Name(text)) if kind.is_some() => {
+                    report(kind, "", &decode(text), scan)
+                }
+                NotRef(Object::Array(values)) if kind.is_some() || is_info => {
+                    for text in values.raw_iter().filter_map(direct).filter_map(Object::into_string)
+                    {
+                        report(kind, &decode(key), &decode(&text), scan);
                     }
                 }
-                Value::Reference(object) if kind.is_some() || is_shown => {
+                Ref(object) if kind.is_some() || is_shown => {
                     self.note(key.len())?;
-                    self.wanted.insert((*object, kind, decode(key).into()));
+                    self.wanted.insert((object.obj_number.into(), kind, decode(key).into()));
                 }
                 _ => {}
             }
-            self.value(value, scan)?;
+            self.value(value, depth + 1, scan)?;
         }
         Ok(())
     }
 
-    fn file(&mut self, value: &Value, name: &'static str) -> Result {
-        match value {
-            Value::Reference(object) => {
-                self.note(0)?;
-                self.files.insert(*object, name);
-            }
-            Value::Array(values) => values.iter().try_for_each(|value| self.file(value, name))?,
-            _ => {}
+    /// Notes the objects that `value` refers to, by itself or in a list.
+    fn files(&mut self, value: &Value, name: &'static str) -> Result {
+        let listed = if let NotRef(Object::Array(list)) = value { Some(list) } else { None };
+        let listed = listed.into_iter().flat_map(Array::raw_iter).map(|it| it.as_obj_ref());
+        for object in listed.chain([value.as_obj_ref()]).flatten() {
+            self.note(0)?;
+            self.files.insert(object.obj_number.into(), name);
         }
         Ok(())
     }
@@ -232,7 +314,7 @@ impl Document {
     }
 
     /// Follows the references, once every object has been seen.
-    fn resolve(self, scan: &mut Scan) {
+    fn resolve(&self, scan: &mut Scan) {
         let mut last = None;
         for (object, kind, name) in &self.wanted {
             // One name for each object and kind is enough, and keeps this loop linear.
@@ -248,8 +330,8 @@ impl Document {
                 report(*kind, name, text, scan);
             }
         }
-        for (object, name) in self.files {
-            if self.plain_streams.contains(&object) {
+        for (object, name) in &self.files {
+            if self.plain_streams.contains(object) {
                 scan.unread(name, UnknownFormat);
             }
         }

@@ -44,7 +44,7 @@ pub fn this_process() -> Option<()> {
     seccompiler::apply_filter_all_threads(&BpfProgram::try_from(filter.ok()?).ok()?).ok()
 }
 
-/// Watches memory from a thread. The renderer has no code for scripts, files or connections.
+/// Watches memory from a thread. The parsers have no code for scripts, files or connections.
 #[cfg(not(target_os = "linux"))]
 pub fn this_process() -> Option<()> {
     let used = || memory_stats::memory_stats().map(|stats| stats.physical_mem as u64);
@@ -62,7 +62,7 @@ pub fn this_process() -> Option<()> {
 mod tests {
     use std::{fs::File, io::ErrorKind, net::UdpSocket, process::Command};
 
-    const NAME: &str = "confine::tests::a_confined_process_opens_nothing_and_has_bounded_memory";
+    const NAME: &str = "limits::tests::a_confined_process_opens_nothing_and_has_bounded_memory";
 
     /// Runs itself again as a child, since the limits cannot be lifted.
     #[test]

@@ -1,0 +1,202 @@
+//! A device that draws nothing, and notes each glyph's characters and place.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex},
+};
+
+use hayro::{
+    hayro_interpret::{
+        BlendMode, ClipPath, Device, DrawMode, DrawProps, Image, ImageDrawProps,
+        InterpreterSettings, SoftMask,
+        font::{FontData, Glyph, GlyphId, GlyphRun, OutlineGlyph},
+        hayro_cmap::{BfString, WritingMode},
+    },
+    hayro_syntax::object::{self, Dict},
+    kurbo::{Affine, BezPath, Point},
+};
+use unicode_normalization::UnicodeNormalization;
+
+use super::{Text, lines};
+use crate::annotations::decode;
+
+const LETTERS_MAX: usize = 200_000;
+const LETTER_CHARS_MAX: usize = 64;
+/// Glyphs are measured in thousandths of the font's size.
+const EM: f64 = 1000.0;
+/// A file may name the characters of a ligature or a cluster. Longer claims could hide the text.
+const CLUSTER_GLYPHS_MAX: usize = 8;
+
+/// The characters of one glyph, or of a few that belong together.
+pub struct Letter {
+    pub text: String,
+    /// From the glyph's own space, in which the font's size is 1, to the page.
+    pub place: Affine,
+    pub width: f64,
+    pub is_vertical: bool,
+    pub is_undrawn: bool,
+}
+
+impl Letter {
+    /// How far `letters` reach to the left and right, in this letter's space.
+    pub fn extent_of<'a>(&self, letters: impl IntoIterator<Item = &'a Self>) -> (f64, f64) {
+        let inverse = self.place.inverse();
+        let ends = letters.into_iter().flat_map(|letter| {
+            [0.0, letter.width].map(|x| (inverse * letter.place * Point::new(x, 0.0)).x)
+        });
+        ends.fold((0.0, 0.0), |(left, right), x| (x.min(left), x.max(right)))
+    }
+}
+
+/// What is known of a document's fonts.
+#[derive(Default)]
+pub struct Fonts {
+    /// The built-in fonts that have stood in for one that the file does not bring.
+    substitutes: Arc<Mutex<Vec<FontData>>>,
+    shapes: HashMap<u128, Shape>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Shape {
+    is_blank: bool,
+    is_substitute: bool,
+    is_undefined: bool,
+}
+
+impl Fonts {
+    pub fn settings(&self) -> InterpreterSettings {
+        let (usual, substitutes) = (InterpreterSettings::default(), self.substitutes.clone());
+        let resolve = usual.font_resolver.clone();
+        let font_resolver = Arc::new(move |query: &_| {
+            let font = resolve(query)?;
+            substitutes.lock().ok()?.push(font.0.clone());
+            Some(font)
+        });
+        InterpreterSettings { font_resolver, ..usual }
+    }
+
+    fn shape(&mut self, glyph: &OutlineGlyph) -> Shape {
+        *self.shapes.entry(glyph.identifier().glyph_key()).or_insert_with(|| {
+            let font = glyph.font_data().zip(self.substitutes.lock().ok());
+            Shape {
+                is_blank: glyph.outline().is_empty(),
+                is_substitute: font.is_some_and(|(font, substitutes)| {
+                    substitutes.iter().any(|other| (**other).as_ref() == (*font.data).as_ref())
+                }),
+                is_undefined: glyph.glyph_id() == GlyphId::NOTDEF,
+            }
+        })
+    }
+}
+
+pub struct Letters<'f> {
+    fonts: &'f mut Fonts,
+    to_page: Affine,
+    letters: Vec<Letter>,
+    /// For each open stretch of marked content, its first letter and the text that it claims.
+    marks: Vec<(usize, Option<String>)>,
+    /// Where the last run began. Outlined text is drawn twice.
+    last_run: Option<Affine>,
+    lacks_glyphs: bool,
+}
+
+impl<'f> Letters<'f> {
+    pub fn new(fonts: &'f mut Fonts, to_page: Affine) -> Self {
+        let (letters, marks) = Default::default();
+        Self { fonts, to_page, letters, marks, last_run: None, lacks_glyphs: false }
+    }
+
+    pub fn into_text(mut self) -> Text {
+        let runs = self.letters.split(|letter| !letter.text.is_empty());
+        let unknown_run = runs.map(<[_]>::len).max().unwrap_or(0);
+        let is_cut = self.letters.len() >= LETTERS_MAX;
+        self.letters.retain(|letter| !letter.text.is_empty());
+        let words = lines::words(self.letters);
+        Text { words, lacks_glyphs: self.lacks_glyphs, unknown_run, is_cut }
+    }
+}
+
+impl<'a> Device<'a> for Letters<'_> {
+    fn draw_glyph_run(&mut self, run: &GlyphRun<'_, 'a>, props: DrawProps<'a>, mode: &DrawMode) {
+        let start = run.glyphs().first().map(|glyph| props.transform * glyph.transform());
+        if std::mem::replace(&mut self.last_run, start) == start
+            && matches!(mode, DrawMode::Stroke(_))
+        {
+            return;
+        }
+        for glyph in run.glyphs().iter().take(LETTERS_MAX.saturating_sub(self.letters.len())) {
+            let text = match glyph.as_unicode() {
+                Some(BfString::Char(character)) => plain(character.encode_utf8(&mut [0; 4])),
+                Some(BfString::String(characters)) => plain(&characters),
+                None => String::new(),
+            };
+            let (width, shape) = match &**glyph {
+                Glyph::Outline(glyph) => (glyph.advance_width(), self.fonts.shape(glyph)),
+                Glyph::Type3(glyph) => (glyph.advance_width(), Shape::default()),
+            };
+            let is_visible = !matches!(mode, DrawMode::Invisible);
+            let is_undrawn = is_visible
+                && shape.is_blank
+                && (shape.is_substitute || shape.is_undefined)
+                && !text.trim().is_empty();
+            // A substitute that is not told the character draws nothing, or the wrong one.
+            self.lacks_glyphs |= is_undrawn || is_visible && shape.is_substitute && text.is_empty();
+            self.letters.push(Letter {
+                text,
+                place: self.to_page * props.transform * glyph.transform() * Affine::scale(EM),
+                width: width.map_or(0.5, |width| f64::from(width) / EM),
+                is_vertical: run.writing_mode() == WritingMode::Vertical,
+                is_undrawn,
+            });
+        }
+    }
+
+    fn begin_marked_content(&mut self, _: &[u8], properties: Option<&Dict<'_>>) {
+        let claimed = properties.and_then(|it| it.get::<object::String<'_>>("ActualText"));
+        self.marks.push((self.letters.len(), claimed.map(|text| plain(&decode(&text)))));
+    }
+
+    fn end_marked_content(&mut self) {
+        let Some((first, Some(text))) = self.marks.pop() else { return };
+        let Some(cluster @ [head, ..]) = self.letters.get(first..) else { return };
+        if cluster.len() > CLUSTER_GLYPHS_MAX || text.is_empty() {
+            return;
+        }
+        let (left, right) = head.extent_of(cluster);
+        let place = head.place * Affine::translate((left, 0.0));
+        let joined = Letter { text, place, width: right - left, ..*head };
+        self.letters.splice(first.., [joined]);
+    }
+
+    fn draw_path(&mut self, _: &BezPath, _: DrawProps<'a>, _: &DrawMode) {}
+    fn draw_image(&mut self, _: Image<'a, '_>, _: ImageDrawProps<'a>) {}
+    fn push_clip_path(&mut self, _: &ClipPath) {}
+    fn pop_clip(&mut self) {}
+    fn push_transparency_group(
+        &mut self,
+        _: f32,
+        _: Option<SoftMask<'a>>,
+        _: BlendMode,
+        _: bool,
+        _: bool,
+    ) {
+    }
+    fn pop_transparency_group(&mut self) {}
+}
+
+/// `text` as one would type it: ligatures, Arabic's joined forms and the radicals that share an
+/// ideograph's glyph become their letters.
+fn plain(text: &str) -> String {
+    let mut plain = String::new();
+    for character in text.chars().take(LETTER_CHARS_MAX) {
+        match character {
+            '\u{2f00}'..='\u{2fdf}' | '\u{fb00}'..='\u{fdff}' | '\u{fe70}'..='\u{fefc}' => {
+                plain.extend(character.nfkc());
+            }
+            _ if character.is_whitespace() => plain.push(' '),
+            _ if character.is_control() || character == char::REPLACEMENT_CHARACTER => {}
+            _ => plain.push(character),
+        }
+    }
+    plain
+}

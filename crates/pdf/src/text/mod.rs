@@ -1,0 +1,104 @@
+//! A page's text, for reading aloud, selecting and searching.
+//!
+//! A PDF only places glyphs. `letters` notes each one's characters, and `lines` puts them in the
+//! order of reading and finds the words.
+
+mod letters;
+mod lines;
+
+use std::sync::LazyLock;
+
+use hayro::{
+    hayro_interpret::{Context, InterpreterCache, TransformExt, interpret, interpret_page},
+    hayro_syntax::{
+        Pdf,
+        content::TypedIter,
+        page::{Page, Resources},
+        xref::XRef,
+    },
+    kurbo::{Affine, Rect},
+};
+use letters::{Fonts, Letters};
+use serde::{Deserialize, Serialize};
+
+/// A document with no layers, so that none is switched off.
+static UNLAYERED: LazyLock<Pdf> = LazyLock::new(|| {
+    let file = "%PDF-1.7\n1 0 obj<</Type/Catalog/Pages 2 0 R>>endobj\n\
+        2 0 obj<</Type/Pages/Kids[]>>endobj\ntrailer<</Root 1 0 R>>";
+    Pdf::new(Vec::from(file)).expect("the tests open it")
+});
+
+/// A word, and where it stands. Lengths are in widths of the page, from its top left corner.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Word {
+    /// Its characters in the order of reading, with the space, tab or line end that follows.
+    pub text: String,
+    /// The left end of its baseline.
+    pub x: f32,
+    /// The same, downwards.
+    pub y: f32,
+    /// Along the baseline.
+    pub width: f32,
+    /// The font's size.
+    pub size: f32,
+    /// The baseline's slope, clockwise in radians.
+    pub angle: f32,
+    /// Whether the picture lacks it, since the file does not bring its font.
+    pub undrawn: bool,
+}
+
+/// What a page or other content says.
+pub struct Text {
+    /// In the order of drawing, except along a line that has right-to-left script.
+    pub words: Vec<Word>,
+    /// Whether some visible characters cannot be drawn.
+    pub lacks_glyphs: bool,
+    /// The most glyphs in a row for which the file names no character.
+    pub unknown_run: usize,
+    /// Whether there was more text than is kept.
+    pub is_cut: bool,
+}
+
+impl Text {
+    /// The words, joined.
+    pub fn joined(&self) -> String {
+        joined(&self.words)
+    }
+}
+
+pub fn joined(words: &[Word]) -> String {
+    words.iter().map(|word| &*word.text).collect::<String>().trim_end().into()
+}
+
+/// Reads the text of one document, and keeps its fonts from page to page. It has no limits on
+/// time or memory, so it belongs in a confined process.
+#[derive(Default)]
+pub struct Transcriber<'a> {
+    cache: InterpreterCache<'a>,
+    fonts: Fonts,
+}
+
+impl<'a> Transcriber<'a> {
+    /// What a reader sees on `page`, and the invisible text under a scan.
+    pub fn page(&mut self, page: &Page<'a>) -> Text {
+        let scale = Affine::scale(1.0 / f64::from(page.render_dimensions().0));
+        let mut context = self.context(page.xref());
+        let mut letters =
+            Letters::new(&mut self.fonts, scale * page.initial_transform(true).to_kurbo());
+        interpret_page(page, &mut context, &mut letters);
+        letters.into_text()
+    }
+
+    /// What drawing `instructions` would say with every layer switched on.
+    pub fn content(&mut self, instructions: &[u8], resources: &Resources<'a>) -> Text {
+        let mut context = self.context(UNLAYERED.xref());
+        let mut letters = Letters::new(&mut self.fonts, Affine::FLIP_Y);
+        interpret(TypedIter::new(instructions), resources, &mut context, &mut letters);
+        letters.into_text()
+    }
+
+    fn context(&self, xref: &'a XRef) -> Context<'a> {
+        let everywhere = Rect::new(-1e6, -1e6, 1e6, 1e6);
+        Context::new(Affine::IDENTITY, everywhere, &self.cache, xref, self.fonts.settings())
+    }
+}
