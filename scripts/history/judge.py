@@ -34,6 +34,7 @@ SERVER_FILES = {
     "roster.toml",
     "server.log",
     "server.toml",
+    "spent",
 }
 # A log with a line for each request would have thousands.
 LOG_LINES_MAX = 100

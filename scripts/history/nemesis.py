@@ -27,7 +27,7 @@ VERBS = {
 STEWARDS = [0, 1, 2]
 # The one house that is hit, the stewards at fault, and the seconds. The grace period is 20.
 RAIDS = [(None, 3, 12), (None, 1, 35), (0, 2, 12), (1, 0, 35), (2, 1, 35)]
-CHANGING_FILES = ["blocks", "notices", "roster.toml"]
+CHANGING_FILES = ["blocks", "notices", "roster.toml", "spent"]
 
 
 class Nemesis:

@@ -97,4 +97,5 @@ def wipe(folder: Path) -> None:
         (folder / "roster.toml").unlink(missing_ok=True)
     elif (folder / "blocks").exists():
         (folder / "notices").unlink(missing_ok=True)
+        (folder / "spent").unlink(missing_ok=True)
         run("server", "reset", "--dir", folder, "--yes")

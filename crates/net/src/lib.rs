@@ -17,6 +17,7 @@ pub mod records;
 pub mod ring;
 pub mod roster;
 pub mod rpc;
+pub mod seats;
 pub mod source;
 pub mod token;
 pub mod wire;

@@ -12,6 +12,7 @@ mod node;
 pub mod notices;
 pub mod relay;
 pub mod repair;
+pub mod seats;
 mod server;
 pub mod steward;
 mod throttle;

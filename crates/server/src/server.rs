@@ -28,6 +28,8 @@ pub struct Config {
     pub store: Arc<Store>,
     /// Where the notices of feeds are kept.
     pub notices: Records,
+    /// Where a witness keeps spent tokens.
+    pub spent: Records,
     pub limits: Limits,
 }
 
@@ -63,7 +65,7 @@ impl Server {
         mut registry: Registry,
         wrap: impl FnOnce(Arc<Courier>) -> Arc<dyn Answers>,
     ) -> Self {
-        let Config { identity, directory, store, notices, limits } = config;
+        let Config { identity, directory, store, notices, spent, limits } = config;
         let node = Node::new(host.clone(), identity, directory, limits);
         let mut router = Router::new();
         let holder = Holder::new(node.clone(), store, &mut registry);
@@ -77,7 +79,7 @@ impl Server {
         let parts = (node.clone(), holder.clone(), relay.clone());
         let measure = move || Usage::of(&parts.0, &parts.1, parts.2.lane_rate());
         usage::route(node.clone(), &mut router, measure);
-        crate::witness::start(&node, &mut router, &mut registry);
+        crate::witness::start(&node, spent, &mut router, &mut registry);
         let (gatekeeper, calls) = (node.clone(), Counter::<u64>::default());
         registry.register("calls", "Calls of all kinds that came in", calls.clone());
         router.filter(move |peer, kind| {

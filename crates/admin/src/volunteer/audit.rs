@@ -42,9 +42,10 @@ fn describe(folder: &Folder, settings: &Settings, path: &Path) -> &'static str {
         (&settings.network, "Public. Names the network, its stewards and its servers."),
         (Path::new(ROSTER), "Public. A newer list of the servers."),
         (
-            Path::new(super::notices::NOTICES),
+            Path::new(super::records::NOTICES),
             "Noise. Holds every feed's notice, as all holders do.",
         ),
+        (Path::new(super::records::SPENT), "Noise. Holds hashes of some spent tokens."),
         (Path::new(LOG), "See below."),
         (Path::new(RETIRING), "Says that the server is retiring."),
         (Path::new("pid"), "The server's process number."),

@@ -82,7 +82,9 @@ impl Folder {
         match FileDisk::open(&path).and_then(|_locked| fs::remove_file(&path)) {
             Err(error) if error.kind() != ErrorKind::NotFound => Err(explain(&path, error.into())),
             _ => {
-                let _ = fs::remove_file(self.file(super::notices::NOTICES));
+                for name in [super::records::NOTICES, super::records::SPENT] {
+                    let _ = fs::remove_file(self.file(name));
+                }
                 self.create_store(&settings, &identity)
             }
         }
@@ -121,7 +123,7 @@ impl Folder {
         let store = open().map_err(|error| explain(&path, error))?;
         let size = shelf_store::disk_bytes_for(store.slots());
         ensure!(
-            size <= settings.store_bytes(),
+            size <= settings.store_bytes_max(),
             "the block store was made for a larger capacity than {SETTINGS} now gives. Put the old \
              one back. To shrink it, use `lanternshelf server resize`"
         );

@@ -7,7 +7,7 @@ mod check;
 mod folder;
 mod init;
 mod metrics;
-mod notices;
+mod records;
 mod resize;
 mod serve;
 mod settings;

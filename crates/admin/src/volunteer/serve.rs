@@ -36,6 +36,7 @@ pub fn run(folder: &Folder) -> Result<()> {
     let directory = folder.directory(&settings)?;
     let store = Arc::new(folder.open_store(&settings, &identity)?);
     let notices = folder.open_notices(&settings, &identity)?;
+    let spent = folder.open_spent(&settings, &identity)?;
 
     shelf_runtime::run(settings.threads(), |machine| async move {
         let metrics_listener = metrics::listen(settings.metrics).await?;
@@ -49,6 +50,7 @@ pub fn run(folder: &Folder) -> Result<()> {
             directory: directory.clone(),
             store: store.clone(),
             notices,
+            spent,
             limits,
         };
         let server = Arc::new(Server::start_with(host.clone(), config, registry));

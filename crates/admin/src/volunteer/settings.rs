@@ -20,6 +20,8 @@ const CAPACITY_MIN: u64 = 1 << 20;
 const BANDWIDTH_MIN: u64 = 125_000;
 /// For the log, the roster and the settings.
 const SMALL_FILES_MAX: u64 = 64 << 20;
+/// How much of the file of spent tokens fits among those.
+const SPENT_AMONG_SMALL_FILES: u64 = 4 << 20;
 const CAPACITY_PER_CACHE_BYTE: u64 = 32;
 const THREADS_MAX: usize = 256;
 
@@ -124,7 +126,17 @@ impl Settings {
 
     /// The size of the block store. The rest is for the log, the roster and the small files.
     pub fn store_bytes(&self) -> u64 {
-        let rest = |capacity: u64| (capacity / 20).clamp(512 << 10, SMALL_FILES_MAX);
+        let spent = self.capacity.map_or(0, super::records::spent_bytes);
+        self.store_bytes_beside(spent.saturating_sub(SPENT_AMONG_SMALL_FILES))
+    }
+
+    /// The size that version 0.3 gave the block store, which left no room for spent tokens.
+    pub fn store_bytes_max(&self) -> u64 {
+        self.store_bytes_beside(0)
+    }
+
+    fn store_bytes_beside(&self, more: u64) -> u64 {
+        let rest = |capacity: u64| (capacity / 20).clamp(512 << 10, SMALL_FILES_MAX) + more;
         let slots = self.capacity.map(|it| shelf_store::slots_in(it.saturating_sub(rest(it))));
         shelf_store::disk_bytes_for(slots.unwrap_or(1))
     }

@@ -130,6 +130,7 @@ fn serve(me: u8, ports: &[u16], names: &[StripeName]) -> Result<()> {
             directory: directory.clone(),
             store: store.clone(),
             notices,
+            spent: Records::open(Arc::new(NoDisk), &store_key, rng.random())?,
             limits,
         };
         let _server = Server::start(host, config);

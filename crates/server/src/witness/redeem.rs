@@ -8,7 +8,7 @@ use shelf_net::{
     host::Pool,
     token::{
         Payment, Token,
-        witness::{TokenId, Voucher, Witnesses},
+        witness::{TokenId, Voucher},
     },
 };
 use tokio::sync::mpsc;
@@ -36,21 +36,18 @@ pub async fn redeem(
 
 async fn spend(node: &Arc<Node>, name: &StripeName, token: Token) -> Result<Voucher, Refusal> {
     let (roster, id) = (node.directory.current(), TokenId::of(&token.stamp.pass));
+    roster.require_switched_over().map_err(|_| Refusal::Busy)?;
     // Checked here too, so that a false token costs the fleet no call.
     if !token.period.is_spendable_at(node.host.unix_time()) || !token.is_genuine(&roster, name) {
         return Err(Refusal::BadPass);
     }
-    let witnesses = Witnesses::of(&roster, id.group());
+    let witnesses = id.witnesses(&roster);
     let (quorum, all) = (witnesses.quorum(), witnesses.members());
-    // Too few signatures would tie the token to this stripe and pay for nothing.
-    if all.iter().filter(|it| roster.member(&it.id()).is_some()).count() < quorum {
-        return Err(Refusal::Unwitnessed);
-    }
-    let spend = Arc::new(Spend { name: *name, token });
-    let (replies, mut inbox) = mpsc::channel(all.len());
+    let spend = Arc::new(Spend { name: *name, token, seats: witnesses.id() });
+    let (replies, mut inbox) = mpsc::channel(all.len().max(1));
     for witness in all.iter().map(|member| member.contact) {
         let (caller, spend, replies) = (node.clone(), spend.clone(), replies.clone());
-        // Each call runs to its end, so that all eight learn of the token.
+        // Each call runs to its end, so that every witness learns of the token.
         node.host.spawn(Pool::Work, async move {
             let reply = caller.peers.call(&witness, &*spend, CALL_TIMEOUT).await;
             let _ = replies.send((witness.id, reply)).await;
@@ -60,14 +57,14 @@ async fn spend(node: &Arc<Node>, name: &StripeName, token: Token) -> Result<Vouc
     let (mut signatures, mut spent) = (Vec::new(), 0);
     while let Some((witness, reply)) = inbox.recv().await {
         match reply {
-            Ok(Ok(signature)) if id.is_signed(&witness, name, &signature) => {
+            Ok(Ok(signature)) if spend.spending().is_signed(&witness, &signature) => {
                 signatures.push((witness, signature));
             }
             Ok(Err(SpendRefusal::Spent)) => spent += 1,
             _ => {}
         }
         if signatures.len() == quorum {
-            return Ok(Voucher::Witnessed(id, signatures));
+            return Ok(Voucher::Witnessed(id, witnesses.id(), signatures));
         }
         if spent > all.len() - quorum {
             return Err(Refusal::Spent);

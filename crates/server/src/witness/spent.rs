@@ -1,10 +1,16 @@
-//! The table of spent tokens.
+//! The table of spent tokens, in memory.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Bound};
 
 use serde::{Deserialize, Serialize};
 use shelf_format::StripeName;
-use shelf_net::token::{Period, Token, witness::TokenId};
+use shelf_net::{
+    seats::Group,
+    token::{Period, Token, witness::TokenId},
+    wire,
+};
+
+use crate::seats::Summary;
 
 const PAGE_ENTRIES: usize = 4096;
 
@@ -17,14 +23,23 @@ pub struct Entry {
     stripe: Option<[u8; 16]>,
 }
 
-/// Some entries in order, and the id of the next.
-pub type Page = (Vec<(TokenId, Entry)>, Option<TokenId>);
-
 /// Only stewards' allowances make it grow, and it forgets each period at its end.
 #[derive(Default)]
 pub struct SpentTokens {
     entries: BTreeMap<TokenId, Entry>,
+    /// For each group, how many entries it has and the XOR of their hashes.
+    summaries: BTreeMap<Group, (u64, u128)>,
     forgotten_before: Option<Period>,
+    changes: Changes,
+}
+
+/// What the disk does not know yet.
+#[derive(Default)]
+pub struct Changes {
+    pub added: Vec<(TokenId, Entry)>,
+    /// These can go once `added` are saved.
+    pub replaced: Vec<(TokenId, Entry)>,
+    pub expired: Vec<(TokenId, Entry)>,
 }
 
 impl Entry {
@@ -34,48 +49,96 @@ impl Entry {
     }
 }
 
+impl Changes {
+    pub fn is_empty(&self) -> bool {
+        self.added.is_empty() && self.replaced.is_empty() && self.expired.is_empty()
+    }
+}
+
 impl SpentTokens {
     pub fn len(&self) -> usize {
         self.entries.len()
     }
 
     /// Records `entry`, and says whether the token has paid for nothing else.
-    pub fn claim(&mut self, id: TokenId, entry: Entry) -> bool {
-        Some(entry.period) >= self.forgotten_before
-            && *self.entries.entry(id).or_insert(entry) == entry
+    pub fn spend(&mut self, id: TokenId, entry: Entry) -> bool {
+        if !self.entries.contains_key(&id) {
+            self.merge(id, entry);
+        }
+        self.entries.get(&id) == Some(&entry)
     }
 
     /// Adds another witness's entry. If it disagrees with ours either may be a lie, and so the
     /// token then pays for nothing.
     pub fn merge(&mut self, id: TokenId, entry: Entry) {
-        let ours = self.entries.entry(id).or_insert(entry);
-        if *ours != entry {
-            *ours = Entry { period: entry.period.max(ours.period), stripe: None };
+        let old = self.entries.get(&id).copied();
+        let disputed = |old: Entry| Entry { period: entry.period.max(old.period), stripe: None };
+        let new = old.filter(|old| *old != entry).map_or(entry, disputed);
+        if old == Some(new) || Some(entry.period) < self.forgotten_before {
+            return;
         }
+        self.entries.insert(id, new);
+        let (count, digest) = self.summaries.entry(id.group()).or_default();
+        *count += u64::from(old.is_none());
+        *digest ^= hash(id, new) ^ old.map_or(0, |old| hash(id, old));
+        self.changes.added.push((id, new));
+        self.changes.replaced.extend(old.map(|old| (id, old)));
     }
 
     pub fn forget_before(&mut self, oldest: Period) {
-        if Some(oldest) > self.forgotten_before {
-            self.entries.retain(|_, entry| entry.period >= oldest);
-            self.forgotten_before = Some(oldest);
+        if Some(oldest) <= self.forgotten_before {
+            return;
+        }
+        self.forgotten_before = Some(oldest);
+        self.changes.added.retain(|(_, entry)| entry.period >= oldest);
+        for (id, entry) in self.entries.extract_if(.., |_, entry| entry.period < oldest) {
+            let (count, digest) = self.summaries.entry(id.group()).or_default();
+            (*count, *digest) = (*count - 1, *digest ^ hash(id, entry));
+            self.changes.expired.push((id, entry));
         }
     }
 
-    /// The first entries of the ascending `groups` at or after `from`.
-    pub fn page(&self, groups: &[u16], from: TokenId) -> Page {
-        let mut entries = groups.iter().flat_map(|&group| {
-            let onward = self.entries.range(TokenId::first_in(group).max(from)..);
-            onward.map(|(id, entry)| (*id, *entry)).take_while(move |(id, _)| id.group() == group)
-        });
-        let page = entries.by_ref().take(PAGE_ENTRIES).collect();
-        (page, entries.next().map(|(id, _)| id))
+    pub fn summary(&self, group: Group) -> Summary {
+        let (entries, digest) = self.summaries.get(&group).copied().unwrap_or_default();
+        Summary { entries, digest: digest.to_le_bytes() }
     }
+
+    /// The first entries of `group` that follow `after`.
+    pub fn page(&self, group: Group, after: Option<TokenId>) -> Vec<(TokenId, Entry)> {
+        let first = Bound::Included(TokenId(*group.hashes().start()));
+        let onward = self.entries.range((after.map_or(first, Bound::Excluded), Bound::Unbounded));
+        let own = onward.take_while(|(id, _)| id.group() == group);
+        own.take(PAGE_ENTRIES).map(|(id, entry)| (*id, *entry)).collect()
+    }
+
+    /// How many entries wait for the disk.
+    pub fn unsaved(&self) -> usize {
+        self.changes.added.len()
+    }
+
+    /// For a table that was just read from the disk. Only disputes that it found there are news.
+    pub fn assume_saved(&mut self) {
+        self.changes.added.retain(|(_, entry)| entry.stripe.is_none());
+    }
+
+    pub fn take_changes(&mut self) -> Changes {
+        std::mem::take(&mut self.changes)
+    }
+
+    /// Takes back changes that could not be saved.
+    pub fn put_back(&mut self, changes: Changes) {
+        self.changes.added.extend(changes.added);
+        self.changes.replaced.extend(changes.replaced);
+    }
+}
+
+fn hash(id: TokenId, entry: Entry) -> u128 {
+    let hash = blake3::hash(&wire::encode(&(id, entry)));
+    u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
 #[cfg(test)]
 mod tests {
-    use shelf_net::token::witness::GROUPS;
-
     use super::*;
 
     fn entry(period: u32, stripe: u8) -> Entry {
@@ -85,32 +148,29 @@ mod tests {
     #[test]
     fn a_token_pays_for_one_stripe_and_for_none_once_forgotten_or_disputed() {
         let (mut spent, [one, other]) = (SpentTokens::default(), [1, 2].map(|n| TokenId([n; 16])));
-        assert!(spent.claim(one, entry(5, 1)) && spent.claim(one, entry(5, 1)));
-        assert!(!spent.claim(one, entry(5, 2)));
+        assert!(spent.spend(one, entry(5, 1)) && spent.spend(one, entry(5, 1)));
+        assert!(!spent.spend(one, entry(5, 2)));
         spent.merge(other, entry(6, 1));
-        assert!(spent.claim(other, entry(6, 1)));
+        assert!(spent.spend(other, entry(6, 1)));
         spent.merge(other, entry(5, 2));
         spent.forget_before(Period(6));
         assert_eq!(spent.len(), 1);
-        assert!(!spent.claim(one, entry(5, 2)));
-        assert!(!spent.claim(other, entry(6, 1)) && !spent.claim(other, entry(6, 2)));
+        assert_eq!(spent.summary(one.group()), Summary::default());
+        assert!(!spent.spend(one, entry(5, 2)));
+        assert!(!spent.spend(other, entry(6, 1)) && !spent.spend(other, entry(6, 2)));
     }
 
     #[test]
-    fn pages_give_every_entry_of_the_asked_groups_once() {
-        let mut spent = SpentTokens::default();
-        let ids = (0..30_000u32).map(|n| *blake3::hash(&n.to_le_bytes()).as_bytes());
-        let ids: Vec<_> = ids.map(|hash| TokenId(*hash.first_chunk().unwrap())).collect();
-        ids.iter().for_each(|id| spent.merge(*id, entry(1, 1)));
-        let groups: Vec<_> = (0..GROUPS).step_by(2).collect();
-        let (mut paged, mut next) = (Vec::new(), Some(TokenId::first_in(0)));
-        while let Some(from) = next {
-            let page = spent.page(&groups, from);
-            paged.extend(page.0.into_iter().map(|(id, _)| id));
-            next = page.1;
+    fn pages_give_every_entry_of_a_group_once_and_make_an_equal_summary() {
+        let (mut spent, mut copy) = (SpentTokens::default(), SpentTokens::default());
+        let ids = (0..40_000u32).map(|n| u128::from(n % 3) << 118 | u128::from(n));
+        ids.for_each(|id| spent.merge(TokenId(id.to_be_bytes()), entry(1, 1)));
+        let (group, mut after, mut paged) = (Group::try_from(1).unwrap(), None, 0);
+        while let page @ [.., (last, _)] = &spent.page(group, after)[..] {
+            page.iter().rev().for_each(|(id, entry)| copy.merge(*id, *entry));
+            (after, paged) = (Some(*last), paged + page.len());
         }
-        let mut wanted: Vec<_> = ids.into_iter().filter(|id| id.group() % 2 == 0).collect();
-        wanted.sort();
-        assert!(paged == wanted && wanted.len() > 3 * PAGE_ENTRIES);
+        assert!(paged == 13_333 && copy.len() == paged && paged > 3 * PAGE_ENTRIES);
+        assert_eq!(copy.summary(group), spent.summary(group));
     }
 }

@@ -28,6 +28,8 @@ use crate::{
 
 /// Room for about 450 feeds.
 const NOTICE_DISK_BYTES: u64 = 512 << 10;
+/// Room for about 3,000 tokens.
+const SPENT_DISK_BYTES: u64 = 192 << 10;
 
 /// A handle that lasts through the server's restarts.
 #[derive(Clone)]
@@ -39,6 +41,8 @@ pub struct Site {
     pub disk: Arc<SimDisk>,
     /// Holds the notices of feeds.
     pub notice_disk: Arc<SimDisk>,
+    /// Holds spent tokens.
+    pub spent_disk: Arc<SimDisk>,
     pub identity: Arc<Identity>,
     pub member: Member,
     /// Applies from the next start.
@@ -103,6 +107,7 @@ impl SimServer {
         let store = format(&disk, &identity, &machine.host());
         let state = Mutex::new(State { directory: network.directory(), store, server: None });
         let notice_rng = StdRng::from_seed(*member.id().as_bytes());
+        let spent_disk = SimDisk::new(Snapshot::blank(SPENT_DISK_BYTES), notice_rng.clone());
         let notice_disk = SimDisk::new(Snapshot::blank(NOTICE_DISK_BYTES), notice_rng);
         let limits = Mutex::new(plan.limits);
         let (courier_lie, seals) = Default::default();
@@ -110,6 +115,7 @@ impl SimServer {
             machine,
             disk,
             notice_disk,
+            spent_disk,
             identity,
             member,
             limits,
@@ -138,6 +144,7 @@ impl SimServer {
         self.machine.power_off();
         self.disk.lose_power();
         self.notice_disk.lose_power();
+        self.spent_disk.lose_power();
     }
 
     /// Loses power in the middle of a coming write, after `skip` more syncs.
@@ -152,6 +159,7 @@ impl SimServer {
         self.disk.power_on();
         self.disk.set_read_only(false);
         self.notice_disk.restore(Snapshot::blank(NOTICE_DISK_BYTES));
+        self.spent_disk.restore(Snapshot::blank(SPENT_DISK_BYTES));
         self.state.lock().store = format(&self.disk, &self.identity, &self.machine.host());
     }
 
@@ -195,9 +203,13 @@ impl SimServer {
         };
         let directory = self.directory().to_file().directory();
         self.notice_disk.power_on();
-        let notices = Records::open(self.notice_disk.clone(), &self.store_key(), host.random());
+        self.spent_disk.power_on();
+        let seed = host.random();
+        let notices = Records::open(self.notice_disk.clone(), &self.store_key(), seed);
+        let spent = Records::open(self.spent_disk.clone(), &self.store_key(), seed);
         let config = Config {
             notices: notices.expect("no newer program has used the disk"),
+            spent: spent.expect("no newer program has used the disk"),
             identity: self.identity.clone(),
             directory: directory.clone(),
             store: store.clone(),

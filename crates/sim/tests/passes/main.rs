@@ -3,6 +3,7 @@
 mod linking;
 mod notices;
 mod reporters;
+mod seats;
 #[path = "../privacy/stats.rs"]
 #[allow(dead_code)]
 mod stats;

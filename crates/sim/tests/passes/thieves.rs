@@ -7,12 +7,12 @@ use rand::seq::SliceRandom;
 use shelf_format::{Stamp, Stripe};
 use shelf_net::{
     errand::Errand,
-    roster::House,
+    roster::{House, Roster},
     rpc::Peers,
     token::{
         Issuer, Payment, Period, Token,
         draw::Draw,
-        witness::{TokenId, Voucher, Witnesses},
+        witness::{TokenId, Voucher},
     },
 };
 use shelf_server::{
@@ -26,12 +26,12 @@ use super::*;
 const ALLOWANCE: u32 = 8;
 
 /// Someone with a pass, a program of their own, and one holder that signs whatever they like.
-struct Thief<'a> {
-    cluster: &'a Cluster,
+pub struct Thief<'a> {
+    pub cluster: &'a Cluster,
     accomplice: &'a SimServer,
-    peers: Peers,
+    pub peers: Peers,
     /// Each token's key, with the signatures that it has so far.
-    tokens: Vec<(Pass, Token)>,
+    pub tokens: Vec<(Pass, Token)>,
 }
 
 impl<'a> Thief<'a> {
@@ -39,27 +39,46 @@ impl<'a> Thief<'a> {
         let accomplice = cluster.house(House::Middle).next().unwrap();
         let identity = accomplice.identity.clone();
         accomplice.restart_answering(|_, router| {
-            router.route::<Spend>(move |_, Spend { name, token }| {
-                ready(Ok(TokenId::of(&token.stamp.pass).sign(&identity, &name)))
-            });
+            router
+                .route::<Spend>(move |_, spend: Spend| ready(Ok(spend.spending().sign(&identity))));
         });
+        Self::at(cluster, accomplice)
+    }
+
+    /// Calls from the machine of `accomplice`, and leaves its program as it is.
+    pub fn at(cluster: &'a Cluster, accomplice: &'a SimServer) -> Self {
         let peers = Peers::new(accomplice.machine.host(), accomplice.id());
         Self { cluster, accomplice, peers, tokens: Vec::new() }
+    }
+
+    pub fn roster(&self) -> Arc<Roster> {
+        self.accomplice.directory().current()
     }
 
     /// Tries token keys until the accomplice is among their witnesses, and gives each the fewest
     /// signatures that will do, so that the stewards' signatures go furthest.
     async fn draw(&mut self, pass: &Pass, stewards: &[usize], signatures_each: usize) {
+        let (roster, accomplice) = (self.roster(), self.accomplice.id());
+        let is_watched =
+            |key: &Pass| TokenId::of(&key.key()).witnesses(&roster).include(&accomplice);
+        self.draw_for(pass, 4 * ALLOWANCE, stewards, signatures_each, is_watched).await;
+    }
+
+    pub async fn draw_for(
+        &mut self,
+        pass: &Pass,
+        tokens: u32,
+        stewards: &[usize],
+        signatures_each: usize,
+        is_wanted: impl Fn(&Pass) -> bool,
+    ) {
         let (roster, mut rng) = (self.accomplice.directory().current(), self.cluster.world.rng());
         let period = Period::at(self.accomplice.machine.host().unix_time());
         let issuers = Issuer::all(&roster, period);
         let mut turns = stewards.iter().cycle().map(|steward| &issuers[*steward]);
-        let is_watched = |key: &Pass| {
-            Witnesses::of(&roster, TokenId::of(&key.key()).group()).include(&self.accomplice.id())
-        };
-        for _ in 0..4 * ALLOWANCE {
+        for _ in 0..tokens {
             let keys = std::iter::repeat_with(|| Pass::from_seed(rng.random()));
-            let key = keys.take(100_000).find(is_watched).expect("the accomplice has a group");
+            let key = keys.take(100_000).find(&is_wanted).expect("the accomplice has a group");
             let mut signatures = Vec::new();
             for issuer in turns.by_ref().take(signatures_each) {
                 let blinded = issuer.keys.tokens.blind([(key.key(), &rng.random())]).unwrap();
@@ -82,24 +101,30 @@ impl<'a> Thief<'a> {
         let mut stored = 0;
         for (key, token) in &self.tokens {
             let id = TokenId::of(&key.key());
-            let mut honest = Witnesses::of(&roster, id.group()).members().to_vec();
+            let witnesses = id.witnesses(&roster);
+            let (mut honest, seats) = (witnesses.members().to_vec(), witnesses.id());
             honest.retain(|witness| witness.id() != self.accomplice.id());
             honest.shuffle(&mut rng);
-            let shares = [&honest[..4], &honest[3..], &honest[..]];
+            let enough = witnesses.quorum() - 1;
+            let shares = [&honest[..enough], &honest[honest.len() - enough..], &honest[..]];
             for share in shares {
                 let stripe = Stripe::padded(&[], &rng.random());
                 let name = stripe.name();
-                let spend =
-                    Spend { name, token: Token { stamp: key.stamp(&name), ..token.clone() } };
+                let spend = Spend {
+                    name,
+                    seats,
+                    token: Token { stamp: key.stamp(&name), ..token.clone() },
+                };
                 let ask = async |to: &shelf_net::roster::Member| {
                     Some((to.id(), self.peers.call(&to.contact, &spend, SECOND).await.ok()?.ok()?))
                 };
                 let mut signatures: Vec<_> =
                     join_all(share.iter().map(ask)).await.into_iter().flatten().collect();
                 // The accomplice's word, as often as it takes to look like enough.
-                let own = (self.accomplice.id(), id.sign(&self.accomplice.identity, &name));
-                signatures.extend([own; 5]);
-                stored += usize::from(self.put(&stripe, Voucher::Witnessed(id, signatures)).await);
+                let own = (self.accomplice.id(), spend.spending().sign(&self.accomplice.identity));
+                signatures.extend([own; 7]);
+                stored +=
+                    usize::from(self.put(&stripe, Voucher::Witnessed(id, seats, signatures)).await);
             }
         }
         stored
@@ -121,6 +146,15 @@ impl<'a> Thief<'a> {
 
 /// Returns how many stripes the thief stored at first, and after every holder has restarted.
 fn stolen(servers: usize, stewards: usize, at_once: usize) -> [usize; 2] {
+    stolen_through(servers, stewards, at_once, SimServer::wipe)
+}
+
+fn stolen_through(
+    servers: usize,
+    stewards: usize,
+    at_once: usize,
+    fault: fn(&SimServer),
+) -> [usize; 2] {
     World::run(servers as u64, async |world| {
         let plan = Plan { servers, stewards, slots: 100, seed_stripes: 0, ..Plan::default() };
         let cluster = Cluster::start(&world, plan);
@@ -130,6 +164,7 @@ fn stolen(servers: usize, stewards: usize, at_once: usize) -> [usize; 2] {
         let first = thief.spend().await;
         let holders: Vec<_> = thief.honest_holders().collect();
         for wave in holders.chunks(at_once) {
+            wave.iter().for_each(|holder| fault(holder));
             wave.iter().for_each(|holder| holder.restart());
             sleep(2 * SECOND).await;
         }
@@ -143,10 +178,15 @@ fn a_thief_and_a_lying_witness_store_under_twice_the_allowance_through_restarts(
     assert_eq!(stolen(60, 5, 2), [13, 0]);
 }
 
-/// The control, and a stated limit: witnesses that all restart together have nobody to ask.
 #[test]
-fn a_thief_spends_again_after_every_holder_restarts_at_the_same_moment() {
-    assert_eq!(stolen(12, 3, 12), [12, 12]);
+fn a_thief_spends_nothing_again_after_every_holder_loses_power_at_the_same_moment() {
+    assert_eq!(stolen_through(12, 3, 12, SimServer::lose_power), [12, 0]);
+}
+
+/// The control, and a stated limit: nobody is left who knows the tokens.
+#[test]
+fn a_thief_spends_again_after_every_holder_loses_its_disk_at_the_same_moment() {
+    assert_eq!(stolen_through(12, 3, 12, SimServer::wipe), [12, 12]);
 }
 
 #[test]

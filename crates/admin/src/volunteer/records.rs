@@ -1,4 +1,4 @@
-//! The file in which a holder keeps the notices of feeds.
+//! The files in which a holder keeps the notices of feeds, and spent tokens.
 
 use std::{
     fs,
@@ -15,30 +15,38 @@ use shelf_store::{Disk, FileDisk, Records, StoreError, StoreKey};
 use super::{Folder, Settings};
 
 pub(super) const NOTICES: &str = "notices";
-const DRAFT: &str = "notices.new";
+pub(super) const SPENT: &str = "spent";
 
-/// For a server that has no such file. It still serves notices, but votes on no post.
+/// For a server that has no such file. It still serves notices, but votes on nothing.
 struct NoDisk(u64);
 
 impl Folder {
-    /// Opens the file. A missing one is made empty, since other holders refill it.
     pub(super) fn open_notices(&self, settings: &Settings, identity: &Identity) -> Result<Records> {
-        let (size, key) = (settings.capacity.map_or(0, notices_bytes), StoreKey::derive(identity));
-        let opened = match (size > 0).then(|| self.open_or_make_notices(size, &key)) {
+        self.open_records(NOTICES, settings.capacity.map_or(0, notices_bytes), identity)
+    }
+
+    pub(super) fn open_spent(&self, settings: &Settings, identity: &Identity) -> Result<Records> {
+        self.open_records(SPENT, settings.capacity.map_or(0, spent_bytes), identity)
+    }
+
+    /// A missing file is made empty, since other holders refill it.
+    fn open_records(&self, name: &str, size: u64, identity: &Identity) -> Result<Records> {
+        let key = StoreKey::derive(identity);
+        let opened = match (size > 0).then(|| self.open_or_make(name, size, &key)) {
             Some(opened @ (Ok(_) | Err(StoreError::Version(_)))) => opened,
             failed => {
                 if let Some(Err(error)) = failed {
-                    log::warn!("the notices of feeds are kept in memory only: {error}");
+                    log::warn!("cannot use the file `{name}`, and goes on without it: {error}");
                 }
                 Records::open(Arc::new(NoDisk(size)), &key, random())
             }
         };
-        opened.with_context(|| format!("cannot open {}", self.file(NOTICES).display()))
+        opened.with_context(|| format!("cannot open {}", self.file(name).display()))
     }
 
-    fn open_or_make_notices(&self, size: u64, key: &StoreKey) -> Result<Records, StoreError> {
-        let (path, draft) = (self.file(NOTICES), self.file(DRAFT));
-        let old = match FileDisk::open(&path) {
+    fn open_or_make(&self, name: &str, size: u64, key: &StoreKey) -> Result<Records, StoreError> {
+        let (path, draft) = (self.file(name), self.file(format!("{name}.new")));
+        let old: Vec<_> = match FileDisk::open(&path) {
             Ok(disk) if disk.len() == size => return Records::open(Arc::new(disk), key, random()),
             // The capacity has changed.
             Ok(disk) => Records::open(Arc::new(disk), key, random())?.iter().cloned().collect(),
@@ -49,13 +57,10 @@ impl Folder {
             let disk = FileDisk::create(&draft, size)?;
             Records::format(&disk, random())?;
             let mut records = Records::open(Arc::new(disk), key, random())?;
-            // A smaller file keeps what fits. Other holders have the rest.
-            let mut room = records.capacity_bytes();
-            let fitting = old.into_iter().map_while(|record: Bytes| {
-                room = room.checked_sub(record.len())?;
-                Some(record)
-            });
-            records.put(fitting.collect())?;
+            // A part of the old file must not pass for the whole. Other holders refill this one.
+            if old.iter().map(Bytes::len).sum::<usize>() <= records.capacity_bytes() {
+                records.put(old)?;
+            }
             fs::rename(&draft, &path)?;
             fs::File::open(self.path())?.sync_all()?;
             Ok(records)
@@ -68,6 +73,11 @@ impl Folder {
 /// It comes out of what the block store leaves of `capacity`. The largest holds 50,000 feeds.
 fn notices_bytes(capacity: u64) -> u64 {
     (capacity / 40).clamp(128 << 10, 52 << 20) / (64 << 10) * (64 << 10)
+}
+
+/// The largest holds 1.6 million tokens.
+pub(super) fn spent_bytes(capacity: u64) -> u64 {
+    (capacity / 128).clamp(192 << 10, 64 << 20) / (64 << 10) * (64 << 10)
 }
 
 impl Disk for NoDisk {

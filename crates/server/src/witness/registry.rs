@@ -1,0 +1,174 @@
+//! Keeps the table of spent tokens on the disk, and offers it to the other seats.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use prometheus_client::{metrics::gauge::Gauge, registry::Registry};
+use serde::{Deserialize, Serialize};
+use shelf_net::{
+    roster::Roster,
+    seats::Group,
+    token::{
+        Period,
+        witness::{TokenId, WITNESSES},
+    },
+    wire,
+};
+use shelf_store::{RecordId, Records};
+
+use super::{
+    SpendRefusal,
+    spent::{Changes, Entry, SpentTokens},
+};
+use crate::{
+    Node,
+    seats::{History, Summary, Table},
+};
+
+/// A disk that is full or broken leaves at most about this many entries waiting in memory.
+const UNSAVED_MAX: usize = 1 << 17;
+
+#[derive(Serialize, Deserialize)]
+enum Record {
+    Spent(TokenId, Entry),
+    Seats(History),
+}
+
+pub(super) struct SpendRegistry {
+    node: Arc<Node>,
+    spent: Mutex<SpentTokens>,
+    /// Held during a write. Entries that arrive meanwhile share the next one.
+    writing: tokio::sync::Mutex<()>,
+    disk: Arc<Mutex<Disk>>,
+    count: Gauge,
+}
+
+struct Disk {
+    records: Records,
+    /// The record of each group's newest history.
+    histories: BTreeMap<Group, RecordId>,
+    is_failing: bool,
+}
+
+impl SpendRegistry {
+    pub fn open(
+        node: Arc<Node>,
+        records: Records,
+        registry: &mut Registry,
+    ) -> (Arc<Self>, Vec<History>) {
+        let (mut spent, mut histories) = (SpentTokens::default(), Vec::new());
+        for record in records.iter().filter_map(|bytes| wire::decode(bytes).ok()) {
+            match record {
+                Record::Spent(id, entry) => spent.merge(id, entry),
+                Record::Seats(history) => histories.push(history),
+            }
+        }
+        spent.assume_saved();
+        histories.sort_by_key(History::revision);
+        let mut disk = Disk { records, histories: BTreeMap::new(), is_failing: false };
+        histories.iter().for_each(|history| disk.note_newest(history));
+        let count = Gauge::default();
+        count.set(spent.len() as i64);
+        let help = "Spent tokens that this server remembers";
+        registry.register("witness_spent_tokens", help, count.clone());
+        let (spent, disk) = (Mutex::new(spent), Arc::new(Mutex::new(disk)));
+        (Arc::new(Self { node, spent, writing: Default::default(), disk, count }), histories)
+    }
+
+    /// Returns once the disk says that the token has paid for `entry` and nothing else.
+    pub async fn spend(&self, id: TokenId, entry: Entry) -> Result<(), SpendRefusal> {
+        match self.edit(|spent| spent.spend(id, entry)) {
+            Some(false) => Err(SpendRefusal::Spent),
+            Some(true) if self.save(Vec::new()).await => Ok(()),
+            _ => Err(SpendRefusal::NotReady),
+        }
+    }
+
+    /// Adds another witness's entries, and says whether they are on the disk.
+    pub async fn take_in(&self, mut entries: Vec<(TokenId, Entry)>) -> bool {
+        let newest = Period::at(self.node.host.unix_time()).next();
+        entries.retain(|(_, entry)| entry.period <= newest);
+        let merged = self.edit(|spent| entries.into_iter().for_each(|it| spent.merge(it.0, it.1)));
+        self.save(Vec::new()).await && merged.is_some()
+    }
+
+    fn edit<T>(&self, edit: impl FnOnce(&mut SpentTokens) -> T) -> Option<T> {
+        // Our own clock alone must not be able to make us forget a period that is in use.
+        let now = self.node.host.unix_time().min(self.node.directory.signed_at());
+        let mut spent = self.spent.lock();
+        spent.forget_before(Period::oldest_at(now));
+        let outcome = (spent.unsaved() < UNSAVED_MAX).then(|| edit(&mut spent));
+        self.count.set(spent.len() as i64);
+        outcome
+    }
+}
+
+impl Table for SpendRegistry {
+    const KINDS: [u8; 2] = [46, 47];
+    const SEATS: usize = WITNESSES;
+    type Entry = (TokenId, Entry);
+
+    fn is_in_use(&self, roster: &Roster) -> bool {
+        roster.issuers().iter().any(|(_, keys)| !keys.is_empty())
+    }
+
+    fn summary(&self, group: Group) -> Summary {
+        self.spent.lock().summary(group)
+    }
+
+    fn page(&self, group: Group, after: Option<&Self::Entry>) -> Vec<Self::Entry> {
+        self.spent.lock().page(group, after.map(|(id, _)| *id))
+    }
+
+    async fn merge(&self, group: Group, mut entries: Vec<Self::Entry>) -> bool {
+        entries.retain(|(id, _)| id.group() == group);
+        self.take_in(entries).await
+    }
+
+    async fn save(&self, histories: Vec<History>) -> bool {
+        let _writing = self.writing.lock().await;
+        let changes = self.spent.lock().take_changes();
+        if changes.is_empty() && histories.is_empty() {
+            return true;
+        }
+        let disk = self.disk.clone();
+        let write = move || (disk.lock().write(&changes, &histories), changes);
+        let (is_saved, changes) = self.node.host.blocking(write).await;
+        if !is_saved {
+            self.spent.lock().put_back(changes);
+        }
+        is_saved
+    }
+}
+
+impl Disk {
+    fn write(&mut self, changes: &Changes, histories: &[History]) -> bool {
+        let record = |(id, entry): &(TokenId, Entry)| Record::Spent(*id, *entry).encode();
+        changes.expired.iter().for_each(|it| self.records.forget(&RecordId::of(&record(it))));
+        // Entries go first, since a history says that they are all there.
+        let written = self.records.put(changes.added.iter().map(record).collect()).and_then(|()| {
+            changes.replaced.iter().for_each(|it| self.records.forget(&RecordId::of(&record(it))));
+            self.records
+                .put(histories.iter().map(|it| Record::Seats(it.clone()).encode()).collect())
+        });
+        match (&written, std::mem::replace(&mut self.is_failing, written.is_err())) {
+            (Ok(()), _) => histories.iter().for_each(|history| self.note_newest(history)),
+            (Err(error), false) => log::warn!("cannot save spent tokens, and signs none: {error}"),
+            (Err(_), true) => {}
+        }
+        written.is_ok()
+    }
+
+    fn note_newest(&mut self, history: &History) {
+        let id = RecordId::of(&Record::Seats(history.clone()).encode());
+        let outdated = self.histories.insert(history.group(), id).filter(|old| *old != id);
+        outdated.iter().for_each(|old| self.records.forget(old));
+    }
+}
+
+impl Record {
+    fn encode(&self) -> Bytes {
+        wire::encode(self).into()
+    }
+}
