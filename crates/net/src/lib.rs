@@ -1,6 +1,7 @@
 //! What clients, servers and stewards share: roster, ring, links and messages.
 
 pub mod awake;
+pub mod checklist;
 pub mod circuit;
 pub mod entry;
 pub mod errand;

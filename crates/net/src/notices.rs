@@ -45,6 +45,8 @@ pub enum FeedErrand {
     /// Puts a proposal to the feed's witnesses. Answer: [`Votes`], or `NotFound` if it needs
     /// more vouchers.
     Propose(Box<Proposal>),
+    /// One part of the list of all current notices. Answer: a [`Checklist`](crate::checklist).
+    Checklist(u8),
 }
 
 /// Where a list of new notices starts.

@@ -88,7 +88,7 @@ impl Service {
         let (key, snapshot) = self.host().blocking(move || unlock(&path, &passphrase)).await?;
         // The file is older than what is in memory, if it is being written already.
         if keeper.is_none() {
-            self.feeds().restore(snapshot)?;
+            self.feeds().restore(snapshot, Default::default())?;
         }
         *keeper = Some(key);
         drop(keeper);

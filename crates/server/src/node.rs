@@ -11,7 +11,10 @@ use shelf_net::{
     rpc::Peers,
 };
 
-use crate::{notices::Board, throttle::Throttle};
+use crate::{
+    notices::{Board, Checklists},
+    throttle::Throttle,
+};
 
 /// What a holder gives to lanes. The rest is for calls, those of repair included.
 const LANE_PERCENT: u64 = 70;
@@ -33,6 +36,7 @@ pub struct Node {
     pub(crate) throttle: Throttle,
     /// The notices of feeds, which the holder keeps and the courier reads.
     pub(crate) board: Mutex<Board>,
+    pub(crate) checklists: Checklists,
 }
 
 /// What the volunteer allows. Rates are bytes sent each second, and `None` is no limit.
@@ -67,6 +71,7 @@ impl Node {
             circuits: Gauge::default(),
             throttle,
             board: Mutex::default(),
+            checklists: Checklists::default(),
         })
     }
 

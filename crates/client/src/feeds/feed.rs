@@ -1,10 +1,6 @@
 //! What is known of one followed feed, and which of its pages are still to be read.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use shelf_format::{
     FileKey,
@@ -12,11 +8,14 @@ use shelf_format::{
 };
 use tokio::time::Instant;
 
-use super::{ENTRIES_MAX, Story, backoff::Backoff, library::FRESH_FOR};
-use crate::transfer::Prefetched;
+use super::{
+    ENTRIES_MAX, Story,
+    copies::Copies,
+    download::Download,
+    lookups::Lookups,
+    tasks::{FRESH_FOR, Rank},
+};
 
-/// A courier can hide a notice, so this many circuits are asked after a follow or an absence.
-const LOOKUPS: u8 = 3;
 /// Different entries that are kept under one number.
 const VERSIONS_MAX: u8 = 4;
 /// Pages that wait to be read. Only a feed whose pages cannot be found has more than a few.
@@ -40,6 +39,10 @@ pub(super) struct Feed {
     /// The numbers of the mirrored pages that have been read.
     mirrored_read: BTreeSet<u64>,
     pub(super) lookups: Lookups,
+    /// The stories to fetch ahead, most urgent first.
+    pub(super) queue: Vec<(Rank, Place)>,
+    /// Entries after this one are new: the last of the kept ones, or else of the first page read.
+    pub(super) known_through: Option<u64>,
 }
 
 pub(super) struct Item {
@@ -48,16 +51,14 @@ pub(super) struct Item {
     pub(super) heard_at: Option<Instant>,
     /// Whether it is among the stories that are kept in memory.
     pub(super) is_wanted: bool,
-    /// What has arrived of the copy that `backoff` names.
-    pub(super) prefetched: Option<Arc<Prefetched>>,
-    pub(super) backoff: Backoff,
+    pub(super) copies: Copies,
 }
 
 /// A page to read.
 pub(super) struct Unread {
     pub(super) link: Link,
     pub(super) reason: Reason,
-    pub(super) backoff: Backoff,
+    pub(super) copies: Copies,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -69,16 +70,8 @@ pub(super) enum Reason {
     Mirrored,
 }
 
-/// When to ask a courier for the feed's newest notice.
-pub(super) struct Lookups {
-    pub(super) due_at: Instant,
-    /// Answers that are still wanted, each from another circuit.
-    left: u8,
-    pub(super) last_circuit: Option<u64>,
-}
-
 impl Feed {
-    pub(super) fn new(address: Address, now: Instant) -> Self {
+    pub(super) fn new(address: Address, lookups: Lookups) -> Self {
         Self {
             address,
             name: None,
@@ -89,7 +82,9 @@ impl Feed {
             items: BTreeMap::new(),
             unread: Vec::new(),
             mirrored_read: BTreeSet::new(),
-            lookups: Lookups::new(now),
+            lookups,
+            queue: Vec::new(),
+            known_through: None,
         }
     }
 
@@ -125,6 +120,7 @@ impl Feed {
             heard_at = self.heard_at.take();
             self.newest_read = Some(link.clone());
             self.name = None;
+            self.known_through.get_or_insert(link.number);
         }
         self.unread.retain(|unread| unread.link != *link);
         if link.keys.len() > 1 {
@@ -148,8 +144,7 @@ impl Feed {
         let version = self.versions(number).count() as u8;
         self.forked |= version > 0;
         if version < VERSIONS_MAX {
-            let backoff = Backoff::default();
-            let item = Item { entry, heard_at, is_wanted: false, prefetched: None, backoff };
+            let item = Item { copies: Copies::new(&entry.keys), entry, heard_at, is_wanted: false };
             self.items.insert((number, version), item);
         }
         if self.items.len() > ENTRIES_MAX
@@ -165,7 +160,7 @@ impl Feed {
         let is_queued =
             |link: &Link| unread.iter().any(|it| it.link == *link && it.reason == reason);
         let new = link.filter(|link| !is_queued(link));
-        unread.extend(new.map(|link| Unread { link, reason, backoff: Backoff::default() }));
+        unread.extend(new.map(|link| Unread { copies: Copies::new(&link.keys), link, reason }));
         unread.retain(|unread| self.needs(unread));
         // The newest page first, then the mirrored ones, since nothing else leads to those.
         unread.sort_by_key(|it| {
@@ -186,7 +181,7 @@ impl Feed {
     }
 
     pub(super) fn is_checking(&self) -> bool {
-        self.lookups.is_first() || self.unread.iter().any(|it| it.reason == Reason::Newest)
+        self.lookups.is_behind() || self.unread.iter().any(|it| it.reason == Reason::Newest)
     }
 
     /// Each item with its time, newest first. No entry counts as newer than one after it.
@@ -218,6 +213,13 @@ impl Feed {
             size: item.entry.size,
             edition,
             ready: item.is_ready(),
+            arrived: match item.copies.download() {
+                _ if item.is_ready() => item.entry.size,
+                download => download.map_or(0, Download::verified_bytes),
+            },
+            is_coming: item.is_wanted && !item.is_ready() && !item.copies.is_failing(),
+            is_failing: item.copies.is_failing(),
+            is_new: self.known_through.is_some_and(|known| number > known),
             replaces: item.entry.replaces,
             replaced_by: corrections.get(&number).copied(),
             disowned: is_disowned(number),
@@ -248,29 +250,10 @@ impl Feed {
 impl Item {
     /// The copy that has arrived, or else the next to try.
     pub(super) fn key(&self) -> &FileKey {
-        &self.entry.keys[self.backoff.copy(self.entry.keys.len())]
+        &self.entry.keys[self.copies.current()]
     }
 
     pub(super) fn is_ready(&self) -> bool {
-        self.prefetched.as_ref().is_some_and(|held| held.is_whole())
-    }
-}
-
-impl Lookups {
-    /// For a feed of which notices may have been missed.
-    pub(super) fn new(now: Instant) -> Self {
-        Self { due_at: now, left: LOOKUPS, last_circuit: None }
-    }
-
-    /// Whether no courier has answered yet.
-    pub(super) fn is_first(&self) -> bool {
-        self.left == LOOKUPS
-    }
-
-    /// Counts an answer. After the last, the next is due in `recheck`.
-    pub(super) fn answered(&mut self, circuit: u64, now: Instant, recheck: Duration) {
-        self.left = self.left.saturating_sub(1);
-        self.due_at = if self.left == 0 { now + recheck } else { now };
-        self.last_circuit = Some(circuit);
+        self.copies.arrived().is_some()
     }
 }

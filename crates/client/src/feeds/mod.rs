@@ -1,18 +1,23 @@
 //! Following feeds, fetching their stories ahead in place of cover, and posting to them.
 //!
-//! [`news`] hears the notices of all feeds, so it shows no interest in any. [`library`] holds what
-//! is known of the followed ones, and says what to fetch next. [`worker`] fetches that, one feed
-//! to a short-lived circuit (R20). [`post`] adds entries.
+//! [`news`] hears the notices of all feeds, and [`checklists`] finds what was missed while away.
+//! Neither shows an interest in any feed. [`library`] holds what is known of the followed ones, and
+//! [`tasks`] says what to fetch next. [`worker`] fetches that, one feed to a short-lived circuit
+//! (R20). [`post`] adds entries.
 
-mod backoff;
+mod checklists;
+mod copies;
+mod download;
 mod feed;
 mod library;
+mod lookups;
 mod news;
 mod post;
 mod snapshot;
+mod tasks;
 mod worker;
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -29,17 +34,17 @@ use shelf_net::{
 };
 use tokio::sync::watch;
 
-use self::{library::Library, post::Poster};
+use self::{copies::Reply, library::Library, post::Poster};
 pub use self::{
     post::{Post, PostError, Posted},
-    snapshot::Snapshot,
+    snapshot::{Arrived, Snapshot, StoryName},
 };
 use crate::{
     Client, Plan,
-    carrier::{Flow, Route},
+    carrier::{Delivered, Failure, Flow, Route},
 };
 
-/// The most feeds that one client follows. Each needs a circuit of its own to catch up.
+/// The most feeds that one client follows. Each that has news needs a circuit of its own.
 pub const FOLLOWS_MAX: usize = 256;
 /// The most entries that a client keeps of one feed: the newest.
 pub const ENTRIES_MAX: usize = 1000;
@@ -76,6 +81,8 @@ pub struct Followed {
     pub forked: bool,
     /// Its newest entries have not been read yet.
     pub checking: bool,
+    /// Whether it has a notice. If not, nothing has been posted, or it is on another network.
+    pub is_found: bool,
 }
 
 /// One entry of a followed feed. `feed` and `title` are any text at all.
@@ -95,6 +102,14 @@ pub struct Story {
     pub edition: u64,
     /// Whether fetching `key` needs no network.
     pub ready: bool,
+    /// How many of its bytes have been fetched ahead.
+    pub arrived: u64,
+    /// It is being fetched ahead, or waits its turn. One that is too long or too old does not.
+    pub is_coming: bool,
+    /// Fetching it ahead has failed at several couriers. It is tried again now and then.
+    pub is_failing: bool,
+    /// It was posted after the client last ran, or after the feed was followed.
+    pub is_new: bool,
     pub replaces: Option<u64>,
     /// The newest entry that corrects this one.
     pub replaced_by: Option<u64>,
@@ -130,7 +145,9 @@ impl Settings {
 impl Feeds {
     /// Starts to listen for notices. Every client does, whether or not it follows anything.
     pub fn start(client: &Client, settings: Settings) -> Self {
-        let library = Mutex::new(Library::new(client.clone(), settings));
+        let mut library = Library::new(client.clone(), settings);
+        library.update_front_page();
+        let library = Mutex::new(library);
         let changes = watch::Sender::new(0);
         let shared = Arc::new(Shared { client: client.clone(), library, changes });
         let host = client.carrier().host();
@@ -147,7 +164,12 @@ impl Feeds {
 
     /// Follows a feed until [`Self::unfollow`]. Following it again changes nothing.
     pub fn follow(&self, address: &Address) -> Result<(), FollowError> {
-        self.shared.change(|library| library.follow(address))
+        self.follow_all(std::slice::from_ref(address))
+    }
+
+    /// Follows all of `addresses`, or none.
+    pub fn follow_all(&self, addresses: &[Address]) -> Result<(), FollowError> {
+        self.shared.change(|library| library.follow(addresses, FOLLOWS_MAX))
     }
 
     /// Forgets a feed and its stories. Says whether it was followed.
@@ -180,9 +202,27 @@ impl Feeds {
         self.shared.library.lock().snapshot()
     }
 
-    /// Follows what `snapshot` holds, and catches up from there.
-    pub fn restore(&self, snapshot: Snapshot) -> Result<(), FollowError> {
-        self.shared.change(|library| library.restore(snapshot))
+    /// The stories that have arrived, newest first, for a reader who asks to keep them.
+    pub fn arrived(&self) -> Vec<Arrived> {
+        self.shared.library.lock().arrived()
+    }
+
+    /// Follows what `snapshot` holds, and catches up from there. `stories` has what
+    /// [`Arrived::encode`] gave for those that were kept.
+    pub fn restore(
+        &self,
+        snapshot: Snapshot,
+        stories: BTreeMap<StoryName, Vec<u8>>,
+    ) -> Result<(), FollowError> {
+        self.shared.change(|library| library.restore(snapshot, stories))
+    }
+
+    /// Changes [`Settings::memory_bytes`].
+    pub fn set_memory_bytes(&self, bytes: u64) {
+        self.shared.change(|library| {
+            library.settings.memory_bytes = bytes;
+            library.allot_memory();
+        });
     }
 
     /// Adds an entry, and returns once it is saved. It appears at the feed's next edition.
@@ -221,6 +261,20 @@ impl Shared {
         self.changes.send_modify(|count| *count += 1);
         outcome
     }
+}
+
+impl From<Result<Delivered, Failure>> for Reply {
+    fn from(outcome: Result<Delivered, Failure>) -> Self {
+        match outcome {
+            Ok(delivered) => Self::Answered(delivered.bytes),
+            Err(Failure::Refused { .. }) => Self::Refused,
+            Err(Failure::CourierGone) => Self::Lost,
+        }
+    }
+}
+
+async fn call(flow: &Flow, errand: FeedErrand) -> Reply {
+    flow.call(Errand::Feed(errand), Route::Any).await.into()
 }
 
 /// One try of an errand on a pinned flow.

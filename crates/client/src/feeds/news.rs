@@ -3,12 +3,13 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use shelf_net::{
+    host::Pool,
     lane::Lane,
     notices::{FeedErrand, NEWS_WINDOW, News, Since},
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
-use super::{Shared, ask};
+use super::{Shared, ask, checklists};
 use crate::carrier::CircuitHandle;
 
 /// Each moment's notices are asked of this many circuits in turn, since a courier can hide one.
@@ -27,19 +28,28 @@ pub(super) async fn listen(shared: Arc<Shared>) {
     let now = || carrier.host().unix_time().as_secs();
     // When each of the last circuits that answered began to, and when one last did.
     let (mut starts, mut heard_at) = (VecDeque::from([now()]), now());
+    let gather = || carrier.host().spawn_owned(Pool::Work, checklists::gather(shared.clone()));
+    let mut gathering = gather();
     loop {
         let Some(circuit) = carrier.short_lived().into_iter().next() else {
             sleep(CIRCUIT_CHECK).await;
             continue;
         };
-        let (start, mut cursor) = (now(), None);
+        let (mut start, mut cursor) = (now(), None);
         while circuit.is_running() {
+            if now().abs_diff(heard_at) > NEWS_WINDOW.as_secs() / 2 {
+                drop(gathering);
+                shared.change(|library| library.catch_up());
+                (gathering, starts, heard_at) = (gather(), VecDeque::from([now()]), now());
+                (start, cursor) = (now(), None);
+            }
             let needed = now().abs_diff(starts[0]);
             let span = SPANS.into_iter().find(|span| *span >= needed).unwrap_or(SPANS[2]);
             let since = cursor.map_or(Since::SecondsAgo(span as u32), Since::Cursor);
             if let Some(next) = poll(&shared, &circuit, since).await {
+                // The client may have slept while it waited for the answer.
                 if now().abs_diff(heard_at) > NEWS_WINDOW.as_secs() / 2 {
-                    shared.change(|library| library.catch_up());
+                    continue;
                 }
                 heard_at = now();
                 if cursor.replace(next).is_none() {
@@ -59,7 +69,7 @@ async fn poll(shared: &Shared, circuit: &CircuitHandle, mut since: Since) -> Opt
     let flow = shared.client.carrier().flow_on(circuit);
     loop {
         let News { notices, next, more } = ask(&flow, FeedErrand::News(since)).await?;
-        if shared.library.lock().hear(&notices, Some(Instant::now())) {
+        if shared.library.lock().announced(&notices) {
             shared.change(|_| ());
         }
         if !more {

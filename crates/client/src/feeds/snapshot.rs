@@ -1,17 +1,41 @@
-//! The follows and their entries as one value, for a reader who asks to keep them (R21).
+//! The follows, their entries and their stories, for a reader who asks to keep them (R21).
+
+use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use shelf_format::feed::{Address, Entry, Link, Notice};
+use shelf_format::{
+    FileKey,
+    feed::{Address, Entry, Link, Notice},
+};
+use shelf_net::wire;
 
 use super::{
-    FollowError,
+    FOLLOWS_MAX, FollowError,
+    copies::Copies,
     feed::{Feed, Reason},
     library::Library,
 };
+use crate::transfer::Prefetched;
+
+/// Follows that were made before the passphrase must not lock the kept ones out.
+const RESTORED_MAX: usize = 4 * FOLLOWS_MAX;
 
 /// What a client knows of its feeds. It does not say which stories have arrived or were opened.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Snapshot(Vec<Kept>);
+pub struct Snapshot {
+    follows: Vec<Kept>,
+    /// Set if the front page is followed only because the roster names it.
+    front_page: Option<Kept>,
+}
+
+/// Names one feed's copy of a story.
+pub type StoryName = [u8; 16];
+
+/// A story that is whole in memory.
+pub struct Arrived {
+    pub name: StoryName,
+    held: Arc<Prefetched>,
+}
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Kept {
@@ -23,6 +47,45 @@ struct Kept {
     entries: Vec<(u64, Entry)>,
     /// Older pages that were still to be read, each with the entry that it leads to.
     unread: Vec<(Link, Option<u64>)>,
+}
+
+impl Snapshot {
+    /// Reads a snapshot that version 0.3 encoded.
+    pub fn decode_first_version(bytes: &[u8]) -> Option<Self> {
+        Some(Self { follows: wire::decode(bytes).ok()?, front_page: None })
+    }
+
+    /// Adds a follow, of which nothing is known yet.
+    pub fn follow(&mut self, address: Address) {
+        if self.follows.iter().all(|kept| kept.address != address) {
+            self.follows.push(Kept {
+                address,
+                name: None,
+                notice: None,
+                newest_read: None,
+                forked: false,
+                entries: Vec::new(),
+                unread: Vec::new(),
+            });
+        }
+    }
+
+    /// Removes a follow, if it has it.
+    pub fn unfollow(&mut self, address: &Address) {
+        self.follows.retain(|kept| kept.address != *address);
+    }
+}
+
+impl Arrived {
+    /// The story as the network stores it. Anyone who has its key can read it.
+    pub fn encode(&self) -> Vec<u8> {
+        self.held.encode()
+    }
+
+    /// The length of [`Self::encode`], or a little more.
+    pub fn bytes_max(&self) -> usize {
+        self.held.encoded_bytes_max()
+    }
 }
 
 impl Library {
@@ -40,28 +103,69 @@ impl Library {
                 Reason::Mirrored => Some((it.link.clone(), None)),
             })),
         };
-        let is_chosen =
-            |feed: &&Feed| !self.is_front_page_borrowed || !self.is_front_page(&feed.address);
-        Snapshot(self.feeds.values().filter(is_chosen).map(keep).collect())
+        let is_borrowed =
+            |kept: &Kept| self.is_front_page_borrowed && self.is_front_page(&kept.address);
+        let (mut borrowed, follows): (Vec<_>, _) =
+            self.feeds.values().map(keep).partition(is_borrowed);
+        Snapshot { follows, front_page: borrowed.pop() }
     }
 
-    pub(super) fn restore(&mut self, snapshot: Snapshot) -> Result<(), FollowError> {
-        let outcome = snapshot.0.into_iter().try_for_each(|kept| {
-            self.follow(&kept.address)?;
-            let feed = self.feeds.get_mut(&kept.address).expect("it is followed now");
-            feed.name = feed.name.take().or(kept.name);
-            feed.newest_read = feed.newest_read.take().or(kept.newest_read);
-            feed.forked |= kept.forked;
-            kept.notice.iter().for_each(|notice| _ = feed.hear(notice, None));
-            kept.entries
-                .into_iter()
-                .for_each(|(number, entry)| feed.add_entry(number, entry, None));
-            for (link, number) in kept.unread {
-                feed.want(Some(link), number.map_or(Reason::Mirrored, Reason::Earlier));
-            }
-            Ok(())
+    pub(super) fn arrived(&self) -> Vec<Arrived> {
+        let feeds: Vec<_> = self.feeds.values().collect();
+        let arrived = self.wanted().into_iter().filter_map(|(_, index, place)| {
+            let (address, item) = (&feeds[index].address, &feeds[index].items[&place]);
+            Some(Arrived { held: item.copies.arrived()?.clone(), name: name(address, item.key()) })
         });
-        self.allot_memory();
-        outcome
+        arrived.collect()
     }
+
+    pub(super) fn restore(
+        &mut self,
+        snapshot: Snapshot,
+        mut stories: BTreeMap<StoryName, Vec<u8>>,
+    ) -> Result<(), FollowError> {
+        let addresses: Vec<_> = snapshot.follows.iter().map(|kept| kept.address.clone()).collect();
+        self.follow(&addresses, RESTORED_MAX)?;
+        for kept in snapshot.follows.into_iter().chain(snapshot.front_page) {
+            // The roster may name another front page by now.
+            let Some(feed) = self.feeds.get_mut(&kept.address) else { continue };
+            feed.restore(kept);
+            // Several entries may list one story.
+            let mut loaded = BTreeMap::new();
+            for item in feed.items.values_mut().filter(|item| !item.is_ready()) {
+                for (copy, key) in item.entry.keys.iter().enumerate() {
+                    let name = name(&feed.address, key);
+                    if let Some(encoded) = stories.remove(&name) {
+                        let held = self.client.prefetched(key, &feed.address);
+                        loaded.extend(held.load(&encoded).then_some((name, held)));
+                    }
+                    if let Some(held) = loaded.get(&name) {
+                        item.copies = Copies::whole(&item.entry.keys, copy, held.clone());
+                    }
+                }
+            }
+        }
+        self.allot_memory();
+        self.weigh_checklists(|feed| addresses.iter().any(|address| address.id() == feed));
+        Ok(())
+    }
+}
+
+impl Feed {
+    fn restore(&mut self, kept: Kept) {
+        self.name = self.name.take().or(kept.name);
+        self.newest_read = self.newest_read.take().or(kept.newest_read);
+        self.forked |= kept.forked;
+        self.known_through = kept.entries.last().map(|(number, _)| *number).or(self.known_through);
+        kept.notice.iter().for_each(|notice| _ = self.hear(notice, None));
+        kept.entries.into_iter().for_each(|(number, entry)| self.add_entry(number, entry, None));
+        for (link, number) in kept.unread {
+            self.want(Some(link), number.map_or(Reason::Mirrored, Reason::Earlier));
+        }
+    }
+}
+
+fn name(address: &Address, key: &FileKey) -> StoryName {
+    let hash = blake3::keyed_hash(&address.to_bytes(), key.expose_text().as_bytes());
+    *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
 }

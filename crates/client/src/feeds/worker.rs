@@ -1,157 +1,258 @@
 //! Fetches ahead. A short-lived circuit serves one feed, so no courier sees two follows together
-//! (R20). Only the front page, which marks nobody, uses a long-lived one.
+//! (R20). Only the front page, which marks nobody, uses the circuits that other things share.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{cmp::Reverse, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
-use parking_lot::Mutex;
-use shelf_format::feed::{Address, Link, PAGE_BYTES_MAX, Page};
-use shelf_net::notices::FeedErrand;
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use shelf_format::{
+    feed::{Address, Link, PAGE_BYTES_MAX, Page},
+    stack,
+};
+use shelf_net::{
+    lane::{Direction, Lane},
+    notices::FeedErrand,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    Shared, ask,
-    library::{Circuit, Task},
+    Shared, call,
+    copies::Reply,
+    library::Library,
+    tasks::{Circuit, Request, Task},
 };
 use crate::{
     Client,
-    carrier::{CircuitHandle, Flow},
+    carrier::{Carrier, CircuitHandle, Flow, Route},
 };
 
-/// How often to look for new circuits while something is followed.
-const CIRCUIT_CHECK: Duration = Duration::from_millis(250);
-/// How often a circuit with nothing to do looks for a task whose time has come.
-const TASK_CHECK: Duration = Duration::from_secs(1);
+/// How often to look for new circuits, and for tasks whose time has come.
+const CHECK: Duration = Duration::from_millis(250);
+/// The same during a fast start, whose circuits live for seconds.
+const FAST_CHECK: Duration = Duration::from_millis(40);
 /// In the last quarter or so of its life, an unused circuit takes tasks that can wait.
 const LAST_CALL: u32 = 4;
+/// Smaller slices would need more requests than the uplink carries.
+const SLICE_BYTES_MIN: usize = 4096;
+/// What a request counts for at least, which bounds how many are on their way.
+const REQUEST_BYTES_MIN: usize = 1024;
+/// A feed gets a further circuit only if those that it has need more round trips than this.
+const ALONE_ROUND_TRIPS: u32 = 2;
+/// A circuit that answers nothing for this many round trips leaves its feed to others as long.
+const STALL_ROUND_TRIPS: u32 = 12;
 
-/// The feed of each running short-lived circuit that has one.
-type Owners = Mutex<BTreeMap<u64, Address>>;
-
-struct Worker<'a> {
-    shared: &'a Shared,
-    owners: &'a Owners,
+/// A circuit, and the feed that it serves.
+struct Worker {
     handle: CircuitHandle,
     circuit: Circuit,
-    is_long_lived: bool,
+    flow: Flow,
+    lane: Lane,
+    is_shared: bool,
+    /// Set by its first task, for the rest of its life.
+    feed: Option<Address>,
     last_call: Instant,
+    asked_bytes: usize,
+    rests_until: Instant,
 }
 
-/// Runs a worker on every circuit, and follows the front page that the roster names.
+/// A request that has ended. With no reply, the circuit has stalled.
+struct Done {
+    circuit: Circuit,
+    address: Address,
+    request: Request,
+    reply: Option<Reply>,
+}
+
+type Requests = FuturesUnordered<BoxFuture<'static, Done>>;
+
+/// Keeps every circuit busy, and follows the front page that the roster names.
 pub(super) async fn supervise(shared: Arc<Shared>) {
-    let (carrier, owners) = (shared.client.carrier(), Owners::default());
-    let (mut workers, mut serials) = (FuturesUnordered::new(), Vec::new());
+    let (carrier, directory) = (shared.client.carrier(), shared.client.carrier().directory());
+    let (mut workers, mut requests) = (Vec::new(), Requests::new());
     let (mut changes, mut generation) = (shared.changes.subscribe(), None);
     loop {
-        let directory = carrier.directory();
         if generation.replace(directory.generation()) != generation {
-            let named = directory.current().front_page().and_then(|bytes| bytes.try_into().ok());
-            shared
-                .change(|library| library.set_front_page(named.as_ref().map(Address::from_bytes)));
+            shared.change(Library::update_front_page);
         }
+        let is_fast = renew(&mut workers, carrier);
+        changes.mark_unchanged();
         let is_idle = shared.library.lock().feeds.is_empty();
-        let short = carrier.short_lived().into_iter().map(|handle| (handle, false));
-        let long = carrier.long_lived().into_iter().take(1).map(|handle| (handle, true));
-        for (handle, is_long_lived) in short.chain(long).filter(|_| !is_idle) {
-            if !serials.contains(&handle.serial()) {
-                serials.push(handle.serial());
-                workers.push(Worker::new(&shared, &owners, handle, is_long_lived).run());
-            }
+        if assign(&mut workers, &mut shared.library.lock(), &requests) {
+            shared.changes.send_modify(|count| *count += 1);
         }
         tokio::select! {
             biased;
-            Some(ended) = workers.next() => {
-                serials.retain(|serial| *serial != ended);
-                owners.lock().remove(&ended);
-            }
+            Some(done) = requests.next() => finish(&shared, &mut workers, done),
             _ = directory.changed(generation.unwrap_or_default()) => {}
-            _ = changes.changed(), if is_idle => {}
-            () = sleep(CIRCUIT_CHECK), if !is_idle => {}
+            _ = changes.changed() => {}
+            () = sleep(if is_fast { FAST_CHECK } else { CHECK }), if !is_idle => {}
         }
     }
 }
 
-impl<'a> Worker<'a> {
-    fn new(
-        shared: &'a Shared,
-        owners: &'a Owners,
-        handle: CircuitHandle,
-        is_long_lived: bool,
-    ) -> Self {
-        let circuit = Circuit { serial: handle.serial(), courier: handle.courier() };
-        let life = handle.retire_at().saturating_duration_since(Instant::now());
-        let last_call = handle.retire_at() - life / LAST_CALL;
-        Self { shared, owners, handle, circuit, is_long_lived, last_call }
+/// Has one worker for each running circuit. Says whether some are of a fast start.
+fn renew(workers: &mut Vec<Worker>, carrier: &Carrier) -> bool {
+    workers.retain(|worker| worker.handle.is_running());
+    let own = [carrier.short_lived(), carrier.feed_circuits()].concat();
+    let shared = [carrier.long_lived(), carrier.fast_circuits()].map(|all| all.into_iter().next());
+    let own = own.into_iter().map(|handle| (handle, false));
+    let shared = shared.into_iter().flatten().map(|handle| (handle, true));
+    for (handle, is_shared) in own.chain(shared) {
+        if workers.iter().all(|worker| worker.circuit.serial != handle.serial()) {
+            workers.push(Worker::new(carrier, handle, is_shared));
+        }
     }
+    carrier.fast_start().is_some()
+}
 
-    /// Works until the circuit ends, and returns its serial.
-    async fn run(self) -> u64 {
-        let mut changes = self.shared.changes.subscribe();
-        while self.handle.is_running() {
-            changes.mark_unchanged();
-            let Some(chosen) = self.choose() else {
-                let _ = timeout(TASK_CHECK, changes.changed()).await;
-                continue;
-            };
-            // A newer story, or an unfollow, ends the task. What has arrived of it is kept.
-            let overtaken = async {
-                while changes.changed().await.is_ok() && self.choose().as_ref() == Some(&chosen) {}
-            };
-            tokio::select! {
-                biased;
-                () = self.perform(&chosen.0, &chosen.1) => {}
-                () = overtaken => {}
+/// Makes requests until no circuit has both room and a task. Says whether a task ended without one.
+fn assign(workers: &mut [Worker], library: &mut Library, requests: &Requests) -> bool {
+    let (now, mut has_changed) = (Instant::now(), false);
+    // Circuits that have their feed go first. The most urgent of the rest gets the best circuit.
+    workers.sort_by_key(|it| {
+        (
+            !it.is_shared && it.feed.is_none(),
+            Reverse(it.bytes_in(it.life(now).min(it.round_trip() * 4))),
+        )
+    });
+    for at in 0..workers.len() {
+        while let Some(bytes_max) = workers[at].room(now)
+            && let Some((address, task)) = choose(&workers[at], workers, library, now)
+        {
+            let worker = &mut workers[at];
+            match library.begin(&address, task, worker.circuit, bytes_max) {
+                Some(request) => requests.push(worker.send(address, request)),
+                None => has_changed = true,
             }
         }
-        self.circuit.serial
     }
+    has_changed
+}
 
-    /// The next task. The first one gives the circuit its feed.
-    fn choose(&self) -> Option<(Address, Task)> {
-        let (library, mut owners) = (self.shared.library.lock(), self.owners.lock());
-        let own = match self.is_long_lived {
-            true => Some(library.front_page.as_ref()?),
-            false => owners.get(&self.circuit.serial),
-        };
-        if let Some(address) = own {
-            let (_, task) = library.next_task(library.feeds.get(address)?, self.circuit)?;
-            return Some((address.clone(), task));
-        }
-        let is_last_call = Instant::now() >= self.last_call;
-        let free =
-            library.feeds.values().filter(|feed| !owners.values().any(|it| *it == feed.address));
-        // The long-lived circuit's courier may withhold the front page, so others can take it too.
-        let tasks = free.filter_map(|feed| {
-            let (urgency, task) = library.next_task(feed, self.circuit)?;
-            let can_wait = urgency.can_wait() || library.is_front_page(&feed.address);
-            (is_last_call || !can_wait).then_some(((can_wait, urgency), feed, task))
-        });
-        let (_, feed, task) = tasks.min_by_key(|(urgency, ..)| *urgency)?;
-        owners.insert(self.circuit.serial, feed.address.clone());
-        Some((feed.address.clone(), task))
+/// The next task of the worker's feed, or the most urgent of any feed if it has none yet.
+fn choose(
+    worker: &Worker,
+    all: &[Worker],
+    library: &Library,
+    now: Instant,
+) -> Option<(Address, Task)> {
+    let own =
+        if worker.is_shared { Some(library.front_page.as_ref()?) } else { worker.feed.as_ref() };
+    if let Some(address) = own {
+        let (_, task) = library.feeds.get(address)?.next_task(worker.circuit, now)?;
+        return Some((address.clone(), task));
     }
+    if worker.is_ending(now) {
+        return None;
+    }
+    let tasks = library.feeds.values().filter_map(|feed| {
+        let (urgency, task) = feed.next_task(worker.circuit, now)?;
+        // A shared circuit's courier may withhold the front page, so others can take it too.
+        let can_wait = urgency.can_wait() || library.is_front_page(&feed.address);
+        let others = || all.iter().filter(|other| other.feed.as_ref() == Some(&feed.address));
+        let is_served = matches!(task, Task::Story(_))
+            && others().next().is_some()
+            && !feed.has_more_than(
+                others().map(|it| it.spare_bytes(now)).sum(),
+                worker.circuit,
+                now,
+            );
+        let is_due = !can_wait || now >= worker.last_call;
+        (is_due && !is_served).then_some(((can_wait, urgency), feed, task))
+    });
+    let (_, feed, task) = tasks.min_by_key(|(urgency, ..)| *urgency)?;
+    Some((feed.address.clone(), task))
+}
 
-    async fn perform(&self, address: &Address, task: &Task) {
-        let (shared, client) = (self.shared, &self.shared.client);
-        let flow = client.carrier().flow_on(&self.handle);
-        let done = match task {
-            Task::Lookup => ask(&flow, FeedErrand::Lookup(address.id()))
-                .await
-                .map(|found| shared.change(|it| it.looked_up(address, self.circuit, found))),
-            Task::Page { link, key } => read_page(client, link, key, flow)
-                .await
-                .map(|page| shared.change(|library| library.page_read(address, link, page))),
-            Task::Story { place, key, size } => {
-                let held = client.prefetched(key, address);
-                shared.library.lock().hold(address, *place, held.clone());
-                client.prefetch(key, held, *size, flow).await.ok().map(|()| shared.change(|_| ()))
-            }
-        };
-        // The end of a circuit says nothing about the file.
-        if done.is_none() && self.handle.is_running() {
-            shared.change(|library| library.failed(address, self.circuit, task));
+fn finish(shared: &Shared, workers: &mut [Worker], done: Done) {
+    let Done { circuit, address, request, reply } = done;
+    if let Some(worker) = workers.iter_mut().find(|it| it.circuit.serial == circuit.serial) {
+        worker.asked_bytes -= weight(&request);
+        if !matches!(reply, Some(Reply::Answered(_) | Reply::Refused)) {
+            worker.rests_until = Instant::now() + worker.round_trip() * STALL_ROUND_TRIPS;
         }
     }
+    let reply = reply.unwrap_or(Reply::Lost);
+    shared.change(|library| library.settle(&address, request, reply, circuit.courier));
+}
+
+impl Worker {
+    fn new(carrier: &Carrier, handle: CircuitHandle, is_shared: bool) -> Self {
+        let now = Instant::now();
+        let mut this = Self {
+            circuit: Circuit { serial: handle.serial(), courier: handle.courier() },
+            flow: carrier.flow_on(&handle),
+            lane: handle.lane(),
+            handle,
+            is_shared,
+            feed: None,
+            last_call: now,
+            asked_bytes: 0,
+            rests_until: now,
+        };
+        let life = this.life(now);
+        this.last_call += life.saturating_sub((life / LAST_CALL).max(2 * this.round_trip()));
+        this
+    }
+
+    /// A generous guess: three hops each way, and a holder.
+    fn round_trip(&self) -> Duration {
+        self.lane.longer_of(Duration::from_secs(1), 8)
+    }
+
+    fn life(&self, now: Instant) -> Duration {
+        self.handle.retire_at().saturating_duration_since(now)
+    }
+
+    fn bytes_in(&self, span: Duration) -> usize {
+        self.lane.circuit_bytes_in(Direction::Down, span)
+    }
+
+    /// Whether its end is too near to take a feed. One that is overdue may run on for long.
+    fn is_ending(&self, now: Instant) -> bool {
+        let (end, margin) = (self.handle.retire_at(), self.round_trip());
+        end < now + margin && now < end + margin
+    }
+
+    /// How large a slice to ask for now, if any. Slices shrink as the end nears, since the one that
+    /// is on its way then may be lost.
+    fn room(&self, now: Instant) -> Option<u32> {
+        let (life, round_trip) = (self.life(now), self.round_trip());
+        let slice = self.bytes_in((life / 4).min(2 * round_trip)).max(SLICE_BYTES_MIN);
+        let ahead = (self.bytes_in(round_trip) + slice).min(self.bytes_in(life)).max(1);
+        (self.asked_bytes < ahead && now >= self.rests_until).then_some(slice as u32)
+    }
+
+    /// What it could soon bring beyond what it has been asked.
+    fn spare_bytes(&self, now: Instant) -> u64 {
+        let soon = self.life(now).min(self.round_trip() * (1 + ALONE_ROUND_TRIPS));
+        let bytes = self.bytes_in(soon.saturating_sub(self.round_trip() / 2));
+        if now < self.rests_until { 0 } else { bytes.saturating_sub(self.asked_bytes) as u64 }
+    }
+
+    fn send(&mut self, address: Address, request: Request) -> BoxFuture<'static, Done> {
+        self.feed = (!self.is_shared).then(|| address.clone());
+        self.asked_bytes += weight(&request);
+        let (circuit, flow) = (self.circuit, self.flow.clone());
+        let patience = self.round_trip() * STALL_ROUND_TRIPS;
+        async move {
+            let reply = timeout(patience, perform(&flow, &address, &request)).await.ok();
+            Done { circuit, address, request, reply }
+        }
+        .boxed()
+    }
+}
+
+async fn perform(flow: &Flow, address: &Address, request: &Request) -> Reply {
+    let Some(slice) = request.slice() else {
+        return call(flow, FeedErrand::Lookup(address.id())).await;
+    };
+    let (column, range) =
+        stack::columns(slice.span.bytes.clone()).next().expect("a slice is not empty");
+    flow.read(slice.span.stack.stripes(), column, range, Route::Any).await.into()
+}
+
+fn weight(request: &Request) -> usize {
+    request.slice().map_or(0, |slice| slice.span.bytes.len()).max(REQUEST_BYTES_MIN)
 }
 
 /// One try at the copy `key` of the page that `link` names.

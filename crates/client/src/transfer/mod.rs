@@ -237,21 +237,6 @@ impl Client {
         self.prefetched.find_or_add(key, feed)
     }
 
-    /// Adds what `held` lacks of a file, on `flow` alone. Gives up early.
-    pub(crate) async fn prefetch(
-        &self,
-        key: &FileKey,
-        held: Arc<Prefetched>,
-        size_max: u64,
-        flow: Flow,
-    ) -> Result<(), FetchError> {
-        let origin = self.origin_on(flow, Some(held.clone()));
-        let sink = Arc::new(Limited { size_max, sink: None });
-        Publication::fetch_whole(origin, key, sink, &Progress::default()).await?;
-        held.set_whole();
-        Ok(())
-    }
-
     /// Fetches a small file into memory, on `flow` alone. Gives up early.
     pub(crate) async fn fetch_on(
         &self,
@@ -260,9 +245,8 @@ impl Client {
         flow: Flow,
     ) -> Result<Bytes, FetchError> {
         let memory = Arc::new(MemorySink::default());
-        let sink = Arc::new(Limited { size_max, sink: Some(memory.clone()) });
-        Publication::fetch_whole(self.origin_on(flow, None), key, sink, &Progress::default())
-            .await?;
+        let sink = Arc::new(Limited { size_max, sink: memory.clone() });
+        Publication::fetch_whole(self.origin_on(flow), key, sink, &Progress::default()).await?;
         Ok(memory.take())
     }
 
@@ -279,9 +263,9 @@ impl Client {
     }
 
     /// For a fetch that serves one feed, and so must not use what another has brought.
-    fn origin_on(&self, flow: Flow, prefetched: Option<Arc<Prefetched>>) -> Origin {
+    fn origin_on(&self, flow: Flow) -> Origin {
         let (carrier, budget) = (self.carrier.clone(), self.budget.clone());
-        Origin { carrier, budget, prefetched, background: Some(flow), is_steady: self.is_steady }
+        Origin { carrier, budget, prefetched: None, background: Some(flow), is_steady: self.is_steady }
     }
 
     fn publisher(&self) -> Result<&Arc<Publisher>, PublishError> {

@@ -118,6 +118,12 @@ impl Board {
         Some(&self.feeds.get(feed)?.shown.as_ref()?.notice)
     }
 
+    /// The notices that anyone may see, of the feeds that are `chosen`.
+    pub fn shown_where(&self, chosen: impl Fn(FeedId) -> bool) -> Vec<Notice> {
+        let ids = self.feeds.keys().filter(|id| chosen(**id));
+        ids.filter_map(|id| self.shown(id).cloned()).collect()
+    }
+
     /// The notice of the highest rank, even before its edition.
     pub fn newest(&self, feed: &FeedId) -> Option<&Notice> {
         let feed = self.feeds.get(feed)?;

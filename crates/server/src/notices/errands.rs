@@ -23,6 +23,7 @@ pub(crate) async fn answer(node: &Node, errand: FeedErrand) -> Answer {
     let encoded = match errand {
         FeedErrand::Propose(proposal) => wire::encode(&collect_votes(node, *proposal).await?),
         _ if !node.board.lock().is_caught_up => return Err(Refusal::Busy),
+        FeedErrand::Checklist(part) => return super::checklists::answer(node, part).await,
         FeedErrand::Lookup(feed) => wire::encode(&node.board.lock().shown(&feed)),
         FeedErrand::News(since) => {
             wire::encode(&node.board.lock().news(since, node.host.unix_time().as_secs()))

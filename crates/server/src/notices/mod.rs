@@ -4,6 +4,7 @@
 //! with other holders, and [`errands`] answers clients.
 
 mod board;
+mod checklists;
 mod errands;
 mod spread;
 mod witness;
@@ -31,7 +32,7 @@ use shelf_store::{RECORD_BYTES_MAX, Records, StoreError};
 use tokio::sync::Notify;
 
 use self::board::Record;
-pub(crate) use self::{board::Board, errands::answer};
+pub(crate) use self::{board::Board, checklists::Checklists, errands::answer};
 pub use self::{
     board::Stamped,
     spread::{Pull, Summary, Tell},

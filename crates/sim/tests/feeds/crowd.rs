@@ -149,7 +149,7 @@ fn from_edition_to_ready_when_feeds_queue_for_circuits() {
 }
 
 #[test]
-fn after_a_start_news_goes_before_lookups_and_lookups_before_old_stories() {
+fn after_a_start_a_new_title_goes_first_then_every_title_and_then_the_new_story() {
     World::run(1, async |world| {
         let cluster = start(&world, 12);
         let reporter = User::reporter(&cluster, Lane::Newsroom).await;
@@ -168,9 +168,11 @@ fn after_a_start_news_goes_before_lookups_and_lookups_before_old_stories() {
         reporter.post(&feeds[0], "New", &new).await;
         let ready = || Vec::from_iter(reader.ready().into_iter().map(|story| story.title));
         let is_checking = || reader.feeds.feeds().iter().any(|feed| feed.checking);
+        wait_for("the new title", 600 * SECOND, || reader.titles().contains(&"New".into())).await;
+        assert!(is_checking());
+        wait_for("every title", 600 * SECOND, || reader.titles().len() == FOLLOWS).await;
+        assert!(ready().is_empty() && !is_checking());
         wait_for("a story", 600 * SECOND, || !ready().is_empty()).await;
-        assert!(ready() == ["New"] && is_checking());
-        wait_for("every lookup", 600 * SECOND, || !is_checking()).await;
         assert_eq!(ready(), ["New"]);
     });
 }

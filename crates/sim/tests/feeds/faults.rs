@@ -52,6 +52,7 @@ fn lying_courier(world: &World) -> Lie {
                     wire::encode(&News { notices: Vec::from_iter(told), ..news }).into()
                 }
                 FeedErrand::Propose(_) => answer.slice(..answer.len() / lie),
+                FeedErrand::Checklist(_) => answer.slice(..answer.len() / (lie + 1)),
             })
         }
         .boxed()

@@ -159,7 +159,7 @@ fn a_reader_who_was_away_for_a_month_catches_up() {
         }
         sleeper.client.machine.resume();
         let restarted = User::reader(&cluster).await;
-        restarted.feeds.restore(kept).unwrap();
+        restarted.feeds.restore(kept, Default::default()).unwrap();
         assert_eq!(restarted.titles(), ["Before"]);
         for reader in [restarted, sleeper] {
             wait_for("all entries", 60 * SECOND, || reader.ready().len() == 45).await;

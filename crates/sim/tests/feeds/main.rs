@@ -8,6 +8,7 @@ mod ledger;
 mod linking;
 mod own_guard;
 mod posting;
+mod visits;
 
 use std::{ops::Range, sync::Arc, time::Duration};
 

@@ -15,6 +15,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shelf_format::{FileKey, Span, Stack, feed::Address, layout::About};
+use shelf_net::wire;
 
 use super::Sink;
 
@@ -39,7 +40,7 @@ type ByFeed = BTreeMap<Address, Weak<Prefetched>>;
 /// Refuses a file that is longer than its sender said, and otherwise passes the bytes on.
 pub(in crate::transfer) struct Limited {
     pub(in crate::transfer) size_max: u64,
-    pub(in crate::transfer) sink: Option<Arc<dyn Sink>>,
+    pub(in crate::transfer) sink: Arc<dyn Sink>,
 }
 
 impl Prefetched {
@@ -48,7 +49,7 @@ impl Prefetched {
         self.is_whole.load(Relaxed)
     }
 
-    pub(in crate::transfer) fn set_whole(&self) {
+    pub(crate) fn set_whole(&self) {
         self.is_whole.store(true, Relaxed);
     }
 
@@ -56,13 +57,37 @@ impl Prefetched {
         self.spans.lock().is_empty()
     }
 
-    pub(super) fn insert(&self, span: &Span, bytes: &[u8]) {
+    pub(crate) fn insert(&self, span: &Span, bytes: &[u8]) {
         let start = (span.stack.to_bytes(), span.bytes.start);
         self.spans.lock().insert(start, Bytes::copy_from_slice(bytes));
     }
 
+    /// Every part, to be kept on a disk.
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        let spans = self.spans.lock();
+        let parts = spans.iter().map(|((stack, start), bytes)| (&stack[..], start, bytes));
+        wire::encode(&Vec::from_iter(parts))
+    }
+
+    /// The length of [`Self::encode`], or a little more.
+    pub(crate) fn encoded_bytes_max(&self) -> usize {
+        self.spans.lock().values().map(|bytes| Stack::BYTES + 8 + bytes.len()).sum::<usize>() + 4
+    }
+
+    /// Takes what [`Self::encode`] gave for the whole file. Says whether it could be read.
+    pub(crate) fn load(&self, encoded: &[u8]) -> bool {
+        let Ok(parts) = wire::decode::<Vec<(Bytes, u32, Bytes)>>(encoded) else { return false };
+        let span = |(stack, start, bytes): (Bytes, _, _)| {
+            Some(((stack[..].try_into().ok()?, start), bytes))
+        };
+        let Some(spans) = parts.into_iter().map(span).collect() else { return false };
+        *self.spans.lock() = spans;
+        self.set_whole();
+        true
+    }
+
     /// All of `span`, which may lie across several that were inserted.
-    pub(super) fn get(&self, span: &Span) -> Option<Vec<u8>> {
+    pub(crate) fn get(&self, span: &Span) -> Option<Vec<u8>> {
         let (spans, stack) = (self.spans.lock(), span.stack.to_bytes());
         let mut found = Vec::new();
         while found.len() < span.bytes.len() {
@@ -106,11 +131,11 @@ impl Sink for Limited {
         if about.size > self.size_max {
             return Err(io::ErrorKind::FileTooLarge.into());
         }
-        self.sink.as_ref().map_or(Ok(()), |sink| sink.begin(about))
+        self.sink.begin(about)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.sink.as_ref().map_or(Ok(()), |sink| sink.write_at(offset, bytes))
+        self.sink.write_at(offset, bytes)
     }
 }
 

@@ -70,8 +70,7 @@ pub(super) struct Origin {
     pub(super) budget: Arc<Budget>,
     /// What has been fetched ahead of this file.
     pub(super) prefetched: Option<Arc<Prefetched>>,
-    /// Set if nobody waits for the file: the only flow to use. Such a fetch gives up early, and
-    /// adds what it reads to `prefetched`.
+    /// Set if nobody waits for the file: the only flow to use. Such a fetch gives up early.
     pub(super) background: Option<Flow>,
     /// Whether it keeps off a fast start's circuits.
     pub(super) is_steady: bool,
@@ -212,9 +211,6 @@ impl Origin {
             match open(&bytes) {
                 Ok(opened) => {
                     reading.accept();
-                    if let Some(prefetched) = self.prefetched.as_ref().filter(|_| is_background) {
-                        prefetched.insert(span, &bytes);
-                    }
                     return Ok(opened);
                 }
                 Err(OpenError::Wrong) => {}
