@@ -98,9 +98,11 @@ impl Checklists {
 
     /// The parts to ask of `courier`, which is to owe no more than `awaited_max`.
     fn ask(&mut self, courier: ServerId, awaited_max: usize) -> Vec<u8> {
-        let owed = self.parts.iter().flatten().filter(|(other, answer)| {
-            *other == courier && matches!(answer, Answer::Awaited)
-        });
+        let owed = self
+            .parts
+            .iter()
+            .flatten()
+            .filter(|(other, answer)| *other == courier && matches!(answer, Answer::Awaited));
         let room = awaited_max.saturating_sub(owed.count());
         let mut wanted: Vec<_> = (0..PARTS).zip(&mut self.parts).collect();
         wanted.retain(|(_, answers)| {

@@ -265,7 +265,13 @@ impl Client {
     /// For a fetch that serves one feed, and so must not use what another has brought.
     fn origin_on(&self, flow: Flow) -> Origin {
         let (carrier, budget) = (self.carrier.clone(), self.budget.clone());
-        Origin { carrier, budget, prefetched: None, background: Some(flow), is_steady: self.is_steady }
+        Origin {
+            carrier,
+            budget,
+            prefetched: None,
+            background: Some(flow),
+            is_steady: self.is_steady,
+        }
     }
 
     fn publisher(&self) -> Result<&Arc<Publisher>, PublishError> {

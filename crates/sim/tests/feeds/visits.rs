@@ -91,7 +91,8 @@ impl Newsstand {
         let mut rng = world.rng();
         (0..OTHER_FEEDS).for_each(|at| digests[at % usize::from(PARTS)].push(rng.random()));
         for courier in self.cluster.house(House::Courier) {
-            let lists = digests.iter().map(|part| wire::encode(&Checklist::new(rng.random(), part)));
+            let lists =
+                digests.iter().map(|part| wire::encode(&Checklist::new(rng.random(), part)));
             let (lists, looked_up) = (Vec::from_iter(lists), looked_up.clone());
             courier.set_courier_lie(Some(Arc::new(move |honest, errand| {
                 if let Errand::Feed(FeedErrand::Checklist(part)) = errand {
@@ -146,7 +147,11 @@ fn a_new_home_has_ten_feeds_within_seconds_on_every_lane() {
 }
 
 /// Comes back to `kept` feeds, of which `changed` have news, and returns the wait for the titles.
-async fn come_back<const N: usize>(world: World, [kept, changed]: [usize; 2], lanes: [Lane; N]) -> [f64; N] {
+async fn come_back<const N: usize>(
+    world: World,
+    [kept, changed]: [usize; 2],
+    lanes: [Lane; N],
+) -> [f64; N] {
     let stand = Newsstand::open(&world, kept).await;
     let (snapshot, stories) = stand.visit_once().await;
     stand.post_news(changed).await;
@@ -254,7 +259,10 @@ fn a_long_story_takes_several_circuits_at_once_and_is_right_though_a_courier_lie
         let stand = Newsstand::open(&world, 1).await;
         let content = world.random_bytes(2_000_000);
         let key = stand.reporter.client.publish_bytes("story", content.clone()).await.unwrap();
-        stand.reporter.wait_for_edition(stand.reporter.post(&stand.feeds[0], "Long", &key).await).await;
+        stand
+            .reporter
+            .wait_for_edition(stand.reporter.post(&stand.feeds[0], "Long", &key).await)
+            .await;
         let asked = Arc::new(Mutex::new(0));
         for is_lied_to in [false, true] {
             for (index, courier) in stand.cluster.house(House::Courier).enumerate() {
