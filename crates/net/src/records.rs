@@ -97,11 +97,16 @@ impl<S: State> Saved<S> {
         Ok(())
     }
 
+    /// Makes a change that has no record. It is saved with the next one.
+    pub fn amend(&mut self, change: impl FnOnce(&mut S)) {
+        change(&mut self.state);
+        self.is_whole = false;
+    }
+
     /// Makes a change that has no record, such as forgetting, and writes the file afresh.
     pub async fn rewrite(&mut self, host: &Host, change: impl FnOnce(&mut S)) -> io::Result<()> {
-        change(&mut self.state);
+        self.amend(change);
         let (file, bytes) = (self.file.clone(), encode(&[VERSION], &self.state.records()));
-        self.is_whole = false;
         host.blocking(move || file.replace(&bytes)).await?;
         self.is_whole = true;
         Ok(())

@@ -5,10 +5,8 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
-use shelf_client::wallet::{Supply, Wallet};
-use shelf_net::token::TOKEN_BYTES;
+use shelf_client::wallet::{Amount, Balance, Supply, Wallet};
 
 use crate::Service;
 
@@ -28,6 +26,8 @@ pub struct Allowance {
     /// When the next period starts, in seconds since 1970.
     pub renews_at: u64,
     pub supply: Supply,
+    /// The wallet's whole state, in tokens. Every message about the allowance follows from it.
+    pub balance: Balance,
 }
 
 impl Allowance {
@@ -36,40 +36,35 @@ impl Allowance {
         Self {
             pass_id: wallet.pass_key().reporter_id(),
             left_bytes: balance.left_bytes(),
-            total_bytes: u64::from(balance.allowance) * TOKEN_BYTES,
-            elsewhere_bytes: u64::from(balance.elsewhere) * TOKEN_BYTES,
+            total_bytes: Amount(balance.allowance).bytes(),
+            elsewhere_bytes: Amount(balance.elsewhere).bytes(),
             renews_at: balance.renews_at,
             supply: balance.supply,
+            balance,
         }
     }
 
-    /// What the reporter should know, with a next step.
-    pub fn warning(&self) -> Option<&'static str> {
-        match self.supply {
-            Supply::NotGranted => Some(
-                "the stewards do not renew this pass: it is stopped, or too few have accepted it. \
-                 Ask a steward",
-            ),
-            Supply::Unreachable => Some(
-                "too few stewards answer to draw the pass's allowance. Leave the client running",
-            ),
-            _ if self.elsewhere_bytes > 0 => Some(
-                "another home has drawn on this pass's allowance. If that was not you, tell a steward",
-            ),
-            Supply::Drawing | Supply::Drawn => None,
-        }
+    /// What the reporter should know, each with a next step.
+    pub fn warnings(&self) -> Vec<String> {
+        self.balance.warnings()
     }
 }
 
 impl fmt::Display for Allowance {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if self.total_bytes == 0 {
+        let Balance { allowance, unspent, copied, .. } = self.balance;
+        if allowance == 0 && unspent == 0 {
             return f.write_str("nothing has been drawn for this period");
         }
         let renewal = SystemTime::UNIX_EPOCH + Duration::from_secs(self.renews_at);
         let renewal = humantime::format_rfc3339_seconds(renewal).to_string();
-        let (left, total) = (ByteSize(self.left_bytes), ByteSize(self.total_bytes));
-        write!(f, "{left} of {total} is left until {}", &renewal[.."2000-01-01".len()])
+        let (left, total) = (Amount(self.balance.left()), Amount(allowance));
+        let bound = if copied > 0 && unspent > 0 { "at most " } else { "" };
+        write!(f, "{bound}{left} of {total} is left until {}", &renewal[.."2000-01-01".len()])?;
+        match left.0 - unspent {
+            0 => Ok(()),
+            coming => write!(f, ", and {} of that is still being drawn", Amount(coming)),
+        }
     }
 }
 

@@ -240,11 +240,11 @@ impl Home {
         path.exists().then(|| read_pass(&path)).transpose()
     }
 
-    /// Remembers a pass, or forgets the one that is there.
+    /// Remembers a pass, or forgets the one that is there. Its tokens stay until the home is erased.
     pub fn save_pass(&self, pass: Option<&Pass>) -> Result<()> {
         match pass {
             Some(pass) => Ok(files::write_secret(&self.path.join(PASS), pass.expose_text())?),
-            None => [TOKENS, PASS].into_iter().try_for_each(|name| self.remove(name)),
+            None => self.remove(PASS),
         }
     }
 

@@ -129,8 +129,8 @@ impl Status {
         .into_iter()
         .filter(|(applies, _)| *applies)
         .map(|(_, warning)| warning)
-        .chain(self.allowance.as_ref().and_then(Allowance::warning))
         .map(str::to_owned)
+        .chain(self.allowance.iter().flat_map(Allowance::warnings))
         .collect()
     }
 

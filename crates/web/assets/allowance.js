@@ -1,7 +1,6 @@
 // What is left of a reporter's pass. A pass with no allowance shows nothing.
 
 import { call } from "/api.js";
-import { bytes, moment } from "/format.js";
 import { onState, refresh } from "/state.js";
 import { announce, attempt, byId, setText } from "/view.js";
 
@@ -15,8 +14,6 @@ async function checkForRaise() {
 onState(({ allowance }) => {
   byId("allowance").hidden = !allowance;
   if (!allowance) return;
-  const { left, total, renews } = allowance;
-  const text = total === 0 ? "nothing has been drawn for this period." : `${bytes(left)} of ${bytes(total)} is left until ${moment(renews)}.`;
-  for (const line of document.querySelectorAll(".allowance")) setText(line, `Your allowance: ${text}`);
+  for (const line of document.querySelectorAll(".allowance")) setText(line, `Your allowance: ${allowance.text}.`);
 });
 byId("check-allowance").onclick = () => attempt("publish-error", checkForRaise);

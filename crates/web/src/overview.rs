@@ -44,7 +44,7 @@ pub async fn state(site: Shared) -> Json<Value> {
         "proxied": status.socks5.is_some(),
         "hasPass": status.has_pass,
         "allowance": status.allowance.as_ref().map(|it| {
-            json!({ "left": it.left_bytes, "total": it.total_bytes, "renews": it.renews_at })
+            json!({ "left": it.left_bytes, "text": it.to_string(), "passId": it.pass_id })
         }),
         "saveFolder": names::familiar(&site.save_folder.lock()),
         "browserDownloads": Arc::strong_count(&site.browser_downloads) - 1,

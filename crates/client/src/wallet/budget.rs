@@ -3,14 +3,15 @@
 use std::{io, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use shelf_net::token::TOKEN_BYTES;
-use tokio::time::timeout;
+use shelf_format::PassKey;
+use tokio::time::{Instant, timeout_at};
 
 use super::{Balance, Supply, Wallet};
 
 /// A draw that is under way changes the balance sooner than this, even on the slowest lane.
 const DRAW_PATIENCE: Duration = Duration::from_secs(300);
-const OFFLINE_PATIENCE: Duration = Duration::from_secs(60);
+/// Long enough for a draw that was broken off to be tried on two more circuits.
+const RETRY_PATIENCE: Duration = Duration::from_secs(90);
 
 /// The tokens that one publish still needs. They are kept from other publishes until it is dropped.
 pub struct Budget {
@@ -28,10 +29,16 @@ struct State {
 /// Why a wallet cannot pay.
 #[derive(Debug, thiserror::Error)]
 pub enum WalletError {
-    #[error("{}", shortfall(*needed, balance))]
-    TooLittle { needed: u32, balance: Balance },
-    #[error("cannot save the pass's tokens in the client's home: {0}")]
-    Disk(#[from] io::Error),
+    #[error("{}", balance.explain_shortfall(*needed, pass))]
+    TooLittle { needed: u32, balance: Balance, pass: PassKey },
+    #[error("cannot save the pass's tokens in the client's home, so free some room there: {0}")]
+    Disk(io::Error),
+}
+
+impl From<io::Error> for WalletError {
+    fn from(error: io::Error) -> Self {
+        Self::Disk(error)
+    }
 }
 
 impl Budget {
@@ -49,7 +56,7 @@ impl Budget {
             let (needed, mut state) = (needed(), self.state.lock());
             let mut promised = self.wallet.promised.lock();
             let others = *promised - state.promised;
-            let fits = needed <= (balance.unspent + balance.coming).saturating_sub(others);
+            let fits = needed <= balance.left().saturating_sub(others);
             if fits && needed > state.promised {
                 (*promised, state.promised) = (others + needed, needed);
             }
@@ -60,9 +67,7 @@ impl Budget {
 
     /// Whether this many more stripes than are known of would pass the allowance.
     pub(crate) fn is_within(&self, stripes: usize) -> bool {
-        let balance = self.wallet.balance();
-        ((balance.unspent + balance.coming).saturating_sub(*self.wallet.promised.lock()) as usize)
-            < stripes
+        self.wallet.shortfall(stripes.try_into().unwrap_or(u32::MAX)).is_some()
     }
 
     /// Counts a token that this publish has just spent.
@@ -81,62 +86,54 @@ impl Drop for Budget {
 }
 
 impl Wallet {
-    /// Returns once the wallet has this period's permit key, and so any allowance at all.
+    /// Why `cost` tokens cannot be spent now, if they cannot. It asks nobody.
+    pub fn shortfall(&self, cost: u32) -> Option<WalletError> {
+        let balance = self.balance();
+        let is_short = cost > balance.left().saturating_sub(*self.promised.lock());
+        is_short.then(|| self.too_little(cost, balance))
+    }
+
+    /// Returns once the wallet can be saved and has this period's permit key.
     pub(crate) async fn check(&self) -> Result<(), WalletError> {
+        if self.balance().supply == Supply::Unsaved {
+            self.rewrite(|_| {}).await?;
+        }
         self.recount(self.saved.lock().await.state());
         self.wait_until(1, |_| !self.permit_keys.lock().is_empty()).await
     }
 
+    /// It waits only for as long as a draw that could help makes progress, or is tried again.
     pub(super) async fn wait_until(
         &self,
         needed: u32,
         is_enough: impl Fn(&Balance) -> bool,
     ) -> Result<(), WalletError> {
         let mut changes = self.balance.subscribe();
+        let (mut coming, mut since) = (None, Instant::now());
         loop {
             let balance = *changes.borrow_and_update();
             if is_enough(&balance) {
                 return Ok(());
             }
-            let patience = if balance.coming > 0 { DRAW_PATIENCE } else { OFFLINE_PATIENCE };
-            if balance.supply != Supply::Drawing
-                || timeout(patience, changes.changed()).await.is_err()
+            if coming.replace(balance.coming) != Some(balance.coming) {
+                since = Instant::now();
+            }
+            let could_help = balance.allowance == 0
+                || (balance.coming > 0 && needed <= balance.unspent + balance.coming);
+            let patience = match balance.supply {
+                Supply::Drawing if balance.coming > 0 => DRAW_PATIENCE,
+                Supply::Drawing => RETRY_PATIENCE,
+                Supply::Unreachable if could_help => RETRY_PATIENCE,
+                _ => Duration::ZERO,
+            };
+            if patience.is_zero() || timeout_at(since + patience, changes.changed()).await.is_err()
             {
-                return Err(WalletError::TooLittle { needed, balance });
+                return Err(self.too_little(needed, balance));
             }
         }
     }
-}
 
-fn shortfall(needed: u32, balance: &Balance) -> String {
-    let size = |tokens: u32| format!("{} MiB", f64::from(tokens) * TOKEN_BYTES as f64 / 1048576.0);
-    let left = balance.unspent + balance.coming;
-    match balance.supply {
-        Supply::NotGranted if left == 0 => "the stewards grant this pass no allowance: it is \
-            stopped, or too few have accepted it. Ask a steward"
-            .into(),
-        Supply::Drawing | Supply::Unreachable if balance.allowance == 0 => {
-            "this pass has not drawn \
-            this period's allowance, because too few stewards answer. Check this computer's date, \
-            leave the client running, and try again later"
-                .into()
-        }
-        _ if left >= needed => {
-            "other publishes that are running need the rest of the allowance".into()
-        }
-        _ if balance.elsewhere > 0 => format!(
-            "this home has {} of the pass's allowance left, and this needs {}. Another home with \
-             the same pass drew {}. If that was not you, tell a steward; if it was, ask for a pass \
-             for each",
-            size(left),
-            size(needed),
-            size(balance.elsewhere),
-        ),
-        _ => format!(
-            "the pass has {} of its allowance left, and this needs {}. Wait until it renews, or ask \
-             a steward to raise it and then refresh it",
-            size(left),
-            size(needed),
-        ),
+    fn too_little(&self, needed: u32, balance: Balance) -> WalletError {
+        WalletError::TooLittle { needed, balance, pass: self.pass.key() }
     }
 }

@@ -6,8 +6,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shelf_format::{PassKey, StripeName};
 use shelf_net::{
+    identity::ServerId,
     records::State,
-    token::{KeyId, Period},
+    token::{Fingerprint, KeyId, Period},
 };
 use zeroize::Zeroizing;
 
@@ -18,11 +19,15 @@ pub type Place = (u32, usize);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Tag([u8; 16]);
 
-/// The tokens of one home.
+/// The tokens of one home, for every pass that it has been started with.
 #[derive(Default)]
 pub struct Contents {
     pub(super) batches: BTreeMap<u32, Batch>,
-    pub(super) accounts: BTreeMap<KeyId, Account>,
+    pub(super) accounts: BTreeMap<(PassKey, KeyId), Account>,
+    /// The keys that each steward last said it sees.
+    pub(super) views: BTreeMap<(Period, ServerId), Vec<Fingerprint>>,
+    /// The pass of the latest account that was read.
+    last_pass: Option<PassKey>,
 }
 
 /// Tokens that are drawn together.
@@ -31,6 +36,9 @@ pub struct Batch {
     pub period: Period,
     pub signers: Vec<KeyId>,
     pub tokens: Vec<Slot>,
+    /// The pass that drew it. It is saved as a record of its own.
+    #[serde(skip)]
+    pub owner: Option<PassKey>,
 }
 
 /// One token.
@@ -53,6 +61,8 @@ pub enum Usage {
     Paid(Tag),
     /// Random bytes stand in its place, so that a later draw does not show how many were spent.
     Erased,
+    /// Erased, because a copy of this home had spent it.
+    Copied,
 }
 
 /// What one steward last said about this period's allowance.
@@ -71,9 +81,16 @@ pub struct Account {
 #[derive(Serialize, Deserialize)]
 pub enum Record {
     Batch(u32, Batch),
-    Signed { batch: u32, signer: KeyId, signatures: Vec<Bytes> },
+    Signed {
+        batch: u32,
+        signer: KeyId,
+        signatures: Vec<Bytes>,
+    },
     Used(Place, Usage),
     Account(KeyId, Account),
+    /// Version 0.3 wrote none. Its batches belong to the pass of the accounts beside them.
+    Owner(u32, PassKey),
+    View(Period, ServerId, Vec<Fingerprint>),
 }
 
 impl Tag {
@@ -87,8 +104,16 @@ impl Usage {
     pub fn tag(self) -> Option<Tag> {
         match self {
             Self::Offered(tag) | Self::Paid(tag) => Some(tag),
-            Self::Fresh | Self::Erased => None,
+            Self::Fresh | Self::Erased | Self::Copied => None,
         }
+    }
+
+    pub fn is_unspent(self) -> bool {
+        matches!(self, Self::Fresh | Self::Offered(_))
+    }
+
+    fn is_erased(self) -> bool {
+        matches!(self, Self::Erased | Self::Copied)
     }
 }
 
@@ -98,30 +123,55 @@ impl Slot {
     }
 }
 
-impl Contents {
-    /// The tokens that at least `majority` of `issuers` have signed.
-    pub(super) fn signed_by<'a>(
-        &'a self,
-        issuers: &'a [KeyId],
-        majority: usize,
-    ) -> impl Iterator<Item = (Place, Usage)> + Clone {
-        let votes = |batch: &Batch| batch.signers.iter().filter(|id| issuers.contains(id)).count();
-        let batches = self.batches.iter().filter(move |(_, batch)| votes(batch) >= majority);
-        batches.flat_map(|(number, batch)| {
-            batch.tokens.iter().enumerate().map(|(index, slot)| ((*number, index), slot.usage))
-        })
+impl Batch {
+    /// How many of `keys` have signed it.
+    pub fn votes(&self, keys: &[KeyId]) -> usize {
+        keys.iter().filter(|key| self.signers.contains(key)).count()
     }
 
-    /// Overwrites the tokens that `test` picks, so that the home no longer ties its owner to them.
+    /// How many of its tokens `test` picks.
+    pub fn count(&self, test: impl Fn(Usage) -> bool) -> u32 {
+        self.tokens.iter().filter(|slot| test(slot.usage)).count() as u32
+    }
+}
+
+impl Contents {
+    /// The batches that `pass` has drawn for `period`, with their numbers.
+    pub(super) fn batches_of(
+        &self,
+        pass: PassKey,
+        period: Period,
+    ) -> impl Iterator<Item = (u32, &Batch)> + Clone {
+        let batches = self.batches.iter().map(|(number, batch)| (*number, batch));
+        batches.filter(move |(_, batch)| batch.period == period && batch.owner == Some(pass))
+    }
+
+    pub(super) fn next_number(&self) -> u32 {
+        self.batches.last_key_value().map_or(0, |(last, _)| last + 1)
+    }
+
+    /// Cuts up the batches that have more than `size` tokens. It changes every token's place.
+    pub(super) fn split_batches(&mut self, size: usize) {
+        let batches = std::mem::take(&mut self.batches).into_values();
+        for Batch { period, signers, tokens, owner } in batches {
+            for tokens in tokens.chunks(size).map(<[_]>::to_vec) {
+                let piece = Batch { period, signers: signers.clone(), tokens, owner };
+                self.batches.insert(self.next_number(), piece);
+            }
+        }
+    }
+
+    /// Overwrites the tokens for which `pick` gives a new usage, so that the home no longer ties
+    /// its owner to them.
     pub(super) fn erase(
         &mut self,
         mut random: impl FnMut() -> [u8; 32],
-        test: impl Fn(Place, Usage) -> bool,
+        pick: impl Fn(Place, Usage) -> Option<Usage>,
     ) {
         for (number, batch) in &mut self.batches {
             for (index, slot) in batch.tokens.iter_mut().enumerate() {
-                if test((*number, index), slot.usage) {
-                    *slot = Slot::new(random(), Usage::Erased);
+                if let Some(usage) = pick((*number, index), slot.usage) {
+                    *slot = Slot::new(random(), usage);
                 }
             }
         }
@@ -130,6 +180,7 @@ impl Contents {
     pub(super) fn forget_before(&mut self, oldest: Period) {
         self.batches.retain(|_, batch| batch.period >= oldest);
         self.accounts.retain(|_, account| account.period >= oldest);
+        self.views.retain(|(period, _), _| *period >= oldest);
     }
 }
 
@@ -138,27 +189,43 @@ impl State for Contents {
 
     fn apply(&mut self, record: Record) {
         match record {
-            Record::Batch(number, batch) => drop(self.batches.insert(number, batch)),
+            Record::Batch(number, batch) => {
+                self.batches.insert(number, Batch { owner: self.last_pass, ..batch });
+            }
+            Record::Owner(number, pass) => {
+                self.batches.entry(number).and_modify(|batch| batch.owner = Some(pass));
+            }
+            Record::View(period, steward, keys) => drop(self.views.insert((period, steward), keys)),
             Record::Signed { batch, signer, signatures } => {
                 let Some(batch) = self.batches.get_mut(&batch) else { return };
                 batch.signers.push(signer);
                 for (slot, signature) in batch.tokens.iter_mut().zip(signatures) {
-                    slot.signatures.extend((slot.usage != Usage::Erased).then_some(signature));
+                    slot.signatures.extend((!slot.usage.is_erased()).then_some(signature));
                 }
             }
             Record::Used((batch, index), usage) => {
                 let slot = self.batches.get_mut(&batch).and_then(|it| it.tokens.get_mut(index));
-                if let Some(slot) = slot.filter(|slot| slot.usage != Usage::Erased) {
+                if let Some(slot) = slot.filter(|slot| !slot.usage.is_erased()) {
                     slot.usage = usage;
                 }
             }
-            Record::Account(signer, account) => drop(self.accounts.insert(signer, account)),
+            Record::Account(signer, account) => {
+                for batch in self.batches.values_mut().filter(|it| it.period == account.period) {
+                    batch.owner.get_or_insert(account.pass);
+                }
+                self.last_pass = Some(account.pass);
+                self.accounts.insert((account.pass, signer), account);
+            }
         }
     }
 
     fn records(&self) -> Vec<Record> {
         let batches = self.batches.iter().map(|(number, it)| Record::Batch(*number, it.clone()));
-        let accounts = self.accounts.iter().map(|(id, it)| Record::Account(*id, it.clone()));
-        batches.chain(accounts).collect()
+        let owners = self.batches.iter().filter_map(|(number, it)| Some((*number, it.owner?)));
+        let accounts = self.accounts.iter().map(|((_, id), it)| Record::Account(*id, it.clone()));
+        let views =
+            self.views.iter().map(|((period, id), it)| Record::View(*period, *id, it.clone()));
+        let owners = owners.map(|(number, pass)| Record::Owner(number, pass));
+        batches.chain(owners).chain(accounts).chain(views).collect()
     }
 }

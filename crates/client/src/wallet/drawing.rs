@@ -1,68 +1,80 @@
-//! When a wallet draws. Only the calendar, chance and the user's own command decide it.
+//! When a wallet draws. Only the calendar, chance, the stewards and the user's own command decide it.
 
-use std::{sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use rand::Rng;
-use shelf_net::token::Period;
-use tokio::time::{Instant, sleep_until, timeout};
+use shelf_net::token::{KeyId, Period};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::{Supply, Wallet, round::Round};
-use crate::carrier::Flow;
+use super::{Supply, Wallet, line::Line, round::Round};
 
 /// How often the calendar is looked at.
 const TICK: Duration = Duration::from_secs(60);
 /// The file is written this often in any case, so that its date does not show the last publish.
 const REWRITE_INTERVAL: Duration = Duration::from_secs(3600);
-/// On average. A check finds a raise, and gets the signatures of stewards who were down or are new.
+/// On average. A check finds a raise, and compares the stewards' keys again.
 const CHECK_INTERVAL: Duration = Duration::from_secs(12 * 3600);
-const RETRY_FIRST: Duration = Duration::from_secs(1);
-/// How long a client that is online waits for lists with the stewards' keys.
-const KEYS_PATIENCE: Duration = Duration::from_secs(10);
+/// With the wait for a circuit, a retry comes within ten minutes.
+const RETRY_MAX: Duration = Duration::from_secs(8 * 60);
+/// How long a client that is online waits for the stewards' newest lists.
+const LISTS_PATIENCE: Duration = Duration::from_secs(10);
+const LISTS_POLL: Duration = Duration::from_millis(100);
+
+/// What is still to be done. The later ones are more urgent.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Due {
+    Nothing,
+    /// A draw that the stewards have refused.
+    Refused,
+    /// Some signatures or views. The tokens can be spent without them.
+    TopUp,
+    Draw,
+}
+
+impl Due {
+    /// Each retry takes a circuit from the client's transfers, so a top-up soon slows down.
+    fn retry_wait(self, failures: u32, rng: &mut impl Rng) -> Duration {
+        let (first, factor, max) = match self {
+            Self::Nothing => return Duration::ZERO,
+            Self::Refused => (1, 3u64, CHECK_INTERVAL),
+            Self::TopUp => (3, 40, RETRY_MAX),
+            Self::Draw => (1, 3, RETRY_MAX),
+        };
+        let wait = Duration::from_secs(factor.saturating_pow(failures).saturating_mul(first));
+        wait.min(max.mul_f64(rng.random_range(0.5..1.0)))
+    }
+}
 
 impl Wallet {
     pub(super) async fn keep_drawing(self: Arc<Self>) {
-        let mut rng = self.host().rng();
+        let (mut rng, directory) = (self.host().rng(), self.carrier.directory());
         let lead = rng.random_range(Period::DRAW_AHEAD / 7..Period::DRAW_AHEAD);
-        let mut check_wait = move || CHECK_INTERVAL.mul_f64(-rng.random_range(1e-3..1f64).ln());
-        let (mut check_at, mut rewrite_at) = (Instant::now() + check_wait(), Instant::now());
-        let (mut retry_at, mut retry_wait) = (Instant::now(), RETRY_FIRST);
-        self.recount(self.saved.lock().await.state());
-        let mut circuit = self.first_circuit().await;
+        let (mut check_at, mut rewrite_at) = (next_check(&mut rng), Instant::now());
+        let (mut retry_at, mut failures, mut known_keys) = (Instant::now(), 0, Vec::new());
+        let mut line = self.first_line().await;
         loop {
-            let (directory, now) = (self.carrier.directory(), Instant::now());
-            let generation = directory.generation();
-            if now >= rewrite_at {
+            let (generation, now) = (directory.generation(), Instant::now());
+            if now >= rewrite_at || self.balance().supply == Supply::Unsaved {
                 self.forget_old_periods().await;
                 rewrite_at = now + REWRITE_INTERVAL;
             }
-            let is_check = now >= check_at;
-            if is_check {
-                check_at = now + check_wait();
-            }
-            let current = Period::at(self.now());
-            let mut has_failed = false;
             self.recount(self.saved.lock().await.state());
-            for period in (current.0..=Period::at(self.now() + lead).0).map(Period) {
-                let is_due = self.is_due(period).await;
-                // A new period has begun, or a steward has new keys.
-                if is_due && period == current && self.balance().supply == Supply::Drawn {
-                    (retry_at, retry_wait) = (now, RETRY_FIRST);
-                    self.report(Supply::Drawing).await;
-                }
-                if is_check || (is_due && now >= retry_at) {
-                    has_failed |= self.draw(period, &mut circuit).await != Supply::Drawn;
-                } else if !is_due && period == current && self.balance().supply == Supply::Drawing {
-                    self.report(Supply::Drawn).await;
-                }
+            let keys = self.keys_in_use(lead);
+            if keys != known_keys {
+                (retry_at, failures, known_keys) = (now, 0, keys);
             }
-            if has_failed {
-                retry_at = Instant::now() + retry_wait;
-                retry_wait = CHECK_INTERVAL.min(retry_wait * 3);
-            } else if now >= retry_at {
-                retry_wait = RETRY_FIRST;
+            let is_check = now >= check_at;
+            if self.balance().supply != Supply::Unsaved && (is_check || now >= retry_at) {
+                if is_check {
+                    check_at = next_check(&mut rng);
+                }
+                let due = self.catch_up(&mut line, lead, is_check).await.unwrap_or(Due::TopUp);
+                retry_at = Instant::now() + due.retry_wait(failures, &mut rng);
+                failures = if due == Due::Nothing { 0 } else { failures + 1 };
             }
             let tick_at = Instant::now() + TICK;
-            let wake_at = if retry_at > now { retry_at.min(tick_at) } else { tick_at };
+            let wake_at =
+                if failures > 0 && retry_at > now { retry_at.min(tick_at) } else { tick_at };
             tokio::select! {
                 biased;
                 () = self.refresh.notified() => check_at = now,
@@ -73,56 +85,107 @@ impl Wallet {
     }
 
     /// Reserves the client's first short-lived circuit if a draw is due, since the next one is half
-    /// a minute away.
-    async fn first_circuit(&self) -> Option<Flow> {
-        let (period, directory) = (Period::at(self.now()), self.carrier.directory());
-        self.is_due(period).await.then_some(())?;
-        let circuit = self.carrier.private_flow().await;
-        let keys_arrive = async {
-            let mut generation = directory.generation();
-            while self.issuers(period).all.len() < self.issuers(period).majority {
-                generation = directory.changed(generation).await;
+    /// a minute away. Then it gives old lists a moment to be replaced.
+    async fn first_line(&self) -> Line {
+        let (mut line, period) = (Line::new(self.carrier.clone()), self.period());
+        self.report(Supply::Drawn).await;
+        if self.due(period).await == Due::Draw {
+            line.open().await;
+        } else {
+            self.carrier.ready().await;
+        }
+        let has_keys = || {
+            let issuers = self.issuers(period);
+            issuers.all.len() >= issuers.majority
+        };
+        let lists_arrive = async {
+            while !has_keys() || self.doubts_clock() {
+                sleep(LISTS_POLL).await;
             }
         };
-        let _ = timeout(KEYS_PATIENCE, keys_arrive).await;
-        Some(circuit)
+        let _ = timeout(LISTS_PATIENCE, lists_arrive).await;
+        line
     }
 
-    /// Whether fewer than a majority of the stewards have given all that they owe for `period`.
-    async fn is_due(&self, period: Period) -> bool {
-        let (issuers, saved) = (self.issuers(period), self.saved.lock().await);
-        let accounts = issuers.ids.iter().filter_map(|id| saved.state().accounts.get(id));
-        accounts.filter(|it| it.is_drawn && it.pass == self.pass.key()).count() < issuers.majority
+    /// Does what is due, or everything if `is_check`. Returns what is due even so.
+    async fn catch_up(&self, line: &mut Line, lead: Duration, is_check: bool) -> io::Result<Due> {
+        let mut needs_views = is_check || self.doubts_clock();
+        for period in self.periods(lead) {
+            needs_views |= !self.holdings(self.saved.lock().await.state(), period).has_common_keys;
+        }
+        if needs_views {
+            self.ask_views(line).await?;
+        }
+        let mut worst = if self.doubts_clock() { Due::TopUp } else { Due::Nothing };
+        for period in self.periods(lead) {
+            worst = worst.max(self.catch_up_on(period, line, is_check).await?);
+        }
+        Ok(worst)
     }
 
-    async fn draw(&self, period: Period, circuit: &mut Option<Flow>) -> Supply {
-        let outcome = Round::new(self, self.issuers(period), circuit).run().await;
-        let supply = outcome.unwrap_or_else(|error| {
-            log::error!("cannot save the pass's tokens: {error}");
-            Supply::Unreachable
-        });
-        if period == Period::at(self.now()) {
+    async fn catch_up_on(
+        &self,
+        period: Period,
+        line: &mut Line,
+        is_check: bool,
+    ) -> io::Result<Due> {
+        let is_current = period == self.period();
+        let is_open = !matches!(self.news.lock().supply, Supply::Drawn | Supply::NotGranted);
+        if !(is_check || (is_current && is_open) || self.due(period).await == Due::Draw) {
+            let (missing, issuers) = {
+                let saved = self.saved.lock().await;
+                let holdings = self.holdings(saved.state(), period);
+                (holdings.missing_signers(), holdings.issuers)
+            };
+            if !missing.is_empty() {
+                Round::new(self, issuers, line).top_up(missing).await?;
+            }
+            return Ok(self.due(period).await);
+        }
+        let supply = Round::new(self, self.issuers(period), line).draw().await?;
+        let is_in_doubt = self.doubts_clock() && self.due(period).await == Due::Draw;
+        let supply =
+            if is_in_doubt && supply != Supply::Drawing { Supply::WrongDate } else { supply };
+        if is_current {
             self.report(supply).await;
         }
-        supply
+        Ok(match supply {
+            Supply::Drawn => self.due(period).await,
+            // Tokens that were drawn before wait for a new steward to accept the pass.
+            Supply::NotGranted if self.balance().coming > 0 => Due::TopUp,
+            Supply::NotGranted => Due::Refused,
+            _ => Due::Draw,
+        })
     }
 
-    pub(super) async fn report(&self, supply: Supply) {
+    async fn due(&self, period: Period) -> Due {
         let saved = self.saved.lock().await;
-        self.balance.send_if_modified(|balance| {
-            balance.supply = supply;
-            false
-        });
-        self.recount(saved.state());
+        let holdings = self.holdings(saved.state(), period);
+        if !holdings.is_drawn() {
+            Due::Draw
+        } else if holdings.has_common_keys && holdings.missing_signers().is_empty() {
+            Due::Nothing
+        } else {
+            Due::TopUp
+        }
+    }
+
+    /// This period, and the next once it is within `lead`.
+    fn periods(&self, lead: Duration) -> impl Iterator<Item = Period> + use<> {
+        (self.period().0..=Period::at(self.now() + lead).0).map(Period)
+    }
+
+    fn keys_in_use(&self, lead: Duration) -> Vec<(Period, Vec<KeyId>)> {
+        self.periods(lead).map(|period| (period, self.issuers(period).ids)).collect()
     }
 
     async fn forget_old_periods(&self) {
         // Our own clock alone must not be able to erase tokens that are good.
         let date = self.host().unix_time().min(self.carrier.directory().signed_at());
-        let mut saved = self.saved.lock().await;
-        let rewritten = saved.rewrite(self.host(), |it| it.forget_before(Period::oldest_at(date)));
-        if let Err(error) = rewritten.await {
-            log::warn!("cannot save the pass's tokens: {error}");
-        }
+        let _ = self.rewrite(|it| it.forget_before(Period::oldest_at(date))).await;
     }
+}
+
+fn next_check(rng: &mut impl Rng) -> Instant {
+    Instant::now() + CHECK_INTERVAL.mul_f64(-rng.random_range(1e-3..1f64).ln())
 }

@@ -2,29 +2,40 @@
 //!
 //! Nothing that a publish does leads to a draw (R22).
 
+mod balance;
 mod budget;
 mod contents;
 mod drawing;
+mod holdings;
+mod line;
 mod round;
 mod spending;
+mod views;
 
 use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
-use serde::{Deserialize, Serialize};
 use shelf_format::{Pass, PassKey};
 use shelf_net::{
     host::{Host, Pool, Task},
+    lane::Lane,
     records::{RecordFile, Saved},
-    token::{self, Issuer, KeyId, Period, TOKEN_BYTES},
+    token::{
+        Period,
+        draw::{DRAW_TOKENS_MAX, PIECE_TOKENS},
+    },
 };
 use tokio::sync::{Notify, watch};
 
-pub use self::budget::WalletError;
+pub use self::{
+    balance::{Amount, Balance, Supply},
+    budget::WalletError,
+};
 pub(crate) use self::{budget::Budget, spending::Offer};
 use self::{
-    contents::{Contents, Place, Record, Usage},
+    contents::{Contents, Place, Record},
+    holdings::{Holdings, Issuers},
     spending::Losses,
 };
 use crate::carrier::Carrier;
@@ -44,49 +55,20 @@ pub struct Wallet {
     /// Tokens that running publishes still need.
     promised: Mutex<u32>,
     losses: Mutex<Losses>,
+    news: Mutex<News>,
     balance: watch::Sender<Balance>,
     refresh: Notify,
 }
 
-/// What a pass can still publish. Amounts are in tokens, each worth [`TOKEN_BYTES`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Balance {
-    /// What the stewards grant for each period; 0 if they grant nothing, or have not said yet.
-    pub allowance: u32,
-    /// In the wallet and not yet spent.
-    pub unspent: u32,
-    /// Being drawn now.
-    pub coming: u32,
-    /// Spent on publishes that did not end, which can resume without paying again.
-    pub resumable: u32,
-    /// Drawn in this period by another home with the same pass.
-    pub elsewhere: u32,
-    /// When the next period starts, in seconds since 1970.
-    pub renews_at: u64,
-    pub supply: Supply,
-}
-
-/// How the last try at drawing went.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Supply {
-    /// It has not ended yet.
-    #[default]
-    Drawing,
-    /// All that is due has been drawn.
-    Drawn,
-    /// Fewer than a majority of the stewards grant this pass an allowance.
-    NotGranted,
-    /// Too few stewards answered.
-    Unreachable,
-}
-
-/// The stewards who issue one period's tokens.
-struct Issuers {
-    period: Period,
-    all: Vec<Issuer>,
-    ids: Vec<KeyId>,
-    majority: usize,
+/// What the wallet has learnt since it started, and does not save.
+#[derive(Clone, Copy, Default)]
+struct News {
+    /// How the last draw went.
+    supply: Supply,
+    /// Whether the last write to the file failed.
+    is_unsaved: bool,
+    /// How far the clock was ahead of the stewards' clocks.
+    clock_ahead: Duration,
 }
 
 impl WalletFile {
@@ -96,22 +78,19 @@ impl WalletFile {
     }
 }
 
-impl Balance {
-    /// About how many bytes can still be published in this period.
-    pub fn left_bytes(&self) -> u64 {
-        (u64::from(self.unspent) + u64::from(self.coming)) * TOKEN_BYTES
-    }
-}
-
 impl Wallet {
     /// Opens the wallet, which draws what is due until the task is dropped.
     pub(crate) fn start(carrier: Carrier, pass: Pass, file: WalletFile) -> (Arc<Self>, Task) {
+        let WalletFile(mut saved) = file;
+        // What a fast lane drew may need another steward's signature on this one.
+        saved.amend(|contents| contents.split_batches(batch_tokens(carrier.lane())));
         let wallet = Arc::new(Self {
-            saved: tokio::sync::Mutex::new(file.0),
+            saved: tokio::sync::Mutex::new(saved),
             in_use: Mutex::default(),
             permit_keys: Mutex::default(),
             promised: Mutex::default(),
             losses: Mutex::default(),
+            news: Mutex::default(),
             balance: watch::Sender::default(),
             refresh: Notify::new(),
             carrier,
@@ -133,6 +112,7 @@ impl Wallet {
 
     /// Asks the stewards again now, as after a raise. They learn that this reporter is online.
     pub fn refresh(&self) {
+        self.news.lock().supply = Supply::Drawing;
         self.balance.send_modify(|balance| balance.supply = Supply::Drawing);
         self.refresh.notify_one();
     }
@@ -157,56 +137,70 @@ impl Wallet {
         self.carrier.host()
     }
 
-    /// The time since 1970. The stewards' lists correct a clock that is behind.
+    /// The time since 1970. The stewards correct a clock that is behind or ahead.
     fn now(&self) -> Duration {
-        self.host().unix_time().max(self.carrier.directory().signed_at())
+        let own = self.host().unix_time().saturating_sub(self.news.lock().clock_ahead);
+        own.max(self.carrier.directory().signed_at())
+    }
+
+    fn period(&self) -> Period {
+        Period::at(self.now())
     }
 
     fn issuers(&self, period: Period) -> Issuers {
-        let roster = self.carrier.directory().current();
-        let all = Issuer::all(&roster, period);
-        let ids = all.iter().map(Issuer::key_id).collect();
-        Issuers { period, all, ids, majority: token::majority(&roster) }
+        Issuers::of(&self.carrier.directory().current(), period)
+    }
+
+    fn holdings<'a>(&self, contents: &'a Contents, period: Period) -> Holdings<'a> {
+        Holdings::new(contents, self.pass.key(), self.issuers(period))
     }
 
     async fn record(&self, saved: &mut Saved<Contents>, records: Vec<Record>) -> io::Result<()> {
         let outcome = saved.add(self.host(), records).await;
-        self.recount(saved.state());
+        self.note_write(saved.state(), outcome)
+    }
+
+    /// The change holds in memory even if the disk refuses it.
+    async fn rewrite(&self, change: impl FnOnce(&mut Contents)) -> io::Result<()> {
+        let mut saved = self.saved.lock().await;
+        let outcome = saved.rewrite(self.host(), change).await;
+        self.note_write(saved.state(), outcome)
+    }
+
+    fn note_write(&self, contents: &Contents, outcome: io::Result<()>) -> io::Result<()> {
+        let was_unsaved = std::mem::replace(&mut self.news.lock().is_unsaved, outcome.is_err());
+        if let (Err(error), false) = (&outcome, was_unsaved) {
+            log::warn!("cannot save the pass's tokens: {error}");
+        }
+        self.recount(contents);
         outcome
+    }
+
+    async fn report(&self, supply: Supply) {
+        let saved = self.saved.lock().await;
+        self.news.lock().supply = supply;
+        self.recount(saved.state());
+    }
+
+    fn supply(&self, holdings: &Holdings) -> Supply {
+        match *self.news.lock() {
+            News { is_unsaved: true, .. } => Supply::Unsaved,
+            // A new period has begun, or the stewards have changed.
+            News { supply: Supply::Drawn, .. } if !holdings.is_drawn() => Supply::Drawing,
+            News { supply, .. } => supply,
+        }
     }
 
     /// Brings the balance and the permit keys up to date.
     fn recount(&self, contents: &Contents) {
-        let issuers = self.issuers(Period::at(self.now()));
-        let accounts = || issuers.ids.iter().filter_map(|id| contents.accounts.get(id));
-        *self.permit_keys.lock() =
-            accounts().map(|account| Arc::new(Pass::from_seed(*account.permit_seed))).collect();
-        let own = || accounts().filter(|account| account.pass == self.pass.key());
-        let allowance = issuers.agreed(own().map(|account| account.allowance));
-        let issued = issuers.agreed(own().map(|account| account.issued));
-        let is_drawn = issuers.agreed(own().map(|account| account.is_drawn.into())) > 0;
-        let tokens = contents.signed_by(&issuers.ids, issuers.majority);
-        let count = |test: fn(Usage) -> bool| tokens.clone().filter(|it| test(it.1)).count() as u32;
-        self.balance.send_modify(|balance| {
-            let is_coming = !is_drawn && balance.supply == Supply::Drawing;
-            *balance = Balance {
-                allowance,
-                unspent: count(|usage| matches!(usage, Usage::Fresh | Usage::Offered(_))),
-                coming: if is_coming { allowance.saturating_sub(issued) } else { 0 },
-                resumable: count(|usage| matches!(usage, Usage::Paid(_))),
-                elsewhere: issued.saturating_sub(count(|_| true)),
-                renews_at: issuers.period.next().start().as_secs(),
-                supply: balance.supply,
-            };
-        });
+        let holdings = self.holdings(contents, self.period());
+        *self.permit_keys.lock() = holdings.permit_keys();
+        let clock_ahead = self.host().unix_time().saturating_sub(self.now());
+        self.balance.send_replace(holdings.balance(self.supply(&holdings), clock_ahead));
     }
 }
 
-impl Issuers {
-    /// The largest amount that a majority of the stewards reach.
-    fn agreed(&self, amounts: impl Iterator<Item = u32>) -> u32 {
-        let mut amounts: Vec<_> = amounts.collect();
-        amounts.sort_unstable();
-        amounts.into_iter().nth_back(self.majority - 1).unwrap_or(0)
-    }
+/// The most tokens that a lane carries to a steward within one circuit's life.
+fn batch_tokens(lane: Lane) -> usize {
+    if lane.up_rate() < Lane::Desk.up_rate() { PIECE_TOKENS } else { DRAW_TOKENS_MAX }
 }

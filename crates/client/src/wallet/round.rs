@@ -1,98 +1,90 @@
 //! One round of drawing: ask each steward what is due, and have it sign that many tokens.
-//!
-//! It all goes over circuits that carry nothing else, since a steward knows whose draw it is and
-//! which courier brought it.
 
-use std::{collections::BTreeSet, io, time::Duration};
+use std::{collections::BTreeSet, io};
 
 use bytes::Bytes;
-use futures::future::join_all;
 use shelf_format::Pass;
-use shelf_net::{
-    errand::Errand,
-    lane::Lane,
-    token::{
-        Issuer,
-        draw::{self, DRAW_TOKENS_MAX, Draw, Reply},
-    },
-};
-use tokio::time::timeout;
+use shelf_net::token::draw::{self, DRAW_TOKENS_MAX, Draw, Reply};
 
 use super::{
-    Issuers, Supply, Wallet,
+    Supply, Wallet, batch_tokens,
     contents::{Account, Batch, Record, Slot, Usage},
+    holdings::Issuers,
+    line::Line,
 };
-use crate::carrier::{Failure, Flow, Route};
 
-/// 4 KB, which a slow lane carries in seconds.
-const SLOW_BATCH_TOKENS: u32 = 16;
-/// A circuit is replaced well before this, unless the client is offline.
-const CALL_PATIENCE: Duration = Duration::from_secs(150);
-/// Circuits in a row that may end with nothing gained.
-const CIRCUITS_MAX: usize = 4;
 /// No honest majority grants more. It bounds the wallet's size.
 const TOKENS_MAX: u32 = 1 << 16;
 
 pub(super) struct Round<'a> {
     wallet: &'a Wallet,
     issuers: Issuers,
-    circuit: &'a mut Option<Flow>,
+    line: &'a mut Line,
     /// What each steward last said, in the order of `issuers`. `None` once it has failed.
     accounts: Vec<Option<draw::Account>>,
+    /// Stewards that have declined a batch, as it would pass their allowance.
+    exhausted: BTreeSet<usize>,
 }
 
 impl<'a> Round<'a> {
-    pub(super) fn new(wallet: &'a Wallet, issuers: Issuers, circuit: &'a mut Option<Flow>) -> Self {
-        Self { wallet, issuers, circuit, accounts: Vec::new() }
+    pub(super) fn new(wallet: &'a Wallet, issuers: Issuers, line: &'a mut Line) -> Self {
+        let accounts = issuers.all.iter().map(|_| None).collect();
+        Self { wallet, issuers, line, accounts, exhausted: BTreeSet::new() }
     }
 
-    pub(super) async fn run(mut self) -> io::Result<Supply> {
+    /// Draws all that is due. It ends early, as [`Supply::Drawing`], if the stewards change.
+    pub(super) async fn draw(mut self) -> io::Result<Supply> {
         let (stewards, majority) = (self.issuers.all.len(), self.issuers.majority);
-        if stewards < majority {
+        if stewards < majority || stewards - self.greet((0..stewards).collect()).await < majority {
             return Ok(Supply::NotGranted);
-        }
-        let replies = self.ask((0..stewards).map(|steward| (steward, Vec::new())).collect()).await;
-        let refusals = replies.iter().filter(|reply| matches!(reply, Some(None))).count();
-        self.accounts = replies.into_iter().map(Option::flatten).collect();
-        if stewards - refusals < majority {
-            return Ok(Supply::NotGranted);
-        }
-        if self.left(0..stewards) > 0 && self.wallet.balance().unspent == 0 {
-            self.wallet.report(Supply::Drawing).await;
         }
         self.save_accounts(false).await?;
-        let (period, saved) = (self.issuers.period, self.wallet.saved.lock().await);
-        let old = saved.state().batches.iter().filter(|(_, batch)| batch.period == period);
-        let old: Vec<_> = old.map(|(number, batch)| (*number, batch.tokens.len())).collect();
-        drop(saved);
-        let mut tokens = 0;
-        for (number, size) in old {
-            self.complete(number).await?;
-            tokens += size as u32;
+        if self.has_majority() && self.issuers.period == self.wallet.period() {
+            self.wallet.report(Supply::Drawing).await;
         }
-        loop {
-            let size = self.left(0..stewards).min(self.batch_tokens());
+        let mut tokens = self.complete_all().await?;
+        while self.is_current() {
+            let size = self.left().min(batch_tokens(self.wallet.carrier.lane()) as u32);
             tokens += size;
-            if size == 0 || tokens > TOKENS_MAX + self.batch_tokens() {
-                break;
+            if size == 0 || tokens > TOKENS_MAX + DRAW_TOKENS_MAX as u32 {
+                self.save_accounts(self.has_majority()).await?;
+                return Ok(if self.has_majority() { Supply::Drawn } else { Supply::Unreachable });
             }
             let number = self.new_batch(size).await?;
             self.complete(number).await?;
         }
-        self.save_accounts(true).await?;
-        let answering = self.accounts.iter().flatten().count();
-        Ok(if answering >= majority { Supply::Drawn } else { Supply::Unreachable })
+        Ok(Supply::Drawing)
+    }
+
+    /// Has these stewards sign what the others have. No other steward hears of it.
+    pub(super) async fn top_up(mut self, stewards: Vec<usize>) -> io::Result<()> {
+        self.greet(stewards).await;
+        self.save_accounts(false).await?;
+        self.complete_all().await?;
+        self.save_accounts(self.is_current()).await
+    }
+
+    /// Asks for the accounts, and counts the stewards that refuse the pass.
+    async fn greet(&mut self, stewards: Vec<usize>) -> usize {
+        let replies = self.ask(stewards.iter().map(|it| (*it, Vec::new())).collect()).await;
+        let refusals = replies.iter().filter(|reply| matches!(reply, Some(None))).count();
+        for (steward, reply) in stewards.into_iter().zip(replies) {
+            self.accounts[steward] = reply.flatten();
+        }
+        refusals
+    }
+
+    fn has_majority(&self) -> bool {
+        self.accounts.iter().flatten().count() >= self.issuers.majority
+    }
+
+    fn is_current(&self) -> bool {
+        self.wallet.issuers(self.issuers.period).ids == self.issuers.ids
     }
 
     /// How many more tokens a majority of the stewards would sign.
-    fn left(&self, stewards: impl Iterator<Item = usize>) -> u32 {
-        let accounts = stewards.filter_map(|steward| self.accounts[steward].as_ref());
-        self.issuers.agreed(accounts.map(|it| it.allowance.saturating_sub(it.issued)))
-    }
-
-    fn batch_tokens(&self) -> u32 {
-        let is_slow = self.wallet.carrier.lane().up_rate() < Lane::Desk.up_rate();
-        if is_slow { SLOW_BATCH_TOKENS } else { DRAW_TOKENS_MAX as u32 }
+    fn left(&self) -> u32 {
+        self.issuers.agreed(self.accounts.iter().flatten().map(unissued))
     }
 
     /// Saved before it is sent, so that a draw whose reply is lost can be repeated exactly.
@@ -100,10 +92,24 @@ impl<'a> Round<'a> {
         let (wallet, period) = (self.wallet, self.issuers.period);
         let tokens = (0..size).map(|_| Slot::new(wallet.host().random(), Usage::Fresh)).collect();
         let mut saved = wallet.saved.lock().await;
-        let number = saved.state().batches.last_key_value().map_or(0, |(last, _)| last + 1);
-        let batch = Batch { period, signers: Vec::new(), tokens };
-        wallet.record(&mut saved, vec![Record::Batch(number, batch)]).await?;
+        let number = saved.state().next_number();
+        let batch = Batch { period, signers: Vec::new(), tokens, owner: None };
+        let records = vec![Record::Batch(number, batch), Record::Owner(number, wallet.pass.key())];
+        wallet.record(&mut saved, records).await?;
         Ok(number)
+    }
+
+    /// Completes the batches of earlier rounds, and counts their tokens.
+    async fn complete_all(&mut self) -> io::Result<u32> {
+        let saved = self.wallet.saved.lock().await;
+        let batches = saved.state().batches_of(self.wallet.pass.key(), self.issuers.period);
+        let batches: Vec<_> =
+            batches.map(|(number, it)| (number, it.tokens.len() as u32)).collect();
+        drop(saved);
+        for (number, _) in &batches {
+            self.complete(*number).await?;
+        }
+        Ok(batches.iter().map(|(_, size)| size).sum())
     }
 
     /// Has every steward that has not signed a batch do so.
@@ -115,8 +121,9 @@ impl<'a> Round<'a> {
             drop(saved);
             let (signed, mut others): (Vec<_>, Vec<_>) = (0..self.accounts.len())
                 .partition(|steward| batch.signers.contains(&self.issuers.ids[*steward]));
-            others.retain(|it| self.accounts[*it].is_some() && !asked.contains(it));
-            if others.is_empty() || signed.len() + others.len() < self.issuers.majority {
+            others.retain(|it| self.may_sign(*it, &batch) && !asked.contains(it));
+            let is_hopeless = signed.len() + others.len() < self.issuers.majority;
+            if others.is_empty() || is_hopeless || !self.is_current() {
                 return Ok(());
             }
             // One steward goes first, or homes that share a pass could each win a minority.
@@ -124,6 +131,14 @@ impl<'a> Round<'a> {
             asked.extend(others.iter().copied());
             self.have_signed(number, batch, others).await?;
         }
+    }
+
+    /// A batch that does not fit may still have been counted, if its reply was lost. That can
+    /// only be the first such batch, since a steward is asked nothing more once it has failed.
+    fn may_sign(&self, steward: usize, batch: &Batch) -> bool {
+        self.accounts[steward].as_ref().is_some_and(|account| {
+            !self.exhausted.contains(&steward) || unissued(account) as usize >= batch.tokens.len()
+        })
     }
 
     async fn have_signed(&mut self, number: u32, batch: Batch, by: Vec<usize>) -> io::Result<()> {
@@ -150,8 +165,8 @@ impl<'a> Round<'a> {
                     records.push(Record::Signed { batch: number, signer, signatures });
                 }
                 // It has no excuse for not signing, and asking on would never end.
-                None if account.allowance.saturating_sub(account.issued) >= count => continue,
-                None => {}
+                None if unissued(&account) >= count => continue,
+                None => _ = self.exhausted.insert(steward),
             }
             self.accounts[steward] = Some(account);
         }
@@ -160,7 +175,6 @@ impl<'a> Round<'a> {
     }
 
     async fn save_accounts(&self, is_drawn: bool) -> io::Result<()> {
-        let is_drawn = is_drawn && self.accounts.iter().flatten().count() >= self.issuers.majority;
         let records = self.account_records(is_drawn).collect();
         self.wallet.record(&mut *self.wallet.saved.lock().await, records).await
     }
@@ -177,48 +191,24 @@ impl<'a> Round<'a> {
 
     /// Sends each steward its blinded tokens. A reply is `None` if that steward did not answer.
     async fn ask(&mut self, requests: Vec<(usize, Vec<Bytes>)>) -> Vec<Option<Reply>> {
-        let mut replies: Vec<_> = requests.iter().map(|_| Err(CircuitEnded)).collect();
-        for _ in 0..CIRCUITS_MAX {
-            if self.circuit.is_none() {
-                *self.circuit = Some(self.wallet.carrier.private_flow().await);
-            }
-            let (wallet, flow) = (self.wallet, self.circuit.as_ref().expect("it was just set"));
-            let open = requests.iter().zip(&mut replies).filter(|(_, reply)| reply.is_err());
-            join_all(open.map(|((steward, blinded), reply)| {
-                let asking = ask_one(wallet, flow, &self.issuers.all[*steward], blinded.clone());
-                async move { *reply = asking.await }
-            }))
-            .await;
-            if replies.iter().all(Result::is_ok) {
-                break;
-            }
-            *self.circuit = None;
-        }
-        replies.into_iter().map(|reply| reply.ok().flatten()).collect()
+        let (wallet, issuers) = (self.wallet, &self.issuers.all);
+        let make = |(steward, blinded): &(usize, Vec<Bytes>)| {
+            let (issuer, seed) = (&issuers[*steward], wallet.host().random());
+            Some((issuer.contact.id, Draw::new(issuer, &wallet.pass, blinded.clone(), &seed)?))
+        };
+        let answers = self.line.ask(requests.iter().map(make).collect()).await;
+        let read = |((steward, _), answer): (&(usize, _), Option<(draw::Channel, Bytes)>)| {
+            let reply = answer.and_then(|(channel, bytes)| channel.read_reply(&bytes))?;
+            // A permit key that was made for one reporter would mark that reporter's errands.
+            let is_listed = |it: &draw::Account| {
+                Pass::from_seed(it.permit_seed).key() == issuers[*steward].keys.permits
+            };
+            reply.as_ref().is_none_or(is_listed).then_some(reply)
+        };
+        requests.iter().zip(answers).map(read).collect()
     }
 }
 
-struct CircuitEnded;
-
-async fn ask_one(
-    wallet: &Wallet,
-    flow: &Flow,
-    issuer: &Issuer,
-    blinded: Vec<Bytes>,
-) -> Result<Option<Reply>, CircuitEnded> {
-    let Some((draw, channel)) = Draw::new(issuer, &wallet.pass, blinded, &wallet.host().random())
-    else {
-        return Ok(None);
-    };
-    let errand = Errand::Draw { steward: issuer.contact.id, draw };
-    match timeout(CALL_PATIENCE, flow.call(errand, Route::Any)).await {
-        Ok(Ok(delivered)) => Ok(channel.read_reply(&delivered.bytes).filter(|reply| {
-            // A permit key that was made for one reporter would mark that reporter's errands.
-            reply
-                .as_ref()
-                .is_none_or(|it| Pass::from_seed(it.permit_seed).key() == issuer.keys.permits)
-        })),
-        Ok(Err(Failure::Refused { .. })) => Ok(None),
-        Ok(Err(Failure::CourierGone)) | Err(_) => Err(CircuitEnded),
-    }
+fn unissued(account: &draw::Account) -> u32 {
+    account.allowance.saturating_sub(account.issued)
 }

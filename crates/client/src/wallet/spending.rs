@@ -4,12 +4,13 @@ use std::{collections::BTreeSet, time::Duration};
 
 use rand::seq::{IteratorRandom, SliceRandom};
 use shelf_format::{Pass, StripeName};
-use shelf_net::token::{Period, Token};
+use shelf_net::token::Token;
 use tokio::time::Instant;
 
 use super::{
-    Issuers, Wallet, WalletError,
-    contents::{Contents, Place, Record, Tag, Usage},
+    Balance, Supply, Wallet, WalletError,
+    contents::{Place, Record, Tag, Usage},
+    holdings::Holdings,
 };
 
 /// A token whose witnesses are silent may be given up once this many others have worked,
@@ -29,7 +30,8 @@ pub struct Offer<'a> {
     wallet: &'a Wallet,
     place: Place,
     tag: Tag,
-    is_paid: bool,
+    /// Before this offer.
+    usage: Usage,
     /// What to send.
     pub token: Token,
 }
@@ -44,18 +46,18 @@ impl Wallet {
         let tag = Tag::of(name);
         loop {
             let mut saved = self.saved.lock().await;
-            let issuers = self.issuers(Period::at(self.now()));
-            let Some((place, usage)) = self.choose(saved.state(), &issuers, tag, avoid) else {
+            let holdings = self.holdings(saved.state(), self.period());
+            let Some((place, usage)) = self.choose(&holdings, tag, avoid) else {
                 self.recount(saved.state());
+                let signed = |it: Balance| it.unspent + it.resumable;
+                let before = signed(self.balance());
                 drop(saved);
-                let before = self.balance().unspent;
-                self.wait_until(1, |balance| balance.unspent > before).await?;
+                self.wait_until(1, |balance| signed(*balance) > before).await?;
                 continue;
             };
             self.in_use.lock().insert(place);
-            let token = self.make_out(saved.state(), &issuers, place, name);
-            let offer =
-                Offer { wallet: self, place, tag, is_paid: usage == Usage::Paid(tag), token };
+            let token = self.make_out(&holdings, place, name);
+            let offer = Offer { wallet: self, place, tag, usage, token };
             if usage.tag() != Some(tag) {
                 self.record(&mut saved, vec![Record::Used(place, Usage::Offered(tag))]).await?;
             }
@@ -66,53 +68,48 @@ impl Wallet {
     /// Erases the tokens that paid for a publish that has ended well.
     pub(crate) async fn settle(&self, stripes: &[StripeName]) {
         let tags: BTreeSet<_> = stripes.iter().map(Tag::of).collect();
-        self.erase(|_, usage| usage.tag().is_some_and(|tag| tags.contains(&tag))).await;
+        self.erase(|_, usage| tags.contains(&usage.tag()?).then_some(Usage::Erased)).await;
     }
 
-    /// A token whose earlier offer may have been taken comes last.
-    fn choose(
-        &self,
-        contents: &Contents,
-        issuers: &Issuers,
-        tag: Tag,
-        avoid: &[Offer<'_>],
-    ) -> Option<(Place, Usage)> {
+    /// `None` if there is none, or if the token that was offered for `tag` will be signed again.
+    fn choose(&self, holdings: &Holdings, tag: Tag, avoid: &[Offer<'_>]) -> Option<(Place, Usage)> {
+        let is_allowed = |place: &Place| avoid.iter().all(|it| it.place != *place);
+        let tokens = holdings.spendable().filter(|(place, _)| is_allowed(place));
+        let earlier = |usage| tokens.clone().find(|it| it.1 == usage);
+        if let Some(token) = earlier(Usage::Paid(tag)).or_else(|| earlier(Usage::Offered(tag))) {
+            return Some(token);
+        }
+        let will_be_signed = matches!(self.supply(holdings), Supply::Drawing | Supply::Unreachable);
+        if will_be_signed && holdings.count_unsigned(|usage| usage.tag() == Some(tag)) > 0 {
+            return None;
+        }
         let (in_use, rng) = (self.in_use.lock(), &mut self.host().rng());
-        let tokens = contents.signed_by(&issuers.ids, issuers.majority);
-        let tokens = tokens.filter(|(place, _)| avoid.iter().all(|it| it.place != *place));
+        // A token whose earlier offer may have been taken comes last.
         let is_idle = |(place, usage): &(Place, Usage)| {
             matches!(usage, Usage::Offered(_)) && !in_use.contains(place)
         };
-        (tokens.clone().find(|(_, usage)| *usage == Usage::Paid(tag)))
-            .or_else(|| tokens.clone().find(|(_, usage)| *usage == Usage::Offered(tag)))
-            .or_else(|| tokens.clone().filter(|(_, usage)| *usage == Usage::Fresh).choose(rng))
-            .or_else(|| tokens.clone().find(is_idle))
+        let fresh = holdings.best_fresh(is_allowed).into_iter().choose(rng);
+        fresh.map(|place| (place, Usage::Fresh)).or_else(|| tokens.clone().find(is_idle))
     }
 
     /// Shows a random majority of the signatures, since the full set would mark one wallet's tokens.
-    fn make_out(
-        &self,
-        contents: &Contents,
-        by: &Issuers,
-        place: Place,
-        name: &StripeName,
-    ) -> Token {
-        let batch = &contents.batches[&place.0];
+    /// A key that the other stewards have not confirmed is shown only if there are too few others.
+    fn make_out(&self, holdings: &Holdings, place: Place, name: &StripeName) -> Token {
+        let batch = &holdings.contents.batches[&place.0];
         let slot = &batch.tokens[place.1];
         let all = batch.signers.iter().copied().zip(slot.signatures.iter().cloned());
-        let mut signatures: Vec<_> = all.filter(|(id, _)| by.ids.contains(id)).collect();
+        let mut signatures: Vec<_> =
+            all.filter(|(id, _)| holdings.issuers.ids.contains(id)).collect();
         signatures.shuffle(&mut self.host().rng());
-        signatures.truncate(by.majority);
+        signatures.sort_by_key(|(id, _)| !holdings.confirmed.contains(id));
+        signatures.truncate(holdings.issuers.majority);
         signatures.sort();
         Token { period: batch.period, stamp: Pass::from_seed(*slot.seed).stamp(name), signatures }
     }
 
-    async fn erase(&self, test: impl Fn(Place, Usage) -> bool) {
-        let (host, mut saved) = (self.host(), self.saved.lock().await);
-        if let Err(error) = saved.rewrite(host, |it| it.erase(|| host.random(), test)).await {
-            log::warn!("cannot save the pass's tokens: {error}");
-        }
-        self.recount(saved.state());
+    /// If the disk refuses, the file is written again as soon as it can be.
+    pub(super) async fn erase(&self, pick: impl Fn(Place, Usage) -> Option<Usage>) {
+        let _ = self.rewrite(|it| it.erase(|| self.host().random(), pick)).await;
     }
 }
 
@@ -122,7 +119,7 @@ impl Offer<'_> {
         let (wallet, record) = (self.wallet, Record::Used(self.place, Usage::Paid(self.tag)));
         wallet.record(&mut *wallet.saved.lock().await, vec![record]).await?;
         wallet.losses.lock().paid_since += 1;
-        Ok(!self.is_paid)
+        Ok(self.usage != Usage::Paid(self.tag))
     }
 
     /// Whether to give up this token, whose witnesses have been silent `since` then, for another.
@@ -139,7 +136,8 @@ impl Offer<'_> {
 
     /// Erases a token that has paid for another stripe.
     pub(crate) async fn discard(self) {
-        self.wallet.erase(|place, _| place == self.place).await;
+        let usage = if self.usage == Usage::Fresh { Usage::Copied } else { Usage::Erased };
+        self.wallet.erase(|place, _| (place == self.place).then_some(usage)).await;
     }
 }
 

@@ -40,7 +40,7 @@ pub fn run(args: &Args) -> Result<()> {
         }
         None => writeln!(out, "This pass has no limit.")?,
     }
-    if let Some(warning) = status.allowance.and_then(|allowance| allowance.warning()) {
+    for warning in status.allowance.iter().flat_map(shelf_sdk::Allowance::warnings) {
         eprintln!("warning: {warning}");
     }
     Ok(())

@@ -10,13 +10,18 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use shelf_format::{Pass, PassKey, Stamp, StripeName};
 use zeroize::Zeroizing;
 
-use super::{Issuer, Period};
+use super::{Fingerprint, Issuer, Period};
 use crate::{identity::Identity, rpc::Call, wire};
 
 /// The most tokens in one draw.
 pub const DRAW_TOKENS_MAX: usize = 128;
+/// A steward counts a draw in pieces of this many tokens, so it can be repeated piece by piece.
+/// That is 4 KB, which a slow lane carries in seconds.
+pub const PIECE_TOKENS: usize = 16;
+/// The whole of a request for a [`View`]. It is too short to be a [`Request`].
+const ASK_VIEW: u8 = 1;
 
-/// An encrypted [`Request`]. A courier passes it on, and returns the encrypted [`Reply`].
+/// An encrypted [`Question`]. A courier passes it on, and returns the encrypted answer.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Draw {
     /// A fresh X25519 key.
@@ -28,6 +33,23 @@ impl Call for Draw {
     const KIND: u8 = 40;
     /// `None` if the steward is busy or cannot read the request.
     type Reply = Option<Bytes>;
+}
+
+/// What a [`Draw`] asks of a steward.
+pub enum Question {
+    /// Answer: a [`Reply`].
+    Tokens(Request),
+    /// Answer: a [`View`]. It names no pass.
+    View,
+}
+
+/// What one steward sees. Reporters compare it with what they were shown (RFC 9576, section 6.2).
+#[derive(Serialize, Deserialize)]
+pub struct View {
+    /// Its clock, in seconds since 1970.
+    pub time: u64,
+    /// Every steward's keys, for the periods that it would issue for.
+    pub keys: Vec<(Period, Vec<Fingerprint>)>,
 }
 
 /// Asks a steward to sign blinded tokens. With none, it only asks for the [`Account`].
@@ -69,11 +91,27 @@ impl Draw {
         blinded: Vec<Bytes>,
         seed: &[u8; 32],
     ) -> Option<(Self, Channel)> {
-        let (key, period) = (private_key(seed), issuer.keys.period);
+        let period = issuer.keys.period;
+        Self::encrypted(&issuer.draw_key, seed, |channel| {
+            let stamp = pass.stamp(&channel.subject(period, &blinded));
+            Request { period, blinded, stamp }
+        })
+    }
+
+    /// Asks the steward with this key for its [`View`]. One of version 0.3 gives no answer.
+    pub fn for_view(draw_key: &[u8; 32], seed: &[u8; 32]) -> Option<(Self, Channel)> {
+        Self::encrypted(draw_key, seed, |_| ASK_VIEW)
+    }
+
+    fn encrypted<T: Serialize>(
+        draw_key: &[u8; 32],
+        seed: &[u8; 32],
+        message: impl FnOnce(&Channel) -> T,
+    ) -> Option<(Self, Channel)> {
+        let key = private_key(seed);
         let sender = public_key(&key);
-        let channel = Channel::agree(&key, &issuer.draw_key, [sender, issuer.draw_key])?;
-        let stamp = pass.stamp(&channel.subject(period, &blinded));
-        let request = channel.encrypt(&[0; 32], &Request { period, blinded, stamp });
+        let channel = Channel::agree(&key, draw_key, [sender, *draw_key])?;
+        let request = channel.encrypt(&[0; 32], &message(&channel));
         Some((Self { sender, request }, channel))
     }
 }
@@ -97,24 +135,36 @@ impl DrawKey {
         public_key(&self.0)
     }
 
-    /// The request, if it is sound and its pass signed it.
-    pub fn open(&self, draw: &Draw) -> Option<(Request, Channel)> {
+    /// The question, if it is sound. A request for tokens must be signed by its pass.
+    pub fn open(&self, draw: &Draw) -> Option<(Question, Channel)> {
         let channel = Channel::agree(&self.0, &draw.sender, [draw.sender, self.public()])?;
+        if channel.decrypt(&[0; 32], &draw.request) == Some(ASK_VIEW) {
+            return Some((Question::View, channel));
+        }
         let request: Request = channel.decrypt(&[0; 32], &draw.request)?;
         let is_sound = request.blinded.len() <= DRAW_TOKENS_MAX
             && request.stamp.covers(&channel.subject(request.period, &request.blinded));
-        is_sound.then_some((request, channel))
+        is_sound.then_some((Question::Tokens(request), channel))
     }
 }
 
 impl Channel {
     /// Encrypts `reply`. `salt` is fresh, since a repeated draw may get another reply.
-    pub fn reply(&self, reply: &Reply, salt: [u8; 32]) -> Bytes {
+    pub fn reply(&self, reply: &impl Serialize, salt: [u8; 32]) -> Bytes {
         [&salt[..], &self.encrypt(&salt, reply)].concat().into()
     }
 
     /// The reply, if the steward wrote it.
     pub fn read_reply(&self, bytes: &[u8]) -> Option<Reply> {
+        self.read(bytes)
+    }
+
+    /// The view, if the steward wrote it.
+    pub fn read_view(&self, bytes: &[u8]) -> Option<View> {
+        self.read(bytes)
+    }
+
+    fn read<T: DeserializeOwned>(&self, bytes: &[u8]) -> Option<T> {
         let (salt, reply) = bytes.split_first_chunk()?;
         self.decrypt(salt, reply)
     }

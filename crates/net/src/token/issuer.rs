@@ -12,6 +12,10 @@ use crate::{identity::Contact, roster::Roster, wire};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct KeyId([u8; 8]);
 
+/// A hash of all of one steward's keys for one period, by which two nodes compare them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Fingerprint([u8; 32]);
+
 /// What a steward publishes. One that has granted no allowance publishes nothing.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct IssuerKeys {
@@ -53,6 +57,11 @@ impl Issuer {
         let hash = blake3::derive_key("lanternshelf 2 token key id", &subject);
         KeyId(*hash.first_chunk().expect("a hash has 32 bytes"))
     }
+
+    pub fn fingerprint(&self) -> Fingerprint {
+        let subject = wire::encode(&(self.contact.id, &self.keys));
+        Fingerprint(blake3::derive_key("lanternshelf 2 issuer fingerprint", &subject))
+    }
 }
 
 /// How many stewards must sign a token.
@@ -66,7 +75,8 @@ pub fn accepts_permit(roster: &Roster, key: &PassKey, time: Duration) -> bool {
     periods.any(|keys| keys.permits == *key && keys.period.is_spendable_at(time))
 }
 
-fn published(roster: &Roster) -> impl Iterator<Item = (Contact, IssuerKeys)> {
+/// The stewards that have published keys, for any period.
+pub fn published(roster: &Roster) -> impl Iterator<Item = (Contact, IssuerKeys)> {
     let issuers = roster.issuers().iter();
     issuers.filter_map(|(contact, bytes)| Some((*contact, wire::decode(bytes).ok()?)))
 }

@@ -14,7 +14,9 @@ use serde::{Deserialize, Serialize};
 use shelf_format::{STRIPE_DATA_BYTES, Stamp, StripeName};
 
 pub use self::{
-    issuer::{Issuer, IssuerKeys, KeyId, PeriodKeys, accepts_permit, majority},
+    issuer::{
+        Fingerprint, Issuer, IssuerKeys, KeyId, PeriodKeys, accepts_permit, majority, published,
+    },
     period::Period,
 };
 use crate::roster::Roster;

@@ -16,7 +16,7 @@ pub enum Grant {
     Stopped,
 }
 
-/// The hash of one draw's blinded tokens, by which a repeat of it is known.
+/// The hash of the blinded tokens in one piece of a draw, by which a repeat of it is known.
 pub type DrawHash = [u8; 16];
 
 /// The ledger, as its records add up.
@@ -48,7 +48,7 @@ impl Ledger {
         self.drawn.get(&(period, pass)).map_or(0, |drawn| drawn.tokens)
     }
 
-    /// Whether this very draw has been counted already.
+    /// Whether this very piece has been counted already.
     pub fn has_counted(&self, period: Period, pass: PassKey, draw: &DrawHash) -> bool {
         self.drawn.get(&(period, pass)).is_some_and(|drawn| drawn.draws.contains(draw))
     }

@@ -19,14 +19,15 @@ use shelf_net::{
     roster::Directory,
     rpc::Router,
     token::{
-        IssuerKeys, Period, PeriodKeys,
+        Issuer, IssuerKeys, Period, PeriodKeys,
         blind::SecretKey,
-        draw::{Account, Draw, DrawKey, Reply, Request},
+        draw::{Account, Draw, DrawKey, PIECE_TOKENS, Question, Reply, Request, View},
     },
     wire,
 };
 use tokio::sync::Semaphore;
 
+use self::ledger::DrawHash;
 pub use self::{
     ledger::{Grant, Ledger, Record},
     orders::{ALLOWANCE_BYTES_MAX, GrantError, ListGrants, PASSES_MAX, SetGrants},
@@ -128,7 +129,10 @@ impl Mint {
     }
 
     async fn draw(self: Arc<Self>, draw: Draw) -> Option<Bytes> {
-        let (request, channel) = self.draw_key.open(&draw)?;
+        let (question, channel) = self.draw_key.open(&draw)?;
+        let Question::Tokens(request) = question else {
+            return Some(channel.reply(&self.view(), self.host.random()));
+        };
         let (pass, period) = (request.pass(), request.period);
         let key = self.keys.lock().get(&period).cloned();
         let key = key.filter(|_| period.is_drawable_at(self.host.unix_time()))?;
@@ -142,25 +146,34 @@ impl Mint {
         Some(channel.reply(&reply?, self.host.random()))
     }
 
+    fn view(&self) -> View {
+        let (now, roster) = (self.host.unix_time(), self.directory.current());
+        let keys = |period| Issuer::all(&roster, period).iter().map(Issuer::fingerprint).collect();
+        let periods = (Period::oldest_at(now).0..=Period::at(now).next().0).map(Period);
+        View { time: now.as_secs(), keys: periods.map(|period| (period, keys(period))).collect() }
+    }
+
     /// Counts the draw durably before it signs, so that no crash can raise an allowance.
     async fn issue(&self, key: Arc<SecretKey>, request: Request) -> Option<Reply> {
         let (pass, period, blinded) = (request.pass(), request.period, request.blinded);
-        let hash = blake3::derive_key("lanternshelf 2 draw", &wire::encode(&blinded));
-        let (draw, tokens) = (*hash.first_chunk()?, blinded.len() as u32);
         let mut ledger = self.ledger.lock().await;
         let Some(&Grant::Tokens(allowance)) = ledger.state().grants.get(&pass) else {
             return Some(None);
         };
+        let is_new = |tokens: &&[Bytes]| !ledger.state().has_counted(period, pass, &hash(tokens));
+        // Version 0.3 counted each draw whole.
+        let uncounted = Some(&blinded[..]).filter(is_new).unwrap_or_default();
+        let pieces: Vec<_> = uncounted.chunks(PIECE_TOKENS).filter(is_new).collect();
+        let tokens = pieces.iter().map(|piece| piece.len() as u32).sum();
         let fits = tokens <= allowance.saturating_sub(ledger.state().issued(period, pass));
-        if tokens > 0 && fits && !ledger.state().has_counted(period, pass, &draw) {
-            let record = Record::Drawn { period, pass, tokens, draws: vec![draw] };
-            self.save(&mut ledger, vec![record]).await?;
+        if tokens > 0 && fits {
+            let draws = pieces.into_iter().map(hash).collect();
+            self.save(&mut ledger, vec![Record::Drawn { period, pass, tokens, draws }]).await?;
         }
-        let is_counted = ledger.state().has_counted(period, pass, &draw);
         let issued = ledger.state().issued(period, pass);
         drop(ledger);
         let mut signatures = Vec::new();
-        if is_counted {
+        if fits && !blinded.is_empty() {
             let (_signer, seed) = (self.signers.acquire().await, self.host.random());
             let sign = move || blinded.iter().map(|it| key.sign(it, &seed)).collect::<Option<_>>();
             signatures = self.host.blocking(sign).await?;
@@ -178,4 +191,9 @@ impl Mint {
             zeroize::Zeroizing::new(wire::encode(&(self.identity.expose_seed(), period)));
         blake3::derive_key("lanternshelf 2 permit key", &material)
     }
+}
+
+fn hash(blinded: &[Bytes]) -> DrawHash {
+    let hash = blake3::derive_key("lanternshelf 2 draw", &wire::encode(&blinded));
+    *hash.first_chunk().expect("a hash has 32 bytes")
 }

@@ -50,7 +50,7 @@ fn a_pass_publishes_its_allowance_with_every_steward_down_and_no_more() {
         assert_eq!(home.wallet().balance().left_bytes(), 6 * STRIPE as u64);
 
         let too_large = publish(&home, &world.random_bytes(7 * STRIPE), &Arc::default()).await;
-        assert!(too_large.unwrap_err().to_string().contains("has 3 MiB of its allowance left"));
+        assert!(too_large.unwrap_err().to_string().contains("has 3.0 MiB of its allowance left"));
         assert!(new_stripes(&cluster).is_empty());
         let content = world.random_bytes(3 * STRIPE + 1000);
         let key = publish(&home, &content, &Arc::default()).await.unwrap();

@@ -1,0 +1,184 @@
+//! What one pass's tokens for one period are worth with today's stewards.
+
+use std::{sync::Arc, time::Duration};
+
+use shelf_format::{Pass, PassKey};
+use shelf_net::{
+    roster::Roster,
+    token::{self, Fingerprint, Issuer, KeyId, Period},
+};
+
+use super::{
+    Balance, Supply,
+    contents::{Account, Batch, Contents, Place, Usage},
+};
+
+/// The stewards who issue one period's tokens.
+pub(super) struct Issuers {
+    pub period: Period,
+    pub all: Vec<Issuer>,
+    pub ids: Vec<KeyId>,
+    pub majority: usize,
+}
+
+/// A wallet's contents, read for one pass and one set of stewards.
+pub(super) struct Holdings<'a> {
+    pub contents: &'a Contents,
+    pass: PassKey,
+    pub issuers: Issuers,
+    /// The keys that a majority of the stewards see as we do.
+    pub confirmed: Vec<KeyId>,
+    /// Whether our keys are all confirmed, and a majority see no others.
+    pub has_common_keys: bool,
+}
+
+impl Issuers {
+    pub fn of(roster: &Roster, period: Period) -> Self {
+        let all = Issuer::all(roster, period);
+        let ids = all.iter().map(Issuer::key_id).collect();
+        Self { period, all, ids, majority: token::majority(roster) }
+    }
+
+    /// The largest amount that a majority of the stewards reach.
+    pub fn agreed(&self, amounts: impl Iterator<Item = u32>) -> u32 {
+        agreed(amounts, self.majority).unwrap_or(0)
+    }
+}
+
+/// The largest value that `majority` of `values` reach.
+pub(super) fn agreed<T: Ord>(values: impl Iterator<Item = T>, majority: usize) -> Option<T> {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    values.into_iter().nth_back(majority - 1)
+}
+
+impl<'a> Holdings<'a> {
+    pub fn new(contents: &'a Contents, pass: PassKey, issuers: Issuers) -> Self {
+        let ours: Vec<_> = issuers.all.iter().map(Issuer::fingerprint).collect();
+        let view = |it: &Issuer| contents.views.get(&(issuers.period, it.contact.id));
+        let views: Vec<_> = issuers.all.iter().map(view).collect();
+        // A steward's signed list is its word for its own keys.
+        let is_common = |key: &Fingerprint| {
+            let sees = |(own, view): &(&Fingerprint, &Option<&Vec<_>>)| {
+                *own == key || view.is_some_and(|view| view.contains(key))
+            };
+            ours.iter().zip(&views).filter(sees).count() >= issuers.majority
+        };
+        let confirmed = issuers.ids.iter().zip(&ours).filter(|(_, key)| is_common(key));
+        let confirmed: Vec<_> = confirmed.map(|(id, _)| *id).collect();
+        let mut seen = views.iter().flatten().copied().flatten();
+        let has_common_keys =
+            confirmed.len() == ours.len() && !seen.any(|key| !ours.contains(key) && is_common(key));
+        Self { contents, pass, issuers, confirmed, has_common_keys }
+    }
+
+    /// Whether a majority of the stewards have given all that they owe.
+    pub fn is_drawn(&self) -> bool {
+        self.accounts().filter(|(_, it)| it.is_drawn).count() >= self.issuers.majority
+    }
+
+    /// The stewards whose signature some token lacks, by their place among the issuers.
+    pub fn missing_signers(&self) -> Vec<usize> {
+        let is_missing = |id| self.signed().any(|(_, batch)| !batch.signers.contains(id));
+        let ids = self.issuers.ids.iter().enumerate();
+        ids.filter(|(_, id)| is_missing(*id)).map(|(steward, _)| steward).collect()
+    }
+
+    /// The tokens that the network would take.
+    pub fn spendable(&self) -> impl Iterator<Item = (Place, Usage)> + Clone {
+        self.signed().flat_map(tokens)
+    }
+
+    /// The fresh tokens that `filter` lets through, without those that stand out if there are others.
+    pub fn best_fresh(&self, filter: impl Fn(&Place) -> bool) -> Vec<Place> {
+        let fresh = |stands_out| -> Vec<_> {
+            let batches = self.signed().filter(|(_, batch)| self.stands_out(batch) == stands_out);
+            let fresh = batches.flat_map(tokens).filter(|(_, usage)| *usage == Usage::Fresh);
+            fresh.map(|(place, _)| place).filter(&filter).collect()
+        };
+        Some(fresh(false)).filter(|it| !it.is_empty()).unwrap_or_else(|| fresh(true))
+    }
+
+    /// How many of the tokens that too few of today's stewards have signed `test` picks.
+    pub fn count_unsigned(&self, test: impl Fn(Usage) -> bool + Copy) -> u32 {
+        let unsigned = self.batches().filter(|(_, batch)| !self.is_signed(batch));
+        unsigned.map(|(_, batch)| batch.count(test)).sum()
+    }
+
+    /// The keys for permits. One that is not confirmed is used only if there is no other.
+    pub fn permit_keys(&self) -> Vec<Arc<Pass>> {
+        let has_confirmed = self.accounts().any(|(id, _)| self.confirmed.contains(id));
+        let accounts =
+            self.accounts().filter(|(id, _)| !has_confirmed || self.confirmed.contains(id));
+        accounts.map(|(_, account)| Arc::new(Pass::from_seed(*account.permit_seed))).collect()
+    }
+
+    pub fn balance(&self, supply: Supply, clock_ahead: Duration) -> Balance {
+        let count = |test: fn(Usage) -> bool| self.signed().map(|(_, it)| it.count(test)).sum();
+        let marked = self.signed().filter(|(_, batch)| self.stands_out(batch));
+        let issued = self.issuers.agreed(self.accounts().map(|(_, it)| it.issued));
+        // Until a draw has ended, a steward may have counted tokens whose signatures are on their way.
+        let (coming, elsewhere) = match supply {
+            _ if self.is_drawn() => (0, issued.saturating_sub(count(|_| true))),
+            Supply::NotGranted => (self.count_unsigned(Usage::is_unspent), 0),
+            _ => (self.count_unsigned(Usage::is_unspent) + self.undrawn(), 0),
+        };
+        Balance {
+            allowance: self.allowance(),
+            unspent: count(Usage::is_unspent),
+            standing_out: marked.map(|(_, batch)| batch.count(Usage::is_unspent)).sum(),
+            coming,
+            resumable: count(|usage| matches!(usage, Usage::Paid(_))),
+            elsewhere,
+            copied: count(|usage| usage == Usage::Copied),
+            renews_at: self.issuers.period.next().start().as_secs(),
+            clock_ahead_seconds: clock_ahead.as_secs(),
+            supply,
+        }
+    }
+
+    /// Former stewards' word stands until a majority of today's have given theirs.
+    fn allowance(&self) -> u32 {
+        let present = self.accounts().map(|(_, account)| account.allowance);
+        let all = self.contents.accounts.values();
+        let all = all.filter(|it| it.pass == self.pass && it.period == self.issuers.period);
+        agreed(present, self.issuers.majority)
+            .unwrap_or_else(|| self.issuers.agreed(all.map(|account| account.allowance)))
+    }
+
+    /// What the stewards still grant, beyond the batches that are made.
+    fn undrawn(&self) -> u32 {
+        let unissued = |(id, account): (&KeyId, &Account)| {
+            let unsigned = self.batches().filter(|(_, batch)| !batch.signers.contains(id));
+            let unsigned: u32 = unsigned.map(|(_, batch)| batch.count(|_| true)).sum();
+            account.allowance.saturating_sub(account.issued).saturating_sub(unsigned)
+        };
+        self.issuers.agreed(self.accounts().map(unissued))
+    }
+
+    /// Other reporters' tokens show any majority of the common keys, and this batch's cannot.
+    fn stands_out(&self, batch: &Batch) -> bool {
+        !self.has_common_keys || batch.votes(&self.issuers.ids) < self.issuers.ids.len()
+    }
+
+    fn is_signed(&self, batch: &Batch) -> bool {
+        batch.votes(&self.issuers.ids) >= self.issuers.majority
+    }
+
+    fn batches(&self) -> impl Iterator<Item = (u32, &'a Batch)> + Clone + use<'a> {
+        self.contents.batches_of(self.pass, self.issuers.period)
+    }
+
+    fn signed(&self) -> impl Iterator<Item = (u32, &Batch)> + Clone {
+        self.batches().filter(|(_, batch)| self.is_signed(batch))
+    }
+
+    fn accounts(&self) -> impl Iterator<Item = (&KeyId, &Account)> {
+        let ids = self.issuers.ids.iter();
+        ids.filter_map(|id| Some((id, self.contents.accounts.get(&(self.pass, *id))?)))
+    }
+}
+
+fn tokens((number, batch): (u32, &Batch)) -> impl Iterator<Item = (Place, Usage)> + Clone {
+    batch.tokens.iter().enumerate().map(move |(index, slot)| ((number, index), slot.usage))
+}
