@@ -11,7 +11,7 @@ use crate::{
     notices::FeedErrand,
     permit::{Permit, Step},
     receipt::Nonce,
-    token::{Payment, draw::Draw},
+    token::{Payment, draw::Draw, witness::TokenId},
 };
 
 /// The most stripes that one [`Errand::Read`] combines: a stack.
@@ -20,6 +20,8 @@ pub const READ_STRIPES_MAX: usize = 3;
 pub const PICK_COUNT_MAX: u8 = 64;
 /// A courier answers every errand within this time of starting it, if only with a refusal.
 pub const ANSWER_WITHIN: Duration = Duration::from_secs(8);
+/// The most tokens that one [`Errand::LookUp`] asks about.
+pub const LOOK_UP_TOKENS_MAX: usize = 16;
 /// How long the room that an [`Errand::Room`] was granted stays promised, unless it is asked again.
 pub const ROOM_PROMISED_FOR: Duration = Duration::from_secs(10);
 
@@ -53,6 +55,8 @@ pub enum Errand {
     Pay { name: StripeName, payment: Payment },
     /// Passes a request for tokens to a steward. Answer: its encrypted reply, raw.
     Draw { steward: ServerId, draw: Draw },
+    /// Asks the witnesses which tokens are spent, and spends none. Answer: a `Vec<bool>`.
+    LookUp { tokens: Vec<TokenId>, permit: Permit },
 }
 
 /// The room that one publish needs.
@@ -127,6 +131,7 @@ impl Errand {
         match self {
             Self::Read { .. } | Self::Store { .. } | Self::Check { .. } | Self::Feed(_) => None,
             Self::Pay { .. } | Self::Draw { .. } => None,
+            Self::LookUp { permit, .. } => Some((permit, Step::LookUp)),
             Self::Pick { permit, .. } => Some((permit, Step::Pick)),
             Self::Seal { name, nonce, permit } => Some((permit, Step::Seal(name, nonce))),
             Self::Abandon { name, permit } => Some((permit, Step::Abandon(name))),
@@ -147,6 +152,7 @@ impl Errand {
             Self::Room { .. } => "room",
             Self::Pay { .. } => "pay",
             Self::Draw { .. } => "draw",
+            Self::LookUp { .. } => "look_up",
         }
     }
 }

@@ -23,6 +23,8 @@ pub enum Step<'a> {
     Abandon(&'a StripeName),
     /// Asking for room.
     Room(&'a RoomRequest),
+    /// Asking which tokens are spent.
+    LookUp,
 }
 
 /// A pass's signature on one [`Step`]. Couriers and holders both check it.

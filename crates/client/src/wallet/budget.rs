@@ -20,7 +20,7 @@ pub struct Budget {
 }
 
 struct State {
-    /// Its stripes that are paid for, by this run or an earlier one.
+    /// Its stripes that are paid for.
     paid: u32,
     /// Its part of [`Wallet::promised`].
     promised: u32,
@@ -42,10 +42,8 @@ impl From<io::Error> for WalletError {
 }
 
 impl Budget {
-    /// `resumed` is how many stripes an earlier run of this publish made.
-    pub(crate) fn new(wallet: Arc<Wallet>, resumed: usize) -> Self {
-        let paid = wallet.balance().resumable.min(resumed.try_into().unwrap_or(u32::MAX));
-        Self { wallet, state: Mutex::new(State { paid, promised: 0 }) }
+    pub(crate) fn new(wallet: Arc<Wallet>) -> Self {
+        Self { wallet, state: Mutex::new(State { paid: 0, promised: 0 }) }
     }
 
     /// Returns once this many stripes in all can be paid for. It waits only for a draw under way.
@@ -62,7 +60,13 @@ impl Budget {
             }
             fits || needed <= state.promised
         };
-        self.wallet.wait_until(needed(), promise).await
+        loop {
+            self.wallet.wait_until(needed(), promise).await?;
+            if !self.wallet.look_up().await {
+                return Ok(());
+            }
+            self.release();
+        }
     }
 
     /// Whether this many more stripes than are known of would pass the allowance.
@@ -77,11 +81,19 @@ impl Budget {
         *self.wallet.promised.lock() -= promised;
         (state.paid, state.promised) = (state.paid + 1, state.promised - promised);
     }
+
+    fn release(&self) {
+        let own = std::mem::take(&mut self.state.lock().promised);
+        *self.wallet.promised.lock() -= own;
+    }
 }
 
 impl Drop for Budget {
     fn drop(&mut self) {
-        *self.wallet.promised.lock() -= self.state.get_mut().promised;
+        self.release();
+        if *self.wallet.promised.lock() == 0 {
+            self.wallet.looked_up.lock().clear();
+        }
     }
 }
 

@@ -8,6 +8,7 @@ mod contents;
 mod drawing;
 mod holdings;
 mod line;
+mod lookup;
 mod round;
 mod spending;
 mod views;
@@ -54,6 +55,9 @@ pub struct Wallet {
     permit_keys: Mutex<Vec<Arc<Pass>>>,
     /// Tokens that running publishes still need.
     promised: Mutex<u32>,
+    /// Tokens whose ids those publishes have shown to a courier.
+    looked_up: Mutex<BTreeSet<Place>>,
+    looking_up: tokio::sync::Mutex<()>,
     losses: Mutex<Losses>,
     news: Mutex<News>,
     balance: watch::Sender<Balance>,
@@ -89,6 +93,8 @@ impl Wallet {
             in_use: Mutex::default(),
             permit_keys: Mutex::default(),
             promised: Mutex::default(),
+            looked_up: Mutex::default(),
+            looking_up: tokio::sync::Mutex::default(),
             losses: Mutex::default(),
             news: Mutex::default(),
             balance: watch::Sender::default(),
@@ -139,8 +145,8 @@ impl Wallet {
 
     /// The time since 1970. The stewards correct a clock that is behind or ahead.
     fn now(&self) -> Duration {
-        let own = self.host().unix_time().saturating_sub(self.news.lock().clock_ahead);
-        own.max(self.carrier.directory().signed_at())
+        (self.host().unix_time().saturating_sub(self.clock_ahead()))
+            .max(self.carrier.directory().signed_at())
     }
 
     fn period(&self) -> Period {
@@ -195,8 +201,7 @@ impl Wallet {
     fn recount(&self, contents: &Contents) {
         let holdings = self.holdings(contents, self.period());
         *self.permit_keys.lock() = holdings.permit_keys();
-        let clock_ahead = self.host().unix_time().saturating_sub(self.now());
-        self.balance.send_replace(holdings.balance(self.supply(&holdings), clock_ahead));
+        self.balance.send_replace(holdings.balance(self.supply(&holdings), self.clock_ahead()));
     }
 }
 

@@ -88,7 +88,9 @@ impl Wallet {
         let is_idle = |(place, usage): &(Place, Usage)| {
             matches!(usage, Usage::Offered(_)) && !in_use.contains(place)
         };
-        let fresh = holdings.best_fresh(is_allowed).into_iter().choose(rng);
+        let (fresh, looked_up) = (holdings.best_fresh(is_allowed), self.looked_up.lock());
+        let shown = fresh.iter().filter(|place| looked_up.contains(place)).choose(rng);
+        let fresh = shown.or_else(|| fresh.iter().choose(rng)).copied();
         fresh.map(|place| (place, Usage::Fresh)).or_else(|| tokens.clone().find(is_idle))
     }
 

@@ -20,6 +20,14 @@ impl Wallet {
         Period::at(self.now().saturating_sub(CLOCK_SLACK)) > Period::at(signed_at)
     }
 
+    /// What the stewards last showed the clock to be ahead by, unless it has been set back since.
+    pub(super) fn clock_ahead(&self) -> Duration {
+        let ahead = self.news.lock().clock_ahead;
+        let corrected = self.host().unix_time().saturating_sub(ahead);
+        let is_set_back = corrected + CLOCK_SLACK < self.carrier.directory().signed_at();
+        if is_set_back { Duration::ZERO } else { ahead }
+    }
+
     /// Saves each steward's view, and sets the wallet's clock by a majority of them.
     pub(super) async fn ask_views(&self, line: &mut Line) -> io::Result<()> {
         let roster = self.carrier.directory().current();

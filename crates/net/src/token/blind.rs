@@ -18,12 +18,17 @@ use serde::{Deserialize, Serialize};
 use shelf_format::PassKey;
 use zeroize::Zeroizing;
 
+use super::signer::Signer;
+
 /// The length of a modulus, a blinded message and a signature.
 pub const SIGNATURE_BYTES: usize = 256;
 const EXPONENT: [u8; 3] = [1, 0, 1];
 
 /// A steward's secret key for one period's tokens.
-pub struct SecretKey(brsa::SecretKey<Sha384, PSS, Deterministic>);
+pub struct SecretKey {
+    signer: Signer,
+    public: PublicKey,
+}
 
 /// The modulus, big-endian. The exponent is always 65,537.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,32 +44,30 @@ pub struct Blinded {
 struct Stream(blake3::OutputReader);
 
 impl SecretKey {
-    /// Takes about 150 ms.
-    pub fn generate(seed: &[u8; 32]) -> Self {
+    /// A new key in PKCS #8, for saving and for [`Self::from_der`]. Takes about 150 ms.
+    pub fn generate_der(seed: &[u8; 32]) -> Zeroizing<Vec<u8>> {
         let mut stream = Stream::new("lanternshelf 2 token key", &[seed]);
-        let pair = brsa::KeyPair::generate(&mut stream, SIGNATURE_BYTES * 8);
-        Self(pair.expect("the library supports this size").sk)
+        let pair =
+            brsa::KeyPair::<Sha384, PSS, Deterministic>::generate(&mut stream, SIGNATURE_BYTES * 8);
+        let key = pair.expect("the library supports this size").sk;
+        Zeroizing::new(key.to_der().expect("a sound key encodes"))
     }
 
-    /// Reads what [`Self::expose_der`] gave.
+    /// Reads a key in PKCS #8.
     pub fn from_der(der: &[u8]) -> Option<Self> {
-        brsa::SecretKey::from_der(der).ok().map(Self)
-    }
-
-    /// The key in PKCS #8, for saving it.
-    pub fn expose_der(&self) -> Zeroizing<Vec<u8>> {
-        Zeroizing::new(self.0.to_der().expect("a sound key encodes"))
+        let key = brsa::SecretKey::<Sha384, PSS, Deterministic>::from_der(der).ok()?;
+        let public = PublicKey(key.components().n().into());
+        Some(Self { signer: Signer::from_der(der)?, public })
     }
 
     /// The half that goes in the steward's list.
     pub fn public(&self) -> PublicKey {
-        PublicKey(self.0.components().n().into())
+        self.public.clone()
     }
 
-    /// Signs one blinded message, in about 2 ms. `seed` is fresh, and masks the secret's timing.
-    pub fn sign(&self, blinded: &[u8], seed: &[u8; 32]) -> Option<Bytes> {
-        let mut stream = Stream::new("lanternshelf 2 token signing", &[seed, blinded]);
-        self.0.blind_sign_with_rng(&mut stream, blinded).ok().map(|it| it.0.into())
+    /// Signs one blinded message.
+    pub fn sign(&self, blinded: &[u8]) -> Option<Bytes> {
+        self.signer.sign(blinded).map(|signature| Bytes::copy_from_slice(&signature))
     }
 }
 
@@ -160,24 +163,45 @@ mod tests {
 
     use super::*;
 
+    fn generate(seed: u8) -> SecretKey {
+        SecretKey::from_der(&SecretKey::generate_der(&[seed; 32])).unwrap()
+    }
+
+    #[test]
+    fn a_saved_key_signs_as_the_library_of_version_0_3_did_and_refuses_bad_input() {
+        let der = SecretKey::generate_der(&[1; 32]);
+        let old = brsa::SecretKey::<Sha384, PSS, Deterministic>::from_der(&der).unwrap();
+        let (new, mut stream) = (SecretKey::from_der(&der).unwrap(), Stream::new("test", &[]));
+        for leading_zeros in 1..20 {
+            let mut message = stream.take::<SIGNATURE_BYTES>();
+            message[..leading_zeros].fill(0);
+            let expected = old.blind_sign_with_rng(&mut stream, message).unwrap().0;
+            assert_eq!(new.sign(&message).unwrap(), expected);
+        }
+        for length in [0, 1, SIGNATURE_BYTES - 1, SIGNATURE_BYTES + 1] {
+            assert!(new.sign(&vec![7; length]).is_none());
+        }
+        assert!((0..der.len()).step_by(50).all(|end| Signer::from_der(&der[..end]).is_none()));
+    }
+
     #[test]
     fn an_unblinded_signature_holds_for_its_token_and_key_alone() {
-        let secret = SecretKey::from_der(&SecretKey::generate(&[1; 32]).expose_der()).unwrap();
+        let secret = generate(1);
         let (key, seeds) = (secret.public(), [[2; 32], [3; 32]]);
         let tokens = seeds.map(|seed| Pass::from_seed(seed).key());
         let blind = || key.blind(tokens.into_iter().zip(&seeds)).unwrap();
         assert_eq!(blind().messages(), blind().messages());
-        let sign = |message: &Bytes| secret.sign(message, &[4; 32]).unwrap();
+        let sign = |message: &Bytes| secret.sign(message).unwrap();
         let mut replies: Vec<_> = blind().messages().iter().map(sign).collect();
 
         let signatures = blind().unblind(&replies).unwrap();
         assert!(key.signed(&tokens[0], &signatures[0]) && key.signed(&tokens[1], &signatures[1]));
         assert!(!key.signed(&tokens[1], &signatures[0]) && !key.signed(&tokens[0], &replies[0]));
-        assert!(!SecretKey::generate(&[5; 32]).public().signed(&tokens[0], &signatures[0]));
+        assert!(!generate(5).public().signed(&tokens[0], &signatures[0]));
         assert!(blind().unblind(&replies[..1]).is_none());
         replies.swap(0, 1);
         assert!(blind().unblind(&replies).is_none());
-        assert!(secret.sign(&[255; SIGNATURE_BYTES], &[4; 32]).is_none());
+        assert!(secret.sign(&[255; SIGNATURE_BYTES]).is_none());
     }
 
     #[test]

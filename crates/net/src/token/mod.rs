@@ -7,6 +7,7 @@ pub mod blind;
 pub mod draw;
 mod issuer;
 mod period;
+mod signer;
 pub mod witness;
 
 use bytes::Bytes;

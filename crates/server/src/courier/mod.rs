@@ -33,7 +33,11 @@ pub use self::{
     cache::REPLY_STEP,
     gather::{Gatherer, Rebuilt, Shortage},
 };
-use crate::{node::Node, notices, witness::redeem};
+use crate::{
+    node::Node,
+    notices,
+    witness::{look_up, redeem},
+};
 
 /// What a store needs beside the time to send its blocks: witnesses, round trips and a flush.
 const STORE_SLACK: Duration = Duration::from_millis(1500);
@@ -128,6 +132,7 @@ impl Courier {
                 questions.run(room::ask(gatherer, request, permit)).await
             }
             Errand::Pay { name, payment } => questions.run(redeem(node, &name, payment)).await,
+            Errand::LookUp { tokens, .. } => questions.run(look_up(node, tokens)).await,
             Errand::Draw { steward, draw } => {
                 let _turn = self.draws.try_acquire().map_err(|_| Refusal::Busy)?;
                 let stewards = node.directory.network().stewards.clone();

@@ -107,7 +107,7 @@ impl Mint {
         for period in [Period::at(now), Period::at(now).next()] {
             if !ledger.state().keys.contains_key(&period) {
                 let seed = host.random();
-                let key = host.blocking(move || SecretKey::generate(&seed).expose_der()).await;
+                let key = host.blocking(move || SecretKey::generate_der(&seed)).await;
                 ledger.add(host, vec![Record::Key(period, key)]).await?;
             }
         }
@@ -174,8 +174,8 @@ impl Mint {
         drop(ledger);
         let mut signatures = Vec::new();
         if fits && !blinded.is_empty() {
-            let (_signer, seed) = (self.signers.acquire().await, self.host.random());
-            let sign = move || blinded.iter().map(|it| key.sign(it, &seed)).collect::<Option<_>>();
+            let _signer = self.signers.acquire().await;
+            let sign = move || blinded.iter().map(|it| key.sign(it)).collect::<Option<_>>();
             signatures = self.host.blocking(sign).await?;
         }
         Some(Some(Account { allowance, issued, permit_seed: self.permit_seed(period), signatures }))

@@ -3,6 +3,7 @@
 //! A token is on the disk before the witness signs, and [`crate::seats`] brings it to later seats.
 
 mod inherit;
+mod lookup;
 mod redeem;
 mod registry;
 mod spent;
@@ -23,7 +24,7 @@ use shelf_net::{
 };
 use shelf_store::Records;
 
-pub use self::redeem::redeem;
+pub use self::{lookup::look_up, redeem::redeem};
 use self::{registry::SpendRegistry, spent::Entry};
 use crate::{Node, seats::Handover};
 
@@ -64,6 +65,8 @@ pub fn start(node: &Arc<Node>, records: Records, router: &mut Router, registry: 
     let handover = Handover::start(node, spent.clone(), histories, router);
     node.host.spawn(Pool::Work, inherit::until_switched_over(node.clone(), spent.clone()));
     let witness = Arc::new(Witness { node: node.clone(), spent, handover });
+    let spent = witness.spent.clone();
+    router.route::<lookup::IsSpent>(move |_, token| std::future::ready(spent.contains(token.0)));
     router.route::<Spend>(move |_, spend| witness.clone().spend(spend));
 }
 

@@ -76,6 +76,10 @@ impl SpendRegistry {
         (Arc::new(Self { node, spent, writing: Default::default(), disk, count }), histories)
     }
 
+    pub fn contains(&self, id: TokenId) -> bool {
+        self.spent.lock().contains(id)
+    }
+
     /// Returns once the disk says that the token has paid for `entry` and nothing else.
     pub async fn spend(&self, id: TokenId, entry: Entry) -> Result<(), SpendRefusal> {
         match self.edit(|spent| spent.spend(id, entry)) {

@@ -60,6 +60,10 @@ impl SpentTokens {
         self.entries.len()
     }
 
+    pub fn contains(&self, id: TokenId) -> bool {
+        self.entries.contains_key(&id)
+    }
+
     /// Records `entry`, and says whether the token has paid for nothing else.
     pub fn spend(&mut self, id: TokenId, entry: Entry) -> bool {
         if !self.entries.contains_key(&id) {

@@ -13,7 +13,10 @@ use shelf_net::{
     errand::Errand,
     identity::ServerId,
     roster::House,
-    token::{Payment, Token, draw::DrawKey},
+    token::{
+        Payment, Token,
+        draw::{DrawKey, Question},
+    },
     wire,
 };
 use shelf_sim::{Plan, World};
@@ -50,7 +53,9 @@ fn eavesdrop(cluster: &Cluster) -> Arc<Mutex<Seen>> {
             let (answer, mut log) = (honest.answer(errand.clone()).await, log.lock());
             match (errand, &answer) {
                 (Errand::Draw { steward, draw }, Ok(reply)) => {
-                    let (request, channel) = keys[&steward].open(&draw).unwrap();
+                    let (question, channel) = keys[&steward].open(&draw).unwrap();
+                    // A request for a steward's view is the same from every reporter.
+                    let Question::Tokens(request) = question else { return answer };
                     let signatures = channel.read_reply(reply).unwrap().unwrap().signatures;
                     let own = log.by_pass.entry(request.pass()).or_default();
                     own.push(wire::encode(&request.pass()).into());

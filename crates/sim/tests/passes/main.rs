@@ -1,5 +1,6 @@
 //! Rationed passes (R22): what a reporter gets, what a thief gets, and what the stewards learn.
 
+mod homes;
 mod linking;
 mod notices;
 mod reporters;
@@ -7,6 +8,7 @@ mod seats;
 #[path = "../privacy/stats.rs"]
 #[allow(dead_code)]
 mod stats;
+mod stewards;
 mod thieves;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -20,7 +22,7 @@ use shelf_client::{
     wallet::{Balance, Supply, Wallet, WalletFile},
 };
 use shelf_format::{FileKey, Pass, StripeName};
-use shelf_net::lane::Lane;
+use shelf_net::{lane::Lane, roster::Directory};
 use shelf_server::mint::Grant;
 use shelf_sim::{Cluster, Machine};
 use tokio::time::sleep;
@@ -64,8 +66,17 @@ fn new_stripes(cluster: &Cluster) -> BTreeSet<StripeName> {
 impl Home {
     /// Starts a client on a new machine with these bytes as its wallet, and does not wait for it.
     fn launch(cluster: &Cluster, pass: &Pass, lane: Lane, wallet: Vec<u8>) -> Self {
+        Self::launch_with(cluster, pass, lane, wallet, cluster.network.directory())
+    }
+
+    fn launch_with(
+        cluster: &Cluster,
+        pass: &Pass,
+        lane: Lane,
+        wallet: Vec<u8>,
+        directory: Directory,
+    ) -> Self {
         let (machine, file) = (cluster.world.machine(None), Arc::new(Mutex::new(wallet)));
-        let directory = cluster.network.directory();
         let settings = Settings::new(lane, directory, machine.host().random());
         let wallet = WalletFile::open(file.clone()).unwrap();
         let client = Client::start_rationed(machine.host(), settings, pass.clone(), wallet);
@@ -81,6 +92,22 @@ impl Home {
 
     async fn new(cluster: &Cluster, pass: &Pass) -> Self {
         Self::open(cluster, pass, Vec::new()).await
+    }
+
+    /// Ends the client, and returns its wallet's file.
+    fn stop(&self) -> Vec<u8> {
+        self.machine.kill();
+        self.file.lock().clone()
+    }
+
+    /// Publishes a new file of this many stripes.
+    async fn file(&self, cluster: &Cluster, stripes: usize) -> Result<FileKey, PublishError> {
+        let size = (stripes - 1) * shelf_format::STRIPE_DATA_BYTES + 1000;
+        self.client.publish_bytes("file", cluster.world.random_bytes(size)).await
+    }
+
+    fn warnings(&self) -> String {
+        self.wallet().balance().warnings().join("\n")
     }
 
     fn wallet(&self) -> &Wallet {

@@ -6,6 +6,7 @@
 mod checkpoint;
 mod meter;
 mod payer;
+mod permits;
 mod plan;
 mod randomizers;
 mod receipts;
@@ -197,8 +198,7 @@ impl Publisher {
         }
         let avoid = std::mem::take(&mut draft.avoid);
         let (mut source, log) = Source::open(self, draft, reader).await?;
-        let permit_key = self.payer.permit_key().await;
-        let (room, began) = (Room::new(&self.carrier, permit_key.clone()), Instant::now());
+        let (room, began) = (Room::new(&self.carrier, self.payer.clone()), Instant::now());
         let bill = work.bill(log.earlier());
         source.size_up(&room, bill.as_ref()).await?;
         let staging = Staging::new(self, &log, avoid, &room, bill.as_ref(), progress);
@@ -215,9 +215,9 @@ impl Publisher {
                 && began.elapsed() >= upload_kept_for(self.carrier.directory().network().grace)
             {
                 let gone = receipts::reported_gone(&session, room.uploads()).await?;
-                receipts::seal_all(&session, &permit_key, gone).await?;
+                receipts::seal_all(&session, &self.payer, gone).await?;
             }
-            receipts::seal_all(&session, &permit_key, stripes.clone()).await
+            receipts::seal_all(&session, &self.payer, stripes.clone()).await
         };
         let sealed = seal.await.map_err(|trouble| match trouble {
             Trouble::Refused(Refusal::NotFound) => PublishError::Reclaimed,
@@ -238,12 +238,12 @@ impl Publisher {
     }
 
     pub(super) async fn seed(&self, count: usize) -> Result<(), PublishError> {
-        let Payer::Unlimited(pass) = &self.payer else { return Err(PublishError::Rationed) };
+        let Payer::Unlimited(_) = &self.payer else { return Err(PublishError::Rationed) };
         self.check_pass().await?;
         let session = &Session::new(&self.carrier);
         let one = |_| async {
             let name = stage_noise(session, &self.payer).await?;
-            Ok(receipts::seal_all(session, pass, vec![name]).await?)
+            Ok(receipts::seal_all(session, &self.payer, vec![name]).await?)
         };
         stream::iter(0..count).map(one).buffer_unordered(SEEDS_AT_ONCE).try_collect().await
     }

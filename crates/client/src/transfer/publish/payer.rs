@@ -85,6 +85,16 @@ impl Payer {
         name: StripeName,
         send: impl Fn(Payment, Tries<'a>) -> F,
     ) -> Result<bool, PublishError> {
+        // The same token is offered again, with the signatures of the stewards who are known then.
+        self.permitted(|_| self.pay_once(session, name, &send)).await
+    }
+
+    async fn pay_once<'a, F: Future<Output = Result<(), Trouble>>>(
+        &self,
+        session: &'a Session,
+        name: StripeName,
+        send: impl Fn(Payment, Tries<'a>) -> F,
+    ) -> Result<bool, PublishError> {
         let wallet = match self {
             Self::Rationed(wallet) => wallet,
             Self::Unlimited(pass) => {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::seq::SliceRandom;
-use shelf_format::{Pass, Stripe, StripeName};
+use shelf_format::{Stripe, StripeName};
 use shelf_net::{
     errand::Errand,
     receipt::{Nonce, Stage, StripeReceipts},
@@ -74,16 +74,18 @@ pub(super) async fn reported_gone(
 /// The order is random, so that it says nothing about stacks or about which stripes are new.
 pub(super) async fn seal_all(
     session: &Session,
-    pass: &Pass,
+    payer: &Payer,
     mut names: Vec<StripeName>,
 ) -> Result<(), Trouble> {
     names.sort_unstable();
     names.dedup();
     names.shuffle(&mut session.host().rng());
-    let checking = Mutex::new(());
+    let checking = &Mutex::new(());
     let seal = |name| {
-        let seal = move |nonce| Errand::seal(name, nonce, pass);
-        collect(session, session.tries_to_seal(), &checking, name, Stage::Sealed, seal)
+        payer.permitted(move |key| {
+            let seal = move |nonce| Errand::seal(name, nonce, &key);
+            collect(session, session.tries_to_seal(), checking, name, Stage::Sealed, seal)
+        })
     };
     stream::iter(names).map(seal).buffer_unordered(SEALS_AT_ONCE).try_collect().await
 }

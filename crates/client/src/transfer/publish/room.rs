@@ -11,6 +11,7 @@ use shelf_net::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
+use super::Payer;
 use crate::{
     carrier::{Carrier, Route},
     transfer::session::{Session, Trouble},
@@ -30,7 +31,7 @@ const GIVE_BACK_MAX: Duration = Duration::from_secs(60);
 /// One publish's claim on the network's room. Dropping it gives the room back.
 pub(super) struct Room {
     session: Session,
-    pass: Arc<Pass>,
+    payer: Payer,
     /// Requests go one at a time, so that they arrive in order.
     turn: tokio::sync::Mutex<()>,
     state: Mutex<State>,
@@ -45,11 +46,11 @@ struct State {
 }
 
 impl Room {
-    pub(super) fn new(carrier: &Carrier, pass: Arc<Pass>) -> Self {
+    pub(super) fn new(carrier: &Carrier, payer: Payer) -> Self {
         let request = RoomRequest { ticket: carrier.host().random(), serial: 0, stripes: 0 };
         let state = State { request, granted: 0, is_short: false, uploads: Vec::new() };
         let (turn, state) = (tokio::sync::Mutex::new(()), Mutex::new(state));
-        Self { session: Session::new(carrier), pass, turn, state }
+        Self { session: Session::new(carrier), payer, turn, state }
     }
 
     /// Notes that the publish has at least this many new stripes.
@@ -108,11 +109,15 @@ impl Room {
     }
 
     async fn ask(&self) -> Result<RoomAnswer, Trouble> {
+        self.payer.permitted(|key| self.ask_with(key)).await
+    }
+
+    async fn ask_with(&self, key: Arc<Pass>) -> Result<RoomAnswer, Trouble> {
         let (mut tries, mut route) = (self.session.tries_to_write(), Route::Any);
         let mut taken_since = None;
         loop {
             let request = self.state.lock().next_request();
-            let errand = Errand::room(request, &self.pass);
+            let errand = Errand::room(request, &key);
             let Some((answer, couriers)) = tries.ask::<RoomAnswer>(errand, route).await? else {
                 route = tries.route();
                 continue;
@@ -152,13 +157,14 @@ impl Drop for Room {
             return;
         }
         let request = RoomRequest { stripes: 0, ..state.next_request() };
-        let (flow, pass) = (self.session.flow.clone(), self.pass.clone());
+        let (flow, payer) = (self.session.flow.clone(), self.payer.clone());
         let uploads = std::mem::take(&mut state.uploads);
         let may_have_sealed = uploads.is_empty() && state.granted > 0;
         let give_back = async move {
             if may_have_sealed {
                 sleep(SAMPLE_AGE_MAX).await;
             }
+            let pass = payer.permit_key().await;
             let abandon = |name| flow.call(Errand::abandon(name, &pass), Route::Any).map(drop);
             let abandoned =
                 stream::iter(uploads).for_each_concurrent(ABANDONS_AT_ONCE, abandon).boxed();

@@ -60,7 +60,7 @@ impl Work {
         let mut budget = None;
         if let Some(wallet) = publisher.payer.wallet() {
             let due = publisher.cost(wallet, plan).await?.due;
-            budget.insert(Budget::new(wallet.clone(), 0)).ensure(due as usize).await?;
+            budget.insert(Budget::new(wallet.clone())).ensure(due as usize).await?;
         }
         Ok(Self { publisher, budget, spent: AtomicU32::new(0), tickets: Mutex::default() })
     }

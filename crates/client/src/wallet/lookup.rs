@@ -1,0 +1,146 @@
+//! Learning whether a copy of this home has spent our tokens, before a publish spends the good ones.
+//!
+//! A courier sees the ids that are looked up. So as few are asked about as will do, and the publish
+//! that asked spends those first.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use futures::{FutureExt, future::try_join_all};
+use rand::seq::IndexedRandom;
+use shelf_format::Pass;
+use shelf_net::{
+    errand::{Errand, LOOK_UP_TOKENS_MAX},
+    host::Pool,
+    identity::ServerId,
+    permit::{Permit, Step},
+    token::witness::TokenId,
+    wire,
+};
+use tokio::time::{error::Elapsed, sleep, timeout};
+
+use super::{
+    Wallet,
+    contents::{Place, Usage},
+};
+use crate::carrier::{Failure, Route};
+
+/// The chance that a sample finds nothing spent, in a wallet that has too few good tokens.
+const MISS_CHANCE: f64 = 1e-4;
+const ERRANDS_AT_ONCE: usize = 8;
+/// After this long with no answer, the publish goes on and finds out as it pays.
+const PATIENCE: Duration = Duration::from_secs(60);
+const RETRY_WAIT: Duration = Duration::from_millis(500);
+
+type Sample = Vec<(Place, TokenId)>;
+
+impl Wallet {
+    /// Looks tokens up until there are enough good ones for all that is promised, or no more to ask
+    /// about. It erases those that are spent, and says whether there were any.
+    pub(super) async fn look_up(self: &Arc<Self>) -> bool {
+        // A publish may stop polling this while its uploads wait for the wallet's lock.
+        let (work, outcome) = self.clone().look_up_here().remote_handle();
+        self.host().spawn(Pool::Work, work);
+        outcome.await
+    }
+
+    async fn look_up_here(self: Arc<Self>) -> bool {
+        let (_turn, mut has_erased) = (self.looking_up.lock().await, false);
+        loop {
+            let sample = self.next_sample().await;
+            if sample.is_empty() {
+                return has_erased;
+            }
+            let asking =
+                sample.chunks(LOOK_UP_TOKENS_MAX).map(|it| timeout(PATIENCE, self.spent(it)));
+            let spent: Result<_, Elapsed> = try_join_all(asking).await;
+            self.looked_up.lock().extend(sample.iter().map(|(place, _)| *place));
+            let Ok(spent) = spent else { return has_erased };
+            let spent: BTreeSet<_> = spent.into_iter().flatten().map(|(place, _)| place).collect();
+            if !spent.is_empty() {
+                has_erased = true;
+                // Another publish may have spent one meanwhile.
+                let is_spent = |place, usage| usage == Usage::Fresh && spent.contains(&place);
+                self.erase(|place, usage| is_spent(place, usage).then_some(Usage::Copied)).await;
+            }
+        }
+    }
+
+    async fn next_sample(&self) -> Sample {
+        let saved = self.saved.lock().await;
+        let holdings = self.holdings(saved.state(), self.period());
+        let (wanted, balance) = (*self.promised.lock() as usize, self.balance());
+        let looked_up = self.looked_up.lock();
+        // An offered token may be spent on the very stripe that it will be offered for again.
+        let is_settled = |(place, usage): &(Place, Usage)| {
+            usage.is_unspent() && (*usage != Usage::Fresh || looked_up.contains(place))
+        };
+        let mut count = wanted.saturating_sub(holdings.spendable().filter(is_settled).count());
+        if balance.copied == 0 {
+            let enough = sample_size(wanted, balance.left() as usize);
+            count = count.min(enough.saturating_sub(looked_up.len()));
+        }
+        let count = count.min(ERRANDS_AT_ONCE * LOOK_UP_TOKENS_MAX);
+        let unknown = holdings.best_fresh(|place| !looked_up.contains(place));
+        let with_id = |place: &Place| {
+            let slot = &holdings.contents.batches[&place.0].tokens[place.1];
+            (*place, TokenId::of(&Pass::from_seed(*slot.seed).key()))
+        };
+        unknown.choose_multiple(&mut self.host().rng(), count).map(with_id).collect()
+    }
+
+    /// A token counts as spent only when two couriers say so, or one could empty a wallet.
+    async fn spent(&self, sample: &[(Place, TokenId)]) -> Sample {
+        let (spent, first) = self.ask_if_spent(sample, &[]).await;
+        if spent.is_empty() { spent } else { self.ask_if_spent(&spent, &first).await.0 }
+    }
+
+    /// Asks until a courier other than `avoid` answers. Returns what it calls spent, and its id.
+    async fn ask_if_spent(
+        &self,
+        sample: &[(Place, TokenId)],
+        avoid: &[ServerId],
+    ) -> (Sample, Vec<ServerId>) {
+        let (flow, mut failed) = (self.carrier.flow(), None);
+        let tokens: Vec<_> = sample.iter().map(|(_, id)| *id).collect();
+        loop {
+            let permit = Permit::new(&*self.permit_key().await, Step::LookUp);
+            let errand = Errand::LookUp { tokens: tokens.clone(), permit };
+            let shunned: Vec<_> = avoid.iter().copied().chain(failed.take()).collect();
+            let route = if shunned.is_empty() { Route::Any } else { Route::Avoid(shunned) };
+            match flow.call(errand, route).await {
+                Ok(it) if it.couriers.iter().any(|courier| avoid.contains(courier)) => {}
+                Ok(it) => match wire::decode::<Vec<bool>>(&it.bytes) {
+                    Ok(answers) => {
+                        let spent = sample.iter().zip(answers).filter(|(_, is_spent)| *is_spent);
+                        return (spent.map(|(token, _)| *token).collect(), it.couriers);
+                    }
+                    Err(_) => failed = it.couriers.first().copied(),
+                },
+                Err(Failure::Refused { courier, .. }) => failed = Some(courier),
+                Err(Failure::CourierGone) => {}
+            }
+            sleep(RETRY_WAIT).await;
+        }
+    }
+}
+
+/// How many of `left` tokens must all be good to show that `wanted` of them are.
+fn sample_size(wanted: usize, left: usize) -> usize {
+    if wanted <= 1 || wanted > left {
+        // A publish of one stripe either gets a good token or spends none.
+        return if wanted <= 1 { 0 } else { wanted };
+    }
+    let good_share = (wanted - 1) as f64 / left as f64;
+    (MISS_CHANCE.ln() / good_share.ln()).ceil() as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_publish_that_needs_most_of_the_wallet_looks_many_tokens_up() {
+        assert_eq!([1, 2, 100, 400].map(|wanted| sample_size(wanted, 512)), [0, 2, 6, 37]);
+        assert!(sample_size(512, 512) >= 512);
+    }
+}

@@ -1,0 +1,218 @@
+//! Stewards that fail, cheat or are replaced cost a reporter no token and no publish.
+
+use futures::FutureExt;
+use shelf_net::{
+    errand::Errand,
+    identity::{Identity, ServerId},
+    records::Saved,
+    roster::House,
+    rpc::{Peers, Router},
+    token::{Issuer, Payment, Period},
+    wire,
+};
+use shelf_server::{mint::Mint, steward::Order};
+use shelf_sim::{
+    Plan, World,
+    cluster::{Lie, SimSteward},
+};
+use tokio::time::timeout;
+
+use super::*;
+
+const TEN_MINUTES: Duration = Duration::from_secs(600);
+
+/// Starts a steward that grants `pass` this much, and waits to be added.
+async fn candidate(cluster: &Cluster, pass: &Pass, tokens: u32) -> SimSteward {
+    let identity = Arc::new(Identity::from_seed(cluster.world.rng().random()));
+    let machine = cluster.world.machine(Some(ServerId::of(&identity)));
+    let new = SimSteward::new(machine, identity, &cluster.network);
+    grant(&new, pass, tokens).await;
+    sleep(15 * SECOND).await;
+    new
+}
+
+async fn grant(by: &SimSteward, pass: &Pass, tokens: u32) {
+    let (steward, grants) = (by.steward(), vec![(pass.key(), Grant::Tokens(tokens))]);
+    let outcome = by.machine.spawn(async move { steward.mint().set_grants(grants).await });
+    assert_eq!(outcome.await, Some(Ok(0)));
+}
+
+/// The first two vote for these three as the stewards.
+async fn change(to: [&SimSteward; 3]) {
+    let mut cards = to.map(|it| it.machine.contact()).to_vec();
+    cards.sort_by_key(|card| card.id);
+    for voter in &to[..2] {
+        let (steward, order) = (voter.steward(), Order::Stewards(cards.clone()));
+        let outcome = voter.machine.spawn(async move { steward.order(order).await });
+        assert_eq!(outcome.await, Some(Ok(())));
+    }
+}
+
+#[test]
+fn nine_publishes_give_nine_keys_whenever_a_steward_is_replaced() {
+    for seconds in [0, 2, 7, 16] {
+        World::run(seconds + 1, async move |world| {
+            let cluster = Cluster::start(&world, Plan::default());
+            let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+            let pass = new_pass(&cluster, 30).await;
+            let (home, di) =
+                (Home::new(&cluster, &pass).await, candidate(&cluster, &pass, 30).await);
+            let replace = async {
+                sleep(Duration::from_secs(seconds)).await;
+                change([ann, bo, &di]).await;
+            };
+            let (keys, ()) =
+                tokio::join!(join_all((0..9).map(|_| home.file(&cluster, 2))), replace);
+            for key in keys {
+                key.unwrap();
+            }
+            assert!(ann.directory().network().steward(&cy.machine.contact().id).is_none());
+            assert_eq!(home.drawn().await.unspent, 12);
+        });
+    }
+}
+
+#[test]
+fn tokens_that_a_fast_lane_drew_are_signed_again_on_a_slow_one() {
+    for lane in [Lane::Reader, Lane::Pocket] {
+        World::run(2, async move |world| {
+            let cluster = Cluster::start(&world, Plan::default());
+            let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+            let pass = new_pass(&cluster, 128).await;
+            cy.machine.kill();
+            let home = Home::new(&cluster, &pass).await;
+            home.memo(&cluster).await.unwrap();
+            let wallet = home.stop();
+
+            cy.restart();
+            let di = candidate(&cluster, &pass, 128).await;
+            change([ann, cy, &di]).await;
+            bo.machine.kill();
+            sleep(30 * SECOND).await;
+            let home = Home::launch(&cluster, &pass, lane, wallet);
+            let first = home.wallet().wait_for(|it| it.coming > 0).await;
+            assert_eq!((first.allowance, first.unspent + first.coming), (128, 127));
+            let whole = home.wallet().wait_for(|it| it.unspent == 127 && it.standing_out == 0);
+            timeout(3 * TEN_MINUTES, whole).await.unwrap();
+            home.memo(&cluster).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_draw_whose_reply_was_lost_is_counted_once_when_a_slow_lane_repeats_it() {
+    World::run(3, async |world| {
+        let cluster = Cluster::start(&world, Plan::default());
+        let pass = new_pass(&cluster, 40).await;
+        let no_replies: Lie = Arc::new(|honest, errand| match errand {
+            Errand::Draw { ref draw, .. } if wire::encode(draw).len() > 1000 => async move {
+                honest.answer(errand).await.and(Err(shelf_net::errand::Refusal::Unreachable))
+            }
+            .boxed(),
+            errand => async move { honest.answer(errand).await }.boxed(),
+        });
+        let couriers = || cluster.house(House::Courier);
+        couriers().for_each(|it| it.set_courier_lie(Some(no_replies.clone())));
+        let wallet = Home::new(&cluster, &pass).await.stop();
+        couriers().for_each(|it| it.set_courier_lie(None));
+        let home = Home::launch(&cluster, &pass, Lane::Reader, wallet);
+        assert_eq!((home.drawn().await.unspent, home.warnings()), (40, String::new()));
+    });
+}
+
+#[test]
+fn tokens_stand_out_until_a_steward_that_was_down_or_refused_signs_within_ten_minutes() {
+    for is_down in [true, false] {
+        World::run(4, async move |world| {
+            let cluster = Cluster::start(&world, Plan::default());
+            let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+            new_pass(&cluster, 1).await;
+            let pass = Pass::rationed([1; 32]);
+            for steward in [ann, bo] {
+                grant(steward, &pass, 6).await;
+            }
+            if is_down {
+                grant(cy, &pass, 6).await;
+                cy.machine.kill();
+            }
+            let home = Home::new(&cluster, &pass).await;
+            // Long enough for the retries to have slowed down all that they ever will.
+            sleep(2 * TEN_MINUTES).await;
+            let caution = home.wallet().balance().caution(2).unwrap();
+            assert!(caution.starts_with("1.0 MiB of what this would spend would stand out"));
+
+            if is_down {
+                cy.restart()
+            } else {
+                grant(cy, &pass, 6).await
+            }
+            let mended = home.wallet().wait_for(|balance| balance.standing_out == 0);
+            let balance = timeout(TEN_MINUTES, mended).await.unwrap();
+            assert_eq!((balance.unspent, balance.caution(6)), (6, None));
+        });
+    }
+}
+
+#[test]
+fn tokens_that_stand_out_are_spent_last() {
+    World::run(5, async |world| {
+        let cluster = Cluster::start(&world, Plan::default());
+        let pass = new_pass(&cluster, 3).await;
+        let home = Home::new(&cluster, &pass).await;
+        for steward in &cluster.stewards[..2] {
+            grant(steward, &pass, 30).await;
+        }
+        let balance = home.refresh().await;
+        assert_eq!((balance.unspent, balance.standing_out), (30, 27));
+        assert!(balance.caution(3).is_none() && balance.caution(4).is_some());
+        home.file(&cluster, 3).await.unwrap();
+        assert_eq!((home.unspent(), home.wallet().balance().standing_out), (27, 27));
+    });
+}
+
+#[test]
+fn a_key_that_a_steward_shows_to_one_reporter_alone_is_noticed_and_never_shown_to_a_courier() {
+    World::run(6, async |world| {
+        let cluster = Cluster::start(&world, Plan::default());
+        let cheat = &cluster.stewards[2];
+        let pass = new_pass(&cluster, 8).await;
+        let (contact, host) = (cheat.machine.contact(), world.machine(None).host());
+
+        // The steward runs a second mint, and only this reporter is given a list with its keys.
+        let ledger = Saved::open(Arc::new(Mutex::new(Vec::new()))).unwrap();
+        let mint = Mint::new(host.clone(), cheat.identity.clone(), cheat.directory(), ledger);
+        mint.set_grants(vec![(pass.key(), Grant::Tokens(8))]).await.unwrap();
+        let later = host.unix_time() + 3 * TEN_MINUTES;
+        let mut list = cheat.directory().list_of(&contact.id).unwrap().amend(later);
+        list.set_issuer(mint.renew_keys().await.unwrap().unwrap()).unwrap();
+        let directory = cluster.network.directory();
+        directory.adopt(list.sign(&directory.network(), &cheat.identity).unwrap()).unwrap();
+        let (mut router, peers) = (Router::new(), Peers::new(host.clone(), contact.id));
+        mint.routes(&mut router);
+        let router = Arc::new(router);
+        peers.set_local(router.clone());
+        let shown = Arc::new(Mutex::new(BTreeSet::new()));
+        let log = shown.clone();
+        let accomplice: Lie = Arc::new(move |honest, errand| {
+            if let Errand::Store { payment: Payment::Token(token), .. } = &errand {
+                log.lock().extend(token.signatures.iter().map(|(key, _)| *key));
+            }
+            let peers = peers.clone();
+            match errand {
+                Errand::Draw { steward, draw } if steward == contact.id => {
+                    async move { Ok(peers.call(&contact, &draw, SECOND).await.unwrap().unwrap()) }
+                        .boxed()
+                }
+                errand => async move { honest.answer(errand).await }.boxed(),
+            }
+        });
+        cluster.house(House::Courier).for_each(|it| it.set_courier_lie(Some(accomplice.clone())));
+
+        let home = Home::launch_with(&cluster, &pass, Lane::Desk, Vec::new(), directory.clone());
+        assert_eq!((home.drawn().await.unspent, home.wallet().balance().standing_out), (8, 8));
+        assert_eq!(home.spend_all(&cluster).await, 8);
+        let issuers = Issuer::all(&directory.current(), Period::at(host.unix_time()));
+        let honest = issuers.iter().filter(|it| it.contact.id != contact.id).map(Issuer::key_id);
+        assert_eq!(*shown.lock(), honest.collect());
+    });
+}
