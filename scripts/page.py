@@ -16,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from browsing import interruptions, publishing, reading, saving, stories, waits
+from browsing import interruptions, paying, publishing, reading, saving, stories, waits
 from browsing.browser import NARROW, browser
 from browsing.desk import MEGABYTE, Case, Desk, Suite
 from browsing.line import line
@@ -28,6 +28,7 @@ BROWSERS = ["chromium", "firefox"]
 # The longest come first.
 SUITES = [
     *interruptions.SUITES,
+    *paying.SUITES,
     *stories.SUITES,
     *saving.SUITES,
     *reading.SUITES,

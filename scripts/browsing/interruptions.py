@@ -107,6 +107,7 @@ def stopping_asks_and_loses_no_key(desk: Desk) -> None:
         desk.start("#confirm")
         tab.click("#stop")
         tab.shows("#question", "1 download")
+        assert "choose the same file again" in tab.text("#question")
         tab.click("#question-yes")
         tab.shows("#locked", "has stopped")
         wait_for(lambda: not is_running(desk))

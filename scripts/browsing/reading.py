@@ -45,6 +45,8 @@ def a_message_with_several_keys_offers_each(desk: Desk) -> None:
     tab.click("#fetch-tab")
     tab.paste("#key", f"One: {keys[0]}\nTwo: {keys[1]}\nAgain: {keys[0]}")
     tab.shows("#keys-found", "2 keys")
+    tab.click("#look-up")
+    assert tab.has_focus("#keys button") and tab.text("#fetch-error") == ""
     for number, name in enumerate(names, 1):
         tab.click(f"#keys [aria-label='Look up key {number}']")
         tab.shows("#item-name", name)

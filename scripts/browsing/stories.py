@@ -128,6 +128,16 @@ def a_reporter_makes_a_feed_and_is_steered_before_posting(desk: Desk) -> None:
     tab.shows("#question", "Few clients use the desk lane")
     assert tab.has_focus("#question-no") and "Waiting" in tab.text("#question")
     tab.click("#question-yes")
+    tab.shows("#question", "Post this?")
+    for words in (
+        "The scoop",
+        "Quay News",
+        "scoop.txt",
+        "2 copies",
+        "corrects nothing",
+    ):
+        assert words in tab.text("#question"), words
+    tab.click("#question-yes")
     tab.shows(NEWEST, "Posted as no. 1")
 
     desk.call("follow", text=address)

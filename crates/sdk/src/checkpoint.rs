@@ -7,7 +7,7 @@ use std::{
     fs,
     io::{self, Read, Write},
     path::PathBuf,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
@@ -135,6 +135,12 @@ impl Journal {
         file.write_all(&[&(sealed.len() as u32).to_le_bytes()[..], &nonce, &sealed].concat())?;
         Ok(file)
     }
+}
+
+/// When the newest checkpoint was written.
+pub fn last_written(home: &Home) -> Option<SystemTime> {
+    let entries = home.checkpoints_path().read_dir().ok()?.flatten();
+    entries.filter_map(|entry| entry.metadata().ok()?.modified().ok()).max()
 }
 
 /// Removes the checkpoints of publishes that nobody came back to.

@@ -1,6 +1,6 @@
 //! Publishing through a running client. The paid work itself is [`shelf_client::Work`].
 
-use std::{io, sync::Arc, thread};
+use std::{io, sync::Arc, thread, time::SystemTime};
 
 use bytes::Bytes;
 use futures::stream;
@@ -10,7 +10,7 @@ use tokio::{io::AsyncRead, sync::mpsc};
 use tokio_util::io::StreamReader;
 
 use crate::{
-    Error, Service,
+    Error, Service, checkpoint,
     source::{Source, SourceError},
 };
 
@@ -99,6 +99,28 @@ impl Service {
     /// Removes what would let the publish of this source resume.
     pub async fn remove_checkpoint(&self, ticket: &Ticket) {
         self.client().remove_checkpoint(*ticket).await;
+    }
+
+    /// When a publish or a post that has not finished last got further. `None` if there is none,
+    /// or while one is running.
+    pub async fn unfinished_publishing(&self) -> Option<SystemTime> {
+        let home = self.home().clone();
+        let written = self.host().blocking(move || checkpoint::last_written(&home)).await;
+        written.filter(|_| !self.client().is_publishing())
+    }
+
+    /// Removes every checkpoint, so that what they have paid for is lost.
+    pub async fn forget_unfinished_publishing(&self) -> Result<(), PublishError> {
+        if self.client().is_publishing() {
+            return Err(PublishError::UnderWay);
+        }
+        let folder = self.home().checkpoints_path();
+        match self.host().blocking(move || std::fs::remove_dir_all(folder)).await {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                Err(PublishError::Checkpoint(error))
+            }
+            _ => Ok(()),
+        }
     }
 
     async fn draft_of(&self, source: &Arc<Source>) -> Result<Draft, SourceError> {

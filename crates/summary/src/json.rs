@@ -9,7 +9,7 @@ use serde::{Serialize, Serializer, ser::SerializeMap};
 use serde_json::json;
 use shelf_format::printable::{printable, printable_path};
 use shelf_net::lane::Lane;
-use shelf_sdk::source::Source;
+use shelf_sdk::{Cost, source::Source};
 
 use super::{Tally, publish_time, reports};
 use shelf_inspect::{Coverage, Detail, Report, Unread};
@@ -17,7 +17,12 @@ use shelf_inspect::{Coverage, Detail, Report, Unread};
 const VERSION: u32 = 1;
 
 /// Writes one JSON object, with nothing cut short. Each file is written as soon as it is checked.
-pub fn write_json(source: &Source, lane: Lane, out: &mut impl Write) -> io::Result<()> {
+pub fn write_json(
+    source: &Source,
+    lane: Lane,
+    cost: Option<&Cost>,
+    out: &mut impl Write,
+) -> io::Result<()> {
     let mut serializer = serde_json::Serializer::new(&mut *out);
     let mut object = serializer.serialize_map(None)?;
     object.serialize_entry("version", &VERSION)?;
@@ -27,6 +32,13 @@ pub fn write_json(source: &Source, lane: Lane, out: &mut impl Write) -> io::Resu
         "seconds",
         &source.size().map(|size| publish_time(size, lane).as_secs()),
     )?;
+    let cost = cost.map(|cost| {
+        json!({
+            "bytes": cost.due_bytes(), "leaves_bytes": cost.leaves_bytes(), "fits": cost.fits(),
+            "text": cost.to_string(),
+        })
+    });
+    object.serialize_entry("cost", &cost)?;
     let skipped = source.folder().into_iter().flat_map(|survey| &survey.skipped);
     let skipped = skipped.map(
         |entry| json!({"name": printable_path(&entry.path), "reason": entry.reason.to_string()}),

@@ -22,7 +22,7 @@ const inTab = (work) => attempt("fetch-error", work);
 /** If `pasted` holds a key by itself it replaces what the box held. Else it may be a key's second half. */
 async function lookUp(pasted) {
   const text = box.value;
-  if (text === pending || (text.trim() === "" && focusItem())) return;
+  if (text === pending || (text.trim() === "" && (focusItem() || focusKeys()))) return;
   await whileLooking(text, async (signal) => {
     const find = (text) => call("find", { text }, { signal });
     const alone = pasted && pasted !== text && (await find(pasted).catch(() => null));
@@ -64,10 +64,17 @@ function offer(keys, damaged) {
     return make("li", {}, name, button("Look up", `key ${index + 1}`, look));
   };
   const several = keys.length > 1;
-  const counts = [several && `The message holds ${counted(keys.length, "key")}.`, damaged > 0 && `${counted(damaged, "more key is", "more keys are")} damaged or cut short.`];
+  const counts = [several && `The message holds ${counted(keys.length, "key")}. Choose which to look up.`, damaged > 0 && `${counted(damaged, "more key is", "more keys are")} damaged or cut short.`];
   setText(byId("keys-found"), counts.filter(Boolean).join(" "));
   byId("keys").replaceChildren(...(several ? keys.map(row) : []));
-  byId("keys").querySelector("button")?.focus();
+  focusKeys();
+}
+
+/** Goes to the keys of the last message, if it held several. */
+function focusKeys() {
+  const first = byId("keys").querySelector("button");
+  first?.focus();
+  return Boolean(first);
 }
 
 arrowKeys(byId("keys"));

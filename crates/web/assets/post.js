@@ -1,19 +1,27 @@
 // Posting a key to a feed, and making a feed.
 
 import { call } from "/api.js";
+import { bytes, counted } from "/format.js";
 import { keyBox } from "/key.js";
 import { pick } from "/picker.js";
 import { ask } from "/question.js";
 import { onState, refresh, state } from "/state.js";
 import { fingerprint } from "/story.js";
+import { costLine } from "/summary.js";
 import { showPanel } from "/tabs.js";
-import { attempt, byId, foreign, setText } from "/view.js";
+import { attempt, byId, foreign, make, setText } from "/view.js";
 
 /** The lane with the largest crowd. */
 const CROWDED_LANE = "reader";
 
-let feed = null;
+const fields = ["post-title", "post-key", "post-replaces", "post-copies"].map(byId);
 
+let feed = null;
+/** The last post's transfer, and what the form held for it. The form keeps that until it is saved. */
+let sent = null;
+let isReviewing = false;
+
+const typed = () => fields.map(({ value }) => value);
 const inTab = (work) => () => attempt("post-error", work);
 const rareLaneAdvice = (lane) =>
   `Few clients use the ${lane} lane, and a feed links its posts, so whoever watches who is online can narrow them down to you. ` +
@@ -52,27 +60,61 @@ function show(chosen) {
 }
 
 async function post() {
-  const fields = ["post-title", "post-key", "post-replaces", "post-copies"].map(byId);
-  if (!fields.every((field) => field.reportValidity())) return;
-  const [title, key, replaces, copies] = fields.map(({ value }) => value);
-  const isRare = state.lane.name !== CROWDED_LANE;
-  const isFresh = state.transfers.some((it) => it.key && key.includes(it.key));
-  const agreed = await ask(
-    isRare || isFresh ? "It is safer to post later" : "Post this?",
-    isRare || isFresh ? { yes: "Post now anyway", no: "Post later" } : { yes: "Post for good", no: "Not yet" },
-    foreign(title),
-    isRare && rareLaneAdvice(state.lane.name),
-    isFresh && "This client published the story, and has been running since. Waiting some hours keeps the post apart from the upload.",
-    "A post cannot be taken back, only corrected.",
-  );
-  if (!agreed) return;
-  await call("post", { feed: feed.place, title, key, replaces: replaces ? Number(replaces) : null, copies: Number(copies) });
-  fields.forEach((field) => (field.value = field.defaultValue));
+  if (isReviewing || !fields.every((field) => field.reportValidity())) return;
+  const values = typed();
+  const [title, key, replaces, copies] = values;
+  const draft = { feed: feed.place, title, key, replaces: replaces ? Number(replaces) : null, copies: Number(copies) };
+  // The review asks the feed's servers, so this comes first.
+  if (!(await acceptsRisks(key))) return;
+  if (!(await confirmed(draft, await review(draft)))) return;
+  sent = { id: await call("post", draft), values };
   byId("transfers-card").hidden = false;
   byId("transfers-title").focus();
   refresh();
 }
 
+function acceptsRisks(key) {
+  const risks = [
+    state.lane.name !== CROWDED_LANE && rareLaneAdvice(state.lane.name),
+    state.transfers.some((it) => it.key && key.includes(it.key)) &&
+      "This client published the story, and has been running since. Waiting some hours keeps the post apart from the upload.",
+  ].filter(Boolean);
+  return risks.length === 0 || ask("It is safer to post later", { yes: "Go on anyway", no: "Post later" }, ...risks);
+}
+
+async function review(draft) {
+  isReviewing = true;
+  setText(byId("post-status"), "Reading the feed and the story…");
+  try {
+    const reviewed = await call("review-post", draft);
+    if (reviewed.cost?.fits === false) throw new Error(`nothing was posted. ${reviewed.cost.text}`);
+    return reviewed;
+  } finally {
+    isReviewing = false;
+    setText(byId("post-status"), "");
+  }
+}
+
+function confirmed({ title, replaces, copies }, { feed: name, fingerprint: print, story, size, corrects, cost }) {
+  const line = (...parts) => make("span", {}, ...parts);
+  const quoted = (text) => ["“", foreign(text), "”"];
+  return ask(
+    "Post this?",
+    { yes: "Post for good", no: "Not yet" },
+    line("Title: ", ...quoted(title)),
+    line("Feed: ", ...quoted(name), ", fingerprint ", fingerprint(print)),
+    line("Story: ", ...quoted(story), `, ${bytes(size)}, in ${counted(copies, "copy", "copies")}`),
+    replaces ? line(`Corrects no. ${replaces}`, ...(corrects === null ? [", whose title could not be read"] : [": ", ...quoted(corrects)])) : "It corrects nothing.",
+    cost && costLine(cost),
+    "A post cannot be taken back, only corrected.",
+  );
+}
+
+onState(({ transfers }) => {
+  if (!sent || !transfers.some(({ id, posted }) => id === sent.id && posted)) return;
+  if (typed().every((value, index) => value === sent.values[index])) fields.forEach((field) => (field.value = field.defaultValue));
+  sent = null;
+});
 onState(({ hasPass, lane }) => {
   byId("post-tab").hidden = !hasPass;
   setText(byId("rare-lane"), lane.name === CROWDED_LANE ? "" : rareLaneAdvice(lane.name));

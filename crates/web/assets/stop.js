@@ -8,12 +8,15 @@ import { attempt, byId, make, setText } from "/view.js";
 
 async function stop() {
   const { transfers, browserDownloads, feeds } = await call("state");
-  const unfinished = transfers.filter(({ kind, phase }) => kind !== "post" && phase !== "done").length;
+  const unfinished = (kind) => transfers.filter((it) => it.kind === kind && it.phase !== "done").length;
+  const [saves, publishes] = ["save", "publish"].map(unfinished);
   const keysSeen = state.transfers.filter(({ key }) => key).map(({ id }) => id);
   const agreed = await ask(
     "Stop the client?",
     { yes: "Stop the client", no: "Keep it running" },
-    unfinished > 0 && `This ends ${counted(unfinished, "unfinished transfer")}. Each resumes if you start it again later.`,
+    saves + publishes > 0 && `This ends ${counted(saves + publishes, "unfinished transfer")}. None starts again by itself, because the client keeps no keys or file names.`,
+    saves > 0 && "To finish a save later, paste its key and save it again. What has arrived is kept.",
+    publishes > 0 && "To finish a publish later, choose the same file again, unchanged. What has gone up is not paid for twice.",
     browserDownloads > 0 && `This breaks ${counted(browserDownloads, "download")} in the browser, which cannot resume.`,
     keysSeen.length > 0 && "The keys of what you published stay on this page only until you close it.",
     transfers.some(({ kind, phase }) => kind === "post" && phase === "running") && "A post that is under way may or may not appear.",

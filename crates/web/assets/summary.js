@@ -32,8 +32,11 @@ export function longList(title, values, describe, className = "") {
   return make("details", { open, className: `long ${className}` }, make("summary", {}, title), list, more);
 }
 
+/** What a publish or a post will take of the allowance, and leave. */
+export const costLine = ({ fits, text }) => make("span", { className: `cost ${fits ? "" : "caution"}` }, text);
+
 /** The summary's paragraphs and lists. */
-export function describe({ paths, summary: { name, bytes: size, seconds, skipped, kinds, files } }, { lane, allowance }) {
+export function describe({ paths, summary: { name, bytes: size, seconds, cost, skipped, kinds, files } }, { lane }) {
   const strong = (...parts) => make("p", { className: "strong" }, ...parts);
   const list = (title, values, row) => values.length > 0 && longList(`${title}: ${number(values.length)}`, values, row);
   const covered = (...coverages) => files.filter(({ coverage }) => coverages.includes(coverage));
@@ -41,7 +44,7 @@ export function describe({ paths, summary: { name, bytes: size, seconds, skipped
   return [
     strong(`To publish: ${paths ? "the folder " : ""}“`, foreign(name), `”, ${count}${bytes(size)}`),
     make("p", {}, `Time: about ${duration(seconds)} on the ${lane.name} lane.`),
-    allowance && size > allowance.left && make("p", { className: "caution" }, `This is more than the ${bytes(allowance.left)} left of your allowance, so it will fail unless it compresses well.`),
+    cost && make("p", {}, costLine(cost)),
     kinds.length > 0 && make("p", {}, "These details could identify you or a source. They will be published as they are."),
     ...detailLists(kinds, files),
     list("Files only partly checked", covered("partial"), withGaps),

@@ -1,4 +1,4 @@
-// What earlier saves have left on the disk, so that no piece of a document stays there unseen.
+// What earlier saves and publishes have left on the disk, so that nothing stays there unseen.
 
 import { call } from "/api.js";
 import { bytes, moment } from "/format.js";
@@ -20,6 +20,21 @@ async function load() {
   showRows(saves);
 }
 
+/** A listed transfer says more than the home can, which keeps no names. */
+async function loadPublishing(transfers) {
+  const isListed = transfers.some(({ kind, phase }) => kind !== "save" && phase !== "done");
+  const since = isListed ? null : await call("unfinished-publishing");
+  showCard(byId("unpublished-card"), since !== null);
+  if (since !== null) setText(byId("unpublished"), `A publish or post was left unfinished. It last got further at ${moment(since)}.`);
+}
+
+async function forgetPublishing() {
+  const loss = "Whatever allowance it has used is lost, and publishing the same thing again is paid for in full.";
+  if (!(await ask("Forget all unfinished publishing?", { yes: "Forget it", no: "Keep it" }, loss))) return;
+  await call("forget-publishing");
+  await loadPublishing([]);
+}
+
 function row({ place, folder, size, modified }) {
   const about = `${bytes(size)} from ${moment(modified)} in ${folder}`;
   const remove = async () => {
@@ -35,12 +50,13 @@ function row({ place, folder, size, modified }) {
   };
 }
 
+byId("forget-unpublished").onclick = () => attempt("unpublished-error", forgetPublishing);
 arrowKeys(byId("unfinished"));
 onState(({ saveFolder, transfers }) => {
   // Listing locks each for a moment, which could hide it from a save that is just looking for its pieces.
   if (transfers.some(({ kind, phase, moved }) => kind === "save" && phase === "running" && moved === 0)) return;
   const now = JSON.stringify([saveFolder, transfers.map(({ id, phase }) => [id, phase])]);
-  if (now !== cause) inCard(load);
+  if (now !== cause) inCard(() => Promise.all([load(), loadPublishing(transfers)]));
   cause = now;
 });
 addEventListener("focus", () => (cause = null));

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use axum::Json;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use shelf_client::feeds::Post;
+use shelf_client::feeds::{Post, Preview};
 use shelf_format::{
     FileKey,
     feed::FeedSecret,
@@ -57,14 +57,37 @@ pub async fn describe(site: Shared, Json(place): Json<Place>) -> Answer {
     Ok(Json(view(&path, &read(&site, &path).await?)))
 }
 
-/// Starts the post as a transfer, so that it outlives the tab.
-pub async fn post(site: Shared, Json(draft): Json<Draft>) -> Answer<()> {
-    let Draft { feed, title, key, replaces, copies } = draft;
-    let key = FileKey::find(&key).map_err(|error| site.refusal(error))?;
-    let post = Post { title: title.trim().into(), key, replaces, copies };
-    post.check().map_err(|error| site.refusal(error))?;
-    let feed = Arc::new(read(&site, &feed.into_path()).await?);
-    site.transfers.add(&site, Job::Post { feed, post: post.into() }, 0).map(Json)
+/// What the last question names. It reads the feed and the story's head, and spends nothing.
+pub async fn review(site: Shared, Json(draft): Json<Draft>) -> Answer {
+    let (feed, post) = draft.check(&site).await?;
+    let review = async {
+        let Preview { plan, story, corrects } =
+            site.service.feeds().preview_post(&feed, &post).await?;
+        let cost = site.service.client().cost(&plan).await?;
+        anyhow::Ok(json!({
+            "feed": printable(feed.name()), "fingerprint": feed.address().fingerprint(),
+            "story": printable(&story.name), "size": story.size,
+            "corrects": corrects.map(printable),
+            "cost": cost.map(|cost| json!({ "fits": cost.fits(), "text": cost.to_string() })),
+        }))
+    };
+    review.await.map(Json).map_err(|error| site.refusal(error))
+}
+
+/// Starts the post as a transfer, so that it outlives the tab, and gives the transfer's id.
+pub async fn post(site: Shared, Json(draft): Json<Draft>) -> Answer<String> {
+    let (feed, post) = draft.check(&site).await?;
+    site.transfers.add(&site, Job::Post { feed: Arc::new(feed), post: post.into() }, 0).map(Json)
+}
+
+impl Draft {
+    async fn check(self, site: &Site) -> Result<(FeedSecret, Post), Refusal> {
+        let Self { feed, title, key, replaces, copies } = self;
+        let key = FileKey::find(&key).map_err(|error| site.refusal(error))?;
+        let post = Post { title: title.trim().into(), key, replaces, copies };
+        post.check().map_err(|error| site.refusal(error))?;
+        Ok((read(site, &feed.into_path()).await?, post))
+    }
 }
 
 async fn read(site: &Site, path: &Path) -> Result<FeedSecret, Refusal> {

@@ -54,14 +54,20 @@ pub async fn review(site: Shared, Json(selection): Json<Selection>) -> Answer<Re
         ensure!(status.has_pass, "publishing needs a pass. Ask a steward for one");
         let source = Source::survey(&selection.place.into_path(), hidden)?;
         source.size().context("that is neither a file nor a folder. Choose another")?;
-        let mut summary = Vec::new();
-        shelf_summary::write_json(&source, status.lane, &mut summary)?;
-        let summary = RawValue::from_string(String::from_utf8(summary)?)?;
-        let paths = source.folder().map(|survey| paths_in(&survey.manifest));
-        Ok((Arc::new(source), Review { id: random_id(), paths, summary }))
+        Ok(Arc::new(source))
     };
-    let surveyed = site.service.host().blocking(survey).await;
-    let (source, review) = surveyed.map_err(|error| site.refusal(error))?;
+    let source = site.service.host().blocking(survey).await.map_err(|error| site.refusal(error))?;
+    let cost = site.service.cost_of(&source).await.map_err(|error| site.refusal(error))?;
+    let surveyed = source.clone();
+    let summarise = move || -> Result<_> {
+        let mut summary = Vec::new();
+        shelf_summary::write_json(&surveyed, status.lane, cost.as_ref(), &mut summary)?;
+        let summary = RawValue::from_string(String::from_utf8(summary)?)?;
+        let paths = surveyed.folder().map(|survey| paths_in(&survey.manifest));
+        Ok(Review { id: random_id(), paths, summary })
+    };
+    let review = site.service.host().blocking(summarise).await;
+    let review = review.map_err(|error| site.refusal(error))?;
     *site.reviewed.lock() = Some(Reviewed { id: review.id.clone(), source, hidden });
     Ok(Json(review))
 }

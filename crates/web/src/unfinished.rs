@@ -1,4 +1,4 @@
-//! The pieces that earlier saves have left on the disk.
+//! What earlier saves and publishes have left on the disk.
 
 use axum::Json;
 use serde_json::json;
@@ -26,6 +26,15 @@ pub async fn list(site: Shared) -> Answer {
         })
     });
     Ok(Json(views.collect()))
+}
+
+/// When an unfinished publish or post last got further, if there is one. The home knows no more.
+pub async fn publishing(site: Shared) -> Answer<Option<u64>> {
+    Ok(Json(site.service.unfinished_publishing().await.map(unix_seconds)))
+}
+
+pub async fn forget_publishing(site: Shared) -> Answer<()> {
+    site.service.forget_unfinished_publishing().await.map(Json).map_err(|error| site.refusal(error))
 }
 
 pub async fn remove(site: Shared, Json(place): Json<Place>) -> Answer<()> {

@@ -36,11 +36,11 @@ use tokio::sync::watch;
 
 use self::{copies::Reply, library::Library, post::Poster};
 pub use self::{
-    post::{Post, PostError, Posted},
+    post::{Post, PostError, Posted, Preview},
     snapshot::{Arrived, Snapshot, StoryName},
 };
 use crate::{
-    Client, Plan,
+    Client,
     carrier::{Delivered, Failure, Flow, Route},
 };
 
@@ -230,9 +230,13 @@ impl Feeds {
         self.post_all(secret, vec![post]).await
     }
 
-    /// All that [`Self::post`] would pay for. It reads the feed and the story, and spends nothing.
-    pub async fn plan_post(&self, secret: &FeedSecret, post: &Post) -> Result<Plan, PostError> {
-        self.poster.plan(secret, post).await
+    /// What [`Self::post`] would do and pay for. It reads the feed and the story, and spends nothing.
+    pub async fn preview_post(
+        &self,
+        secret: &FeedSecret,
+        post: &Post,
+    ) -> Result<Preview, PostError> {
+        self.poster.preview(secret, post).await
     }
 
     /// Adds up to 20 entries in one step, and returns the number of the first.

@@ -201,6 +201,11 @@ impl Client {
         self.publish_from(draft, || Some(&content[..]), &Progress::default()).await
     }
 
+    /// Whether a publish is writing a checkpoint now.
+    pub fn is_publishing(&self) -> bool {
+        self.publisher().is_ok_and(|publisher| publisher.tickets.any_in_use())
+    }
+
     /// Removes what would let the publish with this ticket be repeated at no cost.
     pub async fn remove_checkpoint(&self, ticket: Ticket) {
         if let Ok(publisher) = self.publisher() {
@@ -229,7 +234,10 @@ impl Client {
 
     /// Pays for `subject` as for a stripe.
     pub(crate) async fn voucher(&self, subject: StripeName) -> Result<Voucher, PublishError> {
-        self.publisher()?.payer.voucher(&session::Session::new(&self.carrier), subject).await
+        let payer = &self.publisher()?.payer;
+        let paid = payer.voucher(&session::Session::new(&self.carrier), subject).await;
+        payer.settle(&[subject]).await;
+        Ok(paid?.0)
     }
 
     /// The memory for one feed's copy of `key`. It is freed with its last handle.

@@ -1,11 +1,15 @@
 //! The control socket's messages about feeds, and how the running client answers them.
 
+use std::fmt::Write;
+
 use anyhow::{Result, ensure};
+use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
-use shelf_client::feeds::{Followed, Post, Posted, Story};
+use shelf_client::feeds::{Followed, Post, Posted, Preview, Story};
 use shelf_format::{
     FileKey,
     feed::{Address, FeedSecret},
+    printable::printable,
 };
 use shelf_sdk::Service;
 use zeroize::Zeroizing;
@@ -18,10 +22,29 @@ pub enum FeedRequest {
     Unfollow(Address),
     Follows,
     Stories,
-    Post { feed: Secret, title: String, key: Secret, replaces: Option<u64>, copies: usize },
-    Close { feed: Secret, trusted: Option<u64> },
-    Keep { passphrase: Secret },
+    Post {
+        feed: Secret,
+        title: String,
+        key: Secret,
+        replaces: Option<u64>,
+        copies: usize,
+    },
+    Close {
+        feed: Secret,
+        trusted: Option<u64>,
+    },
+    Keep {
+        passphrase: Secret,
+    },
     Forget,
+    /// What the same `Post` would do and cost, as text.
+    Preview {
+        feed: Secret,
+        title: String,
+        key: Secret,
+        replaces: Option<u64>,
+        copies: usize,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -30,6 +53,7 @@ pub enum FeedReply {
     Follows(Vec<FollowRow>),
     Stories(Vec<StoryRow>),
     Posted { number: u64, edition: u64 },
+    Preview(String),
 }
 
 /// An item of `follows --json`.
@@ -83,11 +107,34 @@ pub async fn answer(service: &Service, request: FeedRequest) -> Result<FeedReply
             let post = Post { title, key: FileKey::find(&key)?, replaces, copies };
             return Ok(feeds.post(&FeedSecret::parse(&feed)?, post).await?.into());
         }
+        FeedRequest::Preview { feed, title, key, replaces, copies } => {
+            let post = Post { title, key: FileKey::find(&key)?, replaces, copies };
+            return Ok(FeedReply::Preview(
+                preview(service, &FeedSecret::parse(&feed)?, post).await?,
+            ));
+        }
         FeedRequest::Close { feed, trusted } => {
             return Ok(feeds.close(&FeedSecret::parse(&feed)?, trusted).await?.into());
         }
     }
     Ok(FeedReply::Done)
+}
+
+async fn preview(service: &Service, feed: &FeedSecret, post: Post) -> Result<String> {
+    let Preview { plan, story, corrects } = service.feeds().preview_post(feed, &post).await?;
+    let (title, name, size) =
+        (printable(&post.title), printable(feed.name()), ByteSize(story.size));
+    let mut text = format!("To post: \"{title}\", to the feed \"{name}\"\n");
+    let (name, size) = (printable(&story.name), size.display().si());
+    writeln!(text, "Story: \"{name}\", {size}. Copies: {}", post.copies)?;
+    if let Some(number) = post.replaces {
+        let title = corrects.map_or("its title could not be read".into(), printable);
+        writeln!(text, "Corrects no. {number}: {title}")?;
+    }
+    if let Some(cost) = service.client().cost(&plan).await? {
+        writeln!(text, "{cost}")?;
+    }
+    Ok(text)
 }
 
 impl From<Posted> for FeedReply {

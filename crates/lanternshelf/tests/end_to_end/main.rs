@@ -12,6 +12,7 @@ mod interruptions;
 mod messages;
 mod page;
 mod passes;
+mod paying;
 mod publishing;
 mod resume;
 mod rhythm;

@@ -3,6 +3,7 @@
 mod homes;
 mod linking;
 mod notices;
+mod paying;
 mod reporters;
 mod seats;
 #[path = "../privacy/stats.rs"]

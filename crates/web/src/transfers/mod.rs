@@ -49,8 +49,8 @@ impl Transfers {
         self.0.lock().iter().map(Transfer::view).collect()
     }
 
-    /// Lists and starts a job.
-    pub fn add(&self, site: &Arc<Site>, job: Job, size: u64) -> Result<(), Refusal> {
+    /// Lists and starts a job, and returns its id.
+    pub fn add(&self, site: &Arc<Site>, job: Job, size: u64) -> Result<String, Refusal> {
         let mut list = self.0.lock();
         if list.len() >= TRANSFERS_MAX {
             // Never a publish, whose key may be nowhere else.
@@ -59,8 +59,9 @@ impl Transfers {
         }
         let mut transfer = Transfer::new(job, size);
         transfer.resume(site);
+        let id = transfer.id.clone();
         list.push(transfer);
-        Ok(())
+        Ok(id)
     }
 
     /// Pauses everything, unless a publish has a key that is not among those `seen`.
@@ -110,7 +111,7 @@ pub async fn save(site: Shared, Json(choice): Json<Choice>) -> Answer<()> {
     let path = free_path(&site, part.save_name, None).await?;
     let to = Destination { only: part.only, ..Destination::new(path) };
     let job = Job::Save(Box::new(Save { key: item.key.clone(), name: part.name, to }));
-    site.transfers.add(&site, job, part.range.end - part.range.start).map(Json)
+    site.transfers.add(&site, job, part.range.end - part.range.start).map(|_| Json(()))
 }
 
 pub async fn steer(site: Shared, Json(steering): Json<Steering>) -> Answer<()> {

@@ -44,8 +44,8 @@ impl Story {
         Ok(Self { client: client.clone(), key, publication, stripes, tickets })
     }
 
-    pub(super) fn size(&self) -> u64 {
-        self.publication.about().size
+    pub(super) fn about(&self) -> &About {
+        self.publication.about()
     }
 
     /// Adds the new copies to `plan`.
@@ -114,7 +114,7 @@ pub(super) fn room_ticket(secret: &FeedSecret, share: u8) -> Ticket {
 }
 
 /// The ticket of one copy of whatever `subject` names.
-fn ticket(secret: &FeedSecret, subject: &[u8], copy: usize) -> Ticket {
+pub(super) fn ticket(secret: &FeedSecret, subject: &[u8], copy: usize) -> Ticket {
     let mut ticket = blake3::Hasher::new_derive_key("lanternshelf 4 feed ticket");
     ticket.update(&(copy as u64).to_le_bytes()).update(blake3::hash(subject).as_bytes());
     ticket.update(secret.expose_text().as_bytes()).finalize().into()

@@ -21,12 +21,13 @@ use shelf_format::{
     },
 };
 
+pub use self::order::Preview;
 use self::{
     order::{Order, Placed},
     proposer::Proposer,
 };
 use super::worker::read_page;
-use crate::{Client, FetchError, Plan, PublishError};
+use crate::{Client, FetchError, PublishError};
 
 /// A poster that has lost this many races in a row gives up.
 const ATTEMPTS_MAX: u32 = 64;
@@ -118,7 +119,8 @@ impl Poster {
     ) -> Result<Posted, PostError> {
         let client = &self.client;
         let placed = &self.order(secret, &posts).await?.place().await?;
-        let entries = posts.iter().zip(placed.stories().await?).map(|it| self.entry(it)).collect();
+        let entries =
+            posts.iter().zip(placed.stories().await?).map(|it| entry(secret, it)).collect();
 
         let _turn = self.turn(secret).lock_owned().await;
         let mut proposer = Proposer::new(client, secret)?.paying_through(placed);
@@ -133,8 +135,12 @@ impl Poster {
         Ok(posted)
     }
 
-    pub(super) async fn plan(&self, secret: &FeedSecret, post: &Post) -> Result<Plan, PostError> {
-        Ok(self.order(secret, std::slice::from_ref(post)).await?.plan)
+    pub(super) async fn preview(
+        &self,
+        secret: &FeedSecret,
+        post: &Post,
+    ) -> Result<Preview, PostError> {
+        Ok(self.order(secret, std::slice::from_ref(post)).await?.preview().await)
     }
 
     /// Copies cost room for good, so a post that is sure to fail must fail here.
@@ -148,7 +154,9 @@ impl Poster {
         }
         posts.iter().try_for_each(Post::check)?;
         let (mut proposer, mut newest) = (Proposer::new(&self.client, secret)?, None);
-        if self.client.wallet().is_some() || posts.iter().any(|post| post.copies > 1) {
+        if self.client.wallet().is_some()
+            || posts.iter().any(|it| it.copies > 1 || it.replaces.is_some())
+        {
             let _turn = self.turn(secret).lock_owned().await;
             let base;
             (base, newest) = proposer.look().await?;
@@ -163,11 +171,6 @@ impl Poster {
         trusted: Option<u64>,
     ) -> Result<Posted, PostError> {
         Proposer::new(&self.client, secret)?.close(trusted).await
-    }
-
-    fn entry(&self, (post, (keys, size)): (&Post, (Keys, u64))) -> Entry {
-        let id = self.client.carrier().host().random();
-        Entry { id, title: post.title.clone(), keys, size, replaces: post.replaces, edition: 0 }
     }
 
     fn turn(&self, secret: &FeedSecret) -> Arc<tokio::sync::Mutex<()>> {
@@ -220,7 +223,7 @@ impl Attempts<'_> {
         let Some(from) = self.announced_from else { return Ok(None) };
         let mut next = pointer.newest.clone();
         while let Some(link) = next.filter(|link| link.number >= from) {
-            let page = self.read(&link).await.ok_or(PostError::Unconfirmed)?;
+            let page = read_copies(self.client, &link).await.ok_or(PostError::Unconfirmed)?;
             if let Some((number, own)) = page.numbered().find(|it| it.1.id == self.entries[0].id) {
                 return Ok(Some(Posted { number, edition: own.edition }));
             }
@@ -235,23 +238,30 @@ impl Attempts<'_> {
         // If the newest page cannot be found, the new one only links to it. Otherwise whoever
         // took that page's holders would stop the feed for good.
         let newest = match &pointer.newest {
-            Some(link) => self.read(link).await,
+            Some(link) => read_copies(self.client, link).await,
             None => None,
         };
         let page = Page::after(self.secret.name(), pointer, newest, &self.entries);
         let keys = self.placed.page(&page, pointer).await?;
         Ok(Link { number: page.last(), edition: 0, keys })
     }
+}
 
-    async fn read(&self, link: &Link) -> Option<Page> {
-        for key in link.keys.iter().cycle().take(PAGE_TRIES * link.keys.len()) {
-            let page = read_page(self.client, link, key, self.client.carrier().flow()).await;
-            if page.is_some() {
-                return page;
-            }
+/// A repeated post gets the same id, so that its page is the one that is paid for.
+fn entry(secret: &FeedSecret, (post, (keys, size)): (&Post, (Keys, u64))) -> Entry {
+    let asked = shelf_net::wire::encode(&(&post.title, post.key.expose_text(), post.replaces));
+    let id = *copies::ticket(secret, &asked, 0).first_chunk().expect("an id is shorter");
+    Entry { id, title: post.title.clone(), keys, size, replaces: post.replaces, edition: 0 }
+}
+
+async fn read_copies(client: &Client, link: &Link) -> Option<Page> {
+    for key in link.keys.iter().cycle().take(PAGE_TRIES * link.keys.len()) {
+        let page = read_page(client, link, key, client.carrier().flow()).await;
+        if page.is_some() {
+            return page;
         }
-        None
     }
+    None
 }
 
 /// Refuses a correction of an entry that would not come before it.

@@ -7,8 +7,14 @@ use shelf_net::{notices::feed_subject, token::witness::Voucher};
 use super::{
     Post, PostError,
     copies::{Pages, Story, room_ticket},
+    read_copies,
 };
-use crate::{Client, Plan, Work};
+use crate::{About, Client, Plan, Work};
+
+/// Each leads about 20 entries further back.
+const PAGES_SEARCHED_MAX: usize = 10;
+/// The longest notice takes this many.
+const SHARES_MAX: u8 = 11;
 
 /// Some posts and their plan. Making it spends nothing.
 pub(super) struct Order<'a> {
@@ -16,7 +22,18 @@ pub(super) struct Order<'a> {
     secret: &'a FeedSecret,
     posts: &'a [Post],
     stories: Vec<Story>,
-    pub(super) plan: Plan,
+    base: Pointer,
+    plan: Plan,
+}
+
+/// What a reporter should see before a post. Its texts are not yet safe for a page or a terminal.
+pub struct Preview {
+    /// All that the post will pay for.
+    pub plan: Plan,
+    /// What the key leads to.
+    pub story: About,
+    /// The title of the entry that it corrects, if that could be read.
+    pub corrects: Option<String>,
 }
 
 /// An order that the allowance covers in full. Dropping it keeps what it has paid for.
@@ -39,7 +56,28 @@ impl<'a> Order<'a> {
         let base = newest.and_then(|it| it.open(&secret.address()).ok()).unwrap_or_default();
         let held = newest.map_or(0, Notice::shares);
         Pages::new(secret, posts, &base).plan(&mut plan, secret, (&base, held), &posts[0].key)?;
-        Ok(Self { client, secret, posts, stories, plan })
+        Ok(Self { client, secret, posts, stories, base, plan })
+    }
+
+    /// Of the first post.
+    pub(super) async fn preview(self) -> Preview {
+        let corrects = match self.posts[0].replaces {
+            Some(number) => self.title_of(number).await,
+            None => None,
+        };
+        Preview { story: self.stories[0].about().clone(), corrects, plan: self.plan }
+    }
+
+    async fn title_of(&self, number: u64) -> Option<String> {
+        let mut link = self.base.newest.clone()?;
+        for _ in 0..PAGES_SEARCHED_MAX {
+            let page = read_copies(self.client, &link).await?;
+            if let Some((_, entry)) = page.numbered().find(|it| it.0 == number) {
+                return Some(entry.title.clone());
+            }
+            link = page.earlier?;
+        }
+        None
     }
 
     pub(super) async fn place(self) -> Result<Placed<'a>, PostError> {
@@ -50,7 +88,7 @@ impl<'a> Order<'a> {
 impl Placed<'_> {
     /// Publishes the copies of every story. Gives each post's keys, and its story's size.
     pub(super) async fn stories(&self) -> Result<Vec<(Keys, u64)>, PostError> {
-        let copy = async |story: &Story| Ok((story.keys(&self.work).await?, story.size()));
+        let copy = async |story: &Story| Ok((story.keys(&self.work).await?, story.about().size));
         let copies: Vec<_> = self.order.stories.iter().map(copy).collect();
         try_join_all(copies).await
     }
@@ -71,5 +109,9 @@ impl Placed<'_> {
     /// Call it once the post is confirmed.
     pub(super) async fn finish(&self) {
         self.work.finish().await;
+        // An earlier try may have paid for shares that this one found the feed to have.
+        for share in 0..SHARES_MAX {
+            self.order.client.remove_checkpoint(room_ticket(self.order.secret, share)).await;
+        }
     }
 }

@@ -18,6 +18,7 @@ use shelf_net::host::Host;
 use super::PublishError;
 
 const VERSION: u8 = 1;
+pub(super) const VOUCHER_ASKED: [u8; 1] = [VERSION];
 const TAG_BYTES: usize = 16;
 /// A stack, and then which of its stripes was new.
 const PLAIN_BYTES: usize = Stack::BYTES + 1;
@@ -161,6 +162,11 @@ impl Earlier {
             Some(header) => Self::of(records(saved).map(|it| it.0).collect(), &saved_tag(header)),
             None => Self::default(),
         }
+    }
+
+    /// A voucher's checkpoint is empty, then [`VOUCHER_ASKED`], and then the voucher.
+    pub(super) fn of_voucher(saved: &[u8]) -> Self {
+        Self { stacks: (!saved.is_empty()).into(), was_saved: saved.len() > VOUCHER_ASKED.len() }
     }
 
     fn of(mut tags: BTreeSet<&[u8; TAG_BYTES]>, saved_tag: &[u8; TAG_BYTES]) -> Self {

@@ -28,7 +28,7 @@ use shelf_format::{
 use shelf_net::{
     errand::{Refusal, upload_kept_for},
     host::Task,
-    roster::PassState,
+    roster::{NotSwitchedOver, PassState},
 };
 use tokio::{sync::Semaphore, time::Instant};
 
@@ -122,6 +122,8 @@ pub enum PublishError {
     PassRefused,
     #[error(transparent)]
     Wallet(#[from] WalletError),
+    #[error(transparent)]
+    Upgrading(#[from] NotSwitchedOver),
     #[error("too few servers answer to check the pass's tokens. Try again later")]
     NoWitnesses,
     #[error("seeding takes a pass that has no limit, which only stewards have")]
@@ -141,7 +143,7 @@ pub enum PublishError {
          is not paid for again"
     )]
     TooFewReceipts,
-    #[error("the same thing is being published already. Wait for that, or cancel it")]
+    #[error("this is being published already. Wait for that to end, or cancel it")]
     UnderWay,
     #[error("a client can publish 32 GiB at once. Publish smaller parts, one after another")]
     TooLarge,

@@ -46,12 +46,13 @@ impl Payer {
         }
     }
 
-    /// Pays for `name`, which is no stripe's, and returns the proof.
+    /// Pays for `name`, which is no stripe's. Returns the proof, and whether it cost a token.
+    /// The caller settles the token.
     pub(in crate::transfer) async fn voucher<'a>(
         &self,
         session: &'a Session,
         name: StripeName,
-    ) -> Result<Voucher, PublishError> {
+    ) -> Result<(Voucher, bool), PublishError> {
         let paid = OnceLock::new();
         let send = |payment: Payment, mut tries: Tries<'a>| {
             let (paid, errand) = (&paid, Errand::Pay { name, payment });
@@ -68,13 +69,15 @@ impl Payer {
                 }
             }
         };
-        let outcome = self.pay(session, name, send).await;
-        // Anyone can work `name` out, so a token that is kept for it would show who paid.
+        let cost_a_token = self.pay(session, name, send).await?;
+        Ok((paid.into_inner().expect("a payment ends only with a voucher"), cost_a_token))
+    }
+
+    /// Has the wallet forget what its tokens for `names` paid for.
+    pub(in crate::transfer) async fn settle(&self, names: &[StripeName]) {
         if let Some(wallet) = self.wallet() {
-            wallet.settle(&[name]).await;
+            wallet.settle(names).await;
         }
-        outcome?;
-        Ok(paid.into_inner().expect("a payment ends only with a voucher"))
     }
 
     /// Runs `send` with a payment for `name`, and again if the token was no good. Says whether

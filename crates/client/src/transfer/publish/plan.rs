@@ -60,14 +60,16 @@ impl Publisher {
         let balance = wallet.balance();
         let (mut cost, mut paid, mut resumable) = (0u32, 0, balance.resumable);
         for part in &plan.0 {
-            let (whole, credit) = match *part {
-                Part::Stripes(stripes, None) => (stripes, 0),
+            let (whole, earlier) = match *part {
+                Part::Stripes(stripes, None) => (stripes, Earlier::default()),
                 Part::Stripes(stripes, Some(ticket)) => {
-                    let earlier = Earlier::in_file(&self.tickets.load(ticket).await?);
-                    (stripes, earlier.credit(&mut resumable).min(stripes))
+                    (stripes, Earlier::in_file(&self.tickets.load(ticket).await?))
                 }
-                Part::Voucher(ticket) => (1, self.kept_voucher(ticket).await?.is_some().into()),
+                Part::Voucher(ticket) => {
+                    (1, Earlier::of_voucher(&self.tickets.load(ticket).await?))
+                }
             };
+            let credit = earlier.credit(&mut resumable).min(whole);
             (cost, paid) = (cost.saturating_add(whole - credit), paid + credit);
         }
         let left = Some((balance.left_bytes() / TOKEN_BYTES) as u32);
@@ -79,6 +81,15 @@ impl Cost {
     /// The cost of this many stripes, when no client is running to say what is paid or left.
     pub fn without_client(stripes: u32) -> Self {
         Self { due: stripes, paid: 0, left: None, pass_id: String::new(), caution: None }
+    }
+
+    pub fn due_bytes(&self) -> u64 {
+        u64::from(self.due) * TOKEN_BYTES
+    }
+
+    /// What will be left afterwards. `None` if that is not known, or there is too little.
+    pub fn leaves_bytes(&self) -> Option<u64> {
+        Some(u64::from(self.left?.checked_sub(self.due)?) * TOKEN_BYTES)
     }
 
     /// False if the allowance is known to be too small.
@@ -109,5 +120,5 @@ impl fmt::Display for Cost {
 }
 
 fn amount(tokens: u32) -> String {
-    format!("{} MiB", f64::from(tokens) * TOKEN_BYTES as f64 / 1048576.0)
+    format!("{:.1} MiB", f64::from(tokens) * TOKEN_BYTES as f64 / 1048576.0)
 }

@@ -56,6 +56,10 @@ impl Tickets {
         *self.store.lock() = store;
     }
 
+    pub(in crate::transfer) fn any_in_use(&self) -> bool {
+        !self.in_use.lock().is_empty()
+    }
+
     /// `None` if another publish still has the checkpoint after `patience`.
     pub(super) async fn lock(
         &self,

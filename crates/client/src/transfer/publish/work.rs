@@ -16,7 +16,7 @@ use tokio::io::AsyncRead;
 
 use super::{
     Checkpoint, Draft, Plan, PublishError, Publisher,
-    checkpoint::{Earlier, InMemory},
+    checkpoint::{Earlier, InMemory, VOUCHER_ASKED},
     tickets::Ticket,
 };
 use crate::{
@@ -59,6 +59,7 @@ impl Work {
         publisher.check_pass().await?;
         let mut budget = None;
         if let Some(wallet) = publisher.payer.wallet() {
+            publisher.carrier.directory().current().require_switched_over()?;
             let due = publisher.cost(wallet, plan).await?.due;
             budget.insert(Budget::new(wallet.clone())).ensure(due as usize).await?;
         }
@@ -97,20 +98,28 @@ impl Work {
         ticket: Ticket,
     ) -> Result<Voucher, PublishError> {
         let Publisher { carrier, payer, tickets, .. } = &*self.publisher;
-        let Some(budget) = &self.budget else {
-            return payer.voucher(&Session::new(carrier), subject).await;
-        };
-        self.tickets.lock().insert(ticket);
-        let kept = self.publisher.kept_voucher(ticket).await?;
-        if let Some(kept) = kept.filter(|it| it.covers(&carrier.directory().current(), &subject)) {
-            return Ok(kept);
+        if self.budget.is_none() {
+            return Ok(payer.voucher(&Session::new(carrier), subject).await?.0);
         }
-        let bill = Bill { budget, spent_by_work: &self.spent, paid: AtomicU32::new(0) };
+        self.tickets.lock().insert(ticket);
+        let kept = tickets.load(ticket).await?;
+        let voucher = wire::decode::<Voucher>(&kept).ok();
+        if let Some(it) = voucher.filter(|it| it.covers(&carrier.directory().current(), &subject)) {
+            payer.settle(&[subject]).await;
+            return Ok(it);
+        }
+        let bill = self.bill(Earlier::of_voucher(&kept)).expect("the pass is rationed");
         bill.ensure(1).await?;
-        let voucher = payer.voucher(&Session::new(carrier), subject).await?;
-        bill.spend();
-        tickets.replace(ticket, wire::encode(&voucher)).await?;
-        Ok(voucher)
+        tickets.replace(ticket, VOUCHER_ASKED.into()).await?;
+        let pay = async {
+            let (voucher, cost_a_token) = payer.voucher(&Session::new(carrier), subject).await?;
+            cost_a_token.then(|| bill.spend());
+            tickets.replace(ticket, wire::encode(&voucher)).await.map(|()| voucher)
+        };
+        let voucher = pay.await;
+        // Anyone can work `subject` out, so a token that is kept for it would show who paid.
+        payer.settle(&[subject]).await;
+        voucher
     }
 
     /// Removes the checkpoints. Call it only once the result is safe, as after the key is shown.
@@ -139,15 +148,6 @@ impl Work {
                 Ok(locked)
             }
         }
-    }
-}
-
-impl Publisher {
-    pub(super) async fn kept_voucher(
-        &self,
-        ticket: Ticket,
-    ) -> Result<Option<Voucher>, PublishError> {
-        Ok(wire::decode(&self.tickets.load(ticket).await?).ok())
     }
 }
 

@@ -51,6 +51,9 @@ pub enum Command {
         /// taking some servers cannot hide it
         #[arg(long, value_name = "N", default_value_t = 1)]
         copies: usize,
+        /// Say what would be posted and what it would cost, and post nothing
+        #[arg(long)]
+        dry_run: bool,
     },
     /// End a feed for good, as when its secret was stolen
     Close {
@@ -83,10 +86,20 @@ pub fn run(command: Command) -> Result<()> {
             write_address(&secret)
         }
         Command::Address(feed) => write_address(&feed.read()?),
-        Command::Post { home, feed, title, replaces, copies } => {
+        Command::Post { home, feed, title, replaces, copies, dry_run } => {
             let (home, feed) = (home.locate()?, feed.read()?.expose_text());
             check_client(&home)?;
             let key = keys::read_one()?.expose_text();
+            // Reading the feed first takes time, which only the cost of copies is worth.
+            if dry_run || copies > 1 && control::status(&home)?.allowance.is_some() {
+                let (feed, title, key) = (feed.clone(), title.clone(), key.clone());
+                let preview = FeedRequest::Preview { feed, title, key, replaces, copies };
+                let FeedReply::Preview(text) = ask(&home, preview)? else { bail!(UNEXPECTED) };
+                if dry_run {
+                    return Ok(write!(io::stdout(), "{text}")?);
+                }
+                eprint!("{text}");
+            }
             let post = FeedRequest::Post { feed, title, key, replaces, copies };
             let (number, edition) = posted(ask(&home, post)?)?;
             eprintln!("Saved. Followers will see it at {}.", date(edition));

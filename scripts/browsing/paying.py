@@ -1,0 +1,98 @@
+"""What a reporter's allowance is spent on, and what the page says first."""
+
+from __future__ import annotations
+
+import os
+
+from testnet import run
+
+from .browser import query
+from .desk import MEGABYTE, NEWEST, Desk, Suite
+
+
+def start_with_pass(desk: Desk, allowance: str) -> None:
+    rationed = desk.folder / f"{os.urandom(4).hex()}.pass"
+    grant = ["--allowance", allowance, "--output", rationed]
+    run("testnet", "pass", "--dir", desk.net.dir, *grant)
+    desk.reopen("desk", "--pass", rationed)
+
+
+def a_stopped_publish_is_listed_and_is_not_paid_for_twice(desk: Desk) -> None:
+    tab, film = desk.tab, desk.write("film.bin", os.urandom(4 * MEGABYTE))
+    start_with_pass(desk, "20MiB")
+    desk.review(film)
+    assert "Cost: 4.0 MiB of the allowance, which leaves 16.0 MiB" in tab.text(
+        "#summary"
+    )
+    desk.start("#confirm")
+    desk.reach(1)
+    desk.reopen("desk")
+    tab.shows("#unpublished", "left unfinished")
+    tab.check_accessibility()
+    desk.review(film)
+    assert "which leaves 16.0 MiB. An earlier try has paid" in tab.text("#summary")
+    desk.confirm()
+    tab.until(f"{query('#unpublished-card')}.hidden")
+    desk.review(desk.write("tip.txt", b"twelve bytes"))
+    assert "0.5 MiB of the allowance, which leaves 15.5 MiB" in tab.text("#summary")
+
+    desk.review(desk.write("other.bin", os.urandom(4 * MEGABYTE)))
+    desk.start("#confirm")
+    desk.reach(1)
+    desk.tidy()
+    tab.click("#forget-unpublished")
+    tab.click("#question-yes")
+    tab.until(f"{query('#unpublished-card')}.hidden")
+    assert not (desk.home / "saved-progress").exists()
+
+
+def a_post_is_priced_first_and_keeps_its_draft_if_it_fails(desk: Desk) -> None:
+    tab, feed = desk.tab, desk.folder / "quay.feed"
+    run("feed", "create", "--output", feed, "--name", "Quay News")
+    key = desk.publish(desk.write("story.bin", os.urandom(1000)))
+    post = ["--home", desk.publisher, "--feed", feed, "--title", "Four ships"]
+    run("feed", "post", *post, stdin=key)
+    start_with_pass(desk, "20MiB")
+    tab.click("#post-tab")
+    desk.pick("#choose-feed", feed)
+    tab.fill("#post-title", "Five ships")
+    tab.fill("#post-key", key)
+
+    def type_in(field: str, number: int) -> None:
+        tab.click(field)
+        tab.control("a")
+        tab.press(str(number))
+
+    type_in("#post-replaces", 1)
+
+    def send(copies: int) -> None:
+        type_in("#post-copies", copies)
+        tab.click("#send-post")
+        tab.shows("#question", "safer to post later")
+        tab.click("#question-yes")
+
+    send(24)
+    tab.shows("#post-error", "Nothing was posted")
+    assert "reporter1" in tab.text("#post-error")
+    send(3)
+    tab.shows("#question", "Post this?")
+    for words in ("Quay News", "story.bin", "no. 1: “Four ships”", "Cost: 3.0 MiB"):
+        assert words in tab.text("#question"), words
+    tab.check_fit()
+    tab.check_accessibility()
+    run("feed", "close", "--home", desk.publisher, "--feed", feed, "--yes")
+    tab.click("#question-yes")
+    tab.shows(NEWEST, "closed")
+    assert tab.value(f"{query('#post-title')}.value") == "Five ships"
+    assert tab.value(f"{query('#post-key')}.value") == key
+
+
+SUITES = [
+    Suite(
+        "desk",
+        [
+            a_stopped_publish_is_listed_and_is_not_paid_for_twice,
+            a_post_is_priced_first_and_keeps_its_draft_if_it_fails,
+        ],
+    )
+]
