@@ -10,8 +10,8 @@ from history.timeline import Timeline, overlap, stacks
 from history.verdict import Verdict, describe
 
 # Faults after which a witness no longer knows which tokens were spent.
-FORGETTING = {"kill", "wipe", "rollback", "power"}
-# A token whose witnesses are down may be lost. With a tenth of the fleet down, under 2% have too few.
+FORGETTING = {"wipe", "rollback"}
+# A token whose witnesses are down may be lost. With a tenth of the fleet down, under 1% have too few.
 LOST_SHARE_MAX = 0.1
 
 
@@ -30,8 +30,8 @@ def reason(write: Event) -> str:
     return str(write["error"]).rpartition("\n")[2]
 
 
-def blackouts(run: Timeline, before: float) -> int:
-    """How often over a tenth of the fleet had come to lose its memory at once."""
+def disk_losses(run: Timeline, before: float) -> int:
+    """How often over a tenth of the fleet had come to lose its disks at once."""
     faults = [it for it in run.events["fault"] if it.get("what") in FORGETTING]
     starts = {(server, it["start"]) for it in faults for server in it["servers"]}
     spans = [it[1:] for it in run.outages if it[:2] in starts and it[1] < before]
@@ -62,21 +62,21 @@ def rationed(run: Timeline) -> Verdict:
 
 
 def judge_totals(run: Timeline, writes: list[Event], verdict: Verdict) -> None:
-    """Only a thief's tokens can be spent again, once after each blackout."""
+    """Only a thief's tokens can be spent again, once after each wide loss of disks."""
     stored: Counter[str] = Counter()
     stolen = 0
     for write in (it for it in writes if it["error"] is None):
         draw = run.draws[write["client"]]
         stored[draw["pass"]] += math.ceil(write.get("size", 1) / STRIPE_BYTES)
         stolen += draw["is_thief"]
-        again = blackouts(run, write["end"]) if draw["is_thief"] else 0
+        again = disk_losses(run, write["end"]) if draw["is_thief"] else 0
         is_paid = stored[draw["pass"]] <= draw["granted"] * (1 + again)
         verdict.require(is_paid, f"past the allowance: {describe(write)}")
     thefts = sum(run.draws[it["client"]]["is_thief"] for it in writes)
     copies = {name for name, it in run.draws.items() if it["is_thief"] and it["left"]}
     tries = (it for it in writes if it["client"] in copies)
-    is_tried = any(not blackouts(run, it["end"]) for it in tries)
-    verdict.require(is_tried, "no copied token was tried before a blackout")
+    is_tried = any(not disk_losses(run, it["end"]) for it in tries)
+    verdict.require(is_tried, "no copied token was tried before a loss of disks")
     verdict.figures += [
         f"{len(stored)} passes stored {stored.total()} stripes",
         f"{stolen} of {thefts} publishes with a stolen pass got a key",

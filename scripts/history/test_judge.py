@@ -333,13 +333,14 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "a draw gives too much": changed("draw", left=7),
         "a draw gives too little": changed("draw", left=5),
         "a thief passes the allowance": theft(3),
-        "a thief gets over one more after a blackout": theft(9, "kill"),
+        "a thief gets over one more after a loss of disks": theft(9, "wipe"),
+        "a thief spends again after a mere crash": theft(8, "kill"),
         "a file costs too much": changed("publish", charged=3),
         "a post costs too much": changed("post 2", charged=2),
         "a second try pays again": retried(1, 50),
         "an outage takes many tokens": retried(2, 110),
         "nobody tried": without("theft"),
-        "nobody tried before a blackout": theft(1, "kill")
+        "nobody tried before a loss of disks": theft(1, "wipe")
         | {"theft": publish(172, client="t", error=NO_ALLOWANCE)},
     },
 }
@@ -386,8 +387,8 @@ class JudgeTest(unittest.TestCase):
             record["outage"]["start"] = record["failed fetch"]["start"] = 140
             self.assertEqual(broken(record), expected)
 
-    def test_a_blackout_lets_a_thief_spend_once_more(self) -> None:
-        self.assertNotIn("R22", broken(theft(8, "kill")))
+    def test_losing_many_disks_lets_a_thief_spend_once_more(self) -> None:
+        self.assertNotIn("R22", broken(theft(8, "wipe")))
 
     def test_a_second_try_is_free_but_for_a_token_lost_in_a_fault(self) -> None:
         self.assertEqual(broken(retried(0, 50)), [])

@@ -2,4 +2,5 @@
 
 mod roster;
 pub mod steward;
+mod unit;
 pub mod volunteer;

@@ -28,11 +28,6 @@ pub enum Version {
 }
 
 impl Version {
-    /// The version of this program.
-    pub fn own() -> Self {
-        Self::Upgraded(own_numbers())
-    }
-
     /// `None` if `peer` gives no answer.
     pub(crate) async fn of(peer: &Contact, peers: &Peers) -> Option<Self> {
         match peers.call(peer, &AskVersion, PATIENCE).await {

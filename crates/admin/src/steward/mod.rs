@@ -3,6 +3,7 @@
 mod advice;
 mod folder;
 mod founding;
+mod health;
 mod houses;
 mod orders;
 mod passes;
@@ -62,6 +63,8 @@ enum Command {
     },
     /// Run the steward until it is stopped
     Run,
+    /// Print a systemd user unit that keeps the steward running
+    Unit,
     /// List the applications that wait, each with the house that needs it most
     Queue {
         #[arg(long)]
@@ -109,7 +112,8 @@ enum Command {
     },
     /// Store the random stripes that a new network's first files are stacked on
     Seed(seeding::Args),
-    /// Show the roster, the fleet's free room and bandwidth, and what to do next
+    /// Show the roster, the fleet's free room and bandwidth, and what to do next. Fails if a steward
+    /// is down or lacks the reporters' passes
     Status {
         /// List every server
         #[arg(long)]
@@ -127,6 +131,10 @@ pub fn run(args: Args) -> Result<()> {
             founding::found(&folder, cards, grace, private, usual_capacity)
         }
         Command::Run => serve(folder),
+        Command::Unit => folder
+            .settings()
+            .and_then(|_| crate::unit::text("steward", folder.path()))
+            .map(|text| print!("{text}")),
         Command::Admit(admit) => orders::admit(&Remote::of(&folder)?, &admit),
         Command::Queue { json } => queue::show(&Remote::of(&folder)?, json),
         Command::Approve(args) => queue::approve(&Remote::of(&folder)?, &args),

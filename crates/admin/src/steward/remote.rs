@@ -1,6 +1,7 @@
 //! Reaches the steward that runs on this machine, proving with its own key that we may.
 
 use std::{
+    collections::BTreeMap,
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     time::Duration,
 };
@@ -10,20 +11,25 @@ use futures::future::join_all;
 use shelf_net::{
     identity::{Contact, Identity, ServerId},
     roster::Directory,
-    rpc::{Call, Peers},
+    rpc::{Call, CallError, Peers},
 };
 use shelf_runtime::{Reach, Threads, process};
 use shelf_server::{
     gossip,
-    steward::{Inquiry, Order, OrderError, Orders, Report},
+    steward::{Inquiry, ListVersions, Order, OrderError, Orders, Report},
+    version::Version,
 };
 use tokio::time::{Instant, sleep};
 
 use super::Folder;
 
 const PATIENCE: Duration = Duration::from_secs(20);
+/// For another steward, which may be frozen.
+const STEWARD_PATIENCE: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(200);
 const UNANSWERED: &str = "the steward does not answer. Check its log";
+
+type Replies<C> = Vec<(ServerId, Result<<C as Call>::Reply, CallError>)>;
 
 /// The running steward of one folder.
 pub struct Remote {
@@ -97,6 +103,25 @@ impl Remote {
             let outcomes = stewards.iter().zip(join_all(swaps).await);
             let answered = outcomes.filter(|(it, swap)| swap.is_ok() || it.id == self.id());
             Ok(answered.map(|(steward, _)| *steward).collect())
+        })
+    }
+
+    /// Makes the same call to each of `stewards`.
+    pub fn call_stewards<C: Call>(&self, stewards: &[Contact], call: &C) -> Result<Replies<C>> {
+        self.connect(async |peers| {
+            let ask = async |steward: &Contact| {
+                let to = if steward.id == self.id() { &self.contact } else { steward };
+                (to.id, peers.call(to, call, STEWARD_PATIENCE).await)
+            };
+            Ok(join_all(stewards.iter().map(ask)).await)
+        })
+    }
+
+    /// Empty if the steward that runs is still of version 0.3.
+    pub fn versions(&self) -> Result<BTreeMap<ServerId, Version>> {
+        self.connect(async |peers| match peers.call(&self.contact, &ListVersions, PATIENCE).await {
+            Err(CallError::Unsupported) => Ok(BTreeMap::new()),
+            reply => Ok(reply.context(UNANSWERED)??.into_iter().collect()),
         })
     }
 

@@ -6,17 +6,21 @@ use std::{
     io::Write as _,
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use serde::Serialize;
 use shelf_net::{
     identity::ServerId,
     roster::{Directory, House, Member, PassState, Poll, Standing},
 };
-use shelf_server::steward::{Distrust, Report};
+use shelf_server::{
+    steward::{Distrust, Report},
+    version::Version,
+};
 
 use super::{
     advice::Outlook,
+    health::{self, Trouble},
     houses::HOUSE_SERVERS_MIN,
     orders::{front_page_name, pass_id},
     remote::Remote,
@@ -40,6 +44,11 @@ struct Status {
     /// How many present servers are overdue.
     missing: usize,
     applications: usize,
+    switched_over: bool,
+    /// How many servers last ran each version.
+    versions: BTreeMap<String, usize>,
+    /// Why the command fails.
+    problems: Vec<String>,
     front_page: Option<String>,
     /// In bytes.
     room: Option<Outlook>,
@@ -56,6 +65,7 @@ struct Status {
 struct StewardStatus {
     card: String,
     state: &'static str,
+    version: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -72,28 +82,46 @@ struct ServerStatus {
     points: u16,
     bandwidth: u64,
     standing: &'static str,
+    /// As it last told this steward.
+    version: Option<String>,
     /// Stewards that list exactly these details.
     votes: usize,
     /// Whether this steward is among them.
     ours: bool,
 }
 
+type Versions = BTreeMap<ServerId, Version>;
+
 pub fn show(remote: &Remote, all: bool, json: bool) -> Result<()> {
-    let status = Status::of(&remote.directory()?, &remote.id(), &remote.report()?);
+    let (directory, me) = (remote.directory()?, remote.id());
+    let troubles = match directory.network().steward(&me) {
+        Some(_) => health::troubles(remote, &directory)?,
+        None => BTreeMap::new(),
+    };
+    let status = Status::of(&directory, &me, &remote.report()?, &remote.versions()?, &troubles);
     let text = if json { serde_json::to_string(&status)? + "\n" } else { status.to_text(all)? };
-    Ok(std::io::stdout().write_all(text.as_bytes())?)
+    std::io::stdout().write_all(text.as_bytes())?;
+    ensure!(status.problems.is_empty(), "{}", status.problems.join(".\n"));
+    Ok(())
 }
 
 impl Status {
-    fn of(directory: &Directory, me: &ServerId, report: &Report) -> Self {
+    fn of(
+        directory: &Directory,
+        me: &ServerId,
+        report: &Report,
+        versions: &Versions,
+        troubles: &BTreeMap<ServerId, Trouble>,
+    ) -> Self {
         let (network, roster) = (directory.network(), directory.current());
         let steward_cards = network.stewards.iter().map(|steward| StewardStatus {
             card: steward.to_string(),
-            state: match steward.id {
-                id if id == *me => "this one",
-                id if report.stewards_heard.contains(&id) => "answers",
-                _ => "does not answer",
+            state: match troubles.get(&steward.id) {
+                _ if steward.id == *me => "this one",
+                Some(Trouble::Down) => "does not answer",
+                _ => "answers",
             },
+            version: versions.get(&steward.id).map(Version::to_string),
         });
         let lists = directory.lists();
         let keys: BTreeSet<_> = lists.iter().flat_map(|it| it.passes()).map(|it| it.0).collect();
@@ -106,6 +134,11 @@ impl Status {
             },
         });
         let lanes = |house| Some((house, Outlook::of_lanes(report, house)?));
+        let servers = servers(directory, me, report, versions);
+        let mut counts = BTreeMap::<String, usize>::new();
+        for version in servers.iter().filter_map(|server| server.version.clone()) {
+            *counts.entry(version).or_default() += 1;
+        }
         let mut status = Self {
             fingerprint: network.fingerprint(),
             stewards: network.stewards.len(),
@@ -115,13 +148,16 @@ impl Status {
             doubt: report.distrust,
             missing: report.overdue.len(),
             applications: report.applications,
+            switched_over: roster.is_switched_over(),
+            versions: counts,
+            problems: troubles.iter().map(|(id, trouble)| trouble.explain(id)).collect(),
             front_page: roster.front_page().map(front_page_name),
             room: Outlook::of_room(report),
             bandwidth: House::ALL.into_iter().filter_map(lanes).collect(),
             next: Vec::new(),
             steward_cards: steward_cards.collect(),
             passes: passes.collect(),
-            servers: servers(directory, me, report),
+            servers,
         };
         if status.is_steward {
             status.next = [status.needs(), open_decisions(directory, me)].concat();
@@ -143,10 +179,14 @@ impl Status {
                     .into(),
             );
         }
-        if self.stewards_heard + 1 < self.stewards {
+        next.extend(self.problems.iter().cloned());
+        if let Some(old) = self.versions.get(&Version::Old.to_string()) {
+            next.push(format!("Ask the {old} servers of version {} to upgrade", Version::Old));
+        }
+        if !self.switched_over && !self.servers.is_empty() {
             next.push(
-                "Ask after the stewards that do not answer. For one that has moved or lost its \
-                 key, see `steward change --help`"
+                "Tokens and posts are refused until the servers and a majority of the stewards \
+                 are upgraded. The network then switches over by itself"
                     .into(),
             );
         }
@@ -185,8 +225,12 @@ impl Status {
         if self.is_steward {
             writeln!(text, "stewards  {} of {} answer", self.stewards_heard + 1, self.stewards)?;
         }
-        for StewardStatus { card, state } in &self.steward_cards {
-            writeln!(text, "          {card} {}", if self.is_steward { state } else { "" })?;
+        for StewardStatus { card, state, version } in &self.steward_cards {
+            let state = if self.is_steward { state } else { "" };
+            writeln!(text, "          {card} {state}{}", running(version.as_deref()))?;
+        }
+        for (version, count) in &self.versions {
+            writeln!(text, "version   {count} servers run {version}")?;
         }
         for house in House::ALL {
             let [present, overdue, silent] =
@@ -210,17 +254,29 @@ impl Status {
     }
 
     fn list_servers(&self, text: &mut String, all: bool) -> std::fmt::Result {
-        let stewards = self.stewards;
-        let notable = |it: &&ServerStatus| all || it.standing != "present" || it.votes < stewards;
+        let (stewards, old) = (self.stewards, Some(Version::Old.to_string()));
+        let notable = |it: &&ServerStatus| {
+            all || it.standing != "present" || it.votes < stewards || it.version == old
+        };
         let mut servers = self.servers.iter().filter(notable);
         for server in servers.by_ref().take(if all { usize::MAX } else { SERVERS_SHOWN_MAX }) {
-            let ServerStatus { card, house, operator, points, bandwidth, standing, votes, ours } =
-                server;
+            let ServerStatus {
+                card,
+                house,
+                operator,
+                points,
+                bandwidth,
+                standing,
+                version,
+                votes,
+                ours,
+            } = server;
             let (rate, us) = (rough_rate(*bandwidth), if *ours { "" } else { ", not this one" });
             writeln!(
                 text,
                 "server    {card} {standing}, {house}, operator {operator}, {points} points, \
-                 {rate}, listed by {votes} of {stewards} stewards{us}"
+                 {rate}, listed by {votes} of {stewards} stewards{us}{}",
+                running(version.as_deref())
             )?;
         }
         match servers.count() {
@@ -231,7 +287,12 @@ impl Status {
 }
 
 /// Every server that any steward lists, with the overdue ones first.
-fn servers(directory: &Directory, me: &ServerId, report: &Report) -> Vec<ServerStatus> {
+fn servers(
+    directory: &Directory,
+    me: &ServerId,
+    report: &Report,
+    versions: &Versions,
+) -> Vec<ServerStatus> {
     let (slot, roster) = (directory.network().steward(me), directory.current());
     let mut votes = BTreeMap::<ServerId, Vec<(Member, bool)>>::new();
     for list in directory.lists() {
@@ -255,6 +316,7 @@ fn servers(directory: &Directory, me: &ServerId, report: &Report) -> Vec<ServerS
                 Standing::Silent => "silent",
                 Standing::Stranger => "minority",
             },
+            version: versions.get(id).map(Version::to_string),
             votes: agreeing().count(),
             ours: agreeing().any(|(_, ours)| *ours),
         }
@@ -285,6 +347,10 @@ fn open_decisions(directory: &Directory, me: &ServerId) -> Vec<String> {
         }
     }
     next
+}
+
+fn running(version: Option<&str>) -> String {
+    version.map(|version| format!(", version {version}")).unwrap_or_default()
 }
 
 fn outlook(outlook: &Outlook, amount: impl Fn(u64) -> String) -> String {

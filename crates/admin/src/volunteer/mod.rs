@@ -12,7 +12,6 @@ mod resize;
 mod serve;
 mod settings;
 mod status;
-mod unit;
 mod upgrade;
 
 use std::{
@@ -99,7 +98,10 @@ pub fn run(args: Args) -> Result<()> {
         Command::Resize => resize::run(folder),
         Command::Reset { yes } => reset(folder, yes),
         Command::UpgradeCheck => upgrade::check(folder),
-        Command::Unit => unit::text(folder).map(|text| print!("{text}")),
+        Command::Unit => folder
+            .settings()
+            .and_then(|_| crate::unit::text("server", folder.path()))
+            .map(|text| print!("{text}")),
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path, thread};
 
-use crate::support::{Home, Net, Run, program};
+use crate::support::{Home, Net, Run, eventually, program};
 
 const MIB: u64 = 1 << 20;
 
@@ -88,13 +88,20 @@ fn stewards_issue_raise_and_stop_and_what_a_retired_pass_stored_is_still_repaire
     let id = ids.split(':').next().unwrap();
     steward(&net, 2, &format!("pass raise {id} --allowance 1MiB")).fails_with(&["not accepted"]);
 
-    assert!(steward(&net, 0, "status").ok().contains("has no limit"));
-    let unlimited =
-        steward(&net, 0, "status").json()["passes"][0]["id"].as_str().unwrap().to_owned();
+    // The third steward has accepted no pass, so the command fails after it has printed all.
+    let status = |index, flags: &str| {
+        let output = steward(&net, index, &format!("status {flags}")).output();
+        assert!(!output.status.success());
+        assert!(String::from_utf8(output.stderr).unwrap().contains("lacks 3 of the reporters'"));
+        String::from_utf8(output.stdout).unwrap()
+    };
+    assert!(status(0, "").contains("has no limit"));
+    let json: serde_json::Value = serde_json::from_str(&status(0, "--json")).unwrap();
+    let unlimited = json["passes"][0]["id"].as_str().unwrap();
     for index in 0..3 {
         steward(&net, index, &format!("pass retire {unlimited}")).ok();
     }
-    assert!(!steward(&net, 2, "status").ok().contains("has no limit"));
+    assert!(!status(2, "").contains("has no limit"));
 
     let home = reporter(&net, &folder.join(format!("{id}.pass")));
     old.run("publish --yes").arg(net.file(1000)).fails_with(&["retired"]);
@@ -122,4 +129,18 @@ fn stewards_issue_raise_and_stop_and_what_a_retired_pass_stored_is_still_repaire
     crate::support::eventually("repair", || net.is_whole());
     home.assert_fetches(&key, &file);
     home.assert_fetches(&paid_key, &paid);
+}
+
+#[test]
+fn a_stewards_status_shows_versions_and_fails_while_another_is_down() {
+    let (net, version) = (Net::up("--servers 12 --capacity 32MiB"), env!("CARGO_PKG_VERSION"));
+    eventually("all have said", || steward(&net, 0, "status").json()["versions"][version] == 12);
+    let text = steward(&net, 0, "status --all").ok();
+    assert_eq!(text.matches(&format!("stewards, version {version}")).count(), 12, "{text}");
+    assert!(steward(&net, 0, "unit").ok().contains(" steward run --dir \"/"));
+
+    net.fault("kill --stewards", [1]);
+    let output = steward(&net, 0, "status").output();
+    assert!(!output.status.success());
+    assert!(String::from_utf8(output.stderr).unwrap().contains("does not answer"));
 }

@@ -61,6 +61,7 @@ impl Shared {
     fn router(self: &Arc<Self>) -> Router {
         let mut router = self.public_router();
         self.mint.routes(&mut router);
+        self.oversight_routes(&mut router);
         let shared = self.clone();
         // A call proves nothing about the listed address, so we go and look there.
         gossip::routes(&self.directory, &mut router, move |peer, _| {

@@ -7,6 +7,7 @@ mod calls;
 mod detector;
 mod fleet;
 mod orders;
+mod oversight;
 mod probes;
 mod signer;
 mod switch;
@@ -27,6 +28,7 @@ pub use applications::{
 pub use detector::Distrust;
 pub use fleet::{FleetUsage, Supply};
 pub use orders::{Inquiry, Order, OrderError, Orders, Report};
+pub use oversight::{ComparePasses, ListVersions};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shelf_net::{

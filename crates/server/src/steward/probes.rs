@@ -101,6 +101,10 @@ impl Probes {
         self.0.get(id)?.version
     }
 
+    pub fn versions(&self) -> Vec<(ServerId, Version)> {
+        self.0.iter().filter_map(|(id, probe)| Some((*id, probe.version?))).collect()
+    }
+
     pub fn all_tried(&self) -> bool {
         self.0.values().all(|probe| probe.level.is_some())
     }

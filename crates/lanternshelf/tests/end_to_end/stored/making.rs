@@ -78,7 +78,11 @@ fn replace_a_steward(net: &Net) {
     for voter in 0..2 {
         steward(net, voter, &format!("change replace {old} {card}")).ok();
     }
-    eventually("it takes office", || steward(net, 2, "status").json()["caught_up"] == true);
+    // The command fails while the newcomer lacks the reporters' passes, and prints all the same.
+    let status = || steward(net, 2, "status --json").output().stdout;
+    eventually("it takes office", || {
+        serde_json::from_slice(&status()).is_ok_and(|it: serde_json::Value| it["caught_up"] == true)
+    });
 }
 
 /// Posts a story and a correction, makes the feed the front page, and keeps it followed.

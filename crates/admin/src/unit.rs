@@ -1,17 +1,16 @@
-//! `server unit`: a systemd unit that an ordinary user can install.
+//! `server unit` and `steward unit`: a systemd unit that an ordinary user can install.
 
 use std::{env, path::Path};
 
 use anyhow::{Context, Result};
 
-use super::Folder;
-
-pub fn text(folder: &Folder) -> Result<String> {
-    folder.settings()?;
+/// `role` is the command that runs from `folder`: `server` or `steward`.
+pub fn text(role: &str, folder: &Path) -> Result<String> {
+    let folder = std::path::absolute(folder).context("cannot find the folder's full path")?;
     let program = env::current_exe().context("cannot find this program's own file")?;
     // systemd expands variables in a command's arguments, and not in its program.
-    let (program, dir) = (quoted(&program)?, quoted(folder.path())?.replace('$', "$$"));
-    Ok(format!(include_str!("server.service.in"), program = program, dir = dir))
+    let (program, dir) = (quoted(&program)?, quoted(&folder)?.replace('$', "$$"));
+    Ok(format!(include_str!("unit.service.in"), role = role, program = program, dir = dir))
 }
 
 fn quoted(path: &Path) -> Result<String> {
