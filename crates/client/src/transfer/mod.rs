@@ -235,7 +235,7 @@ impl Client {
     /// Pays for `subject` as for a stripe.
     pub(crate) async fn voucher(&self, subject: StripeName) -> Result<Voucher, PublishError> {
         let payer = &self.publisher()?.payer;
-        let paid = payer.voucher(&session::Session::new(&self.carrier), subject).await;
+        let paid = payer.voucher(&session::Session::new(&self.carrier), subject, subject).await;
         payer.settle(&[subject]).await;
         Ok(paid?.0)
     }

@@ -37,13 +37,15 @@ pub struct Offer<'a> {
 }
 
 impl Wallet {
-    /// The token that was offered for `name` before, or else a new one. None of `avoid` is chosen.
+    /// The token that was noted under `alias` before, or else a new one, made out to `name`. None
+    /// of `avoid` is chosen.
     pub(crate) async fn offer(
         &self,
         name: &StripeName,
+        alias: &StripeName,
         avoid: &[Offer<'_>],
     ) -> Result<Offer<'_>, WalletError> {
-        let tag = Tag::of(name);
+        let tag = Tag::of(alias);
         loop {
             let mut saved = self.saved.lock().await;
             let holdings = self.holdings(saved.state(), self.period());

@@ -91,6 +91,9 @@ pub fn run(args: Args) -> Result<()> {
             )?;
         }
         write_cost(cost.as_ref(), Some(&status), &mut text)?;
+        if let Some(why) = cost.and_then(|cost| cost.shortfall) {
+            bail!(why);
+        }
         let question = String::from_utf8(text)? + "Publish?";
         ensure!(terminal.confirm(&question)?, "nothing was published");
         // The summary may have been on the screen for a long time.
@@ -139,7 +142,11 @@ fn write_cost(
     match (cost, status.and_then(|status| status.allowance.as_ref())) {
         (Some(cost), _) => writeln!(out, "{cost}"),
         (None, Some(allowance)) => {
-            writeln!(out, "Cost: not known until the pipe ends. Of the allowance, {allowance}.")
+            writeln!(out, "Cost: not known until the pipe ends. Of the allowance, {allowance}.")?;
+            let caution = allowance.balance.caution(allowance.balance.left());
+            caution
+                .iter()
+                .try_for_each(|caution| writeln!(out, "Take care: if all is used, {caution}."))
         }
         (None, None) => Ok(()),
     }

@@ -11,7 +11,7 @@ use shelf_format::{
     feed::{Address, FeedSecret},
     printable::printable,
 };
-use shelf_sdk::Service;
+use shelf_sdk::{Cost, Service};
 use zeroize::Zeroizing;
 
 type Secret = Zeroizing<String>;
@@ -53,7 +53,7 @@ pub enum FeedReply {
     Follows(Vec<FollowRow>),
     Stories(Vec<StoryRow>),
     Posted { number: u64, edition: u64 },
-    Preview(String),
+    Preview { text: String, cost: Option<Cost> },
 }
 
 /// An item of `follows --json`.
@@ -109,9 +109,7 @@ pub async fn answer(service: &Service, request: FeedRequest) -> Result<FeedReply
         }
         FeedRequest::Preview { feed, title, key, replaces, copies } => {
             let post = Post { title, key: FileKey::find(&key)?, replaces, copies };
-            return Ok(FeedReply::Preview(
-                preview(service, &FeedSecret::parse(&feed)?, post).await?,
-            ));
+            return preview(service, &FeedSecret::parse(&feed)?, post).await;
         }
         FeedRequest::Close { feed, trusted } => {
             return Ok(feeds.close(&FeedSecret::parse(&feed)?, trusted).await?.into());
@@ -120,7 +118,7 @@ pub async fn answer(service: &Service, request: FeedRequest) -> Result<FeedReply
     Ok(FeedReply::Done)
 }
 
-async fn preview(service: &Service, feed: &FeedSecret, post: Post) -> Result<String> {
+async fn preview(service: &Service, feed: &FeedSecret, post: Post) -> Result<FeedReply> {
     let Preview { plan, story, corrects } = service.feeds().preview_post(feed, &post).await?;
     let (title, name, size) =
         (printable(&post.title), printable(feed.name()), ByteSize(story.size));
@@ -131,10 +129,9 @@ async fn preview(service: &Service, feed: &FeedSecret, post: Post) -> Result<Str
         let title = corrects.map_or("its title could not be read".into(), printable);
         writeln!(text, "Corrects no. {number}: {title}")?;
     }
-    if let Some(cost) = service.client().cost(&plan).await? {
-        writeln!(text, "{cost}")?;
-    }
-    Ok(text)
+    let cost = service.client().cost(&plan).await?;
+    cost.iter().try_for_each(|cost| writeln!(text, "{cost}"))?;
+    Ok(FeedReply::Preview { text, cost })
 }
 
 impl From<Posted> for FeedReply {

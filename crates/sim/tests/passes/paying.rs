@@ -224,7 +224,7 @@ fn a_post_that_cannot_be_afforded_spends_nothing() {
         let key = reporter.publish(&world.random_bytes(2 << 20)).await.unwrap();
         let (feeds, feed) = (reporter.feeds(), FeedSecret::new([1; 32], "Lantern").unwrap());
         let refused = feeds.post(&feed, post(&key, 10)).await.unwrap_err().to_string();
-        assert!(refused.contains("12 MiB") && refused.contains("30 MiB"), "{refused}");
+        assert!(refused.contains("12.0 MiB") && refused.contains("30.0 MiB"), "{refused}");
         assert_eq!((reporter.home.unspent(), new_stripes(&cluster).len()), (24, 5));
 
         // Two more copies of five stripes, three pages, and two shares of room.
@@ -239,6 +239,30 @@ fn a_post_that_cannot_be_afforded_spends_nothing() {
         let due = reporter.due(&preview.plan).await;
         feeds.post(&feed, correction).await.unwrap();
         assert_eq!(reporter.home.unspent(), 9 - due);
+    });
+}
+
+#[test]
+fn a_feeds_room_is_paid_for_once_although_its_answer_was_lost() {
+    World::run(8, async |world| {
+        let cluster = patient(&world, 12);
+        let reporter = Reporter::new(&cluster, 3).await;
+        let key = reporter.home.memo(&cluster).await.unwrap();
+        let (feeds, feed) = (reporter.feeds(), FeedSecret::new([1; 32], "Lantern").unwrap());
+        let spends_and_fails: Lie = Arc::new(|honest, errand| match errand {
+            Errand::Pay { .. } => {
+                async move { honest.answer(errand).await.and(Err(Refusal::Busy)) }.boxed()
+            }
+            errand => async move { honest.answer(errand).await }.boxed(),
+        });
+        set_lie(&cluster, Some(spends_and_fails));
+        assert!(feeds.post(&feed, post(&key, 1)).await.is_err());
+        // Anyone can work this out from the feed's id, so a seized home must not hold it.
+        let subject = shelf_net::notices::feed_subject(feed.address().id(), 0);
+        let tag = blake3::derive_key("lanternshelf 2 wallet tag", &subject.0);
+        assert!(!reporter.home.file.lock().windows(16).any(|it| *it == tag[..16]));
+        set_lie(&cluster, None);
+        assert_eq!(feeds.post(&feed, post(&key, 1)).await.unwrap().number, 1);
     });
 }
 

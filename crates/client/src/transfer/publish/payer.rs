@@ -47,11 +47,14 @@ impl Payer {
     }
 
     /// Pays for `name`, which is no stripe's. Returns the proof, and whether it cost a token.
-    /// The caller settles the token.
+    ///
+    /// Anyone can work `name` out, so a token that is kept for it would show who paid. The wallet
+    /// notes it under `alias`, which the caller settles.
     pub(in crate::transfer) async fn voucher<'a>(
         &self,
         session: &'a Session,
         name: StripeName,
+        alias: StripeName,
     ) -> Result<(Voucher, bool), PublishError> {
         let paid = OnceLock::new();
         let send = |payment: Payment, mut tries: Tries<'a>| {
@@ -69,7 +72,7 @@ impl Payer {
                 }
             }
         };
-        let cost_a_token = self.pay(session, name, send).await?;
+        let cost_a_token = self.permitted(|_| self.pay_once(session, name, alias, &send)).await?;
         Ok((paid.into_inner().expect("a payment ends only with a voucher"), cost_a_token))
     }
 
@@ -89,13 +92,14 @@ impl Payer {
         send: impl Fn(Payment, Tries<'a>) -> F,
     ) -> Result<bool, PublishError> {
         // The same token is offered again, with the signatures of the stewards who are known then.
-        self.permitted(|_| self.pay_once(session, name, &send)).await
+        self.permitted(|_| self.pay_once(session, name, name, &send)).await
     }
 
     async fn pay_once<'a, F: Future<Output = Result<(), Trouble>>>(
         &self,
         session: &'a Session,
         name: StripeName,
+        alias: StripeName,
         send: impl Fn(Payment, Tries<'a>) -> F,
     ) -> Result<bool, PublishError> {
         let wallet = match self {
@@ -105,7 +109,7 @@ impl Payer {
                 return Ok(false);
             }
         };
-        let mut offer = wallet.offer(&name, &[]).await?;
+        let mut offer = wallet.offer(&name, &alias, &[]).await?;
         let tries = session.tries_to_write().ending_at(BAD_TOKEN);
         match send(Payment::Token(offer.token.clone()), tries).await {
             Err(Trouble::Refused(refusal)) if BAD_TOKEN.contains(&refusal) => {}
@@ -122,7 +126,7 @@ impl Payer {
                 _ if unwitnessed.len() == UNWITNESSED_MAX => return Err(PublishError::NoWitnesses),
                 _ => unwitnessed.push(offer),
             }
-            offer = wallet.offer(&name, &unwitnessed).await?;
+            offer = wallet.offer(&name, &alias, &unwitnessed).await?;
         }
         send(Payment::Token(offer.token.clone()), session.tries_to_write()).await?;
         Ok(offer.paid().await?)

@@ -3,10 +3,9 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use shelf_net::token::TOKEN_BYTES;
 
 use super::{PublishError, Publisher, checkpoint::Earlier, tickets::Ticket};
-use crate::wallet::Wallet;
+use crate::wallet::{Amount, Wallet};
 
 /// All that one action will pay for: a file, or a post with its copies, pages and room.
 #[derive(Clone, Default)]
@@ -27,8 +26,8 @@ pub struct Cost {
     pub paid: u32,
     /// Before the plan is carried out. `None` if no client is running to say.
     pub left: Option<u32>,
-    /// How the stewards know the pass.
-    pub pass_id: String,
+    /// Why it cannot be paid now, if it cannot.
+    pub shortfall: Option<String>,
     /// What the reporter should weigh before these tokens are spent.
     pub caution: Option<String>,
 }
@@ -72,53 +71,45 @@ impl Publisher {
             let credit = earlier.credit(&mut resumable).min(whole);
             (cost, paid) = (cost.saturating_add(whole - credit), paid + credit);
         }
-        let left = Some((balance.left_bytes() / TOKEN_BYTES) as u32);
-        Ok(Cost { due: cost, paid, left, pass_id: wallet.pass_key().reporter_id(), caution: None })
+        let shortfall = wallet.shortfall(cost).map(|why| why.to_string());
+        let caution = balance.caution(cost).filter(|_| shortfall.is_none());
+        Ok(Cost { due: cost, paid, left: Some(balance.left()), shortfall, caution })
     }
 }
 
 impl Cost {
     /// The cost of this many stripes, when no client is running to say what is paid or left.
     pub fn without_client(stripes: u32) -> Self {
-        Self { due: stripes, paid: 0, left: None, pass_id: String::new(), caution: None }
+        Self { due: stripes, paid: 0, left: None, shortfall: None, caution: None }
     }
 
     pub fn due_bytes(&self) -> u64 {
-        u64::from(self.due) * TOKEN_BYTES
+        Amount(self.due).bytes()
     }
 
     /// What will be left afterwards. `None` if that is not known, or there is too little.
     pub fn leaves_bytes(&self) -> Option<u64> {
-        Some(u64::from(self.left?.checked_sub(self.due)?) * TOKEN_BYTES)
+        Some(Amount(self.left?.checked_sub(self.due)?).bytes())
     }
 
     /// False if the allowance is known to be too small.
     pub fn fits(&self) -> bool {
-        self.left.is_none_or(|left| self.due <= left)
+        self.shortfall.is_none()
     }
 }
 
 /// The words that the commands and the page all use.
 impl fmt::Display for Cost {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Cost: {} of the allowance", amount(self.due))?;
-        match self.left {
+        write!(f, "Cost: {} of the allowance", Amount(self.due))?;
+        match self.left.and_then(|left| left.checked_sub(self.due)).filter(|_| self.fits()) {
+            Some(leaves) => write!(f, ", which leaves {}.", Amount(leaves))?,
             None => write!(f, ".")?,
-            Some(left) if self.fits() => write!(f, ", which leaves {}.", amount(left - self.due))?,
-            Some(left) => write!(
-                f,
-                ", but only {} is left. Wait until it renews, or ask a steward to raise the pass {}.",
-                amount(left),
-                self.pass_id
-            )?,
         }
         if self.paid > 0 {
-            write!(f, " An earlier try has paid the other {}.", amount(self.paid))?;
+            write!(f, " An earlier try has paid the other {}.", Amount(self.paid))?;
         }
-        self.caution.iter().try_for_each(|caution| write!(f, "\n{caution}"))
+        self.shortfall.iter().try_for_each(|why| write!(f, "\nIt cannot be paid: {why}."))?;
+        self.caution.iter().try_for_each(|caution| write!(f, "\nTake care: {caution}."))
     }
-}
-
-fn amount(tokens: u32) -> String {
-    format!("{:.1} MiB", f64::from(tokens) * TOKEN_BYTES as f64 / 1048576.0)
 }

@@ -98,28 +98,29 @@ impl Work {
         ticket: Ticket,
     ) -> Result<Voucher, PublishError> {
         let Publisher { carrier, payer, tickets, .. } = &*self.publisher;
-        if self.budget.is_none() {
-            return Ok(payer.voucher(&Session::new(carrier), subject).await?.0);
-        }
-        self.tickets.lock().insert(ticket);
+        let alias = StripeName(blake3::derive_key("lanternshelf 4 voucher alias", &ticket));
+        let session = Session::new(carrier);
         let kept = tickets.load(ticket).await?;
-        let voucher = wire::decode::<Voucher>(&kept).ok();
-        if let Some(it) = voucher.filter(|it| it.covers(&carrier.directory().current(), &subject)) {
-            payer.settle(&[subject]).await;
-            return Ok(it);
-        }
-        let bill = self.bill(Earlier::of_voucher(&kept)).expect("the pass is rationed");
-        bill.ensure(1).await?;
-        tickets.replace(ticket, VOUCHER_ASKED.into()).await?;
-        let pay = async {
-            let (voucher, cost_a_token) = payer.voucher(&Session::new(carrier), subject).await?;
-            cost_a_token.then(|| bill.spend());
-            tickets.replace(ticket, wire::encode(&voucher)).await.map(|()| voucher)
+        let Some(bill) = self.bill(Earlier::of_voucher(&kept)) else {
+            return Ok(payer.voucher(&session, subject, alias).await?.0);
         };
-        let voucher = pay.await;
-        // Anyone can work `subject` out, so a token that is kept for it would show who paid.
-        payer.settle(&[subject]).await;
-        voucher
+        self.tickets.lock().insert(ticket);
+        let is_good = |it: &Voucher| it.covers(&carrier.directory().current(), &subject);
+        let voucher = match wire::decode(&kept).ok().filter(is_good) {
+            Some(voucher) => voucher,
+            None => {
+                bill.ensure(1).await?;
+                tickets.replace(ticket, VOUCHER_ASKED.into()).await?;
+                let (voucher, cost_a_token) = payer.voucher(&session, subject, alias).await?;
+                if cost_a_token {
+                    bill.spend();
+                }
+                tickets.replace(ticket, wire::encode(&voucher)).await?;
+                voucher
+            }
+        };
+        payer.settle(&[alias]).await;
+        Ok(voucher)
     }
 
     /// Removes the checkpoints. Call it only once the result is safe, as after the key is shown.

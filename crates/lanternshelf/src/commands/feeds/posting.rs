@@ -12,7 +12,7 @@ use shelf_format::{
 };
 use shelf_net::lane::Lane;
 use shelf_runtime::files;
-use shelf_sdk::home::Home;
+use shelf_sdk::{Cost, home::Home};
 use zeroize::Zeroizing;
 
 use super::{ask, date};
@@ -90,15 +90,18 @@ pub fn run(command: Command) -> Result<()> {
             let (home, feed) = (home.locate()?, feed.read()?.expose_text());
             check_client(&home)?;
             let key = keys::read_one()?.expose_text();
-            // Reading the feed first takes time, which only the cost of copies is worth.
-            if dry_run || copies > 1 && control::status(&home)?.allowance.is_some() {
+            // Reading the feed first takes time, so a plain post goes without.
+            let balance = control::status(&home)?.allowance.map(|it| it.balance);
+            if dry_run || balance.is_some_and(|it| copies > 1 || it.standing_out > 0) {
                 let (feed, title, key) = (feed.clone(), title.clone(), key.clone());
                 let preview = FeedRequest::Preview { feed, title, key, replaces, copies };
-                let FeedReply::Preview(text) = ask(&home, preview)? else { bail!(UNEXPECTED) };
+                let FeedReply::Preview { text, cost } = ask(&home, preview)? else {
+                    bail!(UNEXPECTED)
+                };
                 if dry_run {
                     return Ok(write!(io::stdout(), "{text}")?);
                 }
-                eprint!("{text}");
+                agree_to(&text, cost)?;
             }
             let post = FeedRequest::Post { feed, title, key, replaces, copies };
             let (number, edition) = posted(ask(&home, post)?)?;
@@ -141,6 +144,19 @@ fn check_client(home: &Home) -> Result<()> {
              hides you among more people",
             status.lane
         );
+    }
+    Ok(())
+}
+
+/// Shows a post's preview. It asks only about tokens that would stand out, and only at a terminal.
+fn agree_to(text: &str, cost: Option<Cost>) -> Result<()> {
+    let (shortfall, caution) = cost.map(|it| (it.shortfall, it.caution)).unwrap_or_default();
+    if let Some(why) = shortfall {
+        bail!(why);
+    }
+    match caution.and_then(|_| Terminal::open()) {
+        Some(terminal) => ensure!(terminal.confirm(&format!("{text}Post?"))?, "nothing was posted"),
+        None => eprint!("{text}"),
     }
     Ok(())
 }
