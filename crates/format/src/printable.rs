@@ -2,6 +2,8 @@
 
 use std::{fmt::Write, path::Path};
 
+use unicode_width::UnicodeWidthChar;
+
 /// `bytes` with every control code, change of direction and invalid byte spelled out.
 ///
 /// Joiners stay, because Persian and Indic names need them.
@@ -31,6 +33,13 @@ pub fn is_unprintable(character: char) -> bool {
         )
 }
 
+/// Whether nothing in `text` would show.
+pub fn is_blank(text: &str) -> bool {
+    // A Hangul filler and the empty Braille cell take room, but have no ink.
+    let is_gap = |it: char| it.is_whitespace() || matches!(it, '\u{115f}' | '\u{2800}');
+    text.chars().all(|it| is_gap(it) || it.width().unwrap_or(0) == 0)
+}
+
 /// A path as [`printable`] shows it.
 pub fn printable_path(path: &Path) -> String {
     printable(path.as_os_str().as_encoded_bytes())
@@ -39,6 +48,16 @@ pub fn printable_path(path: &Path) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn text_is_blank_only_if_nothing_shows() {
+        let blank = "\t \u{a0}\u{ad}\u{200b}\u{200d}\u{202e}\u{2060}\u{feff}\u{fe0f}\u{3000}\u{3164}\
+                     \u{115f}\u{1160}\u{ffa0}\u{2800}\u{180e}\u{34f}\u{e0041}\x1b\0";
+        assert!(is_blank("") && is_blank(blank));
+        for shown in ["a", "…", "報", "گ", "कि", "🕯"] {
+            assert!(!is_blank(&format!("{blank}{shown}")), "{shown}");
+        }
+    }
 
     #[test]
     fn scripts_stay_and_controls_are_spelled_out() {

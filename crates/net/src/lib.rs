@@ -13,6 +13,7 @@ pub mod link;
 pub mod notices;
 pub mod permit;
 pub mod placement;
+pub mod proposals;
 pub mod receipt;
 pub mod records;
 pub mod ring;

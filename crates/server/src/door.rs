@@ -26,7 +26,7 @@ const CALL_CONNECTIONS_MAX: usize = 8192;
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// The kinds of the holder's calls, of repair's, and of those about notices.
-const BLOCK_CALLS: [RangeInclusive<u8>; 3] = [10..=19, 50..=59, 60..=63];
+const BLOCK_CALLS: [RangeInclusive<u8>; 3] = [10..=19, 50..=59, 60..=69];
 /// A guard hands in the blocks that it kept for version 0.2, and says whether it has any left.
 const DRAIN: u8 = 57;
 const DRAINING: u8 = 58;

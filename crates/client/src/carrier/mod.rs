@@ -16,7 +16,7 @@ pub mod paths;
 mod patience;
 mod pipe;
 mod status;
-mod timing;
+pub(crate) mod timing;
 mod wakefulness;
 mod weights;
 

@@ -91,6 +91,14 @@ impl Feed {
     /// Takes a notice from anyone. Says whether it was genuine and new. `heard_at` is set if it
     /// has just been announced, and not if the feed is only catching up.
     pub(super) fn hear(&mut self, notice: &Notice, heard_at: Option<Instant>) -> bool {
+        // Only a thief and a lying courier together can show a closing with other content.
+        if self
+            .notice
+            .as_ref()
+            .is_some_and(|known| notice.contradicts(known) && known.contradicts(notice))
+        {
+            self.forked |= notice.open(&self.address).is_ok();
+        }
         if self.notice.as_ref().is_some_and(|known| known.rank() >= notice.rank()) {
             return false;
         }

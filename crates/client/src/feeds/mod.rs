@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use shelf_format::{
     FileKey,
-    feed::{Address, FeedSecret},
+    feed::{Address, Entry, FeedSecret},
 };
 use shelf_net::{
     errand::Errand,
@@ -36,7 +36,7 @@ use tokio::sync::watch;
 
 use self::{copies::Reply, library::Library, post::Poster};
 pub use self::{
-    post::{Post, PostError, Posted, Preview},
+    post::{Closing, Post, PostError, Posted, Preview},
     snapshot::{Arrived, Snapshot, StoryName},
 };
 use crate::{
@@ -248,14 +248,38 @@ impl Feeds {
         self.poster.post(secret, posts).await
     }
 
-    /// Ends a feed for good. Readers are told to distrust the entries after number `trusted`,
-    /// which is the newest unless given. Returns that number, and the edition.
+    /// Looks at a feed, to end it for good. Readers will be told to distrust the entries after number
+    /// `trusted`, which is the newest unless given. It changes nothing, and needs no pass.
+    pub async fn prepare_closing(
+        &self,
+        secret: &FeedSecret,
+        trusted: Option<u64>,
+    ) -> Result<Closing, PostError> {
+        Closing::prepare(&self.poster.client, secret, trusted).await
+    }
+
+    /// The entries that `closing` stands by, with their numbers, as far as they can be read.
+    /// A thief may have rewritten them, so show them to the owner first.
+    pub async fn endorsed(&self, secret: &FeedSecret, closing: &Closing) -> Vec<(u64, Entry)> {
+        closing.entries(&self.poster.client, secret).await
+    }
+
+    /// Ends a feed as `closing` saw it. Returns the last entry that stands, and the edition.
+    pub async fn close_as(
+        &self,
+        secret: &FeedSecret,
+        closing: &Closing,
+    ) -> Result<Posted, PostError> {
+        closing.make(&self.poster.client, secret).await
+    }
+
+    /// [`Self::prepare_closing`] and [`Self::close_as`], with no look at the entries.
     pub async fn close(
         &self,
         secret: &FeedSecret,
         trusted: Option<u64>,
     ) -> Result<Posted, PostError> {
-        self.poster.close(secret, trusted).await
+        self.close_as(secret, &self.prepare_closing(secret, trusted).await?).await
     }
 }
 

@@ -223,6 +223,19 @@ impl Client {
         check::health(&self.open(key).await?).await
     }
 
+    /// Waits for the randomizers of one stripe, for no longer than an idle lane takes to bring them.
+    pub(crate) async fn await_randomizers(&self) {
+        let Ok(publisher) = self.publisher() else { return };
+        let pair_bytes = 2 * shelf_format::STRIPE_DATA_BYTES as u64;
+        let stocked = async {
+            while !publisher.is_stocked() {
+                sleep(READY_POLL).await;
+            }
+        };
+        let patience = Duration::from_secs(pair_bytes / self.carrier.lane().down_rate());
+        let _ = timeout(patience, stocked).await;
+    }
+
     /// The key that stamps the steps of a post. It names no reporter.
     pub(crate) async fn permit_key(&self) -> Result<Arc<Pass>, PublishError> {
         let payer = &self.publisher()?.payer;

@@ -10,6 +10,7 @@ use zeroize::Zeroizing;
 use crate::{
     hashing::Label,
     pasted::{self, Flaw},
+    printable::is_blank,
     signing::{PublicKey, SigningKey},
 };
 
@@ -60,7 +61,7 @@ pub enum SecretError {
     Damaged,
     #[error("the feed's secret was made by a newer Lanternshelf. Update the program")]
     Newer,
-    #[error("a feed's name must not be empty or longer than {NAME_BYTES_MAX} bytes")]
+    #[error("a feed's name must have something visible in it, and at most {NAME_BYTES_MAX} bytes")]
     Name,
 }
 
@@ -121,7 +122,7 @@ impl Address {
 impl FeedSecret {
     /// A new feed. `seed` must be random.
     pub fn new(seed: [u8; 32], name: &str) -> Result<Self, SecretError> {
-        if name.trim().is_empty() || name.len() > NAME_BYTES_MAX {
+        if is_blank(name) || name.len() > NAME_BYTES_MAX {
             return Err(SecretError::Name);
         }
         Ok(Self { key: SigningKey::from_seed(seed), name: name.to_owned() })
@@ -161,7 +162,8 @@ impl FeedSecret {
     fn from_body(body: &[u8]) -> Option<Self> {
         let (seed, rest) = body.split_first_chunk()?;
         let (name_bytes, rest) = rest.split_first()?;
-        Self::new(*seed, str::from_utf8(rest.get(..usize::from(*name_bytes))?).ok()?).ok()
+        let name = str::from_utf8(rest.get(..usize::from(*name_bytes))?).ok()?;
+        Some(Self { key: SigningKey::from_seed(*seed), name: name.to_owned() })
     }
 }
 

@@ -9,7 +9,7 @@ mod notice;
 mod page;
 
 pub use address::{Address, AddressError, FeedId, FeedSecret, NAME_BYTES_MAX, SecretError};
-pub use notice::{Ballot, Claim, NOTICE_BYTES_MAX, Notice, Pointer};
+pub use notice::{Author, Ballot, NOTICE_BYTES_MAX, Notice, Pointer};
 pub use page::{
     COPIES_MAX, Entry, Keys, Link, PAGE_BYTES_MAX, PAGE_ENTRIES_MAX, Page, TITLE_BYTES_MAX,
 };

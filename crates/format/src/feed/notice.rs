@@ -1,4 +1,4 @@
-//! The notice, which leads from an address to a feed's newest page, and the claim before it.
+//! The notice, which leads from an address to a feed's newest page.
 
 use std::{cmp::Reverse, fmt};
 
@@ -19,8 +19,10 @@ pub const NOTICE_BYTES_MAX: usize = 3584;
 
 const SEALED_BYTES_MAX: usize = NOTICE_BYTES_MAX - 160;
 const SHARE_BYTES: usize = 320;
+/// The version byte, two absent links and the cipher's tag.
+const SEALED_BYTES_EMPTY: usize = 1 + 2 + 16;
 const NOTICE_LABEL: &str = "lanternshelf 1 feed notice";
-const CLAIM_LABEL: &str = "lanternshelf 1 feed claim";
+const PROPOSAL_LABEL: &str = "lanternshelf 4 feed proposal";
 
 /// Orders the attempts to post to one feed, as in Paxos.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -30,11 +32,10 @@ pub struct Ballot {
     pub draw: [u8; 8],
 }
 
-/// Asks servers to take no notice of a lower ballot.
+/// A feed's signature on a request to the servers that order its posts.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Claim {
-    pub key: PublicKey,
-    pub ballot: Ballot,
+pub struct Author {
+    key: PublicKey,
     signature: Signature,
 }
 
@@ -62,10 +63,14 @@ pub struct Pointer {
 }
 
 impl FeedSecret {
-    /// Signs a claim to `ballot`.
-    pub fn claim(&self, ballot: Ballot) -> Claim {
-        let signature = self.key.sign(CLAIM_LABEL, &encode(&ballot));
-        Claim { key: self.key.public(), ballot, signature }
+    /// Signs the statement of a proposal.
+    pub fn author(&self, statement: &[u8]) -> Author {
+        Author { key: self.key.public(), signature: self.key.sign(PROPOSAL_LABEL, statement) }
+    }
+
+    /// Signs a closing notice with the very content of `last`.
+    pub fn closing(&self, ballot: Ballot, edition: u64, number: u64, last: &Notice) -> Notice {
+        self.signed(Notice { ballot, edition, closed: Some(number), ..last.clone() })
     }
 
     /// Encrypts and signs a notice.
@@ -81,7 +86,7 @@ impl FeedSecret {
         let mut sealed = encode(pointer).to_vec();
         let (cipher, nonce) = cipher(&self.address(), &salt);
         cipher.seal_in_place_append_tag(nonce, Aad::empty(), &mut sealed).expect("it is short");
-        let mut notice = Notice {
+        self.signed(Notice {
             key: self.key.public(),
             ballot,
             edition,
@@ -89,21 +94,23 @@ impl FeedSecret {
             salt,
             sealed: sealed.into(),
             signature: Signature([[0; 32]; 2]),
-        };
-        notice.signature = self.key.sign(NOTICE_LABEL, &notice.statement());
-        notice
+        })
+    }
+
+    fn signed(&self, notice: Notice) -> Notice {
+        Notice { signature: self.key.sign(NOTICE_LABEL, &notice.statement()), ..notice }
     }
 }
 
-impl Claim {
+impl Author {
     /// The feed that it is for.
     pub fn feed(&self) -> FeedId {
         FeedId::of(&self.key)
     }
 
-    /// Whether the feed's owner made it.
-    pub fn is_signed(&self) -> bool {
-        self.key.signed(CLAIM_LABEL, &encode(&self.ballot), &self.signature)
+    /// Whether the feed's owner signed `statement`.
+    pub fn signed(&self, statement: &[u8]) -> bool {
+        self.key.signed(PROPOSAL_LABEL, statement, &self.signature)
     }
 }
 
@@ -136,6 +143,14 @@ impl Notice {
         (self.closed.map(Reverse), self.ballot, self.edition, self.salt)
     }
 
+    /// Whether it would change what the closing notice `earlier` stands by. A later closing may
+    /// stand by fewer of the same entries, or withdraw them all, but it cannot bring others.
+    pub fn contradicts(&self, earlier: &Self) -> bool {
+        let withdraws = self.closed == Some(0) && self.sealed.len() <= SEALED_BYTES_EMPTY;
+        let is_alike = (self.salt, &self.sealed) == (earlier.salt, &earlier.sealed);
+        self.closed.is_some() && earlier.closed.is_some() && !is_alike && !withdraws
+    }
+
     /// Checks the notice against `address`, and decrypts it.
     pub fn open(&self, address: &Address) -> Result<Pointer, OpenError> {
         if self.feed() != address.id() || !self.is_signed() {
@@ -144,7 +159,11 @@ impl Notice {
         let mut text = Zeroizing::new(self.sealed.to_vec());
         let (cipher, nonce) = cipher(address, &self.salt);
         let plain = cipher.open_in_place(nonce, Aad::empty(), &mut text);
-        decode(plain.map_err(|_| OpenError::Malformed)?)
+        match plain.map_err(|_| OpenError::Malformed).and_then(|plain| decode(plain)) {
+            // Nothing can replace a closing, so one with a thief's noise in it must still close.
+            Err(_) if self.closed.is_some() => Ok(Pointer::default()),
+            opened => opened,
+        }
     }
 
     fn statement(&self) -> Zeroizing<Vec<u8>> {
@@ -175,9 +194,9 @@ impl Pointer {
     }
 }
 
-impl fmt::Debug for Claim {
+impl fmt::Debug for Author {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("Claim")
+        f.write_str("Author")
     }
 }
 

@@ -58,7 +58,7 @@ fn the_pinned_vectors_still_hold() {
     line("secret", &secret.expose_text());
     line("address", &secret.address().expose_text());
     line("fingerprint", &secret.address().fingerprint());
-    line("claim", &HEXLOWER.encode(&postcard::to_stdvec(&secret.claim(BALLOT)).unwrap()));
+    line("author", &HEXLOWER.encode(&postcard::to_stdvec(&secret.author(b"text")).unwrap()));
     line("notice", &HEXLOWER.encode(&postcard::to_stdvec(&notice).unwrap()));
     line("notice.digest", &HEXLOWER.encode(&notice.digest()));
     let page = Page::after(secret.name(), &pointer, None, &[correction]);
@@ -121,6 +121,21 @@ fn the_strictest_closing_notice_outranks_every_other() {
         secret(1).notice(Ballot { round, ..BALLOT }, EDITION, closed, &Pointer::default()).rank()
     };
     assert!([rank(1, None), rank(u64::MAX, None), rank(9, Some(5)), rank(1, Some(4))].is_sorted());
+}
+
+#[test]
+fn a_later_closing_keeps_the_content_or_withdraws_it_all() {
+    let (secret, later) = (secret(1), Ballot { round: 400, ..BALLOT });
+    let [own, other] = [7, 8].map(|number| Pointer::default().advanced(link(number, 1)));
+    let open = secret.notice(BALLOT, EDITION, None, &own);
+    let closing = secret.closing(BALLOT, EDITION, 7, &open);
+    assert_eq!(closing.open(&secret.address()), Ok(own));
+    assert!(!secret.closing(later, EDITION + 1, 3, &closing).contradicts(&closing));
+    let again = |number, pointer| secret.notice(later, EDITION, Some(number), pointer);
+    assert!([7, 3, 0].iter().all(|number| again(*number, &other).contradicts(&closing)));
+    let empty = Pointer::default();
+    assert!(again(3, &empty).contradicts(&closing) && !again(0, &empty).contradicts(&closing));
+    assert!(!again(7, &other).contradicts(&open));
 }
 
 #[test]

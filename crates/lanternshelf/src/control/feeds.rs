@@ -5,10 +5,10 @@ use std::fmt::Write;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
-use shelf_client::feeds::{Followed, Post, Posted, Preview, Story};
+use shelf_client::feeds::{Closing, Followed, Post, Posted, Preview, Story};
 use shelf_format::{
     FileKey,
-    feed::{Address, FeedSecret},
+    feed::{Address, Entry, FeedSecret},
     printable::printable,
 };
 use shelf_sdk::{Cost, Service};
@@ -29,9 +29,13 @@ pub enum FeedRequest {
         replaces: Option<u64>,
         copies: usize,
     },
-    Close {
+    PrepareClosing {
         feed: Secret,
         trusted: Option<u64>,
+    },
+    Close {
+        feed: Secret,
+        closing: Closing,
     },
     Keep {
         passphrase: Secret,
@@ -54,6 +58,7 @@ pub enum FeedReply {
     Stories(Vec<StoryRow>),
     Posted { number: u64, edition: u64 },
     Preview { text: String, cost: Option<Cost> },
+    Closing { closing: Closing, endorsed: Vec<(u64, Entry)> },
 }
 
 /// An item of `follows --json`.
@@ -111,8 +116,14 @@ pub async fn answer(service: &Service, request: FeedRequest) -> Result<FeedReply
             let post = Post { title, key: FileKey::find(&key)?, replaces, copies };
             return preview(service, &FeedSecret::parse(&feed)?, post).await;
         }
-        FeedRequest::Close { feed, trusted } => {
-            return Ok(feeds.close(&FeedSecret::parse(&feed)?, trusted).await?.into());
+        FeedRequest::PrepareClosing { feed, trusted } => {
+            let secret = FeedSecret::parse(&feed)?;
+            let closing = feeds.prepare_closing(&secret, trusted).await?;
+            let endorsed = feeds.endorsed(&secret, &closing).await;
+            return Ok(FeedReply::Closing { closing, endorsed });
+        }
+        FeedRequest::Close { feed, closing } => {
+            return Ok(feeds.close_as(&FeedSecret::parse(&feed)?, &closing).await?.into());
         }
     }
     Ok(FeedReply::Done)

@@ -101,7 +101,12 @@ fn machines_that_post_at_once_get_different_numbers_and_a_closed_feed_takes_no_m
     let row = |story: Value| (story["number"].to_string(), story["title"].as_str().unwrap().into());
     assert_eq!(listed.map(row).collect::<Vec<_>>(), numbers);
 
-    homes[1].run("feed close --after 2 --yes").flag("--feed", &feed).ok();
+    assert_eq!(post(&homes[2], &feed, &numbers[0].1, &key).ok().trim(), "1");
+
+    let closed = net.reader("").run("feed close --after 2 --yes").flag("--feed", &feed).output();
+    let closed = String::from_utf8(closed.stderr).unwrap();
+    let is_listed = |(_, title): &(String, String)| closed.contains(title);
+    assert_eq!(numbers.iter().map(is_listed).collect::<Vec<_>>(), [true, true, false], "{closed}");
     post(&homes[2], &feed, "Late", &key).fails_with(&["closed"]);
     eventually("the closing appears", || reader.run("follows").json()[0]["closed"] == true);
     let disowned: Vec<_> = stories(reader).iter().map(|story| story["disowned"] == true).collect();
@@ -145,6 +150,7 @@ fn mistakes_are_named_and_lose_nothing() {
     post(&reader, &feed, "Title", &key).fails_with(&["pass"]);
     post(&reporter, &feed, "Title", &address).fails_with(&["key"]);
     post(&reporter, &feed, &"x".repeat(1001), &key).fails_with(&["title"]);
+    post(&reporter, &feed, "\u{200b}\u{3164}", &key).fails_with(&["title"]);
     post(&reporter, &feed, "Title", &key).flag("--replaces", "1").fails_with(&["no entry 1"]);
     post(&reporter, &feed, "Title", &key).flag("--copies", "25").fails_with(&["copies"]);
     post(&reporter, &net.dir().join("publish.pass"), "Title", &key).fails_with(&["secret"]);

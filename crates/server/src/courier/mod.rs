@@ -60,8 +60,7 @@ pub struct Courier {
     questions: Queue,
     /// These wait on stewards, and so must hold up nothing else (R4).
     draws: Semaphore,
-    /// These wait for their witnesses' disks, on the connections that reads need too.
-    proposals: Semaphore,
+    forwarder: Arc<notices::Forwarder>,
 }
 
 /// Errands of one kind: some run, more wait, and the rest are refused.
@@ -86,7 +85,7 @@ impl Courier {
             stores: Queue::of_stores(node.throttle.time_for(write::STORE_BYTES)),
             seals: Queue::new(32, 512),
             draws: Semaphore::new(64),
-            proposals: Semaphore::new(32),
+            forwarder: notices::Forwarder::new(node),
             questions: Queue::new(48, 512),
         })
     }
@@ -121,10 +120,7 @@ impl Courier {
             Errand::Pick { count, permit } => {
                 questions.run(survey::pick(gatherer, count, permit)).await
             }
-            Errand::Feed(errand @ FeedErrand::Propose(_)) => {
-                let _turn = self.proposals.try_acquire().map_err(|_| Refusal::Busy)?;
-                notices::answer(node, errand).await
-            }
+            Errand::Feed(FeedErrand::Propose(errand)) => self.forwarder.answer(errand).await,
             Errand::Feed(errand) => notices::answer(node, errand).await,
             Errand::Check { name } => questions.run(survey::check(gatherer, name)).await,
             Errand::Abandon { name, permit } => questions.run(writer.abandon(name, permit)).await,

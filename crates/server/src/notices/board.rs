@@ -9,7 +9,7 @@ use shelf_format::{
     feed::{Ballot, FeedId, Notice},
 };
 use shelf_net::{
-    notices::{CLAIM_LIFETIME, NEWS_WINDOW, News, Since},
+    notices::{NEWS_WINDOW, News, Since},
     wire,
 };
 use shelf_store::RecordId;
@@ -17,6 +17,8 @@ use shelf_store::RecordId;
 /// Feeds fall into buckets by the first byte of their id.
 pub const BUCKETS: usize = 256;
 
+/// How long an acceptor keeps a promise that no notice has followed, at least.
+const PROMISE_SECONDS: u64 = 60 * 60;
 /// Notices of one feed that wait for different editions.
 const WAITING_MAX: usize = 4;
 /// Fifty times what the target's 20,000 posts a day leave in the window.
@@ -31,7 +33,7 @@ pub struct Stamped {
     pub stamp: Stamp,
 }
 
-/// A witness's word to take no notice of a lower ballot.
+/// An acceptor's word to take no notice of a lower ballot.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Promise {
     pub feed: FeedId,
@@ -66,7 +68,7 @@ pub struct Board {
     bytes: usize,
     /// Records that the disk need not keep.
     outdated: Vec<RecordId>,
-    /// Notices that have appeared, and have not been passed on.
+    /// New notices that have not been passed on.
     unsent: Vec<Stamped>,
     /// Whether this server has compared its notices with others' since it started.
     pub is_caught_up: bool,
@@ -126,29 +128,37 @@ impl Board {
 
     /// The notice of the highest rank, even before its edition.
     pub fn newest(&self, feed: &FeedId) -> Option<&Notice> {
-        let feed = self.feeds.get(feed)?;
-        Some(&feed.waiting.last().or(feed.shown.as_ref())?.notice)
+        Some(&self.newest_stamped(feed)?.notice)
+    }
+
+    pub fn newest_stamped(&self, feed: &FeedId) -> Option<&Stamped> {
+        self.feeds.get(feed)?.notices().last()
+    }
+
+    pub fn holds(&self, record: &Record) -> bool {
+        self.feeds.get(&record.feed()).is_some_and(|feed| feed.holds(&record.encode()))
     }
 
     pub fn promised(&self, feed: &FeedId) -> Option<Ballot> {
         Some(self.feeds.get(feed)?.promise?.ballot)
     }
 
-    /// Whether `notice` outranks everything that appears as soon as it does.
+    /// Whether `notice` outranks everything that appears as soon as it does, and changes nothing
+    /// that a closing has fixed.
     pub fn wants(&self, notice: &Notice) -> bool {
         let Some(feed) = self.feeds.get(&notice.feed()) else { return true };
         let as_soon = feed.waiting.iter().filter(|it| it.notice.edition <= notice.edition);
         feed.shown.iter().chain(as_soon).all(|it| it.notice.rank() < notice.rank())
+            && !feed.notices().any(|it| notice.contradicts(&it.notice))
     }
 
-    /// Takes a checked record. If `is_news`, a notice that appears now is listed and passed on.
+    /// Takes a checked record. If `is_news`, a notice is passed on, and listed when it appears.
     pub fn insert(&mut self, record: Record, now: u64, is_news: bool) {
-        let encoded = record.encode();
         // Discarding a second copy would have the disk forget the first.
-        if self.feeds.get(&record.feed()).is_some_and(|feed| feed.holds(&encoded)) {
+        if self.holds(&record) {
             return;
         }
-        self.bytes += encoded.len();
+        self.bytes += record.encode().len();
         let id = match record {
             Record::Notice(stamped) if !self.wants(&stamped.notice) => {
                 return self.discard(Record::Notice(stamped));
@@ -156,6 +166,8 @@ impl Board {
             Record::Notice(stamped) => {
                 let id = stamped.notice.feed();
                 self.due.insert((stamped.notice.edition, id));
+                self.digests.remove(&id.0[0]);
+                self.unsent.extend(is_news.then(|| stamped.clone()));
                 self.feeds.entry(id).or_default().waiting.push(stamped);
                 id
             }
@@ -218,10 +230,10 @@ impl Board {
         News { notices, next: self.log_start + at as u64, more: at < self.log.len() }
     }
 
-    /// The notices that have appeared, of the feeds in one bucket.
+    /// The notices of the feeds in one bucket, even before their editions.
     pub fn bucket(&self, bucket: u8) -> impl Iterator<Item = &Stamped> {
         let bound = |rest| FeedId(std::array::from_fn(|at| if at == 0 { bucket } else { rest }));
-        self.feeds.range(bound(0)..=bound(u8::MAX)).filter_map(|(_, feed)| feed.shown.as_ref())
+        self.feeds.range(bound(0)..=bound(u8::MAX)).flat_map(|(_, feed)| feed.notices())
     }
 
     /// A digest of each bucket.
@@ -281,7 +293,6 @@ impl Board {
             // A clock that jumps back must not put the log out of order.
             let now = self.log.back().map_or(now, |(last, ..)| now.max(*last));
             self.log.push_back((now, id, stamped.digest()));
-            self.unsent.push(stamped.clone());
         }
         let is_old = |time: u64| time + NEWS_WINDOW.as_secs() < now;
         while self.log.len() > LOG_MAX || self.log.front().is_some_and(|(time, ..)| is_old(*time)) {
@@ -298,8 +309,12 @@ impl Board {
 }
 
 impl Feed {
+    fn notices(&self) -> impl Iterator<Item = &Stamped> {
+        self.shown.iter().chain(&self.waiting)
+    }
+
     fn holds(&self, encoded: &Bytes) -> bool {
-        let notices = self.shown.iter().chain(&self.waiting).cloned().map(Record::Notice);
+        let notices = self.notices().cloned().map(Record::Notice);
         notices.chain(self.promise.map(Record::Promise)).any(|it| it.encode() == *encoded)
     }
 }
@@ -307,7 +322,6 @@ impl Feed {
 impl Promise {
     /// A promise made at `now`. Its end is rounded, so that a disk does not time a post.
     pub fn new(feed: FeedId, ballot: Ballot, now: u64) -> Self {
-        let lifetime = CLAIM_LIFETIME.as_secs();
-        Self { feed, ballot, lapses_at: (now + lifetime).next_multiple_of(lifetime) }
+        Self { feed, ballot, lapses_at: (now + PROMISE_SECONDS).next_multiple_of(PROMISE_SECONDS) }
     }
 }

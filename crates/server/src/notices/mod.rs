@@ -1,24 +1,24 @@
 //! The notices of feeds, which every holder keeps (R19). `docs/feed-format.md` specifies the calls.
 //!
-//! [`board`] is what this server knows, [`witness`] votes on posts, [`spread`] exchanges notices
-//! with other holders, and [`errands`] answers clients.
+//! [`board`] is what this server knows, [`acceptor`] votes on posts, [`spread`] exchanges notices
+//! with other holders, [`errands`] answers followers, and [`forwarder`] serves posters.
 
+mod acceptor;
 mod board;
 mod checklists;
 mod errands;
+mod forwarder;
+mod line;
 mod spread;
-mod witness;
 
-use std::{
-    sync::{Arc, atomic::AtomicBool},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use prometheus_client::{
     metrics::{counter::Counter, gauge::Gauge},
     registry::Registry,
 };
+use shelf_format::feed::Notice;
 use shelf_net::{
     host::Pool,
     identity::ServerId,
@@ -31,18 +31,20 @@ use shelf_net::{
 use shelf_store::{RECORD_BYTES_MAX, Records, StoreError};
 use tokio::sync::Notify;
 
-use self::board::Record;
-pub(crate) use self::{board::Board, checklists::Checklists, errands::answer};
 pub use self::{
+    acceptor::{Confirm, Propose},
     board::Stamped,
     spread::{Pull, Summary, Tell},
-    witness::Propose,
 };
+pub(crate) use self::{
+    board::Board, checklists::Checklists, errands::answer, forwarder::Forwarder,
+};
+use self::{board::Record, line::Lines};
 use crate::{Node, expiring::Expiring};
 
-/// A witness takes no new feed past this share of its room, so that known ones can go on.
+/// An acceptor takes no new feed past this share of its room, so that known ones can go on.
 const NEW_FEEDS_PERCENT: usize = 80;
-/// The same for feeds that others pass on. It is higher, since witnesses have promised those.
+/// The same for feeds that others pass on. It is higher, since acceptors have promised those.
 const PASSED_ON_PERCENT: usize = 90;
 /// Room for all that a new server is offered while it catches up.
 const OFFERS_MAX: usize = 1 << 17;
@@ -56,8 +58,7 @@ struct Notices {
     /// Held from deciding on a change until it is on the disk and on the board.
     writing: tokio::sync::Mutex<()>,
     capacity_bytes: usize,
-    /// False until this server knows all that it may have voted for.
-    may_vote: AtomicBool,
+    lines: Mutex<Lines>,
     /// Wakes the task that shows and passes on notices.
     changed: Notify,
     /// Who has offered each notice whose stamp can no longer be checked.
@@ -74,7 +75,7 @@ pub fn start(node: &Arc<Node>, records: Records, router: &mut Router, registry: 
         capacity_bytes: records.capacity_bytes(),
         records: Arc::new(Mutex::new(records)),
         writing: tokio::sync::Mutex::new(()),
-        may_vote: AtomicBool::new(false),
+        lines: Mutex::new(Lines::default()),
         changed: Notify::new(),
         first_offers: Mutex::new(Expiring::new(OFFERS_MAX, OFFERS_KEPT_FOR)),
         feeds: Gauge::default(),
@@ -83,7 +84,7 @@ pub fn start(node: &Arc<Node>, records: Records, router: &mut Router, registry: 
     registry.register("feeds", "Feeds whose notices this server keeps", notices.feeds.clone());
     registry.register("notices_refused", "Notices that found no room", notices.refused.clone());
     notices.add(stored, false);
-    witness::routes(&notices, router);
+    acceptor::routes(&notices, router);
     spread::routes(&notices, router);
     node.host.spawn(Pool::Work, notices.clone().push());
     node.host.spawn(Pool::Work, notices.reconcile());
@@ -125,7 +126,13 @@ impl Notices {
         notice.edition <= Editions::of(&directory.network(), notice.feed()).horizon(self.now())
             && stamp.covers(&subject(notice))
             && notice.is_signed()
-            && self.is_vouched_for(stamped, from)
+            && (self.is_free_closing(notice) || self.is_vouched_for(stamped, from))
+    }
+
+    /// Closing a known feed takes no more room, so it needs no pass.
+    fn is_free_closing(&self, notice: &Notice) -> bool {
+        let held = self.node.board.lock().newest(&notice.feed()).map(Notice::shares);
+        notice.closed.is_some() && held >= Some(notice.shares())
     }
 
     /// The key that reporters share is listed only for its period. A notice that is older takes the

@@ -1,11 +1,6 @@
-//! Brings every notice to every holder: pushed when it appears, and compared now and then.
+//! Brings every notice to every holder: pushed once an acceptor has it, and compared now and then.
 
-use std::{
-    collections::BTreeSet,
-    future::ready,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{collections::BTreeSet, future::ready, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
 use rand::{Rng, seq::IndexedRandom};
@@ -19,7 +14,7 @@ use shelf_net::{
 };
 use tokio::{
     sync::Semaphore,
-    time::{Instant, sleep, timeout},
+    time::{sleep, timeout},
 };
 
 use super::{
@@ -42,7 +37,7 @@ const PULLS_AT_ONCE: usize = 4;
 /// In one call. A bucket of the fullest board has about 220.
 const NOTICES_MAX: usize = 512;
 
-/// Hands over notices that have just appeared.
+/// Hands over new notices.
 #[derive(Serialize, Deserialize)]
 pub struct Tell(pub Vec<Stamped>);
 
@@ -90,7 +85,7 @@ pub(super) fn routes(notices: &Arc<Notices>, router: &mut Router) {
 }
 
 impl Notices {
-    /// Shows each notice at its edition, and passes on each that appears.
+    /// Shows each notice at its edition, and passes on each new one at once.
     pub(super) async fn push(self: Arc<Self>) {
         let pushes = Arc::new(Semaphore::new(PUSHES_MAX));
         loop {
@@ -114,17 +109,10 @@ impl Notices {
 
     /// Compares with a random holder about once a period, and with several after a start.
     pub(super) async fn reconcile(self: Arc<Self>) {
-        let (mut rng, started) = (self.node.host.rng(), Instant::now());
-        let was_empty = self.node.board.lock().feeds() == 0;
         self.catch_up().await;
         self.node.board.lock().is_caught_up = true;
-        // An erased disk may have held notices that wait for their edition. Nobody passes those on.
-        if was_empty && self.node.board.lock().feeds() > 0 {
-            tokio::time::sleep_until(started + self.period() * 3 / 2).await;
-            self.catch_up().await;
-        }
-        self.may_vote.store(true, Relaxed);
 
+        let mut rng = self.node.host.rng();
         let interval = self.period().min(COMPARE_INTERVAL_MAX);
         loop {
             sleep(rng.random_range(interval / 2..interval * 3 / 2)).await;

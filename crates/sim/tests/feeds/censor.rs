@@ -12,8 +12,9 @@ use shelf_net::{
     errand::Errand,
     identity::{Contact, Identity, ServerId},
     lane::Lane,
-    notices::{FeedErrand, witnesses},
+    notices::FeedErrand,
     placement,
+    proposals::acceptors,
     roster::{self, House, Member, Network, Roster},
     wire,
 };
@@ -180,13 +181,13 @@ async fn survives(world: World, servers: usize, copies: usize, goes_for_page: bo
         let stripes = stacks.iter().flat_map(|stack| *stack.stripes());
         targets.push(stripes.map(|stripe| holders(&roster, &ids, stripe)).collect());
     }
-    // It loses as many copies as it can, from the first on, and then takes the feed's witnesses.
+    // It loses as many copies as it can, from the first on, and then takes the feed's acceptors.
     let affordable = (1..=targets.len())
         .rev()
         .map(|count| search(&targets[..count], ids.len(), &mut rng))
         .find(|set| set.len() <= servers / 10);
     let mut victims: BTreeSet<_> = affordable.unwrap().into_iter().map(|at| ids[at]).collect();
-    for id in witnesses(&roster, address.id()).iter().map(Member::id).chain(ids.clone()) {
+    for id in acceptors(&roster, address.id()).members().iter().map(Member::id).chain(ids.clone()) {
         if victims.len() < servers / 10 {
             victims.insert(id);
         }

@@ -5,18 +5,20 @@ use std::sync::Arc;
 use futures::{FutureExt, future::join_all};
 use parking_lot::Mutex;
 use rand::{Rng, seq::IndexedRandom};
-use shelf_client::feeds::Story;
+use shelf_client::feeds::{PostError, Posted, Story};
 use shelf_format::feed::{FeedSecret, Notice};
 use shelf_net::{
     errand::{Errand, Refusal},
     lane::Lane,
-    notices::{FeedErrand, News, Vote},
+    notices::{Editions, FeedErrand, News},
+    proposals::{Outcome, PostErrand, Proposal, Role, Verdict, Vote, acceptors},
     roster::House,
+    rpc::Call,
     wire,
 };
-use shelf_server::notices::{Propose, Pull, Summary, Tell};
+use shelf_server::notices::{Confirm, Propose, Pull, Summary, Tell};
 use shelf_sim::{
-    Cluster, World,
+    Cluster, Plan, World,
     cluster::{Lie, SimServer},
 };
 use tokio::time::sleep;
@@ -51,6 +53,7 @@ fn lying_courier(world: &World) -> Lie {
                     seen.extend(news.notices);
                     wire::encode(&News { notices: Vec::from_iter(told), ..news }).into()
                 }
+                FeedErrand::Propose(PostErrand::Peek(_)) => wire::encode(&told).into(),
                 FeedErrand::Propose(_) => answer.slice(..answer.len() / lie),
                 FeedErrand::Checklist(_) => answer.slice(..answer.len() / (lie + 1)),
             })
@@ -63,9 +66,13 @@ fn lying_courier(world: &World) -> Lie {
 fn make_lying_holder(server: &SimServer) {
     server.restart_answering(|node, router| {
         let node = node.clone();
-        router.route::<Propose>(move |_, Propose(proposal)| {
-            std::future::ready(Ok(Vote::sign(&node.identity, &proposal, true, 0, None)))
-        });
+        let agree = move |role, proposal: Proposal| {
+            let verdict = Verdict::plain(Outcome::Agreed);
+            std::future::ready(Ok(Vote::sign(&node.identity, role, &proposal, verdict)))
+        };
+        let confirm = agree.clone();
+        router.route::<Propose>(move |_, Propose(proposal)| agree(Role::Acceptor, proposal));
+        router.route::<Confirm>(move |_, Confirm(proposal)| confirm(Role::Sample, proposal));
         router.route::<Tell>(async |_, _| ());
         router.route::<Summary>(async |_, _| vec![[0; 8]; 256]);
         router.route::<Pull>(async |_, _| Vec::new());
@@ -173,7 +180,7 @@ fn entries_outlive_a_power_cut_of_the_whole_fleet_and_three_losses_of_a_tenth() 
         let reporter = User::reporter(&cluster, Lane::Desk).await;
         let key = reporter.publish(&world, 1000).await;
         reporter.wait_for_edition(reporter.post(&feed, "Shown", &key).await).await;
-        // Only the witnesses have this one, and its edition is long past when they return.
+        // Its edition is long past when the servers return.
         reporter.post(&feed, "Waiting", &key).await;
         cluster.servers.iter().for_each(SimServer::lose_power);
         for server in &cluster.servers {
@@ -183,7 +190,10 @@ fn entries_outlive_a_power_cut_of_the_whole_fleet_and_three_losses_of_a_tenth() 
         assert_newcomer_reads(&cluster, &feed, 2).await;
 
         for number in 3..6 {
-            assert_eq!(reporter.post(&feed, "Before a loss", &key).await.number, number);
+            assert_eq!(
+                reporter.post(&feed, &format!("Before loss {number}"), &key).await.number,
+                number
+            );
             cluster.crash_fraction(0.1);
             sleep(3 * cluster.plan.grace).await;
         }
@@ -192,7 +202,7 @@ fn entries_outlive_a_power_cut_of_the_whole_fleet_and_three_losses_of_a_tenth() 
 }
 
 #[test]
-fn taking_every_witness_hides_nothing_and_only_delays_the_next_post() {
+fn taking_every_acceptor_hides_nothing_and_only_delays_the_next_post() {
     World::run(2, async |world| {
         let (cluster, feed) = (start(&world, 75), new_feed(&world, "Lantern"));
         let reporter = User::reporter(&cluster, Lane::Desk).await;
@@ -200,10 +210,70 @@ fn taking_every_witness_hides_nothing_and_only_delays_the_next_post() {
         reporter.wait_for_edition(reporter.post(&feed, "First", &key).await).await;
         sleep(3 * SECOND).await;
         let roster = reporter.client.carrier().directory().current();
-        for witness in shelf_net::notices::witnesses(&roster, feed.address().id()) {
-            cluster.server(&witness.id()).kill();
+        for acceptor in acceptors(&roster, feed.address().id()).members() {
+            cluster.server(&acceptor.id()).kill();
         }
         assert_newcomer_reads(&cluster, &feed, 1).await;
         assert_eq!(reporter.post(&feed, "Second", &key).await.number, 2);
+    });
+}
+
+#[test]
+fn a_confirmed_post_survives_the_wiping_of_all_its_acceptors_before_its_edition() {
+    World::run(3, async |world| {
+        let plan = Plan { servers: 150, slots: 300, grace: 120 * SECOND, ..Plan::default() };
+        let (cluster, feed) = (Cluster::start(&world, plan), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        let key = reporter.publish(&world, 1000).await;
+        // Begun just after an edition, it is confirmed a minute before the next.
+        let editions = Editions::of(&cluster.network.network, feed.address().id());
+        reporter
+            .wait_for_edition(Posted {
+                number: 0,
+                edition: editions.next(reporter.now().as_secs()),
+            })
+            .await;
+        let first = reporter.post(&feed, "First", &key).await;
+        let roster = reporter.client.carrier().directory().current();
+        let wiped = acceptors(&roster, feed.address().id());
+        let wiped: Vec<_> = wiped.members().iter().map(|it| cluster.server(&it.id())).collect();
+        wiped.iter().for_each(|server| server.wipe());
+        wiped.iter().for_each(|server| server.restart());
+        // A second start must not pass for one with a whole disk.
+        sleep(SECOND / 20).await;
+        wiped.iter().for_each(|server| server.kill());
+        wiped.iter().for_each(|server| server.restart());
+        assert!(wiped.len() == 15 && reporter.now().as_secs() + 30 < first.edition);
+
+        let other = User::reporter(&cluster, Lane::Desk).await;
+        let second = other.post(&feed, "Second", &key).await;
+        assert_eq!((first.number, second.number), (1, 2));
+        other.wait_for_edition(second).await;
+        assert_newcomer_reads(&cluster, &feed, 2).await;
+    });
+}
+
+#[test]
+fn a_post_that_only_its_acceptors_have_is_not_confirmed() {
+    World::run(4, async |world| {
+        let (cluster, feed) = (start(&world, 75), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        let key = reporter.publish(&world, 1000).await;
+        let roster = reporter.client.carrier().directory().current();
+        let acceptors = acceptors(&roster, feed.address().id());
+        let acceptors = Vec::from_iter(
+            acceptors.members().iter().map(|it| cluster.server(&it.id()).machine.id()),
+        );
+        // Nothing that names the feed reaches the others, but for a lone question about its notice.
+        let feed_key = wire::encode(&feed.author(b""))[..32].to_vec();
+        let _tap = world.tap(move |packet| {
+            let named = packet.bytes.windows(32).filter(|it| **it == feed_key).count();
+            let allowed = if packet.call_kind() == Some(Confirm::KIND) { 2 } else { 0 };
+            if named > allowed && !acceptors.contains(&packet.to) {
+                (packet.reset, packet.bytes) = (true, Vec::new());
+            }
+        });
+        let posted = reporter.feeds.post(&feed, post("Story", &key)).await;
+        assert!(matches!(posted, Err(PostError::Unconfirmed)), "{posted:?}");
     });
 }

@@ -11,7 +11,8 @@ use shelf_client::carrier::Route;
 use shelf_format::{StripeName, feed::FeedId};
 use shelf_net::{
     errand::Errand,
-    notices::{FeedErrand, Since, Step},
+    notices::{FeedErrand, Since},
+    proposals::PostErrand,
     roster::House,
 };
 use shelf_sim::World;
@@ -62,8 +63,10 @@ async fn label(crowd: &Crowd, index: usize, polls: bool) {
 async fn stack_owners(crowd: &Crowd, seen: &Seen) -> BTreeMap<Vec<StripeName>, usize> {
     let mut files = crowd.stories.lock().clone();
     for errand in seen.lock().values().flatten() {
-        let Errand::Feed(FeedErrand::Propose(proposal)) = errand else { continue };
-        let Step::Announce(notice) = &proposal.step else { continue };
+        let Errand::Feed(FeedErrand::Propose(PostErrand::Submit(proposal))) = errand else {
+            continue;
+        };
+        let Some(notice) = proposal.step.notice() else { continue };
         let feed = crowd.feeds.iter().position(|it| it.address().id() == notice.feed()).unwrap();
         let page = notice.open(&crowd.feeds[feed].address()).unwrap().newest.unwrap();
         files.push((feed, page.keys[0].clone()));

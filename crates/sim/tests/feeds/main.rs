@@ -1,6 +1,8 @@
 //! Feeds on a simulated network. The ignored tests are the full-size runs that the docs quote.
 
+mod by_hand;
 mod censor;
+mod closing;
 mod crowd;
 mod faults;
 mod following;

@@ -7,12 +7,18 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rand::Rng;
-use shelf_net::{lane::Lane, notices::witnesses, rpc::Call};
+use shelf_net::{
+    errand::Errand,
+    lane::Lane,
+    notices::{Editions, FeedErrand},
+    proposals::{PostErrand, acceptors},
+    rpc::Call,
+};
 use shelf_server::notices::Propose;
 use shelf_sim::{Cluster, Plan, World};
 use tokio::time::sleep;
 
-use crate::{SECOND, User, for_seeds, new_feed};
+use crate::{SECOND, User, for_seeds, new_feed, record_errands};
 
 const POSTS: usize = 20;
 const DECOYS: u64 = 1000;
@@ -23,9 +29,14 @@ const STALL: Duration = Duration::from_secs(2);
 enum Spy {
     /// Sees only the editions. In half of them it stalls a client for two seconds in every three.
     Alone,
-    /// Also runs one of the feed's witnesses, which sees each step of a post as it is made. It
+    /// Also runs one of the feed's acceptors, and notes when each step of a post arrives there. It
     /// stalls a client in half of all two-second slots.
-    WithWitness,
+    WithAcceptor,
+    /// Has an acceptor too, and knows of the moments. Before half of them it stalls a client for two
+    /// seconds in every three, to push its steps on to the next.
+    Steering,
+    /// The control: like `WithAcceptor`, but it is told when each step reaches the courier.
+    WithCourier,
 }
 
 /// A client's schedule: a coin for each slot of time.
@@ -39,49 +50,65 @@ async fn trial(world: World, spy: Spy, period: Duration) -> (f64, bool) {
     let (feed, mut rng) = (new_feed(&world, "Lantern"), world.rng());
     let reporter = User::reporter(&cluster, Lane::Reader).await;
     let key = cluster.publish(&world.random_bytes(1000)).await.unwrap();
-    let first = reporter.post(&feed, "Before", &key).await.edition;
+    reporter.post(&feed, "Before", &key).await;
 
     let guard = || cluster.server(&reporter.client.carrier().paths()[0][0]).machine.id();
-    let witness =
-        witnesses(&reporter.client.carrier().directory().current(), feed.address().id())[0];
-    let (spying, witness) = (guard(), cluster.server(&witness.id()).machine.id());
+    let acceptor = acceptors(&reporter.client.carrier().directory().current(), feed.address().id())
+        .members()[0];
+    let (spying, acceptor) = (guard(), cluster.server(&acceptor.id()).machine.id());
     let (suspect, schedule, start) =
         (reporter.client.machine.id(), rng.random::<u64>(), reporter.now() - world.elapsed());
-    // An edition takes the posts from three seconds before the last one.
-    let edition_of = move |time: u64| (time + 3 + period.as_secs() - first) / period.as_secs();
-    let slots = Arc::new(Mutex::new(Vec::new()));
-    let seen = slots.clone();
+    let editions = Editions::of(&cluster.network.network, feed.address().id());
+    // A step goes at the first moment that is a second or two away, and the last step at the next.
+    let moment_of = move |time: u64| editions.next_moment(time + 2);
+    let edition_of = move |time: u64| editions.next(moment_of(time) + 1);
+    let (arrivals, errands) = (Arc::new(Mutex::new(Vec::new())), record_errands(&cluster));
+    let seen = arrivals.clone();
     let _tap = world.tap(move |packet| {
         let time = start + packet.at;
         let (slot, is_uplink) =
             (time.as_secs() / STALL.as_secs(), (packet.from, packet.to) == (suspect, spying));
-        let cycle = time.as_secs() / 3 * 3;
+        let cycle = Duration::from_secs(time.as_secs() / 3 * 3);
         let stalled_until = match spy {
-            Spy::Alone => coin(schedule, edition_of(time.as_secs()))
-                .then(|| Duration::from_secs(cycle) + STALL),
-            Spy::WithWitness => (slot % 2 == u64::from(coin(schedule, slot / 2)))
-                .then(|| Duration::from_secs((slot + 1) * STALL.as_secs())),
+            Spy::Alone => coin(schedule, edition_of(time.as_secs())).then(|| cycle + STALL),
+            Spy::Steering => coin(schedule, moment_of(time.as_secs())).then(|| cycle + STALL),
+            Spy::WithAcceptor | Spy::WithCourier => (slot % 2
+                == u64::from(coin(schedule, slot / 2)))
+            .then(|| Duration::from_secs((slot + 1) * STALL.as_secs())),
         };
         if is_uplink {
             packet.delay += stalled_until.unwrap_or(time).saturating_sub(time);
-        } else if packet.to == witness && packet.call_kind() == Some(Propose::KIND) {
-            seen.lock().push(slot);
+        } else if packet.to == acceptor && packet.call_kind() == Some(Propose::KIND) {
+            seen.lock().push(time);
         }
     });
 
-    let mut editions = Vec::new();
-    for _ in 0..POSTS {
+    let mut appeared = Vec::new();
+    for number in 0..POSTS {
         sleep(rng.random_range(period / 2..period * 2)).await;
-        editions.push(edition_of(reporter.post(&feed, "Story", &key).await.edition - 4));
+        appeared.push(reporter.post(&feed, &format!("Story {number}"), &key).await.edition);
+    }
+    let mut times = Vec::from_iter(arrivals.lock().iter().map(Duration::as_secs));
+    assert!(times.len() >= POSTS);
+    assert!(
+        times.iter().all(|time| editions.next_moment(*time) == *time),
+        "a step came between moments"
+    );
+    if spy == Spy::WithCourier {
+        let errands = errands.lock();
+        let steps = errands
+            .iter()
+            .filter(|it| matches!(it.2, Errand::Feed(FeedErrand::Propose(PostErrand::Submit(_)))));
+        times = steps.map(|(at, ..)| (reporter.now() - at.elapsed()).as_secs()).collect();
     }
     // A post should come more often where the client was left alone.
     let fit = |schedule: u64| match spy {
-        Spy::Alone => editions.iter().filter(|edition| !coin(schedule, **edition)).count(),
-        Spy::WithWitness => slots
-            .lock()
-            .iter()
-            .filter(|slot| **slot % 2 != u64::from(coin(schedule, **slot / 2)))
-            .count(),
+        Spy::Alone => appeared.iter().filter(|edition| !coin(schedule, **edition)).count(),
+        Spy::Steering => times.iter().filter(|moment| !coin(schedule, **moment)).count(),
+        Spy::WithAcceptor | Spy::WithCourier => {
+            let slots = times.iter().map(|time| time / STALL.as_secs());
+            slots.filter(|slot| slot % 2 != u64::from(coin(schedule, slot / 2))).count()
+        }
     };
     let wins = (0..DECOYS).map(|decoy| (fit(schedule).cmp(&fit(decoy)) as i32 + 1) as f64 / 2.0);
     (wins.sum::<f64>() / DECOYS as f64, guard() == spying)
@@ -97,10 +124,17 @@ fn play(spy: Spy, period: Duration, seeds: std::ops::Range<u64>) -> f64 {
     auc
 }
 
-/// The control. It is also a limit that the threat model states.
+/// The control, which also checks that the acceptor hears of a post only at the feed's moments.
 #[test]
-fn a_guard_with_one_of_the_feeds_witnesses_finds_the_poster() {
-    assert!(play(Spy::WithWitness, 20 * SECOND, 0..1) > 0.99);
+fn a_guard_finds_the_poster_with_its_courier_and_an_acceptor_learns_only_moments() {
+    assert!(play(Spy::WithCourier, 20 * SECOND, 0..1) > 0.99);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn a_guard_with_one_of_the_feeds_acceptors_does_not_find_the_poster() {
+    assert!(play(Spy::WithAcceptor, 20 * SECOND, 0..48) <= 0.65);
+    assert!(play(Spy::Steering, 300 * SECOND, 0..24) <= 0.65);
 }
 
 #[test]

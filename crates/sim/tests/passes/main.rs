@@ -4,6 +4,7 @@ mod homes;
 mod linking;
 mod notices;
 mod paying;
+mod posts;
 mod reporters;
 mod seats;
 #[path = "../privacy/stats.rs"]

@@ -272,7 +272,8 @@ fn a_new_feed_costs_a_token_each_post_one_more_and_closing_none() {
         let key = home.memo(&cluster).await.unwrap();
         let post = feeds::Post { title: "Story".into(), key, replaces: None, copies: 1 };
         for unspent in [1, 0] {
-            feeds.post(&feed, post.clone()).await.unwrap();
+            let post = feeds::Post { title: format!("Story {unspent}"), ..post.clone() };
+            feeds.post(&feed, post).await.unwrap();
             assert_eq!(home.unspent(), unspent);
         }
         // Anyone can work this out from the feed's id, so a seized home must not hold it.
@@ -302,7 +303,8 @@ fn a_feed_pays_once_for_each_share_of_a_longer_notice() {
         // Each post stores 4 more copies of the story and 5 of its page. Five keys take 3 shares.
         for cost in [9 + 3, 9] {
             let before = home.unspent();
-            feeds.post(&feed, post.clone()).await.unwrap();
+            let key = cluster.publish(&world.random_bytes(2000)).await.unwrap();
+            feeds.post(&feed, feeds::Post { key, ..post.clone() }).await.unwrap();
             assert_eq!(before - home.unspent(), cost);
         }
         let before = home.unspent();

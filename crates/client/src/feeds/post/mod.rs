@@ -1,38 +1,43 @@
-//! Posting: publish a page that adds the entry, then have the witnesses agree on its notice.
+//! Posting: wait for the feed's turn, publish a page that adds the entry, and announce its notice.
 //!
-//! A poster that loses a race builds on the winner's page and tries again. So machines that post
-//! at once get different numbers, and neither entry is lost.
+//! Machines that post at once take turns, in the order that they came. So each gets its own number,
+//! and pays for one page. One that loses its turn through a fault builds on the winner's page.
 
+mod closing;
 mod copies;
+mod delivery;
+mod history;
 mod order;
 mod proposer;
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, Weak},
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 use shelf_format::{
     FileKey,
     feed::{
-        COPIES_MAX, Entry, FeedId, FeedSecret, Keys, Link, PAGE_ENTRIES_MAX, Page, Pointer,
+        COPIES_MAX, Entry, FeedId, FeedSecret, Link, Notice, PAGE_ENTRIES_MAX, Page, Pointer,
         TITLE_BYTES_MAX,
     },
+    printable::is_blank,
 };
+use shelf_net::{roster::NotSwitchedOver, wire};
 
-pub use self::order::Preview;
+pub use self::{closing::Closing, order::Preview};
 use self::{
+    delivery::Delivery,
+    history::History,
     order::{Order, Placed},
-    proposer::Proposer,
+    proposer::{Proposer, base},
 };
-use super::worker::read_page;
 use crate::{Client, FetchError, PublishError};
 
-/// A poster that has lost this many races in a row gives up.
-const ATTEMPTS_MAX: u32 = 64;
-/// Tries at each copy of a page.
-const PAGE_TRIES: usize = 3;
+/// A poster whose announcement has failed this often gives up.
+const ATTEMPTS_MAX: u32 = 16;
+/// A post that is among this many newest entries is not added again.
+const RECENT_ENTRIES: u64 = PAGE_ENTRIES_MAX as u64;
+/// A preview looks this far back for the entry that a post corrects.
+const SEARCHED_ENTRIES: u64 = 200;
 
 /// An entry to add.
 #[derive(Clone)]
@@ -56,7 +61,7 @@ pub struct Posted {
 /// Why a post or a closing failed.
 #[derive(Debug, thiserror::Error)]
 pub enum PostError {
-    #[error("a title must not be empty or longer than {TITLE_BYTES_MAX} bytes")]
+    #[error("a title must have something visible in it, and at most {TITLE_BYTES_MAX} bytes")]
     Title,
     #[error("a story can have 1 to {COPIES_MAX} copies")]
     Copies,
@@ -79,10 +84,18 @@ pub enum PostError {
     #[error("the servers have no room for another feed. Tell a steward")]
     Full,
     #[error(
-        "the servers did not confirm it, but it may still appear. Look at the feed after its next \
-         edition before you try again"
+        "the servers did not confirm it, but it may still appear. Run the same command again, \
+         which adds nothing twice"
     )]
     Unconfirmed,
+    #[error("this network has no entries of the feed. Closing it all the same takes a pass")]
+    Unknown,
+    #[error(
+        "someone else with the feed's secret has just changed it. Look at it and close it again"
+    )]
+    Changed,
+    #[error(transparent)]
+    NotSwitchedOver(#[from] NotSwitchedOver),
     #[error("cannot read the story")]
     Story(#[from] FetchError),
     #[error(transparent)]
@@ -90,17 +103,23 @@ pub enum PostError {
 }
 
 pub(super) struct Poster {
-    client: Client,
-    /// One client's posts to a feed take turns, so that they do not race each other.
-    turns: Mutex<BTreeMap<FeedId, Weak<tokio::sync::Mutex<()>>>>,
+    pub(super) client: Client,
+    turns: Mutex<BTreeMap<FeedId, Turn>>,
 }
+
+/// One client's posts to a feed go one at a time. It holds the name in the acceptors' line of a post
+/// that did not finish, so that the next one need not wait for that place to lapse.
+type Turn = Arc<tokio::sync::Mutex<Option<[u8; 16]>>>;
 
 /// One post's tries.
 struct Attempts<'a> {
     client: &'a Client,
     secret: &'a FeedSecret,
-    placed: &'a Placed<'a>,
-    entries: Vec<Entry>,
+    posts: &'a [Post],
+    /// The feed as it was last read.
+    history: History,
+    /// The order and its entries. A repeated post needs none.
+    paid: Option<(Placed<'a>, Vec<Entry>)>,
     /// The page that was last published, and the state that it builds on.
     draft: Option<(Link, Pointer)>,
     /// The lowest number that the first entry has been announced under.
@@ -117,21 +136,22 @@ impl Poster {
         secret: &FeedSecret,
         posts: Vec<Post>,
     ) -> Result<Posted, PostError> {
-        let client = &self.client;
-        let placed = &self.order(secret, &posts).await?.place().await?;
-        let entries =
-            posts.iter().zip(placed.stories().await?).map(|it| entry(secret, it)).collect();
-
-        let _turn = self.turn(secret).lock_owned().await;
-        let mut proposer = Proposer::new(client, secret)?.paying_through(placed);
-        let mut attempts =
-            Attempts { client, secret, placed, entries, draft: None, announced_from: None };
+        let (mut attempts, newest) = Attempts::begin(&self.client, secret, &posts).await?;
+        if attempts.find_own().is_none() {
+            attempts.pay(newest.as_ref()).await?;
+        }
+        let mut turn = self.turn(secret).lock_owned().await;
+        let poster = *turn.get_or_insert(name(secret, &posts, Named::Poster));
+        let mut proposer = Proposer::new(&self.client, secret, poster, newest);
         let posted = attempts.run(&mut proposer).await.map_err(|error| match error {
             PostError::Closed => error,
             _ if proposer.may_have_announced() => PostError::Unconfirmed,
             _ => error,
         })?;
-        placed.finish().await;
+        *turn = None;
+        if let Some(placed) = attempts.placed() {
+            placed.finish().await;
+        }
         Ok(posted)
     }
 
@@ -140,128 +160,182 @@ impl Poster {
         secret: &FeedSecret,
         post: &Post,
     ) -> Result<Preview, PostError> {
-        Ok(self.order(secret, std::slice::from_ref(post)).await?.preview().await)
-    }
-
-    /// Copies cost room for good, so a post that is sure to fail must fail here.
-    async fn order<'a>(
-        &'a self,
-        secret: &'a FeedSecret,
-        posts: &'a [Post],
-    ) -> Result<Order<'a>, PostError> {
-        if !(1..=PAGE_ENTRIES_MAX).contains(&posts.len()) {
-            return Err(PostError::Entries);
+        let posts = std::slice::from_ref(post);
+        let (attempts, newest) = Attempts::begin(&self.client, secret, posts).await?;
+        let mut preview = attempts.order(newest.as_ref()).await?.preview();
+        if attempts.find_own().is_some() {
+            preview.plan = Default::default();
         }
-        posts.iter().try_for_each(Post::check)?;
-        let (mut proposer, mut newest) = (Proposer::new(&self.client, secret)?, None);
-        if self.client.wallet().is_some()
-            || posts.iter().any(|it| it.copies > 1 || it.replaces.is_some())
-        {
-            let _turn = self.turn(secret).lock_owned().await;
-            let base;
-            (base, newest) = proposer.look().await?;
-            check_corrections(posts.iter().map(|post| post.replaces), base.last())?;
+        let pointer = &attempts.history.pointer;
+        if let Some(number) = post.replaces.filter(|it| pointer.last() - it < SEARCHED_ENTRIES) {
+            let history = History::read(&self.client, pointer, number).await;
+            preview.corrects = history.entries.get(&number).map(|entry| entry.title.clone());
         }
-        Order::new(&self.client, secret, posts, newest.as_ref()).await
+        Ok(preview)
     }
 
-    pub(super) async fn close(
-        &self,
-        secret: &FeedSecret,
-        trusted: Option<u64>,
-    ) -> Result<Posted, PostError> {
-        Proposer::new(&self.client, secret)?.close(trusted).await
-    }
-
-    fn turn(&self, secret: &FeedSecret) -> Arc<tokio::sync::Mutex<()>> {
-        let (mut turns, feed) = (self.turns.lock(), secret.address().id());
-        turns.retain(|_, turn| turn.strong_count() > 0);
-        let turn = turns.get(&feed).and_then(Weak::upgrade).unwrap_or_default();
-        turns.insert(feed, Arc::downgrade(&turn));
-        turn
+    fn turn(&self, secret: &FeedSecret) -> Turn {
+        let mut turns = self.turns.lock();
+        let is_idle = |turn: &Turn| {
+            Arc::strong_count(turn) == 1 && turn.try_lock().is_ok_and(|name| name.is_none())
+        };
+        turns.retain(|_, turn| !is_idle(turn));
+        turns.entry(secret.address().id()).or_default().clone()
     }
 }
 
 impl Post {
     /// Refuses what can be refused without the network.
     pub fn check(&self) -> Result<(), PostError> {
-        if self.title.trim().is_empty() || self.title.len() > TITLE_BYTES_MAX {
+        if is_blank(&self.title) || self.title.len() > TITLE_BYTES_MAX {
             return Err(PostError::Title);
         }
         if (1..=COPIES_MAX).contains(&self.copies) { Ok(()) } else { Err(PostError::Copies) }
     }
+
+    /// Whether `entry` is all that this post asks for.
+    fn is_met_by(&self, entry: &Entry) -> bool {
+        (&entry.title, &entry.keys[0], entry.replaces) == (&self.title, &self.key, self.replaces)
+            && entry.keys.len() >= self.copies
+    }
 }
 
-impl Attempts<'_> {
+impl<'a> Attempts<'a> {
+    /// Checks the posts, and reads the feed as the couriers have it. Also returns its notice.
+    async fn begin(
+        client: &'a Client,
+        secret: &'a FeedSecret,
+        posts: &'a [Post],
+    ) -> Result<(Self, Option<Notice>), PostError> {
+        if !(1..=PAGE_ENTRIES_MAX).contains(&posts.len()) {
+            return Err(PostError::Entries);
+        }
+        posts.iter().try_for_each(Post::check)?;
+        client.has_pass().then_some(()).ok_or(PublishError::NoPass)?;
+        let newest = Delivery::new(client, secret).peek().await?;
+        let history = History::default();
+        let mut this =
+            Self { client, secret, posts, history, paid: None, draft: None, announced_from: None };
+        this.read(&base(secret, newest.as_ref())?).await?;
+        Ok((this, newest))
+    }
+
+    /// Copies cost room for good, so a post that is sure to fail must fail here.
+    async fn order(&self, newest: Option<&Notice>) -> Result<Order<'a>, PostError> {
+        check_corrections(
+            self.posts.iter().map(|post| post.replaces),
+            self.history.pointer.last(),
+        )?;
+        Order::new(self.client, self.secret, self.posts, newest).await
+    }
+
+    /// Checks the whole cost, and makes the entries with their copies.
+    async fn pay(&mut self, newest: Option<&Notice>) -> Result<(), PostError> {
+        let placed = self.order(newest).await?.place().await?;
+        let entry = |(post, (keys, size)): (&Post, _)| Entry {
+            // So a repeated post makes the same page, which is paid for.
+            id: name(self.secret, std::slice::from_ref(post), Named::Entry),
+            title: post.title.clone(),
+            keys,
+            size,
+            replaces: post.replaces,
+            edition: 0,
+        };
+        let entries = self.posts.iter().zip(placed.stories().await?).map(entry).collect();
+        self.paid = Some((placed, entries));
+        // On a slow lane that takes minutes, and other machines should not wait for it.
+        self.client.await_randomizers().await;
+        Ok(())
+    }
+
     async fn run(&mut self, proposer: &mut Proposer<'_>) -> Result<Posted, PostError> {
         for _ in 0..ATTEMPTS_MAX {
-            let pointer = proposer.claim().await?;
-            let edition = proposer.edition();
-            let (next, posted) = match &self.draft {
-                Some((page, base)) if *base == pointer => {
-                    let posted = Posted { number: pointer.last() + 1, edition };
-                    (pointer.advanced(Link { edition, ..page.clone() }), posted)
-                }
-                // It got in although the answer was lost, but perhaps with too few witnesses.
-                _ if let Some(posted) = self.find_own(&pointer).await? => (pointer, posted),
-                _ => {
-                    // This takes long, so the claim is made again afterwards.
-                    self.draft = Some((self.publish_page(&pointer).await?, pointer));
-                    continue;
-                }
+            let pointer = proposer.claim(self.placed()).await?;
+            let newest = proposer.newest.clone();
+            let own = tokio::select! {
+                biased;
+                own = self.prepare(&pointer, newest.as_ref()) => own?,
+                never = proposer.keep_turn() => match never {},
             };
-            self.announced_from = Some(posted.number.min(self.announced_from.unwrap_or(u64::MAX)));
-            if proposer.announce(edition, None, &next).await? {
-                return Ok(posted);
+            let number = own.map_or(pointer.last() + 1, |own| own.number);
+            self.announced_from = Some(number.min(self.announced_from.unwrap_or(number)));
+            // An entry that is there already may have reached too few servers, so it is announced too.
+            let page = self.draft.as_ref().filter(|_| own.is_none()).map(|(page, _)| page);
+            let next = |edition| match page {
+                Some(page) => pointer.advanced(Link { edition, ..page.clone() }),
+                None => pointer.clone(),
+            };
+            if let Some(edition) = proposer.announce(self.placed(), next).await? {
+                return Ok(own.unwrap_or(Posted { number, edition }));
             }
         }
         Err(PostError::Contended)
     }
 
-    /// Looks for the first entry in the pages that an earlier announcement could have reached.
-    async fn find_own(&self, pointer: &Pointer) -> Result<Option<Posted>, PostError> {
-        let Some(from) = self.announced_from else { return Ok(None) };
-        let mut next = pointer.newest.clone();
-        while let Some(link) = next.filter(|link| link.number >= from) {
-            let page = read_copies(self.client, &link).await.ok_or(PostError::Unconfirmed)?;
-            if let Some((number, own)) = page.numbered().find(|it| it.1.id == self.entries[0].id) {
-                return Ok(Some(Posted { number, edition: own.edition }));
-            }
-            next = page.earlier.filter(|_| page.first > from);
+    /// Finds the posts in the state `pointer`, or else sees to it that `draft` adds them to that.
+    async fn prepare(
+        &mut self,
+        pointer: &Pointer,
+        newest: Option<&Notice>,
+    ) -> Result<Option<Posted>, PostError> {
+        if self.draft.as_ref().is_some_and(|(_, base)| base == pointer) {
+            return Ok(None);
         }
+        self.read(pointer).await?;
+        if let Some(own) = self.find_own() {
+            return Ok(Some(own));
+        }
+        if self.paid.is_none() {
+            self.pay(newest).await?;
+        }
+        let (placed, entries) = self.paid.as_ref().expect("it has just been paid for");
+        check_corrections(entries.iter().map(|entry| entry.replaces), pointer.last())?;
+        // If the newest page cannot be found, the new one only links to it. Otherwise whoever
+        // took that page's holders would stop the feed for good.
+        let page = Page::after(self.secret.name(), pointer, self.history.newest.clone(), entries);
+        let keys = placed.page(&page, pointer).await?;
+        self.draft = Some((Link { number: page.last(), edition: 0, keys }, pointer.clone()));
         Ok(None)
     }
 
-    /// Publishes the page that adds the entries to `pointer`. Its link has no edition yet.
-    async fn publish_page(&self, pointer: &Pointer) -> Result<Link, PostError> {
-        check_corrections(self.entries.iter().map(|entry| entry.replaces), pointer.last())?;
-        // If the newest page cannot be found, the new one only links to it. Otherwise whoever
-        // took that page's holders would stop the feed for good.
-        let newest = match &pointer.newest {
-            Some(link) => read_copies(self.client, link).await,
-            None => None,
-        };
-        let page = Page::after(self.secret.name(), pointer, newest, &self.entries);
-        let keys = self.placed.page(&page, pointer).await?;
-        Ok(Link { number: page.last(), edition: 0, keys })
-    }
-}
-
-/// A repeated post gets the same id, so that its page is the one that is paid for.
-fn entry(secret: &FeedSecret, (post, (keys, size)): (&Post, (Keys, u64))) -> Entry {
-    let asked = shelf_net::wire::encode(&(&post.title, post.key.expose_text(), post.replaces));
-    let id = *copies::ticket(secret, &asked, 0).first_chunk().expect("an id is shorter");
-    Entry { id, title: post.title.clone(), keys, size, replaces: post.replaces, edition: 0 }
-}
-
-async fn read_copies(client: &Client, link: &Link) -> Option<Page> {
-    for key in link.keys.iter().cycle().take(PAGE_TRIES * link.keys.len()) {
-        let page = read_page(client, link, key, client.carrier().flow()).await;
-        if page.is_some() {
-            return page;
+    /// Reads the recent entries, and all that an earlier announcement could be among.
+    async fn read(&mut self, pointer: &Pointer) -> Result<(), PostError> {
+        let recent = pointer.last().saturating_sub(RECENT_ENTRIES) + 1;
+        let announced = self.announced_from.unwrap_or(u64::MAX);
+        if self.history.pointer != *pointer || !self.history.is_whole_from(announced) {
+            self.history = History::read(self.client, pointer, recent.min(announced)).await;
         }
+        let is_known = self.history.is_whole_from(announced) || self.find_own().is_some();
+        is_known.then_some(()).ok_or(PostError::Unconfirmed)
     }
-    None
+
+    /// Where the posts are in the feed as it was last read.
+    fn find_own(&self) -> Option<Posted> {
+        let entries = &self.history.entries;
+        let starts_at = |first: u64| {
+            let is_at =
+                |(at, post): (u64, &Post)| entries.get(&at).is_some_and(|it| post.is_met_by(it));
+            (first..).zip(self.posts).all(is_at)
+        };
+        let (number, entry) = entries.iter().rev().find(|(number, _)| starts_at(**number))?;
+        Some(Posted { number: *number, edition: entry.edition })
+    }
+
+    fn placed(&self) -> Option<&Placed<'a>> {
+        self.paid.as_ref().map(|(placed, _)| placed)
+    }
+}
+
+enum Named {
+    Entry,
+    Poster,
+}
+
+/// A name that the same posts to the same feed always get, and that only its secret can work out.
+fn name(secret: &FeedSecret, posts: &[Post], named: Named) -> [u8; 16] {
+    let asked = posts.iter().map(|it| (&it.title, it.key.expose_text(), it.replaces));
+    let ticket = copies::ticket(secret, &wire::encode(&asked.collect::<Vec<_>>()), named as usize);
+    *ticket.first_chunk().expect("a name is shorter")
 }
 
 /// Refuses a correction of an entry that would not come before it.

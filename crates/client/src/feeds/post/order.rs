@@ -7,12 +7,9 @@ use shelf_net::{notices::feed_subject, token::witness::Voucher};
 use super::{
     Post, PostError,
     copies::{Pages, Story, room_ticket},
-    read_copies,
 };
 use crate::{About, Client, Plan, Work};
 
-/// Each leads about 20 entries further back.
-const PAGES_SEARCHED_MAX: usize = 10;
 /// The longest notice takes this many.
 const SHARES_MAX: u8 = 11;
 
@@ -22,7 +19,6 @@ pub(super) struct Order<'a> {
     secret: &'a FeedSecret,
     posts: &'a [Post],
     stories: Vec<Story>,
-    base: Pointer,
     plan: Plan,
 }
 
@@ -56,28 +52,12 @@ impl<'a> Order<'a> {
         let base = newest.and_then(|it| it.open(&secret.address()).ok()).unwrap_or_default();
         let held = newest.map_or(0, Notice::shares);
         Pages::new(secret, posts, &base).plan(&mut plan, secret, (&base, held), &posts[0].key)?;
-        Ok(Self { client, secret, posts, stories, base, plan })
+        Ok(Self { client, secret, posts, stories, plan })
     }
 
-    /// Of the first post.
-    pub(super) async fn preview(self) -> Preview {
-        let corrects = match self.posts[0].replaces {
-            Some(number) => self.title_of(number).await,
-            None => None,
-        };
-        Preview { story: self.stories[0].about().clone(), corrects, plan: self.plan }
-    }
-
-    async fn title_of(&self, number: u64) -> Option<String> {
-        let mut link = self.base.newest.clone()?;
-        for _ in 0..PAGES_SEARCHED_MAX {
-            let page = read_copies(self.client, &link).await?;
-            if let Some((_, entry)) = page.numbered().find(|it| it.0 == number) {
-                return Some(entry.title.clone());
-            }
-            link = page.earlier?;
-        }
-        None
+    /// Of the first post, without the title that it corrects.
+    pub(super) fn preview(self) -> Preview {
+        Preview { story: self.stories[0].about().clone(), corrects: None, plan: self.plan }
     }
 
     pub(super) async fn place(self) -> Result<Placed<'a>, PostError> {

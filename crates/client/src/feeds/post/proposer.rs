@@ -1,254 +1,146 @@
-//! The proposer of Paxos: claims a ballot from a feed's witnesses, and announces a notice under it.
+//! The proposer of Paxos: waits its turn for a ballot, and announces a notice under it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{convert::Infallible, ops::Range, time::Duration};
 
-use rand::Rng;
 use shelf_format::{
-    feed::{Ballot, FeedSecret, NOTICE_BYTES_MAX, Notice, Pointer},
+    feed::{Ballot, FeedSecret, Notice, Pointer},
     layout::OpenError,
 };
-use shelf_net::{
-    errand::{Errand, Refusal},
-    lane::Direction,
-    notices::{Editions, FeedErrand, LEAD_MAX, Proposal, Step, Verdict, Votes, feed_subject},
-    token::witness::Voucher,
-    wire,
-};
-use tokio::time::{Instant, sleep, timeout};
+use shelf_net::proposals::{Outcome, Place, Step, Verdict, place_kept_for};
+use tokio::time::{Instant, sleep};
 
-use super::{PostError, Posted, order::Placed};
-use crate::{
-    Client, PublishError,
-    carrier::{Failure, Flow, Route, State},
-};
+use super::{PostError, delivery::Delivery, order::Placed};
+use crate::Client;
 
-/// A step fails after this long without a quorum's answer.
-const STEP_TIMEOUT: Duration = Duration::from_secs(60);
-/// Beyond its upload, one try may take this long before another courier is asked.
-const TRY_TIMEOUT: Duration = Duration::from_secs(15);
-const RETRY_WAIT: Duration = Duration::from_millis(250);
-/// A refusal that waiting does not mend is believed once it has come this often in a row.
-const REFUSALS_MIN: usize = 4;
-const CLAIMS_MAX: u32 = 64;
-/// The least time between the witnesses' clock and the edition. It doubles with each lost race.
-const LEAD_MIN: Duration = Duration::from_secs(3);
+/// A poster gives up after so long in line. Only a page of many copies on a slow lane takes longer.
+const WAIT_MAX: Duration = Duration::from_secs(3600);
 
 pub(super) struct Proposer<'a> {
     client: &'a Client,
     secret: &'a FeedSecret,
-    flow: Flow,
-    vouchers: BTreeMap<u8, Voucher>,
-    /// The shares of room that the witnesses last said the feed has.
-    held: u8,
-    newest: Option<Notice>,
-    placed: Option<&'a Placed<'a>>,
+    delivery: Delivery<'a>,
+    poster: [u8; 16],
+    /// That of its place in line, once it has one.
+    since: Option<u64>,
+    /// The highest round that the acceptors have seen, as far as it knows.
+    round: u64,
     ballot: Ballot,
-    /// The witnesses' time, and when they gave it.
-    clock: (u64, Instant),
-    /// Announcements that were not agreed.
-    losses: u32,
-    may_have_announced: bool,
+    /// The feed's newest notice, as of the last claim.
+    pub(super) newest: Option<Notice>,
+}
+
+/// The state that a post can build on, given the feed's newest notice.
+pub(super) fn base(secret: &FeedSecret, newest: Option<&Notice>) -> Result<Pointer, PostError> {
+    let Some(newest) = newest else { return Ok(Pointer::default()) };
+    match newest.open(&secret.address()) {
+        _ if newest.closed.is_some() => Err(PostError::Closed),
+        Ok(pointer) if pointer.can_advance() && newest.ballot.round < u64::MAX => Ok(pointer),
+        Err(OpenError::Newer) => Err(PostError::Newer),
+        _ => Err(PostError::Spoiled),
+    }
 }
 
 impl<'a> Proposer<'a> {
-    pub(super) fn new(client: &'a Client, secret: &'a FeedSecret) -> Result<Self, PostError> {
-        client.has_pass().then_some(()).ok_or(PublishError::NoPass)?;
-        Ok(Self {
-            client,
-            secret,
-            flow: client.carrier().flow(),
-            vouchers: BTreeMap::new(),
-            held: 0,
-            newest: None,
-            placed: None,
-            ballot: Ballot { round: 0, draw: [0; 8] },
-            clock: (0, Instant::now()),
-            losses: 0,
-            may_have_announced: false,
-        })
+    /// `poster` names it in the line, and `newest` is the feed's notice as far as is known.
+    pub(super) fn new(
+        client: &'a Client,
+        secret: &'a FeedSecret,
+        poster: [u8; 16],
+        newest: Option<Notice>,
+    ) -> Self {
+        let round = newest.as_ref().map_or(0, |it| it.ballot.round);
+        let (delivery, ballot) = (Delivery::new(client, secret), Ballot { round, draw: [0; 8] });
+        Self { client, secret, delivery, poster, since: None, round, ballot, newest }
     }
 
     /// Whether a notice has left this client, so that it may yet appear.
     pub(super) fn may_have_announced(&self) -> bool {
-        self.may_have_announced
+        self.delivery.has_sent_notice
     }
 
-    /// The same proposer, with its vouchers counted in an order.
-    pub(super) fn paying_through(self, placed: &'a Placed<'a>) -> Self {
-        Self { placed: Some(placed), ..self }
-    }
-
-    /// The feed's state and its newest notice. It pays for nothing, so a new feed stays unknown.
-    pub(super) async fn look(&mut self) -> Result<(Pointer, Option<Notice>), PostError> {
-        let step = Step::Claim(self.secret.claim(self.ballot));
-        let stamp = self.client.permit_key().await?.stamp(&step.subject());
-        let nonce = self.client.carrier().host().random();
-        let proposal = Proposal { step, stamp, nonce, vouchers: BTreeMap::new() };
-        if self.collect_votes(&proposal).await?.is_none() {
-            return Ok((Pointer::default(), None));
-        }
-        Ok((self.claim().await?, self.newest.clone()))
-    }
-
-    /// Wins a ballot, and returns the feed's state.
-    pub(super) async fn claim(&mut self) -> Result<Pointer, PostError> {
-        for lost in 0..CLAIMS_MAX {
-            // A rival's ballot is not known, so the steps grow until they pass it.
-            let verdict = self.try_claim(1 << (lost / 2).min(16)).await?;
-            match verdict.newest {
-                Some(newest) if newest.closed.is_some() => return Err(PostError::Closed),
-                Some(newest) if newest.ballot.round == u64::MAX => return Err(PostError::Spoiled),
-                Some(newest) if newest.ballot >= self.ballot => {
-                    self.ballot.round = newest.ballot.round;
+    /// Waits for its turn and wins a ballot. Returns the feed's state.
+    pub(super) async fn claim(
+        &mut self,
+        placed: Option<&Placed<'_>>,
+    ) -> Result<Pointer, PostError> {
+        let started = Instant::now();
+        while self.client.carrier().awake_since(started) < WAIT_MAX {
+            let round = self.round.checked_add(1).ok_or(PostError::Spoiled)?;
+            let ballot = Ballot { round, draw: self.client.carrier().host().random() };
+            let (since, poster) = (self.since, self.poster);
+            let claim = |moment| Step::Claim {
+                ballot,
+                place: Place { since: since.unwrap_or(moment), poster },
+            };
+            let (Verdict { outcome, promised, newest }, moment) = self.delivery.put(claim).await?;
+            let pointer = base(self.secret, newest.as_ref())?;
+            self.round = round.max(promised).max(newest.as_ref().map_or(0, |it| it.ballot.round));
+            (self.ballot, self.newest) = (ballot, newest);
+            self.since.get_or_insert(moment);
+            match outcome {
+                Outcome::Agreed if self.newest.as_ref().is_none_or(|it| it.ballot < ballot) => {
+                    self.since = Some(0);
+                    return Ok(pointer);
                 }
-                _ if !verdict.agreed => self.pause(lost).await,
-                None => return Ok(Pointer::default()),
-                Some(newest) => {
-                    return match newest.open(&self.secret.address()) {
-                        Ok(pointer) if pointer.can_advance() => Ok(pointer),
-                        Err(OpenError::Newer) => Err(PostError::Newer),
-                        _ => Err(PostError::Spoiled),
-                    };
-                }
+                Outcome::Agreed | Outcome::Refused => {}
+                Outcome::Unpaid => self.pay(placed, 0..1).await?,
+                Outcome::Full => return Err(PostError::Full),
             }
         }
         Err(PostError::Contended)
     }
 
-    /// The first edition that a notice sent now is sure to be in time for.
-    pub(super) fn edition(&self) -> u64 {
-        let lead = LEAD_MAX.min(LEAD_MIN * (1 << self.losses.min(8)));
-        let (time, heard_at) = self.clock;
-        let network = self.client.carrier().directory().network();
-        let editions = Editions::of(&network, self.secret.address().id());
-        editions.next(time + (heard_at.elapsed() + lead).as_secs())
+    /// Keeps the turn for as long as it runs. If that fails, the announcement will show it.
+    pub(super) async fn keep_turn(&mut self) -> Infallible {
+        let claim =
+            Step::Claim { ballot: self.ballot, place: Place { since: 0, poster: self.poster } };
+        let editions = self.delivery.editions;
+        loop {
+            // That leaves time for a claim to miss a moment.
+            sleep((place_kept_for(editions) / 2).saturating_sub(editions.moment_gap())).await;
+            let _ = self.delivery.put(|_| claim.clone()).await;
+        }
     }
 
-    /// Announces a notice under the last ballot. Says whether a quorum has saved it.
+    /// Announces the state that `next` gives for an edition. Returns that edition if it is saved.
     pub(super) async fn announce(
         &mut self,
-        edition: u64,
-        closed: Option<u64>,
-        pointer: &Pointer,
-    ) -> Result<bool, PostError> {
-        let notice = self.secret.notice(self.ballot, edition, closed, pointer);
-        self.may_have_announced = true;
-        let agreed = self.propose(Step::Announce(notice)).await?.agreed;
-        if !agreed {
-            self.losses += 1;
-            self.pause(self.losses).await;
-        }
-        Ok(agreed)
-    }
-
-    /// Closes the feed. It needs no ballot, and takes whatever state a thief has left.
-    pub(super) async fn close(mut self, trusted: Option<u64>) -> Result<Posted, PostError> {
-        for _ in 0..CLAIMS_MAX {
-            let newest = self.try_claim(1).await?.newest;
-            // A claim is told only what has appeared, until it is above that.
-            let round = newest.as_ref().map_or(0, |newest| newest.ballot.round);
-            if round >= self.ballot.round && self.ballot.round < u64::MAX {
-                self.ballot.round = round;
-                continue;
+        placed: Option<&Placed<'_>>,
+        next: impl Fn(u64) -> Pointer,
+    ) -> Result<Option<u64>, PostError> {
+        let (secret, ballot, poster) = (self.secret, self.ballot, self.poster);
+        let (editions, after) = (self.delivery.editions, self.newest.as_ref().map(|it| it.ballot));
+        let announce = |moment| {
+            let edition = editions.next(moment);
+            Step::Announce {
+                notice: secret.notice(ballot, edition, None, &next(edition)),
+                after,
+                poster,
             }
-            let pointer = newest.as_ref().and_then(|it| it.open(&self.secret.address()).ok());
-            let pointer = pointer.unwrap_or_default();
-            // No later closing may stand by more than an earlier one did.
-            let most = newest.and_then(|it| it.closed).unwrap_or(u64::MAX);
-            let number = trusted.unwrap_or(pointer.last()).min(most);
-            let edition = self.edition();
-            if self.announce(edition, Some(number), &pointer).await? {
-                return Ok(Posted { number, edition });
-            }
-        }
-        Err(PostError::Unconfirmed)
-    }
-
-    async fn try_claim(&mut self, step: u64) -> Result<Verdict, PostError> {
-        let draw = self.client.carrier().host().random();
-        self.ballot = Ballot { round: self.ballot.round.saturating_add(step), draw };
-        let verdict = self.propose(Step::Claim(self.secret.claim(self.ballot))).await?;
-        self.held = verdict.newest.as_ref().map_or(1, Notice::shares);
-        self.newest.clone_from(&verdict.newest);
-        Ok(verdict)
-    }
-
-    /// Puts `step` to the witnesses, and pays for more room if they ask.
-    async fn propose(&mut self, step: Step) -> Result<Verdict, PostError> {
-        let stamp = self.client.permit_key().await?.stamp(&step.subject());
-        let (nonce, feed) = (self.client.carrier().host().random(), step.feed());
-        let mut proposal = Proposal { step, stamp, nonce, vouchers: BTreeMap::new() };
-        loop {
-            let needed = self.vouchers.range(..proposal.step.shares());
-            proposal.vouchers = needed.map(|(share, it)| (*share, it.clone())).collect();
-            if let Some(verdict) = self.collect_votes(&proposal).await? {
-                return Ok(verdict);
-            }
-            for share in self.unpaid(&proposal.step) {
-                let voucher = match self.placed {
-                    Some(placed) => placed.voucher(share).await?,
-                    None => self.client.voucher(feed_subject(feed, share)).await?,
-                };
-                self.vouchers.insert(share, voucher);
-            }
-        }
-    }
-
-    /// The shares to pay for next: the new ones, and then any others, for witnesses that lag.
-    fn unpaid(&self, step: &Step) -> Vec<u8> {
-        let from = |first: u8| -> Vec<u8> {
-            (first..step.shares()).filter(|share| !self.vouchers.contains_key(share)).collect()
         };
-        Some(from(self.held)).filter(|new| !new.is_empty()).unwrap_or_else(|| from(0))
-    }
-
-    /// Asks couriers in turn, until one brings a quorum's votes. `None` if it needs vouchers.
-    async fn collect_votes(&mut self, proposal: &Proposal) -> Result<Option<Verdict>, PostError> {
-        let carrier = self.client.carrier();
-        let errand = Errand::Feed(FeedErrand::Propose(Box::new(proposal.clone())));
-        let uplink = carrier.lane().circuit_bytes_in(Direction::Up, Duration::from_secs(1));
-        let upload_bytes = NOTICE_BYTES_MAX + wire::encode(&proposal.vouchers).len();
-        let patience = TRY_TIMEOUT + Duration::from_secs((upload_bytes / uplink.max(1)) as u64);
-
-        let (started, mut route, mut refusals) = (Instant::now(), Route::Any, Vec::new());
-        while started.elapsed() < STEP_TIMEOUT {
-            let couriers = match timeout(patience, self.flow.call(errand.clone(), route)).await {
-                Ok(Ok(delivered)) => {
-                    let roster = carrier.directory().current();
-                    let votes = wire::decode::<Votes>(&delivered.bytes).unwrap_or_default();
-                    if let Some(verdict) = votes.count(proposal, &roster) {
-                        self.clock = (verdict.time, Instant::now());
-                        return Ok(Some(verdict));
-                    }
-                    delivered.couriers
-                }
-                Ok(Err(Failure::Refused { refusal, courier })) => {
-                    refusals.push(refusal);
-                    vec![courier]
-                }
-                Ok(Err(Failure::CourierGone)) | Err(_) => Vec::new(),
-            };
-            match refusals.last_chunk::<REFUSALS_MIN>().filter(|it| it.iter().all(|r| *r == it[0]))
-            {
-                Some([Refusal::BadPass, ..]) => return Err(PublishError::PassRefused.into()),
-                Some([Refusal::NotFound, ..]) if !self.unpaid(&proposal.step).is_empty() => {
-                    return Ok(None);
-                }
-                Some([Refusal::Full, ..]) => return Err(PostError::Full),
-                _ => sleep(RETRY_WAIT).await,
-            }
-            route = Route::Avoid(couriers);
+        let shares = announce(u32::MAX.into()).shares();
+        if self.client.wallet().is_some() {
+            self.pay(placed, self.newest.as_ref().map_or(1, Notice::shares)..shares).await?;
         }
-        Err(match carrier.status().state {
-            State::Online | State::Busy => PostError::NoQuorum,
-            State::Connecting | State::Offline => PublishError::Offline.into(),
-        })
+        let (verdict, moment) = self.delivery.put(announce).await?;
+        match verdict.outcome {
+            Outcome::Agreed => Ok(Some(editions.next(moment))),
+            // Acceptors that ask for more have not heard of the notice before this one yet.
+            Outcome::Refused | Outcome::Unpaid => Ok(None),
+            Outcome::Full => Err(PostError::Full),
+        }
     }
 
-    /// Waits a random while, so that rivals do not keep outbidding each other.
-    async fn pause(&self, losses: u32) {
-        let most = self.client.carrier().lane().tick() * (4 << losses.min(5));
-        let wait = self.client.carrier().host().rng().random_range(Duration::ZERO..most);
-        sleep(wait).await;
+    async fn pay(
+        &mut self,
+        placed: Option<&Placed<'_>>,
+        shares: Range<u8>,
+    ) -> Result<(), PostError> {
+        for share in shares {
+            // Only a repeated post has no order, and its room is paid for.
+            let Some(placed) = placed else { break };
+            self.delivery.vouchers.insert(share, placed.voucher(share).await?);
+        }
+        Ok(())
     }
 }

@@ -183,6 +183,10 @@ impl Publisher {
         }
     }
 
+    pub(super) fn is_stocked(&self) -> bool {
+        !self.stock.is_empty()
+    }
+
     pub(super) fn keep_stocked(&self) -> Task {
         self.stock.clone().keep_full()
     }

@@ -81,6 +81,10 @@ impl Stock {
         Ok(())
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.pairs.lock().is_empty()
+    }
+
     pub(super) fn take(&self) -> Option<Pair> {
         self.pairs.lock().pop_front().inspect(|_| self.taken.notify_one())
     }

@@ -6,8 +6,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use shelf_client::feeds::Closing;
 use shelf_format::{
-    feed::FeedSecret,
+    feed::{Entry, FeedSecret},
     printable::{printable, printable_path},
 };
 use shelf_net::lane::Lane;
@@ -55,7 +56,8 @@ pub enum Command {
         #[arg(long)]
         dry_run: bool,
     },
-    /// End a feed for good, as when its secret was stolen
+    /// End a feed for good, as when its secret was stolen. It lists the entries that stay yours,
+    /// and needs no pass
     Close {
         #[command(flatten)]
         home: HomeArg,
@@ -90,9 +92,7 @@ pub fn run(command: Command) -> Result<()> {
             let (home, feed) = (home.locate()?, feed.read()?.expose_text());
             check_client(&home)?;
             let key = keys::read_one()?.expose_text();
-            // Reading the feed first takes time, so a plain post goes without.
-            let balance = control::status(&home)?.allowance.map(|it| it.balance);
-            if dry_run || balance.is_some_and(|it| copies > 1 || it.standing_out > 0) {
+            if dry_run || control::status(&home)?.allowance.is_some() {
                 let (feed, title, key) = (feed.clone(), title.clone(), key.clone());
                 let preview = FeedRequest::Preview { feed, title, key, replaces, copies };
                 let FeedReply::Preview { text, cost } = ask(&home, preview)? else {
@@ -109,19 +109,52 @@ pub fn run(command: Command) -> Result<()> {
             Ok(writeln!(io::stdout(), "{number}")?)
         }
         Command::Close { home, feed, after, yes } => {
-            let (home, secret) = (home.locate()?, feed.read()?);
-            check_client(&home)?;
-            if !yes {
-                let terminal = Terminal::open().context("closing cannot be undone. Add --yes")?;
-                let question = format!("Close \"{}\" for good?", printable(secret.name()));
-                ensure!(terminal.confirm(&question)?, "the feed was not closed");
-            }
-            let close = FeedRequest::Close { feed: secret.expose_text(), trusted: after };
-            let (last, edition) = posted(ask(&home, close)?)?;
-            eprintln!("Closed after entry {last}. Followers will see that at {}.", date(edition));
-            Ok(())
+            close(&home.locate()?, &feed.read()?, after, yes)
         }
     }
+}
+
+fn close(home: &Home, secret: &FeedSecret, trusted: Option<u64>, yes: bool) -> Result<()> {
+    let open = || Terminal::open().context("closing cannot be undone. Add --yes");
+    let terminal = (!yes).then(open).transpose()?;
+    eprintln!("Reading the feed. That can take a few minutes.");
+    let prepare = FeedRequest::PrepareClosing { feed: secret.expose_text(), trusted };
+    let FeedReply::Closing { closing, endorsed } = ask(home, prepare)? else { bail!(UNEXPECTED) };
+    show_closing(&closing, &endorsed);
+    if let Some(terminal) = terminal {
+        let question = format!("Close \"{}\" for good?", printable(secret.name()));
+        ensure!(terminal.confirm(&question)?, "the feed was not closed");
+    }
+    let close = FeedRequest::Close { feed: secret.expose_text(), closing };
+    let (last, edition) = posted(ask(home, close)?)?;
+    eprintln!("Closed after entry {last}. Followers will see that at {}.", date(edition));
+    Ok(())
+}
+
+/// A thief can change an entry's story and keep its title, so each key is shown too.
+fn show_closing(closing: &Closing, endorsed: &[(u64, Entry)]) {
+    let Closing { number, last, .. } = *closing;
+    if number == 0 {
+        return eprintln!("Closing withdraws every entry.");
+    }
+    eprintln!("Closing tells followers that these entries are yours:");
+    for (number, entry) in endorsed {
+        let corrects = entry.replaces.map(|old| format!(" (corrects {old})")).unwrap_or_default();
+        eprintln!("{number:>5}  {}  {}{corrects}", date(entry.edition), printable(&entry.title));
+        entry.keys.iter().for_each(|key| eprintln!("       {}", *key.expose_text()));
+    }
+    let unseen = number.saturating_sub(endorsed.len() as u64);
+    if unseen > 0 {
+        eprintln!(
+            "warning: {unseen} more up to number {number} could not be read, and count as yours too"
+        );
+    }
+    if number < last {
+        eprintln!("Those after {number} are disowned. The newest is {last}.");
+    }
+    eprintln!(
+        "If one above is not yours, use --after with a lower number. --after 0 withdraws all."
+    );
 }
 
 impl FeedArg {
@@ -135,8 +168,8 @@ impl FeedArg {
 fn check_client(home: &Home) -> Result<()> {
     let status = control::status(home)?;
     ensure!(
-        status.can_publish,
-        "posting needs a current pass. Stop the client, and start it with --pass FILE"
+        status.has_pass,
+        "posting needs a pass. Stop the client, and start it with --pass FILE"
     );
     if status.lane != Lane::Reader {
         eprintln!(

@@ -1,0 +1,231 @@
+//! Gets a proposal to a feed's acceptors, through a courier that holds it until the next moment.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use serde::de::DeserializeOwned;
+use shelf_format::{
+    Pass,
+    feed::{FeedSecret, Notice},
+};
+use shelf_net::{
+    errand::{Errand, Refusal},
+    identity::ServerId,
+    lane::Direction,
+    notices::{Editions, FeedErrand},
+    proposals::{LEAD_MAX, PEEK, PostErrand, Proposal, Step, Tally, Verdict},
+    token::witness::Voucher,
+    wire,
+};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::PostError;
+use crate::{
+    Client, PublishError,
+    carrier::{Failure, Flow, Route, State, timing},
+};
+
+/// A step fails once it has been tried this often, and for this long.
+const TRIES_MIN: u32 = 6;
+const STEP_TIME_MIN: Duration = Duration::from_secs(60);
+/// Beyond its upload, one errand may take this long before another courier is asked.
+const ERRAND_TIMEOUT: Duration = Duration::from_secs(15);
+/// A courier that is still gathering votes is asked this often.
+const COLLECTS_MAX: usize = 3;
+/// What a courier needs after the moment to gather the votes, when no server is silent.
+const TALLY_TIME: Duration = Duration::from_secs(2);
+const RETRY_WAIT: Duration = Duration::from_millis(250);
+/// A refusal of an unlimited pass is believed once it has come this often in a row.
+const REFUSALS_MIN: u32 = 4;
+
+pub(super) struct Delivery<'a> {
+    client: &'a Client,
+    secret: &'a FeedSecret,
+    flow: Flow,
+    pub(super) editions: Editions,
+    /// The vouchers that go with each step, by share.
+    pub(super) vouchers: BTreeMap<u8, Voucher>,
+    /// If false, steps are stamped with a key that is no pass's.
+    pub(super) needs_pass: bool,
+    /// Whether a notice has left this client, so that it may yet appear.
+    pub(super) has_sent_notice: bool,
+    /// A courier's time since 1970, and when it came.
+    clock: Option<(Duration, Instant)>,
+    /// The courier of the last try, if that failed.
+    failed: Option<ServerId>,
+}
+
+/// Why a try brought no verdict: the courier's refusal, if it gave one.
+type Miss = Option<Refusal>;
+
+impl<'a> Delivery<'a> {
+    pub(super) fn new(client: &'a Client, secret: &'a FeedSecret) -> Self {
+        let network = client.carrier().directory().network();
+        Self {
+            client,
+            secret,
+            flow: client.carrier().flow(),
+            editions: Editions::of(&network, secret.address().id()),
+            vouchers: BTreeMap::new(),
+            needs_pass: true,
+            has_sent_notice: false,
+            clock: None,
+            failed: None,
+        }
+    }
+
+    /// The newest notice that the client's couriers have. It takes no moment, but proves nothing.
+    pub(super) async fn peek(&self) -> Result<Option<Notice>, PostError> {
+        let (started, feed) = (Instant::now(), self.secret.address().id());
+        while self.client.carrier().awake_since(started) < STEP_TIME_MIN {
+            self.check_rules()?;
+            let peek = |courier| self.ask(courier, PostErrand::Peek(self.secret.author(PEEK)));
+            let answers = join_all(self.client.carrier().couriers().into_iter().map(peek)).await;
+            let answers: Vec<Option<Notice>> = answers.into_iter().flatten().collect();
+            if !answers.is_empty() {
+                let named = answers.into_iter().flatten();
+                return Ok(named
+                    .filter(|it| it.feed() == feed && it.is_signed())
+                    .max_by_key(Notice::rank));
+            }
+            sleep(RETRY_WAIT).await;
+        }
+        Err(self.silence())
+    }
+
+    /// Puts the step that `make` gives for a moment to the acceptors, until a quorum has answered.
+    /// Returns their verdict and that moment.
+    pub(super) async fn put(
+        &mut self,
+        make: impl Fn(u64) -> Step,
+    ) -> Result<(Verdict, u64), PostError> {
+        let (started, mut tries, mut refusals) = (Instant::now(), 0, 0);
+        while tries < TRIES_MIN || self.client.carrier().awake_since(started) < STEP_TIME_MIN {
+            self.check_rules()?;
+            let pass = match self.needs_pass {
+                true => self.client.permit_key().await?,
+                false => Arc::new(Pass::from_seed(self.client.carrier().host().random())),
+            };
+            // A lane that is busy or slow may have made the last one late.
+            let lead = (self.upload_time(&make(0)) * (1 << (tries / 2).min(6))).min(LEAD_MAX);
+            let Some((courier, moment, due)) = self.choose(lead).await else { break };
+            let nonce = self.client.carrier().host().random();
+            let (keys, roster) =
+                ((self.secret, &*pass), self.client.carrier().directory().current());
+            let mut proposal = Proposal::new(keys, &roster, make(moment), moment, nonce);
+            let needed = self.vouchers.range(..proposal.step.shares());
+            proposal.vouchers = needed.map(|(share, it)| (*share, it.clone())).collect();
+            self.has_sent_notice |= proposal.step.notice().is_some();
+            let miss = match self.try_once(courier, &proposal, due).await {
+                Ok(verdict) => {
+                    self.failed = None;
+                    return Ok((verdict, moment));
+                }
+                Err(miss) => miss,
+            };
+            (self.clock, self.failed, tries) = (None, Some(courier), tries + 1);
+            refusals = if miss == Some(Refusal::BadPass) { refusals + 1 } else { 0 };
+            // The key that rationed passes share changes with the stewards, and is drawn again.
+            if refusals >= REFUSALS_MIN && self.client.wallet().is_none() {
+                break;
+            }
+            sleep(RETRY_WAIT).await;
+        }
+        Err(match refusals >= REFUSALS_MIN {
+            true => PublishError::PassRefused.into(),
+            false => self.silence(),
+        })
+    }
+
+    /// A courier, the first moment that is `lead` away, and when that comes. Its circuit outlasts
+    /// the moment, since two couriers with one step would tell the acceptors when a circuit ended.
+    async fn choose(&mut self, lead: Duration) -> Option<(ServerId, u64, Instant)> {
+        let (carrier, started) = (self.client.carrier(), Instant::now());
+        let margin = TALLY_TIME + timing::round_trip(carrier.lane());
+        let patience = STEP_TIME_MIN.max(3 * self.editions.moment_gap());
+        while self.client.carrier().awake_since(started) < patience {
+            let circuits = [carrier.long_lived(), carrier.short_lived()].concat();
+            // Another circuit may never outlast a moment, so the one that failed is not ruled out.
+            let shunned = self.failed.filter(|_| {
+                self.client.carrier().awake_since(started) < self.editions.moment_gap() + margin
+            });
+            for circuit in circuits.iter().filter(|it| Some(it.courier()) != shunned) {
+                let courier = circuit.courier();
+                if self.clock.is_none() {
+                    let time = self.ask::<Duration>(courier, PostErrand::Clock).await;
+                    let time = time.ok().filter(|it| it.as_secs() < u64::from(u32::MAX));
+                    self.clock = time.map(|time| (time, Instant::now()));
+                }
+                let Some((time, heard_at)) = self.clock else { continue };
+                let moment =
+                    self.editions.next_moment((time + heard_at.elapsed() + lead).as_secs() + 1);
+                let due = heard_at + (Duration::from_secs(moment) - time);
+                if circuit.retire_at() > due + margin {
+                    return Some((courier, moment, due));
+                }
+            }
+            sleep(RETRY_WAIT).await;
+        }
+        None
+    }
+
+    async fn try_once(
+        &self,
+        courier: ServerId,
+        proposal: &Proposal,
+        due: Instant,
+    ) -> Result<Verdict, Miss> {
+        self.ask::<()>(courier, PostErrand::Submit(Box::new(proposal.clone()))).await?;
+        sleep_until(due).await;
+        for _ in 0..COLLECTS_MAX {
+            match self.ask::<Tally>(courier, PostErrand::Collect(proposal.nonce)).await {
+                Err(Some(Refusal::Busy)) => {}
+                tally => {
+                    let roster = self.client.carrier().directory().current();
+                    return tally?.count(proposal, &roster).ok_or(None);
+                }
+            }
+        }
+        Err(None)
+    }
+
+    async fn ask<T: DeserializeOwned>(
+        &self,
+        courier: ServerId,
+        errand: PostErrand,
+    ) -> Result<T, Miss> {
+        let (lane, bytes) = (self.client.carrier().lane(), wire::encode(&errand).len());
+        let patience = ERRAND_TIMEOUT + timing::transfer_time(lane, Direction::Up, 2 * bytes);
+        let call = self.flow.call(Errand::Feed(FeedErrand::Propose(errand)), Route::Via(courier));
+        match timeout(patience, call).await {
+            Ok(Ok(delivered)) => wire::decode(&delivered.bytes).map_err(|_| None),
+            Ok(Err(Failure::Refused { refusal, .. })) => Err(Some(refusal)),
+            Ok(Err(Failure::CourierGone)) | Err(_) => Err(None),
+        }
+    }
+
+    /// How long before its moment a proposal with `step` must set out.
+    fn upload_time(&self, step: &Step) -> Duration {
+        /// Its two signatures, their keys, the nonce and the moment.
+        const AROUND_STEP_BYTES: usize = 220;
+        let (lane, vouchers) = (self.client.carrier().lane(), self.vouchers.range(..step.shares()));
+        let bytes = wire::encode(&(step, vouchers.collect::<Vec<_>>())).len() + AROUND_STEP_BYTES;
+        timing::round_trip(lane) + timing::transfer_time(lane, Direction::Up, bytes)
+    }
+
+    fn check_rules(&self) -> Result<(), PostError> {
+        let carrier = self.client.carrier();
+        // A client that has no circuit may have no roster either, and is only offline.
+        if !carrier.couriers().is_empty() {
+            carrier.directory().current().require_switched_over()?;
+        }
+        Ok(())
+    }
+
+    fn silence(&self) -> PostError {
+        match self.client.carrier().status().state {
+            State::Online | State::Busy => PostError::NoQuorum,
+            State::Connecting | State::Offline => PublishError::Offline.into(),
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! A holder's votes on posts: as an acceptor of Paxos, and as one of a notice's sample.
+
+use std::{sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use shelf_format::feed::{Ballot, FeedId, Notice};
+use shelf_net::{
+    errand::Refusal,
+    notices::{Editions, SKEW_MAX, feed_subject},
+    permit::is_publisher,
+    proposals::{Outcome, Proposal, Role, Step, Verdict, Vote, place_kept_for},
+    roster::PassState,
+    rpc::{Call, Router},
+};
+use shelf_store::StoreError;
+use tokio::time::{Instant, sleep};
+
+use super::{
+    Board, NEW_FEEDS_PERCENT, Notices, Stamped,
+    board::{Promise, Record},
+};
+use crate::Node;
+
+/// A claim waits this long for the other proposals of its moment, so that every acceptor sees the
+/// same line, and a turn that ends at a moment passes on at once.
+const GATHER: Duration = Duration::from_millis(400);
+/// How long a holder in the sample waits for the notice to reach it.
+const SPREAD_WAIT: Duration = Duration::from_secs(3);
+const SPREAD_CHECK: Duration = Duration::from_millis(50);
+
+/// Asks an acceptor for its vote.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Propose(pub Proposal);
+
+/// Asks a holder whether a proposal's notice has reached it. It does not take the notice from here,
+/// so the answers of a few show that most holders have it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Confirm(pub Proposal);
+
+impl Call for Propose {
+    const KIND: u8 = 64;
+    type Reply = Result<Vote, Refusal>;
+}
+
+impl Call for Confirm {
+    const KIND: u8 = 65;
+    type Reply = Result<Vote, Refusal>;
+}
+
+pub(super) fn routes(notices: &Arc<Notices>, router: &mut Router) {
+    let this = notices.clone();
+    router.route::<Propose>(move |_, Propose(proposal)| this.clone().vote(proposal));
+    let this = notices.clone();
+    router.route::<Confirm>(move |_, Confirm(proposal)| this.clone().confirm(proposal));
+}
+
+/// Refuses a proposal that lacks the feed's signature, or a publisher's stamp that it needs.
+/// Whoever has a known feed's secret can look at it and close it, even with no pass.
+pub(super) fn check(node: &Node, proposal: &Proposal) -> Result<(), Refusal> {
+    let roster = node.directory.current();
+    roster.require_switched_over().map_err(|_| Refusal::Busy)?;
+    let is_free = match &proposal.step {
+        Step::Look | Step::Close(_) => {
+            held(&node.board.lock(), &proposal.feed()) >= proposal.step.shares().max(1)
+        }
+        Step::Claim { .. } | Step::Announce { .. } => false,
+    };
+    if !is_free && !is_publisher(&roster, &proposal.stamp.pass, node.host.unix_time()) {
+        return Err(Refusal::BadPass);
+    }
+    if proposal.is_sound() { Ok(()) } else { Err(Refusal::Malformed) }
+}
+
+impl Notices {
+    async fn vote(self: Arc<Self>, proposal: Proposal) -> Result<Vote, Refusal> {
+        let is_current = proposal.moment.abs_diff(self.now()) <= SKEW_MAX.as_secs();
+        let seats = proposal.voters(Role::Acceptor, &self.node.directory.current());
+        let has_seat = seats.id() == proposal.seats && seats.include(&self.node.id);
+        // Most holders have every confirmed notice, so a new acceptor needs nothing from the last.
+        if !self.node.board.lock().is_caught_up || !is_current || !has_seat {
+            return Err(Refusal::Busy);
+        }
+        check(&self.node, &proposal)?;
+        let outcome = match self.is_paid_for(&proposal) {
+            true => self.carry_out(&proposal).await?,
+            false => Outcome::Unpaid,
+        };
+        let (board, feed) = (self.node.board.lock(), proposal.feed());
+        let promised = board.promised(&feed).map_or(0, |ballot| ballot.round);
+        let newest = board.newest(&feed).filter(|it| Some(*it) != proposal.step.notice()).cloned();
+        drop(board);
+        let verdict = Verdict { outcome, promised, newest };
+        Ok(Vote::sign(&self.node.identity, Role::Acceptor, &proposal, verdict))
+    }
+
+    async fn carry_out(&self, proposal: &Proposal) -> Result<Outcome, Refusal> {
+        let (feed, moment) = (proposal.feed(), proposal.moment);
+        let editions = Editions::of(&self.node.directory.network(), feed);
+        match &proposal.step {
+            Step::Look => return Ok(Outcome::Agreed),
+            Step::Claim { place, .. } => {
+                let until = self.now() + place_kept_for(editions).as_secs();
+                self.lines.lock().join(feed, *place, moment, self.now(), until);
+                sleep(GATHER).await;
+            }
+            Step::Announce { .. } | Step::Close(_) => {}
+        }
+        let _writing = self.writing.lock().await;
+        let Some(record) = self.decide(proposal, editions) else { return Ok(Outcome::Refused) };
+        let outcome = self.keep(record).await?;
+        if let (Outcome::Agreed, Step::Announce { poster, .. }) = (outcome, &proposal.step) {
+            self.lines.lock().leave(&feed, poster, moment);
+        }
+        Ok(outcome)
+    }
+
+    /// The record to write, if this acceptor agrees.
+    fn decide(&self, proposal: &Proposal, editions: Editions) -> Option<Record> {
+        let (board, feed, now) = (self.node.board.lock(), proposal.feed(), self.now());
+        let (newest, promised) = (board.newest(&feed), board.promised(&feed));
+        let is_open_after = |ballot: Option<Ballot>| {
+            newest.is_none_or(|it| it.closed.is_none() && Some(it.ballot) <= ballot)
+        };
+        let is_due = |notice: &Notice| notice.edition == editions.next(proposal.moment);
+        let (notice, agrees) = match &proposal.step {
+            Step::Look => return None,
+            Step::Claim { ballot, place } => {
+                let agrees = self.lines.lock().take_turn(&feed, &place.poster, now)
+                    && promised <= Some(*ballot)
+                    && newest.is_none_or(|it| it.closed.is_none() && it.ballot < *ballot);
+                return agrees.then(|| Record::Promise(Promise::new(feed, *ballot, now)));
+            }
+            // It may have come from another acceptor first. A promise since then stands.
+            Step::Announce { notice, .. } if newest == Some(notice) => (notice, promised.is_none()),
+            Step::Close(notice) if newest == Some(notice) => (notice, true),
+            // Plain Paxos would take any ballot from the promise up. Asking for the very promise, and
+            // for no notice in between, also holds when acceptors have lost their disks.
+            Step::Announce { notice, after, .. } => {
+                (notice, is_due(notice) && promised == Some(notice.ballot) && is_open_after(*after))
+            }
+            Step::Close(notice) => {
+                let may_follow = |it: &Notice| it.rank() < notice.rank() && !notice.contradicts(it);
+                (notice, is_due(notice) && newest.is_none_or(may_follow))
+            }
+        };
+        let known = board.newest_stamped(&feed).filter(|it| it.notice == *notice).cloned();
+        let new = || Stamped { notice: notice.clone(), stamp: proposal.stamp };
+        agrees.then(|| Record::Notice(known.unwrap_or_else(new)))
+    }
+
+    async fn confirm(self: Arc<Self>, proposal: Proposal) -> Result<Vote, Refusal> {
+        let notice = proposal.step.notice().ok_or(Refusal::Malformed)?;
+        let has_reached =
+            |it: &&Stamped| it.notice.rank() >= notice.rank() && !it.notice.contradicts(notice);
+        let held =
+            || self.node.board.lock().newest_stamped(&notice.feed()).filter(has_reached).cloned();
+        let deadline = Instant::now() + SPREAD_WAIT;
+        while held().is_none() && Instant::now() < deadline {
+            sleep(SPREAD_CHECK).await;
+        }
+        // A notice from another holder is shown even if writing it failed.
+        let _writing = self.writing.lock().await;
+        let outcome = match held() {
+            Some(held) => self.keep(Record::Notice(held)).await?,
+            None => Outcome::Refused,
+        };
+        Ok(Vote::sign(&self.node.identity, Role::Sample, &proposal, Verdict::plain(outcome)))
+    }
+
+    /// Makes `record` durable, unless it is already. The caller holds `writing`.
+    async fn keep(&self, record: Record) -> Result<Outcome, Refusal> {
+        let is_new = !self.node.board.lock().holds(&record);
+        if is_new && !self.has_room(&record, NEW_FEEDS_PERCENT, &mut 0) {
+            return Ok(Outcome::Full);
+        }
+        let records = vec![record];
+        match self.write(&records).await {
+            Ok(()) => self.add(records, true),
+            Err(StoreError::Full) => return Ok(Outcome::Full),
+            Err(_) => return Err(Refusal::Unreachable),
+        }
+        Ok(Outcome::Agreed)
+    }
+
+    /// Every holder keeps a feed's notice, and every client hears it. So each share of room that a
+    /// feed gains costs as much as a stripe.
+    fn is_paid_for(&self, proposal: &Proposal) -> bool {
+        let (roster, feed) = (self.node.directory.current(), proposal.feed());
+        let mut gained = held(&self.node.board.lock(), &feed)..proposal.step.shares();
+        let is_paid = |share| {
+            let voucher = proposal.vouchers.get(&share);
+            voucher.is_some_and(|it| it.covers(&roster, &feed_subject(feed, share)))
+        };
+        roster.pass(&proposal.stamp.pass) == PassState::Current || gained.all(is_paid)
+    }
+}
+
+/// The shares of room that `feed` has paid for.
+fn held(board: &Board, feed: &FeedId) -> u8 {
+    board.newest(feed).map_or(board.knows(feed).into(), Notice::shares)
+}

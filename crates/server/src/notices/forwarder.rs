@@ -1,0 +1,166 @@
+//! A courier's part in a post: it holds each proposal until its moment, and gathers the votes.
+//!
+//! Nothing that a poster does makes it call another server at any other time. So a guard that
+//! stalls its client cannot find the stalls again at an acceptor.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use shelf_format::feed::FeedId;
+use shelf_net::{
+    errand::{Answer, Refusal},
+    host::{Pool, Task},
+    notices::Editions,
+    proposals::{LEAD_MAX, Outcome, PEEK, PostErrand, Proposal, Role, Tally},
+    roster::Member,
+    wire,
+};
+use tokio::{
+    sync::{Semaphore, watch},
+    time::{Instant, sleep, timeout, timeout_at},
+};
+
+use super::{Confirm, Propose, acceptor::check};
+use crate::Node;
+
+const VOTE_TIMEOUT: Duration = Duration::from_secs(4);
+/// Once a quorum has said the same, the others get this long.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(300);
+/// The longest that one request for a tally waits.
+const COLLECT_WAIT: Duration = Duration::from_secs(4);
+/// How long after its moment a tally is kept.
+const KEPT_FOR: Duration = Duration::from_secs(60);
+/// Proposals and tallies that are held. Past this, the feed that has the most makes way.
+const HELD_MAX: usize = 1024;
+/// Votes wait for disks, on the connections that reads need too.
+const RUNNING_MAX: usize = 32;
+
+pub(crate) struct Forwarder {
+    node: Arc<Node>,
+    held: Mutex<BTreeMap<[u8; 16], Held>>,
+    running: Arc<Semaphore>,
+}
+
+struct Held {
+    feed: FeedId,
+    until: Instant,
+    answer: watch::Receiver<Option<Answer>>,
+    _task: Task,
+}
+
+impl Forwarder {
+    pub(crate) fn new(node: Arc<Node>) -> Arc<Self> {
+        Arc::new(Self { node, held: Mutex::default(), running: Semaphore::new(RUNNING_MAX).into() })
+    }
+
+    /// Runs one errand.
+    pub(crate) async fn answer(&self, errand: PostErrand) -> Answer {
+        self.node.directory.current().require_switched_over().map_err(|_| Refusal::Busy)?;
+        match errand {
+            PostErrand::Peek(author) if !author.signed(PEEK) => Err(Refusal::Malformed),
+            PostErrand::Peek(author) => {
+                let board = self.node.board.lock();
+                let newest =
+                    board.is_caught_up.then(|| wire::encode(&board.newest(&author.feed())));
+                newest.map(Into::into).ok_or(Refusal::Busy)
+            }
+            PostErrand::Clock => Ok(wire::encode(&self.node.host.unix_time()).into()),
+            PostErrand::Submit(proposal) => self.hold(*proposal).map(|()| Vec::new().into()),
+            PostErrand::Collect(nonce) => {
+                let held = self.held.lock().get(&nonce).map(|it| it.answer.clone());
+                let mut answer = held.ok_or(Refusal::NotFound)?;
+                let waited = timeout(COLLECT_WAIT, answer.wait_for(Option::is_some)).await;
+                waited.ok().and_then(|it| it.ok()?.clone()).unwrap_or(Err(Refusal::Busy))
+            }
+        }
+    }
+
+    fn hold(&self, proposal: Proposal) -> Result<(), Refusal> {
+        // Checked here too, so that a stranger's errand costs no calls.
+        check(&self.node, &proposal)?;
+        let (feed, nonce, moment) = (proposal.feed(), proposal.nonce, proposal.moment);
+        let editions = Editions::of(&self.node.directory.network(), feed);
+        let mut held = self.held.lock();
+        held.retain(|_, it| it.until > Instant::now());
+        if held.contains_key(&nonce) {
+            return Ok(());
+        }
+        // One that is late would be passed on as it arrived.
+        let wait = Duration::from_secs(moment).checked_sub(self.node.host.unix_time());
+        let wait = wait.filter(|it| *it <= 2 * (editions.moment_gap() + LEAD_MAX));
+        let wait = wait.filter(|_| editions.next_moment(moment) == moment).ok_or(Refusal::Busy)?;
+        if held.len() >= HELD_MAX {
+            let mut counts = BTreeMap::<_, usize>::new();
+            held.values().for_each(|it| *counts.entry(it.feed).or_default() += 1);
+            let most = counts.into_iter().max_by_key(|(id, count)| (*count, *id == feed));
+            let most = most.map(|(id, _)| id).filter(|id| *id != feed).ok_or(Refusal::Busy)?;
+            let evicted = held.iter().find(|(_, it)| it.feed == most).map(|(nonce, _)| *nonce);
+            evicted.and_then(|nonce| held.remove(&nonce));
+        }
+        let (node, running) = (self.node.clone(), self.running.clone());
+        let (sender, answer) = watch::channel(None);
+        let task = self.node.host.spawn_owned(Pool::Work, async move {
+            sleep(wait).await;
+            let _turn = running.acquire().await;
+            sender.send_replace(Some(forward(&node, proposal).await));
+        });
+        let until = Instant::now() + wait + KEPT_FOR;
+        held.insert(nonce, Held { feed, until, answer, _task: task });
+        Ok(())
+    }
+}
+
+async fn forward(node: &Node, proposal: Proposal) -> Answer {
+    let mut tally = Tally::default();
+    let agreed = gather(node, Role::Acceptor, &proposal, &mut tally).await?;
+    if agreed && proposal.step.notice().is_some() {
+        gather(node, Role::Sample, &proposal, &mut tally).await?;
+    }
+    Ok(wire::encode(&tally).into())
+}
+
+/// Adds the votes of those in `role` to `tally`, and says whether a quorum agreed.
+async fn gather(
+    node: &Node,
+    role: Role,
+    proposal: &Proposal,
+    tally: &mut Tally,
+) -> Result<bool, Refusal> {
+    let voters = proposal.voters(role, &node.directory.current());
+    let quorum = voters.quorum();
+    let ask = |Member { contact, .. }: Member| async move {
+        let reply = match role {
+            Role::Acceptor => {
+                node.peers.call(&contact, &Propose(proposal.clone()), VOTE_TIMEOUT).await
+            }
+            Role::Sample => {
+                node.peers.call(&contact, &Confirm(proposal.clone()), VOTE_TIMEOUT).await
+            }
+        };
+        (contact.id, reply)
+    };
+    let mut replies: FuturesUnordered<_> = voters.members().iter().copied().map(ask).collect();
+
+    let (mut counts, mut refusals) = ([0; 2], Vec::new());
+    let mut deadline = Instant::now() + VOTE_TIMEOUT;
+    while let Ok(Some((voter, reply))) = timeout_at(deadline, replies.next()).await {
+        match reply {
+            Ok(Ok(vote)) if vote.holds(&voter, role, proposal) => {
+                counts[usize::from(vote.verdict.outcome == Outcome::Agreed)] += 1;
+                tally.add(&voter, role, vote);
+            }
+            Ok(Err(refusal)) => refusals.push(refusal),
+            _ => {}
+        }
+        if counts.iter().any(|count| *count >= quorum) {
+            deadline = deadline.min(Instant::now() + STRAGGLER_TIMEOUT);
+        }
+    }
+    let bad_pass = refusals.iter().filter(|it| **it == Refusal::BadPass).count();
+    match counts[0] + counts[1] >= quorum {
+        true => Ok(counts[1] >= quorum),
+        false if bad_pass + quorum > voters.members().len() => Err(Refusal::BadPass),
+        false => Err(Refusal::Unreachable),
+    }
+}
