@@ -23,7 +23,9 @@ pub(crate) const GUARDS: &str = "saved-guards.toml";
 pub(crate) const VISITS: &str = "saved-visits.toml";
 const PASS: &str = "saved.pass";
 const TOKENS: &str = "saved-tokens";
-const FOLLOWS: &str = "kept-follows";
+pub(crate) const FOLLOWS: &str = "kept-follows";
+pub(crate) const CHANGES: &str = "kept-changes";
+pub(crate) const STORIES: &str = "kept-stories";
 const LOG: &str = "client.log";
 const CHECKPOINTS: &str = "saved-progress";
 /// The name of the control socket.
@@ -39,6 +41,8 @@ pub(crate) const OWN_FILES: &[&str] = &[
     GUARDS,
     VISITS,
     FOLLOWS,
+    CHANGES,
+    STORIES,
     CHECKPOINTS,
     NETWORK,
     SAVE_FOLDERS,
@@ -290,7 +294,7 @@ impl Home {
         Ok(files::write_secret(&self.path.join(name), text)?)
     }
 
-    fn remove(&self, name: &str) -> Result<()> {
+    pub(crate) fn remove(&self, name: &str) -> Result<()> {
         let path = self.path.join(name);
         match if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) } {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),

@@ -28,7 +28,7 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(60);
 pub struct Service {
     client: Client,
     feeds: Feeds,
-    pub(crate) keeper: Keeper,
+    pub(crate) keeper: Arc<Keeper>,
     home: Home,
     settings: Settings,
     pass: Option<PassKey>,
@@ -40,10 +40,22 @@ pub struct Service {
 impl Service {
     /// Starts the client of `home` on its lane. Its links run until the last handle is dropped.
     pub fn start(machine: &Machine, home: Home) -> Result<Arc<Self>, HomeError> {
+        Self::start_with(machine, home, false)
+    }
+
+    /// As [`start`](Self::start), but it opens no connection. Kept stories can still be read.
+    pub fn start_offline(machine: &Machine, home: Home) -> Result<Arc<Self>, HomeError> {
+        Self::start_with(machine, home, true)
+    }
+
+    fn start_with(machine: &Machine, home: Home, offline: bool) -> Result<Arc<Self>, HomeError> {
+        // A kill during a save leaves a draft, which deleting the kept follows would miss.
+        shelf_runtime::files::remove_drafts(home.path());
         let network = home.network()?.ok_or(HomeError::NoNetwork)?;
         let (settings, secret, pass) = (home.settings()?, home.secret()?, home.pass()?);
         let reach = Reach { private: network.network.private, socks5: settings.socks5.clone() };
-        let carrier = guard_list::carrier_settings(&home, &settings, network.directory())?;
+        let mut carrier = guard_list::carrier_settings(&home, &settings, network.directory())?;
+        carrier.offline = offline;
         let pass_key = pass.as_ref().map(|pass| pass.key());
         let host = machine.client_host(reach);
         let client = match pass {
@@ -58,7 +70,7 @@ impl Service {
         let ahead = feeds::Settings::for_lane(settings.lane);
         let feeds =
             Feeds::start(&client, feeds::Settings { front_page: settings.front_page, ..ahead });
-        let (settled_at, stop, keeper) = Default::default();
+        let (keeper, (settled_at, stop)) = (Keeper::new(&home, &feeds), Default::default());
         Ok(Arc::new(Self {
             client,
             feeds,
@@ -187,6 +199,7 @@ impl Service {
         };
         let status = self.status();
         match status.outage {
+            _ if status.offline && causes().any(is_offline) => status.trouble(),
             // The transfer knows only that nothing came, and the links know why.
             Some(_) if !status.ready && causes().any(is_offline) => {
                 format!("nothing has come for 60 s; {}", status.trouble())

@@ -37,6 +37,9 @@ pub struct Status {
     /// Whether the lane has had its time to come up in full since the start.
     pub settled: bool,
     pub state: State,
+    /// Whether the client was started so that it opens no connection.
+    #[serde(default)]
+    pub offline: bool,
     pub circuits: usize,
     /// File bytes a second that a fetch can get now.
     #[serde(default)]
@@ -86,6 +89,7 @@ impl Status {
                 carrier::State::Offline => State::Offline,
                 carrier::State::Busy => State::Busy,
             },
+            offline: carrier.stays_offline(),
             circuits: link.circuits,
             down_bytes_per_second: carrier.down_rate(),
             fast_seconds_left: fast_start
@@ -137,6 +141,10 @@ impl Status {
     /// Why a client lacks its lane, with a next step.
     pub fn trouble(&self) -> String {
         let trouble = match self.outage {
+            _ if self.offline => {
+                "offline: the client was started without the network, so only kept stories can be \
+                 read. To go online, stop it and start it again"
+            }
             Some(Outage::Full) if self.lane.is_fast() => {
                 "network busy: servers have no room for this lane, and fast lanes give way to \
                  readers. Try later, or use a slower lane"

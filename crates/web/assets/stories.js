@@ -98,7 +98,7 @@ function feedRow({ id }) {
 
 function feedNotes(feed) {
   const caution = (text) => make("p", { className: "caution" }, text);
-  const progress = feed.checking ? " · Looking for its newest stories…" : feed.total === 0 ? " · Nothing has been posted yet" : "";
+  const progress = feed.checking ? (feed.offline ? " · Not checked while offline" : " · Looking for its newest stories…") : !feed.found ? " · Not found: it has no entry yet, or it is on another network" : feed.total === 0 ? " · It has no entries" : "";
   return [
     make("p", { className: "quiet" }, feed.frontPage && "The network's front page · ", "Fingerprint ", fingerprint(feed.fingerprint), progress),
     feed.hasLookalike && caution("Another feed that you follow has a name like this one. Anyone can take any name, so compare the fingerprint with the source's own."),

@@ -6,7 +6,7 @@ use axum::Json;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use shelf_net::{host::Pool, lane::Lane};
-use shelf_sdk::{fast_start_bytes, monthly_bytes};
+use shelf_sdk::{Keeping, fast_start_bytes, monthly_bytes};
 
 use super::{api::Shared, names};
 
@@ -25,10 +25,10 @@ pub async fn state(site: Shared) -> Json<Value> {
     let status = site.service.status();
     let lane = |lane: Lane| json!({ "name": lane, "rate": lane.down_rate(), "monthlyBytes": monthly_bytes(lane) });
     let feeds = site.service.feeds();
-    let kept = match (site.service.is_keeping_follows().await, site.service.has_kept_follows()) {
-        (true, _) => "yes",
-        (false, true) => "locked",
-        (false, false) => "no",
+    let kept = match site.service.keeping() {
+        Keeping::Yes { .. } => "yes",
+        Keeping::Locked { .. } => "locked",
+        Keeping::No => "no",
     };
     Json(json!({
         "feeds": { "changes": *feeds.changes().borrow(), "count": feeds.feeds().len(), "kept": kept },

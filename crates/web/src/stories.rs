@@ -32,8 +32,8 @@ pub struct Keeping {
 
 /// Each feed with its newest stories. The front page comes first, and the rest by name.
 pub async fn list(site: Shared, Json(shown): Json<Shown>) -> Json<Value> {
-    let feeds = site.service.feeds().clone();
-    Json(site.service.host().blocking(move || by_feed(&feeds, &shown)).await)
+    let (feeds, offline) = (site.service.feeds().clone(), site.service.status().offline);
+    Json(site.service.host().blocking(move || by_feed(&feeds, &shown, offline)).await)
 }
 
 /// The stories that list an open item's key.
@@ -68,13 +68,13 @@ pub async fn unfollow(site: Shared, Json(pasted): Json<Pasted>) -> Answer<bool> 
 /// Unlocks kept follows, starts to keep them, or deletes them.
 pub async fn keep(site: Shared, Json(keeping): Json<Keeping>) -> Answer<()> {
     let result = match keeping.passphrase {
-        Some(passphrase) => site.service.keep_follows(&passphrase).await,
+        Some(passphrase) => site.service.keep_follows(&passphrase, None).await,
         None => site.service.forget_follows().await,
     };
     result.map(Json).map_err(|error| site.refusal(error))
 }
 
-fn by_feed(feeds: &Feeds, shown: &Shown) -> Value {
+fn by_feed(feeds: &Feeds, shown: &Shown, offline: bool) -> Value {
     let mut stories = BTreeMap::<_, Vec<_>>::new();
     for story in feeds.stories() {
         stories.entry(story.address.to_bytes()).or_default().push(story);
@@ -93,7 +93,7 @@ fn by_feed(feeds: &Feeds, shown: &Shown) -> Value {
             "id": address, "name": feed.name.as_ref().map(printable),
             "fingerprint": feed.address.fingerprint(), "hasLookalike": alike.count() > 1,
             "frontPage": feed.is_front_page, "closed": feed.closed, "forked": feed.forked,
-            "checking": feed.checking, "total": stories.len(), "stories": newest.collect::<Vec<_>>(),
+            "found": feed.is_found, "offline": offline, "checking": feed.checking, "total": stories.len(), "stories": newest.collect::<Vec<_>>(),
         })
     });
     views.collect()

@@ -62,6 +62,8 @@ pub struct Settings {
     /// What [`Carrier::fast_record`] last gave. Without one the client is steady: it asks for no
     /// fast start.
     pub fast_record: Option<FastRecord>,
+    /// Whether to open no connection at all.
+    pub offline: bool,
 }
 
 impl Settings {
@@ -74,6 +76,7 @@ impl Settings {
             guards: Vec::new(),
             hides_last_visit: false,
             fast_record: None,
+            offline: false,
         }
     }
 }
@@ -91,6 +94,7 @@ struct Shared {
     directory: Directory,
     secret: Zeroizing<[u8; 32]>,
     hides_last_visit: bool,
+    offline: bool,
     guards: Mutex<GuardSet>,
     mailbox: Arc<Mailbox>,
     /// The circuits of the steady links.
@@ -113,7 +117,8 @@ impl Shared {
 impl Carrier {
     /// Starts to dial its guards, and does not wait for them.
     pub fn start(host: Host, settings: Settings) -> Self {
-        let Settings { lane, directory, secret, guards, hides_last_visit, fast_record } = settings;
+        let Settings { lane, directory, secret, guards, hides_last_visit, fast_record, offline } =
+            settings;
         let (mailbox, inbox) = Mailbox::new();
         let shared = Arc::new(Shared {
             host: host.clone(),
@@ -121,6 +126,7 @@ impl Carrier {
             directory,
             secret: Zeroizing::new(secret),
             hides_last_visit,
+            offline,
             guards: Mutex::new(GuardSet::new(lane, Instant::now())),
             mailbox: mailbox.clone(),
             pipes: Pipes::new(),
@@ -130,11 +136,13 @@ impl Carrier {
         });
         let generation = shared.directory.generation();
         guards::renew(&shared, &guards);
-        let mut tasks = vec![
-            host.spawn_owned(Pool::Paced, guards::supervise(shared.clone(), generation)),
-            host.spawn_owned(Pool::Work, Dispatcher::new(lane, mailbox).run(inbox)),
-        ];
-        if fast_record.is_some() {
+        let mut tasks = Vec::new();
+        if !offline {
+            tasks
+                .push(host.spawn_owned(Pool::Paced, guards::supervise(shared.clone(), generation)));
+        }
+        tasks.push(host.spawn_owned(Pool::Work, Dispatcher::new(lane, mailbox).run(inbox)));
+        if fast_record.is_some() && !offline {
             tasks.push(host.spawn_owned(Pool::Paced, fast::supervise(shared.clone())));
         }
         Self { shared, _tasks: Arc::new(tasks) }
@@ -170,6 +178,11 @@ impl Carrier {
     /// The client's guards, best first, to be kept for its next start. Never log them (R15).
     pub fn guards(&self) -> Vec<ServerId> {
         self.shared.guards.lock().ids()
+    }
+
+    /// Whether it was started [offline](Settings::offline).
+    pub fn stays_offline(&self) -> bool {
+        self.shared.offline
     }
 
     /// The lane that it was started on.

@@ -51,7 +51,9 @@ impl Carrier {
         let state = match circuits {
             1.. => State::Online,
             0 if outage == Outage::Full => State::Busy,
-            0 if now - changed_at < NO_CIRCUIT_TIMEOUT => State::Connecting,
+            0 if now - changed_at < NO_CIRCUIT_TIMEOUT && !self.stays_offline() => {
+                State::Connecting
+            }
             0 => State::Offline,
         };
         let is_short = circuits < self.lane().links() * CIRCUITS_PER_LINK;

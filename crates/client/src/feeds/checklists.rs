@@ -139,6 +139,9 @@ fn wants_more(answers: &[(ServerId, Answer)]) -> bool {
 /// Asks until every part has come from enough couriers.
 pub(super) async fn gather(shared: Arc<Shared>) {
     let carrier = shared.client.carrier();
+    if carrier.stays_offline() {
+        return;
+    }
     while !carrier.status().ready && carrier.fast_start().is_none() {
         sleep(CIRCUIT_CHECK).await;
     }

@@ -48,6 +48,8 @@ use crate::{
 pub const FOLLOWS_MAX: usize = 256;
 /// The most entries that a client keeps of one feed: the newest.
 pub const ENTRIES_MAX: usize = 1000;
+/// The default for [`Settings::memory_bytes`].
+pub const MEMORY_BYTES: u64 = 128 << 20;
 
 /// What to follow by default, and how much to fetch ahead.
 #[derive(Clone, Copy, Debug)]
@@ -137,7 +139,7 @@ impl Settings {
         Self {
             front_page: true,
             story_bytes_max: (lane.down_rate() / 2 * 30 * 60).min(32 << 20),
-            memory_bytes: 128 << 20,
+            memory_bytes: MEMORY_BYTES,
         }
     }
 }

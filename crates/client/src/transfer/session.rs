@@ -213,7 +213,9 @@ impl Session {
 
     async fn stalled(&self) {
         let began = Instant::now();
-        while self.carrier.awake_since(began.max(self.current_flow().last_progress())) < PATIENCE {
+        while !self.carrier.stays_offline()
+            && self.carrier.awake_since(began.max(self.current_flow().last_progress())) < PATIENCE
+        {
             sleep(STALL_CHECK).await;
         }
     }

@@ -79,16 +79,24 @@ impl Address {
     /// Finds the one address in `text`, as forgivingly as [`crate::FileKey::find`] finds a key.
     pub fn find(text: &str) -> Result<Self, AddressError> {
         let mut best = Err(AddressError::Missing);
-        for found in pasted::find::<{ Self::BYTES }>(text, ADDRESS_PREFIX, VERSION) {
-            best = match (best, found.map(|bytes| Self::from_bytes(&bytes))) {
+        for found in Self::find_all(text) {
+            best = match (best, found) {
                 (Ok(first), Ok(other)) if first != other => return Err(AddressError::Several),
                 // A message may quote the start of an address beside the whole of it.
                 (Ok(address), _) | (_, Ok(address)) => Ok(address),
-                (_, Err(Flaw::Damaged)) => Err(AddressError::Damaged),
-                (_, Err(Flaw::Newer)) => Err(AddressError::Newer),
+                (_, error) => error,
             };
         }
         best
+    }
+
+    /// Finds every address in `text`, in order, and says what is wrong with each damaged one.
+    pub fn find_all(text: &str) -> impl Iterator<Item = Result<Self, AddressError>> {
+        pasted::find::<{ Self::BYTES }>(text, ADDRESS_PREFIX, VERSION).map(|found| match found {
+            Ok(bytes) => Ok(Self::from_bytes(&bytes)),
+            Err(Flaw::Damaged) => Err(AddressError::Damaged),
+            Err(Flaw::Newer) => Err(AddressError::Newer),
+        })
     }
 
     /// The text that people paste.

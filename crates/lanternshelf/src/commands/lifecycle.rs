@@ -27,7 +27,7 @@ pub enum Command {
     },
     /// Show how much the pass may still publish, or refresh that after a raise
     Allowance(super::allowance::Args),
-    /// Stop the client. Its transfers end, and can be resumed later
+    /// Stop the client, and save what is kept. Its transfers end, and can be resumed later
     Stop(HomeArg),
     /// Stop the client and erase its home: settings, pass, allowance, guards and unfinished publishes
     Erase {
@@ -38,13 +38,22 @@ pub enum Command {
         yes: bool,
     },
     /// Run the client in the foreground with its remembered settings, for a service manager
-    Run(HomeArg),
+    Run {
+        #[command(flatten)]
+        home: HomeArg,
+        /// Open no connection
+        #[arg(long)]
+        offline: bool,
+    },
 }
 
 pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Start(args) => {
             let status = start(&args)?;
+            if status.offline {
+                return Ok(());
+            }
             eprintln!(
                 "The client is ready on the {} lane. It uses over {} a month until you stop it.",
                 status.lane,
@@ -56,7 +65,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Allowance(args) => super::allowance::run(&args),
         Command::Stop(home) => stop(&home.locate()?),
         Command::Erase { home, yes } => erase(&home.locate()?, yes),
-        Command::Run(home) => daemon::run(home.locate()?),
+        Command::Run { home, offline } => daemon::run(home.locate()?, offline),
     }
 }
 
@@ -90,7 +99,12 @@ fn stop(home: &Home) -> Result<()> {
         eprintln!("No client is running in {}.", home.path().display());
         return Ok(());
     }
-    process::stop(&[home.path()])
+    process::stop(&[home.path()])?;
+    let last_words = process::last_words(&home.log_path());
+    if last_words.contains(daemon::NOT_KEPT) {
+        eprintln!("warning: {last_words}");
+    }
+    Ok(())
 }
 
 fn erase(home: &Home, yes: bool) -> Result<()> {

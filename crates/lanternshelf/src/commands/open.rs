@@ -51,7 +51,9 @@ pub fn run(args: Args) -> Result<()> {
         printable_path(&downloads)
     );
     // A client that has since gone offline still has its stories and its transfers to show.
-    start_until(&args.start, |status| status.settled)?;
+    // Kept stories need no guard at all, so their page does not wait for one.
+    let has_kept = home.follows_path().exists();
+    start_until(&args.start, if has_kept { |_| true } else { |status| status.settled })?;
     let request = Request::Page { downloads: downloads.into() };
     let reply = Connection::open(&home, &request)?.finish(drop)?;
     let Reply::Page(link) = reply else { bail!(UNEXPECTED) };

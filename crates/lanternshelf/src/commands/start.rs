@@ -25,6 +25,7 @@ use crate::{
 const START_PATIENCE: Duration = Duration::from_secs(60);
 /// Long enough after a first refusal for every other guard to be asked.
 const BUSY_PATIENCE: Duration = Duration::from_secs(10);
+const DYING_FOR: Duration = Duration::from_secs(1);
 const OPTIONS: &str = "--lane sets the lane, and --socks5 a proxy";
 const POLL: Duration = Duration::from_millis(25);
 
@@ -62,14 +63,22 @@ pub struct StartArgs {
     /// Follow the front page again
     #[arg(long, conflicts_with = "no_front_page")]
     front_page: bool,
+    /// Open no connection, to read kept stories. It is not remembered
+    #[arg(long)]
+    offline: bool,
 }
 
 /// Starts the client unless it runs with these settings already, and waits until it is ready.
 pub fn start(args: &StartArgs) -> Result<Status> {
-    start_until(args, |status| status.ready && status.settled)
+    let status = start_until(args, |status| status.ready && status.settled)?;
+    ensure!(
+        args.offline || !status.offline,
+        "the client is already running offline. Run `lanternshelf client stop` first"
+    );
+    Ok(status)
 }
 
-/// As [`start`], but returns as soon as the client's status `will_do`.
+/// As [`start`], but returns as soon as the client's status `will_do`, or if it is offline.
 pub fn start_until(args: &StartArgs, will_do: fn(&Status) -> bool) -> Result<Status> {
     let home = args.home.locate()?;
     let given_network = args.network.as_deref().map(files::read_network).transpose()?;
@@ -104,34 +113,49 @@ pub fn start_until(args: &StartArgs, will_do: fn(&Status) -> bool) -> Result<Sta
     let same_pass = pass.as_ref().map(Pass::key) == old_pass.as_ref().map(Pass::key);
 
     let mut child = None;
-    if home.running().is_some() {
-        // Waiting helps a client that does not listen yet, but not one of another version.
-        if let Ok(connection) = Connection::open(&home, &Request::Status) {
-            connection.finish(drop)?;
-        }
+    if is_running(&home)? {
         ensure!(
             settings == old && same_network && same_pass,
             "the client is already running with other settings. Run `lanternshelf client stop` first"
         );
     } else {
-        if !same_pass && pass.as_ref().is_some_and(Pass::is_rationed) {
+        if !args.offline && !same_pass && pass.as_ref().is_some_and(Pass::is_rationed) {
             eprintln!("Drawing the pass's allowance. This first start can take 40 s.");
         }
-        if !settings.steady && home.fast_record().is_none() {
+        if !args.offline && !settings.steady && home.fast_record().is_none() {
             explain_fast_start(settings.lane);
         }
-        child = Some(launch(&home, &settings, &network, pass.as_ref())?);
+        child = Some(launch(&home, &settings, &network, pass.as_ref(), args.offline)?);
     }
     let was_stopped = child.is_some();
+    let will_do = if args.offline { |_: &Status| true } else { will_do };
     let status = wait_until(&home, child.as_mut(), will_do).inspect_err(|_| {
         // A command that failed must not leave the computer talking to the network.
         child.map(|mut child| child.kill().and_then(|()| child.wait()));
     })?;
+    ensure!(
+        status.offline || !args.offline,
+        "the client is already running online. Run `lanternshelf client stop` first"
+    );
     warn(&status);
     if was_stopped && home.follows_path().exists() {
-        eprintln!("This home has kept follows. `lanternshelf keep` brings them back.");
+        eprintln!("This home has kept follows and stories. `lanternshelf keep` brings them back.");
     }
     Ok(status)
+}
+
+fn is_running(home: &Home) -> Result<bool> {
+    if home.running().is_none() {
+        return Ok(false);
+    }
+    match Connection::open(home, &Request::Status).map(|connection| connection.finish(drop)) {
+        Ok(Ok(_)) => Ok(true),
+        // A client that has just been killed holds its home a moment longer.
+        _ if process::ended(&[home.path()], DYING_FOR) => Ok(false),
+        // Waiting helps a client that does not listen yet, but not one of another version.
+        Ok(Err(error)) => Err(error),
+        Err(_) => Ok(true),
+    }
 }
 
 fn explain_fast_start(lane: Lane) {
@@ -159,6 +183,7 @@ fn launch(
     settings: &Settings,
     network: &NetworkFile,
     pass: Option<&Pass>,
+    offline: bool,
 ) -> Result<Child> {
     home.save_settings(settings)?;
     home.save_pass(pass)?;
@@ -167,7 +192,10 @@ fn launch(
     files::write_secret(&home.log_path(), "")?;
     let mut command = process::myself()?;
     process::spawn_daemon(
-        command.args(["client", "run", "--home"]).arg(home.path()),
+        command
+            .args(["client", "run", "--home"])
+            .arg(home.path())
+            .args(offline.then_some("--offline")),
         &home.log_path(),
     )
 }
@@ -183,7 +211,7 @@ fn wait_until(
         let status = control::status(home);
         let has_answered = status.is_ok();
         match status {
-            Ok(status) if will_do(&status) => return Ok(status),
+            Ok(status) if will_do(&status) || status.offline => return Ok(status),
             Ok(status) if is_late => bail!("{}\n{OPTIONS}", status.trouble()),
             Ok(status) if status.state == shelf_sdk::State::Busy => {
                 let since = *first_refused.get_or_insert(waited);

@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use shelf_client::feeds::{Closing, Followed, Post, Posted, Preview, Story};
@@ -11,17 +11,22 @@ use shelf_format::{
     feed::{Address, Entry, FeedSecret},
     printable::printable,
 };
-use shelf_sdk::{Cost, Service};
+use shelf_sdk::{Cost, KeepError, Keeping, Service};
 use zeroize::Zeroizing;
+
+pub const LOCKED: &str =
+    "the kept follows and stories are locked. `lanternshelf keep` unlocks them";
 
 type Secret = Zeroizing<String>;
 
 #[derive(Serialize, Deserialize)]
 pub enum FeedRequest {
-    Follow(Address),
+    Follow(Vec<Address>),
     Unfollow(Address),
     Follows,
-    Stories,
+    Stories {
+        only_new: bool,
+    },
     Post {
         feed: Secret,
         title: String,
@@ -39,6 +44,7 @@ pub enum FeedRequest {
     },
     Keep {
         passphrase: Secret,
+        story_bytes: Option<u64>,
     },
     Forget,
     /// What the same `Post` would do and cost, as text.
@@ -53,9 +59,9 @@ pub enum FeedRequest {
 
 #[derive(Serialize, Deserialize)]
 pub enum FeedReply {
-    Done,
-    Follows(Vec<FollowRow>),
-    Stories(Vec<StoryRow>),
+    Done(Keeping),
+    Follows(Vec<FollowRow>, Keeping),
+    Stories(Vec<StoryRow>, Keeping),
     Posted { number: u64, edition: u64 },
     Preview { text: String, cost: Option<Cost> },
     Closing { closing: Closing, endorsed: Vec<(u64, Entry)> },
@@ -71,6 +77,7 @@ pub struct FollowRow {
     pub closed: bool,
     pub forked: bool,
     pub checking: bool,
+    pub found: bool,
 }
 
 /// An item of `stories --json`.
@@ -85,6 +92,7 @@ pub struct StoryRow {
     pub size: u64,
     pub edition: u64,
     pub ready: bool,
+    pub failing: bool,
     pub replaces: Option<u64>,
     pub replaced_by: Option<u64>,
     pub disowned: bool,
@@ -95,18 +103,25 @@ pub struct StoryRow {
 pub async fn answer(service: &Service, request: FeedRequest) -> Result<FeedReply> {
     let feeds = service.feeds();
     match request {
-        FeedRequest::Follow(address) => service.follow(&address).await?,
-        FeedRequest::Unfollow(address) => ensure!(
-            service.unfollow(&address).await?,
-            "no feed with this address is followed. `lanternshelf follows` lists those that are"
-        ),
-        FeedRequest::Keep { passphrase } => service.keep_follows(&passphrase).await?,
+        FeedRequest::Follow(addresses) => service.follow_all(addresses).await?,
+        FeedRequest::Unfollow(address) => match service.unfollow(&address).await {
+            Err(KeepError::Locked) => bail!(LOCKED),
+            was_followed => ensure!(
+                was_followed?,
+                "no feed with this address is followed. `lanternshelf follows` lists those that are"
+            ),
+        },
+        FeedRequest::Keep { passphrase, story_bytes } => {
+            service.keep_follows(&passphrase, story_bytes).await?;
+        }
         FeedRequest::Forget => service.forget_follows().await?,
         FeedRequest::Follows => {
-            return Ok(FeedReply::Follows(feeds.feeds().into_iter().map(Into::into).collect()));
+            let rows = feeds.feeds().into_iter().map(Into::into).collect();
+            return Ok(FeedReply::Follows(rows, service.keeping()));
         }
-        FeedRequest::Stories => {
-            return Ok(FeedReply::Stories(feeds.stories().into_iter().map(Into::into).collect()));
+        FeedRequest::Stories { only_new } => {
+            let stories = feeds.stories().into_iter().filter(|story| story.is_new || !only_new);
+            return Ok(FeedReply::Stories(stories.map(Into::into).collect(), service.keeping()));
         }
         FeedRequest::Post { feed, title, key, replaces, copies } => {
             let post = Post { title, key: FileKey::find(&key)?, replaces, copies };
@@ -126,7 +141,7 @@ pub async fn answer(service: &Service, request: FeedRequest) -> Result<FeedReply
             return Ok(feeds.close_as(&FeedSecret::parse(&feed)?, &closing).await?.into());
         }
     }
-    Ok(FeedReply::Done)
+    Ok(FeedReply::Done(service.keeping()))
 }
 
 async fn preview(service: &Service, feed: &FeedSecret, post: Post) -> Result<FeedReply> {
@@ -161,6 +176,7 @@ impl From<Followed> for FollowRow {
             closed: feed.closed,
             forked: feed.forked,
             checking: feed.checking,
+            found: feed.is_found,
         }
     }
 }
@@ -178,6 +194,7 @@ impl From<Story> for StoryRow {
             size: story.size,
             edition: story.edition,
             ready: story.ready,
+            failing: story.is_failing,
             replaces: story.replaces,
             replaced_by: story.replaced_by,
             disowned: story.disowned,

@@ -9,8 +9,11 @@ use futures::future::join3;
 use shelf_runtime::{Threads, disk, logging, process};
 use shelf_sdk::{Service, home::Home};
 
+/// What `client stop` looks for in the log.
+pub const NOT_KEPT: &str = "the latest follows and stories were not kept";
+
 /// Runs the client in this process until it is told to stop.
-pub fn run(home: Home) -> Result<()> {
+pub fn run(home: Home, offline: bool) -> Result<()> {
     home.network()?.context("this home has no network. Use `client start`")?;
     let _claim = process::PidFile::claim(home.path())?;
     disk::make_private(&home.path().join("pid"))?;
@@ -20,7 +23,8 @@ pub fn run(home: Home) -> Result<()> {
     let work = if is_fast { Threads::cores().min(4) } else { 1 };
     shelf_runtime::run(Threads { paced: 1, work }, async |machine| {
         let listener = socket::bind(&home)?;
-        let service = Service::start(&machine, home)?;
+        let start = if offline { Service::start_offline } else { Service::start };
+        let service = start(&machine, home)?;
         let commands = socket::serve(listener, service.clone());
         tokio::select! {
             biased;
@@ -28,7 +32,9 @@ pub fn run(home: Home) -> Result<()> {
             () = service.stop_requested() => {}
             _ = join3(service.ready(), commands, service.maintain()) => {}
         }
-        service.save_follows().await?;
-        Ok(service.save_roster()?)
+        let kept = service.save_follows().await;
+        let saved = service.save_roster();
+        kept.context(NOT_KEPT)?;
+        Ok(saved?)
     })
 }

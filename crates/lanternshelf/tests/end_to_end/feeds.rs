@@ -9,14 +9,14 @@ use crate::support::{Home, Net, Run, contents, eventually, program};
 
 const SERVERS: usize = 12;
 /// It sets the time between editions.
-const FLAGS: &str = "--servers 12 --grace 4s";
+pub const FLAGS: &str = "--servers 12 --grace 4s";
 const PASSPHRASE: &str = "correct horse, café\n";
 
-fn create(file: &Path, name: &str) -> String {
+pub fn create(file: &Path, name: &str) -> String {
     program("feed create").flag("--output", file).flag("--name", name).ok()
 }
 
-fn post(home: &Home, feed: &Path, title: &str, key: &str) -> Run {
+pub fn post(home: &Home, feed: &Path, title: &str, key: &str) -> Run {
     home.run("feed post").flag("--feed", feed).flag("--title", title).input(key)
 }
 
@@ -24,14 +24,14 @@ fn stories(home: &Home) -> Vec<Value> {
     home.run("stories").json().as_array().unwrap().clone()
 }
 
-fn ready_stories(home: &Home, count: usize) -> Vec<Value> {
+pub fn ready_stories(home: &Home, count: usize) -> Vec<Value> {
     eventually("the stories arrive", || {
         stories(home).iter().filter(|story| story["ready"] == true).count() == count
     });
     stories(home)
 }
 
-fn assert_shows_none(folder: &Path, secrets: &[&str]) {
+pub fn assert_shows_none(folder: &Path, secrets: &[&str]) {
     for entry in folder.read_dir().unwrap().map(Result::unwrap) {
         let bytes = fs::read(entry.path()).unwrap_or_default();
         let shown = secrets.iter().find(|it| memmem::find(&bytes, it.trim().as_bytes()).is_some());

@@ -9,6 +9,7 @@ mod founding;
 mod full_size;
 mod guards;
 mod interruptions;
+mod keeping;
 mod messages;
 mod page;
 mod passes;

@@ -1,18 +1,21 @@
 //! A reader's commands: `follow`, `unfollow`, `follows` and `stories`.
 
-use std::io::{self, Write};
+use std::{
+    collections::BTreeSet,
+    io::{self, Write},
+};
 
 use anyhow::{Result, bail};
 use bytesize::ByteSize;
 use serde::Serialize;
 use shelf_format::{
-    feed::Address,
+    feed::{Address, AddressError},
     printable::{is_unprintable, printable},
 };
-use shelf_sdk::home::Home;
+use shelf_sdk::{Keeping, home::Home};
 
 use super::{ask, date};
-use crate::control::feeds::{FeedReply, FeedRequest, StoryRow};
+use crate::control::feeds::{FeedReply, FeedRequest, LOCKED, StoryRow};
 use crate::{
     commands::{HomeArg, keys},
     control::{self, UNEXPECTED},
@@ -27,49 +30,84 @@ pub struct ListArgs {
     json: bool,
 }
 
+#[derive(clap::Args)]
+pub struct StoriesArgs {
+    #[command(flatten)]
+    list: ListArgs,
+    /// Only those posted since the client last ran, or since their feed was followed
+    #[arg(long)]
+    new: bool,
+}
+
 pub fn follow(home: &Home) -> Result<()> {
-    let address = read_address(home)?;
-    ask(home, FeedRequest::Follow(address.clone()))?;
-    let fingerprint = address.fingerprint();
-    eprintln!("Following the feed {fingerprint}. `lanternshelf stories` lists what has come.");
+    control::status(home)?;
+    let (addresses, has_damaged) = keys::read_pasted("feed's address", find_addresses)?;
+    if has_damaged {
+        eprintln!("warning: the text also has a damaged or shortened address, which is left out");
+    }
+    let what = match &addresses[..] {
+        [only] => format!("the feed {}", only.fingerprint()),
+        all => format!("{} feeds", all.len()),
+    };
+    let reply = ask(home, FeedRequest::Follow(addresses))?;
+    eprintln!("Following {what}. `lanternshelf stories` lists what has come.");
+    if matches!(reply, FeedReply::Done(Keeping::Locked { takes_follows: false })) {
+        eprintln!("warning: this lasts past a stop only once `lanternshelf keep` has been run");
+    }
     Ok(())
 }
 
 pub fn unfollow(home: &Home) -> Result<()> {
-    ask(home, FeedRequest::Unfollow(read_address(home)?)).map(drop)
+    control::status(home)?;
+    let address = keys::read_pasted("feed's address", Address::find)?;
+    ask(home, FeedRequest::Unfollow(address)).map(drop)
 }
 
 pub fn follows(args: ListArgs) -> Result<()> {
-    let FeedReply::Follows(feeds) = ask(&args.home.locate()?, FeedRequest::Follows)? else {
+    let FeedReply::Follows(feeds, keeping) = ask(&args.home.locate()?, FeedRequest::Follows)?
+    else {
         bail!(UNEXPECTED);
     };
+    explain(keeping, (feeds.is_empty() && !args.json).then_some("No feed is followed."));
     if args.json {
         return write_json(&feeds);
     }
     for feed in &feeds {
         let notes = notes([
             feed.front_page.then_some("the network's front page"),
-            feed.checking.then_some("checking for entries"),
+            feed.checking.then_some("newest entries not read yet"),
+            (!feed.found && !feed.checking)
+                .then_some("not found: no entry yet, or on another network"),
             feed.closed.then_some("CLOSED"),
             feed.forked.then_some("FORKED: it has shown two histories"),
         ]);
-        let name = feed.name.as_ref().map_or("(no entry yet)".to_owned(), printable);
+        let name = feed.name.as_ref().map_or("(name unknown)".to_owned(), printable);
         writeln!(io::stdout(), "{}  {notes}\n  {name}\n  {}", feed.fingerprint, *feed.address)?;
     }
     Ok(())
 }
 
-pub fn stories(args: ListArgs) -> Result<()> {
-    let FeedReply::Stories(stories) = ask(&args.home.locate()?, FeedRequest::Stories)? else {
+pub fn stories(StoriesArgs { list: args, new }: StoriesArgs) -> Result<()> {
+    let request = FeedRequest::Stories { only_new: new };
+    let FeedReply::Stories(stories, keeping) = ask(&args.home.locate()?, request)? else {
         bail!(UNEXPECTED);
     };
+    const NONE: &str = "No stories yet. `lanternshelf follows` lists the feeds that are followed.";
+    let none = if new { "No new stories so far." } else { NONE };
+    explain(keeping, (stories.is_empty() && !args.json).then_some(none));
     if args.json {
         return write_json(&stories);
     }
-    if stories.is_empty() {
-        eprintln!("No stories yet. `lanternshelf follows` lists the feeds that are followed.");
-    }
     stories.iter().try_for_each(|story| Ok(writeln!(io::stdout(), "{}", describe(story))?))
+}
+
+/// Says why a list is short: the rest is locked, or else it is `empty`.
+fn explain(keeping: Keeping, empty: Option<&str>) {
+    match (keeping, empty) {
+        (Keeping::Locked { .. }, _) => eprintln!("warning: {LOCKED}"),
+        (_, Some(empty)) => eprintln!("{empty}"),
+        (_, None) => {}
+    }
 }
 
 /// What a feed wrote stands on lines of its own, so it cannot pass for our notes.
@@ -77,7 +115,11 @@ fn describe(story: &StoryRow) -> String {
     let corrects = story.replaces.map(|old| format!("corrects {old}"));
     let corrected = story.replaced_by.map(|new| format!("CORRECTED by {new}"));
     let notes = notes([
-        Some(if story.ready { "ready" } else { "not here yet" }),
+        Some(match story {
+            StoryRow { ready: true, .. } => "ready",
+            StoryRow { failing: true, .. } => "could not be fetched so far",
+            _ => "not here yet",
+        }),
         corrects.as_deref(),
         corrected.as_deref(),
         story.disowned.then_some("DISOWNED by the feed's owner"),
@@ -108,7 +150,17 @@ fn write_json(rows: &impl Serialize) -> Result<()> {
     Ok(writeln!(io::stdout(), "{text}")?)
 }
 
-fn read_address(home: &Home) -> Result<Address> {
-    control::status(home)?;
-    keys::read_pasted("feed's address", Address::find)
+/// The addresses in a list or a message, each once. A list with a damaged one is refused whole.
+/// Beside a single sound one it is only reported, since a message may quote the start of that.
+fn find_addresses(text: &str) -> Result<(Vec<Address>, bool)> {
+    let found: Vec<_> = Address::find_all(text).collect();
+    let sound: BTreeSet<_> = found.iter().flatten().cloned().collect();
+    let damaged = found.iter().enumerate().find_map(|(at, it)| Some((at + 1, *it.as_ref().err()?)));
+    match damaged {
+        _ if sound.is_empty() => bail!(damaged.map_or(AddressError::Missing, |(_, error)| error)),
+        Some((place, error)) if sound.len() > 1 => {
+            bail!("nothing was followed, because of address {place} of {}: {error}", found.len())
+        }
+        _ => Ok((sound.into_iter().collect(), damaged.is_some())),
+    }
 }

@@ -1,15 +1,17 @@
-//! `keep`: follows that outlast the client, under a passphrase.
+//! `keep`: follows and stories that outlast the client, under a passphrase.
 
 use std::io::{self, IsTerminal};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
+use shelf_sdk::Keeping;
 use zeroize::Zeroizing;
 
 use super::ask;
-use crate::control::feeds::FeedRequest;
+use crate::control::feeds::{FeedReply, FeedRequest};
 use crate::{
     commands::{HomeArg, keys},
-    control,
+    control::{self, UNEXPECTED},
 };
 
 const PASSPHRASE_BYTES_MAX: usize = 4096;
@@ -18,7 +20,10 @@ const PASSPHRASE_BYTES_MAX: usize = 4096;
 pub struct Args {
     #[command(flatten)]
     home: HomeArg,
-    /// Delete the kept follows instead. It needs no passphrase
+    /// The disk space for stories, all of which is taken at once. It is remembered [default: 128MiB]
+    #[arg(long, value_name = "SIZE", conflicts_with = "forget")]
+    size: Option<ByteSize>,
+    /// Delete the kept follows and stories instead. It needs no passphrase
     #[arg(long)]
     forget: bool,
 }
@@ -33,8 +38,19 @@ pub fn run(args: Args) -> Result<()> {
     }
     let passphrase = read_passphrase(!home.follows_path().exists())?;
     ensure!(passphrase.len() <= PASSPHRASE_BYTES_MAX, "the passphrase is over 4 KiB");
-    ask(&home, FeedRequest::Keep { passphrase })?;
-    eprintln!("Follows are kept. Run this again after each start, to bring them back.");
+    let request = FeedRequest::Keep { passphrase, story_bytes: args.size.map(|size| size.0) };
+    let FeedReply::Done(Keeping::Yes { story_bytes, story_bytes_on_disk }) = ask(&home, request)?
+    else {
+        bail!(UNEXPECTED);
+    };
+    let (wanted, taken) = (ByteSize(story_bytes), ByteSize(story_bytes_on_disk));
+    eprintln!(
+        "Follows are kept, with up to {taken} of stories. Run this again after each start, to \
+         bring them back."
+    );
+    if story_bytes.saturating_sub(story_bytes_on_disk) >= bytesize::MIB {
+        eprintln!("warning: the disk has too little room for {wanted} of stories");
+    }
     Ok(())
 }
 

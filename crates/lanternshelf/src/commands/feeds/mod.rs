@@ -16,15 +16,15 @@ pub enum Command {
     /// Create a feed, post to it or close it
     #[command(subcommand)]
     Feed(posting::Command),
-    /// Follow a feed, so that its stories arrive unasked. The address is read from standard input
+    /// Follow feeds, so that their stories arrive unasked. One address or a list is read from standard input
     Follow(HomeArg),
     /// Stop following a feed, and forget its stories. The address is read from standard input
     Unfollow(HomeArg),
     /// List the feeds that are followed
     Follows(following::ListArgs),
     /// List the stories of the followed feeds, newest first
-    Stories(following::ListArgs),
-    /// Keep follows across restarts, under a passphrase, or bring kept ones back
+    Stories(following::StoriesArgs),
+    /// Keep follows and stories across restarts, under a passphrase, or bring kept ones back
     Keep(keep::Args),
 }
 

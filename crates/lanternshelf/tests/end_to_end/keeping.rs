@@ -1,0 +1,217 @@
+//! Kept follows and stories, across stops, kills and time without a network.
+
+use std::{fs, thread, time::Duration};
+
+use futures::future::join_all;
+use serde_json::Value;
+use shelf_sdk::{FeedSecret, FileKey, Machine, Service, feeds::Post};
+
+use crate::{
+    feeds::{FLAGS, assert_shows_none, create, post, ready_stories},
+    support::{Home, Net, Run, eventually, kill, program, proxy::Proxy, timed},
+};
+
+const PASSPHRASE: &str = "correct horse battery";
+
+fn keep(home: &Home, flags: &str) {
+    home.run(&format!("keep {flags}")).input(PASSPHRASE).ok();
+}
+
+fn restart(home: &Home, flags: &str) {
+    home.run("client stop").ok();
+    home.start(flags).ok();
+}
+
+fn followed(home: &Home) -> Vec<String> {
+    let feeds = home.run("follows").json();
+    let address = |feed: &Value| feed["address"].as_str().unwrap().to_owned();
+    let mut addresses: Vec<_> = feeds.as_array().unwrap().iter().map(address).collect();
+    addresses.sort();
+    addresses
+}
+
+/// New feeds, in the order that [`followed`] gives.
+fn addresses<const N: usize>(home: &Home) -> [String; N] {
+    let mut all = std::array::from_fn(|at| create(&home.at(&format!("{at}.feed")), "Feed"));
+    all.sort();
+    all.map(|address| address.trim().to_owned())
+}
+
+fn messages(run: Run) -> String {
+    let output = run.output();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[test]
+fn kept_stories_are_read_with_no_connection_and_only_later_ones_are_new() {
+    let net = Net::up(FLAGS);
+    let (reporter, reader) = (net.publisher("--lane desk"), net.reader("--lane desk"));
+    let (feed, files) = (reporter.at("feed"), [700_000, 3000, 5000].map(|size| net.file(size)));
+    let (address, keys) =
+        (create(&feed, "Lantern"), files.each_ref().map(|it| reporter.publish(it)));
+    keep(&reader, "--size 2MiB");
+    let size = || reader.path.join("kept-stories").metadata().unwrap().len();
+    assert_eq!(size(), 2 << 20);
+    reader.run("follow").input(&address).ok();
+    post(&reporter, &feed, "Long read", &keys[0]).ok();
+    post(&reporter, &feed, "Short memo", &keys[1]).ok();
+    ready_stories(&reader, 2);
+
+    reader.run("client stop").ok();
+    assert_eq!(size(), 2 << 20);
+    assert_shows_none(&reader.path, &[&address, "Long read", &keys[0]]);
+    let proxy = Proxy::start();
+    let traffic = proxy.during(|| {
+        reader.start(&format!("--offline --socks5 {}", proxy.address)).ok();
+        assert!(messages(reader.run("stories")).contains("locked"));
+        keep(&reader, "");
+        let stories = reader.run("stories").json();
+        assert!((0..2).all(|at| stories[at]["ready"] == true));
+        assert_eq!(reader.run("stories --new").ok(), "");
+        reader.assert_fetches(&keys[0], &files[0]);
+        let other = || reader.fetch(&keys[2], "other").fails_with(&["without the network"]);
+        assert!(timed(other).1 < Duration::from_secs(30));
+        reader.run("open --no-browser").flag("--downloads", reader.at("")).ok();
+        reader.start("").fails_with(&["offline", "stop"]);
+    });
+    assert!(traffic.is_empty() && proxy.users.lock().is_empty());
+
+    post(&reporter, &feed, "Later", &keys[2]).ok();
+    restart(&reader, "--no-socks5");
+    reader.start("--offline").fails_with(&["online", "stop"]);
+    keep(&reader, "");
+    let later = ready_stories(&reader, 3).swap_remove(0);
+    assert_eq!(reader.run("stories --new").json(), Value::Array(vec![later]));
+
+    // With no guard, and with the stories' file cut short, the follows and titles are all there.
+    reader.run("client stop").ok();
+    net.fault("kill", 0..12);
+    let stories = reader.path.join("kept-stories");
+    fs::File::options().write(true).open(&stories).unwrap().set_len(100_000).unwrap();
+    reader.run("open --no-browser").flag("--downloads", reader.at("")).ok();
+    keep(&reader, "");
+    let listed = reader.run("stories").json();
+    assert!(listed[2]["title"] == "Long read" && listed[2]["ready"] == false, "{listed}");
+    reader.run("keep --forget").ok();
+    assert!(!stories.exists());
+}
+
+#[test]
+fn changes_while_the_follows_are_locked_outlast_a_kill() {
+    let net = Net::shared();
+    let reader = net.reader("");
+    let [dropped, kept, added, regretted] = addresses(&reader);
+    reader.run("follow").input(format!("{kept}\n{dropped}\n")).ok();
+    keep(&reader, "--size 0");
+    restart(&reader, "");
+    for words in ["follows", "follows --json", "stories", "stories --json"] {
+        let said = messages(reader.run(words));
+        assert!(said.contains("locked") && !said.contains("No "), "{words}: {said}");
+    }
+    reader.run("unfollow").input(&dropped).fails_with(&["locked"]);
+    reader.run("follow").input([&added, &regretted, &dropped].map(|it| &it[..]).join(" ")).ok();
+    [&regretted, &dropped].iter().for_each(|it| drop(reader.run("unfollow").input(it).ok()));
+    assert_shows_none(&reader.path, &[&added]);
+
+    kill(reader.pid());
+    reader.start("").ok();
+    keep(&reader, "");
+    assert_eq!(followed(&reader), [kept, added]);
+    assert!(!reader.path.join("kept-changes").exists());
+}
+
+#[test]
+fn a_list_is_followed_whole_or_not_at_all_and_an_unknown_feed_is_not_called_empty() {
+    let net = Net::shared();
+    let reader = net.reader("--lane desk");
+    let all @ [one, two, three] = &addresses(&reader);
+    let damaged = format!("Courts, {one}\r\nPolice, {}\r\nSport, {three}\r\n", &two[..50]);
+    reader.run("follow").input(damaged).fails_with(&["address 2 of 3", "damaged"]);
+    assert!(followed(&reader).is_empty());
+    let list = format!("# Our feeds\n- [Courts]({one})\n- {two}, {three}\n- again: {one}\n");
+    assert!(messages(reader.run("follow").input(list)).contains("3 feeds"));
+    assert_eq!(followed(&reader), all);
+    eventually("a feed is not found", || reader.run("follows").ok().contains("another network"));
+}
+
+#[test]
+fn an_unfollowed_front_page_stays_away() {
+    let net = Net::up(FLAGS);
+    let reader = net.reader("");
+    let [front] = addresses(&reader);
+    for steward in ["stewards/0", "stewards/1"] {
+        program("steward front-page").arg(&front).flag("--dir", net.dir().join(steward)).ok();
+    }
+    eventually("the front page is followed", || followed(&reader).len() == 1);
+    reader.run("unfollow").input(&front).ok();
+    restart(&reader, "");
+    assert!(followed(&reader).is_empty());
+    restart(&reader, "--front-page");
+    assert_eq!(followed(&reader), [front]);
+}
+
+/// Posts the same 20 stories to each of 25 feeds, which fetch and keep a copy each.
+#[tokio::main]
+async fn post_500(reporter: &Home, keys: &[String]) -> String {
+    reporter.run("client stop").ok();
+    let home = shelf_sdk::home::Home::at(&reporter.path).unwrap();
+    let service = Service::start(&Machine::on_current_runtime(), home).unwrap();
+    let post = |key: &String| Post {
+        title: "Story".into(),
+        key: FileKey::find(key).unwrap(),
+        replaces: None,
+        copies: 1,
+    };
+    let feeds = (0..25).map(async |seed| {
+        let feed = FeedSecret::new([seed; 32], "Feed").unwrap();
+        service.feeds().post_all(&feed, keys.iter().map(post).collect()).await.unwrap();
+        feed.address().expose_text().to_string()
+    });
+    join_all(feeds).await.join("\n")
+}
+
+#[test]
+#[ignore = "takes minutes, and prints a time"]
+fn five_hundred_kept_stories_come_back_quickly_and_no_kill_loses_a_follow() {
+    let net = Net::up(FLAGS);
+    let reporter = net.publisher("--lane newsroom");
+    let files: Vec<_> = (0..20).map(|at| net.file(4000 + 3000 * at)).collect();
+    let keys: Vec<_> = files.iter().map(|file| reporter.publish(file)).collect();
+    let addresses = post_500(&reporter, &keys);
+    let reader = net.reader("--lane reader --no-steady");
+    reader.run("follow").input(addresses).ok();
+    let ready = || {
+        let stories = reader.run("stories").json();
+        stories.as_array().unwrap().iter().filter(|story| story["ready"] == true).count()
+    };
+    (0..200).take_while(|_| ready() < 500).for_each(|_| thread::sleep(Duration::from_secs(1)));
+    keep(&reader, "");
+    for _ in 0..5 {
+        restart(&reader, "--offline");
+        let (count, took) = timed(|| (keep(&reader, ""), ready()).1);
+        println!("{count} stories were listed {took:?} after the passphrase");
+        assert_eq!(count, 500);
+    }
+
+    // Each change of size rewrites much of the file, and the kill comes a little later each time.
+    for round in 0..20 {
+        keep(&reader, "--size 1MiB");
+        let (pid, resize) = (reader.pid(), reader.run("keep --size 64MiB").input(PASSPHRASE));
+        let mut saving = resize.begin();
+        let stories = reader.path.join("kept-stories");
+        eventually("the save begins", || stories.metadata().unwrap().len() > 1 << 20);
+        thread::sleep(Duration::from_millis(10 * round));
+        kill(pid);
+        saving.wait().unwrap();
+        reader.start("--offline").ok();
+        keep(&reader, "");
+        println!("{} stories are left", ready());
+        assert_eq!(followed(&reader).len(), 25);
+        let listed = reader.run("stories").json();
+        assert_eq!(listed.as_array().unwrap().len(), 500);
+        let story = listed.as_array().unwrap().iter().find(|it| it["ready"] == true).unwrap();
+        let at = story["number"].as_u64().unwrap() as usize - 1;
+        reader.assert_fetches(&keys[at], &files[at]);
+    }
+}

@@ -1,0 +1,117 @@
+//! The file of kept follows. It also holds the keys of the other kept files.
+//!
+//! It is a version byte, a salt, a public key and the sealed, padded contents. Argon2id turns the
+//! passphrase and the salt into the key. Version 1 had no public key, and held only the follows.
+
+use std::{
+    fs::{self, File},
+    io::{self, Read},
+};
+
+use argon2::{Algorithm, Argon2, Params, Version};
+use serde::{Deserialize, Serialize};
+use shelf_client::feeds::Snapshot;
+use shelf_net::wire;
+use shelf_runtime::{files, random};
+use zeroize::Zeroizing;
+
+use super::{KEPT_STORY_BYTES, KeepError, changes, cipher::Cipher, file_error};
+use crate::home::Home;
+
+pub(super) const PASSPHRASE_CHARS_MIN: usize = 8;
+
+const VERSION: u8 = 2;
+const SALT_BYTES: usize = 16;
+const HEADER_BYTES: usize = 1 + SALT_BYTES + 32;
+/// The second choice of RFC 9106: 64 MiB, three passes and four lanes.
+const COST: (u32, u32, u32) = (64 * 1024, 3, 4);
+/// The text is padded to this size times a power of two, which hides how much is followed.
+const PADDED_BYTES_MIN: usize = 256 * 1024;
+
+/// An unlocked file.
+pub(super) struct FollowsFile {
+    header: Vec<u8>,
+    cipher: Cipher,
+    pub(super) secrets: Secrets,
+}
+
+/// What the file holds besides the follows.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Secrets {
+    /// Opens the [`changes`] that were made while the file was locked.
+    pub(super) private_key: Zeroizing<Vec<u8>>,
+    pub(super) story_key: Zeroizing<[u8; 32]>,
+    pub(super) story_bytes: u64,
+}
+
+/// The key to seal [`changes`] to, if the home has a file that names one.
+pub(super) fn public_key(home: &Home) -> Option<Vec<u8>> {
+    let mut header = [0; HEADER_BYTES];
+    File::open(home.follows_path()).ok()?.read_exact(&mut header).ok()?;
+    (header[0] == VERSION).then(|| header[1 + SALT_BYTES..].to_vec())
+}
+
+impl FollowsFile {
+    /// Opens the home's file, or starts a new one if it has none. Nothing is written.
+    pub(super) fn open(home: &Home, passphrase: &str) -> Result<(Self, Snapshot), KeepError> {
+        let mut file = match fs::read(home.follows_path()) {
+            Ok(file) => Zeroizing::new(file),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(file_error(error)),
+            Err(_) if passphrase.chars().count() < PASSPHRASE_CHARS_MIN => {
+                return Err(KeepError::Short);
+            }
+            Err(_) => {
+                let salt = random::<SALT_BYTES>();
+                return Ok((Self::new(&salt, derive(passphrase, &salt)?), Snapshot::default()));
+            }
+        };
+        let header_bytes = match file.first() {
+            Some(1) => 1 + SALT_BYTES,
+            Some(&VERSION) => HEADER_BYTES,
+            Some(version) if *version > VERSION => return Err(KeepError::Newer),
+            _ => return Err(KeepError::Wrong),
+        };
+        let (header, sealed) = file.split_at_mut_checked(header_bytes).ok_or(KeepError::Wrong)?;
+        let salt = &header[1..][..SALT_BYTES];
+        let cipher = derive(passphrase, salt)?;
+        if header[0] == 1 {
+            let text = cipher.open(&[], sealed).and_then(unpad);
+            let snapshot = text.and_then(Snapshot::decode_first_version).ok_or(KeepError::Wrong)?;
+            return Ok((Self::new(salt, cipher), snapshot));
+        }
+        let text = cipher.open(header, sealed).and_then(unpad).ok_or(KeepError::Wrong)?;
+        let (secrets, snapshot) = wire::decode(text).map_err(|_| KeepError::Wrong)?;
+        Ok((Self { header: header.to_vec(), cipher, secrets }, snapshot))
+    }
+
+    fn new(salt: &[u8], cipher: Cipher) -> Self {
+        let (public_key, private_key) = changes::new_keys();
+        let story_key = Zeroizing::new(random());
+        let secrets = Secrets { private_key, story_key, story_bytes: KEPT_STORY_BYTES };
+        Self { header: [&[VERSION], salt, &public_key].concat(), cipher, secrets }
+    }
+
+    /// Replaces the file, whole or not at all.
+    pub(super) fn save(&self, home: &Home, snapshot: &Snapshot) -> anyhow::Result<()> {
+        let encoded = Zeroizing::new(wire::encode(&(&self.secrets, snapshot)));
+        let padded_bytes = (4 + encoded.len()).next_power_of_two().max(PADDED_BYTES_MIN);
+        let length = (encoded.len() as u32).to_le_bytes();
+        let sealed = self.cipher.seal(&self.header, &[&length, &encoded], padded_bytes);
+        files::write_secret(&home.follows_path(), [&self.header[..], &sealed].concat())
+    }
+}
+
+/// The bytes that follow their length.
+pub(super) fn unpad(padded: &[u8]) -> Option<&[u8]> {
+    let (length, rest) = padded.split_first_chunk()?;
+    rest.get(..u32::from_le_bytes(*length) as usize)
+}
+
+fn derive(passphrase: &str, salt: &[u8]) -> Result<Cipher, KeepError> {
+    let params = Params::new(COST.0, COST.1, COST.2, None).expect("the costs are in range");
+    let mut key = Zeroizing::new([0; 32]);
+    Argon2::new(Algorithm::Argon2id, Version::V0x13, params)
+        .hash_password_into(passphrase.as_bytes(), salt, &mut *key)
+        .map_err(file_error)?;
+    Ok(Cipher::new(&key))
+}
