@@ -27,7 +27,7 @@ A token that fails to get a quorum may be lost, so availability won. The smalles
 I first ranked witnesses by the token's own hash. But a thief chooses token keys before blinding them, and can search for any set of accomplices. With 1,024 fixed groups, 5%
 of the holders colluding own a quorum in some group 1.6% of the time. Groups also cut a restarting witness's calls from every holder to about 30.
 
-Spent tokens may not be on a holder's disk, so a witness asks its fellows when it starts. The price is that witnesses who all restart at once forget. A test shows that, and serves as the control
+In 0.3 spent tokens were not on a disk (see [seats](seats.md) for the change), so a witness asked its fellows when it started. The price is that witnesses who all restart at once forget. A test shows that, and serves as the control
 for the test of theft.
 
 ## Where tokens live

@@ -32,8 +32,8 @@ class CommandError(Exception):
     """The program exited with an error. The message is its last line."""
 
 
-def run(*arguments: object, stdin: str = "") -> str:
-    command = [PROGRAM, *map(str, arguments)]
+def run(*arguments: object, stdin: str = "", program: str = PROGRAM) -> str:
+    command = [program, *map(str, arguments)]
     done = subprocess.run(
         command, input=stdin, capture_output=True, text=True, check=False
     )
@@ -80,13 +80,17 @@ class Document:
 @dataclass(frozen=True)
 class Client:
     home: Path
+    program: str = PROGRAM
+
+    def run(self, *arguments: object, stdin: str = "") -> str:
+        return run(*arguments, "--home", self.home, stdin=stdin, program=self.program)
 
     def publish(self, size: int) -> Document:
         data = os.urandom(size)
         with tempfile.TemporaryDirectory(dir=self.home.parent) as folder:
             path = Path(folder) / "document"
             path.write_bytes(data)
-            key = run("publish", "--home", self.home, "--yes", path).strip()
+            key = self.run("publish", "--yes", path).strip()
         return Document(key, size, hashlib.sha256(data).hexdigest())
 
     def fetch(self, document: Document) -> str:
@@ -94,7 +98,7 @@ class Client:
         with tempfile.TemporaryDirectory(dir=self.home.parent) as folder:
             path = Path(folder) / "document"
             try:
-                run("fetch", "--home", self.home, "--output", path, stdin=document.key)
+                self.run("fetch", "--output", path, stdin=document.key)
             except CommandError:
                 return "wrong" if path.exists() else "failed"
             is_exact = hashlib.sha256(path.read_bytes()).hexdigest() == document.sha256
@@ -102,7 +106,7 @@ class Client:
 
     def count_healthy(self, documents: Iterable[Document]) -> int:
         keys = "\n".join(document.key for document in documents)
-        lines = run("check", "--home", self.home, "--json", stdin=keys).splitlines()
+        lines = self.run("check", "--json", stdin=keys).splitlines()
         return sum(json.loads(line)["state"] == "healthy" for line in lines)
 
     def fetch_all(self, documents: Iterable[Document]) -> Counter[str]:

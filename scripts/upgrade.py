@@ -1,0 +1,345 @@
+#!/usr/bin/env python3
+"""Upgrades a loaded network of real 0.3 processes, one at a time and in a random order.
+
+    scripts/upgrade.py --old PATH_TO_0.3_PROGRAM [--servers 30] [--seed 1]
+
+Clients of both versions read, follow, pay and post throughout. One holder is down during the
+upgrade, and comes back late with 0.3. The script fails if a promise is broken.
+"""
+
+from __future__ import annotations
+
+import argparse
+import json
+import random
+import shutil
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass, field
+from itertools import count, pairwise
+from pathlib import Path
+from typing import Any
+
+from history.load import Job, running
+from testnet import PROGRAM, Client, CommandError, Document, in_parallel, run
+
+STEWARDS, GRACE_SECONDS = 3, 10
+STRIPE_BYTES = 512 << 10
+FETCH_SECONDS_MAX, WAIT_SECONDS_MAX = 60, 300
+FILE_SIZES = [10_000, 100_000, 400_000, 1_000_000] * 3
+# Every write stores one stripe.
+MEMO_BYTES = 10_000
+ALLOWANCE_TOKENS = 256
+# The pass whose home is copied. Its owner spends most of it before the upgrade.
+COPIED_TOKENS, SPENT_BEFORE = 24, 18
+LATE_SERVER = 1
+
+Json = dict[str, Any]
+
+
+@dataclass
+class Outcomes:
+    """When one client's commands succeeded, and why the others failed."""
+
+    successes: list[float] = field(default_factory=list)
+    errors: Counter[str] = field(default_factory=Counter)
+    slowest: float = 0
+
+    def attempt(self, command: Callable[[], object]) -> bool:
+        start = time.monotonic()
+        try:
+            command()
+        except CommandError as error:
+            self.errors[str(error)] += 1
+            return False
+        self.successes.append(time.monotonic())
+        self.slowest = max(self.slowest, time.monotonic() - start)
+        return True
+
+    def repeat(self, command: Callable[[], object], rest_seconds: float) -> Job:
+        def job(stop: threading.Event) -> None:
+            while not stop.wait(rest_seconds):
+                self.attempt(command)
+
+        return job
+
+    def longest_gap(self, start: float, end: float) -> float:
+        times = [start, *(it for it in self.successes if start < it < end), end]
+        return max(later - earlier for earlier, later in pairwise(times))
+
+
+def wait_for(what: str, is_done: Callable[[], bool]) -> None:
+    until = time.monotonic() + WAIT_SECONDS_MAX
+    while not is_done():
+        if time.monotonic() > until:
+            raise TimeoutError(f"waited {WAIT_SECONDS_MAX} s until {what}")
+        time.sleep(0.5)
+
+
+class Fleet:
+    """A test network that starts with the old program, and its clients."""
+
+    def __init__(self, old: str, servers: int, cleanup: ExitStack) -> None:
+        self.programs = {"0.3": old, "0.4": PROGRAM}
+        self.servers, self.cleanup = servers, cleanup
+        scratch = tempfile.TemporaryDirectory(prefix="shelf")
+        self.folder = Path(cleanup.enter_context(scratch))
+        self.dir = self.folder / "net"
+        options = ["--servers", servers, "--grace", f"{GRACE_SECONDS}s"]
+        self.testnet("0.3", "up", *options, "--capacity", "80MiB")
+        cleanup.callback(self.testnet, "0.4", "down")
+
+    def testnet(self, version: str, command: str, *words: object) -> None:
+        program = self.programs[version]
+        run("testnet", command, "--dir", self.dir, *words, program=program)
+
+    def restart(self, version: str, role: str, index: int) -> None:
+        flags = ["--stewards"] * (role == "steward")
+        for fault in ["kill", "restart"]:
+            self.testnet(version, "fault", *flags, fault, index)
+
+    def status(self) -> Json:
+        """The command prints it even when it fails, as it does while a steward is down."""
+        words = ["steward", "status", "--json", "--dir", str(self.dir / "stewards/0")]
+        done = subprocess.run([PROGRAM, *words], capture_output=True, check=False)
+        return dict(json.loads(done.stdout or "{}"))
+
+    def present(self) -> int:
+        servers = self.status().get("servers", [])
+        return sum(it["standing"] == "present" for it in servers)
+
+    def new_pass(self, name: str, tokens: int) -> Path:
+        path = self.folder / f"{name}.pass"
+        size = tokens * STRIPE_BYTES
+        self.testnet("0.3", "pass", "--allowance", f"{size}B", "--output", path)
+        return path
+
+    def start(self, version: str, name: str, publish_pass: Path | None) -> Client:
+        client = Client(self.folder / name, self.programs[version])
+        options = ["--network", self.dir / "network.toml", "--lane", "desk"]
+        options += ["--pass", publish_pass] if publish_pass else []
+        client.run("client", "start", *options)
+        self.cleanup.callback(self.stop, client)
+        if publish_pass and publish_pass.parent == self.folder:
+            wait_for("a draw ends", lambda: allowance(client)["supply"] != "drawing")
+        return client
+
+    def stop(self, client: Client) -> None:
+        # A home that has been upgraded is stopped by the newer program.
+        with suppress(CommandError):
+            client.run("client", "stop")
+
+
+def allowance(client: Client) -> Json:
+    return dict(json.loads(client.run("client", "allowance", "--json")))
+
+
+class Workload:
+    """Clients of both versions, and what they saw."""
+
+    def __init__(self, fleet: Fleet) -> None:
+        self.fleet = fleet
+        self.outcomes: defaultdict[str, Outcomes] = defaultdict(Outcomes)
+        self.breaches: list[str] = []
+        self.posts: dict[str, int] = {}
+        self.titles_seen: defaultdict[int, set[str]] = defaultdict(set)
+        self.post_numbers = count()
+
+        versions = list(fleet.programs)
+        unlimited = fleet.dir / "publish.pass"
+        self.passes = {
+            f"{role} {version}": fleet.new_pass(role + version, ALLOWANCE_TOKENS)
+            for role in ["payer", "poster"]
+            for version in versions
+        }
+        self.passes["owner 0.3"] = fleet.new_pass("copied", COPIED_TOKENS)
+        self.passes |= {f"unlimited {it}": unlimited for it in versions}
+        readers = [f"{it} {v}" for it in ["reader", "follower"] for v in versions]
+        names = [*self.passes, *readers]
+        self.clients = dict(zip(names, in_parallel(self.start, names), strict=True))
+        self.documents = in_parallel(self.clients["unlimited 0.3"].publish, FILE_SIZES)
+
+        self.secret = fleet.folder / "news.feed"
+        words = ["feed", "create", "--output", self.secret, "--name", "News"]
+        address = run(*words, program=fleet.programs["0.3"])
+        self.post("poster 0.3")
+        for version in versions:
+            self.clients[f"follower {version}"].run("follow", stdin=address)
+        self.copy_the_owners_home()
+
+    def start(self, name: str, version: str | None = None) -> Client:
+        version = version or name.split()[1]
+        return self.fleet.start(version, name, self.passes.get(name))
+
+    def copy_the_owners_home(self) -> None:
+        owner = self.clients["owner 0.3"]
+        owner.run("client", "stop")
+        for name in ["thief 0.3", "thief 0.4"]:
+            shutil.copytree(owner.home, self.fleet.folder / name)
+            self.passes[name] = self.passes["owner 0.3"]
+        self.start("owner 0.3")
+        for _ in range(SPENT_BEFORE):
+            self.outcomes["owner 0.3"].attempt(lambda: self.publish("owner 0.3"))
+        self.clients["thief 0.3"] = self.start("thief 0.3")
+
+    def publish(self, name: str) -> None:
+        self.documents.append(self.clients[name].publish(MEMO_BYTES))
+
+    def post(self, name: str) -> None:
+        title = f"Story {next(self.post_numbers)}"
+        words = ["feed", "post", "--feed", self.secret, "--title", title]
+        story = random.choice(self.documents)
+        self.posts[title] = int(self.clients[name].run(*words, stdin=story.key))
+
+    def fetch(self, name: str, document: Document) -> None:
+        start = time.monotonic()
+        outcome = self.clients[name].fetch(document)
+        seconds = time.monotonic() - start
+        if outcome != "exact" or seconds > FETCH_SECONDS_MAX:
+            self.breaches.append(f"{name}: a fetch was {outcome} after {seconds:.0f} s")
+
+    def stories(self, name: str) -> dict[str, Json]:
+        """Notes what a follower lists, and opens one story that is ready."""
+        rows = json.loads(self.clients[name].run("stories", "--json"))
+        for row in rows:
+            self.titles_seen[row["number"]].add(row["title"])
+            if row["forked"]:
+                self.breaches.append(f"{name}: entry {row['number']} is forked")
+        ready = {row["key"] for row in rows if row["ready"]}
+        if stories := [it for it in self.documents if it.key in ready]:
+            self.fetch(name, random.choice(stories))
+        return {row["title"]: row for row in rows}
+
+    def job(self, name: str) -> Job:
+        commands: dict[str, tuple[Callable[[], object], float]] = {
+            "reader": (lambda: self.fetch(name, random.choice(self.documents)), 0.3),
+            "follower": (lambda: self.stories(name), 2),
+            "poster": (lambda: self.post(name), 3),
+        }
+        default = (lambda: self.publish(name), 6)
+        return self.outcomes[name].repeat(*commands.get(name.split()[0], default))
+
+    def has_written_since(self, moment: float) -> bool:
+        names = ["payer 0.4", "poster 0.4"]
+        return all(max(self.outcomes[it].successes, default=0) > moment for it in names)
+
+    def upgrade_reporters(self) -> None:
+        """Their homes work with the new program, and no copy of one finds a token to reuse."""
+        for name in ["payer 0.3", "poster 0.3", "owner 0.3"]:
+            self.clients[name].run("client", "stop")
+            self.clients[name] = self.start(name, "0.4")
+        self.post("poster 0.3")
+        self.outcomes["payer 0.3"].attempt(lambda: self.publish("payer 0.3"))
+        self.clients["thief 0.4"] = self.start("thief 0.4")
+        for name in ["thief 0.4", "owner 0.3"]:
+            self.spend_all(name)
+
+    def spend_all(self, name: str) -> None:
+        for _ in range(COPIED_TOKENS):
+            if not self.outcomes[name].attempt(lambda: self.publish(name)):
+                return
+
+    def check_tokens(self) -> None:
+        sharers = ["owner 0.3", "thief 0.3", "thief 0.4"]
+        stored = sum(len(self.outcomes[it].successes) for it in sharers)
+        print(f"three copies of a home with {COPIED_TOKENS} tokens stored {stored}")
+        if not SPENT_BEFORE <= stored <= COPIED_TOKENS:
+            self.breaches.append(f"{COPIED_TOKENS} tokens paid for {stored} stripes")
+        for name in ["payer 0.3", "payer 0.4"]:
+            left = allowance(self.clients[name])["left_bytes"] // STRIPE_BYTES
+            stored = len(self.outcomes[name].successes)
+            print(f"{name} paid {ALLOWANCE_TOKENS - left} tokens for {stored} stripes")
+
+    def check_feed(self) -> None:
+        for name in ["follower 0.3", "follower 0.4"]:
+            self.await_posts(name)
+        for title, number in self.posts.items():
+            if self.titles_seen[number] != {title}:
+                self.breaches.append(f"entry {number} was {self.titles_seen[number]}")
+        print(f"both followers have all {len(self.posts)} confirmed posts")
+
+    def await_posts(self, name: str) -> None:
+        def has_all() -> bool:
+            ready = {it for it, row in self.stories(name).items() if row["ready"]}
+            return ready >= self.posts.keys()
+
+        wait_for(f"{name} has every post", has_all)
+
+    def read_back(self, name: str) -> None:
+        in_parallel(lambda document: self.fetch(name, document), self.documents)
+
+
+def upgrade(
+    fleet: Fleet, work: Workload, rest_seconds: float, order: random.Random
+) -> None:
+    """Restarts every node with the new program, and waits until writes are taken again."""
+    fleet.testnet("0.3", "fault", "kill", LATE_SERVER)
+    wait_for("the stopped server is dropped", lambda: fleet.present() < fleet.servers)
+    nodes = [("server", it) for it in range(fleet.servers) if it != LATE_SERVER]
+    nodes += [("steward", it) for it in range(STEWARDS)]
+    order.shuffle(nodes)
+    start, last_server = time.monotonic(), 0.0
+    for role, index in nodes:
+        time.sleep(rest_seconds)
+        fleet.restart("0.4", role, index)
+        last_server = time.monotonic() if role == "server" else last_server
+    restarted = time.monotonic()
+    wait_for("the network switches", lambda: fleet.status().get("switched_over", False))
+    switched = time.monotonic()
+    wait_for("writes are taken", lambda: work.has_written_since(restarted))
+    end = time.monotonic()
+    print(f"{len(nodes)} restarts took {restarted - start:.0f} s")
+    print(f"switched over at most {switched - last_server:.0f} s after the last server")
+    for role in ["unlimited", "payer", "poster"]:
+        both = [work.outcomes[f"{role} {it}"].successes for it in fleet.programs]
+        gap = Outcomes(sorted(both[0] + both[1])).longest_gap(start, end)
+        print(f"longest time in which no {role} of either version wrote: {gap:.0f} s")
+
+
+def bring_back_late_server(fleet: Fleet, work: Workload) -> None:
+    fleet.testnet("0.3", "fault", "restart", LATE_SERVER)
+    time.sleep(3 * GRACE_SECONDS)
+    status = fleet.status()
+    old = [it["standing"] for it in status["servers"] if "older" in str(it["version"])]
+    if old != ["silent"]:
+        work.breaches.append(f"the server that came back with 0.3 is {old}")
+    fleet.restart("0.4", "server", LATE_SERVER)
+    wait_for("it is taken back", lambda: fleet.present() == fleet.servers)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--old", required=True, help="the program of version 0.3")
+    parser.add_argument("--servers", type=int, default=30)
+    parser.add_argument("--seed", type=int, default=1, help="picks the order")
+    parser.add_argument(
+        "--rest", type=float, default=3, help="seconds between restarts"
+    )
+    options = parser.parse_args()
+    with ExitStack() as cleanup:
+        fleet = Fleet(options.old, options.servers, cleanup)
+        work = Workload(fleet)
+        with running(*map(work.job, work.clients)):
+            upgrade(fleet, work, options.rest, random.Random(options.seed))
+            bring_back_late_server(fleet, work)
+        work.upgrade_reporters()
+        work.check_tokens()
+        work.check_feed()
+        in_parallel(work.read_back, ["reader 0.3", "reader 0.4"])
+    for name, it in sorted(work.outcomes.items()):
+        print(f"{name}: {len(it.successes)} done, the slowest in {it.slowest:.1f} s")
+        for error, times in it.errors.most_common():
+            print(f"    {times} times: {error}")
+    for breach in work.breaches:
+        print(f"BROKEN: {breach}")
+    return int(bool(work.breaches))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
