@@ -181,7 +181,8 @@ class Workload:
         owner = self.clients["owner 0.3"]
         owner.run("client", "stop")
         for name in ["thief 0.3", "thief 0.4"]:
-            shutil.copytree(owner.home, self.fleet.folder / name)
+            socket = shutil.ignore_patterns("control")
+            shutil.copytree(owner.home, self.fleet.folder / name, ignore=socket)
             self.passes[name] = self.passes["owner 0.3"]
         self.start("owner 0.3")
         for _ in range(SPENT_BEFORE):

@@ -1,6 +1,5 @@
 //! The dead give up their seats, and no change of seats lets a token pay twice.
 
-use rand::seq::SliceRandom;
 use shelf_net::{
     roster::{House, Member},
     seats::Group,
@@ -160,12 +159,12 @@ fn a_token_stays_spent_when_newcomers_take_most_seats_at_once() {
     });
 }
 
-/// Each token is offered again and again, for a new stripe and to a bare quorum, as seats change.
+/// Each token is spent with a bare quorum, and offered to all for another stripe as seats change.
 #[test]
 fn no_token_pays_twice_while_witnesses_come_and_go() {
     World::run(5, async |world| {
         let (cluster, mut rng) = (Cluster::start(&world, plan(30)), world.rng());
-        let spender = Spender::new(&cluster, 60).await;
+        let spender = Spender::new(&cluster, 75).await;
         let faults = async {
             for round in 0..6 {
                 let victims = holders(&cluster);
@@ -181,21 +180,20 @@ fn no_token_pays_twice_while_witnesses_come_and_go() {
                 sleep(GRACE / 2).await;
             }
         };
-        let mut paid = vec![0; spender.0.tokens.len()];
-        let spending = async {
-            for stripe in 0..90 {
-                let tries = spender.0.tokens.iter().take(stripe.into()).map(|token| {
-                    let mut witnesses = spender.witnesses(&token.0);
-                    witnesses.shuffle(&mut rng);
-                    let spender = &spender;
-                    async move { spender.count(token, stripe, &witnesses[..7], Ok(())).await }
-                });
-                let (signed, ()) = tokio::join!(join_all(tries), sleep(SECOND));
-                paid.iter_mut().zip(signed).for_each(|(paid, it)| *paid += usize::from(it == 7));
+        let spending = spender.0.tokens.iter().zip(0..).map(|(token, second)| {
+            let (spender, skipped) = (&spender, rng.random_range(0..=5));
+            async move {
+                sleep(second * SECOND).await;
+                let bare = &spender.witnesses(&token.0)[skipped..][..7];
+                let is_paid = spender.count(token, 1, bare, Ok(())).await == 7;
+                sleep(3 * GRACE).await;
+                let again = spender.count(token, 2, &spender.witnesses(&token.0), Ok(())).await;
+                assert!(!is_paid || again < 7, "the token of second {second} paid twice");
+                is_paid
             }
-        };
-        tokio::join!(faults, spending);
-        assert!(paid.iter().all(|it| *it <= 1) && paid.iter().sum::<usize>() >= 15, "{paid:?}");
+        });
+        let ((), paid) = tokio::join!(faults, join_all(spending));
+        assert!(paid.iter().filter(|it| **it).count() >= 15, "{paid:?}");
         sleep(2 * GRACE).await;
         assert_eq!(spender.unready_groups().await, 0);
     });
