@@ -1,0 +1,39 @@
+//! When a home gets a fast start, and what it says about it.
+
+use std::{thread::sleep, time::Duration};
+
+use crate::support::{Net, eventually};
+
+#[test]
+fn a_home_starts_fast_at_first_and_after_an_absence_unless_it_is_steady() {
+    let net = Net::up("--servers 12 --grace 10s");
+    let file = net.file(50_000);
+    let key = net.publisher("--lane desk").publish(&file);
+    let home = net.newcomer("home");
+    let start = |flags: &str| {
+        home.run("client stop").ok();
+        let start = home.run(&format!("client start --lane pocket {flags}"));
+        let output = start.flag("--network", net.dir().join("network.toml")).output();
+        assert!(output.status.success());
+        String::from_utf8(output.stderr).unwrap()
+    };
+    let rate_and_fast = || {
+        let status = home.status();
+        (status["down_bytes_per_second"].as_u64().unwrap(), status["fast_seconds_left"] != 0)
+    };
+    let (steady, fast) = ((4096, false), (16_384, true));
+
+    assert!(!start("--steady").contains("fast start"));
+    assert!(!start("").contains("fast start") && rate_and_fast() == steady);
+    assert!(!home.path.join("saved-visits.toml").exists());
+
+    assert!(start("--no-steady").contains("A fast start uses up to 10."));
+    eventually("it is fast", || rate_and_fast() == fast);
+    home.assert_fetches(&key, &file);
+    assert!(!start("").contains("fast start") && rate_and_fast() == steady);
+
+    home.run("client stop").ok();
+    sleep(Duration::from_secs(23));
+    start("");
+    eventually("it is fast again", || rate_and_fast() == fast);
+}
