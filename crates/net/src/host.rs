@@ -46,6 +46,9 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
     /// so that the machine's other work does not show in when they leave.
     fn hold_batches(&mut self, _from_bytes: usize) {}
 
+    /// Says how many bytes a second will arrive, on a link whose own batches are far smaller.
+    fn expect_rate(&mut self, _rate: u64) {}
+
     /// Says that the next `bytes` are the batch of `tick`.
     fn begin_batch(
         &mut self,

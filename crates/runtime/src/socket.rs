@@ -21,6 +21,9 @@ use super::{
     timing::{gate::Gate, intake::Intake, naps::ShortNaps, window},
 };
 
+/// What a slow link's TCP window carries over a round trip of half a second.
+const SLOW_RATE_MAX: u64 = 192 << 10;
+
 /// Bytes on a process's connections, with TLS framing and without TCP and IP headers.
 #[derive(Clone, Default)]
 pub struct Traffic {
@@ -41,6 +44,8 @@ pub(super) struct Socket {
     traffic: Traffic,
     /// Batches of this size or more are held. That costs wake-ups, so most links hold none.
     held_from_bytes: usize,
+    /// Whether so much arrives that it needs a fast link's window, however little is sent.
+    receives_fast: bool,
     held: Option<Box<Held>>,
     ahead: ReadAhead,
     bytes_read: u64,
@@ -59,7 +64,15 @@ impl Socket {
         // Without it a link still works on a clean path, and `server check` says what to do.
         let _ = super::congestion::use_bbr(&tcp);
         let (tcp, ahead) = (Some(tcp), ReadAhead::default());
-        Ok(Self { tcp, traffic, held_from_bytes: usize::MAX, held: None, ahead, bytes_read: 0 })
+        Ok(Self {
+            tcp,
+            traffic,
+            held_from_bytes: usize::MAX,
+            receives_fast: false,
+            held: None,
+            ahead,
+            bytes_read: 0,
+        })
     }
 
     fn hold(&mut self, tick: Instant, interval: Duration, bytes: usize) -> io::Result<()> {
@@ -78,7 +91,7 @@ impl Socket {
                 _naps: ShortNaps::new(),
             })),
         };
-        held.intake.is_fast = bytes >= FAST_BATCH_BYTES;
+        held.intake.is_fast = bytes >= FAST_BATCH_BYTES || self.receives_fast;
         held.gate.plan(tick, interval, bytes);
         Ok(())
     }
@@ -174,6 +187,10 @@ impl Stream for Secured {
             TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(None),
             TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(None),
         }
+    }
+
+    fn expect_rate(&mut self, rate: u64) {
+        self.0.get_mut().0.receives_fast = rate > SLOW_RATE_MAX;
     }
 
     fn begin_batch(&mut self, tick: Instant, interval: Duration, bytes: usize) -> io::Result<()> {

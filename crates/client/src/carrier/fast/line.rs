@@ -57,6 +57,11 @@ impl Line {
         self.ticks += 1;
     }
 
+    /// Whether the line carried the whole rate when it was last judged.
+    pub fn keeps_up(&self) -> bool {
+        self.has_kept_up && self.short_windows == 0
+    }
+
     pub fn is_too_slow(&self) -> bool {
         self.short_windows >= SHORT_WINDOWS_MAX[usize::from(self.has_kept_up)]
     }

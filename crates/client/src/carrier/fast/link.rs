@@ -30,7 +30,7 @@ use crate::carrier::{
     paths::{Guard, Path},
     patience::Patience,
     pipe::Role,
-    timing::{self, BUILD_AHEAD, DEAD_AFTER},
+    timing::{self, BUILD_AHEAD, DEAD_AFTER, LINE_PAUSE},
 };
 
 /// Each key circuit has two spares.
@@ -276,9 +276,10 @@ impl Endpoint for FastLink<'_> {
         Ok(())
     }
 
-    fn handle_bytes(&mut self, _now: Instant, count: usize) -> Result<(), LinkError> {
+    fn handle_bytes(&mut self, now: Instant, count: usize) -> Result<(), LinkError> {
         self.unjudged_bytes += count;
         self.line.received(count);
+        self.shared.guards.lock().crowded_until = (!self.line.keeps_up()).then(|| now + LINE_PAUSE);
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! Runs a client's fast start: one more link, to whichever guard is active, for its first minutes.
 //!
 //! Its inputs are the clock, the guard's word and what the line carries. Nothing here knows about
-//! demand (R7), and nothing here changes the steady link, its guard or its paths (R8).
+//! demand (R7), and nothing here makes the steady link change its guard or its paths (R8).
 
 mod line;
 mod link;
@@ -15,6 +15,7 @@ use shelf_net::{
     entry,
     fast_start::{LENGTH, Tier},
     host::Purpose,
+    lane::Direction,
     link::LinkError,
 };
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -165,6 +166,7 @@ impl<'a> Attempt<'a> {
         let (mut stream, tier) = timeout(DIAL_TIMEOUT, dial).await.map_err(io::Error::from)??;
         self.tier = Some(tier);
         stream.hold_batches(0);
+        stream.expect_rate(tier.beat(Direction::Down).rate());
         let grant = FastStart { tier, ends_at: self.ends_at };
         let _running = Running::new(self.shared, grant);
         let mut end = FastLink::new(self.shared.clone(), guard, grant, paths);

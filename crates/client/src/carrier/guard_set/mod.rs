@@ -31,6 +31,8 @@ pub struct GuardSet {
     /// In the order of the guard list.
     entries: Vec<Entry>,
     refused_at: Option<Instant>,
+    /// Until then a fast link may be crowding our own line, so no guard is left for its silence.
+    pub crowded_until: Option<Instant>,
     /// When a cell last came.
     served_at: Option<Instant>,
     /// For the batches of active links.
@@ -104,6 +106,7 @@ impl GuardSet {
             active_wanted: lane.links(),
             entries: Vec::new(),
             refused_at: None,
+            crowded_until: None,
             served_at: None,
             link_patience: Patience::new(lane, now),
             circuit_patience: Patience::new(lane, now),
@@ -375,7 +378,9 @@ impl GuardSet {
         self.links(Role::Active).rev().find_map(|(active_rank, active)| {
             let should_replace = |rank: usize, warm: &Link| {
                 let is_preferred = rank < active_rank && !self.entries[rank].was_full_lately(now);
+                let is_excused = active.health.silent && self.crowded_until > Some(now);
                 warm.health.circuits == best.health.circuits
+                    && !is_excused
                     && active.yields_to(warm, is_preferred, now)
             };
             Some((active_rank, self.best_warm(should_replace)?.0))
