@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use futures::FutureExt;
-use shelf_client::{CheckpointsInMemory, Draft, Feeds, Kind, Meter, Progress, feeds};
+use shelf_client::{
+    Checkpoints, CheckpointsInMemory, Draft, Feeds, Kind, Meter, Progress, Ticket, feeds,
+};
 use shelf_format::{STRIPE_DATA_BYTES as STRIPE, feed::FeedSecret};
 use shelf_net::{
     errand::{Errand, Refusal},
@@ -263,6 +265,40 @@ fn a_feeds_room_is_paid_for_once_although_its_answer_was_lost() {
         assert!(!reporter.home.file.lock().windows(16).any(|it| *it == tag[..16]));
         set_lie(&cluster, None);
         assert_eq!(feeds.post(&feed, post(&key, 1)).await.unwrap().number, 1);
+    });
+}
+
+/// The checkpoints of a client that dies just as its work is done.
+struct NeverRemoved(Arc<CheckpointsInMemory>);
+
+impl Checkpoints for NeverRemoved {
+    fn load(&self, ticket: &Ticket) -> std::io::Result<Vec<u8>> {
+        self.0.load(ticket)
+    }
+
+    fn append(&self, ticket: &Ticket, bytes: &[u8]) -> std::io::Result<()> {
+        self.0.append(ticket, bytes)
+    }
+
+    fn remove(&self, _: &Ticket) {}
+}
+
+#[test]
+fn a_post_that_got_in_as_it_was_killed_is_repeated_free_and_leaves_no_checkpoint() {
+    World::run(9, async |world| {
+        let cluster = patient(&world, 12);
+        // The story, its copy, two pages and one share of room.
+        let reporter = Reporter::new(&cluster, 5).await;
+        let key = reporter.home.memo(&cluster).await.unwrap();
+        let feed = FeedSecret::new([1; 32], "Lantern").unwrap();
+        let kept = NeverRemoved(reporter.checkpoints.clone());
+        reporter.home.client.keep_checkpoints_in(Arc::new(kept));
+        reporter.feeds().post(&feed, post(&key, 2)).await.unwrap();
+        assert_eq!((reporter.home.unspent(), reporter.checkpoints.count()), (0, 4));
+
+        let reporter = reporter.restart(&cluster).await;
+        assert_eq!(reporter.feeds().post(&feed, post(&key, 2)).await.unwrap().number, 1);
+        assert_eq!(reporter.checkpoints.count(), 0);
     });
 }
 

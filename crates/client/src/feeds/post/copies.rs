@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, io};
 use futures::TryStreamExt;
 use shelf_format::{
     FileKey, StripeName,
-    feed::{Ballot, FeedSecret, Keys, Link, PAGE_ENTRIES_MAX, Page, Pointer},
+    feed::{Ballot, COPIES_MAX, FeedSecret, Keys, Link, PAGE_ENTRIES_MAX, Page, Pointer},
     layout::{About, Kind},
 };
 use shelf_net::wire;
@@ -17,6 +17,9 @@ use tokio_util::io::StreamReader;
 
 use super::{Post, PostError};
 use crate::{Client, Draft, FetchError, Plan, Progress, Publication, PublishError, Ticket, Work};
+
+/// The longest notice takes this many shares of room.
+const SHARES_MAX: u8 = 11;
 
 /// A story that is to have several copies.
 pub(super) struct Story {
@@ -39,8 +42,7 @@ impl Story {
     ) -> Result<Self, PostError> {
         let publication = client.open(&key).await?;
         let stripes = if count > 1 { stacks(&publication).await?.len() as u32 } else { 0 };
-        let text = key.expose_text();
-        let tickets = (1..count).map(|copy| ticket(secret, text.as_bytes(), copy)).collect();
+        let tickets = story_tickets(secret, &key, count);
         Ok(Self { client: client.clone(), key, publication, stripes, tickets })
     }
 
@@ -69,14 +71,11 @@ pub(super) struct Pages(Vec<Ticket>);
 impl Pages {
     /// It can be planned before the page's content is known.
     pub(super) fn new(secret: &FeedSecret, posts: &[Post], base: &Pointer) -> Self {
-        let asked =
-            posts.iter().map(|it| (&it.title, it.key.expose_text(), it.replaces, it.copies));
-        let subject = wire::encode(&(base, asked.collect::<Vec<_>>()));
         let copies = posts.iter().map(|post| post.copies).max().unwrap_or(1);
         // It is the only way to the mirrored pages before it, so it has as many copies.
         let mirrored = base.latest_mirrored().filter(|_| copies > 1);
         let count = mirrored.map_or(copies, |link| link.keys.len().max(copies));
-        Self((0..count).map(|copy| ticket(secret, &subject, copy)).collect())
+        Self(page_tickets(secret, posts, base.last(), count))
     }
 
     /// Adds a stripe for each copy, and a voucher for each share of room that the feed will need
@@ -106,6 +105,24 @@ impl Pages {
         let content = page.encode();
         apart(client, work, Vec::new(), &self.0, Draft::new("", Kind::File), || &content[..]).await
     }
+}
+
+/// Every ticket that `posts` can have used, on their way in after entry number `last`.
+pub(super) fn all_tickets(secret: &FeedSecret, posts: &[Post], last: u64) -> Vec<Ticket> {
+    let pages = if posts.iter().any(|post| post.copies > 1) { COPIES_MAX } else { 1 };
+    let stories = posts.iter().flat_map(|post| story_tickets(secret, &post.key, post.copies));
+    let room = (0..SHARES_MAX).map(|share| room_ticket(secret, share));
+    stories.chain(page_tickets(secret, posts, last, pages)).chain(room).collect()
+}
+
+fn story_tickets(secret: &FeedSecret, key: &FileKey, count: usize) -> Vec<Ticket> {
+    (1..count).map(|copy| ticket(secret, key.expose_text().as_bytes(), copy)).collect()
+}
+
+fn page_tickets(secret: &FeedSecret, posts: &[Post], last: u64, count: usize) -> Vec<Ticket> {
+    let asked = posts.iter().map(|it| (&it.title, it.key.expose_text(), it.replaces, it.copies));
+    let subject = wire::encode(&(last, asked.collect::<Vec<_>>()));
+    (0..count).map(|copy| ticket(secret, &subject, copy)).collect()
 }
 
 /// The ticket of the voucher for one share of a feed's room.

@@ -149,9 +149,7 @@ impl Poster {
             _ => error,
         })?;
         *turn = None;
-        if let Some(placed) = attempts.placed() {
-            placed.finish().await;
-        }
+        order::finish(&self.client, secret, &posts, posted.number, attempts.placed()).await;
         Ok(posted)
     }
 

@@ -6,12 +6,9 @@ use shelf_net::{notices::feed_subject, token::witness::Voucher};
 
 use super::{
     Post, PostError,
-    copies::{Pages, Story, room_ticket},
+    copies::{Pages, Story, all_tickets, room_ticket},
 };
 use crate::{About, Client, Plan, Work};
-
-/// The longest notice takes this many.
-const SHARES_MAX: u8 = 11;
 
 /// Some posts and their plan. Making it spends nothing.
 pub(super) struct Order<'a> {
@@ -85,13 +82,21 @@ impl Placed<'_> {
         let subject = feed_subject(secret.address().id(), share);
         Ok(self.work.voucher(subject, room_ticket(secret, share)).await?)
     }
+}
 
-    /// Call it once the post is confirmed.
-    pub(super) async fn finish(&self) {
-        self.work.finish().await;
-        // An earlier try may have paid for shares that this one found the feed to have.
-        for share in 0..SHARES_MAX {
-            self.order.client.remove_checkpoint(room_ticket(self.order.secret, share)).await;
-        }
+/// Removes the checkpoints of `posts`, once they are confirmed from entry `number` on. They need no
+/// order if an earlier try got them in, and that try's checkpoints go too.
+pub(super) async fn finish(
+    client: &Client,
+    secret: &FeedSecret,
+    posts: &[Post],
+    number: u64,
+    placed: Option<&Placed<'_>>,
+) {
+    if let Some(placed) = placed {
+        placed.work.finish().await;
+    }
+    for ticket in all_tickets(secret, posts, number.saturating_sub(1)) {
+        client.remove_checkpoint(ticket).await;
     }
 }
