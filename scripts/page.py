@@ -16,7 +16,16 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from browsing import interruptions, paying, publishing, reading, saving, stories, waits
+from browsing import (
+    documents,
+    interruptions,
+    paying,
+    publishing,
+    reading,
+    saving,
+    stories,
+    waits,
+)
 from browsing.browser import NARROW, browser
 from browsing.desk import MEGABYTE, Case, Desk, Suite
 from browsing.line import line
@@ -33,6 +42,7 @@ SUITES = [
     *saving.SUITES,
     *reading.SUITES,
     *publishing.SUITES,
+    *documents.SUITES,
 ]
 
 

@@ -3,15 +3,23 @@
 from __future__ import annotations
 
 import os
+import struct
 import wave
 import zlib
 from pathlib import Path
 
 
-def pdf(contents: list[bytes], catalog: str = "", author: str = "A. Source") -> bytes:
-    """One page for each of `contents`, which may use the font /F."""
+def pdf(
+    contents: list[bytes], catalog: str = "", author: str = "A. Source", page: str = ""
+) -> bytes:
+    """One page for each of `contents`, with the further entries `page`.
+
+    They may use the font /F, and /J, which is Japanese, takes UTF-16 and is not in the file.
+    """
     kids = " ".join(f"{4 + 2 * index} 0 R" for index in range(len(contents)))
-    font = "/Font<</F<</Type/Font/Subtype/Type1/BaseFont/Helvetica>>>>"
+    japanese = "/Subtype/CIDFontType0/CIDSystemInfo<</Registry(Adobe)/Ordering(Japan1)/Supplement 2>>"
+    font = f"""/Font<</F<</Type/Font/Subtype/Type1/BaseFont/Helvetica/Encoding/WinAnsiEncoding>>
+      /J<</Type/Font/Subtype/Type0/Encoding/UniJIS-UCS2-H/DescendantFonts[<<{japanese}>>]>>>>"""
     objects = [
         f"<</Type/Catalog/Pages 2 0 R{catalog}>>".encode(),
         f"<</Type/Pages/Count {len(contents)}/Kids[{kids}]/MediaBox[0 0 595 420]/Resources<<{font}>>>>".encode(),
@@ -20,7 +28,8 @@ def pdf(contents: list[bytes], catalog: str = "", author: str = "A. Source") -> 
     for content in contents:
         packed = zlib.compress(content)
         objects += [
-            b"<</Type/Page/Parent 2 0 R/Contents %d 0 R>>" % (len(objects) + 2),
+            b"<</Type/Page/Parent 2 0 R/Contents %d 0 R%b>>"
+            % (len(objects) + 2, page.encode()),
             b"<</Filter/FlateDecode/Length %d>>stream\n%b\nendstream"
             % (len(packed), packed),
         ]
@@ -37,6 +46,27 @@ def page_saying(words: str, filler_bytes: int = 0) -> bytes:
     """The filler is a comment that does not compress."""
     filler = os.urandom(filler_bytes).hex()
     return f"BT /F 24 Tf 60 340 Td ({words}) Tj ET\n%{filler}\n".encode()
+
+
+def stripes(width: int, height: int) -> bytes:
+    """Grey pixels in black and white columns, which only a view at full size can tell apart."""
+    return b"\x00\xff" * (width // 2) * height
+
+
+def scanned_page(width: int, height: int) -> bytes:
+    header = f"595 0 0 420 0 0 cm BI /W {width} /H {height} /BPC 8 /CS /G ID "
+    return header.encode() + stripes(width, height) + b"\nEI"
+
+
+def png(width: int, height: int) -> bytes:
+    def chunk(kind: bytes, body: bytes) -> bytes:
+        checksum = struct.pack(">I", zlib.crc32(kind + body))
+        return struct.pack(">I", len(body)) + kind + body + checksum
+
+    header = struct.pack(">IIBBBBB", width, height, 8, 0, 0, 0, 0)
+    pixels = zlib.compress((b"\0" + stripes(width, 1)) * height)
+    chunks = [(b"IHDR", header), (b"IDAT", pixels), (b"IEND", b"")]
+    return b"\x89PNG\r\n\x1a\n" + b"".join(chunk(*it) for it in chunks)
 
 
 def write_noise(path: Path, seconds: int) -> None:

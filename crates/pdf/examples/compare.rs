@@ -28,7 +28,7 @@ fn main() -> std::io::Result<()> {
             let drawn =
                 draw(Request { file_bytes: size, page: index as u32, width: WIDTH }, &mut fetch);
             let (width, height) = page.render_dimensions();
-            let scale = (f32::from(WIDTH) / width).min(6000.0 / height);
+            let scale = (f32::from(WIDTH) / width).min(7100.0 / height);
             let settings = PixmapSettings { x_scale: scale, y_scale: scale, bg_color: WHITE };
             let (cache, interpreter, render) = Default::default();
             let expected = hayro::render(page, &cache, &interpreter, &render, &settings).into_png();

@@ -25,7 +25,7 @@ use crate::{
 /// Our own objects start here, past the highest number that the standard allows a file.
 const OWN: u32 = 9_000_000;
 
-/// Brings the file's bytes for some ranges. It may bring more.
+/// Brings the file's bytes for some ranges. It may bring more, or nothing if they are not to be had.
 pub type Fetch<'a> = &'a mut dyn FnMut(Vec<Range<u64>>) -> Result<Vec<Chunk>, Error>;
 
 /// The file, fetched as it is needed, and the objects copied from it so far.
@@ -42,16 +42,16 @@ pub struct Excerpt<'a> {
 
 impl<'a> Excerpt<'a> {
     pub fn new(file_bytes: u64, fetch: Fetch<'a>) -> Self {
-        let (xref, places, settled) = Default::default();
-        let body = b"%PDF-1.7\n".into();
-        let mut this = Self { file: Sparse::new(file_bytes), fetch, xref, body, places, settled };
-        this.write(OWN, 0, format!("<</Pages {} 0 R>>", OWN + 1).as_bytes());
-        this.write(OWN + 1, 0, b"<</Kids[]>>");
-        this
+        let (xref, body, places, settled) = Default::default();
+        Self { file: Sparse::new(file_bytes), fetch, xref, body, places, settled }
     }
 
-    /// Reads the trailer, copies what decryption needs, and names the catalog.
+    /// Empties the excerpt, reads the trailer, copies what decryption needs, and names the catalog.
     pub fn start(&mut self) -> Result<ObjRef, Error> {
+        (self.places, self.settled) = Default::default();
+        self.body = b"%PDF-1.7\n".into();
+        self.write(OWN, 0, format!("<</Pages {} 0 R>>", OWN + 1).as_bytes());
+        self.write(OWN + 1, 0, b"<</Kids[]>>");
         let trailer = self.trailer()?;
         let trailer = Dict::from_bytes(&trailer).ok_or(Error::Damaged)?;
         self.add(trailer.get_ref("Encrypt").into_iter().chain(trailer.get_ref("ID")))?;
@@ -113,7 +113,7 @@ impl<'a> Excerpt<'a> {
     }
 
     /// The whole file, for when its index is wrong. The renderer then searches it for objects.
-    pub fn whole(mut self) -> Result<Pdf, Error> {
+    pub fn whole(&mut self) -> Result<Pdf, Error> {
         if memchr::memmem::find(self.range(1024)?, b"%PDF-").is_none() {
             return Err(Error::Damaged);
         }
@@ -142,7 +142,11 @@ impl<'a> Excerpt<'a> {
     }
 
     fn bring(&mut self, ranges: Vec<Range<u64>>) -> Result<(), Error> {
-        (self.fetch)(ranges)?.into_iter().for_each(|chunk| self.file.insert(chunk));
+        let chunks = (self.fetch)(ranges)?;
+        if chunks.is_empty() {
+            return Err(Error::NotArrived);
+        }
+        chunks.into_iter().for_each(|chunk| self.file.insert(chunk));
         Ok(())
     }
 

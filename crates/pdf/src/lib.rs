@@ -4,6 +4,7 @@
 //! talks only to its parent. [`Worker`] is the parent's side, and [`serve`] is the worker's.
 
 mod annotations;
+mod arrived;
 mod excerpt;
 mod needs;
 mod objects;
@@ -22,13 +23,28 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     annotations::Note,
-    render::draw,
+    arrived::{Texts, read_arrived},
+    render::{WIDTH_MAX, draw},
     text::{Text, Transcriber, Word},
     worker::{Worker, serve},
 };
 
 /// The most of a file that is fetched for one page.
 pub const FETCH_BYTES_MAX: u64 = 128_000_000;
+
+/// What a worker is started for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Task {
+    /// To [`draw`] a page.
+    Draw(Request),
+    /// To [`read_arrived`] pages.
+    Read {
+        /// The length of the whole PDF.
+        file_bytes: u64,
+        /// The page to start at.
+        from: u32,
+    },
+}
 
 /// Which page to draw.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -54,6 +70,8 @@ pub struct Page {
     pub notes: Vec<Note>,
     /// Whether characters, a picture, a mark or some content had to be left out of the picture.
     pub incomplete: bool,
+    /// If the page is a scan or has a large photo, the width that shows every pixel of it.
+    pub scan_width: Option<u16>,
 }
 
 impl Page {
@@ -63,13 +81,15 @@ impl Page {
     }
 }
 
-/// What a drawing asks for next.
+/// What a worker asks for next.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Step {
     /// It cannot go on without these bytes of the file.
     Fetch(Vec<Range<u64>>),
-    /// It is finished.
+    /// It has drawn the page.
     Done(Page),
+    /// It has read some pages.
+    Read(Texts),
 }
 
 /// Some bytes of the file, after their offset.
@@ -92,6 +112,9 @@ pub enum Error {
         "this page is too large or too complex to show here. Try another page, or save the file"
     )]
     TooMuch,
+    /// It was told that the bytes which it asked for are not there.
+    #[error("this part of the PDF has not arrived yet")]
+    NotArrived,
     /// The worker did not start, or could not confine itself.
     #[error("PDFs cannot be shown safely on this computer. Restart the client, or save the file")]
     NoWorker,

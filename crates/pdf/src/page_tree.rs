@@ -19,7 +19,7 @@ pub fn find(
     catalog: ObjRef,
     mut index: u32,
 ) -> Result<(u32, Vec<ObjRef>), Error> {
-    let root = read(excerpt, catalog, |dict| dict.get_ref("Pages"))?.ok_or(Error::Damaged)?;
+    let root = root(excerpt, catalog)?;
     let (mut node, mut path) = (Node::read(excerpt, root)?, vec![root]);
     let count = node.count;
     if index >= count {
@@ -32,6 +32,16 @@ pub fn find(
         path.push(kid);
     }
     Ok((count, path))
+}
+
+/// The number of pages, which is not zero.
+pub fn count(excerpt: &mut Excerpt<'_>, catalog: ObjRef) -> Result<u32, Error> {
+    let root = root(excerpt, catalog)?;
+    Some(Node::read(excerpt, root)?.count).filter(|count| *count > 0).ok_or(Error::Damaged)
+}
+
+fn root(excerpt: &mut Excerpt<'_>, catalog: ObjRef) -> Result<ObjRef, Error> {
+    read(excerpt, catalog, |dict| dict.get_ref("Pages"))?.ok_or(Error::Damaged)
 }
 
 /// The kid that holds page `index` of a node's `count`, and that page's index within the kid.

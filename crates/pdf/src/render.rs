@@ -21,13 +21,16 @@ use crate::{
     needs, page_tree,
 };
 
-const WIDTH_MAX: u16 = 3000;
-const HEIGHT_MAX: f32 = 6000.0;
+/// The widest picture: enough for a sheet of A4 or Letter that was scanned at 600 dots an inch.
+pub const WIDTH_MAX: u16 = 5200;
+const HEIGHT_MAX: f32 = 7100.0;
 
 /// Draws in this process, with no limits. Use a [`Worker`](crate::Worker) for a stranger's file.
 pub fn draw(request: Request, fetch: Fetch<'_>) -> Result<Page, Error> {
     let mut excerpt = Excerpt::new(request.file_bytes, fetch);
-    match from_excerpt(&mut excerpt, request) {
+    let drawn =
+        with_page(&mut excerpt, request.page, |page, count| render(page, count, request.width));
+    match drawn {
         Err(Error::Damaged) => {
             let pdf = excerpt.whole()?;
             let lacking = if pdf.pages().is_empty() { Error::Damaged } else { Error::NoSuchPage };
@@ -38,13 +41,18 @@ pub fn draw(request: Request, fetch: Fetch<'_>) -> Result<Page, Error> {
     }
 }
 
-fn from_excerpt(excerpt: &mut Excerpt<'_>, request: Request) -> Result<Page, Error> {
+/// Gathers what page `index` needs, and passes it to `take` with the number of pages.
+pub fn with_page<T>(
+    excerpt: &mut Excerpt<'_>,
+    index: u32,
+    take: impl FnOnce(&page::Page<'_>, u32) -> Result<T, Error>,
+) -> Result<T, Error> {
     let catalog = excerpt.start()?;
-    let (count, path) = page_tree::find(excerpt, catalog, request.page)?;
+    let (count, path) = page_tree::find(excerpt, catalog, index)?;
     needs::gather(excerpt, catalog, &path)?;
     let (pdf, id) = (excerpt.open(Some(catalog))?, path.last().map(|id| (*id).into()));
     let page = pdf.pages().iter().find(|page| page.raw().obj_id() == id);
-    render(page.ok_or(Error::Damaged)?, count, request.width)
+    take(page.ok_or(Error::Damaged)?, count)
 }
 
 fn render(page: &page::Page<'_>, count: u32, pixels: u16) -> Result<Page, Error> {
@@ -63,7 +71,7 @@ fn render(page: &page::Page<'_>, count: u32, pixels: u16) -> Result<Page, Error>
     let text = Transcriber::default().page(page);
     let (notes, lacks_marks) = annotations::undrawn(page, &text.joined());
     let incomplete = incomplete.load(Relaxed) || text.lacks_glyphs || lacks_marks;
-    Ok(Page { count, png, words: text.words, notes, incomplete })
+    Ok(Page { count, png, words: text.words, notes, incomplete, scan_width: text.scan_width })
 }
 
 /// The renderer skips content that does not unpack, and would show a blank page with no warning.

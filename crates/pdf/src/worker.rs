@@ -1,6 +1,6 @@
 //! The worker process, and its parent's hold on it.
 //!
-//! They take turns. The parent sends a [`Request`], and then [`Chunk`]s whenever the worker
+//! They take turns. The parent sends a [`Task`], and then [`Chunk`]s whenever the worker
 //! answers with [`Step::Fetch`].
 
 use std::{io, process::Stdio, time::Duration};
@@ -13,13 +13,13 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{Chunk, Error, Request, Step, draw};
+use crate::{Chunk, Error, Step, Task, draw, read_arrived};
 
 /// For one page, not counting the waits for the network.
 const WORK_TIME_MAX: Duration = Duration::from_secs(20);
 const REPLY_BYTES_MAX: u32 = 64 << 20;
 
-/// A process that draws one page. Dropping this kills it.
+/// A process that does one task. Dropping this kills it.
 pub struct Worker {
     child: Child,
     time_left: Duration,
@@ -27,15 +27,12 @@ pub struct Worker {
 
 impl Worker {
     /// Runs `command`, which must call [`serve`], and gives its first step.
-    pub async fn start(
-        command: std::process::Command,
-        request: Request,
-    ) -> Result<(Self, Step), Error> {
+    pub async fn start(command: std::process::Command, task: Task) -> Result<(Self, Step), Error> {
         let mut command = Command::from(command);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
         let child = command.kill_on_drop(true).spawn().map_err(|_| Error::NoWorker)?;
         let mut worker = Self { child, time_left: WORK_TIME_MAX };
-        let step = worker.turn(&request).await?;
+        let step = worker.turn(&task).await?;
         Ok((worker, step))
     }
 
@@ -61,14 +58,19 @@ impl Worker {
     }
 }
 
-/// The worker's whole life: confines the process, draws one page, and returns.
+/// The worker's whole life: confines the process, does one task, and returns.
 pub fn serve() -> io::Result<()> {
-    let request = receive()?;
+    let task = receive()?;
     let mut fetch = |ranges| {
         send(&Ok(Step::Fetch(ranges))).and_then(|()| receive()).map_err(|_| Error::NoWorker)
     };
     let confined = shelf_confine::this_process().ok_or(Error::NoWorker);
-    send(&confined.and_then(|()| draw(request, &mut fetch)).map(Step::Done))
+    send(&confined.and_then(|()| match task {
+        Task::Draw(request) => draw(request, &mut fetch).map(Step::Done),
+        Task::Read { file_bytes, from } => {
+            Ok(Step::Read(read_arrived(file_bytes, from, &mut fetch)))
+        }
+    }))
 }
 
 fn send(step: &Result<Step, Error>) -> io::Result<()> {

@@ -5,7 +5,7 @@
 use std::{fmt::Write, ops::Range};
 
 use bytes::Bytes;
-use shelf_pdf::{Error, Page, Request, draw};
+use shelf_pdf::{Error, Page, Request, draw, read_arrived};
 
 const FONT: &str = "<</Type/Font/Subtype/Type1/BaseFont/Helvetica>>";
 /// Far more than one page needs.
@@ -223,6 +223,32 @@ fn entries_and_comments_without_a_picture_are_listed() {
 }
 
 #[test]
+fn a_search_reads_the_pages_that_have_arrived_and_passes_over_the_rest() {
+    let mut file = File::sample();
+    file.end_with_table().stream(22, "", &(" ".repeat(BALLAST_BYTES) + &saying("late")));
+    let gap = file.text.len() as u64 - 9000..file.text.len() as u64 - 8000;
+    let bytes = Bytes::from(file.end_with_table().text.clone());
+    let read = |gap: Range<u64>| {
+        let mut fetch = |ranges: Vec<Range<u64>>| {
+            let is_there = ranges.iter().all(|it| it.end <= gap.start || it.start >= gap.end);
+            let chunk =
+                |it: Range<u64>| (it.start, bytes.slice(it.start as usize..it.end as usize));
+            Ok(ranges.into_iter().filter(|_| is_there).map(chunk).collect())
+        };
+        let (mut next, mut pages) = (Some(1), Vec::new());
+        while let Some(from) = next {
+            let texts = read_arrived(bytes.len() as u64, from, &mut fetch);
+            pages.extend(texts.pages.iter().map(|(index, text)| format!("{index}: {text}")));
+            next = texts.next;
+        }
+        pages
+    };
+    assert_eq!(read(gap), ["1: page 1", "3: page 3", "4: page 4"]);
+    assert_eq!(read(0..0), ["1: page 1", "2: late", "3: page 3", "4: page 4"]);
+    assert!(read(0..u64::MAX).is_empty());
+}
+
+#[test]
 fn a_length_may_be_wrong_or_elsewhere() {
     for length in ["7", "99999999999", "31 0 R", "20 0 R", "-1"] {
         let (mut file, content) = (File::sample(), saying("found"));
@@ -259,7 +285,7 @@ async fn a_worker_that_hangs_or_dies_is_given_up() {
     for program in ["sleep", "false"] {
         let mut command = std::process::Command::new(program);
         command.arg("1000");
-        let request = Request { file_bytes: 1, page: 0, width: 1 };
+        let request = shelf_pdf::Task::Draw(Request { file_bytes: 1, page: 0, width: 1 });
         assert_eq!(shelf_pdf::Worker::start(command, request).await.err(), Some(Error::TooMuch));
     }
 }

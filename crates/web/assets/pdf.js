@@ -3,24 +3,38 @@
 import { Locked, call } from "/api.js";
 import { bytes, number, sentence } from "/format.js";
 import { onEnter } from "/input.js";
+import { finder } from "/pdf-find.js";
+import { showText } from "/pdf-text.js";
 import { onState } from "/state.js";
-import { byId, latest, setText } from "/view.js";
+import { byId, latest, make, setText } from "/view.js";
+import { onKeys, zoomer } from "/zoom.js";
 
-/** Wide enough to stay sharp when the reader zooms in. */
-const WIDTH_MIN = 1400;
+/** Wide enough to stay sharp under a small zoom, and the widest that the client draws. */
+const [WIDTH_MIN, WIDTH_MAX] = [1400, 5200];
 /** Stands for the number of pages until one has been drawn. */
 const PAGES_MAX = 1_000_000;
+const KEYS = "Keys: ← and → or P and N turn, Home and End jump, + and − zoom, 0 fits, / finds.";
+const INCOMPLETE = "A part of this page could not be drawn as its author meant, so something may be missing.";
 
 /** Shows how much of the page that is loading has arrived. */
 let showProgress = null;
 
 /** Gives the reader at once, and fills it when the first page is drawn. `note` is its status line. */
-export function pdfReader({ item, entry }, note, closed) {
-  const reader = byId("pdf").content.firstElementChild.cloneNode(true);
+export function pdfReader(file, note, closed) {
+  const canvas = make("canvas", { role: "img" });
+  // A screen reader gets the text in one piece, below.
+  const layer = make("div", { className: "words", ariaHidden: "true" });
+  const sheet = make("div", { className: "sheet" }, canvas, layer);
+  const zoom = zoomer(sheet, { label: "The page", fullWidth: () => scanWidth, onZoom: sharpen });
+  const search = finder(file, turnTo, closed);
+  const reader = layout(zoom, search);
   const part = (name) => reader.querySelector(`.${name}`);
   const nextDrawing = latest();
-  let page = 1;
+  /** Unknown until the client has said where the reader left off. */
+  let page = null;
   let count = PAGES_MAX;
+  let scanWidth = null;
+  let askedWidth = 0;
 
   function say(text, className = "quiet") {
     note.className = className;
@@ -28,57 +42,133 @@ export function pdfReader({ item, entry }, note, closed) {
   }
 
   async function turnTo(wanted) {
-    page = Math.max(1, Math.min(count, Math.round(wanted) || page));
+    if (wanted !== null) page = Math.max(1, Math.min(count, Math.round(wanted) || page || 1));
     const signal = AbortSignal.any([closed, nextDrawing()]);
-    const loading = `Fetching page ${number(page)}…`;
-    part("number").value = page;
+    part("number").value = page ?? "";
     part("again").hidden = true;
     reader.ariaBusy = "true";
-    say(loading);
+    say(page ? `Fetching page ${number(page)}…` : "Fetching the page…");
     const progress = (showProgress = ({ done, total }) => total > 0 && setText(part("progress"), `${bytes(done)} of ${bytes(total)} so far`));
     try {
-      await draw(signal);
+      show(await draw(signal));
     } catch (error) {
       if (signal.aborted || error instanceof Locked) return;
       say(sentence(error.message), "error");
-      part("sheet").hidden = true;
-      part("pager").hidden = part("again").hidden = false;
+      if (part("drawn").contains(document.activeElement)) byId("viewer").focus();
+      part("drawn").hidden = true;
+      part("tools").hidden = part("again").hidden = false;
     } finally {
       if (showProgress === progress) {
         showProgress = reader.ariaBusy = null;
         setText(part("progress"), "");
       }
     }
+    sharpen();
   }
 
+  function neededWidth() {
+    const shownWidth = sheet.clientWidth || byId("viewer").clientWidth;
+    // More pixels than a scan has would add only time.
+    const sharp = Math.min(shownWidth * devicePixelRatio, Math.max(shownWidth, scanWidth ?? Infinity));
+    return Math.round(Math.min(WIDTH_MAX, Math.max(WIDTH_MIN, sharp)));
+  }
+
+  /** Puts the picture on the canvas, and gives the rest of the client's reply. */
   async function draw(signal) {
-    const width = Math.max(WIDTH_MIN, Math.round(byId("viewer").clientWidth * devicePixelRatio));
-    const drawn = await call("pdf", { item, entry, page: page - 1, width }, { signal });
-    const picture = await createImageBitmap(new Blob([Uint8Array.from(atob(drawn.png), (it) => it.charCodeAt(0))]));
+    askedWidth = neededWidth();
+    const drawn = await call("pdf", { item: file.item, entry: file.entry, page: page && page - 1, width: askedWidth }, { signal });
+    const picture = await createImageBitmap(new Blob([decoded(drawn.png)]));
     signal.throwIfAborted();
-    const canvas = Object.assign(reader.querySelector("canvas"), { width: picture.width, height: picture.height });
+    Object.assign(canvas, { width: picture.width, height: picture.height });
     canvas.getContext("bitmaprenderer").transferFromImageBitmap(picture);
-    canvas.ariaLabel = `Page ${page}. Its text follows.`;
-    count = part("number").max = drawn.count;
-    setText(part("count"), `of ${number(count)}`);
-    setText(part("text"), drawn.text || "This page has no text that can be read out.");
-    part("previous").ariaDisabled = String(page === 1);
-    part("next").ariaDisabled = String(page === count);
-    part("pager").hidden = part("sheet").hidden = false;
-    if (drawn.incomplete) say("A part of this page could not be drawn, so something may be missing.", "notice");
-    else say(`Page ${number(page)} of ${number(count)}`);
+    return drawn;
   }
 
-  part("previous").onclick = () => page > 1 && turnTo(page - 1);
-  part("next").onclick = () => page < count && turnTo(page + 1);
+  /** Draws the page again for a closer look. If that fails, the coarser picture stays. */
+  function sharpen() {
+    if (reader.ariaBusy || part("drawn").hidden || neededWidth() <= askedWidth) return;
+    draw(AbortSignal.any([closed, nextDrawing()])).catch(() => {});
+  }
+
+  function show(drawn) {
+    ({ count, scanWidth } = drawn);
+    page = drawn.page + 1;
+    Object.assign(part("number"), { value: page, max: count });
+    canvas.ariaLabel = `Page ${page}. Its text follows.`;
+    setText(part("count"), `of ${number(count)}`);
+    setText(part("place"), `${number(page)} of ${number(count)}`);
+    setText(part("text"), drawn.text || "This page has no text that can be read out.");
+    for (const button of reader.querySelectorAll(".previous")) button.ariaDisabled = String(page === 1);
+    for (const button of reader.querySelectorAll(".next")) button.ariaDisabled = String(page === count);
+    part("tools").hidden = part("drawn").hidden = part("find").hidden = false;
+    if (drawn.incomplete) say(`Page ${number(page)}: ${INCOMPLETE}${drawn.notes.length > 0 ? " Its comments and form entries are listed under it." : ""}`, "notice");
+    else say(`Page ${number(page)} of ${number(count)}`);
+    zoom.show();
+    zoom.frame.scrollTop = 0;
+    const pieces = showText(drawn, canvas.height / canvas.width, layer, part("notes"));
+    if (!search.drawn(page, count, pieces)) showTop();
+  }
+
+  /** The status line comes into view too, since it may say that something is missing. */
+  function showTop() {
+    if (zoom.frame.getBoundingClientRect().top >= 0) return;
+    note.scrollIntoView();
+    if (part("foot").contains(document.activeElement)) zoom.frame.focus({ preventScroll: true });
+  }
+
+  const previous = () => void (page > 1 && turnTo(page - 1));
+  const next = () => void (page < count && turnTo((page ?? 1) + 1));
+  // While the page is wider than its frame, the arrows pan.
+  const unlessPanning = (turn) => (event) => !event.shiftKey && zoom.frame.scrollWidth <= zoom.frame.clientWidth && turn();
+  for (const button of reader.querySelectorAll(".previous")) button.onclick = previous;
+  for (const button of reader.querySelectorAll(".next")) button.onclick = next;
   part("again").onclick = () => {
     byId("viewer").focus();
     turnTo(page);
   };
   part("go").onclick = () => turnTo(part("number").valueAsNumber);
   onEnter(part("number"), part("go").onclick);
-  turnTo(1);
+  const turns = { p: previous, P: previous, n: next, N: next, ArrowLeft: unlessPanning(previous), ArrowRight: unlessPanning(next) };
+  const jumps = { Home: () => turnTo(1), End: () => count < PAGES_MAX && turnTo(count), "/": () => search.field.focus() };
+  onKeys(byId("viewer"), { ...zoom.keys, ...turns, ...jumps }, closed);
+  turnTo(null);
   return reader;
+}
+
+function layout(zoom, search) {
+  const control = (className, text, hidden = false) => make("button", { className, hidden }, text);
+  const turner = (name, text) => {
+    const button = make("button", { className: name.toLowerCase(), ariaLabel: `${name} page` }, text ?? name);
+    button.dataset.repeats = "";
+    return button;
+  };
+  const field = make("input", { className: "number", type: "number", ariaLabel: "Page", min: 1, autocomplete: "off" });
+  const pager = make("p", { className: "pager actions" }, turner("Previous", "←"), turner("Next", "→"), make("label", {}, make("span", { className: "wide" }, "Page "), field, " ", make("span", { className: "count" })), control("go", "Go"));
+  search.controls.hidden = true;
+  return make(
+    "div",
+    { className: "pdf" },
+    make("div", { className: "tools", hidden: true }, pager, zoom.controls),
+    search.controls,
+    make("div", { className: "state" }, search.status, make("p", { className: "progress quiet" })),
+    control("again", "Try again", true),
+    make(
+      "div",
+      { className: "drawn", hidden: true },
+      zoom.frame,
+      make("div", { className: "notes" }),
+      make("p", { className: "foot pager actions" }, turner("Previous"), make("span", { className: "place quiet" }), turner("Next")),
+      make("details", {}, make("summary", {}, "The text of this page"), make("pre", { className: "text", tabIndex: 0 })),
+      make("p", { className: "keys quiet" }, KEYS),
+    ),
+  );
+}
+
+function decoded(base64) {
+  const text = atob(base64);
+  const bytes = new Uint8Array(text.length);
+  for (let at = 0; at < text.length; at++) bytes[at] = text.charCodeAt(at);
+  return bytes;
 }
 
 onState(({ drawing }) => showProgress?.(drawing));

@@ -3,6 +3,7 @@
 import { reasonOf } from "/api.js";
 import { pdfReader } from "/pdf.js";
 import { button, byId, foreign, latest, make, setText } from "/view.js";
+import { onKeys, zoomer } from "/zoom.js";
 
 export const VERBS = { video: "Play", audio: "Play", image: "View", text: "Read", pdf: "Read" };
 
@@ -55,14 +56,23 @@ async function player(file, note, signal) {
     throw new Error("this cannot be shown here: it is not the kind of file that its name says");
   }
   const element = file.viewer === "image" ? make("img", { alt: file.name }) : make(file.viewer, { controls: true, autoplay: true });
+  const shown = file.viewer === "image" ? zoomable(element, signal) : element;
   element.onload = element.onloadedmetadata = () => setText(note, "");
   element.onerror = () => {
-    element.remove();
+    shown.remove();
     note.className = "error";
     setText(note, "This cannot be shown here: the fetch failed, or the browser does not know the format. Try Save.");
   };
   element.src = addressOf(file);
-  return element;
+  return shown;
+}
+
+function zoomable(photo, closed) {
+  const zoom = zoomer(photo, { label: "The picture", fullWidth: () => photo.naturalWidth });
+  photo.addEventListener("load", zoom.show);
+  photo.onclick = zoom.toggle;
+  onKeys(viewer, zoom.keys, closed);
+  return make("div", {}, make("div", { className: "tools" }, zoom.controls), zoom.frame);
 }
 
 async function textReader(file, note, signal) {

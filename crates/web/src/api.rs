@@ -37,6 +37,7 @@ pub fn routes(site: &Arc<Site>) -> Router {
         .route("/api/close", post(shelf::close))
         .route("/api/files", post(listing::files))
         .route("/api/pdf", post(pdf::page))
+        .route("/api/pdf-texts", post(pdf::texts))
         .route("/api/save", post(transfers::save))
         .route("/api/steer", post(transfers::steer))
         .route("/api/unfinished", post(unfinished::list))

@@ -10,6 +10,7 @@ macro_rules! files {
 pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
     let files = files!(
         "index.html" "page.css" "lantern.svg"
+        "documents.css" "pdf-find.js" "pdf-text.js" "zoom.js"
         "allowance.js" "api.js" "format.js" "input.js" "item.js" "keeping.js" "key.js"
         "listing.js" "lookup.js" "main.js" "pdf.js" "picker.js" "post.js" "publish.js"
         "question.js" "state.js" "stop.js" "stories.js" "story.js" "summary.js" "tabs.js"

@@ -9,11 +9,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lru::LruCache;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde_json::{Value, json};
 use shelf_client::FetchError;
 use shelf_format::{layout::PIECE_BYTES, printable::is_unprintable};
 pub use shelf_pdf::serve as serve_as_worker;
-use shelf_pdf::{Chunk, Error, FETCH_BYTES_MAX, Request, Step, Worker};
+use shelf_pdf::{Chunk, Error, FETCH_BYTES_MAX, Page, Request, Step, Task, WIDTH_MAX, Worker};
 
 use super::{
     api::{Answer, Refusal, Shared},
@@ -28,6 +28,7 @@ const PIECE: u64 = PIECE_BYTES as u64;
 const PIECES_KEPT: NonZeroUsize = NonZeroUsize::new(1024).expect("not zero");
 /// Separate reads that are on their way at once.
 const READS_MAX: usize = 8;
+const PLACES_KEPT: NonZeroUsize = NonZeroUsize::new(1000).expect("not zero");
 
 /// What the page's PDF readers share.
 pub struct Drawing {
@@ -36,6 +37,8 @@ pub struct Drawing {
     /// By item and piece number.
     pieces: Mutex<LruCache<(String, u64), Bytes>>,
     progress: Mutex<Fetched>,
+    /// The page that was last shown, by the hash of a key and the entry. Never stored (R21).
+    places: Mutex<LruCache<(blake3::Hash, Option<usize>), u32>>,
 }
 
 /// The bytes that the current page has taken from the network, of those known to be needed.
@@ -49,8 +52,16 @@ pub struct Fetched {
 pub struct Wanted {
     item: String,
     entry: Option<usize>,
-    page: u32,
+    /// If there is none, the one that was last shown, or the first.
+    page: Option<u32>,
     width: u16,
+}
+
+#[derive(Deserialize)]
+pub struct Searched {
+    item: String,
+    entry: Option<usize>,
+    from: u32,
 }
 
 pub async fn page(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
@@ -58,34 +69,58 @@ pub async fn page(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
     let file = item.part(wanted.entry)?.range;
     let _turn = site.drawing.turn.lock().await;
     *site.drawing.progress.lock() = Fetched::default();
-    let request =
-        Request { file_bytes: file.end - file.start, page: wanted.page, width: wanted.width };
-    let (mut worker, mut step) = Worker::start(worker_command()?, request).await?;
+    let document = (blake3::hash(item.key.expose_text().as_bytes()), wanted.entry);
+    let index = wanted.page.or(site.drawing.places.lock().get(&document).copied()).unwrap_or(0);
+    let request = Request { file_bytes: file.end - file.start, page: index, width: wanted.width };
+    let (mut worker, mut step) = Worker::start(worker_command()?, Task::Draw(request)).await?;
     let mut allowance = FETCH_BYTES_MAX / PIECE;
-    loop {
-        match step {
-            Step::Fetch(ranges) => {
-                let numbers = pieces_under(&file, &ranges, &mut allowance)?;
-                let pieces = site.drawing.pieces(&item, numbers).await;
-                let pieces = pieces.map_err(|error| site.refusal(error))?;
-                step =
-                    worker.supply(pieces.into_iter().map(|it| clip(it, &file)).collect()).await?;
-            }
-            Step::Done(page) => {
-                let text = page.text().replace(|c| !"\n\t".contains(c) && is_unprintable(c), "");
-                return Ok(Json(json!({
-                    "count": page.count, "png": BASE64.encode(&page.png),
-                    "text": text, "incomplete": page.incomplete,
-                })));
-            }
-        }
+    while let Step::Fetch(ranges) = step {
+        let numbers = pieces_under(&file, &ranges, &mut allowance)?;
+        let pieces = site.drawing.pieces(&item, numbers).await;
+        let pieces = pieces.map_err(|error| site.refusal(error))?;
+        step = worker.supply(pieces.into_iter().map(|it| clip(it, &file)).collect()).await?;
     }
+    let Step::Done(page) = step else { return Err(Error::Damaged.into()) };
+    site.drawing.places.lock().put(document, index);
+    Ok(Json(describe(index, page)))
+}
+
+/// The text of pages whose bytes are here already. A search never asks the network for more.
+pub async fn texts(site: Shared, Json(searched): Json<Searched>) -> Answer {
+    let item = site.shelf.find(&searched.item)?;
+    let file = item.part(searched.entry)?.range;
+    let _turn = site.drawing.turn.lock().await;
+    let task = Task::Read { file_bytes: file.end - file.start, from: searched.from };
+    let (mut worker, mut step) = Worker::start(worker_command()?, task).await?;
+    while let Step::Fetch(ranges) = step {
+        let numbers = pieces_under(&file, &ranges, &mut (FETCH_BYTES_MAX / PIECE));
+        let pieces = site.drawing.arrived(&item, numbers.unwrap_or_default()).await;
+        step = worker.supply(pieces.into_iter().map(|it| clip(it, &file)).collect()).await?;
+    }
+    let Step::Read(mut texts) = step else { return Err(Error::Damaged.into()) };
+    texts.pages.iter_mut().for_each(|(_, text)| clean(text));
+    Ok(Json(json!(texts)))
+}
+
+fn describe(index: u32, mut page: Page) -> Value {
+    let notes = page.notes.iter_mut().flat_map(|note| [&mut note.label, &mut note.text]);
+    page.words.iter_mut().map(|word| &mut word.text).chain(notes).for_each(clean);
+    json!({
+        "page": index, "count": page.count, "png": BASE64.encode(&page.png),
+        "text": page.text(), "words": page.words, "notes": page.notes,
+        "incomplete": page.incomplete, "scanWidth": page.scan_width.map(|it| it.min(WIDTH_MAX)),
+    })
+}
+
+fn clean(text: &mut String) {
+    text.retain(|character| "\n\t".contains(character) || !is_unprintable(character));
 }
 
 impl Default for Drawing {
     fn default() -> Self {
         let (turn, progress) = Default::default();
-        Self { turn, pieces: Mutex::new(LruCache::new(PIECES_KEPT)), progress }
+        let places = Mutex::new(LruCache::new(PLACES_KEPT));
+        Self { turn, pieces: Mutex::new(LruCache::new(PIECES_KEPT)), progress, places }
     }
 }
 
@@ -101,6 +136,17 @@ impl Drawing {
         for key in keys.cloned().collect::<Vec<_>>() {
             pieces.pop(&key);
         }
+    }
+
+    /// As [`Self::pieces`] if that needs no network, and else none.
+    async fn arrived(&self, item: &Item, numbers: BTreeSet<u64>) -> Vec<Chunk> {
+        if item.publication.has_arrived() {
+            return self.pieces(item, numbers).await.unwrap_or_default();
+        }
+        let pieces = self.pieces.lock();
+        let kept =
+            |number| Some((number * PIECE, pieces.peek(&(item.id.clone(), number))?.clone()));
+        numbers.into_iter().map(kept).collect::<Option<_>>().unwrap_or_default()
     }
 
     /// The pieces with these numbers, at their offsets in the publication.

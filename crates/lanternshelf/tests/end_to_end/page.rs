@@ -65,7 +65,7 @@ fn the_page_lets_in_only_its_own_tab_and_serves_files_as_inert_ranges() {
     let mut site = Site::at(&link);
     assert!(site.address.starts_with("127.0.0.1:"));
     let ticket = site.token.clone();
-    let calls = "state stop find open close files pdf save steer unfinished remove-unfinished \
+    let calls = "state stop find open close files pdf pdf-texts save steer unfinished remove-unfinished \
         browse save-in review publish qr stories item-stories follow unfollow keep feed \
         create-feed post refresh-allowance";
     for name in calls.split(' ') {

@@ -26,6 +26,8 @@ const LETTER_CHARS_MAX: usize = 64;
 const EM: f64 = 1000.0;
 /// A file may name the characters of a ligature or a cluster. Longer claims could hide the text.
 const CLUSTER_GLYPHS_MAX: usize = 8;
+/// In squares of the page's width. A smaller picture is an ornament, and not a scan or a strip of one.
+const SCAN_AREA_MIN: f64 = 0.1;
 
 /// The characters of one glyph, or of a few that belong together.
 pub struct Letter {
@@ -98,12 +100,21 @@ pub struct Letters<'f> {
     /// Where the last run began. Outlined text is drawn twice.
     last_run: Option<Affine>,
     lacks_glyphs: bool,
+    scan_width: Option<u16>,
 }
 
 impl<'f> Letters<'f> {
     pub fn new(fonts: &'f mut Fonts, to_page: Affine) -> Self {
         let (letters, marks) = Default::default();
-        Self { fonts, to_page, letters, marks, last_run: None, lacks_glyphs: false }
+        Self {
+            fonts,
+            to_page,
+            letters,
+            marks,
+            last_run: None,
+            lacks_glyphs: false,
+            scan_width: None,
+        }
     }
 
     pub fn into_text(mut self) -> Text {
@@ -112,7 +123,13 @@ impl<'f> Letters<'f> {
         let is_cut = self.letters.len() >= LETTERS_MAX;
         self.letters.retain(|letter| !letter.text.is_empty());
         let words = lines::words(self.letters);
-        Text { words, lacks_glyphs: self.lacks_glyphs, unknown_run, is_cut }
+        Text {
+            words,
+            lacks_glyphs: self.lacks_glyphs,
+            unknown_run,
+            is_cut,
+            scan_width: self.scan_width,
+        }
     }
 }
 
@@ -168,8 +185,14 @@ impl<'a> Device<'a> for Letters<'_> {
         self.letters.splice(first.., [joined]);
     }
 
+    fn draw_image(&mut self, image: Image<'a, '_>, props: ImageDrawProps<'a>) {
+        let pixel_area = (self.to_page * props.transform).determinant().abs();
+        if pixel_area * f64::from(image.width()) * f64::from(image.height()) > SCAN_AREA_MIN {
+            self.scan_width = self.scan_width.max(Some(pixel_area.sqrt().recip().round() as u16));
+        }
+    }
+
     fn draw_path(&mut self, _: &BezPath, _: DrawProps<'a>, _: &DrawMode) {}
-    fn draw_image(&mut self, _: Image<'a, '_>, _: ImageDrawProps<'a>) {}
     fn push_clip_path(&mut self, _: &ClipPath) {}
     fn pop_clip(&mut self) {}
     fn push_transparency_group(

@@ -57,6 +57,8 @@ pub struct Text {
     pub unknown_run: usize,
     /// Whether there was more text than is kept.
     pub is_cut: bool,
+    /// How many pixels wide the page must be to show every pixel of its large pictures.
+    pub scan_width: Option<u16>,
 }
 
 impl Text {

@@ -88,6 +88,11 @@ impl Publication {
         self.0.head.about()
     }
 
+    /// Whether all of it was fetched ahead, so that reading it asks nothing of the network.
+    pub fn has_arrived(&self) -> bool {
+        self.0.origin.prefetched.as_ref().is_some_and(|prefetched| prefetched.is_whole())
+    }
+
     /// The verified bytes of `range`, in order. What lies past the end is left out.
     pub fn read(&self, range: Range<u64>) -> BoxStream<'static, Result<Bytes, FetchError>> {
         let this = self.clone();

@@ -1,0 +1,69 @@
+//! The text of the pages whose bytes are at hand, for a search that fetches nothing.
+
+use std::time::{Duration, Instant};
+
+use hayro::hayro_syntax::page::Page;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Error, Transcriber, annotations,
+    excerpt::{Excerpt, Fetch},
+    render::with_page,
+};
+
+/// A long document is read in several goes, so that a page can be drawn between them.
+const TIME_MAX: Duration = Duration::from_secs(2);
+const TEXT_BYTES_MAX: usize = 2 << 20;
+
+/// The text of some pages.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Texts {
+    /// Each page's index, and its words and notes.
+    pub pages: Vec<(u32, String)>,
+    /// Where to go on, unless the last page was reached.
+    pub next: Option<u32>,
+}
+
+/// Reads pages from index `from` on, and passes over those for which `fetch` brings nothing.
+/// Like [`draw`](crate::draw), it has no limits.
+pub fn read_arrived(file_bytes: u64, from: u32, fetch: Fetch<'_>) -> Texts {
+    let mut excerpt = Excerpt::new(file_bytes, fetch);
+    // With the whole file, each font is loaded only once.
+    if let Ok(pdf) = excerpt.whole() {
+        let mut transcriber = Transcriber::default();
+        return collect(from, |index| {
+            let page = pdf.pages().get(index as usize).ok_or(Error::NoSuchPage)?;
+            Ok(text_of(page, &mut transcriber))
+        });
+    }
+    if excerpt.start().and_then(|catalog| crate::page_tree::count(&mut excerpt, catalog)).is_err() {
+        return Texts::default();
+    }
+    collect(from, |index| {
+        with_page(&mut excerpt, index, |page, _| Ok(text_of(page, &mut Transcriber::default())))
+    })
+}
+
+fn collect(from: u32, mut read: impl FnMut(u32) -> Result<String, Error>) -> Texts {
+    let (start, mut pages, mut bytes) = (Instant::now(), Vec::new(), 0);
+    for index in from..u32::MAX {
+        match read(index) {
+            Ok(text) => {
+                bytes += text.len();
+                pages.push((index, text));
+            }
+            Err(Error::NoSuchPage) => break,
+            Err(_) => {}
+        }
+        if start.elapsed() > TIME_MAX || bytes > TEXT_BYTES_MAX {
+            return Texts { pages, next: Some(index + 1) };
+        }
+    }
+    Texts { pages, next: None }
+}
+
+fn text_of<'a>(page: &Page<'a>, transcriber: &mut Transcriber<'a>) -> String {
+    let text = transcriber.page(page).joined();
+    let notes = annotations::undrawn(page, &text).0;
+    notes.iter().fold(text, |text, note| text + "\n" + &note.text)
+}

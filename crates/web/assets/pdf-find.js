@@ -1,0 +1,135 @@
+// Searches the pages of a PDF that have arrived. It makes the client fetch nothing.
+
+import { Locked, call } from "/api.js";
+import { counted, number, sentence } from "/format.js";
+import { latest, make, setText } from "/view.js";
+
+/** The most text of one document that is kept, in characters. */
+const KEPT_MAX = 30_000_000;
+/** Letters that Unicode does not take apart, or that people type otherwise. */
+const PLAIN = { ł: "l", ø: "o", đ: "d", ı: "i", ß: "ss", ς: "σ", ی: "ي", ک: "ك", "’": "'", "‘": "'", "“": '"', "”": '"' };
+
+/** Drops case, accents, hyphens, and line ends inside words. Folding word by word gives the same as all at once. */
+const fold = (text) =>
+  text
+    .replace(/([-\u00ad\u2010]|[\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}])\n/gu, "$1")
+    .normalize("NFKD")
+    .toLowerCase()
+    .replace(/[\p{M}\p{Cf}\u0640\u2010-]/gu, "")
+    .replace(/./gu, (letter) => PLAIN[letter] ?? letter)
+    .replace(/\s+/g, " ");
+
+function offsetsIn(text, words) {
+  const offsets = [];
+  for (let at = text.indexOf(words); words && at >= 0; at = text.indexOf(words, at + words.length)) offsets.push(at);
+  return offsets;
+}
+
+/** Gives the search's controls. `turnTo(page)` must call `drawn` once that page is shown. */
+export function finder({ item, entry }, turnTo, closed) {
+  const field = make("input", { type: "search", className: "grows", autocomplete: "off", placeholder: "Find in this PDF", ariaLabel: "Find in this PDF" });
+  const status = make("p", { className: "found quiet", role: "status" });
+  const control = (className, text, ariaLabel, step) => make("button", { className, ariaLabel, onclick: () => find(step) }, text);
+  const buttons = [control("find-next", "Find", "Find the next match", 1), control("find-previous", "↑", "Find the match before", -1)];
+  for (const button of buttons) button.dataset.repeats = "";
+  const nextSearch = latest();
+  /** Folded, by page. */
+  const texts = new Map();
+  let keptLength = 0;
+  /** Whether more of the file may have arrived since the client was asked. */
+  let isStale = true;
+  let shown = null;
+  let words = "";
+  /** The page of the chosen match, and its number there. */
+  let chosen = null;
+
+  function keep(page, text) {
+    if (texts.has(page) || keptLength > KEPT_MAX) return;
+    texts.set(page, fold(text));
+    keptLength += text.length;
+  }
+
+  async function readArrived(signal) {
+    for (let from = 0; isStale && from !== null && keptLength <= KEPT_MAX; ) {
+      setText(status, `Searching from page ${number(from + 1)}…`);
+      const { pages, next } = await call("pdf-texts", { item, entry, from }, { signal });
+      for (const [index, text] of pages) keep(index + 1, text);
+      from = next;
+    }
+    isStale = false;
+  }
+
+  async function find(step) {
+    const signal = AbortSignal.any([closed, nextSearch()]);
+    words = fold(field.value).trim();
+    if (!words) return field.focus();
+    let trouble = "";
+    try {
+      await readArrived(signal);
+    } catch (error) {
+      if (signal.aborted || error instanceof Locked) return;
+      trouble = ` ${sentence(`the search broke off: ${error.message}`)}`;
+    }
+    const pages = [...texts.keys()].sort((a, b) => a - b);
+    const matches = pages.flatMap((page) => offsetsIn(texts.get(page), words).map((_, nth) => ({ page, nth })));
+    // Goes on from the chosen match, or else starts at the page in view.
+    const current = matches.findIndex(({ page, nth }) => page === shown.page && page === chosen?.page && nth === chosen.nth);
+    const ahead = Math.max(0, matches.findIndex(({ page }) => page >= shown.page));
+    const index = ((current < 0 ? ahead + Math.min(step, 0) : current + step) + matches.length) % matches.length;
+    chosen = matches[index] ?? null;
+    const found = chosen ? `Match ${number(index + 1)} of ${number(matches.length)}, on page ${number(chosen.page)}.` : "No match.";
+    setText(status, `${found}${scope()}${trouble}`);
+    if (chosen && chosen.page !== shown.page) turnTo(chosen.page);
+    else mark();
+  }
+
+  /** Says what a search did not cover, so that "No match" misleads nobody. */
+  function scope() {
+    const blank = [...texts.values()].filter((text) => !text.trim()).length;
+    const partial = texts.size < shown.count ? ` Searched only what has arrived: ${number(texts.size)} of ${counted(shown.count, "page")}.` : "";
+    return partial + (blank > 0 ? ` ${counted(blank, "page has", "pages have")} no text to search.` : "");
+  }
+
+  /** Marks the matches on the page in view, and says whether it has scrolled to the chosen one. */
+  function mark() {
+    let text = "";
+    const pieces = shown.pieces.map(({ text: piece, element }) => {
+      element?.classList.remove("match", "current");
+      return { element, start: text.length, end: (text += fold(piece)).length };
+    });
+    let [first, target] = [0, null];
+    offsetsIn(text, words).forEach((offset, nth) => {
+      while (pieces[first].end <= offset) first++;
+      for (let at = first; pieces[at]?.start < offset + words.length; at++) {
+        const { element } = pieces[at];
+        element?.classList.add("match");
+        if (chosen?.page !== shown.page || chosen.nth !== nth) continue;
+        element?.classList.add("current");
+        target ??= element;
+      }
+    });
+    target?.scrollIntoView({ block: "nearest", inline: "nearest" });
+    return Boolean(target);
+  }
+
+  /** Takes note of the page that is now shown, and says whether it has scrolled to a match. */
+  function drawn(page, count, pieces) {
+    isStale ||= !texts.has(page);
+    keep(page, pieces.map(({ text }) => text).join(""));
+    shown = { page, count, pieces };
+    if (chosen && chosen.page !== page) {
+      chosen = null;
+      setText(status, "");
+    }
+    return Boolean(words) && mark();
+  }
+
+  field.oninput = () => {
+    nextSearch();
+    [words, chosen] = ["", null];
+    setText(status, "");
+    mark();
+  };
+  field.onkeydown = ({ key, shiftKey, isComposing }) => void (key === "Enter" && !isComposing && find(shiftKey ? -1 : 1));
+  return { controls: make("p", { className: "find actions", role: "search", ariaLabel: "This PDF" }, field, ...buttons), status, field, drawn };
+}
