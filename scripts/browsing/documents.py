@@ -10,6 +10,7 @@ from selenium.webdriver.common.keys import Keys
 from .browser import NARROW, WIDE, Tab, every, query
 from .desk import Desk, Suite
 from .samples import page_saying, pdf, png, scanned_page
+from .stories import Feed, await_ready, unfollow_all
 
 FRAME, CANVAS = query("#viewer .frame"), query("#viewer canvas")
 FOUND = "#viewer .found"
@@ -123,6 +124,19 @@ def a_pdf_is_searched_only_where_it_has_arrived(desk: Desk) -> None:
     at_page(tab, 27)
 
 
+def a_story_that_is_ready_is_searched_whole(desk: Desk) -> None:
+    feed = Feed(desk, "Court Watch")
+    key = desk.publish(desk.write("ruling.pdf", pdf(sheets(12, 20_000))))
+    feed.command("post", "--title", "The ruling", stdin=key)
+    feed.follow()
+    await_ready(desk, 1)
+    desk.look_up(key)
+    at_page(desk.tab, 1)
+    find(desk.tab, "Sheet 7", "Match 1 of 1, on page 7.")
+    assert "arrived" not in desk.tab.text(FOUND)
+    unfollow_all(desk)
+
+
 def a_pdfs_text_is_selected_where_it_is_drawn(desk: Desk) -> None:
     tab = desk.tab
     lines = b"BT /F 24 Tf 30 TL 60 370 Td (The first line) ' (and the second) ' (not this) ' ET"
@@ -226,6 +240,7 @@ SUITES = [
         [
             a_pdf_turns_by_keyboard_and_from_its_foot,
             a_pdf_is_searched_only_where_it_has_arrived,
+            a_story_that_is_ready_is_searched_whole,
             a_pdfs_text_is_selected_where_it_is_drawn,
             a_pdf_zooms_and_a_scan_shows_every_pixel,
             a_photo_is_seen_at_full_size,

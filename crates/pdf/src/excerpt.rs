@@ -55,6 +55,12 @@ impl<'a> Excerpt<'a> {
         let trailer = self.trailer()?;
         let trailer = Dict::from_bytes(&trailer).ok_or(Error::Damaged)?;
         self.add(trailer.get_ref("Encrypt").into_iter().chain(trailer.get_ref("ID")))?;
+        // Settings that are spread over further objects would decrypt every page to nothing.
+        if let Some(id) = trailer.get_ref("Encrypt")
+            && self.open(None)?.xref().get(id.into()).is_none_or(|dict| refers(&dict))
+        {
+            return Err(Error::Damaged);
+        }
         trailer.get_ref("Root").ok_or(Error::Damaged)
     }
 
@@ -203,6 +209,14 @@ fn entry(dict: &[u8], key: &str) -> Option<Vec<u8>> {
         MaybeRef::NotRef(_) => return None,
     };
     Some([format!("/{key} ").into_bytes(), value].concat())
+}
+
+/// Whether a value in `dict`, or in a dictionary within it, is in another object.
+fn refers(dict: &Dict<'_>) -> bool {
+    dict.entries().any(|(_, value)| match value {
+        MaybeRef::Ref(_) => true,
+        MaybeRef::NotRef(value) => value.into_dict().is_some_and(|inner| refers(&inner)),
+    })
 }
 
 fn load(bytes: Vec<u8>) -> Result<Pdf, Error> {

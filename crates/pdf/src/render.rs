@@ -9,6 +9,7 @@ use hayro::{
     PixmapSettings, RenderCache, RenderSettings,
     hayro_interpret::InterpreterSettings,
     hayro_syntax::{
+        content::ops::TypedInstruction,
         object::{Array, Stream},
         page,
     },
@@ -74,9 +75,17 @@ fn render(page: &page::Page<'_>, count: u32, pixels: u16) -> Result<Page, Error>
     Ok(Page { count, png, words: text.words, notes, incomplete, scan_width: text.scan_width })
 }
 
-/// The renderer skips content that does not unpack, and would show a blank page with no warning.
+/// The renderer skips content and pictures that are absent or do not unpack, with no warning.
 fn has_broken_content(page: &page::Page<'_>) -> bool {
     let parts = page.raw().get::<Array<'_>>("Contents");
     let parts = parts.iter().flat_map(Array::filter_iter::<Stream<'_>>);
+    let mut instructions = page.typed_operations();
+    while let Some(instruction) = instructions.next() {
+        if let TypedInstruction::XObject(drawn) = instruction
+            && page.resources().get_x_object(drawn.0).is_none()
+        {
+            return true;
+        }
+    }
     parts.chain(page.raw().get("Contents")).any(|part| part.decoded().is_err())
 }

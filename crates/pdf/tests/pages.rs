@@ -139,7 +139,9 @@ fn forms_and_annotations_are_drawn_and_links_are_not_followed() {
 fn content_that_does_not_unpack_is_not_passed_off_as_a_blank_page() {
     let mut file = File::sample();
     file.end_with_table().stream(20, "/Filter/RunLengthDecode", "");
-    assert!(file.end_with_table().draw(0).0.unwrap().incomplete);
+    file.stream(21, "", "/Absent Do");
+    file.end_with_table();
+    assert!([0, 1].iter().all(|page| file.draw(*page).0.unwrap().incomplete));
 }
 
 /// The first page, with this content. Its font `U` is not in the file, and takes UTF-16.

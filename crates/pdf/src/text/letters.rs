@@ -1,7 +1,7 @@
 //! A device that draws nothing, and notes each glyph's characters and place.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     sync::{Arc, Mutex},
 };
 
@@ -26,6 +26,8 @@ const LETTER_CHARS_MAX: usize = 64;
 const EM: f64 = 1000.0;
 /// A file may name the characters of a ligature or a cluster. Longer claims could hide the text.
 const CLUSTER_GLYPHS_MAX: usize = 8;
+/// A font with more blank glyphs than it has kinds of space is damaged.
+const SPACES_MAX: usize = 3;
 /// In squares of the page's width. A smaller picture is an ornament, and not a scan or a strip of one.
 const SCAN_AREA_MIN: f64 = 0.1;
 
@@ -63,6 +65,8 @@ struct Shape {
     is_blank: bool,
     is_substitute: bool,
     is_undefined: bool,
+    font: u128,
+    id: GlyphId,
 }
 
 impl Fonts {
@@ -86,6 +90,8 @@ impl Fonts {
                     substitutes.iter().any(|other| (**other).as_ref() == (*font.data).as_ref())
                 }),
                 is_undefined: glyph.glyph_id() == GlyphId::NOTDEF,
+                font: glyph.identifier().font_key(),
+                id: glyph.glyph_id(),
             }
         })
     }
@@ -99,21 +105,39 @@ pub struct Letters<'f> {
     marks: Vec<(usize, Option<String>)>,
     /// Where the last run began. Outlined text is drawn twice.
     last_run: Option<Affine>,
+    /// By font, the glyphs that have neither a shape nor a known character.
+    unnamed_blanks: HashMap<u128, HashSet<GlyphId>>,
     lacks_glyphs: bool,
     scan_width: Option<u16>,
 }
 
 impl<'f> Letters<'f> {
     pub fn new(fonts: &'f mut Fonts, to_page: Affine) -> Self {
-        let (letters, marks) = Default::default();
+        let (letters, marks, unnamed_blanks) = Default::default();
         Self {
             fonts,
             to_page,
             letters,
             marks,
+            unnamed_blanks,
             last_run: None,
             lacks_glyphs: false,
             scan_width: None,
+        }
+    }
+
+    /// Whether a glyph is drawn wrongly or not at all.
+    fn is_lost(&mut self, shape: Shape, text: &str) -> bool {
+        match (shape.is_blank, text) {
+            // A substitute that is not told the character draws nothing, or the wrong one.
+            (_, "") if shape.is_substitute => true,
+            (true, "") => {
+                let blanks = self.unnamed_blanks.entry(shape.font).or_default();
+                blanks.insert(shape.id);
+                blanks.len() > SPACES_MAX
+            }
+            (true, _) => text.contains(char::is_alphanumeric),
+            (false, _) => shape.is_undefined,
         }
     }
 
@@ -156,8 +180,7 @@ impl<'a> Device<'a> for Letters<'_> {
                 && shape.is_blank
                 && (shape.is_substitute || shape.is_undefined)
                 && !text.trim().is_empty();
-            // A substitute that is not told the character draws nothing, or the wrong one.
-            self.lacks_glyphs |= is_undrawn || is_visible && shape.is_substitute && text.is_empty();
+            self.lacks_glyphs |= is_undrawn || is_visible && self.is_lost(shape, &text);
             self.letters.push(Letter {
                 text,
                 place: self.to_page * props.transform * glyph.transform() * Affine::scale(EM),

@@ -4,7 +4,10 @@ use std::{
     ffi::OsString,
     fs::{File, Metadata, OpenOptions},
     io,
-    os::windows::fs::{FileExt, MetadataExt, OpenOptionsExt},
+    os::windows::{
+        fs::{FileExt, MetadataExt, OpenOptionsExt},
+        io::AsRawHandle,
+    },
     path::Path,
     ptr::null_mut,
 };
@@ -13,8 +16,9 @@ use windows_sys::Win32::{
     Foundation::{ERROR_INVALID_FUNCTION, ERROR_NOT_SUPPORTED, ERROR_SHARING_VIOLATION},
     Storage::FileSystem::{
         CreateDirectoryW, FILE_ATTRIBUTE_HIDDEN, FILE_FLAG_DELETE_ON_CLOSE, FILE_SHARE_DELETE,
-        GetDiskFreeSpaceExW, MOVEFILE_WRITE_THROUGH, MoveFileExW,
+        GetDiskFreeSpaceExW, GetVolumeInformationByHandleW, MOVEFILE_WRITE_THROUGH, MoveFileExW,
     },
+    System::SystemServices::FILE_NAMED_STREAMS,
 };
 
 use super::{access::Private, check, wide};
@@ -70,11 +74,24 @@ pub fn is_marked_hidden(path: &Path) -> bool {
 }
 
 /// Says that a file came from the internet, and not from where, so that Office opens it in
-/// Protected View. FAT cannot keep the mark and refuses, which is no failure.
+/// Protected View. A disk that cannot keep the mark, such as FAT, gets none.
 pub fn mark_downloaded(path: &Path) {
-    let mut stream = path.as_os_str().to_owned();
-    stream.push(":Zone.Identifier");
-    let _ = std::fs::write(stream, "[ZoneTransfer]\r\nZoneId=3\r\n");
+    // Some of those would take the stream's name for that of a further file.
+    if File::open(path).is_ok_and(|file| has_streams(&file)) {
+        let mut stream = path.as_os_str().to_owned();
+        stream.push(":Zone.Identifier");
+        let _ = std::fs::write(stream, "[ZoneTransfer]\r\nZoneId=3\r\n");
+    }
+}
+
+fn has_streams(file: &File) -> bool {
+    let (handle, mut flags) = (file.as_raw_handle(), 0);
+    // SAFETY: the file is open, and the results that we do not want may be null.
+    let asked = unsafe {
+        let (text, number) = (null_mut(), null_mut());
+        GetVolumeInformationByHandleW(handle, text, 0, number, number, &raw mut flags, text, 0)
+    };
+    check(asked).is_ok() && flags & FILE_NAMED_STREAMS != 0
 }
 
 pub fn open_regular(path: &Path) -> io::Result<File> {
