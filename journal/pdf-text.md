@@ -19,7 +19,7 @@ backwards, and did not notice when a glyph or a form entry was not drawn.
 |---|---|---|
 | Details listed | 5,686 | 5,837 |
 | Called checked, with a mail address or path that only the new check lists | 6 | |
-| Called checked | 876 | CHECKED |
+| Called checked | 876 | 836 |
 
 Seven files lost the name and copyright of a colour profile that is now taken for a common one. Nothing else was lost. Most of the files that are no
 longer called checked have text whose font names no characters.
