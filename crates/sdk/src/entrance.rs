@@ -2,7 +2,10 @@
 
 use std::{path::Path, time::Duration};
 
-use shelf_client::{Client, carrier::Settings};
+use shelf_client::{
+    Client,
+    carrier::{FastRecord, Settings},
+};
 use shelf_format::Pass;
 use shelf_net::{lane::Lane, roster::NetworkFile};
 use shelf_runtime::{Machine, Reach, files};
@@ -35,13 +38,26 @@ impl Entrance {
         Self { file: self.file.clone(), pass: None }
     }
 
-    /// A new client with guards of its own, once it is ready.
+    /// A new steady client with guards of its own, once it is ready.
     pub async fn join(&self, machine: &Machine, lane: Lane) -> Result<Client, Error> {
-        let host = machine.client_host(Reach { private: self.file.network.private, socks5: None });
-        let settings = Settings::new(lane, self.file.directory(), shelf_runtime::random());
-        let client = Client::start(host, settings, self.pass.clone());
+        let client = self.start(machine, lane, None);
+        Self::ready(&client).await.map(|()| client)
+    }
+
+    /// A new client that asks for a fast start. It is not ready yet.
+    pub fn visit(&self, machine: &Machine, lane: Lane) -> Client {
+        self.start(machine, lane, Some(FastRecord::default()))
+    }
+
+    /// Waits until `client` is ready, for a minute at most.
+    pub async fn ready(client: &Client) -> Result<(), Error> {
         let ready = shelf_net::awake::timeout(JOIN_PATIENCE, client.carrier().ready()).await;
-        ready.map_err(|_| Error::NoCircuit)?;
-        Ok(client)
+        ready.map_err(|_| Error::NoCircuit)
+    }
+
+    fn start(&self, machine: &Machine, lane: Lane, fast_record: Option<FastRecord>) -> Client {
+        let host = machine.client_host(Reach { private: self.file.network.private, socks5: None });
+        let steady = Settings::new(lane, self.file.directory(), shelf_runtime::random());
+        Client::start(host, Settings { fast_record, ..steady }, self.pass.clone())
     }
 }

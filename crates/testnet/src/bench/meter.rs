@@ -42,6 +42,12 @@ impl<'a> Meter<'a> {
 }
 
 impl Usage {
+    /// What was used after `earlier`.
+    pub fn since(self, earlier: Self) -> Self {
+        let written_bytes = self.written_bytes - earlier.written_bytes;
+        Self { cpu: self.cpu - earlier.cpu, written_bytes, ..self }
+    }
+
     pub fn of(pid: u32) -> Option<Self> {
         let read = |file| fs::read_to_string(format!("/proc/{pid}/{file}")).ok();
         let field = |file, name| -> Option<u64> {

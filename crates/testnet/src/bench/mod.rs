@@ -38,6 +38,8 @@ pub enum Mode {
     Headline,
     /// Clients follow a long feed for the first time
     Newcomer,
+    /// Clients come with a fast start, catch up on feeds, paste keys and go, during raids
+    Visits,
 }
 
 #[derive(clap::Args)]
@@ -62,11 +64,11 @@ pub struct Args {
     /// to this one
     #[arg(long, default_value = "1MB", value_name = "SIZE")]
     size_max: ByteSize,
-    /// A client's mean rest before each fetch [for news: 10s]
-    #[arg(long, default_value = "1s", default_value_if("mode", "news", "10s"), value_name = "TIME", value_parser = parse_duration)]
+    /// A client's mean rest before each fetch [for news and visits: 10s]
+    #[arg(long, default_value = "1s", default_value_ifs([("mode", "news", "10s"), ("mode", "visits", "10s")]), value_name = "TIME", value_parser = parse_duration)]
     rest: Duration,
-    /// How long the steady and idle modes run, and the news mode posts [for news: 10m]
-    #[arg(long, default_value = "30s", default_value_if("mode", "news", "10m"), value_name = "TIME", value_parser = parse_duration)]
+    /// How long the steady, idle and visits modes run, and the news mode posts [for news: 10m, for visits: 4m]
+    #[arg(long, default_value = "30s", default_value_ifs([("mode", "news", "10m"), ("mode", "visits", "4m")]), value_name = "TIME", value_parser = parse_duration)]
     duration: Duration,
     /// Raids repeat until this many fetches have overlapped the 10 s after one
     #[arg(long, default_value_t = 1000, value_name = "N")]
@@ -121,7 +123,8 @@ pub fn run(args: Args) -> Result<()> {
     ensure!(args.size_min <= args.size_max, "--size-min must not be above --size-max");
     args.feeds.check()?;
     ensure!(
-        args.network.is_none() || !matches!(args.mode, Mode::Raids | Mode::News | Mode::Headline),
+        args.network.is_none()
+            || !matches!(args.mode, Mode::Raids | Mode::News | Mode::Headline | Mode::Visits),
         "this mode needs a test network on this machine. Use --mode steady, with --raid-log if you make the raids"
     );
     let count = args.client_threads.unwrap_or(Threads::cores() / 8);

@@ -42,6 +42,15 @@ pub struct Report {
     /// Failures among all fetches, whether they count or not.
     pub failures: usize,
     pub cost: Option<Cost>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fast_cost: Option<FastCost>,
+}
+
+/// What the servers use for each MB that visitors send and receive.
+#[derive(Serialize)]
+pub struct FastCost {
+    cpu_ms_per_mb: f64,
+    mb_per_mb: f64,
 }
 
 /// The waits for one kind of thing.
@@ -151,6 +160,16 @@ impl Cost {
     }
 }
 
+impl FastCost {
+    pub fn of(usage: Usage, client_bytes: u64) -> Self {
+        let per_mb = |amount: f64| (amount / (client_bytes as f64 / 1e6) * 100.0).round() / 100.0;
+        Self {
+            cpu_ms_per_mb: per_mb(usage.cpu.as_secs_f64() * 1e3),
+            mb_per_mb: per_mb(usage.written_bytes as f64 / 1e6),
+        }
+    }
+}
+
 impl Serialize for Seconds {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self.0.is_finite() {
@@ -204,7 +223,12 @@ impl fmt::Display for Report {
             let kilobytes = cost.bytes_per_reader_second as f64 / 1e3;
             writeln!(f, "servers sent: {kilobytes:.1} KB per reader-second")?;
         }
-        if let Some(Waits { added_wait, .. }) = &self.fetches {
+        if let Some(FastCost { cpu_ms_per_mb, mb_per_mb }) = &self.fast_cost {
+            writeln!(
+                f,
+                "servers, for each MB of a visit: {mb_per_mb} MB, {cpu_ms_per_mb} ms of CPU"
+            )?;
+        } else if let Some(Waits { added_wait, .. }) = &self.fetches {
             writeln!(f, "added wait p50: {:.3} s", added_wait.p50.0)?;
             writeln!(f, "added wait p99: {:.3} s", added_wait.p99.0)?;
         }

@@ -54,6 +54,7 @@ fn sizes(args: &Args) -> Vec<u64> {
     match args.mode {
         Mode::Idle | Mode::Headline | Mode::Newcomer => Vec::new(),
         Mode::Flash => vec![args.size_max.0],
+        Mode::Visits => feeds::file_sizes(args),
         Mode::Raids | Mode::Steady | Mode::News => {
             log_sizes(args.size_min, args.size_max, args.files)
         }
@@ -93,8 +94,9 @@ async fn measure(
     net: Option<&Testnet>,
 ) -> Result<Report> {
     let documents = publish(machine, entrance, sizes).await?;
-    eprintln!("starting {} clients", args.clients + args.publishers);
-    let readers = join(machine, &entrance.for_readers(), args.lane, args.clients).await?;
+    let steady = if args.mode == Mode::Visits { 0 } else { args.clients };
+    eprintln!("starting {} clients", steady + args.publishers);
+    let readers = join(machine, &entrance.for_readers(), args.lane, steady).await?;
     let publishers = join(machine, entrance, Lane::Desk, args.publishers).await?;
     let users: Vec<_> = readers.iter().cloned().map(User::new).collect();
     sleep(WARM_UP).await;
@@ -106,7 +108,7 @@ async fn measure(
     let mut crowd = Crowd::new();
     crowd.keep_publishing(publishers, args.publish_size.0);
     match args.mode {
-        Mode::Idle | Mode::News | Mode::Headline | Mode::Newcomer => {}
+        Mode::Idle | Mode::News | Mode::Headline | Mode::Newcomer | Mode::Visits => {}
         Mode::Flash => crowd.fetch_at_once(&readers, &documents),
         Mode::Raids | Mode::Steady => crowd.keep_fetching(&readers, &documents, args.rest)?,
     }
@@ -123,13 +125,16 @@ async fn measure(
         (Mode::Headline, Some((net, _))) => {
             found = feeds::headline(&setup, net, &crowd.record).await?
         }
+        (Mode::Visits, Some((net, meter))) => {
+            found = feeds::visits(&setup, &documents, net, &mut crowd, meter).await?;
+        }
         (Mode::Newcomer, _) => found = feeds::newcomer(&setup, &crowd.record).await?,
         (Mode::Flash, _) => {}
         _ => sleep(args.duration).await,
     }
     let record = crowd.finish().await?;
     let seconds = clock.elapsed().as_secs_f64();
-    let Findings { mut raids, classes, failures, busiest_holder } = found;
+    let Findings { mut raids, classes, failures, busiest_holder, fast_cost } = found;
     // The fast lane of the feeds' reporter would be counted as the readers' cost.
     let meter = meter.filter(|_| classes.is_empty());
     let cost = meter.map(|mut meter| Cost::of(meter.read(), seconds * args.clients as f64));
@@ -144,7 +149,8 @@ async fn measure(
     }
     let failures = failures + all.iter().filter(|sample| sample.failure.is_some()).count();
     let counted = if raids.is_empty() { all } else { record.near(&raids) };
-    let rate = args.lane.down_rate() as f64;
+    // A visitor's rate changes, so only its plain wait means anything.
+    let rate = if args.mode == Mode::Visits { f64::INFINITY } else { args.lane.down_rate() as f64 };
     Ok(Report {
         mode: args.mode,
         lane: args.lane,
@@ -160,6 +166,7 @@ async fn measure(
         busiest_holder_calls: busiest_holder,
         failures,
         cost,
+        fast_cost,
     })
 }
 

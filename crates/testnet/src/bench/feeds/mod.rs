@@ -3,11 +3,12 @@
 mod headline;
 mod newcomer;
 mod news;
+mod visits;
 
 use std::{ops::Range, time::Duration};
 
 use anyhow::{Result, ensure};
-use rand::{Rng, SeedableRng, rngs::StdRng};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::index::sample_weighted};
 use shelf_client::{
     Client, Feeds,
     feeds::{Post, Settings},
@@ -18,12 +19,17 @@ use shelf_runtime::Machine;
 use shelf_sdk::Entrance;
 use tokio::time::timeout;
 
-pub use self::{headline::headline, newcomer::newcomer, news::news};
+pub use self::{
+    headline::headline,
+    newcomer::newcomer,
+    news::news,
+    visits::{file_sizes, visits},
+};
 use super::{
     Mode,
     crowd::Record,
     document::Document,
-    report::{Calls, Class, Sample},
+    report::{Calls, Class, FastCost, Sample},
 };
 
 /// It sets the time between editions, and still outlasts most raids.
@@ -36,7 +42,7 @@ const NEVER_CAME: &str = "it never came";
 #[derive(clap::Args)]
 #[group(id = "feed flags")]
 pub struct Args {
-    /// How many feeds the news mode has. The one of rank R is followed in proportion to 1/R
+    /// How many feeds the news and visits modes have. The one of rank R is followed in proportion to 1/R
     #[arg(long, default_value_t = 200, value_name = "N")]
     feeds: usize,
     /// How many of them a reader follows
@@ -66,6 +72,7 @@ pub struct Findings {
     /// Among all its samples, whether a class counts them or not.
     pub failures: usize,
     pub busiest_holder: Option<Calls>,
+    pub fast_cost: Option<FastCost>,
 }
 
 /// A client that listens for notices, as every real one does.
@@ -95,6 +102,7 @@ impl Args {
 pub fn sizes(args: &super::Args) -> Vec<u64> {
     let (stories, pages) = match args.mode {
         Mode::News => (args.feeds.stories_in(args.duration), args.feeds.stories_in(args.duration)),
+        Mode::Visits => (0, args.feeds.feeds * (1 + visits::STORIES_PER_POST) * 5 / 4),
         Mode::Headline => (1, 1),
         Mode::Newcomer => (1, args.feeds.entries / PAGE_ENTRIES_MAX + 2),
         Mode::Raids | Mode::Steady | Mode::Flash | Mode::Idle => (0, 0),
@@ -163,4 +171,12 @@ fn random_wait(seconds: Range<f64>) -> Duration {
 
 fn failures<'a>(samples: impl IntoIterator<Item = &'a Sample>) -> usize {
     samples.into_iter().filter(|sample| sample.failure.is_some()).count()
+}
+
+fn weight(rank: usize) -> f64 {
+    1.0 / (rank + 1) as f64
+}
+
+fn pick(rng: &mut impl Rng, count: usize) -> Result<usize> {
+    Ok(sample_weighted(rng, count, weight, 1)?.index(0))
 }

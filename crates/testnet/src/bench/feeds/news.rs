@@ -14,7 +14,7 @@ use shelf_client::Feeds;
 use shelf_format::feed::FeedSecret;
 use tokio::{sync::watch, time::sleep};
 
-use super::{Findings, Setup, User, failures, new_feed, post_of, random_wait, rng};
+use super::{Findings, Setup, User, failures, new_feed, pick, post_of, random_wait, rng, weight};
 use crate::{
     Testnet,
     bench::{
@@ -112,7 +112,7 @@ pub async fn news(
     // The record already counts the failures of other files.
     let own = samples.range(..Kind::OtherWhileAhead).flat_map(|(_, samples)| samples);
     let (classes, failures) = (samples.iter().filter_map(class).collect(), failures(own));
-    Ok(Findings { classes, failures, raids, busiest_holder: None })
+    Ok(Findings { classes, failures, raids, ..Findings::default() })
 }
 
 impl Run {
@@ -260,12 +260,4 @@ impl Kind {
             Self::OtherByControl => ("other file, following nothing", lane),
         }
     }
-}
-
-fn weight(rank: usize) -> f64 {
-    1.0 / (rank + 1) as f64
-}
-
-fn pick(rng: &mut impl Rng, count: usize) -> Result<usize> {
-    Ok(sample_weighted(rng, count, weight, 1)?.index(0))
 }

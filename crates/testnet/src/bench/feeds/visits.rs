@@ -1,0 +1,272 @@
+//! Readers who start the program, catch up on their feeds, paste keys and leave, during raids.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+
+use anyhow::{Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use rand::{Rng, seq::index::sample_weighted};
+use shelf_client::{Feeds, feeds::Snapshot};
+use shelf_format::feed::FeedSecret;
+use shelf_net::lane::Lane;
+use shelf_runtime::Machine;
+use shelf_sdk::Entrance;
+use tokio::{sync::watch, time::sleep};
+
+use super::{Findings, Setup, User, failures, new_feed, pick, post_of, random_wait, rng, weight};
+use crate::{
+    Testnet,
+    bench::{
+        crowd::{Crowd, Record, rested},
+        document::Document,
+        meter::Meter,
+        raid,
+        report::{Class, FastCost, Sample},
+        run::log_sizes,
+    },
+};
+
+pub const STORIES_PER_POST: usize = 2;
+const STORY_BYTES: Range<u64> = 4_000..60_000;
+/// The share of a returning reader's feeds that have news, in tenths.
+const TENTHS_WITH_NEWS: usize = 3;
+const RETURNING_SHARE: f64 = 0.25;
+/// In seconds. The last key is pasted while a fast start still has time for it.
+const STAY: Range<f64> = 20.0..170.0;
+/// The first visitors arrive over this many seconds.
+const ARRIVALS: f64 = 30.0;
+const POSTS_AT_ONCE: usize = 100;
+/// From an edition until every courier shows its notices.
+const SPREAD_SECONDS: f64 = 5.0;
+const MIB: u64 = 1 << 20;
+
+/// What a sample timed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Start,
+    NewTitles,
+    NewStories,
+    ReturningTitles,
+    ReturningStories,
+    OneMebibyte,
+    FiveMebibytes,
+    OtherFile,
+}
+
+/// A feed, and the stories of its latest post.
+struct Feed {
+    secret: FeedSecret,
+    stories: Vec<Document>,
+}
+
+struct Run {
+    machine: Machine,
+    entrance: Entrance,
+    lane: Lane,
+    record: Arc<Record>,
+    files: Arc<[Document]>,
+    /// What new homes choose their follows from, the most popular first.
+    feeds: Vec<Feed>,
+    follows: usize,
+    /// What a returning reader kept, and those of its feeds that have posted since.
+    kept: (Snapshot, Vec<Feed>),
+    rest: Duration,
+    samples: Mutex<BTreeMap<Kind, Vec<Sample>>>,
+}
+
+/// The sizes of the files that visitors ask for by key. On `reader` one in eight is large.
+pub fn file_sizes(args: &crate::bench::Args) -> Vec<u64> {
+    match args.lane {
+        Lane::Reader => {
+            (1..=args.files).map(|rank| MIB * if rank % 8 == 0 { 5 } else { 1 }).collect()
+        }
+        _ => log_sizes(args.size_min, args.size_max, args.files),
+    }
+}
+
+/// Keeps `--clients` visits going for `--duration`.
+pub async fn visits(
+    setup: &Setup<'_>,
+    files: &Arc<[Document]>,
+    net: &Testnet,
+    crowd: &mut Crowd,
+    meter: &mut Meter<'_>,
+) -> Result<Findings> {
+    let (args, traffic) = (setup.args, setup.machine.traffic());
+    let run = Arc::new(Run::prepare(setup, files, crowd.record.clone()).await?);
+    eprintln!("visiting");
+    let client_bytes = || traffic.sent.get() + traffic.received.get();
+    let (usage, bytes, end) =
+        (meter.read(), client_bytes(), run.record.now() + args.duration.as_secs_f64());
+    for index in 0..args.clients {
+        crowd.spawn(run.clone().keep_visiting(index, crowd.stop_signal()));
+    }
+    let raids = raid::repeat(net, args.raid, crowd, meter, |_| run.record.now() >= end).await?;
+    let fast_cost = Some(FastCost::of(meter.read().since(usage), client_bytes() - bytes));
+    crowd.finish().await?;
+
+    let samples = run.samples.lock();
+    let class = |(kind, samples): (&Kind, &Vec<Sample>)| {
+        let is_raided = |sample: &&Sample| raids.iter().any(|raid| sample.overlaps(*raid));
+        let raided: Vec<_> = samples.iter().filter(is_raided).cloned().collect();
+        let [all, in_raids] = kind.names();
+        [Class::of(all, samples, f64::INFINITY), Class::of(in_raids, &raided, f64::INFINITY)]
+    };
+    let classes = samples.iter().flat_map(class).flatten().collect();
+    // The record already counts the failures of files.
+    let failures = failures(samples.range(..Kind::OneMebibyte).flat_map(|(_, samples)| samples));
+    Ok(Findings { classes, failures, raids, fast_cost, busiest_holder: None })
+}
+
+impl Run {
+    /// Posts to every feed. A reader then keeps half of them, and some of those post again.
+    async fn prepare(
+        setup: &Setup<'_>,
+        files: &Arc<[Document]>,
+        record: Arc<Record>,
+    ) -> Result<Self> {
+        let super::Args { feeds: count, follows, .. } = setup.args.feeds;
+        ensure!(follows <= count / 2, "--feeds must be at least twice --follows");
+        eprintln!("posting to {count} feeds");
+        let (reporter, entrance) = (setup.reporter().await?, setup.entrance.for_readers());
+        let secrets = (0..count).map(|_| new_feed()).collect::<Result<_>>()?;
+        let mut feeds = post_to_each(&reporter, &record, secrets).await?;
+        let mut kept = feeds.split_off(count / 2);
+
+        let keeper = User::new(entrance.visit(setup.machine, Lane::Reader));
+        keeper.feeds.follow_all(&Vec::from_iter(kept.iter().map(|feed| feed.secret.address())))?;
+        let has_titles = |feeds: &Feeds| feeds.stories().len() == STORIES_PER_POST * kept.len();
+        let read = keeper.wait(&record, 0, record.now(), has_titles).await;
+        ensure!(read.failure.is_none(), "the feeds that were posted cannot be read");
+        let snapshot = keeper.feeds.snapshot();
+        drop(keeper);
+        kept.truncate((kept.len() * TENTHS_WITH_NEWS).div_ceil(10));
+        let news = kept.into_iter().map(|feed| feed.secret).collect();
+        Ok(Self {
+            kept: (snapshot, post_to_each(&reporter, &record, news).await?),
+            machine: setup.machine.clone(),
+            entrance,
+            lane: setup.args.lane,
+            record,
+            files: files.clone(),
+            feeds,
+            follows,
+            rest: setup.args.rest,
+            samples: Mutex::default(),
+        })
+    }
+
+    fn note(&self, kind: Kind, sample: Sample) {
+        self.samples.lock().entry(kind).or_default().push(sample);
+    }
+
+    async fn keep_visiting(
+        self: Arc<Self>,
+        index: usize,
+        mut stop: watch::Receiver<bool>,
+    ) -> Result<()> {
+        let mut pause = random_wait(0.0..ARRIVALS);
+        while rested(std::mem::take(&mut pause), &mut stop).await {
+            let start = self.record.now();
+            let user = User::new(self.entrance.visit(&self.machine, self.lane));
+            let failure = Entrance::ready(&user.client).await.err().map(|it| it.to_string());
+            self.note(Kind::Start, Sample { size: 0, start, end: self.record.now(), failure });
+            let until = start + rng().random_range(STAY);
+            tokio::try_join!(
+                self.catch_up(&user, start),
+                self.paste_keys(&user, index, until, &mut stop)
+            )?;
+        }
+        Ok(())
+    }
+
+    /// A new home's waits count from its start, and a returning reader's from the passphrase.
+    async fn catch_up(&self, user: &User, started: f64) -> Result<()> {
+        let (start, kinds, feeds) = if rng().random_bool(RETURNING_SHARE) {
+            user.feeds.restore(self.kept.0.clone(), BTreeMap::new())?;
+            let kinds = [Kind::ReturningTitles, Kind::ReturningStories];
+            (self.record.now(), kinds, Vec::from_iter(&self.kept.1))
+        } else {
+            let ranks = sample_weighted(&mut rng(), self.feeds.len(), weight, self.follows)?;
+            let feeds = Vec::from_iter(ranks.into_iter().map(|rank| &self.feeds[rank]));
+            user.feeds.follow_all(&Vec::from_iter(feeds.iter().map(|it| it.secret.address())))?;
+            (started, [Kind::NewTitles, Kind::NewStories], feeds)
+        };
+        let stories = Vec::from_iter(feeds.iter().flat_map(|feed| &feed.stories));
+        for (kind, must_be_ready) in kinds.into_iter().zip([false, true]) {
+            let have_come = |feeds: &Feeds| {
+                stories.iter().all(|story| {
+                    let mut listed = feeds.stories_with(story.key()).into_iter();
+                    listed.any(|it| it.title == story.title() && (it.ready || !must_be_ready))
+                })
+            };
+            self.note(kind, user.wait(&self.record, 0, start, have_come).await);
+        }
+        for story in stories {
+            let failure = self.record.time(&user.client, story).await?.failure;
+            ensure!(failure.is_none(), "a story that was ready cannot be opened");
+        }
+        Ok(())
+    }
+
+    /// The first key is pasted at once. The file of rank R is chosen with weight 1/R.
+    async fn paste_keys(
+        &self,
+        user: &User,
+        index: usize,
+        until: f64,
+        stop: &mut watch::Receiver<bool>,
+    ) -> Result<()> {
+        let (mut rng, mut rest) = (rng(), Duration::ZERO);
+        while rested(rest, stop).await && self.record.now() < until {
+            let file = &self.files[pick(&mut rng, self.files.len())?];
+            let kind = match file.size() {
+                MIB => Kind::OneMebibyte,
+                size if size == 5 * MIB => Kind::FiveMebibytes,
+                _ => Kind::OtherFile,
+            };
+            self.note(kind, self.record.fetch(index, &user.client, file).await?);
+            rest = self.rest.mul_f64(-(1.0 - rng.random::<f64>()).ln());
+        }
+        Ok(())
+    }
+}
+
+/// Returns once the new entries have appeared.
+async fn post_to_each(
+    reporter: &User,
+    record: &Record,
+    secrets: Vec<FeedSecret>,
+) -> Result<Vec<Feed>> {
+    let post = async |secret: FeedSecret| -> Result<_> {
+        let mut stories = Vec::new();
+        for _ in 0..STORIES_PER_POST {
+            stories
+                .push(Document::publish(&reporter.client, rng().random_range(STORY_BYTES)).await?);
+        }
+        let posted =
+            reporter.feeds.post_all(&secret, stories.iter().map(post_of).collect()).await?;
+        Ok((posted.edition, Feed { secret, stories }))
+    };
+    let posts = stream::iter(secrets).map(post).buffered(POSTS_AT_ONCE);
+    let (editions, feeds): (Vec<u64>, _) = posts.try_collect().await?;
+    let last = editions.into_iter().max().unwrap_or(0) as f64;
+    sleep(Duration::from_secs_f64((last + SPREAD_SECONDS - record.now()).max(0.0))).await;
+    Ok(feeds)
+}
+
+impl Kind {
+    /// In the report: for all its samples, and for those that overlap a raid.
+    fn names(self) -> [&'static str; 2] {
+        match self {
+            Self::Start => ["start to ready", "start to ready, raids"],
+            Self::NewTitles => ["new home, titles", "new home, titles, raids"],
+            Self::NewStories => ["new home, stories", "new home, stories, raids"],
+            Self::ReturningTitles => ["returning, titles", "returning, titles, raids"],
+            Self::ReturningStories => ["returning, stories", "returning, stories, raids"],
+            Self::OneMebibyte => ["1 MiB by key", "1 MiB by key, raids"],
+            Self::FiveMebibytes => ["5 MiB by key", "5 MiB by key, raids"],
+            Self::OtherFile => ["other file by key", "other file by key, raids"],
+        }
+    }
+}
