@@ -73,33 +73,28 @@ impl Tier {
     }
 
     pub const fn key_circuits(self) -> usize {
-        [1, 2, 1, 0][self as usize]
-    }
-
-    /// `High` has one fat circuit for feeds, which take quick turns at it. Fetches use it too.
-    pub const fn feed_lane(self) -> Lane {
-        if matches!(self, Self::High) { Lane::Sprint } else { FEED_LANE }
+        [2, 2, 1, 0][self as usize]
     }
 
     /// How many feed circuits run at once.
     pub const fn feed_circuits(self) -> usize {
-        [1, 6, 2, 10][self as usize]
+        [10, 6, 2, 10][self as usize]
     }
 
     /// How long a feed circuit runs on average.
     pub const fn feed_life(self) -> Duration {
-        Duration::from_secs([2, 5, 4, 5][self as usize])
+        Duration::from_secs([5, 5, 4, 5][self as usize])
     }
 
     /// The most circuits of `lane` that may run at once.
     pub fn circuits_max(self, lane: Lane) -> usize {
         usize::from(lane == self.key_lane()) * self.key_circuits()
-            + usize::from(lane == self.feed_lane()) * self.feed_circuits()
+            + usize::from(lane == FEED_LANE) * self.feed_circuits()
     }
 
     /// The longest cell on the link.
     pub fn cell_bytes_max(self, direction: Direction) -> usize {
-        self.key_lane().cell_bytes(direction, 2).max(self.feed_lane().cell_bytes(direction, 2))
+        self.key_lane().cell_bytes(direction, 2).max(FEED_LANE.cell_bytes(direction, 2))
     }
 
     /// File bytes a second that its key circuits bring.
@@ -111,9 +106,8 @@ impl Tier {
     pub const fn beat(self, direction: Direction) -> Beat {
         let (key_lane, tick) = (self.key_lane(), self.key_lane().tick());
         let key_cells = self.key_circuits() * (HEADER_BYTES + key_lane.cell_bytes(direction, 2));
-        let feed_cells =
-            self.feed_circuits() * (HEADER_BYTES + self.feed_lane().cell_bytes(direction, 2));
-        let cells = key_cells + share_of(feed_cells, tick, self.feed_lane().tick());
+        let feed_cells = self.feed_circuits() * (HEADER_BYTES + FEED_LANE.cell_bytes(direction, 2));
+        let cells = key_cells + share_of(feed_cells, tick, FEED_LANE.tick());
         // Two handshakes for each new circuit, and half as much again for those that fail.
         let handshakes = 3 * HANDSHAKE_BYTES_MAX * self.feed_circuits();
         let building = HEADER_BYTES + share_of(handshakes, tick, self.feed_life());

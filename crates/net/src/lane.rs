@@ -90,7 +90,7 @@ impl Lane {
 
     /// File bytes a second.
     pub const fn down_rate(self) -> u64 {
-        [32 * KIB, 512 * KIB, 8 * MIB, 96 * MIB, 4 * KIB, 1024 * KIB, 256 * KIB][self as usize]
+        [32 * KIB, 512 * KIB, 8 * MIB, 96 * MIB, 4 * KIB, 864 * KIB, 256 * KIB][self as usize]
     }
 
     /// File bytes a second.

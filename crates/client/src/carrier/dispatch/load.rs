@@ -133,7 +133,6 @@ impl Load {
         let is_in_reach = match (flow.reach, self.pipe.role) {
             (Reach::Only(circuit), _) => circuit == self.pipe.serial,
             (_, Role::LongLived | Role::ShortLived) | (Reach::Fastest, Role::Keys) => true,
-            (Reach::Fastest, Role::Feed) => self.lane == Lane::Sprint,
             _ => false,
         };
         is_in_reach && self.pipe.owner.get().is_none_or(|owner| *owner == flow.serial)

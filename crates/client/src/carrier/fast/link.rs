@@ -10,7 +10,7 @@ use std::{
 
 use shelf_net::{
     circuit::window::round_trip_max,
-    fast_start::{OPENING, Tier},
+    fast_start::{FEED_LANE, OPENING, Tier},
     lane::{Direction, Lane},
     link::{
         Endpoint, LinkError, Outbox,
@@ -135,16 +135,11 @@ impl<'a> FastLink<'a> {
             if span.start > now + BUILD_AHEAD || span.start + BUILD_AHEAD > self.grant.ends_at {
                 return;
             }
-            let usual = self.feed_paths.key_paths.iter().skip(1).cycle();
-            let path = match self.grant.tier {
-                Tier::High => usual.copied().nth(self.next_feed as usize),
-                _ => self.feed_paths.next(),
-            };
-            let Some(path) = path else { return };
+            let Some(path) = self.feed_paths.next() else { return };
             self.next_feed += 1;
             // Those that a sleeping client missed are not made up.
             if now + BUILD_AHEAD < span.end {
-                self.build(path, self.grant.tier.feed_lane(), Plan::Feed(span));
+                self.build(path, FEED_LANE, Plan::Feed(span));
             }
         }
     }
