@@ -211,9 +211,10 @@ impl Home {
         Ok(files::read_toml(&path)?)
     }
 
-    /// Remembers `settings` for the next start.
+    /// Remembers `settings` for the next start. A full disk is no failure if they are not new.
     pub fn save_settings(&self, settings: &Settings) -> Result<()> {
-        self.write_toml(SETTINGS, settings)
+        let is_saved = || self.exists() && self.settings().is_ok_and(|old| old == *settings);
+        self.write_toml(SETTINGS, settings).or_else(|error| is_saved().then_some(()).ok_or(error))
     }
 
     /// Pins the client's guards and paths, so a damaged one is never quietly replaced (R9).
@@ -247,12 +248,18 @@ impl Home {
     /// Remembers a pass, or forgets the one that is there. Its tokens stay until the home is erased.
     pub fn save_pass(&self, pass: Option<&Pass>) -> Result<()> {
         match pass {
+            Some(pass) if matches!(self.pass(), Ok(Some(old)) if old.key() == pass.key()) => Ok(()),
             Some(pass) => Ok(files::write_secret(&self.path.join(PASS), pass.expose_text())?),
             None => self.remove(PASS),
         }
     }
 
-    /// The tokens that a reporter's pass has drawn.
+    /// Whether a reporter's pass has ever drawn tokens here.
+    pub fn has_tokens(&self) -> bool {
+        self.path.join(TOKENS).exists()
+    }
+
+    /// The tokens that reporters' passes have drawn.
     pub(crate) fn tokens(&self) -> Result<WalletFile> {
         let path = self.path.join(TOKENS);
         WalletFile::open(Arc::new(RecordsAt(path.clone()))).map_err(|error| {

@@ -66,7 +66,10 @@ impl Service {
         };
         let journals = checkpoint::Journals::new(&home, &secret, client.wallet().is_some());
         client.keep_checkpoints_in(Arc::new(journals));
-        guard_list::save(&home, &settings, client.carrier().guards())?;
+        // A full disk must not stop a reader. It is tried again every minute.
+        if let Err(error) = guard_list::save(&home, &settings, client.carrier().guards()) {
+            log::warn!("the list of guards was not saved: {error}");
+        }
         let ahead = feeds::Settings::for_lane(settings.lane);
         let feeds =
             Feeds::start(&client, feeds::Settings { front_page: settings.front_page, ..ahead });

@@ -4,7 +4,8 @@ use std::{io, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use shelf_format::PassKey;
-use tokio::time::{Instant, timeout_at};
+use shelf_net::awake::timeout;
+use tokio::time::Instant;
 
 use super::{Balance, Supply, Wallet};
 
@@ -138,8 +139,8 @@ impl Wallet {
                 Supply::Unreachable if could_help => RETRY_PATIENCE,
                 _ => Duration::ZERO,
             };
-            if patience.is_zero() || timeout_at(since + patience, changes.changed()).await.is_err()
-            {
+            let left = patience.saturating_sub(self.carrier.awake_since(since));
+            if left.is_zero() || timeout(left, changes.changed()).await.is_err() {
                 return Err(self.too_little(needed, balance));
             }
         }

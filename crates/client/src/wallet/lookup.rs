@@ -9,6 +9,7 @@ use futures::{FutureExt, future::try_join_all};
 use rand::seq::IndexedRandom;
 use shelf_format::Pass;
 use shelf_net::{
+    awake::timeout,
     errand::{Errand, LOOK_UP_TOKENS_MAX},
     host::Pool,
     identity::ServerId,
@@ -16,7 +17,7 @@ use shelf_net::{
     token::witness::TokenId,
     wire,
 };
-use tokio::time::{error::Elapsed, sleep, timeout};
+use tokio::time::sleep;
 
 use super::{
     Wallet,
@@ -52,7 +53,7 @@ impl Wallet {
             }
             let asking =
                 sample.chunks(LOOK_UP_TOKENS_MAX).map(|it| timeout(PATIENCE, self.spent(it)));
-            let spent: Result<_, Elapsed> = try_join_all(asking).await;
+            let spent = try_join_all(asking).await;
             self.looked_up.lock().extend(sample.iter().map(|(place, _)| *place));
             let Ok(spent) = spent else { return has_erased };
             let spent: BTreeSet<_> = spent.into_iter().flatten().map(|(place, _)| place).collect();
@@ -126,9 +127,12 @@ impl Wallet {
 
 /// How many of `left` tokens must all be good to show that `wanted` of them are.
 fn sample_size(wanted: usize, left: usize) -> usize {
-    if wanted <= 1 || wanted > left {
-        // A publish of one stripe either gets a good token or spends none.
-        return if wanted <= 1 { 0 } else { wanted };
+    // A publish of one stripe either gets a good token or spends none.
+    if wanted <= 1 {
+        return 0;
+    }
+    if wanted > left {
+        return wanted;
     }
     let good_share = (wanted - 1) as f64 / left as f64;
     (MISS_CHANCE.ln() / good_share.ln()).ceil() as usize

@@ -130,7 +130,8 @@ impl Offer<'_> {
     /// In a wide outage every token fails alike, and trying each would throw the allowance away.
     pub(crate) fn may_abandon(&self, since: Instant) -> bool {
         let mut losses = self.wallet.losses.lock();
-        let waited = losses.last.map_or(since, |last| last.max(since)).elapsed();
+        let waited =
+            self.wallet.carrier.awake_since(losses.last.map_or(since, |last| last.max(since)));
         let is_due = losses.paid_since >= PAID_PER_LOSS || waited >= TIME_PER_LOSS;
         if is_due {
             *losses = Losses { last: Some(Instant::now()), paid_since: 0 };

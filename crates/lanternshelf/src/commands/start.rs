@@ -48,7 +48,7 @@ pub struct StartArgs {
     /// The pass that lets this client publish
     #[arg(long, value_name = "FILE")]
     pass: Option<PathBuf>,
-    /// Forget the remembered pass
+    /// Forget the remembered pass. The allowance that it drew is kept
     #[arg(long, conflicts_with = "pass")]
     no_pass: bool,
     /// Make every connection through this proxy, such as Tor or a bridge
@@ -120,7 +120,13 @@ pub fn start_until(args: &StartArgs, will_do: fn(&Status) -> bool) -> Result<Sta
         );
     } else {
         if !args.offline && !same_pass && pass.as_ref().is_some_and(Pass::is_rationed) {
-            eprintln!("Drawing the pass's allowance. This first start can take 40 s.");
+            eprintln!("Drawing the pass's allowance, if that is due. This start can take 40 s.");
+        }
+        if !same_pass && old_pass.is_some_and(|old| old.is_rationed()) && home.has_tokens() {
+            eprintln!(
+                "The former pass's allowance stays in this home, for when you give that pass again. \
+                 It shows that the home had that pass; `lanternshelf client erase` removes it."
+            );
         }
         if !args.offline && !settings.steady && home.fast_record().is_none() {
             explain_fast_start(settings.lane);
@@ -187,7 +193,10 @@ fn launch(
 ) -> Result<Child> {
     home.save_settings(settings)?;
     home.save_pass(pass)?;
-    home.save_network(network)?;
+    // With a full disk, the lists that were saved before will do.
+    let is_saved =
+        || matches!(home.network(), Ok(Some(old)) if old.network.id == network.network.id);
+    home.save_network(network).or_else(|error| is_saved().then_some(()).ok_or(error))?;
     // An old log would be a record of when the client ran.
     files::write_secret(&home.log_path(), "")?;
     let mut command = process::myself()?;

@@ -73,7 +73,15 @@ pub(crate) fn claim(folder: &Path) -> Result<Option<File>> {
         Err(Errno::AGAIN | Errno::ACCESS) => return Ok(None),
         locked => locked?,
     }
-    fs::write(folder.join("pid"), format!("{}\n", std::process::id()))?;
+    match fs::write(folder.join("pid"), format!("{}\n", std::process::id())) {
+        // Only scripts read it, so a full disk need not stop the process.
+        Err(error)
+            if matches!(
+                error.kind(),
+                io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
+            ) => {}
+        written => written?,
+    }
     Ok(Some(lock))
 }
 
