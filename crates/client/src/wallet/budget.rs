@@ -32,6 +32,11 @@ struct State {
 pub enum WalletError {
     #[error("{}", balance.explain_shortfall(*needed, pass))]
     TooLittle { needed: u32, balance: Balance, pass: PassKey },
+    #[error(
+        "servers keep refusing the pass's tokens, so this computer's date or its list of stewards \
+         may be out of date. Check the date, leave the client running, and try again later"
+    )]
+    Refused,
     #[error("cannot save the pass's tokens in the client's home, so free some room there: {0}")]
     Disk(io::Error),
 }

@@ -229,3 +229,45 @@ impl State for Contents {
         batches.chain(owners).chain(accounts).chain(views).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use shelf_format::Pass;
+    use shelf_net::wire;
+
+    use super::*;
+
+    const PERIOD: Period = Period(700);
+
+    fn account(pass: PassKey) -> Record {
+        let (allowance, issued, permit_seed) = (9, 9, [0; 32].into());
+        let account = Account { pass, period: PERIOD, allowance, issued, permit_seed, is_drawn: true };
+        Record::Account(wire::decode(&[1; 8]).unwrap(), account)
+    }
+
+    fn batch(number: u32, size: u8) -> Record {
+        let tokens = (0..size).map(|seed| Slot::new([seed; 32], Usage::Fresh)).collect();
+        Record::Batch(number, Batch { period: PERIOD, signers: Vec::new(), tokens, owner: None })
+    }
+
+    fn read(records: Vec<Record>) -> Contents {
+        let mut contents = Contents::default();
+        records.iter().for_each(|it| contents.apply(wire::decode(&wire::encode(it)).unwrap()));
+        contents
+    }
+
+    #[test]
+    fn batches_of_version_0_3_go_to_the_pass_that_drew_them_and_stay_with_it() {
+        let [first, second] = [1, 2].map(|seed| Pass::rationed([seed; 32]).key());
+        let sizes = |contents: &Contents| {
+            let of = |pass| contents.batches_of(pass, PERIOD).map(|(_, it)| it.tokens.len());
+            [first, second].map(|pass| of(pass).collect::<Vec<_>>())
+        };
+        // A rewritten file has its batches first, and an appended batch follows its accounts.
+        let old = vec![batch(0, 3), account(first), batch(1, 1), account(second), batch(2, 2)];
+        let mut contents = read(old);
+        assert_eq!(sizes(&contents), [vec![3, 1], vec![2]]);
+        contents.split_batches(2);
+        assert_eq!(sizes(&read(contents.records())), [vec![2, 1, 1], vec![2]]);
+    }
+}

@@ -62,6 +62,20 @@ fn a_pass_publishes_its_allowance_with_the_stewards_down_and_its_copies_get_no_m
 }
 
 #[test]
+fn a_start_with_no_pass_keeps_the_allowance() {
+    let net = Net::up("--servers 12 --capacity 32MiB");
+    let pass = net.fresh_path();
+    net.testnet("pass --allowance 1MiB").flag("--output", &pass).ok();
+    let home = reporter(&net, &pass);
+    home.run("client stop").ok();
+    home.start("--no-pass").ok();
+    home.run("client stop").ok();
+    home.start("").flag("--pass", &pass).ok();
+    assert_eq!(left(&home), MIB);
+    home.publish(net.file(1000));
+}
+
+#[test]
 fn a_publish_whose_key_was_lost_at_the_very_end_does_not_pay_again() {
     let net = Net::up("--servers 12 --capacity 32MiB");
     let pass = net.fresh_path();

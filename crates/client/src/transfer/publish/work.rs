@@ -85,6 +85,9 @@ impl Work {
             progress.restart();
             match self.publisher.run(self, draft.clone(), Box::pin(content), progress).await {
                 Err(PublishError::Reclaimed) => {}
+                Err(PublishError::PassRefused) if self.budget.is_some() => {
+                    return Err(WalletError::Refused.into());
+                }
                 outcome => return outcome,
             }
         }
