@@ -36,4 +36,4 @@ Asking again within ten minutes has a price: a steward that withholds its signat
 
 `aws-lc-rs` wraps no RSA operation without padding, so `signer.rs` calls AWS-LC's `RSA_sign_raw` itself. Its source blinds the input, exponentiates in constant time and verifies the result.
 Showing that no caller can time the `rsa` crate would have needed fixed reply times, and an argument about every other way to watch the processor. That crate still makes and parses keys, and blinds tokens; no caller chooses those inputs.
-A test checks that both libraries give the same signatures from a saved key.
+Signing took 0.34 ms on a loaded machine, against 0.3's recorded 2 ms. A test checks that both libraries give the same signatures from a saved key.

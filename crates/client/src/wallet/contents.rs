@@ -241,7 +241,8 @@ mod tests {
 
     fn account(pass: PassKey) -> Record {
         let (allowance, issued, permit_seed) = (9, 9, [0; 32].into());
-        let account = Account { pass, period: PERIOD, allowance, issued, permit_seed, is_drawn: true };
+        let account =
+            Account { pass, period: PERIOD, allowance, issued, permit_seed, is_drawn: true };
         Record::Account(wire::decode(&[1; 8]).unwrap(), account)
     }
 
