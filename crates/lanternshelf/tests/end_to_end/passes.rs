@@ -34,7 +34,7 @@ fn a_pass_publishes_its_allowance_with_the_stewards_down_and_its_copies_get_no_m
     let second = reporter(&net, &pass);
     second.run("publish --yes").arg(net.file(size)).fails_with(&["Another home"]);
     net.fault("kill --stewards", 0..3);
-    home.run("publish --yes").arg(net.file(5 * MIB)).fails_with(&["4.0 MiB is left", "this needs"]);
+    home.run("publish --yes").arg(net.file(5 * MIB)).fails_with(&["has 4.0 MiB", "this needs"]);
     let file = net.file(size);
     home.assert_fetches(&home.publish(&file), &file);
     assert_eq!(left(&home), 7 * MIB / 2);

@@ -73,6 +73,34 @@ fn nine_publishes_give_nine_keys_whenever_a_steward_is_replaced() {
 }
 
 #[test]
+fn a_post_pays_once_while_the_stewards_who_signed_are_replaced() {
+    use shelf_client::{Feeds, feeds};
+
+    World::run(7, async |world| {
+        let cluster = Cluster::start(&world, Plan::default());
+        let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+        let pass = new_pass(&cluster, 10).await;
+        let di = candidate(&cluster, &pass, 10).await;
+        cy.machine.kill();
+        let home = Home::new(&cluster, &pass).await;
+        let key = home.memo(&cluster).await.unwrap();
+        cy.restart();
+        sleep(10 * SECOND).await;
+
+        let feeds = Feeds::start(&home.client, feeds::Settings::for_lane(Lane::Desk));
+        let feed = shelf_format::feed::FeedSecret::new([1; 32], "Lantern").unwrap();
+        let post = feeds::Post { title: "Story".into(), key, replaces: None, copies: 1 };
+        let replace = async {
+            sleep(SECOND).await;
+            change([ann, cy, &di]).await;
+            bo.machine.kill();
+        };
+        tokio::join!(feeds.post(&feed, post), replace).0.unwrap();
+        assert_eq!(home.drawn().await.unspent, 7);
+    });
+}
+
+#[test]
 fn tokens_that_a_fast_lane_drew_are_signed_again_on_a_slow_one() {
     for lane in [Lane::Reader, Lane::Pocket] {
         World::run(2, async move |world| {
