@@ -10,6 +10,8 @@ use super::{Supply, Wallet, line::Line, round::Round};
 
 /// How often the calendar is looked at.
 const TICK: Duration = Duration::from_secs(60);
+/// How often a disk that was full is tried again.
+const UNSAVED_TICK: Duration = Duration::from_secs(10);
 /// The file is written this often in any case, so that its date does not show the last publish.
 const REWRITE_INTERVAL: Duration = Duration::from_secs(3600);
 /// On average. A check finds a raise, and compares the stewards' keys again.
@@ -68,11 +70,12 @@ impl Wallet {
                 if is_check {
                     check_at = next_check(&mut rng);
                 }
-                let due = self.catch_up(&mut line, lead, is_check).await.unwrap_or(Due::TopUp);
+                let due = self.catch_up(&mut line, lead, is_check).await.unwrap_or(Due::Draw);
                 retry_at = Instant::now() + due.retry_wait(failures, &mut rng);
                 failures = if due == Due::Nothing { 0 } else { failures + 1 };
             }
-            let tick_at = Instant::now() + TICK;
+            let is_unsaved = self.balance().supply == Supply::Unsaved;
+            let tick_at = Instant::now() + if is_unsaved { UNSAVED_TICK } else { TICK };
             let wake_at =
                 if failures > 0 && retry_at > now { retry_at.min(tick_at) } else { tick_at };
             tokio::select! {

@@ -165,8 +165,10 @@ fn a_clock_that_is_forty_days_ahead_is_named_and_stops_nothing() {
 
 #[test]
 fn a_full_disk_is_named_and_costs_no_token_whenever_it_fills() {
-    for fills_after_millis in [0, 1500, 2500, 3500, 60_000] {
-        World::run(7, async move |world| {
+    for (seed, fills_after_millis) in
+        [(7, 0), (107, 0), (207, 1500), (307, 2500), (407, 3500), (7, 60_000)]
+    {
+        World::run(seed, async move |world| {
             let cluster = Cluster::start(&world, Plan::default());
             let pass = new_pass(&cluster, 20).await;
             let (machine, disk) = (world.machine(None), Arc::new(Disk::default()));
