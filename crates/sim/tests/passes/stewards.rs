@@ -2,7 +2,7 @@
 
 use futures::FutureExt;
 use shelf_net::{
-    errand::Errand,
+    errand::{Answer, Errand, Refusal},
     identity::{Identity, ServerId},
     records::Saved,
     roster::House,
@@ -15,7 +15,7 @@ use shelf_sim::{
     Plan, World,
     cluster::{Lie, SimSteward},
 };
-use tokio::time::timeout;
+use tokio::{sync::Notify, time::timeout};
 
 use super::*;
 
@@ -49,16 +49,35 @@ async fn change(to: [&SimSteward; 3]) {
 }
 
 #[test]
-fn nine_publishes_give_nine_keys_whenever_a_steward_is_replaced() {
-    for seconds in [0, 2, 7, 16] {
-        World::run(seconds + 1, async move |world| {
+fn nine_publishes_give_nine_keys_at_whichever_step_a_steward_is_replaced() {
+    for (seed, step) in [(1, "pick"), (2, "store"), (3, "seal")] {
+        World::run(seed, async move |world| {
             let cluster = Cluster::start(&world, Plan::default());
-            let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+            let [ann, bo, _] = &cluster.stewards[..] else { unreachable!() };
             let pass = new_pass(&cluster, 30).await;
             let (home, di) =
                 (Home::new(&cluster, &pass).await, candidate(&cluster, &pass, 30).await);
+
+            // Couriers are busy for that step until the change has reached them.
+            let (has_begun, refusals) = (Arc::new(Notify::new()), Arc::new(Mutex::new(0)));
+            for courier in cluster.house(House::Courier) {
+                let (lists, has_begun, refusals) =
+                    (courier.directory(), has_begun.clone(), refusals.clone());
+                courier.set_courier_lie(Some(Arc::new(move |honest, errand| {
+                    if errand.kind() == step && lists.network().amendments() == 0 {
+                        has_begun.notify_one();
+                        return async { Err(Refusal::Busy) }.boxed();
+                    }
+                    let refusals = refusals.clone();
+                    let count = move |answer: &Answer| {
+                        *refusals.lock() += u32::from(*answer == Err(Refusal::BadPass));
+                    };
+                    async move { honest.answer(errand).await }.inspect(count).boxed()
+                })));
+            }
             let replace = async {
-                sleep(Duration::from_secs(seconds)).await;
+                has_begun.notified().await;
+                sleep(10 * SECOND).await;
                 change([ann, bo, &di]).await;
             };
             let (keys, ()) =
@@ -66,7 +85,7 @@ fn nine_publishes_give_nine_keys_whenever_a_steward_is_replaced() {
             for key in keys {
                 key.unwrap();
             }
-            assert!(ann.directory().network().steward(&cy.machine.contact().id).is_none());
+            assert!(step == "pick" || *refusals.lock() > 0, "no {step} met the change");
             assert_eq!(home.drawn().await.unspent, 12);
         });
     }
@@ -133,10 +152,9 @@ fn a_draw_whose_reply_was_lost_is_counted_once_when_a_slow_lane_repeats_it() {
         let cluster = Cluster::start(&world, Plan::default());
         let pass = new_pass(&cluster, 40).await;
         let no_replies: Lie = Arc::new(|honest, errand| match errand {
-            Errand::Draw { ref draw, .. } if wire::encode(draw).len() > 1000 => async move {
-                honest.answer(errand).await.and(Err(shelf_net::errand::Refusal::Unreachable))
+            Errand::Draw { ref draw, .. } if wire::encode(draw).len() > 1000 => {
+                async move { honest.answer(errand).await.and(Err(Refusal::Unreachable)) }.boxed()
             }
-            .boxed(),
             errand => async move { honest.answer(errand).await }.boxed(),
         });
         let couriers = || cluster.house(House::Courier);
