@@ -1,0 +1,39 @@
+# Paid work in one place
+
+**Problem.** In 0.3 a publish was retried by three loops, and the simulator ran one. The SDK deleted a checkpoint after "too few receipts", which is
+just what an outage gives. A post checked each copy's cost only as it came to it, and its copies had no checkpoints.
+
+**Choice.** A `Plan` lists everything that an action pays for. `Work::begin` checks and holds the whole of it, `Work::publish` is the only retry loop, and
+only success removes a checkpoint. The home only stores bytes under tickets, so the simulator runs every decision.
+
+## When a resumed publish gives a stack up
+
+A stack on other randomizers is another stripe, and so another token. 0.3 gave a stack up unless half of each stripe's blocks showed all three copies.
+With 2 of 8 holders down, a block does so about a third of the time.
+
+| Rule | Tokens for 16 stripes, 2 of 8 holders down | A try while 15 of 20 holders are cut off |
+|---|---|---|
+| Half of the blocks whole, whatever the network's state | 32 | Fails `a_publish_that_loses_most_holders_as_it_seals_is_paid_for_once` |
+| Readable with one block whole; given up only on two couriers' word, while new randomizers look well | 16 | Fails with no token spent, and resumes later |
+
+One whole block is enough, because a seal needs only that both houses still have some of the stripe. Never giving a stack up would be simpler, but then one
+lost randomizer would fail every try until the checkpoint expired. That was why the SDK deleted checkpoints.
+
+Real processes paid 16 for 16 with two holders killed, and for a checkpoint that 0.3 wrote. A post of ten copies, killed twice, paid 33 of 33.
+
+## The cost
+
+A sample gave only a lower bound, so a file near the limit could pass the check and fail at its end. With an allowance, a file is now laid out once
+beforehand by the same writer, which is exact. A pass with no limit keeps the sample, since it only asks for room.
+
+## What went wrong on the way
+
+- A claim on a new feed pays for the feed's room, so pricing a post by claiming would have spent a token. The price comes from a read.
+- Entry ids were random, so a repeated post made another page and paid for it again. They now follow from the post.
+- Counting a checkpoint's records as paid was wrong once the wallet had erased the tokens: a finished copy looked unpaid. A last record now says "saved".
+- A voucher's token was erased whenever its payment failed, because its note named the feed. It is now noted under an alias that needs the feed's secret.
+
+## Left over
+
+A stack is noted before it is paid for, and the check credits noted stacks up to the wallet's count of unfinished payments. If another abandoned publish
+has raised that count, the check can be too kind by the few stacks that were in flight. The publish then stops near its end, and resumes after a raise.
