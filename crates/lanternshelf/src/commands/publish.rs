@@ -100,7 +100,11 @@ pub fn run(args: Args) -> Result<()> {
         source.ensure_unchanged()?;
     } else {
         summary::list_skipped(&source, usize::MAX, &mut io::stderr())?;
-        write_cost(cost.as_ref(), Some(&status), &mut io::stderr())?;
+        match (&cost, &status.allowance) {
+            // The client may yet draw the rest, and otherwise says why it cannot.
+            (Some(cost), Some(allowance)) if !cost.fits() => eprintln!("Allowance: {allowance}."),
+            _ => write_cost(cost.as_ref(), Some(&status), &mut io::stderr())?,
+        }
     }
 
     let ticket = draft.ticket;

@@ -184,8 +184,9 @@ fn check_client(home: &Home) -> Result<()> {
 /// Shows a post's preview. It asks only about tokens that would stand out, and only at a terminal.
 fn agree_to(text: &str, cost: Option<Cost>) -> Result<()> {
     let (shortfall, caution) = cost.map(|it| (it.shortfall, it.caution)).unwrap_or_default();
-    if let Some(why) = shortfall {
-        bail!(why);
+    // The client may yet draw the rest, and otherwise says why it cannot.
+    if shortfall.is_some() {
+        return Ok(());
     }
     match caution.and_then(|_| Terminal::open()) {
         Some(terminal) => ensure!(terminal.confirm(&format!("{text}Post?"))?, "nothing was posted"),
