@@ -27,6 +27,9 @@ longer called checked have text whose font names no characters.
 First pages were also compared with Poppler's. 87 now carry the warning. Of 847 that do not, 25 lack some of Poppler's ink. In pictures of those,
 one lacks text (its page has no size); the rest differ in links' borders, fonts, patterns or masks, or are Poppler's own faults.
 
+libFuzzer ran the check 696,000 times in 15 minutes, from the tests' samples and the smallest of those files. It found one panic: an addition that
+overflows in `hayro-font`'s `read_encoding`. A release build does not check it, and the worker would contain it. A longer run may meet it again.
+
 **Wrong guesses.**
 
 - That only fonts which are not in the file lose glyphs. The comparison found damaged embedded fonts that draw blanks, so those warn too, at the price

@@ -251,6 +251,14 @@ fn a_search_reads_the_pages_that_have_arrived_and_passes_over_the_rest() {
 }
 
 #[test]
+fn a_scan_says_how_wide_its_page_must_be_and_an_ornament_does_not() {
+    for (size, expected) in [("100 0 0 100", Some(80)), ("10 0 0 10", None)] {
+        let picture = format!("BI /W 40 /H 20 /BPC 8 /CS /G ID {} EI", "x".repeat(800));
+        assert_eq!(page_with(&format!("ET {size} 0 0 cm {picture} BT"), "").scan_width, expected);
+    }
+}
+
+#[test]
 fn a_length_may_be_wrong_or_elsewhere() {
     for length in ["7", "99999999999", "31 0 R", "20 0 R", "-1"] {
         let (mut file, content) = (File::sample(), saying("found"));

@@ -209,9 +209,13 @@ impl<'a> Device<'a> for Letters<'_> {
     }
 
     fn draw_image(&mut self, image: Image<'a, '_>, props: ImageDrawProps<'a>) {
-        let pixel_area = (self.to_page * props.transform).determinant().abs();
-        if pixel_area * f64::from(image.width()) * f64::from(image.height()) > SCAN_AREA_MIN {
-            self.scan_width = self.scan_width.max(Some(pixel_area.sqrt().recip().round() as u16));
+        let pixel = self.to_page * props.transform;
+        let pixels = f64::from(image.width()) * f64::from(image.height());
+        if pixel.determinant().abs() * pixels > SCAN_AREA_MIN {
+            // A pixel need not be square, and its shorter side must show.
+            let [a, b, c, d, ..] = pixel.as_coeffs();
+            let width = a.hypot(b).min(c.hypot(d)).recip().round() as u16;
+            self.scan_width = self.scan_width.max(Some(width));
         }
     }
 
