@@ -14,9 +14,9 @@ With 2 of 8 holders down, a block does so about a third of the time.
 | Rule | Tokens for 16 stripes, 2 of 8 holders down | A try while 15 of 20 holders are cut off |
 |---|---|---|
 | Half of the blocks whole, whatever the network's state | 32 | Fails `a_publish_that_loses_most_holders_as_it_seals_is_paid_for_once` |
-| Readable with one block whole; given up only on two couriers' word, while new randomizers look well | 16 | Fails with no token spent, and resumes later |
+| Readable with a few blocks whole; given up only on two couriers' word, while new randomizers look well | 16 | Fails with no token spent, and resumes later |
 
-One whole block is enough, because a seal needs only that both houses still have some of the stripe. Never giving a stack up would be simpler, but then one
+A few whole blocks are enough, because a seal needs only that holders still know the stripe. Never giving a stack up would be simpler, but then one
 lost randomizer would fail every try until the checkpoint expired. That was why the SDK deleted checkpoints.
 
 Real processes paid 16 for 16 with two holders killed, and for a checkpoint that 0.3 wrote. A post of ten copies, killed twice, paid 33 of 33.

@@ -135,10 +135,10 @@ impl Copies {
         self.can_rebuild() && self.0.iter().any(|seen| usize::from(*seen) >= COPIES)
     }
 
-    /// Whether three copies in four were seen. Losing so few makes no stripe unreadable.
+    /// Whether five copies in six were seen. Losing so few keeps no stripe from being sealed.
     pub(super) fn is_well(&self) -> bool {
         let seen: usize = self.0.iter().map(|seen| COPIES.min((*seen).into())).sum();
-        4 * seen >= 3 * COLUMNS * COPIES
+        6 * seen >= 5 * COLUMNS * COPIES
     }
 
     fn columns(&self) -> usize {
