@@ -155,6 +155,18 @@ mod tests {
     }
 
     #[test]
+    fn sizes_are_those_of_the_protocol_document() {
+        let table = include_str!("../../../docs/protocol.md");
+        for tier in Tier::ALL {
+            let [up, down] = [Direction::Up, Direction::Down].map(|way| tier.beat(way));
+            let (feeds, life) = (tier.feed_circuits(), tier.feed_life().as_secs_f32());
+            let tick = up.tick.as_millis();
+            let row = format!("| {feeds}, {life} s | {tick} ms | {} / {} |", up.bytes, down.bytes);
+            assert!(table.contains(&row), "{row}");
+        }
+    }
+
+    #[test]
     fn no_tier_is_taken_for_a_lane() {
         for tier in Tier::ALL {
             assert_eq!(Tier::from_byte(tier.byte()), Some(tier));
