@@ -1,4 +1,6 @@
-# Posting: Paxos among a feed's witnesses
+# Posting: Paxos among a feed's acceptors
+
+## Version 0.3, which called them witnesses
 
 **Problem.** Two machines may post at once. Each must print a number that stays its entry's, since a correction names one. Stewards may not take part, and no tenth of the fleet may hide an entry.
 
@@ -23,3 +25,38 @@ among 1,000 after 20 posts (AUC 1.00), and one that knows only the edition does 
 - On a nearly full disk, a new feed's claim fitted and its notice did not, so the poster was told that the post might yet appear. A feed that has a promise now counts as known.
 - Copies of a story shared stripes, because a fresh stripe is offered first as a randomizer. Each copy now avoids the stripes of those before it.
 - We planned to let `fetch` fall back on a story's other copies by itself. But a hostile feed could list someone else's key beside its own file, and so answer for that key (P2).
+
+## Version 0.4: turns, moments and a sample
+
+**Problem.** Three faults had one root: a post was a private race among 15 servers, in real time. Wiping them before the edition lost a confirmed post. A slow poster lost every race, and paid
+for a page each time. And a guard with one of them found the poster, at AUC 1.00. Followers on 0.3 must keep reading, so a page still has to be a file that names its entries' numbers.
+
+| Option | Why not |
+|---|---|
+| Put new entries in the notice, and write pages later | 0.3's followers cannot decode it |
+| Agree on a queue of entries first, so that every page is valid and nobody waits | Four or five moments a post, entries too long for a record, and a cancelled post would appear with the next one |
+| Confirm at the edition | Up to ten minutes a post, and one post an edition |
+| The tokens' handover between seats | Killing 8 servers would stop a feed, and its closing, until they are revoked. Most holders have each confirmed notice, so a new acceptor needs nothing from the last ones |
+| **Couriers pass steps on at four moments an edition. A claim waits in line. The notice spreads at once, and a random sample confirms that** | Chosen. Spreading early was what 0.3 avoided, and is harmless once the time is coarse |
+
+None of the others was built. A wiped acceptor used to sit out an edition, and skipped that if it restarted. It now has nothing to wait for. It may have forgotten a promise, so it takes a notice only under the
+very ballot that it has promised, and only on top of the notice that the poster built on.
+
+| Simulator | 0.3 | 0.4 |
+|---|---|---|
+| 150 servers, all 15 acceptors wiped before the edition | Lost | Kept, and the next post gets number 2 |
+| `reader` beside a `desk` that posts without a pause, with a full page | Over 300 s, paying each time | 53 s, one token. Without the line it paid twice |
+| `pocket`, the same, just started | | 372 s, one token. The `desk` waited 115 s at most. Without the line it failed |
+| A guard with an acceptor, 20 posts | AUC 1.00 | 0.43, and 0.49 if it aims at the moments (24 trials each, ± 0.12) |
+
+On real processes, on a loaded machine, the first row held too, and `pocket` took 361 s beside a post every 20 s. So `pocket` is no faster than before. Of its six minutes, 256 s are the two randomizers, which R3 has it download.
+
+**What failed.**
+
+- At first a poster fetched its votes over the circuit that had brought the proposal. A guard that stalled for two seconds in three ended that circuit, so posts failed, and the acceptors saw a step again at
+  each stalled moment. Any courier can now fetch the votes, and a step goes by the short-lived circuit, whose courier changes anyway.
+- The old game, with its 20 s editions, scored 0.36 over 48 trials. That is as good to a spy as 0.64: moments are 5 s apart there, and a stall of 2 s moves a step to the next. The test now bounds both sides, at a real network's 300 s.
+- Spreading at once let a feed's owner send every holder a flood of ever stricter closings. An acceptor now takes one at each moment.
+
+**A feed's room still never comes back,** beyond the shares of a feed that is withdrawn. Dropping old notices would evict saved entries (P7, R18), and let a thief reopen a closed feed. Leaving them with their acceptors
+would let a tenth hide them (R19). Leaving them with a quarter of the holders breaks no rule, but only moves the limit from 50,000 feeds to about 200,000, and makes every lookup that misses call other servers. It was not built.

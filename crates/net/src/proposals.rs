@@ -43,7 +43,8 @@ pub enum PostErrand {
     /// Has the courier put a proposal to the acceptors at its moment. Answer: nothing, at once.
     Submit(Box<Proposal>),
     /// Answer: the [`Tally`] of the proposal with this nonce, or `Busy` while it is being made.
-    Collect([u8; 16]),
+    /// If the poster's circuit to the `courier` that holds it has ended, another asks that one.
+    Collect { courier: ServerId, nonce: [u8; 16] },
     /// Signs [`PEEK`]. Answer: the courier's newest `Option<Notice>`, even before its edition.
     Peek(Author),
 }

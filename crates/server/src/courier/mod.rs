@@ -60,7 +60,7 @@ pub struct Courier {
     questions: Queue,
     /// These wait on stewards, and so must hold up nothing else (R4).
     draws: Semaphore,
-    forwarder: Arc<notices::Forwarder>,
+    pub(crate) forwarder: Arc<notices::Forwarder>,
 }
 
 /// Errands of one kind: some run, more wait, and the rest are refused.

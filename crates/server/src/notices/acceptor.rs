@@ -21,8 +21,8 @@ use super::{
 };
 use crate::Node;
 
-/// A claim waits this long for the other proposals of its moment, so that every acceptor sees the
-/// same line, and a turn that ends at a moment passes on at once.
+/// A claim or a closing waits this long for the other proposals of its moment. So every acceptor
+/// picks the same one, and a turn that ends at a moment passes on at once.
 const GATHER: Duration = Duration::from_millis(400);
 /// How long a holder in the sample waits for the notice to reach it.
 const SPREAD_WAIT: Duration = Duration::from_secs(3);
@@ -103,7 +103,13 @@ impl Notices {
                 self.lines.lock().join(feed, *place, moment, self.now(), until);
                 sleep(GATHER).await;
             }
-            Step::Announce { .. } | Step::Close(_) => {}
+            Step::Close(closing) => {
+                if may_close(&self.node.board.lock(), closing, editions.next(moment)) {
+                    self.rations.lock().enter(closing, moment);
+                }
+                sleep(GATHER).await;
+            }
+            Step::Announce { .. } => {}
         }
         let _writing = self.writing.lock().await;
         let Some(record) = self.decide(proposal, editions) else { return Ok(Outcome::Refused) };
@@ -121,7 +127,8 @@ impl Notices {
         let is_open_after = |ballot: Option<Ballot>| {
             newest.is_none_or(|it| it.closed.is_none() && Some(it.ballot) <= ballot)
         };
-        let is_due = |notice: &Notice| notice.edition == editions.next(proposal.moment);
+        let edition = editions.next(proposal.moment);
+        let take = |notice| self.rations.lock().take(notice, proposal.moment);
         let (notice, agrees) = match &proposal.step {
             Step::Look => return None,
             Step::Claim { ballot, place } => {
@@ -136,12 +143,10 @@ impl Notices {
             // Plain Paxos would take any ballot from the promise up. Asking for the very promise, and
             // for no notice in between, also holds when acceptors have lost their disks.
             Step::Announce { notice, after, .. } => {
-                (notice, is_due(notice) && promised == Some(notice.ballot) && is_open_after(*after))
+                let follows = promised == Some(notice.ballot) && is_open_after(*after);
+                (notice, follows && notice.edition == edition && take(notice))
             }
-            Step::Close(notice) => {
-                let may_follow = |it: &Notice| it.rank() < notice.rank() && !notice.contradicts(it);
-                (notice, is_due(notice) && newest.is_none_or(may_follow))
-            }
+            Step::Close(notice) => (notice, may_close(&board, notice, edition) && take(notice)),
         };
         let known = board.newest_stamped(&feed).filter(|it| it.notice == *notice).cloned();
         let new = || Stamped { notice: notice.clone(), stamp: proposal.stamp };
@@ -193,6 +198,11 @@ impl Notices {
         };
         roster.pass(&proposal.stamp.pass) == PassState::Current || gained.all(is_paid)
     }
+}
+
+fn may_close(board: &Board, closing: &Notice, edition: u64) -> bool {
+    let may_follow = |it: &Notice| it.rank() < closing.rank() && !closing.contradicts(it);
+    closing.edition == edition && board.newest(&closing.feed()).is_none_or(may_follow)
 }
 
 /// The shares of room that `feed` has paid for.

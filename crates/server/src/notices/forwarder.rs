@@ -1,19 +1,21 @@
 //! A courier's part in a post: it holds each proposal until its moment, and gathers the votes.
 //!
-//! Nothing that a poster does makes it call another server at any other time. So a guard that
+//! Nothing that a poster does makes it call an acceptor at any other time. So a guard that
 //! stalls its client cannot find the stalls again at an acceptor.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use shelf_format::feed::FeedId;
 use shelf_net::{
     errand::{Answer, Refusal},
     host::{Pool, Task},
     notices::Editions,
     proposals::{LEAD_MAX, Outcome, PEEK, PostErrand, Proposal, Role, Tally},
-    roster::Member,
+    roster::{House, Member},
+    rpc::{Call, Router},
     wire,
 };
 use tokio::{
@@ -35,11 +37,23 @@ const KEPT_FOR: Duration = Duration::from_secs(60);
 const HELD_MAX: usize = 1024;
 /// Votes wait for disks, on the connections that reads need too.
 const RUNNING_MAX: usize = 32;
+/// Requests for another courier's tally that are under way.
+const RELAYED_MAX: usize = 256;
+
+/// Asks a courier for the tally of the proposal with this nonce.
+#[derive(Serialize, Deserialize)]
+struct Collect([u8; 16]);
+
+impl Call for Collect {
+    const KIND: u8 = 66;
+    type Reply = Answer;
+}
 
 pub(crate) struct Forwarder {
     node: Arc<Node>,
     held: Mutex<BTreeMap<[u8; 16], Held>>,
     running: Arc<Semaphore>,
+    relayed: Semaphore,
 }
 
 struct Held {
@@ -51,7 +65,12 @@ struct Held {
 
 impl Forwarder {
     pub(crate) fn new(node: Arc<Node>) -> Arc<Self> {
-        Arc::new(Self { node, held: Mutex::default(), running: Semaphore::new(RUNNING_MAX).into() })
+        Arc::new(Self {
+            node,
+            held: Mutex::default(),
+            running: Semaphore::new(RUNNING_MAX).into(),
+            relayed: Semaphore::new(RELAYED_MAX),
+        })
     }
 
     /// Runs one errand.
@@ -67,13 +86,34 @@ impl Forwarder {
             }
             PostErrand::Clock => Ok(wire::encode(&self.node.host.unix_time()).into()),
             PostErrand::Submit(proposal) => self.hold(*proposal).map(|()| Vec::new().into()),
-            PostErrand::Collect(nonce) => {
-                let held = self.held.lock().get(&nonce).map(|it| it.answer.clone());
-                let mut answer = held.ok_or(Refusal::NotFound)?;
-                let waited = timeout(COLLECT_WAIT, answer.wait_for(Option::is_some)).await;
-                waited.ok().and_then(|it| it.ok()?.clone()).unwrap_or(Err(Refusal::Busy))
+            PostErrand::Collect { courier, nonce } if courier == self.node.id => {
+                self.collect(nonce).await
+            }
+            PostErrand::Collect { courier, nonce } => {
+                let _turn = self.relayed.try_acquire().map_err(|_| Refusal::Busy)?;
+                let roster = self.node.directory.current();
+                let to = roster.member(&courier).filter(|it| it.house == House::Courier);
+                let to = to.ok_or(Refusal::NotFound)?.contact;
+                let reply = self.node.peers.call(&to, &Collect(nonce), COLLECT_WAIT * 3 / 2).await;
+                reply.unwrap_or(Err(Refusal::Unreachable))
             }
         }
+    }
+
+    /// Answers other couriers.
+    pub(crate) fn routes(self: &Arc<Self>, router: &mut Router) {
+        let this = self.clone();
+        router.route::<Collect>(move |_, Collect(nonce)| {
+            let this = this.clone();
+            async move { this.collect(nonce).await }
+        });
+    }
+
+    async fn collect(&self, nonce: [u8; 16]) -> Answer {
+        let held = self.held.lock().get(&nonce).map(|it| it.answer.clone());
+        let mut answer = held.ok_or(Refusal::NotFound)?;
+        let waited = timeout(COLLECT_WAIT, answer.wait_for(Option::is_some)).await;
+        waited.ok().and_then(|it| it.ok()?.clone()).unwrap_or(Err(Refusal::Busy))
     }
 
     fn hold(&self, proposal: Proposal) -> Result<(), Refusal> {

@@ -9,6 +9,7 @@ mod checklists;
 mod errands;
 mod forwarder;
 mod line;
+mod ration;
 mod spread;
 
 use std::{sync::Arc, time::Duration};
@@ -39,7 +40,7 @@ pub use self::{
 pub(crate) use self::{
     board::Board, checklists::Checklists, errands::answer, forwarder::Forwarder,
 };
-use self::{board::Record, line::Lines};
+use self::{board::Record, line::Lines, ration::Rations};
 use crate::{Node, expiring::Expiring};
 
 /// An acceptor takes no new feed past this share of its room, so that known ones can go on.
@@ -59,6 +60,7 @@ struct Notices {
     writing: tokio::sync::Mutex<()>,
     capacity_bytes: usize,
     lines: Mutex<Lines>,
+    rations: Mutex<Rations>,
     /// Wakes the task that shows and passes on notices.
     changed: Notify,
     /// Who has offered each notice whose stamp can no longer be checked.
@@ -75,7 +77,8 @@ pub fn start(node: &Arc<Node>, records: Records, router: &mut Router, registry: 
         capacity_bytes: records.capacity_bytes(),
         records: Arc::new(Mutex::new(records)),
         writing: tokio::sync::Mutex::new(()),
-        lines: Mutex::new(Lines::default()),
+        lines: Mutex::default(),
+        rations: Mutex::new(Rations::new()),
         changed: Notify::new(),
         first_offers: Mutex::new(Expiring::new(OFFERS_MAX, OFFERS_KEPT_FOR)),
         feeds: Gauge::default(),

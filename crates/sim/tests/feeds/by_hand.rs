@@ -56,7 +56,10 @@ impl<'a> ByHand<'a> {
         let ask = |errand| self.courier.answer(Errand::Feed(FeedErrand::Propose(errand)));
         ask(PostErrand::Submit(proposal.clone().into())).await?;
         sleep(Duration::from_secs(proposal.moment).saturating_sub(self.now())).await;
-        let tally: Tally = wire::decode(&ask(PostErrand::Collect(proposal.nonce)).await?).unwrap();
+        let tally: Tally = wire::decode(
+            &ask(PostErrand::Collect { courier: self.cluster.servers[2].id(), nonce }).await?,
+        )
+        .unwrap();
         let verdict = tally.count(&proposal, &roster);
         Ok(verdict.ok_or(Refusal::Unreachable)?.outcome)
     }

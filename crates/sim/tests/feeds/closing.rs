@@ -1,5 +1,6 @@
 //! Closing a feed whose secret a thief has.
 
+use futures::future::join_all;
 use shelf_client::feeds::{Post, PostError};
 use shelf_format::{
     FileKey,
@@ -150,5 +151,21 @@ fn a_thiefs_closing_is_shown_to_the_owner_who_can_withdraw_it_all() {
         assert_eq!(owner.feeds.endorsed(&feed, &closing).await[0].1.title, "False");
         assert_eq!(owner.feeds.close(&feed, Some(0)).await.unwrap().number, 0);
         assert_eq!(seen_by_newcomer(&cluster, &feed).await, []);
+    });
+}
+
+#[test]
+fn of_a_flood_of_closings_only_the_strictest_reaches_the_holders() {
+    World::run(7, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        sleep(5 * SECOND).await;
+        let (hand, ballot) = (ByHand::new(&cluster, &feed), Ballot { round: 1, draw: [0; 8] });
+        let close = async |number: u64| {
+            let notice = |edition| feed.notice(ballot, edition, Some(number), &Pointer::default());
+            hand.put(|edition| Step::Close(notice(edition))).await.unwrap()
+        };
+        let outcomes = join_all((1..20).map(close)).await;
+        assert_eq!(outcomes[0], Outcome::Agreed);
+        assert_eq!(outcomes[1..], [Outcome::Refused; 18]);
     });
 }

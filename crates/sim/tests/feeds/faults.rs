@@ -26,7 +26,7 @@ use tokio::time::sleep;
 use crate::{
     SECOND, User, for_seeds,
     ledger::{Ledger, Violation},
-    new_feed, post, start, wait_for,
+    new_feed, post, record_errands, start, wait_for,
 };
 
 /// Hides, replays and alters notices, and drops proposals or their votes.
@@ -275,5 +275,43 @@ fn a_post_that_only_its_acceptors_have_is_not_confirmed() {
         });
         let posted = reporter.feeds.post(&feed, post("Story", &key)).await;
         assert!(matches!(posted, Err(PostError::Unconfirmed)), "{posted:?}");
+    });
+}
+
+#[test]
+fn two_posters_that_both_think_it_is_their_turn_lose_nothing() {
+    World::run(5, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let (slow, fast) = (
+            User::reporter(&cluster, Lane::Reader).await,
+            User::reporter(&cluster, Lane::Desk).await,
+        );
+        let key = fast.publish(&world, 1000).await;
+        let (errands, titles) = (record_errands(&cluster), ["Slow ".repeat(150), "Fast".into()]);
+        let meanwhile = async {
+            let has_claimed = || {
+                errands.lock().iter().any(|it| {
+                    matches!(it.2, Errand::Feed(FeedErrand::Propose(PostErrand::Collect { .. })))
+                })
+            };
+            wait_for("the slow poster's turn", 90 * SECOND, has_claimed).await;
+            sleep(SECOND).await;
+            // It sleeps until its place has lapsed.
+            slow.client.machine.pause();
+            let posted = fast.post(&feed, &titles[1], &key).await;
+            slow.client.machine.resume();
+            posted.number
+        };
+        let (late, first) = futures::join!(
+            slow.client.machine.spawn({
+                let (slow, feed, title, key) =
+                    (slow.clone(), feed.clone(), titles[0].clone(), key.clone());
+                async move { slow.post(&feed, &title, &key).await }
+            }),
+            meanwhile
+        );
+        assert_eq!((first, late.unwrap().number), (1, 2));
+        fast.follow(&feed);
+        wait_for("both", 90 * SECOND, || fast.titles() == titles).await;
     });
 }

@@ -12,6 +12,7 @@ use shelf_net::{
     lane::Lane,
     notices::{Editions, FeedErrand},
     proposals::{PostErrand, acceptors},
+    roster::House,
     rpc::Call,
 };
 use shelf_server::notices::Propose;
@@ -53,8 +54,9 @@ async fn trial(world: World, spy: Spy, period: Duration) -> (f64, bool) {
     reporter.post(&feed, "Before", &key).await;
 
     let guard = || cluster.server(&reporter.client.carrier().paths()[0][0]).machine.id();
-    let acceptor = acceptors(&reporter.client.carrier().directory().current(), feed.address().id())
-        .members()[0];
+    // A courier's call to itself would pass no tap.
+    let seats = acceptors(&reporter.client.carrier().directory().current(), feed.address().id());
+    let acceptor = seats.members().iter().find(|it| it.house == House::Middle).unwrap();
     let (spying, acceptor) = (guard(), cluster.server(&acceptor.id()).machine.id());
     let (suspect, schedule, start) =
         (reporter.client.machine.id(), rng.random::<u64>(), reporter.now() - world.elapsed());
@@ -83,9 +85,11 @@ async fn trial(world: World, spy: Spy, period: Duration) -> (f64, bool) {
         }
     });
 
+    // Each post begins at a random point between two of the times that the spy can tell apart.
+    let rest_max = if spy == Spy::Alone { 2 * period } else { editions.moment_gap() };
     let mut appeared = Vec::new();
     for number in 0..POSTS {
-        sleep(rng.random_range(period / 2..period * 2)).await;
+        sleep(rng.random_range(Duration::ZERO..rest_max)).await;
         appeared.push(reporter.post(&feed, &format!("Story {number}"), &key).await.edition);
     }
     let mut times = Vec::from_iter(arrivals.lock().iter().map(Duration::as_secs));
@@ -130,11 +134,17 @@ fn a_guard_finds_the_poster_with_its_courier_and_an_acceptor_learns_only_moments
     assert!(play(Spy::WithCourier, 20 * SECOND, 0..1) > 0.99);
 }
 
+/// A score far below a half would serve the spy as well as one far above.
 #[test]
 #[ignore = "takes minutes"]
 fn a_guard_with_one_of_the_feeds_acceptors_does_not_find_the_poster() {
-    assert!(play(Spy::WithAcceptor, 20 * SECOND, 0..48) <= 0.65);
-    assert!(play(Spy::Steering, 300 * SECOND, 0..24) <= 0.65);
+    assert!((0.35..=0.65).contains(&play(Spy::WithAcceptor, 300 * SECOND, 0..24)));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn nor_does_one_that_steers_posts_between_moments() {
+    assert!((0.35..=0.65).contains(&play(Spy::Steering, 300 * SECOND, 0..24)));
 }
 
 #[test]

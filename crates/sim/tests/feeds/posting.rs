@@ -14,9 +14,10 @@ use shelf_net::{
     notices::{FeedErrand, subject},
     proposals::{Outcome, PostErrand, Step},
     roster::House,
+    rpc::Call,
     wire,
 };
-use shelf_server::notices::{Stamped, Tell};
+use shelf_server::notices::{Propose, Stamped, Tell};
 use shelf_sim::{Cluster, Plan, World};
 use tokio::time::sleep;
 
@@ -71,6 +72,31 @@ fn a_post_whose_answer_comes_after_its_edition_is_not_posted_twice() {
         assert_eq!(reporter.post(&feed, "Next", &key).await.number, 2);
         reporter.follow(&feed);
         wait_for("both", 90 * SECOND, || reporter.titles() == ["Next", "Once"]).await;
+    });
+}
+
+#[test]
+fn a_step_reaches_the_acceptors_once_although_its_circuit_ends_before_the_moment() {
+    World::run(9, async |world| {
+        let cluster = Cluster::start(&world, Plan { grace: 300 * SECOND, ..Plan::default() });
+        let (reporter, feed) =
+            (User::reporter(&cluster, Lane::Reader).await, new_feed(&world, "Lantern"));
+        let key = cluster.publish(&world.random_bytes(1000)).await.unwrap();
+        let acceptor = cluster.servers[1].machine.id();
+        let steps =
+            world.record(move |it| it.to == acceptor && it.call_kind() == Some(Propose::KIND));
+        let carrier = reporter.client.carrier();
+        let churn = async {
+            loop {
+                sleep(30 * SECOND).await;
+                carrier.long_lived().iter().for_each(|it| carrier.distrust(it.courier()));
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = reporter.post(&feed, "Story", &key) => assert_eq!(steps.take().len(), 2),
+            () = churn => {}
+        }
     });
 }
 

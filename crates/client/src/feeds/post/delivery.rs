@@ -30,11 +30,11 @@ const TRIES_MIN: u32 = 6;
 const STEP_TIME_MIN: Duration = Duration::from_secs(60);
 /// Beyond its upload, one errand may take this long before another courier is asked.
 const ERRAND_TIMEOUT: Duration = Duration::from_secs(15);
-/// A courier that is still gathering votes is asked this often.
-const COLLECTS_MAX: usize = 3;
-/// What a courier needs after the moment to gather the votes, when no server is silent.
-const TALLY_TIME: Duration = Duration::from_secs(2);
+/// Requests for a tally. Each waits a few seconds for the votes, or ends with its circuit.
+const COLLECTS_MAX: usize = 8;
 const RETRY_WAIT: Duration = Duration::from_millis(250);
+/// The key that rationed passes share changes with the stewards, and all hear of that within this.
+const KEY_CHANGE_TIME: Duration = Duration::from_secs(150);
 /// A refusal of an unlimited pass is believed once it has come this often in a row.
 const REFUSALS_MIN: u32 = 4;
 
@@ -100,7 +100,8 @@ impl<'a> Delivery<'a> {
         make: impl Fn(u64) -> Step,
     ) -> Result<(Verdict, u64), PostError> {
         let (started, mut tries, mut refusals) = (Instant::now(), 0, 0);
-        while tries < TRIES_MIN || self.client.carrier().awake_since(started) < STEP_TIME_MIN {
+        let patience = |refusals| if refusals > 0 { KEY_CHANGE_TIME } else { STEP_TIME_MIN };
+        while tries < TRIES_MIN || self.client.carrier().awake_since(started) < patience(refusals) {
             self.check_rules()?;
             let pass = match self.needs_pass {
                 true => self.client.permit_key().await?,
@@ -125,7 +126,6 @@ impl<'a> Delivery<'a> {
             };
             (self.clock, self.failed, tries) = (None, Some(courier), tries + 1);
             refusals = if miss == Some(Refusal::BadPass) { refusals + 1 } else { 0 };
-            // The key that rationed passes share changes with the stewards, and is drawn again.
             if refusals >= REFUSALS_MIN && self.client.wallet().is_none() {
                 break;
             }
@@ -137,53 +137,71 @@ impl<'a> Delivery<'a> {
         })
     }
 
-    /// A courier, the first moment that is `lead` away, and when that comes. Its circuit outlasts
-    /// the moment, since two couriers with one step would tell the acceptors when a circuit ended.
+    /// A courier, the first moment that is `lead` away, and when that comes. It is the short-lived
+    /// circuit's, since a change of the other would show the acceptors when that circuit ended.
     async fn choose(&mut self, lead: Duration) -> Option<(ServerId, u64, Instant)> {
         let (carrier, started) = (self.client.carrier(), Instant::now());
-        let margin = TALLY_TIME + timing::round_trip(carrier.lane());
-        let patience = STEP_TIME_MIN.max(3 * self.editions.moment_gap());
-        while self.client.carrier().awake_since(started) < patience {
-            let circuits = [carrier.long_lived(), carrier.short_lived()].concat();
-            // Another circuit may never outlast a moment, so the one that failed is not ruled out.
-            let shunned = self.failed.filter(|_| {
-                self.client.carrier().awake_since(started) < self.editions.moment_gap() + margin
+        while carrier.awake_since(started) < STEP_TIME_MIN {
+            let mut circuits = [carrier.short_lived(), carrier.long_lived()].concat();
+            circuits.sort_by_key(|it| {
+                (Some(it.courier()) == self.failed, it.retire_at() < Instant::now() + 2 * lead)
             });
-            for circuit in circuits.iter().filter(|it| Some(it.courier()) != shunned) {
-                let courier = circuit.courier();
+            if let Some(courier) = circuits.first().map(|it| it.courier()) {
                 if self.clock.is_none() {
                     let time = self.ask::<Duration>(courier, PostErrand::Clock).await;
                     let time = time.ok().filter(|it| it.as_secs() < u64::from(u32::MAX));
                     self.clock = time.map(|time| (time, Instant::now()));
                 }
-                let Some((time, heard_at)) = self.clock else { continue };
-                let moment =
-                    self.editions.next_moment((time + heard_at.elapsed() + lead).as_secs() + 1);
-                let due = heard_at + (Duration::from_secs(moment) - time);
-                if circuit.retire_at() > due + margin {
-                    return Some((courier, moment, due));
+                if let Some((time, heard_at)) = self.clock {
+                    let moment =
+                        self.editions.next_moment((time + heard_at.elapsed() + lead).as_secs() + 1);
+                    return Some((
+                        courier,
+                        moment,
+                        heard_at + (Duration::from_secs(moment) - time),
+                    ));
                 }
+                self.failed = Some(courier);
             }
             sleep(RETRY_WAIT).await;
         }
         None
     }
 
+    /// A guard can end circuits at will. That must not make the acceptors see a step twice, so the
+    /// tally is fetched by whatever circuit there is.
     async fn try_once(
         &self,
         courier: ServerId,
         proposal: &Proposal,
         due: Instant,
     ) -> Result<Verdict, Miss> {
-        self.ask::<()>(courier, PostErrand::Submit(Box::new(proposal.clone()))).await?;
-        sleep_until(due).await;
+        let mut is_held =
+            match self.ask::<()>(courier, PostErrand::Submit(proposal.clone().into())).await {
+                Err(Some(refusal)) => return Err(Some(refusal)),
+                submitted => submitted.is_ok(),
+            };
+        let (carrier, mut last) = (self.client.carrier(), None);
         for _ in 0..COLLECTS_MAX {
-            match self.ask::<Tally>(courier, PostErrand::Collect(proposal.nonce)).await {
-                Err(Some(Refusal::Busy)) => {}
-                tally => {
-                    let roster = self.client.carrier().directory().current();
-                    return tally?.count(proposal, &roster).ok_or(None);
+            if is_held {
+                sleep_until(due).await;
+            }
+            let Ok(()) = timeout(STEP_TIME_MIN, carrier.ready()).await else { break };
+            let via =
+                carrier.couriers().into_iter().min_by_key(|it| (*it != courier, Some(*it) == last));
+            let Some(via) = via else { continue };
+            match self
+                .ask::<Tally>(via, PostErrand::Collect { courier, nonce: proposal.nonce })
+                .await
+            {
+                Ok(tally) => {
+                    return tally.count(proposal, &carrier.directory().current()).ok_or(None);
                 }
+                Err(Some(Refusal::Busy)) => is_held = true,
+                Err(None) if !carrier.couriers().contains(&via) => {}
+                // The courier in between may be lying, so the other one is asked too.
+                Err(_) if via != courier && last.is_none() => last = Some(via),
+                Err(miss) => return Err(miss),
             }
         }
         Err(None)

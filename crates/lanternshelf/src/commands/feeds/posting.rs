@@ -105,7 +105,7 @@ pub fn run(command: Command) -> Result<()> {
             }
             let post = FeedRequest::Post { feed, title, key, replaces, copies };
             let (number, edition) = posted(ask(&home, post)?)?;
-            eprintln!("Saved. Followers will see it at {}.", date(edition));
+            eprintln!("Saved. Its edition, from which followers see it, is {}.", date(edition));
             Ok(writeln!(io::stdout(), "{number}")?)
         }
         Command::Close { home, feed, after, yes } => {
