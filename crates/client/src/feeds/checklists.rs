@@ -28,7 +28,7 @@ const FEEDS_FIRST_FOR: Duration = Duration::from_secs(10);
 /// A fast start that has not begun by this time after the steady lane is not waited for.
 const GRANT_WITHIN: Duration = Duration::from_secs(2);
 /// Parts that a thin circuit is asked for at once, so that a feed's page waits behind few.
-const THIN_PARTS_MAX: usize = 1;
+const THIN_PARTS_MAX: usize = 5;
 /// A small network may never offer enough couriers.
 const ASK_FOR: Duration = Duration::from_secs(30 * 60);
 /// The largest network's checklists take a minute on half of `pocket`.
@@ -36,6 +36,7 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(120);
 const CIRCUIT_CHECK: Duration = Duration::from_millis(50);
 
 /// What couriers have sent since the client started or woke.
+#[derive(Default)]
 pub(super) struct Checklists {
     parts: [Vec<(ServerId, Answer)>; PARTS as usize],
     /// A feed that is followed later, as when the passphrase comes, has missed this news.
@@ -62,31 +63,16 @@ pub(super) enum Finding {
     Outdated,
 }
 
-impl Default for Checklists {
-    fn default() -> Self {
-        Self { parts: std::array::from_fn(|_| Vec::new()), changed: BTreeSet::new() }
-    }
-}
-
 impl Checklists {
-    pub(super) fn successors(&self, known: &Notice) -> Vec<Notice> {
-        let answers = self.parts[usize::from(part_of(known.feed()))].iter();
-        let successors = answers.filter_map(|(_, answer)| match answer {
-            Answer::List(list) => list.successor(known).cloned(),
-            _ => None,
-        });
-        successors.collect()
-    }
-
     pub(super) fn check(&self, notice: Option<&Notice>) -> Finding {
         let is_covered =
             |it: &&Notice| self.changed.len() < CHANGED_MAX && !self.changed.contains(&it.feed());
         let Some(notice) = notice.filter(is_covered) else { return Finding::Unknown };
-        let answers = &self.parts[usize::from(part_of(notice.feed()))];
+        let (answers, digest) = (&self.parts[usize::from(part_of(notice.feed()))], notice.digest());
         let (mut having, mut lacking, mut is_awaited) = (0, 0, answers.is_empty());
         for (_, answer) in answers {
             match answer {
-                Answer::List(list) if list.successor(notice).is_none() => having += 1,
+                Answer::List(list) if list.contains(&digest) => having += 1,
                 Answer::List(_) => lacking += 1,
                 Answer::Awaited => is_awaited = true,
                 Answer::Refused => {}
@@ -163,7 +149,7 @@ pub(super) async fn gather(shared: Arc<Shared>) {
     while !replies.is_empty() || shared.library.lock().checklists.is_wanting(started) {
         for circuit in circuits(carrier, started.elapsed()) {
             let (courier, flow) = (circuit.courier(), carrier.flow_on(&circuit));
-            let at_once = if circuit.lane().is_fast() { 16 } else { THIN_PARTS_MAX };
+            let at_once = if circuit.lane().is_fast() { PARTS.into() } else { THIN_PARTS_MAX };
             for part in shared.library.lock().checklists.ask(courier, at_once) {
                 let flow = flow.clone();
                 replies.push(async move {

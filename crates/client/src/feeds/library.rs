@@ -144,8 +144,6 @@ impl Library {
     /// Decides again which of the `chosen` feeds need a lookup.
     pub(super) fn weigh_checklists(&mut self, chosen: impl Fn(FeedId) -> bool) {
         for feed in self.feeds.values_mut().filter(|feed| chosen(feed.address.id())) {
-            let newer = feed.notice.iter().flat_map(|known| self.checklists.successors(known));
-            Vec::from_iter(newer).iter().for_each(|notice| _ = feed.hear(notice, None));
             feed.lookups.weigh(self.checklists.check(feed.notice.as_ref()), Instant::now());
         }
     }

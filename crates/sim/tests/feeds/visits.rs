@@ -86,17 +86,13 @@ impl Newsstand {
         for id in self.feeds.iter().map(|feed| feed.address().id()) {
             let answer = flow.call(Errand::Feed(FeedErrand::Lookup(id)), Default::default()).await;
             let notice: Option<Notice> = wire::decode(&answer.unwrap().bytes).unwrap();
-            digests[usize::from(part_of(id))].push(notice.unwrap());
+            digests[usize::from(part_of(id))].push(notice.unwrap().digest());
         }
         let mut rng = world.rng();
-        let mut other = digests.iter().flatten().next().unwrap().clone();
-        for at in 0..OTHER_FEEDS {
-            other.key.0 = rng.random();
-            digests[at % usize::from(PARTS)].push(other.clone());
-        }
-        println!("{} bytes from each courier", wire::encode(&digests).len());
+        (0..OTHER_FEEDS).for_each(|at| digests[at % usize::from(PARTS)].push(rng.random()));
         for courier in self.cluster.house(House::Courier) {
-            let lists = digests.iter().map(|part| wire::encode(&Checklist(part.clone())));
+            let lists =
+                digests.iter().map(|part| wire::encode(&Checklist::new(rng.random(), part)));
             let (lists, looked_up) = (Vec::from_iter(lists), looked_up.clone());
             courier.set_courier_lie(Some(Arc::new(move |honest, errand| {
                 if let Errand::Feed(FeedErrand::Checklist(part)) = errand {
@@ -168,8 +164,8 @@ async fn come_back<const N: usize>(
         println!("{lane}: new titles and stories after {waits:.1?} s");
         assert!(reader.feeds.stories().iter().all(|it| it.is_new == (it.title == "News")));
         sleep(30 * SECOND).await;
-
-        assert!(std::mem::take(&mut *looked_up.lock()) == stand.ids(0), "a quiet lookup");
+        assert!(reader.feeds.feeds().iter().all(|feed| !feed.checking));
+        assert!(std::mem::take(&mut *looked_up.lock()) == stand.ids(changed), "a quiet lookup");
         *titles = waits[0];
     }
     titles
@@ -179,7 +175,7 @@ async fn come_back<const N: usize>(
 fn a_returning_reader_gets_the_news_of_a_hundred_feeds_and_looks_up_no_quiet_one() {
     let lanes = [Lane::Reader, Lane::Desk, Lane::Pocket];
     let titles = World::run(2, async |world| come_back(world, [100, 30], lanes).await);
-    assert!(titles[0] <= 30.0 && titles[1] <= 30.0 && titles[2] <= 900.0, "{titles:?}");
+    assert!(titles[0] <= 30.0 && titles[1] <= 30.0 && titles[2] <= 90.0, "{titles:?}");
 }
 
 #[test]
