@@ -194,14 +194,18 @@ fn five_hundred_kept_stories_come_back_quickly_and_no_kill_loses_a_follow() {
         assert_eq!(count, 500);
     }
 
-    // Each change of size rewrites much of the file, and the kill comes a little later each time.
+    // Each change of size rewrites most stories, and the kill comes a little later each time.
+    let (stories, whole) = (reader.path.join("kept-stories"), reader.at("whole"));
+    keep(&reader, "--size 20MiB");
+    fs::copy(&stories, &whole).unwrap();
     for round in 0..20 {
         keep(&reader, "--size 1MiB");
-        let (pid, resize) = (reader.pid(), reader.run("keep --size 64MiB").input(PASSPHRASE));
+        let (pid, resize) = (reader.pid(), reader.run("keep --size 20MiB").input(PASSPHRASE));
         let mut saving = resize.begin();
-        let stories = reader.path.join("kept-stories");
-        eventually("the save begins", || stories.metadata().unwrap().len() > 1 << 20);
-        thread::sleep(Duration::from_millis(10 * round));
+        while stories.metadata().unwrap().len() <= 1 << 20 {
+            assert!(saving.try_wait().unwrap().is_none(), "the save never began");
+        }
+        thread::sleep(Duration::from_millis(4 * round));
         kill(pid);
         saving.wait().unwrap();
         reader.start("--offline").ok();
@@ -213,5 +217,8 @@ fn five_hundred_kept_stories_come_back_quickly_and_no_kill_loses_a_follow() {
         let story = listed.as_array().unwrap().iter().find(|it| it["ready"] == true).unwrap();
         let at = story["number"].as_u64().unwrap() as usize - 1;
         reader.assert_fetches(&keys[at], &files[at]);
+        reader.run("client stop").ok();
+        fs::copy(&whole, &stories).unwrap();
+        reader.start("--offline").ok();
     }
 }
