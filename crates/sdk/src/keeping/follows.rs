@@ -33,6 +33,8 @@ pub(super) struct FollowsFile {
     header: Vec<u8>,
     cipher: Cipher,
     pub(super) secrets: Secrets,
+    /// A hash of the contents that are on the disk.
+    saved: Option<blake3::Hash>,
 }
 
 /// What the file holds besides the follows.
@@ -81,23 +83,31 @@ impl FollowsFile {
         }
         let text = cipher.open(header, sealed).and_then(unpad).ok_or(KeepError::Wrong)?;
         let (secrets, snapshot) = wire::decode(text).map_err(|_| KeepError::Wrong)?;
-        Ok((Self { header: header.to_vec(), cipher, secrets }, snapshot))
+        Ok((
+            Self { header: header.to_vec(), cipher, secrets, saved: Some(blake3::hash(text)) },
+            snapshot,
+        ))
     }
 
     fn new(salt: &[u8], cipher: Cipher) -> Self {
         let (public_key, private_key) = changes::new_keys();
         let story_key = Zeroizing::new(random());
         let secrets = Secrets { private_key, story_key, story_bytes: KEPT_STORY_BYTES };
-        Self { header: [&[VERSION], salt, &public_key].concat(), cipher, secrets }
+        Self { header: [&[VERSION], salt, &public_key].concat(), cipher, secrets, saved: None }
     }
 
-    /// Replaces the file, whole or not at all.
-    pub(super) fn save(&self, home: &Home, snapshot: &Snapshot) -> anyhow::Result<()> {
+    /// Replaces the file, whole or not at all. A failure that leaves it up to date is none.
+    pub(super) fn save(&mut self, home: &Home, snapshot: &Snapshot) -> anyhow::Result<()> {
         let encoded = Zeroizing::new(wire::encode(&(&self.secrets, snapshot)));
         let padded_bytes = (4 + encoded.len()).next_power_of_two().max(PADDED_BYTES_MIN);
         let length = (encoded.len() as u32).to_le_bytes();
         let sealed = self.cipher.seal(&self.header, &[&length, &encoded], padded_bytes);
-        files::write_secret(&home.follows_path(), [&self.header[..], &sealed].concat())
+        let hash = Some(blake3::hash(&encoded));
+        let written =
+            files::write_secret(&home.follows_path(), [&self.header[..], &sealed].concat());
+        written.or_else(|error| if hash == self.saved { Ok(()) } else { Err(error) })?;
+        self.saved = hash;
+        Ok(())
     }
 }
 
