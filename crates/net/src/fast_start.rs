@@ -83,7 +83,7 @@ impl Tier {
 
     /// How long a feed circuit runs on average.
     pub const fn feed_life(self) -> Duration {
-        Duration::from_secs([5, 5, 4, 5][self as usize])
+        Duration::from_secs([4, 5, 4, 4][self as usize])
     }
 
     /// The most circuits of `lane` that may run at once.

@@ -22,7 +22,7 @@ const PATH_USE: u32 = 4;
 /// and end one by one, so that fresh circuits come at an even pace.
 pub fn span(tier: Tier, number: u32) -> Range<Duration> {
     let (slots, life) = (tier.feed_circuits() as u32, tier.feed_life());
-    let end = |number: u32| life + life * number / slots;
+    let end = |number: u32| life / 2 + life * number / slots;
     number.checked_sub(slots).map_or(Duration::ZERO, end)..end(number)
 }
 
