@@ -29,9 +29,41 @@ pub(super) async fn answer(node: &Node, part: u8) -> Answer {
     }
     let (made_at, salt) = (Instant::now(), node.host.random());
     let notices = node.board.lock().shown_where(|feed| part_of(feed) == part);
-    let make = move || {
-        let digests: Vec<_> = notices.iter().map(Notice::digest).collect();
-        Bytes::from(wire::encode(&Checklist::new(salt, &digests)))
+    let encoded = node.host.blocking(move || encode(&notices, salt)).await;
+    Ok(kept.insert((made_at, encoded)).1.clone())
+}
+
+fn encode(notices: &[Notice], salt: [u8; 32]) -> Bytes {
+    let digests: Vec<_> = notices.iter().map(Notice::digest).collect();
+    wire::encode(&Checklist::new(salt, &digests)).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use shelf_format::{
+        Pass,
+        feed::{Ballot, FeedSecret, Pointer},
     };
-    Ok(kept.insert((made_at, node.host.blocking(make).await)).1.clone())
+    use shelf_net::notices::subject;
+
+    use super::*;
+    use crate::notices::{Board, Stamped, board::Record};
+
+    #[test]
+    #[ignore = "prints a time"]
+    fn the_work_for_the_largest_network() {
+        let (mut board, pass) = (Board::default(), Pass::from_seed([1; 32]));
+        for number in 0..50_000u32 {
+            let feed = FeedSecret::new(blake3::hash(&number.to_le_bytes()).into(), "Feed").unwrap();
+            let notice =
+                feed.notice(Ballot { round: 1, draw: [0; 8] }, 0, None, &Pointer::default());
+            let stamp = pass.stamp(&subject(&notice));
+            board.insert(Record::Notice(Stamped { notice, stamp }), 1, false);
+        }
+        let started = std::time::Instant::now();
+        let make = |part| encode(&board.shown_where(|feed| part_of(feed) == part), [7; 32]).len();
+        let bytes: usize = (0..PARTS).map(make).sum();
+        println!("{bytes} bytes, made in {:?}", started.elapsed());
+        assert!((90_000..105_000).contains(&bytes));
+    }
 }

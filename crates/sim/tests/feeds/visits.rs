@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
 use rand::Rng;
 use shelf_client::feeds::{Settings, Snapshot, StoryName};
@@ -196,6 +196,46 @@ fn news_between_the_start_and_the_passphrase_is_not_missed() {
             _ => None,
         });
         assert_eq!(looked_up.collect::<BTreeSet<_>>(), stand.ids(1));
+    });
+}
+
+#[test]
+fn a_client_asks_three_couriers_for_checklists_at_each_start_or_wake_and_at_no_other_time() {
+    World::run(7, async |world| {
+        let cluster = start(&world, 12);
+        let (errands, reader) = (record_errands(&cluster), User::reader(&cluster).await);
+        let asked = async |span: Duration| {
+            sleep(span).await;
+            let errands = std::mem::take(&mut *errands.lock()).into_iter();
+            let parts = errands.filter_map(|(_, courier, errand)| match errand {
+                Errand::Feed(FeedErrand::Checklist(part)) => Some((part, courier)),
+                _ => None,
+            });
+            parts.collect::<BTreeSet<_>>().len()
+        };
+        assert_eq!(asked(120 * SECOND).await, 3 * usize::from(PARTS));
+        reader.follow(&new_feed(&world, "Quiet"));
+        assert_eq!(asked(700 * SECOND).await, 0);
+        reader.client.machine.pause();
+        sleep(700 * SECOND).await;
+        reader.client.machine.resume();
+        assert_eq!(asked(180 * SECOND).await, 3 * usize::from(PARTS));
+    });
+}
+
+#[test]
+fn a_courier_makes_a_checklist_once_for_a_rush_of_clients() {
+    World::run(8, async |world| {
+        let cluster = start(&world, 12);
+        sleep(10 * SECOND).await;
+        let server = cluster.house(House::Courier).next().unwrap();
+        let courier = server.with(|it| it.courier().clone()).unwrap();
+        let ask = |part| courier.answer(Errand::Feed(FeedErrand::Checklist(part)));
+        let rush = BTreeSet::from_iter(join_all((0..60).map(|_| ask(3).map(Result::unwrap))).await);
+        assert_eq!(rush.len(), 1);
+        sleep(21 * SECOND).await;
+        assert!(!rush.contains(&ask(3).await.unwrap()));
+        assert_eq!(ask(PARTS).await, Err(Refusal::Malformed));
     });
 }
 
