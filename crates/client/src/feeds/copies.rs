@@ -12,6 +12,7 @@ use crate::transfer::Prefetched;
 
 const WAIT_FIRST: Duration = Duration::from_secs(1);
 const WAIT_MAX: Duration = Duration::from_secs(3600);
+const AVOID_FOR: Duration = Duration::from_secs(20);
 /// This many couriers get a try with no wait, since those before them may have lied.
 const COURIERS: usize = 3;
 
@@ -127,12 +128,20 @@ impl Copies {
                 Ok(())
             }
         };
-        if outcome.is_err() {
-            self.fail(courier);
+        match outcome {
+            Ok(()) => {}
+            Err(Failed) if download.has_advanced() => self.avoid(courier),
+            Err(Failed) => self.fail(courier),
         }
         let (_, download) = self.download.take_if(|(_, download)| download.is_whole())?;
         self.is_whole = true;
         Some(download)
+    }
+
+    /// The copy was arriving, so the courier is likelier at fault. Others go on with it at once.
+    fn avoid(&mut self, courier: ServerId) {
+        (self.download, self.couriers) = (None, vec![courier]);
+        self.retry_at = Some(Instant::now() + AVOID_FOR);
     }
 
     /// Moves on to the next copy. After the last it waits, twice as long each round.

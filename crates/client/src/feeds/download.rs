@@ -29,6 +29,8 @@ pub(super) struct Download {
     early_bytes: u32,
     early: Vec<(Span, Bytes)>,
     verified_bytes: u64,
+    /// How many of those were there from the start.
+    reused_bytes: u64,
     /// The file's content, if the caller asked for it.
     content: Option<Vec<u8>>,
 }
@@ -76,11 +78,12 @@ impl Download {
             early_bytes: if is_new { root.bytes.end } else { 0 },
             early: Vec::new(),
             verified_bytes: 0,
+            reused_bytes: 0,
             content: keeps_content.then(Vec::new),
         };
         this.unasked.extend(is_new.then_some(Slice { span: root, is_early: true, failures: 0 }));
         this.expect(None, head);
-        this.verify().map(|()| this)
+        this.verify().map(|()| Self { reused_bytes: this.verified_bytes, ..this })
     }
 
     pub(super) fn is_whole(&self) -> bool {
@@ -95,6 +98,11 @@ impl Download {
     /// Bytes of content that have arrived and are right.
     pub(super) fn verified_bytes(&self) -> u64 {
         self.verified_bytes
+    }
+
+    /// Whether couriers have brought any content that is right.
+    pub(super) fn has_advanced(&self) -> bool {
+        self.verified_bytes > self.reused_bytes
     }
 
     /// Bytes that are known to be needed, and that no circuit is bringing.

@@ -22,7 +22,7 @@ use shelf_net::{
 use shelf_sim::{Cluster, Plan, World, world::Conditions};
 use tokio::time::{Instant, sleep};
 
-use crate::{SECOND, User, new_feed, post, record_errands, start, wait_for};
+use crate::{SECOND, User, for_seeds, new_feed, post, record_errands, start, wait_for};
 
 /// Feeds on the network that the reader does not follow.
 const OTHER_FEEDS: usize = 20_000;
@@ -175,7 +175,7 @@ async fn come_back<const N: usize>(
 fn a_returning_reader_gets_the_news_of_a_hundred_feeds_and_looks_up_no_quiet_one() {
     let lanes = [Lane::Reader, Lane::Desk, Lane::Pocket];
     let titles = World::run(2, async |world| come_back(world, [100, 30], lanes).await);
-    assert!(titles[0] <= 30.0 && titles[1] <= 30.0 && titles[2] <= 90.0, "{titles:?}");
+    assert!(titles[0] <= 15.0 && titles[1] <= 15.0 && titles[2] <= 90.0, "{titles:?}");
 }
 
 #[test]
@@ -295,7 +295,7 @@ fn small_stories_go_before_a_large_one_that_is_newer() {
 
 #[test]
 fn a_long_story_takes_several_circuits_at_once_and_is_right_though_a_courier_lies() {
-    World::run(6, async |world| {
+    let run = async |world: World| {
         let stand = Newsstand::open(&world, 1).await;
         let content = world.random_bytes(2_000_000);
         let key = stand.reporter.client.publish_bytes("story", content.clone()).await.unwrap();
@@ -327,5 +327,6 @@ fn a_long_story_takes_several_circuits_at_once_and_is_right_though_a_courier_lie
             reader.client.machine.isolate();
             assert!(reader.client.fetch_bytes(&key).await.unwrap() == content);
         }
-    });
+    };
+    for_seeds(6..8, |seed| World::run(seed, run));
 }
