@@ -1,7 +1,8 @@
 """The large run, on a network from `fleet.py up`. Run the same command on every machine.
 
 Readers join and follow feeds, and reporters publish and post. After a calm, everyone asks for one
-new file. In the middle of that rush a tenth of the servers fail for good, and repair runs. Each
+new file. In the middle of that rush a tenth of the servers fail for good, and repair runs. With
+`--wave`, waves of visitors come instead, and the readers only go on with their ordinary fetches. Each
 machine writes one file to `--output`, and `scale_report.py` adds them up.
 """
 
@@ -10,6 +11,7 @@ from __future__ import annotations
 import argparse
 import gzip
 import json
+import math
 import os
 import subprocess
 import time
@@ -79,13 +81,33 @@ def commands(
         span = ["--from", times.calm, "--until", times.rush_end]
         count = ["--count", args.reporters]
         return [["reporters", *entrance(machine), *catalog, *count, *span]]
+    network = ["--network", machine.folder / "network.toml", *catalog]
     readers = [
-        *("readers", "--network", machine.folder / "network.toml", *catalog),
+        *("readers", *network),
         *("--clients", args.clients, "--follows", args.follows, "--rest", args.rest),
-        *("--join", times.join, times.calm, "--fetch", times.calm, times.rush_end),
-        *("--rush", times.rush, times.rush_end, "--end", times.end),
+        *("--join", times.join, times.calm, "--end", times.end),
     ]
-    return [readers] * args.processes if machine.role() == "client" else []
+    if machine.role() != "client":
+        return []
+    if not args.wave:
+        rush = ["--rush", times.rush, times.rush_end]
+        return [
+            [*readers, "--fetch", times.calm, times.rush_end, *rush]
+        ] * args.processes
+    visitors = ["visitors", *network, "--end", times.end]
+    machines = len(machine.hosts) - 1 - machine.fleet[-1].place
+    for start, end, rate, *rest in waves(args, times):
+        share = rate / machines / args.processes
+        visitors += ["--wave", ",".join(map(str, [start, end, share, *rest]))]
+    return [[*readers, "--fetch", times.calm, times.end], visitors] * args.processes
+
+
+def waves(args: argparse.Namespace, times: Schedule) -> list[list[float]]:
+    """Each `--wave`, with Unix times."""
+    given = [[float(number) for number in it.split(",")] for it in args.wave]
+    return [
+        [times.calm + start, times.calm + end, *rest] for start, end, *rest in given
+    ]
 
 
 def machine_counters() -> Json:
@@ -173,8 +195,10 @@ def kind_of(line: Json) -> str:
 
 
 def wait_of(line: Json) -> tuple[int, int, int]:
-    """The second in which it began, its whole seconds, and its added wait in hundredths."""
+    """The second in which it began, its whole seconds, and its added wait in hundredths.
+    A visitor's rate changes, so all of its wait counts."""
     rate = RATES[line["lane"]] / (2 if line["activity"] == "story" else 1)
+    rate = math.inf if line["activity"] in ("visit", "rush") else rate
     plain = line["end"] - line["start"]
     return int(line["start"]), int(plain), round((plain - line["size"] / rate) * 100)
 
@@ -189,6 +213,13 @@ def main() -> None:
     parser.add_argument("--follows", type=int, default=10)
     parser.add_argument("--reporters", type=int, default=20)
     parser.add_argument("--headline", default="1MB")
+    parser.add_argument(
+        "--wave",
+        action="append",
+        default=[],
+        metavar="FROM,UNTIL,RATE,STAY[,N]",
+        help="as for `bench visitors`, but in seconds from the calm and for all machines together",
+    )
     parser.add_argument("--no-raid", action="store_true")
     # 2 million readers make 50,000 fetches an hour, so each rests 40 hours.
     seconds = {"rest": 144_000, "join": 120, "calm": 90, "rush": 600, "after": 280}
@@ -217,6 +248,7 @@ def main() -> None:
         "role": machine.role(),
         "cores": os.cpu_count(),
         "times": asdict(times),
+        "waves": waves(args, times),
         "readings": readings,
         "crashes": sum(it != 0 for it in exits)
         + sum(pid_of(machine.home(it)) is None for it in standing),

@@ -84,6 +84,45 @@ def show_waits(machines: list[Json]) -> None:
     print(f"{len(posts)} stories were due at {due} followers, who heard of {heard}\n")
 
 
+def show_waves(machines: list[Json]) -> None:
+    """Visitors' plain waits and steady readers' added ones, for the calm and each wave."""
+    times, waves = machines[0]["times"], machines[0]["waves"]
+    spans = [("calm", times["calm"], waves[0][0])]
+    spans += [(f"{rate:g} a second", start, end) for start, end, rate, *_ in waves]
+    spans += [("raid", times["raid"] - 2, times["raid"] + RAID_SECONDS)]
+    print(f"{'wait, s':32}    count  failed     p50     p90     p99   worst")
+    for name, start, end in spans:
+        for kind in ("fetch reader", "arrival reader", "visit reader", "rush reader"):
+            rows = [it for each in machines for it in each["waits"].get(kind, [])]
+            waits = sorted(wait / 100 for at, _, wait in rows if start <= at < end)
+            rows = [it for each in machines for it in each["failures"].get(kind, [])]
+            waits += [math.inf for at, *_ in rows if start <= at < end]
+            if waits:
+                ranks = (
+                    waits[math.ceil(len(waits) * it) - 1] for it in (0.5, 0.9, 0.99, 1)
+                )
+                figures = "".join(f"{it:8.2f}" for it in ranks)
+                counts = f"{len(waits):9}{waits.count(math.inf):8}"
+                print(f"{name:18}{kind.split()[0]:14}{counts}{figures}")
+    print(
+        "\ns from the calm, then MB/s: promised and lent by guards, and by middles; fast links"
+    )
+    roles = series(machines)
+    for at in range(times["join"], times["end"], 2 * STEP_SECONDS):
+        figures = "".join(
+            f"{scale * sum(it.get(key, 0) for each in roles[house] for it in each if it['at'] == at):9.0f}"
+            for house, key, scale in (
+                ("guard", "lane_rate_bytes", 1e-6),
+                ("guard", "fast_start_rate_bytes", 1e-6),
+                ("middle", "lane_rate_bytes", 1e-6),
+                ("middle", "fast_start_rate_bytes", 1e-6),
+                ("guard", "fast_links", 1),
+            )
+        )
+        print(f"{at - times['calm']:5}{figures}")
+    print()
+
+
 def series(machines: list[Json]) -> dict[str, list[list[Json]]]:
     """Each process's or machine's readings, by role."""
     roles = defaultdict(list)
@@ -198,6 +237,8 @@ def count_lost_stripes(machines: list[Json]) -> int:
 def main() -> None:
     machines = read(sys.argv[1:])
     show_waits(machines)
+    if machines[0]["waves"]:
+        show_waves(machines)
     show_usage(machines)
     show_timeline(machines)
     lost, crashes = count_lost_stripes(machines), sum(it["crashes"] for it in machines)

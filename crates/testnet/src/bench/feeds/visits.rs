@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
 use rand::{Rng, seq::index::sample_weighted};
 use shelf_client::{Feeds, feeds::Snapshot};
@@ -35,6 +35,7 @@ const RETURNING_SHARE: f64 = 0.25;
 const STAY: Range<f64> = 20.0..170.0;
 /// The first visitors arrive over this many seconds.
 const ARRIVALS: f64 = 30.0;
+const REPORTERS: usize = 6;
 const POSTS_AT_ONCE: usize = 100;
 /// From an edition until every courier shows its notices.
 const SPREAD_SECONDS: f64 = 5.0;
@@ -128,9 +129,10 @@ impl Run {
         let super::Args { feeds: count, follows, .. } = setup.args.feeds;
         ensure!(follows <= count / 2, "--feeds must be at least twice --follows");
         eprintln!("posting to {count} feeds");
-        let (reporter, entrance) = (setup.reporter().await?, setup.entrance.for_readers());
+        let reporters = try_join_all((0..REPORTERS).map(|_| setup.reporter())).await?;
+        let entrance = setup.entrance.for_readers();
         let secrets = (0..count).map(|_| new_feed()).collect::<Result<_>>()?;
-        let mut feeds = post_to_each(&reporter, &record, secrets).await?;
+        let mut feeds = post_to_each(&reporters, &record, secrets).await?;
         let mut kept = feeds.split_off(count / 2);
 
         let keeper = User::new(entrance.visit(setup.machine, Lane::Reader));
@@ -143,7 +145,7 @@ impl Run {
         kept.truncate((kept.len() * TENTHS_WITH_NEWS).div_ceil(10));
         let news = kept.into_iter().map(|feed| feed.secret).collect();
         Ok(Self {
-            kept: (snapshot, post_to_each(&reporter, &record, news).await?),
+            kept: (snapshot, post_to_each(&reporters, &record, news).await?),
             machine: setup.machine.clone(),
             entrance,
             lane: setup.args.lane,
@@ -234,11 +236,11 @@ impl Run {
 
 /// Returns once the new entries have appeared.
 async fn post_to_each(
-    reporter: &User,
+    reporters: &[User],
     record: &Record,
     secrets: Vec<FeedSecret>,
 ) -> Result<Vec<Feed>> {
-    let post = async |secret: FeedSecret| -> Result<_> {
+    let post = async |(secret, reporter): (FeedSecret, &User)| -> Result<_> {
         let mut stories = Vec::new();
         for _ in 0..STORIES_PER_POST {
             stories
@@ -248,7 +250,9 @@ async fn post_to_each(
             reporter.feeds.post_all(&secret, stories.iter().map(post_of).collect()).await?;
         Ok((posted.edition, Feed { secret, stories }))
     };
-    let posts = stream::iter(secrets).map(post).buffered(POSTS_AT_ONCE);
+    let posts = stream::iter(secrets.into_iter().zip(reporters.iter().cycle()))
+        .map(post)
+        .buffered(POSTS_AT_ONCE);
     let (editions, feeds): (Vec<u64>, _) = posts.try_collect().await?;
     let last = editions.into_iter().max().unwrap_or(0) as f64;
     sleep(Duration::from_secs_f64((last + SPREAD_SECONDS - record.now()).max(0.0))).await;

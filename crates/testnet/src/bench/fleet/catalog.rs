@@ -14,6 +14,8 @@ use crate::bench::{
     run::{log_sizes, publish as publish_all},
 };
 
+const MEGABYTES: usize = 12;
+
 /// The flags of `bench catalog`.
 #[derive(clap::Args)]
 pub struct Args {
@@ -40,6 +42,8 @@ pub struct Catalog {
     pub files: Vec<Document>,
     /// Nobody reads it before the rush.
     pub headline: Document,
+    /// For visitors. Only a rush asks for one of the second half.
+    pub megabytes: Vec<Document>,
     feed_seeds: Vec<[u8; 32]>,
 }
 
@@ -61,10 +65,12 @@ impl Catalog {
 pub async fn publish(machine: Machine, args: Args) -> Result<()> {
     let entrance = Entrance::read(&args.network, &args.pass)?;
     let mut sizes = log_sizes(ByteSize::kb(10), ByteSize::mb(1), args.files);
+    sizes.extend([ByteSize::mb(1).0; MEGABYTES]);
     sizes.push(args.headline_size.0);
     let mut files = publish_all(&machine, &entrance, &sizes).await?.to_vec();
     let headline = files.pop().expect("the headline was published last");
+    let megabytes = files.split_off(args.files);
     let feed_seeds = (0..args.feeds).map(|_| shelf_runtime::random()).collect();
-    let catalog = serde_json::to_string(&Catalog { files, headline, feed_seeds })?;
+    let catalog = serde_json::to_string(&Catalog { files, headline, megabytes, feed_seeds })?;
     files::write_secret(&args.output, catalog)
 }

@@ -18,6 +18,12 @@ pub enum Activity {
     Headline,
     /// From a story's edition until it is ready in memory.
     Story,
+    /// A visitor's wait from its start until its lane runs.
+    Arrival,
+    /// A megabyte that a visitor asks for at some time.
+    Visit,
+    /// The megabyte that all of a wave of visitors ask for at once.
+    Rush,
     Publish,
     Post,
 }

@@ -5,6 +5,7 @@ mod catalog;
 mod events;
 mod readers;
 mod reporters;
+mod visitors;
 
 use std::{
     io::{self, BufWriter, Write},
@@ -25,6 +26,8 @@ pub enum Part {
     Catalog(catalog::Args),
     /// Run one process of that run's readers
     Readers(readers::Args),
+    /// Run one process of its visitors, who come in waves and start fast
+    Visitors(visitors::Args),
     /// Run its reporters, who keep publishing and posting
     Reporters(reporters::Args),
     /// List the intact copies on some servers' disks, as stripe and column
@@ -43,6 +46,9 @@ pub fn run(part: Part) -> Result<()> {
         }
         Part::Readers(args) => {
             shelf_runtime::run(Threads::ONE, |it| until_interrupted(readers::run(it, args)))
+        }
+        Part::Visitors(args) => {
+            shelf_runtime::run(Threads::ONE, |it| until_interrupted(visitors::run(it, args)))
         }
         Part::Reporters(args) => {
             shelf_runtime::run(all_cores, |it| until_interrupted(reporters::run(it, args)))

@@ -241,7 +241,7 @@ async fn watch_lag(longest: Arc<Mutex<f64>>) {
 }
 
 /// The popularity of the file or feed at this index.
-fn weight(index: usize) -> f64 {
+pub fn weight(index: usize) -> f64 {
     1.0 / (index + 1) as f64
 }
 
