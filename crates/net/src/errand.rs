@@ -47,7 +47,7 @@ pub enum Errand {
     Check { name: StripeName },
     /// Puts a stripe's unsaved copies first in line to give way. Answer: nothing.
     Abandon { name: StripeName, permit: Permit },
-    /// Asks whether a publish fits. Answer: a [`RoomAnswer`].
+    /// Asks for a turn at the last room. Answer: a [`RoomAnswer`].
     Room { request: RoomRequest, permit: Permit },
     /// Anything about feeds. Each kind names its answer.
     Feed(FeedErrand),
@@ -57,12 +57,14 @@ pub enum Errand {
     Draw { steward: ServerId, draw: Draw },
     /// Asks the witnesses which tokens are spent, and spends none. Answer: a `Vec<bool>`.
     LookUp { tokens: Vec<TokenId>, permit: Permit },
+    /// Asks holders for their room. Answer: a `Vec<SignedSlots>` for `nonce`, empty if room is ample.
+    Measure { nonce: Nonce, permit: Permit },
 }
 
 /// The room that one publish needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoomRequest {
-    /// Random, and the same in all of the publish's requests.
+    /// Random, and the same in all of the publish's requests on one circuit.
     pub ticket: [u8; 16],
     /// Counts the publish's requests, so that a courier cannot replay one.
     pub serial: u32,
@@ -73,7 +75,7 @@ pub struct RoomRequest {
 /// Says that a publish fits. If it would not even by itself, the courier answers [`Refusal::Full`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RoomAnswer {
-    /// So much is free that publishes need not take turns.
+    /// Uploads take so little of the room that publishes need not take turns.
     Plenty,
     /// Room is short, and this much is kept from other publishes for [`ROOM_PROMISED_FOR`].
     Promised,
@@ -126,6 +128,11 @@ impl Errand {
         Self::Room { request, permit: Permit::new(pass, Step::Room(&request)) }
     }
 
+    /// A [`Self::Measure`] with its permit.
+    pub fn measure(nonce: Nonce, pass: &Pass) -> Self {
+        Self::Measure { nonce, permit: Permit::new(pass, Step::Measure(&nonce)) }
+    }
+
     /// The permit that the errand carries, and what it must be for.
     pub fn permit(&self) -> Option<(&Permit, Step<'_>)> {
         match self {
@@ -136,6 +143,7 @@ impl Errand {
             Self::Seal { name, nonce, permit } => Some((permit, Step::Seal(name, nonce))),
             Self::Abandon { name, permit } => Some((permit, Step::Abandon(name))),
             Self::Room { request, permit } => Some((permit, Step::Room(request))),
+            Self::Measure { nonce, permit } => Some((permit, Step::Measure(nonce))),
         }
     }
 
@@ -150,6 +158,7 @@ impl Errand {
             Self::Feed(_) => "feed",
             Self::Abandon { .. } => "abandon",
             Self::Room { .. } => "room",
+            Self::Measure { .. } => "measure",
             Self::Pay { .. } => "pay",
             Self::Draw { .. } => "draw",
             Self::LookUp { .. } => "look_up",

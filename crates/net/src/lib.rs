@@ -17,6 +17,7 @@ pub mod proposals;
 pub mod receipt;
 pub mod records;
 pub mod ring;
+pub mod room;
 pub mod roster;
 pub mod rpc;
 pub mod seats;

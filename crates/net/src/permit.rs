@@ -21,10 +21,12 @@ pub enum Step<'a> {
     Seal(&'a StripeName, &'a Nonce),
     /// Giving up the room of a stripe that was never sealed.
     Abandon(&'a StripeName),
-    /// Asking for room.
+    /// Asking for a turn at the last room.
     Room(&'a RoomRequest),
     /// Asking which tokens are spent.
     LookUp,
+    /// Asking how much room there is.
+    Measure(&'a Nonce),
 }
 
 /// A pass's signature on one [`Step`]. Couriers and holders both check it.

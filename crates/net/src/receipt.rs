@@ -128,6 +128,6 @@ fn statement(address: &BlockAddress, nonce: &Nonce) -> Vec<u8> {
     [&address.stripe.0[..], &[address.column], nonce].concat()
 }
 
-fn hint(server: &ServerId) -> [u8; 4] {
+pub(crate) fn hint(server: &ServerId) -> [u8; 4] {
     *server.as_bytes().first_chunk().expect("an id has 32 bytes")
 }

@@ -3,14 +3,24 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use parking_lot::Mutex;
 use rand::Rng;
 use shelf_client::{Checkpoint, Draft, Kind, Progress, PublishError};
 use shelf_format::{COLUMNS, FileKey, STRIPE_DATA_BYTES};
-use shelf_net::{errand::Refusal, lane::Lane, placement::Placement};
+use shelf_net::{
+    errand::{Answer, Errand, Refusal, RoomRequest},
+    lane::Lane,
+    placement::Placement,
+    room::{SignedSlots, Vacancy},
+    roster::House,
+    wire,
+};
 use shelf_server::holder::calls::Promise;
-use shelf_sim::{Cluster, Plan, World, cluster::SimClient};
+use shelf_sim::{
+    Cluster, Plan, World,
+    cluster::{Lie, SimClient},
+};
 use tokio::{
     io::AsyncReadExt,
     time::{Instant, sleep, timeout},
@@ -252,7 +262,8 @@ fn a_keeper_of_promises_that_refuses_all_stops_no_publish() {
             keeper.restart_answering(|_, router| {
                 router.route::<Promise>(|_, _| std::future::ready(Err(Refusal::Full)));
             });
-            cluster.publish(&world.random_bytes(MB)).await.unwrap();
+            // Enough to make the room contested, so that the keepers are asked.
+            cluster.publish(&world.random_bytes(3 * MB)).await.unwrap();
         });
     }
 }
@@ -268,5 +279,81 @@ fn a_size_that_is_known_ahead_spares_the_upload_of_a_slow_source() {
             timeout(REFUSAL_MAX, client.publish(draft, start[..].chain(stuck), &progress));
         assert!(matches!(outcome.await, Ok(Err(PublishError::NetworkFull))));
         assert_eq!(stripes_written(&cluster), 0);
+    });
+}
+
+/// What someone with a pass hears who asks for the room, and for a promise of `stripes`.
+async fn ask_for_free(cluster: &Cluster, serial: u32, stripes: u32) -> (Vacancy, Answer) {
+    let (courier, nonce) = (cluster.courier(), cluster.world.rng().random());
+    let signed = courier.answer(Errand::measure(nonce, &cluster.pass)).await.unwrap();
+    let signed: Vec<SignedSlots> = wire::decode(&signed).unwrap();
+    let vacancy = Vacancy::proved(&cluster.servers[0].directory().current(), &nonce, &signed);
+    let request = RoomRequest { ticket: [1; 16], serial, stripes };
+    (vacancy.unwrap(), courier.answer(Errand::room(request, &cluster.pass)).await)
+}
+
+#[test]
+fn asking_for_the_last_room_neither_shows_a_publish_starting_nor_stops_it() {
+    // The second publish takes most of the room, which is the control: that much does show.
+    for (bytes, shows) in [(2 * MB, false), (20 * MB, true)] {
+        World::run(12, async |world| {
+            let cluster = with_room(&world, 12, 30 * MB, 20);
+            let client = cluster.client(Lane::Desk).await;
+            let all = ask_for_free(&cluster, 1, 1).await.0.usable;
+            let (idle, mut has_shown) = (ask_for_free(&cluster, 2, all).await, false);
+            let watch = async {
+                for serial in 3.. {
+                    let heard = ask_for_free(&cluster, serial, all).await;
+                    // A seal takes room for good, and so must show.
+                    has_shown |= heard != idle && heard.0.usable == all;
+                    sleep(SECOND / 4).await;
+                }
+            };
+            let content = world.random_bytes(bytes);
+            tokio::select! {
+                biased;
+                key = try_publish(&client, &content) => assert!(key.is_some()),
+                () = watch => {}
+            }
+            assert_eq!(has_shown, shows);
+        });
+    }
+}
+
+#[test]
+fn couriers_that_all_say_full_are_not_believed_without_the_holders() {
+    let lies: [fn(&Errand) -> bool; 4] = [
+        |_| true,
+        |it| matches!(it, Errand::Store { .. }),
+        |it| matches!(it, Errand::Seal { .. }),
+        |it| matches!(it, Errand::Room { .. }),
+    ];
+    for is_refused in lies {
+        World::run(13, async |world| {
+            let cluster = with_room(&world, 12, 4 * MB, 20);
+            let until = Instant::now() + 30 * SECOND;
+            let lie: Lie = Arc::new(move |honest, errand| {
+                let is_lie = is_refused(&errand) && Instant::now() < until;
+                async move { if is_lie { Err(Refusal::Full) } else { honest.answer(errand).await } }
+                    .boxed()
+            });
+            cluster.house(House::Courier).for_each(|it| it.set_courier_lie(Some(lie.clone())));
+            cluster.publish(&world.random_bytes(MB)).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_courier_cannot_forge_or_choose_the_holders_word() {
+    World::run(14, async |world| {
+        let cluster = with_room(&world, 12, 4 * MB, 20);
+        let signed = cluster.courier().answer(Errand::measure([1; 16], &cluster.pass)).await;
+        let signed: Vec<SignedSlots> = wire::decode(&signed.unwrap()).unwrap();
+        let roster = cluster.servers[0].directory().current();
+        let proves = |nonce, signed: &[_]| Vacancy::proved(&roster, &nonce, signed).is_some();
+        let mut forged = signed.clone();
+        forged.iter_mut().for_each(|it| it.slots.usable = 0);
+        assert!(proves([1; 16], &signed) && !proves([2; 16], &signed) && !proves([1; 16], &forged));
+        assert!(!proves([1; 16], &signed[..4].repeat(2)));
     });
 }

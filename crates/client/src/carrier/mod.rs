@@ -266,6 +266,11 @@ impl Carrier {
         Flow::new(self.clone(), true, Reach::Only(circuit.serial()))
     }
 
+    /// Like [`Self::flow_on`], with a fair share of the circuit.
+    pub fn prompt_flow_on(&self, circuit: &CircuitHandle) -> Flow {
+        Flow::new(self.clone(), false, Reach::Only(circuit.serial()))
+    }
+
     /// Waits for the next short-lived circuit, and keeps every other flow off it for its whole life.
     /// That takes half of a link from them. Errands fail as those of [`Self::flow_on`] do.
     pub async fn private_flow(&self) -> Flow {

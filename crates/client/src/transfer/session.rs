@@ -25,7 +25,7 @@ use tokio::{
 use crate::carrier::{Carrier, Delivered, Failure, Flow, Route, State};
 
 /// A transfer fails after this long without progress.
-const PATIENCE: Duration = Duration::from_secs(60);
+pub(super) const PATIENCE: Duration = Duration::from_secs(60);
 const STALL_CHECK: Duration = Duration::from_secs(2);
 /// On a crowded lane one try can outlast [`PATIENCE`], and must not be the only one.
 const TRIES_MIN: u32 = 4;
@@ -148,6 +148,11 @@ impl Session {
     /// For a step that adds data, which the network may refuse for good.
     pub(super) fn tries_to_write(&self) -> Tries<'_> {
         Tries { final_refusals: &[Refusal::BadPass, Refusal::Full], ..self.tries() }
+    }
+
+    /// For asking how much room there is, which no honest courier answers with "full".
+    pub(super) fn tries_to_measure(&self) -> Tries<'_> {
+        Tries { final_refusals: &[Refusal::BadPass], ..self.tries() }
     }
 
     /// For a seal, which may also find that its stripe has given way to another.

@@ -127,6 +127,7 @@ impl Courier {
             Errand::Room { request, permit } => {
                 questions.run(room::ask(gatherer, request, permit)).await
             }
+            Errand::Measure { nonce, .. } => questions.run(room::measure(gatherer, nonce)).await,
             Errand::Pay { name, payment } => questions.run(redeem(node, &name, payment)).await,
             Errand::LookUp { tokens, .. } => questions.run(look_up(node, tokens)).await,
             Errand::Draw { steward, draw } => {

@@ -1,31 +1,35 @@
-//! Room: tells a publish whether it fits, before it uploads.
+//! Measure and Room: tell a publish how much fits, and whose turn it is when not all do.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use rand::seq::IteratorRandom;
-use shelf_format::COLUMNS;
 use shelf_net::{
     errand::{Refusal, RoomAnswer, RoomRequest},
     permit::Permit,
-    placement::{self, COPIES, HOLDER_HOUSES},
+    placement::{self, COPIES},
+    receipt::Nonce,
+    room::{self, SignedSlots, Vacancy},
     roster::{Member, Roster},
+    rpc::Call,
 };
 use tokio::time::{sleep, timeout};
 
 use super::gather::Gatherer;
-use crate::holder::calls::{Promise, Slots, Spare};
+use crate::holder::calls::{Promise, SignedSpare, Spare};
 
-/// Holders asked for their room. The others are taken to be like them.
-const SAMPLE_MAX: usize = 48;
-/// The last slots lie with too few holders to be used.
-const USABLE_PERCENT: u64 = 99;
-/// With less than 2 GiB free, publishes take turns. With more, promises count for nothing, so
-/// nobody can block publishing merely by asking.
-const SHORT_STRIPES: u64 = 4096;
 /// How long the first keeper's promises to others may take to reach the second.
 const KEEPER_LAG: Duration = Duration::from_millis(300);
 const KEEPER_CALL_MAX: Duration = Duration::from_secs(1);
+
+/// The holders' signed word on their room. It shows uploads under way only if room is contested.
+pub async fn measure(gatherer: &Gatherer, nonce: Nonce) -> Result<Vec<SignedSlots>, Refusal> {
+    let roster = gatherer.node.directory.current();
+    let answers = ask_sample(gatherer, &roster, &nonce, &SignedSpare(nonce)).await;
+    let slots: Vec<_> = answers.iter().map(|(holder, [_, whole])| (*holder, whole.slots)).collect();
+    let vacancy = Vacancy::of(&roster, &slots);
+    let shown = answers.iter().map(|(_, both)| both[usize::from(vacancy.is_contested())]);
+    Ok(if vacancy.is_ample() { Vec::new() } else { shown.collect() })
+}
 
 /// Whether the publish fits beside those that asked before it.
 pub async fn ask(
@@ -34,18 +38,18 @@ pub async fn ask(
     permit: Permit,
 ) -> Result<RoomAnswer, Refusal> {
     let roster = gatherer.node.directory.current();
-    let answers = sample(gatherer, &roster).await;
+    let answers = ask_sample(gatherer, &roster, &gatherer.node.host.random(), &Spare).await;
     if answers.len() < COPIES {
         return Err(Refusal::Unreachable);
     }
-    let points = holders(&roster).map(|it| u64::from(it.points)).sum();
-    let room = stripes(&answers, points, |slots| slots.usable);
-    if stripes(&answers, points, |slots| slots.free) >= SHORT_STRIPES {
-        return (u64::from(request.stripes) <= room)
+    let vacancy = Vacancy::of(&roster, &answers);
+    // Asking costs nothing, so until paid uploads compete it must neither show nor stop a publish.
+    if !vacancy.is_contested() && request.stripes > 0 {
+        return (request.stripes <= vacancy.usable)
             .then_some(RoomAnswer::Plenty)
             .ok_or(Refusal::Full);
     }
-    let call = Promise { request, permit, room: room.try_into().unwrap_or(u32::MAX) };
+    let call = Promise { request, permit, room: vacancy.usable };
     match promise(gatherer, &roster, &call).await {
         Ok(()) => Ok(RoomAnswer::Promised),
         Err(_) if request.stripes <= call.room => Ok(RoomAnswer::Taken),
@@ -81,13 +85,18 @@ async fn promise(gatherer: &Gatherer, roster: &Roster, call: &Promise) -> Result
 }
 
 /// The answers of some holders. Once most have come, the rest get only the usual time.
-async fn sample(gatherer: &Gatherer, roster: &Roster) -> Vec<(Member, Slots)> {
-    let sound = holders(roster).filter(|it| !gatherer.peers.is_suspect(&it.id()));
-    let sample = sound.choose_multiple(&mut gatherer.node.host.rng(), SAMPLE_MAX);
-    let ask = async |it: &Member| Some((*it, gatherer.ask(&it.contact, &Spare).await.ok()?));
-    let mut replies: FuturesUnordered<_> = sample.iter().copied().map(ask).collect();
+async fn ask_sample<C: Call>(
+    gatherer: &Gatherer,
+    roster: &Roster,
+    nonce: &Nonce,
+    call: &C,
+) -> Vec<(Member, C::Reply)> {
+    let sample = room::sample(roster, nonce);
+    let sound = sample.iter().filter(|it| !gatherer.peers.is_suspect(&it.id()));
+    let ask = async |it: &Member| Some((*it, gatherer.ask(&it.contact, call).await.ok()?));
+    let mut replies: FuturesUnordered<_> = sound.map(ask).collect();
     let mut answers = Vec::new();
-    while answers.len() < COPIES.max(sample.len() / 2)
+    while answers.len() < room::answers_min(sample.len())
         && let Some(reply) = replies.next().await
     {
         answers.extend(reply);
@@ -99,27 +108,4 @@ async fn sample(gatherer: &Gatherer, roster: &Roster) -> Vec<(Member, Slots)> {
     };
     let _ = timeout(gatherer.stats.latency.patience(false), rest).await;
     answers
-}
-
-fn holders(roster: &Roster) -> impl Iterator<Item = &Member> {
-    HOLDER_HOUSES.iter().flat_map(|house| roster.house(*house))
-}
-
-/// How many stripes fit on holders with `points` in all, judging by `answers`.
-fn stripes(answers: &[(Member, Slots)], points: u64, count: fn(&Slots) -> u64) -> u64 {
-    let mut by_operator = BTreeMap::new();
-    for (member, slots) in answers {
-        // Blocks fall at random, so disks fill unevenly. A stripe no longer fits once most are full.
-        let slots = count(slots) - count(slots).isqrt() / 2;
-        *by_operator.entry(member.operator).or_default() += u128::from(slots);
-    }
-    let mut rooms: Vec<u128> = by_operator.into_values().collect();
-    rooms.sort_unstable_by(|a, b| b.cmp(a));
-    // An operator holds one copy of a block at most, however much room it has or claims to have.
-    let without =
-        |largest: usize| rooms.iter().skip(largest).sum::<u128>() / (COPIES - largest) as u128;
-    let blocks = (0..COPIES).map(without).min().unwrap_or(0);
-    let sampled: u128 = answers.iter().map(|(member, _)| u128::from(member.points)).sum();
-    let blocks = blocks * u128::from(points * USABLE_PERCENT) / (100 * sampled.max(1));
-    (blocks / COLUMNS as u128).try_into().unwrap_or(u64::MAX)
 }

@@ -6,6 +6,7 @@ use shelf_net::{
     errand::{Refusal, RoomRequest},
     permit::Permit,
     receipt::{Nonce, Receipt, Stage},
+    room::{SignedSlots, Slots},
     rpc::Call,
     token::witness::Voucher,
 };
@@ -79,14 +80,9 @@ pub struct Claim {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Spare;
 
-/// A holder's room for publishes, in blocks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Slots {
-    /// Empty now.
-    pub free: u64,
-    /// Empty, or taken by copies that are not saved.
-    pub usable: u64,
-}
+/// Like [`Spare`], for a client that must be able to check the answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SignedSpare(pub Nonce);
 
 /// Asks that a publish be promised its share of the network's last room.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -155,4 +151,10 @@ impl Call for Promise {
 impl Call for Abandon {
     const KIND: u8 = 18;
     type Reply = ();
+}
+
+impl Call for SignedSpare {
+    const KIND: u8 = 19;
+    /// Without the uploads under way, and with them. The courier passes one on.
+    type Reply = [SignedSlots; 2];
 }

@@ -1,7 +1,7 @@
 //! Shares out a network's last room, first come first served (R17).
 //!
 //! Publishes that each need a part of it would otherwise all stop just short of their end. Couriers
-//! ask only when room is short, and all ask the same two holders.
+//! ask only while the room is contested, and all ask the same two holders.
 
 use std::time::Duration;
 

@@ -8,13 +8,15 @@ use shelf_net::{
     identity::ServerId,
     permit::{Permit, Step},
     receipt::{Receipt, Stage},
+    room::{SignedSlots, Slots},
     rpc::Router,
 };
+use tokio::time::Instant;
 
 use super::{
     Holder, Space,
     calls::{
-        Abandon, Claim, Confirm, Get, Has, Held, OFFER_MAX, Offer, Promise, Put, Slots, Spare,
+        Abandon, Claim, Confirm, Get, Has, Held, OFFER_MAX, Offer, Promise, Put, SignedSpare, Spare,
     },
     shares::Work,
 };
@@ -39,6 +41,8 @@ impl Holder {
         router.route::<Claim>(move |peer, call| ready(holder.claim(peer, call)));
         let holder = self.clone();
         router.route::<Spare>(move |_, Spare| ready(holder.spare()));
+        let holder = self.clone();
+        router.route::<SignedSpare>(move |_, call| ready(holder.signed_spare(call)));
         let holder = self.clone();
         router.route::<Promise>(move |_, call| ready(holder.promise(call)));
         let holder = self.clone();
@@ -90,6 +94,7 @@ impl Holder {
         }
         self.read(peer, Work::Confirm, address).await.ok_or(Refusal::NotFound)?;
         if seal.is_none() {
+            self.unsaved.lock().renew(address, self.upload_due());
             return Ok(Receipt::sign(&self.node.identity, &address, &nonce, Stage::Staged));
         }
         self.vouch(address.position()).then_some(()).ok_or(Refusal::NotFound)?;
@@ -121,8 +126,13 @@ impl Holder {
             (slots >> dropped << dropped) as u64
         };
         let usable = self.room(Space::Open);
-        let free = self.store.room().saturating_sub(self.reserve(Space::Open)).min(usable);
+        let free = usable.saturating_sub(self.unsaved.lock().under_way(Instant::now()));
         Slots { free: round(free), usable: round(usable) }
+    }
+
+    fn signed_spare(&self, SignedSpare(nonce): SignedSpare) -> [SignedSlots; 2] {
+        let slots = self.spare();
+        [slots.without_uploads(), slots].map(|it| SignedSlots::new(&self.node.identity, it, &nonce))
     }
 
     fn promise(&self, Promise { request, permit, room }: Promise) -> Result<(), Refusal> {

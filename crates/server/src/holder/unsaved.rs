@@ -6,6 +6,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::RangeInclusive,
+    time::Duration,
 };
 
 use shelf_format::BlockAddress;
@@ -13,6 +14,8 @@ use tokio::time::Instant;
 
 /// 16 GiB of blocks, in about 80 MB. Past this, new copies are permanent from the start.
 const MARKS_MAX: usize = 1 << 19;
+/// After this long, an upload that nobody has abandoned is taken for the remains of a dead one.
+const UNDER_WAY_FOR: Duration = Duration::from_secs(1800);
 
 /// When a copy may give way. `None` is now, and sorts first.
 type Due = Option<Instant>;
@@ -110,6 +113,12 @@ impl Unsaved {
         self.marks.len().saturating_sub(self.arriving)
     }
 
+    /// How many of them belong to publishes that may still be running.
+    pub fn under_way(&self, now: Instant) -> usize {
+        let is_recent = |(due, _): &&(Due, u64)| due.is_some_and(|at| now < at + UNDER_WAY_FOR);
+        self.queue.iter().rev().take_while(is_recent).count().saturating_sub(self.arriving)
+    }
+
     fn is_marked(&self, address: &BlockAddress) -> bool {
         self.marks.get(&address.position()).is_some_and(|(marked, _)| marked == address)
     }
@@ -124,8 +133,6 @@ impl Unsaved {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use shelf_format::StripeName;
 
     use super::*;

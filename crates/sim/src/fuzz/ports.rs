@@ -63,6 +63,7 @@ pub const ERRAND: Target = Target {
                 Errand::Store { name: new, payment, filler, nonce, used },
                 Errand::abandon(name, &cluster.pass),
                 Errand::room(RoomRequest { ticket: nonce, serial: 1, stripes: 0 }, &cluster.pass),
+                Errand::measure(nonce, &cluster.pass),
                 Errand::seal(name, nonce, &cluster.pass),
                 Errand::Check { name },
             ];

@@ -10,13 +10,16 @@ use shelf_net::{
     errand::{Answer, Errand, Refusal},
     host::{Host, Purpose},
     receipt::{Receipt, Stage},
+    room::{SignedSlots, Slots},
     rpc::{Call, Router},
     wire,
 };
 use shelf_server::{
     Node,
     courier::Courier,
-    holder::calls::{Abandon, Claim, Confirm, Get, Has, Held, Offer, Promise, Put, Slots, Spare},
+    holder::calls::{
+        Abandon, Claim, Confirm, Get, Has, Held, Offer, Promise, Put, SignedSpare, Spare,
+    },
     repair::calls::{Digest, Possession, Prove, Pull, Room, Supply, Which},
 };
 use tokio::time::sleep;
@@ -163,6 +166,8 @@ fn flip_a_bit(bytes: &mut [u8], rng: &mut impl Rng) {
 
 fn sign_and_drop(node: &Arc<Node>, router: &mut Router) {
     let (put, confirm, host) = (node.identity.clone(), node.identity.clone(), node.host.clone());
+    const SLOTS: Slots = Slots { free: 0, usable: u64::MAX };
+    let spare = node.identity.clone();
     let made_up = move |_| (StripeName(host.random()), true);
     router
         .route::<Put>(move |_, it: Put| {
@@ -174,7 +179,10 @@ fn sign_and_drop(node: &Arc<Node>, router: &mut Router) {
         })
         .route::<Get>(|_, _| ready(None))
         .route::<Has>(|_, _| ready(Held::Saved))
-        .route::<Spare>(|_, _| ready(Slots { free: 0, usable: u64::MAX }))
+        .route::<Spare>(|_, _| ready(SLOTS))
+        .route::<SignedSpare>(move |_, it: SignedSpare| {
+            ready([SignedSlots::new(&spare, SLOTS, &it.0); 2])
+        })
         .route::<Promise>(|_, _| ready(Err(Refusal::Full)))
         .route::<Claim>(|_, _| ready(false))
         .route::<Offer>(move |_, it: Offer| ready((0..it.count).map(&made_up).collect()))
@@ -190,6 +198,6 @@ fn stall(router: &mut Router) {
     }
     let stalls = [never::<Get>, never::<Put>, never::<Confirm>, never::<Has>, never::<Offer>];
     let more = [never::<Claim>, never::<Digest>, never::<Which>, never::<Supply>, never::<Pull>];
-    let room = [never::<Spare>, never::<Promise>, never::<Abandon>];
+    let room = [never::<Spare>, never::<SignedSpare>, never::<Promise>, never::<Abandon>];
     stalls.into_iter().chain(more).chain(room).for_each(|stall: fn(&mut Router)| stall(router));
 }

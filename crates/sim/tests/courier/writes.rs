@@ -163,6 +163,7 @@ fn bad_writes_are_refused_before_any_holder_is_troubled() {
             Errand::pick(1, &stranger),
             Errand::abandon(name, &stranger),
             Errand::room(request, &stranger),
+            Errand::measure(NONCE, &stranger),
             // A permit is good for its own step only.
             Errand::Seal { name, nonce: NONCE, permit: Permit::new(&fleet.pass, Step::Pick) },
         ] {

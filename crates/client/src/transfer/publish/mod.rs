@@ -16,11 +16,12 @@ mod source;
 mod staging;
 mod stock;
 mod tickets;
+mod turn;
 mod work;
 
 use std::{collections::BTreeSet, io, sync::Arc};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use shelf_format::{
     FileKey, STRIPE_DATA_BYTES, StripeName,
     layout::{Kind, NAME_BYTES_MAX},
@@ -213,9 +214,10 @@ impl Publisher {
             staged = staging.run(&mut source) => staged?,
             trouble = room.keep() => return Err(trouble.into()),
         };
+        room.ensure_seal().await?;
         progress.start_sealing();
         let session = Session::new(&self.carrier);
-        let seal = async {
+        let seal = || async {
             // Trying the doubtful ones first keeps a lost publish from making the rest permanent.
             if room.is_short()
                 && began.elapsed() >= upload_kept_for(self.carrier.directory().network().grace)
@@ -225,12 +227,15 @@ impl Publisher {
             }
             receipts::seal_all(&session, &self.payer, stripes.clone()).await
         };
-        let sealed = seal.await.map_err(|trouble| match trouble {
+        let explain = |trouble| match trouble {
             Trouble::Refused(Refusal::NotFound) => PublishError::Reclaimed,
             trouble => trouble.into(),
-        });
-        if matches!(sealed, Ok(()) | Err(PublishError::Reclaimed)) {
-            room.forget_uploads();
+        };
+        let sealed = room.insist(|| seal().map_err(explain)).await;
+        match sealed {
+            Ok(()) => room.note_sealed(&stripes),
+            Err(PublishError::Reclaimed) => room.forget_uploads(),
+            Err(_) => {}
         }
         sealed?;
         if let Some(wallet) = self.payer.wallet() {

@@ -1,17 +1,18 @@
 //! Storing and sealing stripes, and checking the receipts that prove it (P1, R3).
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::ready, stream};
 use rand::seq::SliceRandom;
 use shelf_format::{Stripe, StripeName};
 use shelf_net::{
-    errand::Errand,
+    errand::{Errand, Refusal},
     receipt::{Nonce, Stage, StripeReceipts},
     token::Payment,
 };
 use tokio::{sync::Mutex, task::yield_now};
 
 use super::{PublishError, payer::Payer};
+use crate::carrier::{Failure, Route};
 use crate::transfer::{
     check::Copies,
     session::{Session, Tries, Trouble},
@@ -35,12 +36,17 @@ impl Upload {
         payer: &Payer,
     ) -> Result<bool, PublishError> {
         let (name, filler, checking) = (self.name, self.filler, &Mutex::new(()));
+        // The next try may find other holders, and must not compete with the copies of this one.
+        let make_way = || async {
+            let abandon = Errand::abandon(name, &*payer.permit_key().await);
+            session.call(&abandon, &Route::Any).await.map(drop)
+        };
         let send = |payment: Payment, tries| {
             let store = move |nonce| {
                 let (payment, used) = (payment.clone(), self.used.clone());
                 Errand::Store { name, payment, filler, nonce, used }
             };
-            collect(session, tries, checking, name, Stage::Staged, store)
+            collect(session, tries, checking, name, Stage::Staged, store, make_way)
         };
         payer.pay(session, name, send).await
     }
@@ -84,25 +90,31 @@ pub(super) async fn seal_all(
     let seal = |name| {
         payer.permitted(move |key| {
             let seal = move |nonce| Errand::seal(name, nonce, &key);
-            collect(session, session.tries_to_seal(), checking, name, Stage::Sealed, seal)
+            collect(session, session.tries_to_seal(), checking, name, Stage::Sealed, seal, || {
+                ready(Ok(()))
+            })
         })
     };
     stream::iter(names).map(seal).buffer_unordered(SEALS_AT_ONCE).try_collect().await
 }
 
 /// Repeats an errand until it brings back enough good receipts for a nonce of our choice.
-async fn collect(
+async fn collect<F: Future<Output = Result<(), Trouble>>>(
     session: &Session,
     mut tries: Tries<'_>,
     checking: &Mutex<()>,
     name: StripeName,
     stage: Stage,
     errand: impl Fn(Nonce) -> Errand,
+    after_full: impl Fn() -> F,
 ) -> Result<(), Trouble> {
     loop {
         let (nonce, route) = (session.host().random(), tries.route());
-        let Some((receipts, couriers)) = tries.ask::<StripeReceipts>(errand(nonce), route).await?
-        else {
+        let outcome = session.call(&errand(nonce), &route).await?;
+        if matches!(outcome, Err(Failure::Refused { refusal: Refusal::Full, .. })) {
+            after_full().await?;
+        }
+        let Some((receipts, couriers)) = tries.decode::<StripeReceipts>(outcome).await? else {
             continue;
         };
         let roster = session.carrier.directory().current();

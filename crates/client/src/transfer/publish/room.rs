@@ -1,4 +1,7 @@
-//! Asking for room before uploading, and giving it back (R17).
+//! Learning whether a publish fits, taking turns for the last room, and giving it back (R17).
+//!
+//! A courier's "full" is believed only with the holders' signatures. Nothing that is sent from
+//! here is repeated on another circuit (R20).
 
 use std::{sync::Arc, time::Duration};
 
@@ -6,89 +9,166 @@ use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use shelf_format::{Pass, StripeName};
 use shelf_net::{
-    errand::{Errand, ROOM_PROMISED_FOR, Refusal, RoomAnswer, RoomRequest},
+    errand::{Errand, ROOM_PROMISED_FOR, Refusal},
     host::Pool,
+    room::{CONTESTED_PARTS, SignedSlots, Vacancy},
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::Payer;
+use super::{Payer, PublishError, turn::Turn};
 use crate::{
     carrier::{Carrier, Route},
-    transfer::session::{Session, Trouble},
+    transfer::session::{PATIENCE, Session, Trouble},
 };
 
-/// Where there is plenty of room, a publish may grow by this much before it must ask again.
+/// With less than 2 GiB to spare, a publish keeps watching the room.
+const SHORT_STRIPES: u32 = 4096;
+/// With more, it may grow by this much before it must look again.
 const PLENTY_STRIPES: u32 = 1024;
-/// Others may be refused more and give their room back, so a publish waits this long for it.
-const TAKEN_WAIT: Duration = Duration::from_millis(5500);
+const PLENTY_FOR: Duration = Duration::from_secs(60);
+/// Without a promise, a publish uploads one part in this many of the room, and then looks again.
+/// Otherwise a crowd could fill the room before anyone had noticed the others.
+const LOOKS_MIN: u32 = 32;
+/// With less than 128 MiB, small publishes that sealed unnoticed could take much that is promised.
+const LAST_STRIPES: u32 = 256;
+/// Those who began to upload together with a publish show in the room after this long.
+const RIVALS_SHOW_AFTER: Duration = Duration::from_secs(1);
+/// Others may finish, or be refused more, and give their promises back. A publish waits for that
+/// until it is this old, and at least for the second time.
+const TAKEN_UNTIL: Duration = Duration::from_millis(4500);
+const TAKEN_WAIT_MIN: Duration = Duration::from_millis(1500);
 const TAKEN_RETRY: Duration = Duration::from_millis(200);
+/// Those who lose their turn take this long to learn it, and to abandon their uploads.
+const GIVE_WAY_TIME: Duration = Duration::from_millis(3500);
 /// A courier's count of the room may be this old when it asks for a promise. One that missed our
 /// seals must still find our promise, or that room would be promised twice.
 const SAMPLE_AGE_MAX: Duration = Duration::from_secs(1);
 const ABANDONS_AT_ONCE: usize = 32;
 const GIVE_BACK_MAX: Duration = Duration::from_secs(60);
 
-/// One publish's claim on the network's room. Dropping it gives the room back.
+/// One publish's share of the network's room. Dropping it gives the room back.
 pub(super) struct Room {
     session: Session,
     payer: Payer,
-    /// Requests go one at a time, so that they arrive in order.
-    turn: tokio::sync::Mutex<()>,
+    began: Instant,
+    /// Held while asking, so that requests arrive in order.
+    turn: tokio::sync::Mutex<Turn>,
     state: Mutex<State>,
 }
 
+#[derive(Default)]
 struct State {
-    request: RoomRequest,
+    /// All the publish's new stripes, uploaded or not.
+    needed: u32,
+    /// How far `needed` may grow before the network is asked again.
     granted: u32,
-    /// Whether the network has ever said that room is short.
+    /// How many more uploads may start before then.
+    uploads_left: u32,
+    first_upload_at: Option<Instant>,
+    /// Whether the publish must look once more before it seals.
+    is_unsure: bool,
+    /// Whether room has ever been short.
     is_short: bool,
+    /// Whether many holders were ever full, so that copies went to fallbacks.
+    was_tight: bool,
+    is_sealed: bool,
     uploads: Vec<StripeName>,
+    /// How many of them have arrived.
+    stored: u32,
 }
 
 impl Room {
     pub(super) fn new(carrier: &Carrier, payer: Payer) -> Self {
-        let request = RoomRequest { ticket: carrier.host().random(), serial: 0, stripes: 0 };
-        let state = State { request, granted: 0, is_short: false, uploads: Vec::new() };
-        let (turn, state) = (tokio::sync::Mutex::new(()), Mutex::new(state));
-        Self { session: Session::new(carrier), payer, turn, state }
+        let (turn, state) = Default::default();
+        Self { session: Session::new(carrier), payer, began: Instant::now(), turn, state }
     }
 
     /// Notes that the publish has at least this many new stripes.
     pub(super) fn need(&self, stripes: usize) {
-        let needed = &mut self.state.lock().request.stripes;
+        let needed = &mut self.state.lock().needed;
         *needed = stripes.try_into().unwrap_or(u32::MAX).max(*needed);
     }
 
-    /// Learns whether room is short. Call it before [`Self::need`], so that it asks for nothing.
-    pub(super) async fn probe(&self) -> Result<RoomAnswer, Trouble> {
-        let _turn = self.turn.lock().await;
-        self.ask().await
+    /// Learns whether room is short, and asks for none.
+    pub(super) async fn probe(&self) -> Result<bool, Trouble> {
+        self.measure(Route::Any).await?;
+        Ok(self.is_short())
     }
 
-    /// Returns once the network has agreed to all that is known to be needed.
+    /// Returns once another upload may start, and all that is known to be needed fits.
     pub(super) async fn ensure(&self) -> Result<(), Trouble> {
-        let needed = self.state.lock().request.stripes;
-        let is_granted = || needed <= self.state.lock().granted;
-        if is_granted() {
-            return Ok(());
+        let needed = self.state.lock().needed;
+        while !self.state.lock().start_upload(needed) {
+            let mut turn = self.turn.lock().await;
+            if !self.state.lock().may_upload(needed) && !self.grow(&mut turn).await {
+                self.ask(&mut turn).await?;
+            }
         }
-        let _turn = self.turn.lock().await;
-        if is_granted() { Ok(()) } else { self.ask().await.map(drop) }
+        Ok(())
+    }
+
+    /// Returns once the uploads may be sealed.
+    pub(super) async fn ensure_seal(&self) -> Result<(), Trouble> {
+        let is_unsure = self.state.lock().is_unsure;
+        if is_unsure { self.ask(&mut *self.turn.lock().await).await } else { Ok(()) }
     }
 
     /// Asks now, and again for as long as the upload lasts. It returns only when the room is gone.
     pub(super) async fn keep(&self) -> Trouble {
+        let lane = self.session.carrier.lane();
+        // An answer is a few kilobytes, which a slow lane would feel.
+        let look_every = lane.tick() * if lane.is_fast() { 15 } else { 100 };
         loop {
-            let turn = self.turn.lock().await;
-            if let Err(full @ Trouble::Refused(Refusal::Full)) = self.ask().await {
+            if let Err(full @ Trouble::Refused(Refusal::Full)) =
+                self.ask(&mut *self.turn.lock().await).await
+            {
                 return full;
             }
-            drop(turn);
-            sleep(ROOM_PROMISED_FOR / 3).await;
+            let next = Instant::now() + if self.is_short() { look_every } else { PLENTY_FOR };
+            while Instant::now() + ROOM_PROMISED_FOR / 3 < next {
+                sleep(ROOM_PROMISED_FOR / 3).await;
+                let key = self.payer.permit_key().await;
+                self.turn.lock().await.renew(&key).await;
+            }
+            sleep_until(next).await;
         }
     }
 
-    /// Whether publishes are competing for the last room.
+    /// Runs `write` again while couriers say "full" and the holders do not bear them out.
+    pub(super) async fn insist<T, F: Future<Output = Result<T, PublishError>>>(
+        &self,
+        write: impl Fn() -> F,
+    ) -> Result<T, PublishError> {
+        let (mut attempt, mut refused_at) = (Box::pin(write()), None);
+        // By then, those who started with this publish and lost their turn have given way.
+        let settled_at = self.began + TAKEN_UNTIL + GIVE_WAY_TIME;
+        loop {
+            tokio::select! {
+                biased;
+                outcome = &mut attempt => match outcome {
+                    Err(PublishError::NetworkFull) => attempt = Box::pin(write()),
+                    outcome => return outcome,
+                },
+                () = sleep_until(settled_at), if refused_at.is_some() && Instant::now() < settled_at => {}
+            }
+            let waited =
+                self.session.carrier.awake_since(*refused_at.get_or_insert_with(Instant::now));
+            let patience = match self.measure(Route::Any).await?.filter(|it| it.is_tight) {
+                None => PATIENCE,
+                Some(_) if Instant::now() < settled_at => PATIENCE,
+                // The room is all our own, with a part of the stripe that was refused.
+                Some(vacancy) if vacancy.uploading <= self.state.lock().stored + 1 => {
+                    Duration::ZERO
+                }
+                Some(_) => GIVE_WAY_TIME,
+            };
+            if waited >= patience {
+                return Err(PublishError::NetworkFull);
+            }
+        }
+    }
+
+    /// Whether publishes may be competing for the last room.
     pub(super) fn is_short(&self) -> bool {
         self.state.lock().is_short
     }
@@ -98,54 +178,138 @@ impl Room {
         self.state.lock().uploads.push(name);
     }
 
+    /// Notes that one of those stripes is with its holders.
+    pub(super) fn note_stored(&self) {
+        self.state.lock().stored += 1;
+    }
+
     /// The stripes noted so far.
     pub(super) fn uploads(&self) -> Vec<StripeName> {
         self.state.lock().uploads.clone()
     }
 
-    /// Call when the uploads are saved, or about to be used again.
+    /// Call once `stripes` are saved. If the seal found room that the upload had not, unsaved copies
+    /// are left on fallbacks. All stripes are then abandoned, which does not show the new ones.
+    pub(super) fn note_sealed(&self, stripes: &[StripeName]) {
+        let mut state = self.state.lock();
+        state.uploads = if state.was_tight { stripes.to_vec() } else { Vec::new() };
+        state.uploads.sort_unstable();
+        state.is_sealed = true;
+    }
+
+    /// Call when the uploads are about to be used again.
     pub(super) fn forget_uploads(&self) {
         self.state.lock().uploads.clear();
     }
 
-    async fn ask(&self) -> Result<RoomAnswer, Trouble> {
-        self.payer.permitted(|key| self.ask_with(key)).await
+    /// Extends a promise to what is needed now, which takes no look at the room.
+    async fn grow(&self, turn: &mut Turn) -> bool {
+        let needed = self.state.lock().needed;
+        if turn.promised() > 0 {
+            turn.take(&self.session.carrier, &*self.payer.permit_key().await, needed).await;
+        }
+        let has_grown = turn.promised() >= needed.max(1);
+        if has_grown {
+            self.state.lock().grant(needed, needed, true);
+        }
+        has_grown
     }
 
-    async fn ask_with(&self, key: Arc<Pass>) -> Result<RoomAnswer, Trouble> {
-        let (mut tries, mut route) = (self.session.tries_to_write(), Route::Any);
-        let mut taken_since = None;
+    async fn ask(&self, turn: &mut Turn) -> Result<(), Trouble> {
+        let (carrier, mut taken_since) = (&self.session.carrier, None);
         loop {
-            let request = self.state.lock().next_request();
-            let errand = Errand::room(request, &key);
-            let Some((answer, couriers)) = tries.ask::<RoomAnswer>(errand, route).await? else {
+            // The rhythm of these errands would link the circuits that they took.
+            let route =
+                carrier.long_lived().first().map_or(Route::Any, |it| Route::Via(it.courier()));
+            let vacancy = self.measure(route).await?;
+            let needed = self.state.lock().needed;
+            if let Some(vacancy) = vacancy {
+                if needed > vacancy.usable.max(turn.promised()) {
+                    return Err(Trouble::Refused(Refusal::Full));
+                }
+                let is_behind = (vacancy.is_contested() || turn.promised() > 0)
+                    && !turn.take(carrier, &*self.payer.permit_key().await, needed).await;
+                if is_behind && self.has_rivals(&vacancy) {
+                    let waited = carrier.awake_since(*taken_since.get_or_insert_with(Instant::now));
+                    if waited >= TAKEN_WAIT_MIN && self.began.elapsed() >= TAKEN_UNTIL {
+                        return Err(Trouble::Refused(Refusal::Full));
+                    }
+                    self.state.lock().hold_back();
+                    sleep(TAKEN_RETRY).await;
+                    continue;
+                }
+            }
+            let usable = vacancy.map_or(u32::MAX, |it| it.usable);
+            self.state.lock().grant(needed, usable, turn.promised() >= needed.max(1));
+            return Ok(());
+        }
+    }
+
+    /// Whether others have really uploaded. A promise costs nothing, so alone it stops nobody.
+    fn has_rivals(&self, vacancy: &Vacancy) -> bool {
+        let theirs = vacancy.uploading.saturating_sub(self.state.lock().stored);
+        theirs > vacancy.usable / CONTESTED_PARTS / 2
+    }
+
+    /// The room that the holders have signed for. `None` if it is ample, or too few of them have.
+    async fn measure(&self, route: Route) -> Result<Option<Vacancy>, Trouble> {
+        self.payer.permitted(|key| self.measure_with(key, route.clone())).await
+    }
+
+    async fn measure_with(
+        &self,
+        key: Arc<Pass>,
+        mut route: Route,
+    ) -> Result<Option<Vacancy>, Trouble> {
+        let (mut tries, host) = (self.session.tries_to_measure(), self.session.host());
+        loop {
+            let nonce = host.random();
+            let errand = Errand::measure(nonce, &key);
+            let answer = tries.ask::<Vec<SignedSlots>>(errand, route).await?;
+            let Some((signed, _)) = answer else {
                 route = tries.route();
                 continue;
             };
             self.session.succeeded();
-            if answer == RoomAnswer::Taken {
-                if taken_since.get_or_insert_with(Instant::now).elapsed() >= TAKEN_WAIT {
-                    return Err(Trouble::Refused(Refusal::Full));
-                }
-                route = Route::Avoid(couriers);
-                sleep(TAKEN_RETRY).await;
-                continue;
-            }
+            let roster = self.session.carrier.directory().current();
+            let vacancy = host.blocking(move || Vacancy::proved(&roster, &nonce, &signed)).await;
             let mut state = self.state.lock();
-            state.is_short |= answer == RoomAnswer::Promised;
-            let spare = if answer == RoomAnswer::Plenty { PLENTY_STRIPES } else { 0 };
-            // A probe has shown nothing about the size that is to come.
-            state.granted =
-                if request.stripes == 0 { 0 } else { request.stripes.saturating_add(spare) };
-            return Ok(answer);
+            let spare = vacancy.map(|it| (it.usable - it.uploading).saturating_sub(state.needed));
+            state.is_short |= spare.is_some_and(|it| it < SHORT_STRIPES);
+            state.was_tight |= vacancy.is_some_and(|it| it.is_tight);
+            return Ok(vacancy);
         }
     }
 }
 
 impl State {
-    fn next_request(&mut self) -> RoomRequest {
-        self.request.serial += 1;
-        self.request
+    fn grant(&mut self, needed: u32, usable: u32, is_promised: bool) {
+        (self.granted, self.uploads_left) = match is_promised {
+            true => (needed, u32::MAX),
+            false => {
+                (usable.min(needed.saturating_add(PLENTY_STRIPES)), (usable / LOOKS_MIN).max(1))
+            }
+        };
+        let has_seen_rivals =
+            self.first_upload_at.is_some_and(|at| at.elapsed() >= RIVALS_SHOW_AFTER);
+        self.is_unsure = !is_promised && !has_seen_rivals && usable < LAST_STRIPES;
+    }
+
+    fn hold_back(&mut self) {
+        (self.uploads_left, self.is_unsure) = (0, true);
+    }
+
+    fn may_upload(&self, needed: u32) -> bool {
+        needed <= self.granted && self.uploads_left > 0
+    }
+
+    fn start_upload(&mut self, needed: u32) -> bool {
+        let may = self.may_upload(needed);
+        if may {
+            self.uploads_left -= 1;
+            self.first_upload_at.get_or_insert_with(Instant::now);
+        }
+        may
     }
 }
 
@@ -156,19 +320,20 @@ impl Drop for Room {
         if !state.is_short {
             return;
         }
-        let request = RoomRequest { stripes: 0, ..state.next_request() };
         let (flow, payer) = (self.session.flow.clone(), self.payer.clone());
-        let uploads = std::mem::take(&mut state.uploads);
-        let may_have_sealed = uploads.is_empty() && state.granted > 0;
+        let (uploads, turn) =
+            (std::mem::take(&mut state.uploads), std::mem::take(self.turn.get_mut()));
+        let delay = if state.is_sealed { SAMPLE_AGE_MAX } else { Duration::ZERO };
         let give_back = async move {
-            if may_have_sealed {
-                sleep(SAMPLE_AGE_MAX).await;
-            }
             let pass = payer.permit_key().await;
             let abandon = |name| flow.call(Errand::abandon(name, &pass), Route::Any).map(drop);
             let abandoned =
                 stream::iter(uploads).for_each_concurrent(ABANDONS_AT_ONCE, abandon).boxed();
-            let _ = futures::join!(flow.call(Errand::room(request, &pass), Route::Any), abandoned);
+            let returned = async {
+                sleep(delay).await;
+                turn.give_back(&pass).await;
+            };
+            futures::join!(returned, abandoned);
         };
         self.session.host().spawn(Pool::Work, async move {
             let _ = timeout(GIVE_BACK_MAX, give_back).await;

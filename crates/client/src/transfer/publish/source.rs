@@ -7,7 +7,7 @@ use shelf_format::{
     Stack,
     layout::{PIECE_BYTES, Root, Writer},
 };
-use shelf_net::{errand::RoomAnswer, host::Host};
+use shelf_net::host::Host;
 use tokio::{
     io::{AsyncRead, AsyncReadExt},
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -113,7 +113,7 @@ impl<'a> Source<'a> {
             }
         }
         // Asking for a part first would keep that room from files that fit.
-        if !self.level_ended && room.probe().await? == RoomAnswer::Promised {
+        if !self.level_ended && room.probe().await? {
             self.look_ahead(LONG_LOOK).await?;
         }
         room.need(self.stacks_min());

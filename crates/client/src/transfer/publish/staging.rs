@@ -168,6 +168,7 @@ impl<'a> Staging<'a> {
                 Resume::Keep => {
                     self.picker.note(new, stack.stripes());
                     self.room.note_upload(new);
+                    self.room.note_stored();
                     self.progress.reuse(load.credit);
                     return Ok(Stacked::Resumed(stack));
                 }
@@ -211,9 +212,10 @@ impl<'a> Staging<'a> {
     async fn upload(&self, session: &Session, made: Box<Made>) -> Result<(), PublishError> {
         self.room.ensure().await?;
         self.room.note_upload(made.upload.name);
-        if made.upload.stage(session, &self.publisher.payer).await? {
+        if self.room.insist(|| made.upload.stage(session, &self.publisher.payer)).await? {
             self.bill.into_iter().for_each(Bill::spend);
         }
+        self.room.note_stored();
         self.progress.advance(made.credit);
         Ok(())
     }

@@ -1,0 +1,75 @@
+//! A publish's place in the line for the network's last room.
+//!
+//! The line knows a publish by a random ticket. Each ticket is shown on one circuit only, so that
+//! it links none (R20).
+
+use shelf_format::Pass;
+use shelf_net::{
+    errand::{Errand, ROOM_PROMISED_FOR, RoomAnswer, RoomRequest},
+    wire,
+};
+use tokio::time::{Instant, timeout};
+
+use crate::carrier::{Carrier, Failure, Flow, Route};
+
+#[derive(Default)]
+pub(super) struct Turn {
+    /// The latest request, and the flow that keeps to its circuit.
+    asked: Option<(Flow, RoomRequest)>,
+    /// The stripes that were last promised, and when.
+    promised: Option<(u32, Instant)>,
+    /// Whether that promise was made to a ticket whose circuit has ended.
+    has_moved: bool,
+}
+
+impl Turn {
+    /// Asks for `stripes` in all. False if others came first. The line only settles who goes
+    /// first, so a courier that does not answer stops no publish.
+    pub(super) async fn take(&mut self, carrier: &Carrier, pass: &Pass, stripes: u32) -> bool {
+        if self.asked.is_none() {
+            let request = RoomRequest { ticket: carrier.host().random(), serial: 0, stripes };
+            self.asked =
+                carrier.long_lived().first().map(|it| (carrier.prompt_flow_on(it), request));
+        }
+        self.send(pass, stripes).await
+    }
+
+    /// Keeps the promise alive, if there is one.
+    pub(super) async fn renew(&mut self, pass: &Pass) {
+        if self.promised() > 0 {
+            self.send(pass, self.promised()).await;
+        }
+    }
+
+    pub(super) async fn give_back(mut self, pass: &Pass) {
+        self.send(pass, 0).await;
+    }
+
+    /// The stripes that are kept for this publish now.
+    pub(super) fn promised(&self) -> u32 {
+        self.promised.filter(|(_, at)| at.elapsed() < ROOM_PROMISED_FOR).map_or(0, |it| it.0)
+    }
+
+    async fn send(&mut self, pass: &Pass, stripes: u32) -> bool {
+        let Some((flow, request)) = &mut self.asked else { return true };
+        *request = RoomRequest { serial: request.serial + 1, stripes, ..*request };
+        let answer = flow.call(Errand::room(*request, pass), Route::Any);
+        match timeout(ROOM_PROMISED_FOR, answer).await {
+            Ok(Ok(answer)) => match wire::decode(&answer.bytes) {
+                Ok(RoomAnswer::Promised) => {
+                    (self.promised, self.has_moved) = (Some((stripes, Instant::now())), false);
+                }
+                // The old ticket's promise still stands, and is ours.
+                Ok(RoomAnswer::Taken) if self.has_moved && self.promised() >= stripes => {}
+                Ok(RoomAnswer::Taken) => {
+                    self.promised = None;
+                    return false;
+                }
+                Ok(RoomAnswer::Plenty) | Err(_) => {}
+            },
+            Ok(Err(Failure::CourierGone)) => (self.asked, self.has_moved) = (None, true),
+            Ok(Err(Failure::Refused { .. })) | Err(_) => {}
+        }
+        true
+    }
+}

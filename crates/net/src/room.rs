@@ -1,0 +1,145 @@
+//! How much room the network has, by the signed word of a sample of its holders.
+//!
+//! Couriers and clients work it out alike, so a courier cannot make a network look full.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use shelf_format::{COLUMNS, signing::Signature};
+
+use crate::{
+    identity::{Identity, ServerId},
+    placement::{COPIES, HOLDER_HOUSES},
+    receipt::{Nonce, hint},
+    roster::{Member, Roster},
+    wire,
+};
+
+/// Holders asked for their room. The others are taken to be like them.
+const SAMPLE_MAX: usize = 48;
+/// The last slots lie with too few holders to be used.
+const USABLE_PERCENT: u64 = 99;
+/// No publish is larger than this, 32 GiB.
+const AMPLE_STRIPES: u32 = 1 << 16;
+/// Publishes take turns once uploads under way have one part in this many of the room.
+pub const CONTESTED_PARTS: u32 = 8;
+const LABEL: &str = "lanternshelf 4 spare slots";
+
+/// A holder's room for publishes, in blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slots {
+    /// Those of the usable ones that no upload under way has taken.
+    pub free: u64,
+    /// Empty, or taken by copies that are not saved.
+    pub usable: u64,
+}
+
+/// One holder's [`Slots`], signed for one nonce.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedSlots {
+    /// The start of the server's id.
+    hint: [u8; 4],
+    /// What it says.
+    pub slots: Slots,
+    signature: Signature,
+}
+
+/// The whole network's room, in stripes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Vacancy {
+    /// What would fit if every unsaved copy gave way.
+    pub usable: u32,
+    /// How much of that uploads under way have taken.
+    pub uploading: u32,
+    /// Whether so many holders have no free slot that a write may find no place.
+    pub is_tight: bool,
+}
+
+impl Slots {
+    /// The same, as if nothing were being uploaded.
+    pub fn without_uploads(self) -> Self {
+        Self { free: self.usable, ..self }
+    }
+}
+
+impl SignedSlots {
+    /// Signs `slots` as the answer to `nonce`.
+    pub fn new(identity: &Identity, slots: Slots, nonce: &Nonce) -> Self {
+        let signature = identity.sign(LABEL, &wire::encode(&(nonce, slots)));
+        Self { hint: hint(&ServerId::of(identity)), slots, signature }
+    }
+
+    fn is_from(&self, server: &ServerId, nonce: &Nonce) -> bool {
+        self.hint == hint(server)
+            && server.signed(LABEL, &wire::encode(&(nonce, self.slots)), &self.signature)
+    }
+}
+
+impl Vacancy {
+    /// Scales the answers of some holders to the whole ring.
+    pub fn of(roster: &Roster, answers: &[(Member, Slots)]) -> Self {
+        let points = holders(roster).map(|it| u64::from(it.points)).sum();
+        let usable = stripes(answers, points, |it| it.usable);
+        let free = stripes(answers, points, |it| it.free.min(it.usable));
+        let full = answers.iter().filter(|(_, slots)| slots.free == 0).count();
+        Self { usable, uploading: usable.saturating_sub(free), is_tight: 4 * full > answers.len() }
+    }
+
+    /// What `signed` proves, if it is from most of the [`sample`] for `nonce`.
+    pub fn proved(roster: &Roster, nonce: &Nonce, signed: &[SignedSlots]) -> Option<Self> {
+        let (sample, signed) = (sample(roster, nonce), &signed[..signed.len().min(SAMPLE_MAX)]);
+        let answer = |holder: &Member| {
+            Some((*holder, signed.iter().find(|it| it.is_from(&holder.id(), nonce))?.slots))
+        };
+        let answers: Vec<_> = sample.iter().filter_map(answer).collect();
+        (answers.len() >= answers_min(sample.len())).then(|| Self::of(roster, &answers))
+    }
+
+    /// Whether any publish fits, so that nobody need learn more.
+    pub fn is_ample(&self) -> bool {
+        self.usable >= AMPLE_STRIPES
+    }
+
+    /// Whether publishes must take turns. Only paid uploads bring that about, and until then
+    /// nobody who asks learns of any.
+    pub fn is_contested(&self) -> bool {
+        self.uploading > 0 && self.uploading >= self.usable / CONTESTED_PARTS
+    }
+}
+
+/// The holders that speak for the network. The nonce chooses them, so a courier cannot.
+pub fn sample(roster: &Roster, nonce: &Nonce) -> Vec<Member> {
+    let (key, mut sample) =
+        (blake3::derive_key(LABEL, nonce), Vec::from_iter(holders(roster).copied()));
+    sample.sort_by_cached_key(|it| *blake3::keyed_hash(&key, it.id().as_bytes()).as_bytes());
+    sample.truncate(SAMPLE_MAX);
+    sample
+}
+
+/// How many of a sample of `size` must answer.
+pub fn answers_min(size: usize) -> usize {
+    COPIES.max(size / 2 + 1)
+}
+
+fn holders(roster: &Roster) -> impl Iterator<Item = &Member> {
+    HOLDER_HOUSES.iter().flat_map(|house| roster.house(*house))
+}
+
+/// How many stripes fit on holders with `points` in all, judging by `answers`.
+fn stripes(answers: &[(Member, Slots)], points: u64, count: fn(&Slots) -> u64) -> u32 {
+    let mut by_operator = BTreeMap::new();
+    for (member, slots) in answers {
+        // Blocks fall at random, so disks fill unevenly. A stripe no longer fits once most are full.
+        let slots = count(slots) - count(slots).isqrt() / 2;
+        *by_operator.entry(member.operator).or_default() += u128::from(slots);
+    }
+    let mut rooms: Vec<u128> = by_operator.into_values().collect();
+    rooms.sort_unstable_by(|a, b| b.cmp(a));
+    // An operator holds one copy of a block at most, however much room it has or claims to have.
+    let without =
+        |largest: usize| rooms.iter().skip(largest).sum::<u128>() / (COPIES - largest) as u128;
+    let blocks = (0..COPIES).map(without).min().unwrap_or(0);
+    let sampled: u128 = answers.iter().map(|(member, _)| u128::from(member.points)).sum();
+    let blocks = blocks * u128::from(points * USABLE_PERCENT) / (100 * sampled.max(1));
+    (blocks / COLUMNS as u128).try_into().unwrap_or(u32::MAX)
+}
