@@ -19,6 +19,8 @@ pub struct Status {
     pub publish_room: usize,
     pub disk: DiskState,
     pub retiring: bool,
+    /// Those of a retiring server's blocks that nobody needs, as their upload was never finished.
+    pub remains: usize,
     /// Set while a guard still has blocks from version 0.2.
     pub drain: Option<DrainProgress>,
 }

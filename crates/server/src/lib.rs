@@ -7,6 +7,7 @@ mod door;
 mod expiring;
 pub mod gossip;
 pub mod holder;
+mod known;
 pub mod mint;
 mod node;
 pub mod notices;

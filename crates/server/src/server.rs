@@ -144,6 +144,7 @@ impl Parts {
             publish_room: holder.room(Space::Open),
             disk: holder.disk_state(),
             retiring: holder.is_retiring(),
+            remains: self.repair.remains(),
             drain: self.drainer.progress(),
         }
     }

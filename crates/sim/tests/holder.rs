@@ -248,10 +248,12 @@ fn a_stripe_of_a_retired_pass_is_written_back_only_if_two_houses_have_it() {
             }
         }
         let stripe = caller.stripe();
-        let (wanted, sibling) = (column(&stripe, 0, pass), [column(&stripe, 1, pass)]);
-        for house in [House::Middle, House::Courier] {
+        let wanted = column(&stripe, 0, pass);
+        // Neither the sender's own house will do, nor one column in each.
+        for (house, last) in [(House::Middle, 23), (House::Courier, 1), (House::Courier, 23)] {
             assert_eq!(caller.put(&wanted, Reason::WriteBack).await, Err(Refusal::BadPass));
-            caller.cluster.house(house).for_each(|server| server.store().put(&sibling).unwrap());
+            let siblings: Vec<_> = (1..=last).map(|it| column(&stripe, it, pass)).collect();
+            caller.cluster.house(house).for_each(|server| server.store().put(&siblings).unwrap());
         }
         assert_eq!(caller.upload(&wanted).await, Err(Refusal::BadPass));
         assert!(caller.put(&wanted, Reason::WriteBack).await.is_ok());

@@ -68,19 +68,20 @@ impl Folder {
         }
         eprintln!("Handing blocks over. The server carries on if you press Ctrl-C.");
         let mut next_report = Instant::now();
-        let mut was_empty = false;
+        let mut was_done = false;
         loop {
             sleep(RETIRE_POLL).await;
             let (status, _) = self.ask(machine, &Inspect).await?;
             if !status.retiring {
                 bail!("the server is no longer retiring. Run this command again");
             }
+            let waiting = status.blocks.saturating_sub(status.remains);
             // Twice, in case a write was already on its way to the disk.
-            if std::mem::replace(&mut was_empty, status.blocks == 0) && was_empty {
-                return finish_retiring(status.disk);
+            if std::mem::replace(&mut was_done, waiting == 0) && was_done {
+                return finish_retiring(&status);
             }
-            if status.blocks > 0 && next_report <= Instant::now() {
-                eprintln!("{} blocks still wait for three other holders", status.blocks);
+            if waiting > 0 && next_report <= Instant::now() {
+                eprintln!("{waiting} blocks still wait for three other holders");
                 next_report = Instant::now() + RETIRE_REPORT_INTERVAL;
             }
         }
@@ -105,8 +106,15 @@ impl Folder {
     }
 }
 
-fn finish_retiring(disk: DiskState) -> Result<()> {
-    if disk == DiskState::LosingBlocks {
+fn finish_retiring(status: &Status) -> Result<()> {
+    if status.remains > 0 {
+        eprintln!(
+            "{} blocks stay on the disk and do not count. They are of uploads that were never \
+             finished, or of stripes that cannot be read, and no file can use them.",
+            status.remains
+        );
+    }
+    if status.disk == DiskState::LosingBlocks {
         println!(
             "Every readable block has three other holders, but this disk lost some first. Only \
              repair can replace those, and the server has nothing more to give."
@@ -128,8 +136,17 @@ fn from_here(listen: SocketAddr) -> SocketAddr {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Status { house, roster_servers, blocks, slots, publish_room, disk, retiring, drain } =
-            self.status;
+        let Status {
+            house,
+            roster_servers,
+            blocks,
+            slots,
+            publish_room,
+            disk,
+            retiring,
+            drain,
+            ..
+        } = self.status;
         let size = |blocks: usize| ByteSize(blocks as u64 * SLOT_BYTES as u64);
         writeln!(f, "Server   {}", self.id)?;
         match house {

@@ -129,10 +129,11 @@ impl Copies {
         self.columns() >= DATA_COLUMNS
     }
 
-    /// Whether a seal could put back what is missing. Holders take such copies only if both houses
-    /// still have some of the stripe, which one block with all its copies shows.
+    /// Whether a seal could put back what is missing. Holders take such copies only if the
+    /// middles have four of its columns, which four blocks with all their copies show.
     pub(super) fn can_seal(&self) -> bool {
-        self.can_rebuild() && self.0.iter().any(|seen| usize::from(*seen) >= COPIES)
+        self.can_rebuild()
+            && self.0.iter().filter(|seen| usize::from(**seen) >= COPIES).count() >= 4
     }
 
     /// Whether five copies in six were seen. Losing so few keeps no stripe from being sealed.

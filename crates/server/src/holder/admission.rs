@@ -1,19 +1,23 @@
 //! Which blocks this server may store. Every write is judged here, and nowhere else.
 //!
-//! A new stripe must be paid for. A copy of an old one need not be, if other operators have it.
+//! A new stripe must be paid for. A copy of an old one need not be, if the network knows it.
 
-use std::time::Duration;
+use std::{
+    collections::BTreeSet,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use shelf_format::{BlockAddress, COLUMNS, CheckedBlock, StripeName};
+use shelf_format::{BlockAddress, CheckedBlock, StripeName};
 use shelf_net::{
     errand::Refusal,
     identity::ServerId,
     permit::Step,
-    placement::{self, HOLDER_HOUSES, Placement},
+    placement::{self, Placement},
     receipt::{Nonce, Stage},
-    roster::{House, Operator, Roster},
-    rpc::CallError,
+    roster::{House, Member, Roster},
+    rpc::{CallError, Peers},
     token::witness::Voucher,
 };
 
@@ -21,11 +25,20 @@ use super::{
     Holder, Space,
     calls::{Has, Held, Reason},
 };
+use crate::known::{LookUp, Source, Whom};
 
-/// How many columns to ask about, and how many servers of a house for each. The second wave is
-/// only for when the first finds nothing.
-const WITNESS_WAVES: [(usize, usize); 2] = [(2, 1), (8, 4)];
-const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
+/// How many of a block's candidates are asked about it.
+const ASKED_MAX: usize = 4;
+const HAS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Asks about one block at a time, which is the only way to learn of unsaved copies.
+struct Asking<'a> {
+    peers: &'a Peers,
+    roster: &'a Roster,
+    least: Held,
+    senders_house: House,
+    has_other_house_answered: AtomicBool,
+}
 
 impl Holder {
     /// Stores a block that a courier sent. `Ok` means that it is durable.
@@ -43,9 +56,9 @@ impl Holder {
             Reason::Seal(permit) => {
                 let now = self.node.host.unix_time();
                 permit.check(&roster, now, Step::Seal(&address.stripe, nonce))?;
-                self.is_witnessed(&roster, address, sender, Held::Unsaved).await
+                self.is_known(&roster, address, sender, Held::Unsaved).await
             }
-            Reason::WriteBack => self.is_witnessed(&roster, address, sender, Held::Saved).await,
+            Reason::WriteBack => self.is_known(&roster, address, sender, Held::Saved).await,
         };
         is_allowed.then_some(()).ok_or(Refusal::BadPass)?;
         self.write(block, reason.stage(), Space::Open, *reason != Reason::WriteBack).await
@@ -74,60 +87,60 @@ impl Holder {
         voucher.covers(roster, &stripe).then(|| self.paid.lock().insert(stripe, ())).is_some()
     }
 
-    /// Whether a server in each house, neither of them the sender's operator, holds some of the
-    /// stripe. A house in which nobody answers is left out.
-    async fn is_witnessed(
+    /// Whether others hold the stripe at least as `least`. A silent house is left out.
+    async fn is_known(
         &self,
         roster: &Roster,
         address: BlockAddress,
         sender: ServerId,
         least: Held,
     ) -> bool {
-        let key = (address.stripe, sender, least == Held::Saved);
-        if self.witnessed.lock().get(&key).is_some() {
-            return true;
+        let Some(&sender) = roster.admitted(&sender) else { return false };
+        let asking = Asking {
+            peers: &self.node.peers,
+            roster,
+            least,
+            senders_house: sender.house,
+            has_other_house_answered: false.into(),
+        };
+        let is_known = async |may_be_alone| {
+            let source = Source::new(roster, sender, may_be_alone);
+            source.invented(vec![address], &asking, &self.secret).await.is_empty()
+        };
+        is_known(false).await
+            || !asking.has_other_house_answered.load(Relaxed) && is_known(true).await
+    }
+}
+
+impl Asking<'_> {
+    async fn is_held(&self, address: BlockAddress, whom: Whom) -> bool {
+        let placement = Placement::of(self.roster.ring(), address.position());
+        let sound = placement.candidates().iter().filter(|it| !self.peers.is_suspect(&it.id()));
+        let asked = whom.among(sound.copied()).into_iter().take(ASKED_MAX);
+        let mut answers = FuturesUnordered::new();
+        for holder in asked.collect::<Vec<_>>() {
+            answers.push(self.has(holder, address));
         }
-        let sender = roster.admitted(&sender).map(|it| it.operator);
-        let said =
-            HOLDER_HOUSES.map(|house| self.house_holds(roster, house, address, sender, least));
-        let said = join_all(said).await;
-        let is_witnessed = said.contains(&Some(true)) && !said.contains(&Some(false));
-        if is_witnessed {
-            self.witnessed.lock().insert(key, ());
+        while let Some(has) = answers.next().await {
+            if has {
+                return true;
+            }
         }
-        is_witnessed
+        false
     }
 
-    /// Asks about the following columns, since every copy of this one may be lost.
-    async fn house_holds(
-        &self,
-        roster: &Roster,
-        house: House,
-        address: BlockAddress,
-        sender: Option<Operator>,
-        least: Held,
-    ) -> Option<bool> {
-        let (peers, mut said) = (&self.node.peers, None);
-        for (columns, servers) in WITNESS_WAVES {
-            let mut answers = FuturesUnordered::new();
-            for column in (0..COLUMNS as u8).cycle().skip(address.column.into()).take(columns) {
-                let address = BlockAddress { column, ..address };
-                let placement = Placement::of(roster.ring(), address.position());
-                let witnesses = placement.candidates().iter().filter(|it| {
-                    it.house == house && Some(it.operator) != sender && !peers.is_suspect(&it.id())
-                });
-                answers.extend(witnesses.take(servers).map(|it| it.contact).map(|to| async move {
-                    peers.call(&to, &Has { address }, WITNESS_TIMEOUT).await
-                }));
-            }
-            while let Some(answer) = answers.next().await {
-                match answer {
-                    Ok(held) if held >= least => return Some(true),
-                    Ok(_) | Err(CallError::Busy) => said = Some(false),
-                    Err(_) => {}
-                }
-            }
+    async fn has(&self, holder: &Member, address: BlockAddress) -> bool {
+        let answer = self.peers.call(&holder.contact, &Has { address }, HAS_TIMEOUT).await;
+        if holder.house != self.senders_house && matches!(answer, Ok(_) | Err(CallError::Busy)) {
+            self.has_other_house_answered.store(true, Relaxed);
         }
-        said
+        answer.is_ok_and(|held| held >= self.least)
+    }
+}
+
+impl LookUp for Asking<'_> {
+    async fn held(&self, addresses: Vec<BlockAddress>, whom: Whom) -> BTreeSet<BlockAddress> {
+        let ask = async |address| self.is_held(address, whom).await.then_some(address);
+        join_all(addresses.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 }

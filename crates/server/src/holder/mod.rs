@@ -28,7 +28,7 @@ use std::{
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use shelf_format::{BlockAddress, StripeName};
-use shelf_net::{host::Pool, identity::ServerId, roster::House};
+use shelf_net::{host::Pool, roster::House};
 use shelf_store::Store;
 use tokio::{sync::mpsc, time::sleep};
 
@@ -42,10 +42,9 @@ use crate::{Node, expiring::Expiring};
 /// The share of the slots that only repair may fill (R6). Losing a tenth of the fleet adds a ninth
 /// to each survivor; the rest is for uneven losses and for small networks.
 pub const REPAIR_RESERVE_PERCENT: usize = 20;
-const WITNESSED_MAX: usize = 4096;
+const PAID_MAX: usize = 4096;
 /// A courier sends all of a stripe's blocks within this time.
 const PAID_FOR: Duration = Duration::from_secs(10);
-const WITNESSED_FOR: Duration = Duration::from_secs(600);
 const NOTICES_MAX: usize = 4096;
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -78,8 +77,8 @@ pub struct Holder {
     claims: Mutex<Claims>,
     promises: Mutex<Promises>,
     shares: Shares,
-    /// Stripes that operators other than this sender hold, and whether they said "saved".
-    witnessed: Mutex<Expiring<(StripeName, ServerId, bool), ()>>,
+    /// Picks the columns that [`admission`] samples.
+    secret: [u8; 32],
     /// Stripes whose voucher has been checked.
     paid: Mutex<Expiring<StripeName, ()>>,
     health: Mutex<Health>,
@@ -93,6 +92,7 @@ impl Holder {
     pub fn new(node: Arc<Node>, store: Arc<Store>, registry: &mut Registry) -> Arc<Self> {
         let (writes, queue) = mpsc::channel(commit::QUEUE_MAX);
         let holder = Arc::new(Self {
+            secret: node.host.random(),
             node,
             store,
             writes,
@@ -101,8 +101,7 @@ impl Holder {
             claims: Mutex::new(Claims::new()),
             promises: Mutex::new(Promises::new()),
             shares: Shares::default(),
-            paid: Mutex::new(Expiring::new(WITNESSED_MAX, PAID_FOR)),
-            witnessed: Mutex::new(Expiring::new(WITNESSED_MAX, WITNESSED_FOR)),
+            paid: Mutex::new(Expiring::new(PAID_MAX, PAID_FOR)),
             health: Mutex::default(),
             retiring: AtomicBool::new(false),
             notices: Mutex::new(None),
@@ -134,6 +133,11 @@ impl Holder {
     /// Whether the copy at `position` may still give way, so that nobody may count on it.
     pub fn is_unsaved(&self, position: u64) -> bool {
         self.unsaved.lock().contains(position)
+    }
+
+    /// How many copies may still give way.
+    pub fn unsaved_len(&self) -> usize {
+        self.unsaved.lock().len()
     }
 
     /// The unsaved positions in `range`, sorted. One that is being written may not be listed yet.

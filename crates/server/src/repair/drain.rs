@@ -1,8 +1,8 @@
 //! Hands the blocks that a guard stored under version 0.2 to the holders.
 //!
 //! The guard does all the calling, at its own pace, so nothing that it sees follows a read or a
-//! publish (R10). It keeps every block until three holders have proved each one, and only then
-//! empties its store. A kill at any moment therefore costs only the time to ask again.
+//! publish (R10). It keeps every block until three holders have proved each saved one, and only
+//! then empties its store. A kill at any moment therefore costs only the time to ask again.
 
 use std::{
     collections::BTreeMap,
@@ -16,7 +16,7 @@ use std::{
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use shelf_format::CheckedBlock;
+use shelf_format::{BlockAddress, CheckedBlock};
 use shelf_net::{
     host::Pool,
     identity::ServerId,
@@ -31,8 +31,9 @@ use super::{
     calls::{BLOCKS_MAX, Drain, IsDraining, PROOFS_MAX, Prove, proof},
     each,
     machine::{Cap, REPAIR_DEADLINE, back_off},
+    remains,
 };
-use crate::Node;
+use crate::{Node, holder::calls::Held};
 
 /// Blocks in memory at once.
 const BATCH_BLOCKS: usize = 256;
@@ -108,6 +109,7 @@ impl Drainer {
         );
         let mut left = self.blocking(|store| store.positions(..)).await;
         let (grace, mut tries) = (self.node.directory.network().grace, 0);
+        let mut remains_since = None;
         while !left.is_empty() {
             let before = left.len();
             if self.is_guard() {
@@ -121,16 +123,37 @@ impl Drainer {
                 }
             }
             tries = if left.len() < before { 0 } else { tries + 1 };
+            // Seen for a whole grace period, in case the holders were being refilled.
+            if tries == 0 || !self.are_remains(left.clone()).await {
+                remains_since = None;
+            } else if remains_since.get_or_insert_with(Instant::now).elapsed() >= grace {
+                log::info!("{} blocks are of uploads that were never finished", left.len());
+                break;
+            }
             // A pass reads all that is left, so a large store rests for long after one that did nothing.
             let rest = Duration::from_millis(if tries > 0 { left.len() as u64 * 10 } else { 0 });
             sleep(back_off(grace, tries).max(rest.min(REPAIR_DEADLINE))).await;
         }
         match self.blocking(Store::clear).await {
-            Ok(()) => log::info!("every block has three holders, so this guard now stores none"),
+            Ok(()) => {
+                log::info!("every saved block has three holders, so this guard now stores none")
+            }
             Err(error) => log::error!(
                 "every block has three holders, but the store could not be emptied: {error}"
             ),
         }
+    }
+
+    async fn are_remains(&self, positions: Vec<u64>) -> bool {
+        let ask = async |holder: Member, addresses: Vec<BlockAddress>| {
+            let prove = Prove { addresses, nonce: self.node.host.random() };
+            let (call, peers) = (Drain { blocks: Vec::new(), prove }, self.node.peers.background());
+            let proofs = peers.call(&holder.contact, &call, CALL_TIMEOUT).await.ok()?.proofs;
+            Some(
+                proofs.iter().map(|it| if it.is_some() { Held::Saved } else { Held::No }).collect(),
+            )
+        };
+        self.is_guard() && remains::are_all(&self.node, &self.store, positions, ask).await
     }
 
     /// Tries each block once, and returns those that still lack three holders.

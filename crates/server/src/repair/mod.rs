@@ -11,10 +11,18 @@ mod jobs;
 mod machine;
 mod metrics;
 mod plan;
+mod remains;
 mod serve;
 mod survey;
 
-use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{
+    ops::RangeInclusive,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::{
     FutureExt, StreamExt,
@@ -63,6 +71,10 @@ pub struct Repair {
     job_thread: Semaphore,
     /// Picks the columns that [`admission`] samples.
     secret: [u8; 32],
+    /// Set once the holder retires.
+    counting: OnceLock<()>,
+    /// The permanent copies that [`remains`] has found to be of unfinished uploads.
+    remains: AtomicUsize,
 }
 
 impl Repair {
@@ -91,6 +103,8 @@ impl Repair {
             metrics: Metrics::new(registry),
             changed: Notify::new(),
             job_thread: Semaphore::new(1),
+            counting: OnceLock::new(),
+            remains: AtomicUsize::new(0),
             secret: node.host.random(),
             node,
             holder,
@@ -102,9 +116,20 @@ impl Repair {
     }
 
     /// Hands over the blocks of a holder that is retiring. Each is removed once three other servers
-    /// have proved that they hold it, so an empty store means that it is safe to switch off.
-    pub fn hand_over_all(&self) {
+    /// have proved that they hold it, so it is safe to switch off once only [`Self::remains`] are left.
+    pub fn hand_over_all(self: &Arc<Self>) {
         self.handle(Event::Check([0..=u64::MAX].into()));
+        self.counting
+            .get_or_init(|| self.node.host.spawn(Pool::Work, self.clone().count_remains()));
+    }
+
+    /// How many of a retiring holder's blocks are known to be of uploads that were never finished.
+    pub fn remains(&self) -> usize {
+        if self.holder.is_retiring() {
+            self.remains.load(Relaxed) + self.holder.unsaved_len()
+        } else {
+            0
+        }
     }
 
     async fn run(self: Arc<Self>, mut generation: u64, mut inbox: mpsc::Receiver<Notice>) {

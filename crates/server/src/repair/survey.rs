@@ -7,7 +7,7 @@ use std::{
 };
 
 use shelf_format::BlockAddress;
-use shelf_net::{identity::ServerId, placement::Placement, roster::Member};
+use shelf_net::{identity::ServerId, placement::Placement};
 use shelf_store::Summary;
 
 use super::{
@@ -17,6 +17,7 @@ use super::{
     machine::Event,
     plan::{Answer, Group, Plan, State},
 };
+use crate::known::Whom;
 
 /// A digest of fewer blocks would save nothing over naming them.
 const DIGEST_MIN: usize = 4;
@@ -86,11 +87,11 @@ impl Repair {
         }
     }
 
-    /// Asks who holds each block, among the candidates that `select` leaves.
+    /// Asks who holds each block, among the candidates that `whom` chooses.
     pub(super) async fn look_up(
         self: &Arc<Self>,
         mut addresses: Vec<BlockAddress>,
-        select: impl for<'a> Fn(&[&'a Member]) -> Vec<&'a Member> + Send + 'static,
+        whom: Whom,
     ) -> BTreeMap<BlockAddress, Group> {
         if addresses.is_empty() {
             return BTreeMap::new();
@@ -100,7 +101,8 @@ impl Repair {
             let roster = repair.node.directory.current();
             addresses.sort_by_cached_key(BlockAddress::position);
             let group = |at| {
-                Group::new(at..=at, vec![at], select(Placement::of(roster.ring(), at).candidates()))
+                let placement = Placement::of(roster.ring(), at);
+                Group::new(at..=at, vec![at], whom.among(placement.candidates().iter().copied()))
             };
             (addresses.iter().map(BlockAddress::position).map(group).collect(), addresses)
         };

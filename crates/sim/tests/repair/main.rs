@@ -2,6 +2,7 @@
 
 mod capped;
 mod healing;
+mod retiring;
 mod rogues;
 mod upgrade;
 mod witnesses;

@@ -116,3 +116,27 @@ fn on_a_full_network_guards_keep_their_blocks_and_say_so_until_room_is_added() {
         assert_eq!(cluster.census().under_replicated(), 0);
     });
 }
+
+#[test]
+fn blocks_of_unfinished_stripes_do_not_hold_up_the_drain() {
+    World::run(4, async |world| {
+        let cluster = upgraded(&world, Plan::default(), 4);
+        for guard in cluster.house(House::Guard).take(3) {
+            let stripe = Stripe::padded(&[], &world.rng().random());
+            guard.store().put(&[stripe.block(0, cluster.pass.stamp(&stripe.name()))]).unwrap();
+            guard.restart();
+        }
+        drains_within(&cluster, 3 * cluster.plan.grace).await;
+        assert_in_place(&cluster);
+    });
+}
+
+#[test]
+fn a_guard_that_cannot_reach_the_holders_takes_nothing_for_unfinished() {
+    World::run(5, async |world| {
+        let cluster = upgraded(&world, Plan::default(), 4);
+        all_holders(&cluster).iter().skip(1).for_each(|it| it.kill());
+        sleep(10 * cluster.plan.grace).await;
+        assert!(cluster.house(House::Guard).all(|guard| !guard.store().is_empty()));
+    });
+}

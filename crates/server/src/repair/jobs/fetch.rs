@@ -8,6 +8,7 @@ use shelf_net::{errand::Refusal, placement::COPIES};
 
 use crate::{
     holder::Space,
+    known::Whom,
     repair::{
         Repair,
         calls::{Need, Pull},
@@ -78,7 +79,7 @@ impl Repair {
         if fetch.need != Need::Move && self.holder.room(Space::Open) < blocks.len() {
             let addresses = blocks.iter().flatten().map(|it| it.address);
             let admitted = addresses.filter(|it| !unwanted.contains(it)).collect();
-            let groups = self.look_up(admitted, |all| all.to_vec()).await.into_iter();
+            let groups = self.look_up(admitted, Whom::All).await.into_iter();
             unwanted.extend(groups.filter(|it| it.1.holders(0).len() >= COPIES).map(|it| it.0));
         }
         let keep = async |block: Option<CheckedBlock>| match block {

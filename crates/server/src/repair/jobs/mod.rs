@@ -10,7 +10,6 @@ mod sweep;
 
 use std::sync::Arc;
 
-pub(super) use self::siblings::columns;
 use super::{
     Repair,
     machine::{Event, Job},

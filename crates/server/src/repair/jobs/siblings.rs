@@ -9,11 +9,12 @@ use std::{
     time::Duration,
 };
 
-use shelf_format::{BlockAddress, COLUMNS, DATA_COLUMNS, StripeName};
+use shelf_format::{BlockAddress, COLUMNS, DATA_COLUMNS};
 use shelf_net::identity::ServerId;
 
 use crate::{
     holder::calls::Get,
+    known::{Whom, columns},
     repair::{
         Repair,
         calls::{LIST_MAX, Rebuild},
@@ -50,9 +51,7 @@ impl Repair {
         };
 
         let (mut settled, mut lost, mut unproven) = (Vec::new(), BTreeSet::new(), Vec::new());
-        for (address, group) in
-            self.look_up(waits.keys().copied().collect(), |all| all.to_vec()).await
-        {
+        for (address, group) in self.look_up(waits.keys().copied().collect(), Whom::All).await {
             match group.holders(0).len() {
                 0 => lost.extend(is_lost(&address, &group).then_some(address)),
                 1 if graces(&address) == 0 => {}
@@ -74,9 +73,8 @@ impl Repair {
         stripes.dedup();
         let mut takers = BTreeMap::new();
         for stripes in stripes.chunks(STRIPES_AT_ONCE) {
-            let groups = self
-                .look_up(stripes.iter().copied().flat_map(columns).collect(), |all| all.to_vec())
-                .await;
+            let groups =
+                self.look_up(stripes.iter().copied().flat_map(columns).collect(), Whom::All).await;
             for stripe in stripes.iter().copied() {
                 let is_gone = |it: &BlockAddress| {
                     let group = &groups[it];
@@ -125,9 +123,4 @@ impl Repair {
             }
         }
     }
-}
-
-/// Every block of a stripe.
-pub fn columns(stripe: StripeName) -> impl Iterator<Item = BlockAddress> {
-    (0..COLUMNS as u8).map(move |column| BlockAddress { stripe, column })
 }
