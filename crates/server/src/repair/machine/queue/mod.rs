@@ -18,10 +18,6 @@ use crate::repair::calls::{BLOCKS_MAX, Need};
 
 /// What a server with no cap is assumed to manage: 300 Mbit/s.
 const USUAL_BYTES_PER_SECOND: u64 = 37_500_000;
-/// However long it has been busy, it promises this much work. Offers are repeated sooner than that.
-const PROMISE_MIN: Duration = Duration::from_secs(180);
-/// Each idle second makes up for this many busy ones.
-const IDLE_CREDIT: u32 = 2;
 /// Fallbacks hold what was turned away, so others must keep looking past this server for a time.
 const CROWDED_FOR: Duration = Duration::from_secs(3600);
 /// Enough to fill 300 Mbit/s across a continent.
@@ -48,11 +44,8 @@ pub struct FetchQueue {
     cap: Cap,
     /// The time that a block is expected to take.
     block_time: Duration,
-    /// The work that it promises after a rest.
-    promise: Duration,
-    /// How long copies have been missing, as of `updated_at`.
-    busy_for: Duration,
-    updated_at: Instant,
+    /// The most blocks that it promises.
+    limit: usize,
     turned_away_at: Option<Instant>,
     /// When moves last had their turn.
     moved_at: Instant,
@@ -102,14 +95,13 @@ impl FetchQueue {
     /// `promise` is the time within which accepted blocks should be fetched.
     pub fn new(now: Instant, bytes_per_second: Option<u64>, promise: Duration) -> Self {
         let expected = bytes_per_second.unwrap_or(u64::MAX).clamp(1, USUAL_BYTES_PER_SECOND);
+        let block_time = Duration::from_secs_f64(BLOCK_BYTES as f64 / expected as f64);
         Self {
             offers: Offers::default(),
             rejected: BTreeMap::new(),
             cap: Cap::new(now, bytes_per_second),
-            block_time: Duration::from_secs_f64(BLOCK_BYTES as f64 / expected as f64),
-            promise,
-            busy_for: Duration::ZERO,
-            updated_at: now,
+            block_time,
+            limit: promise.div_duration_f64(block_time).ceil() as usize,
             turned_away_at: None,
             moved_at: now,
             fetches: 0,
@@ -149,10 +141,7 @@ impl FetchQueue {
         let Some(source) = self.offers.source_number(now, from) else {
             return vec![false; offers.len()];
         };
-        let (limit, before) = (
-            self.blocks_in(self.promise.saturating_sub(self.busy_for)),
-            self.offers.load.missing(),
-        );
+        let (limit, before) = (self.limit, self.offers.load.missing());
         if before >= limit {
             self.cut_to_share(capacity.share_of(limit));
         }
@@ -164,7 +153,7 @@ impl FetchQueue {
                 .offers
                 .need(position)
                 .is_some_and(|known| known != Need::Move || need == Need::Move);
-            let is_accepted = is_known || self.fits(source, need, limit, capacity);
+            let is_accepted = is_known || self.fits(source, need, capacity);
             if is_accepted && !self.offers.has(source, position, need) {
                 self.offers.edit(position, |offers| {
                     match offers.iter_mut().find(|it| it.0 == source) {
@@ -320,40 +309,30 @@ impl FetchQueue {
         }
     }
 
-    /// Accounts for the time since the last call.
+    /// Moves have not waited while there were none.
     fn update(&mut self, now: Instant) {
-        let passed = now.saturating_duration_since(std::mem::replace(&mut self.updated_at, now));
-        // The promise shrinks as the time passes: a queue that was topped up would finish last.
-        self.busy_for = match self.offers.load.missing() {
-            0 => self.busy_for.saturating_sub(passed * IDLE_CREDIT),
-            _ => (self.busy_for + passed).min(self.promise),
-        };
         if self.offers.load.of(Need::Move) == 0 {
             self.moved_at = now;
         }
     }
 
-    fn blocks_in(&self, time: Duration) -> usize {
-        time.max(PROMISE_MIN).div_duration_f64(self.block_time).ceil() as usize
-    }
-
-    fn fits(&self, source: u16, need: Need, limit: usize, capacity: &Capacity) -> bool {
+    fn fits(&self, source: u16, need: Need, capacity: &Capacity) -> bool {
+        let limit = self.limit;
         let source = &self.offers.sources[usize::from(source)];
-        let share = |limit| match source.failures {
+        let share = match source.failures {
             FAILURES_MAX => SHARE_MIN,
             _ => capacity.share_of(limit),
         };
         let (slots, moves) = (capacity.slots[need as usize], self.offers.load.of(Need::Move));
         if need == Need::Move {
-            let limit = self.blocks_in(self.promise);
-            return self.len() < slots && moves < limit && source.load.of(need) < share(limit);
+            return self.len() < slots && moves < limit && source.load.of(need) < share;
         }
         // The first two copies may take the place of third ones.
         let yielding =
             if need == Need::ThirdCopy { 0 } else { self.offers.load.of(Need::ThirdCopy) };
         self.len() - moves < slots
             && self.offers.load.missing() - yielding < limit
-            && source.load.missing() < share(limit)
+            && source.load.missing() < share
     }
 
     /// Withdraws the least urgent offers of each source that has more than `share`.

@@ -61,16 +61,13 @@ fn a_block_with_two_sources_is_fetched_once_at_the_cap_and_the_most_urgent_first
 }
 
 #[test]
-fn it_promises_only_what_it_can_fetch_by_its_first_deadline() {
+fn it_promises_only_what_it_can_fetch_by_the_deadline() {
     let mut rig = Rig::new();
     assert_eq!(rig.offer(1, 0..1500, ThirdCopy, &ROOMY), 1000);
     assert!(rig.0.is_crowded(rig.1));
     (0..500).for_each(|_| drop(rig.deliver()));
-    assert_eq!(rig.offer(2, 1000..1500, ThirdCopy, &ROOMY), 0);
+    assert_eq!(rig.offer(2, 1000..2000, ThirdCopy, &ROOMY), 500);
     while rig.deliver().is_some() {}
-    assert_eq!(rig.offer(2, 1000..1500, ThirdCopy, &ROOMY), 180, "it has had no rest");
-    while rig.deliver().is_some() {}
-    rig.1 += 500 * SECOND;
     assert_eq!(rig.offer(2, 2000..4000, ThirdCopy, &ROOMY), 1000);
 }
 
