@@ -224,7 +224,9 @@ impl Room {
             let vacancy = self.measure(route).await?;
             let needed = self.state.lock().needed;
             if let Some(vacancy) = vacancy {
-                if needed > vacancy.usable.max(turn.promised()) {
+                // Uploads that a holder's restart made permanent are out of the usable room already.
+                let hidden = self.state.lock().stored.saturating_sub(vacancy.uploading);
+                if needed > vacancy.usable.saturating_add(hidden).max(turn.promised()) {
                     return Err(Trouble::Refused(Refusal::Full));
                 }
                 let is_behind = (vacancy.is_contested() || turn.promised() > 0)
@@ -286,9 +288,10 @@ impl State {
     fn grant(&mut self, needed: u32, usable: u32, is_promised: bool) {
         (self.granted, self.uploads_left) = match is_promised {
             true => (needed, u32::MAX),
-            false => {
-                (usable.min(needed.saturating_add(PLENTY_STRIPES)), (usable / LOOKS_MIN).max(1))
-            }
+            false => (
+                usable.clamp(needed, needed.saturating_add(PLENTY_STRIPES)),
+                (usable / LOOKS_MIN).max(1),
+            ),
         };
         let has_seen_rivals =
             self.first_upload_at.is_some_and(|at| at.elapsed() >= RIVALS_SHOW_AFTER);
