@@ -32,6 +32,7 @@ Copying from 4 of 8 would meet every quorum, but two halves could then each star
 
 - With one stage, the first server to finish names the new seats, and the rest then need a majority of those, who are still empty. Hence *informed* before *ready*.
 - Believing the newest history lets one liar stop all its groups. The most named one is believed.
+- Every server searched 96 holders for each new group, which joins most pairs of a large fleet at the first grant. Now only a server that came later does.
 - Without the seats' id in the signature, votes from before and after a change add up to two quorums.
 
 ## The disk

@@ -4,7 +4,8 @@
     scripts/upgrade.py --old PATH_TO_0.3_PROGRAM [--servers 30] [--seed 1]
 
 Clients of both versions read, follow, pay and post throughout. One holder is down during the
-upgrade, and comes back late with 0.3. The script fails if a promise is broken.
+upgrade, and comes back late with 0.3. One of the three stewards keeps 0.3 until then. The script
+fails if a promise is broken.
 """
 
 from __future__ import annotations
@@ -22,6 +23,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import count, pairwise
 from pathlib import Path
 from typing import Any
@@ -29,7 +31,7 @@ from typing import Any
 from history.load import Job, running
 from testnet import PROGRAM, Client, CommandError, Document, in_parallel, run
 
-STEWARDS, GRACE_SECONDS = 3, 10
+GRACE_SECONDS = 10
 STRIPE_BYTES = 512 << 10
 FETCH_SECONDS_MAX, WAIT_SECONDS_MAX = 60, 300
 FILE_SIZES = [10_000, 100_000, 400_000, 1_000_000] * 3
@@ -38,7 +40,7 @@ MEMO_BYTES = 10_000
 ALLOWANCE_TOKENS = 256
 # The pass whose home is copied. Its owner spends most of it before the upgrade.
 COPIED_TOKENS, SPENT_BEFORE = 24, 18
-LATE_SERVER = 1
+LATE_SERVER, LATE_STEWARD = 1, 2
 
 Json = dict[str, Any]
 
@@ -104,14 +106,15 @@ class Fleet:
         for fault in ["kill", "restart"]:
             self.testnet(version, "fault", *flags, fault, index)
 
-    def status(self) -> Json:
+    def status(self, version: str = "0.4", steward: int = 0) -> Json:
         """The command prints it even when it fails, as it does while a steward is down."""
-        words = ["steward", "status", "--json", "--dir", str(self.dir / "stewards/0")]
-        done = subprocess.run([PROGRAM, *words], capture_output=True, check=False)
+        folder = str(self.dir / "stewards" / str(steward))
+        words = [self.programs[version], "steward", "status", "--json", "--dir", folder]
+        done = subprocess.run(words, capture_output=True, check=False)
         return dict(json.loads(done.stdout or "{}"))
 
-    def present(self) -> int:
-        servers = self.status().get("servers", [])
+    def present(self, version: str = "0.4", steward: int = 0) -> int:
+        servers = self.status(version, steward).get("servers", [])
         return sum(it["standing"] == "present" for it in servers)
 
     def new_pass(self, name: str, tokens: int) -> Path:
@@ -168,7 +171,7 @@ class Workload:
         self.secret = fleet.folder / "news.feed"
         words = ["feed", "create", "--output", self.secret, "--name", "News"]
         address = run(*words, program=fleet.programs["0.3"])
-        self.post("poster 0.3")
+        self.outcomes["poster 0.3"].attempt(lambda: self.post("poster 0.3"))
         for version in versions:
             self.clients[f"follower {version}"].run("follow", stdin=address)
         self.copy_the_owners_home()
@@ -235,8 +238,9 @@ class Workload:
         for name in ["payer 0.3", "poster 0.3", "owner 0.3"]:
             self.clients[name].run("client", "stop")
             self.clients[name] = self.start(name, "0.4")
-        self.post("poster 0.3")
-        self.outcomes["payer 0.3"].attempt(lambda: self.publish("payer 0.3"))
+        for name, write in [("poster 0.3", self.post), ("payer 0.3", self.publish)]:
+            if not self.outcomes[name].attempt(partial(write, name)):
+                self.breaches.append(f"{name} cannot write after its own upgrade")
         self.clients["thief 0.4"] = self.start("thief 0.4")
         for name in ["thief 0.4", "owner 0.3"]:
             self.spend_all(name)
@@ -252,10 +256,10 @@ class Workload:
         print(f"three copies of a home with {COPIED_TOKENS} tokens stored {stored}")
         if not SPENT_BEFORE <= stored <= COPIED_TOKENS:
             self.breaches.append(f"{COPIED_TOKENS} tokens paid for {stored} stripes")
-        for name in ["payer 0.3", "payer 0.4"]:
+        for name in ["payer 0.3", "payer 0.4", "poster 0.3", "poster 0.4"]:
             left = allowance(self.clients[name])["left_bytes"] // STRIPE_BYTES
             stored = len(self.outcomes[name].successes)
-            print(f"{name} paid {ALLOWANCE_TOKENS - left} tokens for {stored} stripes")
+            print(f"{name} paid {ALLOWANCE_TOKENS - left} tokens for {stored} writes")
 
     def check_feed(self) -> None:
         for name in ["follower 0.3", "follower 0.4"]:
@@ -279,24 +283,23 @@ class Workload:
 def upgrade(
     fleet: Fleet, work: Workload, rest_seconds: float, order: random.Random
 ) -> None:
-    """Restarts every node with the new program, and waits until writes are taken again."""
+    """Restarts all but two nodes with the new program, and waits until writes are taken again."""
     fleet.testnet("0.3", "fault", "kill", LATE_SERVER)
     wait_for("the stopped server is dropped", lambda: fleet.present() < fleet.servers)
     nodes = [("server", it) for it in range(fleet.servers) if it != LATE_SERVER]
-    nodes += [("steward", it) for it in range(STEWARDS)]
+    nodes += [("steward", it) for it in range(LATE_STEWARD)]
     order.shuffle(nodes)
-    start, last_server = time.monotonic(), 0.0
+    start = time.monotonic()
     for role, index in nodes:
         time.sleep(rest_seconds)
         fleet.restart("0.4", role, index)
-        last_server = time.monotonic() if role == "server" else last_server
     restarted = time.monotonic()
     wait_for("the network switches", lambda: fleet.status().get("switched_over", False))
     switched = time.monotonic()
     wait_for("writes are taken", lambda: work.has_written_since(restarted))
     end = time.monotonic()
     print(f"{len(nodes)} restarts took {restarted - start:.0f} s")
-    print(f"switched over at most {switched - last_server:.0f} s after the last server")
+    print(f"switched over at most {switched - restarted:.0f} s after the last")
     for role in ["unlimited", "payer", "poster"]:
         both = [work.outcomes[f"{role} {it}"].successes for it in fleet.programs]
         gap = Outcomes(sorted(both[0] + both[1])).longest_gap(start, end)
@@ -312,6 +315,9 @@ def bring_back_late_server(fleet: Fleet, work: Workload) -> None:
         work.breaches.append(f"the server that came back with 0.3 is {old}")
     fleet.restart("0.4", "server", LATE_SERVER)
     wait_for("it is taken back", lambda: fleet.present() == fleet.servers)
+    # That takes a second vote, so the old steward has accepted a list that switches over.
+    wait_for("0.3 agrees", lambda: fleet.present("0.3", LATE_STEWARD) == fleet.servers)
+    fleet.restart("0.4", "steward", LATE_STEWARD)
 
 
 def main() -> int:

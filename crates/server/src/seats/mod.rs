@@ -14,12 +14,20 @@ mod calls;
 mod history;
 mod round;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use shelf_net::{
     host::Pool,
+    placement::HOLDER_HOUSES,
     roster::Roster,
     rpc::Router,
     seats::{Group, Seats},
@@ -70,6 +78,9 @@ pub struct Handover<T> {
     table: Arc<T>,
     /// The groups in which this server has or has had a seat.
     groups: Mutex<BTreeMap<Group, GroupState>>,
+    /// This server was a present holder before anyone could vote. A seat of its own cannot have
+    /// come from strangers, so it does not search the fleet for them.
+    is_founder: AtomicBool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -101,7 +112,12 @@ impl<T: Table> Handover<T> {
         mut saved: Vec<History>,
         router: &mut Router,
     ) -> Arc<Self> {
-        let this = Arc::new(Self { node: node.clone(), table, groups: Mutex::default() });
+        let this = Arc::new(Self {
+            node: node.clone(),
+            table,
+            groups: Mutex::default(),
+            is_founder: AtomicBool::new(false),
+        });
         saved.sort_by_key(History::revision);
         for history in saved {
             let state =
@@ -155,7 +171,15 @@ impl<T: Table> Handover<T> {
         loop {
             let (generation, since) = (directory.generation(), Instant::now());
             let roster = directory.current();
-            let is_active = self.table.is_in_use(&roster) && self.take_seats(&roster);
+            let house = roster.member(&self.node.id).map(|me| me.house);
+            let is_holder = house.is_some_and(|house| HOLDER_HOUSES.contains(&house));
+            let is_in_use = self.table.is_in_use(&roster);
+            self.is_founder
+                .fetch_or(is_holder && !(is_in_use && roster.is_switched_over()), Relaxed);
+            let is_active = is_holder && is_in_use;
+            if is_active {
+                self.take_seats();
+            }
             while is_active && directory.generation() == generation {
                 let unready = self.unready(&roster);
                 if unready.is_empty() {
@@ -174,18 +198,16 @@ impl<T: Table> Handover<T> {
         }
     }
 
-    /// Starts to follow the groups in which this server has a new seat. Says whether it is present.
-    fn take_seats(&self, roster: &Roster) -> bool {
-        let me = roster.member(&self.node.id);
-        let is_holder =
-            me.is_some_and(|me| shelf_net::placement::HOLDER_HOUSES.contains(&me.house));
-        for group in Group::all().filter(|_| is_holder) {
-            let state = self.behind(group);
-            if state.seats.include(&self.node.id) {
-                self.groups.lock().entry(group).or_insert(state);
+    /// Starts to follow the groups in which this server has a new seat.
+    fn take_seats(&self) {
+        for group in Group::all() {
+            if !self.groups.lock().contains_key(&group) {
+                let state = self.behind(group);
+                if state.seats.include(&self.node.id) {
+                    self.groups.lock().insert(group, state);
+                }
             }
         }
-        is_holder
     }
 
     /// A server that has lost its seat follows the group until the new seats are ready. After that

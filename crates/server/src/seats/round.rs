@@ -1,6 +1,8 @@
 //! One round of catching up: ask every group's servers, copy what they have, and move on a stage.
 
-use std::{collections::BTreeMap, marker::PhantomData, time::Duration};
+use std::{
+    collections::BTreeMap, marker::PhantomData, sync::atomic::Ordering::Relaxed, time::Duration,
+};
 
 use futures::{StreamExt, future::join_all, stream};
 use shelf_net::{
@@ -99,6 +101,7 @@ impl<T: Table> Handover<T> {
         let mut questions = BTreeMap::<ServerId, (Member, Vec<(Group, SeatsId)>)>::new();
         for (group, state) in groups {
             let others = match (&state.lead, &state.history) {
+                (Lead::Search, _) if self.is_founder.load(Relaxed) => Vec::new(),
                 (Lead::Search, _) => {
                     Seats::of(roster, *group, SEARCH_WIDTH * T::SEATS).members().to_vec()
                 }
