@@ -15,3 +15,17 @@ Lists do not say which server runs what. The list with the vote marks every olde
 Waiting for every server would let one absent volunteer block all writes. Dropping a tenth at once is what P3 allows, and they get 12 grace periods first.
 
 A 0.3 server that comes back late stays silent. Its vouchers have another form and label, and its calls other kinds, so no 0.4 server counts them.
+
+## Runs
+
+`scripts/upgrade.py`, with 30 real servers and a grace period of 10 s, on one overloaded machine. A debug build of 0.4 met the release of 0.3.
+
+| Order | Restarts took | No token was taken for | No post for | Slowest fetch | Stripes from 24 copied tokens |
+|---|---|---|---|---|---|
+| 2 | 227 s | 132 s | 156 s | 2.4 s | 24 |
+| 3 | 96 s | 88 s | 70 s | 2.4 s | 24 |
+
+The network switched over within a second of the last restart, every fetch was exact, and no feed forked. A pass with no limit published throughout.
+As a control, a build that does not copy spent tokens from 0.3 stored 47 stripes for 24 tokens on 21 servers, and the script failed.
+
+In the first run above, the 0.3 poster paid one token more than its posts needed. 0.3 cannot be told why it is refused, so it may give up on a token that it has offered.
