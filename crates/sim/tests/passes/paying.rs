@@ -15,7 +15,6 @@ use shelf_sim::{
     Plan, World,
     cluster::{Lie, SimServer},
 };
-use tokio::time::timeout;
 
 use super::*;
 
@@ -62,12 +61,21 @@ impl Reporter {
 
     /// Uploads all of `content`, and is cancelled while no seal works.
     async fn upload_only(&self, cluster: &Cluster, content: &[u8]) {
-        let no_seals: Lie = Arc::new(|honest, errand| match errand {
-            Errand::Seal { .. } => async { Err(Refusal::Busy) }.boxed(),
+        let sealing = Arc::new(tokio::sync::Notify::new());
+        let noted = sealing.clone();
+        let no_seals: Lie = Arc::new(move |honest, errand| match errand {
+            Errand::Seal { .. } => {
+                noted.notify_one();
+                async { Err(Refusal::Busy) }.boxed()
+            }
             errand => async move { honest.answer(errand).await }.boxed(),
         });
         set_lie(cluster, Some(no_seals));
-        assert!(timeout(55 * SECOND, self.publish(content)).await.is_err());
+        tokio::select! {
+            biased;
+            outcome = self.publish(content) => panic!("{:?}", outcome.err()),
+            () = sealing.notified().then(|()| sleep(5 * SECOND)) => {}
+        }
         set_lie(cluster, None);
         assert_eq!(self.due(&draft(content).plan()).await, 0);
     }
