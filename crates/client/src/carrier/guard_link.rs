@@ -3,7 +3,6 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use shelf_net::{
-    circuit::window::round_trip_max,
     identity::ServerId,
     lane::{CIRCUITS_PER_LINK, Direction},
     link::{
@@ -145,23 +144,19 @@ impl GuardLink {
         let gap = gaps.max().unwrap_or_default();
         let patience = {
             let mut guards = self.shared.guards.lock();
-            if self.count(Circuit::has_served) > 0 {
+            let serving = self.circuits.values().filter(|circuit| circuit.has_served());
+            if let Some(round_trip) = serving.filter_map(Circuit::round_trip).min() {
                 guards.served(now);
+                guards.round_trip = round_trip;
             }
             guards.circuit_patience.observe(gap, now);
-            guards.circuit_patience.limit(self.round_trip())
+            guards.circuit_patience.limit(guards.round_trip)
         };
         let (timeout, has_spare) =
             (timing::handshake_timeout(&self.schedule), self.count(Circuit::is_spare) > 0);
         self.close_where(now, true, |circuit| circuit.has_failed(timeout, patience, has_spare));
         self.retire_one(now);
         self.run_spares(now);
-    }
-
-    /// The shortest round trip of a running circuit, or the longest that one may have.
-    fn round_trip(&self) -> Duration {
-        let known = self.circuits.values().filter_map(Circuit::round_trip).min();
-        known.unwrap_or(round_trip_max(self.shared.lane))
     }
 
     fn count(&self, test: impl Fn(&Circuit) -> bool) -> usize {
@@ -453,7 +448,7 @@ impl Endpoint for GuardLink {
         let circuits = self.count(Circuit::is_usable).min(CIRCUITS_PER_LINK);
         let mut guards = self.shared.guards.lock();
         let (due_at, patience) =
-            (self.liveness.due_at(), guards.link_patience.limit(self.round_trip()));
+            (self.liveness.due_at(), guards.link_patience.limit(guards.round_trip));
         let (overdue_at, silent_at) = (due_at + patience / 2, due_at + patience);
         let leave_at = if now >= overdue_at { guards.overdue(&self.guard, now) } else { None };
         guards.report(&self.guard, LinkHealth { silent: now >= silent_at, circuits }, now);

@@ -36,9 +36,9 @@ impl Patience {
     /// The longest delay that is not yet a failure.
     ///
     /// A lost packet is late by a few of its link's round trips, so the first loss on a long path
-    /// must not look like a failure. `round_trip` is a circuit's shortest.
+    /// must not look like a failure. `round_trip` is a circuit's shortest, rounded up to a tick.
     pub fn limit(&self, round_trip: Duration) -> Duration {
-        let for_a_loss = (round_trip + self.lane.tick()).min(LOSS_DELAY_MAX);
+        let for_a_loss = round_trip.min(LOSS_DELAY_MAX);
         let limits = timing::patience(self.lane);
         (2 * self.worst[0].max(self.worst[1])).max(for_a_loss).clamp(limits.start, limits.end)
     }
@@ -61,8 +61,8 @@ mod tests {
             (1900, 60_000, 2000),
         ] {
             patience.observe(ms(delay), start + ms(at));
-            assert_eq!(patience.limit(ms(100)), ms(limit), "at {at} ms");
+            assert_eq!(patience.limit(ms(200)), ms(limit), "at {at} ms");
         }
-        assert_eq!(Patience::new(Lane::Reader, start).limit(ms(300)), LOSS_DELAY_MAX);
+        assert_eq!(Patience::new(Lane::Reader, start).limit(ms(400)), LOSS_DELAY_MAX);
     }
 }

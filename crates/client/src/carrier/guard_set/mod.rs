@@ -5,10 +5,11 @@
 #[cfg(test)]
 mod tests;
 
-use std::{cmp::Reverse, sync::Arc};
+use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use futures::task::AtomicWaker;
 use shelf_net::{
+    circuit::window::round_trip_max,
     identity::ServerId,
     lane::{CIRCUITS_PER_LINK, Lane, WARM_LINKS},
 };
@@ -35,6 +36,8 @@ pub struct GuardSet {
     pub crowded_until: Option<Instant>,
     /// When a cell last came.
     served_at: Option<Instant>,
+    /// The shortest of the circuits that last brought cells. A link that takes over has none yet.
+    pub round_trip: Duration,
     /// For the batches of active links.
     pub link_patience: Patience,
     /// For the cells of running circuits.
@@ -108,6 +111,7 @@ impl GuardSet {
             refused_at: None,
             crowded_until: None,
             served_at: None,
+            round_trip: round_trip_max(lane),
             link_patience: Patience::new(lane, now),
             circuit_patience: Patience::new(lane, now),
         }
