@@ -169,3 +169,22 @@ fn a_fetch_that_was_retrying_when_it_was_frozen_gets_its_time_again() {
         assert!(fetch.await.unwrap().unwrap() == content);
     });
 }
+
+#[test]
+fn a_fetch_wins_back_what_a_frozen_guard_cost_it() {
+    for seed in 0..4 {
+        World::run(seed, async |world| {
+            let cluster = start(&world, 2);
+            let content = world.random_bytes(300_000);
+            let key = cluster.publish(&content).await.unwrap();
+            let client = cluster.reader();
+            sleep(8 * SECOND).await;
+            let freeze = async {
+                sleep(2 * SECOND).await;
+                cluster.server(&client.carrier().paths()[0][0]).machine.pause();
+            };
+            let (added, ()) = tokio::join!(added_wait(&client, &key, &content), freeze);
+            assert!(added < Duration::from_millis(400), "seed {seed}: {added:?}");
+        });
+    }
+}

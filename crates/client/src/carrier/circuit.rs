@@ -46,7 +46,7 @@ pub struct Circuit {
 struct Running {
     window: Window,
     pipe: PipeEnd,
-    is_long_lived: bool,
+    role: Role,
     has_served: bool,
     /// Cells that have come since it was last aged.
     new_cells: u32,
@@ -90,12 +90,22 @@ impl Circuit {
         self.handshake.is_none() && self.running.is_none() && !self.stalled
     }
 
-    pub fn is_running(&self) -> bool {
+    /// Whether it sends cells.
+    pub fn is_sending(&self) -> bool {
         self.running.as_ref().is_some_and(|running| running.draining.is_none())
     }
 
+    /// Whether it is one of those that its link always keeps running.
+    pub fn is_running(&self) -> bool {
+        self.is_sending() && !self.is_relief()
+    }
+
+    pub fn is_relief(&self) -> bool {
+        self.is_sending() && self.running.as_ref().is_some_and(|it| it.role == Role::Relief)
+    }
+
     pub fn is_draining(&self) -> bool {
-        self.running.is_some() && !self.is_running()
+        self.running.is_some() && !self.is_sending()
     }
 
     pub fn is_usable(&self) -> bool {
@@ -117,7 +127,8 @@ impl Circuit {
     }
 
     pub fn is_long_lived(&self) -> bool {
-        self.is_running() && self.running.as_ref().is_some_and(|running| running.is_long_lived)
+        self.is_running()
+            && self.running.as_ref().is_some_and(|running| running.role == Role::LongLived)
     }
 
     /// Starts its cells. It is due to end at `ends_at`, or without that after a life drawn for its role.
@@ -137,7 +148,7 @@ impl Circuit {
         self.running = Some(Running {
             window: Window::new(self.lane),
             pipe: PipeEnd::open(shared.clone(), hops, self.lane, role, retire_at),
-            is_long_lived,
+            role,
             has_served: false,
             new_cells: 0,
             deficit: Duration::ZERO,

@@ -7,8 +7,11 @@ use shelf_net::{
     lane::{CIRCUITS_PER_LINK, Direction},
     link::{
         Endpoint, LinkError, Outbox,
-        frame::{CircuitId, Frame, Kind, MODE_ACTIVE, MODE_FAILOVER, MODE_WARM, NO_CIRCUIT},
-        schedule::{Mode, Schedule},
+        frame::{
+            CircuitId, Frame, Kind, MODE_ACTIVE, MODE_FAILOVER, MODE_WARM, NO_CIRCUIT,
+            OPENS_WITH_RELIEF,
+        },
+        schedule::{Mode, Schedule, relief_time},
     },
     roster::UPDATE_BYTES_MAX,
     wire,
@@ -105,7 +108,7 @@ impl GuardLink {
         self.schedule.end_opening();
         self.awaits_opening = Some(now);
         self.liveness.set_mode(mode, now);
-        self.close_where(now, false, |it| it.is_running() || it.is_draining());
+        self.close_where(now, false, |it| it.is_sending() || it.is_draining());
         self.circuits.values_mut().for_each(Circuit::restart_clock);
         let body = match mode {
             Mode::Warm => MODE_WARM,
@@ -252,6 +255,19 @@ impl GuardLink {
         }
     }
 
+    /// Runs a third circuit in the room of the opening beat, if that leaves a spare.
+    fn run_relief(&mut self, now: Instant) {
+        if self.is_active()
+            && self.count(Circuit::is_spare) > 1
+            && let Some(id) = self.best_spare(|_| true, now)
+        {
+            let (guard, ends_at) = (self.guard.contact.id, now + relief_time(self.shared.lane));
+            let circuit = self.circuits.get_mut(&id).expect("it was just found");
+            circuit.run(&self.shared, guard, pipe::Role::Relief, Some(ends_at), now);
+            self.outbox.push(Kind::Run, id, &[]);
+        }
+    }
+
     fn run(&mut self, id: CircuitId, now: Instant) {
         let is_long_lived = self.count(Circuit::is_long_lived) == 0;
         let circuit = self.circuits.get_mut(&id).expect("the caller found it");
@@ -373,6 +389,11 @@ impl Endpoint for GuardLink {
             return Err(LinkError::Silent);
         }
         self.schedule.advance(now);
+        for (id, circuit) in self.circuits.iter_mut().filter(|(_, it)| it.is_relief()) {
+            if circuit.should_retire(now) {
+                circuit.drain(*id, &mut self.outbox);
+            }
+        }
         self.draw_paths(now);
         self.run_spares(now);
         while self.build_one(now).is_some() && self.schedule.is_opening() {}
@@ -391,7 +412,7 @@ impl Endpoint for GuardLink {
             && self.count(Circuit::is_running) == CIRCUITS_PER_LINK;
         self.batches += 1;
         let resting = crowded.then_some(self.batches % CIRCUITS_PER_LINK);
-        let running = self.circuits.iter_mut().filter(|(_, circuit)| circuit.is_running());
+        let running = self.circuits.iter_mut().filter(|(_, circuit)| circuit.is_sending());
         for (index, (id, circuit)) in running.enumerate() {
             if resting != Some(index) {
                 circuit.queue_cell(*id, &mut self.outbox);
@@ -411,7 +432,12 @@ impl Endpoint for GuardLink {
         }
         match (frame.kind, self.circuits.get_mut(&id)) {
             (Kind::Close, _) if id == NO_CIRCUIT => return Err(LinkError::Refused),
-            (Kind::Mode, _) => self.begin_opening(now),
+            (Kind::Mode, _) => {
+                if frame.body == OPENS_WITH_RELIEF && self.awaits_opening.is_some() {
+                    self.run_relief(now);
+                }
+                self.begin_opening(now);
+            }
             (Kind::Roster, _) => self.take_roster_piece(frame.body)?,
             (kind, Some(circuit)) => {
                 if circuit.handle_frame(frame, &mut self.outbox).is_err() {

@@ -109,7 +109,7 @@ impl Shared {
     fn pipes_for(&self, role: Role) -> &Pipes {
         match role {
             Role::LongLived | Role::ShortLived => &self.pipes,
-            Role::Keys | Role::Feed | Role::Unused => &self.fast_pipes,
+            Role::Relief | Role::Keys | Role::Feed | Role::Unused => &self.fast_pipes,
         }
     }
 }

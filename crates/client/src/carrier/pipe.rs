@@ -31,6 +31,8 @@ pub enum Role {
     /// One of the steady link's two, which any flow may use.
     LongLived,
     ShortLived,
+    /// A third, for about a second after a change of guard. Only fetches use it.
+    Relief,
     /// A fast start's, for fetches and for flows that keep to it.
     Keys,
     /// A fast start's, only for flows that keep to it.

@@ -15,6 +15,8 @@ pub const MODE_WARM: &[u8] = &[0];
 pub const MODE_ACTIVE: &[u8] = &[1];
 /// The body that makes it active in place of a link that failed, which may use the guard's reserve.
 pub const MODE_FAILOVER: &[u8] = &[2];
+/// The body of a guard's `Mode` that lets the link run one more circuit while it opens.
+pub const OPENS_WITH_RELIEF: &[u8] = &[1];
 
 const BUFFER_BYTES_MIN: usize = 1024;
 const READ_BYTES_MAX: usize = 64 * 1024;

@@ -45,6 +45,16 @@ pub fn opening_time(lane: Lane) -> Duration {
     lane.longer_of(Duration::from_secs(2), 6)
 }
 
+/// For how long a link that has just become active can run one more circuit, in the room that
+/// opening gives it. That makes up for the time which the change of guard took.
+pub fn relief_time(lane: Lane) -> Duration {
+    let [opening, steady] =
+        [Beat::opening, Beat::steady].map(|beat| beat(lane, Mode::Active, Direction::Down).bytes);
+    let cell = HEADER_BYTES + lane.cell_bytes(Direction::Down, 2);
+    // The rest of the opening is for its first cell's round trip.
+    opening_time(lane) * 4 / 5 * (opening - steady).min(cell) as u32 / cell as u32
+}
+
 impl Beat {
     /// The beat of a link that has finished opening.
     pub const fn steady(lane: Lane, mode: Mode, direction: Direction) -> Self {

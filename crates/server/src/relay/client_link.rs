@@ -11,8 +11,9 @@ use shelf_net::{
         Endpoint, LinkError,
         frame::{
             BULK_PART_BYTES_MAX, Frame, Kind, MODE_ACTIVE, MODE_FAILOVER, MODE_WARM, NO_CIRCUIT,
+            OPENS_WITH_RELIEF,
         },
-        schedule::{Beat, Mode, Schedule},
+        schedule::{Beat, Mode, Schedule, relief_time},
     },
     wire,
 };
@@ -53,6 +54,8 @@ pub struct ClientLink {
     opening_rate: Option<Share>,
     /// Whether the link is warm, and still waits for room to open.
     awaits_opening: bool,
+    /// Until then the link may run one more circuit.
+    relief_until: Instant,
     /// Ticks left before a refused link is dropped, which lets the refusal out.
     refused: Option<u8>,
     new_phase: Option<Duration>,
@@ -78,6 +81,7 @@ impl ClientLink {
             active: None,
             opening_rate: None,
             awaits_opening: false,
+            relief_until: now,
             refused: None,
             new_phase: None,
             bytes: Meter::new(now),
@@ -129,9 +133,18 @@ impl ClientLink {
         // A warm link's steady beat would take minutes over each circuit.
         self.awaits_opening = self.opening_rate.is_none() && mode == Mode::Warm;
         match self.opening_rate {
+            Some(_) if mode == Mode::Active && !relief_time(lane).is_zero() => {
+                // The client's frames may be late by as much as the link survives.
+                self.relief_until = now + DEAD_AFTER;
+                self.port.queue.lock().push(Kind::Mode, NO_CIRCUIT, &[OPENS_WITH_RELIEF]);
+            }
             Some(_) => self.port.queue.lock().push(Kind::Mode, NO_CIRCUIT, &[]),
             None => self.schedule.end_opening(),
         }
+    }
+
+    fn running_max(&self, now: Instant) -> usize {
+        CIRCUITS_PER_LINK + usize::from(now < self.relief_until)
     }
 
     fn answer_ping(&mut self, now: Instant) {
@@ -196,6 +209,9 @@ impl Endpoint for ClientLink {
         if self.port.met_no_room.swap(false, Relaxed) && served == 0 {
             self.make_room();
         }
+        if self.port.running() > self.running_max(now) {
+            return Err(LinkError::Violation);
+        }
         self.schedule.advance(now);
         self.opening_rate.take_if(|_| !self.schedule.is_opening());
         if self.awaits_opening && self.refused.is_none() {
@@ -253,7 +269,7 @@ impl Endpoint for ClientLink {
             Kind::Create if self.port.circuits() < CIRCUITS_MAX => {
                 Hop::create_at_guard(&self.relay, &self.port, self.port.lane, frame);
             }
-            Kind::Run if self.active.is_none() || self.port.running() >= CIRCUITS_PER_LINK => {
+            Kind::Run if self.active.is_none() || self.port.running() >= self.running_max(now) => {
                 return Err(LinkError::Violation);
             }
             Kind::Cell | Kind::Extend | Kind::Probe | Kind::Run | Kind::Close => {

@@ -132,7 +132,8 @@ impl Load {
     pub fn serves(&self, flow: &FlowState) -> bool {
         let is_in_reach = match (flow.reach, self.pipe.role) {
             (Reach::Only(circuit), _) => circuit == self.pipe.serial,
-            (_, Role::LongLived | Role::ShortLived) | (Reach::Fastest, Role::Keys) => true,
+            (_, Role::LongLived | Role::ShortLived)
+            | (Reach::Fastest, Role::Keys | Role::Relief) => true,
             _ => false,
         };
         is_in_reach && self.pipe.owner.get().is_none_or(|owner| *owner == flow.serial)
