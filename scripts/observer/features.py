@@ -35,6 +35,7 @@ TICK_NS = {
     "reader": 100_000_000,
     "desk": 50_000_000,
     "newsroom": 40_000_000,
+    "sprint": 50_000_000,
 }
 # Between relays, `pocket` has room and beats for six more circuits than it runs.
 RELAY_TICK_NS = TICK_NS | {"pocket": TICK_NS["pocket"] // 7}
@@ -44,6 +45,7 @@ CIRCUIT_RATE = {
     "reader": 17_000,
     "desk": 270_000,
     "newsroom": 4_300_000,
+    "sprint": 450_000,
 }
 BLUR_NS = 20_000
 # Packets that are closer than this came from one write.

@@ -9,6 +9,7 @@ import mmap
 import os
 import random
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -27,7 +28,10 @@ import features
 SERVERS = 12
 SLOW_WRITES, STALL_READS, STALL_WORK = 1, 2, 4
 LEAKS = {"leaky": 8, "faint": 16}
-FILE_BYTES = 48 << 20
+# Too long to fetch in a spell: on `newsroom`, and on the lanes that readers use.
+FILE_BYTES, SHORTER_FILE_BYTES = 48 << 20, 8 << 20
+# The lane of a fast start's key circuits stands for a `reader` client in its fast start.
+FAST_START, FAST_START_SECONDS = "sprint", 180
 # Short enough for `pocket` to fetch ahead, and too long for `desk` to finish in a spell.
 STORY_BYTES = 3 << 20
 # It sets the time between editions, so a run with a feed cannot have the usual hour.
@@ -35,7 +39,7 @@ FEED_GRACE_SECONDS = 30
 ACTIVITIES = ["fetch", "fail", "publish", "ahead"]
 WINDOWS_PER_SPELL, LEAD_SECONDS = 2, 0.4
 # Until an activity's first answers come. Fetching ahead begins with a lookup and a page.
-LEAD_TICKS, AHEAD_LEAD_TICKS = 4, 12
+LEAD_TICKS, AHEAD_LEAD_TICKS, AHEAD_LEAD_SECONDS = 4, 12, 1.2
 # Until what an activity set going has left the circuits, so that idle windows are really idle.
 DRAIN_SECONDS = {"idle": 0.0, "fetch": 2.0, "ahead": 2.0, "fail": 0.5, "freeze": 5.0}
 POCKET_DRAIN_FACTOR = 4
@@ -59,6 +63,7 @@ class Client:
     publishes: bool
     home: Path
     wrapper: list[str] = field(default_factory=list)
+    started_at: float = 0.0
     ports: set[int] = field(default_factory=set)
     windows: list[dict[str, Any]] = field(default_factory=list)
 
@@ -108,17 +113,24 @@ class Run:
         return child
 
     def join(self, net: Path, client: Client) -> None:
-        words = [
-            "--home",
-            client.home,
-            "--network",
-            net / "network.toml",
-            "--lane",
-            client.lane,
-        ]
+        words = ["--home", client.home, "--network", net / "network.toml"]
+        if client.lane != FAST_START:
+            words += ["--steady", "--lane", client.lane]
         words += ["--pass", net / "publish.pass"] * client.publishes
         self.stack.callback(self.program, "client", "stop", "--home", client.home)
-        self.program("client", "start", "--steady", *words, prefix=client.wrapper)
+        client.started_at = time.time()
+        self.program("client", "start", *words, prefix=client.wrapper)
+
+    def keep_fast(self, client: Client, seconds: float) -> None:
+        """Starts again with a new home, unless the fast start will last for `seconds` more."""
+        status = self.program("client", "status", "--json", "--home", client.home)
+        if not json.loads(status)["fast_seconds_left"]:
+            sys.exit("a fast start ended early, so this run is void")
+        if time.time() + seconds > client.started_at + FAST_START_SECONDS:
+            self.program("client", "stop", "--home", client.home)
+            shutil.rmtree(client.home)
+            self.join(self.net, client)
+            time.sleep(3)
 
     def publish_on(
         self, net: Path, capacity: str, size: int, with_feed: bool = False
@@ -154,8 +166,10 @@ class Run:
         # Another network's key is sound, but no courier finds its stripes.
         self.keys["fail"] = self.publish_on(self.folder / "other", "16MiB", 400_000)
         self.program("testnet", "down", "--dir", self.folder / "other")
+        is_slow = {"pocket", "reader", FAST_START}.issuperset(self.args.clients)
+        size = SHORTER_FILE_BYTES if is_slow else FILE_BYTES
         self.keys["fetch"] = self.publish_on(
-            self.net, self.args.capacity, FILE_BYTES, "ahead" in self.args.activities
+            self.net, self.args.capacity, size, "ahead" in self.args.activities
         )
         (self.folder / "small").write_bytes(os.urandom(6000))
         # Clients and houses get cores apart, as machines of their own would have. On shared cores
@@ -254,7 +268,9 @@ class Run:
             name for name in self.args.activities if can_publish or name != "publish"
         ]
         tick = max(features.TICK_NS[client.lane] for client in clients) / 10**9
-        ticks = AHEAD_LEAD_TICKS if "ahead" in busy else LEAD_TICKS
+        lead = max(LEAD_SECONDS, LEAD_TICKS * tick)
+        if "ahead" in busy:
+            lead = max(AHEAD_LEAD_SECONDS, AHEAD_LEAD_TICKS * tick)
         has_pocket = any(client.lane == "pocket" for client in clients)
         length = self.args.window
         busy = ["freeze"] if self.args.setting == "freeze" else busy
@@ -262,9 +278,12 @@ class Run:
             self.switches[clients[0].place] = SLOW_WRITES
         time.sleep(max(STOCKING_SECONDS[c.lane] if c.publishes else 3 for c in clients))
         while time.time() < self.end:
+            for client in clients:
+                if client.lane == FAST_START:
+                    self.keep_fast(client, 2 * (lead + length * WINDOWS_PER_SPELL) + 3)
             activity = random.choice(busy + ["idle"] * len(busy))
             with self.doing(clients, activity):
-                time.sleep(max(LEAD_SECONDS, ticks * tick))
+                time.sleep(lead)
                 spell = time.time_ns()
                 time.sleep(length * WINDOWS_PER_SPELL)
                 for client in clients:
@@ -347,6 +366,8 @@ class Run:
                 if client.lane in ("pocket", "reader")
                 else {client.lane}
             )
+            # A fast start's feed circuits run on the lane of `reader`.
+            alike |= {FAST_START} if "reader" in alike else set()
             if sum(other.lane in alike for other in clients) == 1:
                 for house, name in enumerate(["guard to middle", "middle to courier"]):
                     views[name] = features.relay_links(links, first, house, client.lane)
@@ -389,7 +410,7 @@ def main() -> None:
         nargs="+",
         choices=lanes,
         default=default,
-        help="lanes; + also publishes",
+        help=f"lanes; + also publishes; {FAST_START} is a reader in its fast start",
     )
     parser.add_argument(
         "--activities",
