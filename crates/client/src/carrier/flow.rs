@@ -15,7 +15,7 @@ use tokio::{sync::oneshot, time::Instant};
 
 use super::{
     Carrier,
-    pipe::{Event, Pipe, Serial},
+    pipe::{Event, Pipe, Role, Serial},
 };
 
 /// Tags 1 to this are for small errands. Uploads take the rest, so that no read waits behind one.
@@ -111,6 +111,11 @@ impl CircuitHandle {
     /// The lane whose rate it has half of.
     pub fn lane(&self) -> Lane {
         self.pipe.lane
+    }
+
+    /// Whether it runs on a fast start's link.
+    pub fn is_of_fast_start(&self) -> bool {
+        !matches!(self.pipe.role, Role::LongLived | Role::ShortLived)
     }
 
     /// Its guard, middle and courier. For measurements; never log it (R15).

@@ -7,6 +7,7 @@
 
 mod checklists;
 mod copies;
+mod couriers;
 mod download;
 mod feed;
 mod library;

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{
     Shared, call,
     copies::Reply,
+    couriers::{Choice, Couriers},
     library::Library,
     tasks::{Circuit, Request, Task},
 };
@@ -69,14 +70,16 @@ pub(super) async fn supervise(shared: Arc<Shared>) {
     let (carrier, directory) = (shared.client.carrier(), shared.client.carrier().directory());
     let (mut workers, mut requests) = (Vec::new(), Requests::new());
     let (mut changes, mut generation) = (shared.changes.subscribe(), None);
+    let mut couriers = Couriers::default();
     loop {
         if generation.replace(directory.generation()) != generation {
             shared.change(Library::update_front_page);
         }
         let is_fast = renew(&mut workers, carrier);
+        couriers.update(carrier, Instant::now());
         changes.mark_unchanged();
         let is_idle = shared.library.lock().feeds.is_empty();
-        if assign(&mut workers, &mut shared.library.lock(), &requests) {
+        if assign(&mut workers, &mut couriers, &mut shared.library.lock(), &requests) {
             shared.changes.send_modify(|count| *count += 1);
         }
         tokio::select! {
@@ -105,7 +108,12 @@ fn renew(workers: &mut Vec<Worker>, carrier: &Carrier) -> bool {
 }
 
 /// Makes requests until no circuit has both room and a task. Says whether a task ended without one.
-fn assign(workers: &mut [Worker], library: &mut Library, requests: &Requests) -> bool {
+fn assign(
+    workers: &mut [Worker],
+    couriers: &mut Couriers,
+    library: &mut Library,
+    requests: &Requests,
+) -> bool {
     let (now, mut has_changed) = (Instant::now(), false);
     // Circuits that have their feed go first. The most urgent of the rest gets the best circuit.
     workers.sort_by_key(|it| {
@@ -116,9 +124,10 @@ fn assign(workers: &mut [Worker], library: &mut Library, requests: &Requests) ->
     });
     for at in 0..workers.len() {
         while let Some(bytes_max) = workers[at].room(now)
-            && let Some((address, task)) = choose(&workers[at], workers, library, now)
+            && let Some((address, task)) = choose(&workers[at], workers, couriers, library, now)
         {
             let worker = &mut workers[at];
+            couriers.note(&worker.handle, &address);
             match library.begin(&address, task, worker.circuit, bytes_max) {
                 Some(request) => requests.push(worker.send(address, request)),
                 None => has_changed = true,
@@ -132,6 +141,7 @@ fn assign(workers: &mut [Worker], library: &mut Library, requests: &Requests) ->
 fn choose(
     worker: &Worker,
     all: &[Worker],
+    couriers: &Couriers,
     library: &Library,
     now: Instant,
 ) -> Option<(Address, Task)> {
@@ -144,7 +154,13 @@ fn choose(
     if worker.is_ending(now) {
         return None;
     }
-    let tasks = library.feeds.values().filter_map(|feed| {
+    let only = match couriers.choice(&worker.handle, now) {
+        Choice::Any => None,
+        Choice::Only(address) => Some(address),
+        Choice::Nothing => return None,
+    };
+    let allowed = library.feeds.values().filter(|feed| only.is_none_or(|it| *it == feed.address));
+    let tasks = allowed.filter_map(|feed| {
         let (urgency, task) = feed.next_task(worker.circuit, now)?;
         // A shared circuit's courier may withhold the front page, so others can take it too.
         let can_wait = urgency.can_wait() || library.is_front_page(&feed.address);

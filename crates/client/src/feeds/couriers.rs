@@ -1,0 +1,74 @@
+//! Which feed a circuit may serve during a fast start. A courier that saw two of a reader's feeds
+//! within those minutes, or a feed and a pasted key, could link them by middle and timing (R20).
+
+use std::{collections::BTreeMap, time::Duration};
+
+use shelf_format::feed::Address;
+use shelf_net::{fast_start::LENGTH, identity::ServerId, roster::House};
+use tokio::time::Instant;
+
+use crate::carrier::{Carrier, CircuitHandle};
+
+/// With fewer couriers than this, keeping each to one feed would leave too few to catch up.
+const COURIERS_MIN: usize = 100;
+/// Feeds go back to the steady lane once a fast start has had no circuit for them for this long.
+const WAIT_FOR_CIRCUITS: Duration = Duration::from_secs(5);
+
+/// What couriers have seen of the fast start that is running.
+#[derive(Default)]
+pub(super) struct Couriers {
+    /// `None` for one that carries what the reader asks for.
+    feeds: BTreeMap<ServerId, Option<Address>>,
+    are_many: bool,
+    /// Until when feeds keep off the steady circuits, which share their paths with key circuits.
+    steady_rests_until: Option<Instant>,
+    /// When that fast start ends. It has fewer than 400 circuits, which bounds `feeds`.
+    ends_at: Option<Instant>,
+}
+
+/// What a circuit that has no feed yet may take.
+pub(super) enum Choice<'a> {
+    Any,
+    Only(&'a Address),
+    Nothing,
+}
+
+impl Couriers {
+    pub(super) fn update(&mut self, carrier: &Carrier, now: Instant) {
+        // Between two links of one fast start, what couriers have seen is kept.
+        let Some(fast) = carrier.fast_start() else { return };
+        let waits = fast.tier.key_circuits() > 0;
+        if self.ends_at != Some(fast.ends_at) {
+            let couriers = carrier.directory().current().house(House::Courier).len();
+            *self = Self {
+                feeds: BTreeMap::new(),
+                are_many: couriers >= COURIERS_MIN,
+                steady_rests_until: waits.then(|| fast.ends_at - LENGTH + WAIT_FOR_CIRCUITS),
+                ends_at: Some(fast.ends_at),
+            };
+        }
+        if waits && !carrier.feed_circuits().is_empty() {
+            self.steady_rests_until = Some(fast.ends_at.min(now + WAIT_FOR_CIRCUITS));
+        }
+        let keys = carrier.fast_circuits().into_iter().map(|circuit| circuit.courier());
+        self.feeds.extend(keys.map(|courier| (courier, None)));
+    }
+
+    pub(super) fn choice(&self, circuit: &CircuitHandle, now: Instant) -> Choice<'_> {
+        if !circuit.is_of_fast_start() {
+            let rests = self.steady_rests_until.is_some_and(|until| now < until);
+            return if rests { Choice::Nothing } else { Choice::Any };
+        }
+        match self.feeds.get(&circuit.courier()).filter(|_| self.are_many) {
+            None => Choice::Any,
+            Some(Some(address)) => Choice::Only(address),
+            Some(None) => Choice::Nothing,
+        }
+    }
+
+    pub(super) fn note(&mut self, circuit: &CircuitHandle, address: &Address) {
+        if circuit.is_of_fast_start() {
+            self.feeds.entry(circuit.courier()).or_insert_with(|| Some(address.clone()));
+        }
+    }
+}
