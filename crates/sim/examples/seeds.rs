@@ -96,7 +96,7 @@ fn replay(seed: u64, brief: bool) -> bool {
     let violations: String = report.violations.iter().map(|it| format!(" | {it}")).collect();
     println!(
         "{seed} {} {:?} digest={:016x} seconds={} faults={} publishes={} fetches={} \
-         surrounded={} slowest_fetch={:.1} slowest_repair={}{violations}",
+         fast_fetches={} surrounded={} slowest_fetch={:.1} slowest_repair={}{violations}",
         if violations.is_empty() { "ok" } else { "FAILED" },
         scenario.story,
         report.digest,
@@ -104,6 +104,7 @@ fn replay(seed: u64, brief: bool) -> bool {
         report.faults,
         report.publishes,
         report.fetches,
+        report.fast_fetches,
         report.surrounded,
         report.slowest_fetch.as_secs_f64(),
         report.slowest_repair.as_secs(),

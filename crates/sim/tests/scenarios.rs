@@ -13,15 +13,17 @@ const QUICK_SEEDS: u64 = 12;
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
-    let mut stories = BTreeSet::new();
+    let (mut stories, mut fast_fetches) = (BTreeSet::new(), 0);
     for seed in 0..QUICK_SEEDS {
         let scenario = Scenario::from_seed(seed);
         let report = scenario.run();
         assert_eq!(report.violations, [], "`cargo run -p shelf-sim -- replay {seed}` shows more");
         assert!(report.faults > 0 && report.publishes > 0 && report.fetches > 0);
         stories.insert(scenario.story);
+        fast_fetches += report.fast_fetches;
     }
     assert_eq!(stories, Story::MIX.into());
+    assert!(fast_fetches as u64 > QUICK_SEEDS);
 }
 
 #[test]

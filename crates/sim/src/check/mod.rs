@@ -1,6 +1,7 @@
 //! One checker for each promise. They look only at disks, wires, logs and what clients return.
 
 pub mod exact;
+mod fast;
 pub mod kept;
 pub mod noise;
 pub mod reclaimed;

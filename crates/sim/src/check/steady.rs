@@ -2,6 +2,7 @@
 //!
 //! Links may open, pause or change between warm and active only at times that the scenario
 //! excuses, such as while a guard has a fault (R7). An opening beat must end on time.
+//! A fast start's link is held to its tier in the same way, and has the same excuses.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
@@ -11,7 +12,7 @@ use shelf_net::{
     link::schedule::{Beat, Mode, opening_time},
 };
 
-use super::Verdict;
+use super::{Verdict, fast};
 use crate::{Packet, world::MachineId};
 
 #[derive(Default)]
@@ -19,6 +20,7 @@ pub struct Watch {
     lanes: BTreeMap<MachineId, Lane>,
     /// The last write, for each connection and direction.
     last: BTreeMap<(u64, bool), Write>,
+    fast: fast::Watch,
     breaks: Vec<Break>,
     /// When the links of one client, or of all, may change.
     excuses: Vec<(Option<MachineId>, Range<Duration>)>,
@@ -32,12 +34,12 @@ struct Write {
     since: Duration,
 }
 
-struct Break {
-    client: MachineId,
-    at: Duration,
+pub(super) struct Break {
+    pub client: MachineId,
+    pub at: Duration,
     /// Whether a guard's fault could explain it.
-    excusable: bool,
-    what: String,
+    pub excusable: bool,
+    pub what: String,
 }
 
 impl Watch {
@@ -55,6 +57,9 @@ impl Watch {
             false => (packet.to, Direction::Down),
         };
         let Some(&lane) = self.lanes.get(&client) else { return };
+        if self.fast.see(packet, client, lane, &mut self.breaks) {
+            return;
+        }
         let (at, size) = (packet.at + packet.delay, packet.bytes.len());
         let beats = [Mode::Warm, Mode::Active].map(|mode| {
             (Beat::opening(lane, mode, direction), Beat::steady(lane, mode, direction))
@@ -94,7 +99,8 @@ impl Watch {
                 self.excuses.iter().filter(|(who, _)| who.is_none_or(|id| id == it.client));
             it.excusable && own.any(|(_, time)| time.contains(&it.at))
         };
-        match self.breaks.iter().find(|it| !is_excused(it)) {
+        let early_ends = self.fast.early_ends();
+        match self.breaks.iter().chain(&early_ends).find(|it| !is_excused(it)) {
             Some(Break { at, what, .. }) => Err(format!("at {at:.2?} {what}")),
             None => Ok(()),
         }

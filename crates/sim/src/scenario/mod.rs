@@ -43,6 +43,8 @@ pub struct Report {
     pub faults: usize,
     pub publishes: usize,
     pub fetches: usize,
+    /// Fetches that began during a fast start.
+    pub fast_fetches: usize,
     /// Fetches and publishes that failed while both of the client's couriers lied.
     pub surrounded: usize,
     /// Among the fetches that P3 covers.
@@ -84,7 +86,7 @@ impl Scenario {
     pub fn run(&self) -> Report {
         World::run(self.seed, async |world| {
             world.set_conditions(self.weather);
-            let stage = Stage::new(Cluster::start(&world, self.plan), self.bug);
+            let stage = Stage::new(Cluster::start(&world, self.plan), self.weather, self.bug);
             if self.weather.loss > 0.0 {
                 // To a client, a lost packet is a fault of its guard.
                 stage.note_unsettled(None, Duration::MAX);

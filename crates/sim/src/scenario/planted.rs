@@ -1,7 +1,9 @@
 //! One bug for each checker, planted from outside: in a disk, on the wire or in a result.
 
 use std::{
+    collections::BTreeSet,
     io,
+    mem::take,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -28,7 +30,7 @@ use shelf_store::Disk;
 use tokio::time::sleep;
 
 use crate::{
-    Cluster, Packet,
+    Cluster, Packet, World,
     check::Promise,
     cluster::{Lie, SimServer, addresses},
     world::{SimDisk, Tap},
@@ -56,6 +58,10 @@ pub enum Bug {
     SealsInNameOnly,
     /// Every upload is permanent at once.
     KeepsRemains,
+    /// As `LateWhenBusy`, on a fast start's link alone.
+    FastLateWhenBusy,
+    /// A fast start's link ends when any courier reads a block.
+    FastEndsWhenBusy,
 }
 
 struct NeverSyncs(Arc<SimDisk>);
@@ -63,7 +69,7 @@ struct NeverSyncs(Arc<SimDisk>);
 struct NotesName(Arc<SimDisk>, [u8; 32]);
 
 impl Bug {
-    pub const ALL: [(Self, Promise); 10] = [
+    pub const ALL: [(Self, Promise); 12] = [
         (Self::SkipsSync, Promise::P1),
         (Self::Truncates, Promise::P2),
         (Self::SlowReads, Promise::P3),
@@ -74,6 +80,8 @@ impl Bug {
         (Self::LateBesideDeadGuard, Promise::P6),
         (Self::SealsInNameOnly, Promise::R17),
         (Self::KeepsRemains, Promise::R17),
+        (Self::FastLateWhenBusy, Promise::P6),
+        (Self::FastEndsWhenBusy, Promise::P6),
     ];
 
     /// Whether it shows only on a full network, or only before the first raid.
@@ -113,6 +121,14 @@ impl Bug {
             Self::KeepsRemains => cluster
                 .house(House::Courier)
                 .for_each(|it| it.set_courier_lie(Some(seals_each_upload(cluster)))),
+            Self::FastLateWhenBusy => {
+                return Some(on_busy_fast_link(world, |packet| {
+                    packet.delay = Duration::from_millis(1)
+                }));
+            }
+            Self::FastEndsWhenBusy => {
+                return Some(on_busy_fast_link(world, |packet| packet.reset = true));
+            }
             Self::LateWhenBusy | Self::LateBesideDeadGuard => {
                 let busy = AtomicBool::new(false);
                 return Some(world.tap(move |packet| {
@@ -139,6 +155,19 @@ impl Bug {
 
 fn is_call<C: Call>(packet: &Packet) -> bool {
     packet.call_kind() == Some(C::KIND)
+}
+
+/// Harms what a client next sends on a fast link, after each read of a block.
+fn on_busy_fast_link(world: &World, harm: fn(&mut Packet)) -> Tap {
+    let (mut links, mut is_busy) = (BTreeSet::new(), false);
+    world.tap(move |packet| {
+        is_busy |= is_call::<Get>(packet) && !links.is_empty();
+        if packet.fast_start_asked().is_some() {
+            links.insert(packet.connection);
+        } else if packet.from_dialler && links.contains(&packet.connection) && take(&mut is_busy) {
+            harm(packet);
+        }
+    })
 }
 
 /// Answers a seal with the holders' own signatures, and tells them nothing.

@@ -22,7 +22,7 @@ use super::{
     logs,
 };
 use crate::{
-    Cluster,
+    Cluster, Conditions,
     check::{
         Promise, Verdict, Violation, exact, kept, noise, reclaimed, repaired, saved, steady, timely,
     },
@@ -34,7 +34,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Clients give up after 60 s without progress, so anything this slow hangs.
 const HANG: Duration = Duration::from_secs(600);
 /// How long a client's links may take to settle after it starts.
-const STARTING: Duration = Duration::from_secs(5);
+pub const STARTING: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub struct File {
@@ -51,6 +51,8 @@ pub enum Must {
 
 pub struct Stage {
     pub cluster: Cluster,
+    /// Whether every connection can carry the highest tier of a fast start.
+    pub has_wide_lines: bool,
     bug: Option<Bug>,
     links: Arc<Mutex<steady::Watch>>,
     guard_faults: Arc<Mutex<GuardFaults>>,
@@ -76,10 +78,11 @@ struct Notes {
 }
 
 impl Stage {
-    pub fn new(cluster: Cluster, bug: Option<Bug>) -> Self {
+    pub fn new(cluster: Cluster, weather: Conditions, bug: Option<Bug>) -> Self {
         logs::begin();
         let (links, guard_faults, copies, notes) = Default::default();
-        let stage = Self { cluster, bug, links, guard_faults, copies, notes };
+        let has_wide_lines = weather.buffer_bytes >= 1 << 20;
+        let stage = Self { cluster, has_wide_lines, bug, links, guard_faults, copies, notes };
         stage.note_saved(stage.cluster.seed_stripes.iter().copied());
         stage
     }
@@ -190,9 +193,20 @@ impl Stage {
     }
 
     pub async fn client(&self, lane: Lane) -> SimClient {
-        let machine = self.cluster.world.machine(None);
-        self.links.lock().add(machine.id(), lane);
-        let (client, began) = (self.cluster.client_on(machine, lane), self.now());
+        self.watch(self.cluster.client_on(self.cluster.world.machine(None), lane)).await
+    }
+
+    /// A client with no pass, which asks for a fast start.
+    pub async fn visitor(&self, lane: Lane) -> SimClient {
+        let world = &self.cluster.world;
+        self.watch(self.cluster.visitor(world.machine(None), lane, None, world.rng().random()))
+            .await
+    }
+
+    /// Checks the links of a client that has just been started, and waits until it is ready.
+    async fn watch(&self, client: SimClient) -> SimClient {
+        let (lane, began) = (client.carrier().lane(), self.now());
+        self.links.lock().add(client.machine.id(), lane);
         self.notes
             .borrow_mut()
             .clients
@@ -241,6 +255,8 @@ impl Stage {
 
     pub async fn fetch(&self, client: &SimClient, file: &File, must: Must) {
         let (began, before) = (self.now(), self.surrounded(client));
+        let is_fast = client.carrier().fast_start().is_some();
+        self.notes.borrow_mut().report.fast_fetches += usize::from(is_fast);
         let Ok(mut fetched) = timeout(HANG, client.fetch_bytes(&file.key)).await else {
             let promise = if must == Must::Succeed { Promise::P3 } else { Promise::P2 };
             return self.judge(promise, Err("a fetch neither ends nor fails".to_owned()));

@@ -1,22 +1,22 @@
 //! The plots. Each ends with everything repaired, and every saved file read back.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use futures::future::{join, join_all, join3, join4};
 use rand::{Rng, seq::IndexedRandom};
 use shelf_client::{Draft, Kind, Progress, PublishError};
 use shelf_format::{BLOCK_BYTES, COLUMNS, STRIPE_DATA_BYTES};
-use shelf_net::lane::Lane;
+use shelf_net::{fast_start, lane::Lane};
 use shelf_server::{Server, steward::Order};
 use tokio::{
     io::AsyncReadExt,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use super::{
     faults::{self, Fault},
     one_of,
-    stage::{Must, Stage},
+    stage::{Must, STARTING, Stage},
 };
 use crate::{check::Promise, cluster::SimClient};
 
@@ -24,6 +24,8 @@ const STRIPE_SLOTS: usize = 3 * COLUMNS;
 const FLOOD_STRIPES: usize = 22;
 /// What the `reader` lane is given, which takes it 7 seconds.
 const SMALL_BYTES: usize = 220_000;
+/// What takes `pocket` as long, should it lose its fast start. P3's minute covers no more.
+const POCKET_BYTES: usize = SMALL_BYTES / 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Story {
@@ -58,10 +60,19 @@ impl Story {
         let len = stage.cluster.world.rng().random_range(1..SMALL_BYTES);
         stage.publish(&desk, len, Must::Succeed).await;
         match self {
-            Self::Churn => churn(stage, &desk).await,
-            Self::Turnover => drop(join(churn(stage, &desk), turnover(stage)).await),
-            Self::Outage => outage(stage, &desk).await,
-            Self::Blackout => blackout(stage, &desk).await,
+            Self::Churn => {
+                with_visitor(stage, Must::Succeed, async |it| churn(stage, &desk, it).await).await
+            }
+            Self::Turnover => {
+                let plot = async |it: &_| join(churn(stage, &desk, it), turnover(stage)).await.0;
+                with_visitor(stage, Must::Succeed, plot).await;
+            }
+            Self::Outage => {
+                with_visitor(stage, Must::Try, async |_| outage(stage, &desk).await).await
+            }
+            Self::Blackout => {
+                with_visitor(stage, Must::Try, async |_| blackout(stage, &desk).await).await
+            }
             Self::Raids => return raids(stage, desk).await,
             Self::Flood => flood(stage, &desk).await,
         }
@@ -76,7 +87,34 @@ impl Story {
     }
 }
 
-async fn churn(stage: &Stage, desk: &SimClient) {
+/// Runs `plot` while a client in its fast start keeps fetching. A few stay until that is over.
+async fn with_visitor(stage: &Stage, must: Must, plot: impl AsyncFnOnce(&SimClient)) {
+    let rng = &mut stage.cluster.world.rng();
+    // The fast start of `reader` costs ten times as much to simulate, and needs a wide line.
+    let is_reader = stage.has_wide_lines && rng.random_ratio(1, 6);
+    let visitor = stage.visitor(if is_reader { Lane::Reader } else { Lane::Pocket }).await;
+    let stays = !is_reader && rng.random_ratio(1, 20);
+    let end = Instant::now() + if stays { fast_start::LENGTH + STARTING } else { Duration::ZERO };
+    let is_over = Cell::new(false);
+    let plot = async {
+        plot(&visitor).await;
+        sleep_until(end).await;
+        is_over.set(true);
+    };
+    let fetching = async {
+        loop {
+            sleep(Duration::from_millis(rng.random_range(0..8000))).await;
+            if is_over.get() {
+                return;
+            }
+            fetch_a_small_one(stage, &visitor, must).await;
+        }
+    };
+    join(plot, fetching).await;
+    visitor.machine.kill();
+}
+
+async fn churn(stage: &Stage, desk: &SimClient, visitor: &SimClient) {
     let (cluster, reader) = (&stage.cluster, stage.client(Lane::Reader).await);
     let sleeper = stage.client(Lane::Reader).await;
     let rng = &mut cluster.world.rng();
@@ -91,8 +129,12 @@ async fn churn(stage: &Stage, desk: &SimClient) {
             let suits = |server: &&_| fault.suits(server);
             let mut victims = cluster.pick(usize::MAX);
             if rng.random_bool(0.7) {
-                // Most servers carry neither client, so chance alone would seldom hit a circuit.
-                let paths = one_of(rng, &[desk, &reader]).carrier().paths();
+                // Most servers carry no client, so chance alone would seldom hit a circuit.
+                let carrier = one_of(rng, &[desk, desk, &reader, &reader, visitor]).carrier();
+                let mut paths = Vec::from_iter(carrier.fast_circuits().iter().map(|it| it.path()));
+                if paths.is_empty() {
+                    paths = carrier.paths();
+                }
                 victims.sort_by_key(|it| !paths.as_flattened().contains(&it.id()));
             }
             let Some(victim) =
@@ -180,6 +222,10 @@ async fn blackout(stage: &Stage, desk: &SimClient) {
 async fn raids(stage: &Stage, desk: SimClient) {
     stage.publish(&desk, any_size(stage), Must::Succeed).await;
     desk.machine.kill();
+    let visitor = stage.visitor(Lane::Pocket).await;
+    sleep(STARTING).await;
+    fetch_a_small_one(stage, &visitor, Must::Succeed).await;
+    visitor.machine.kill();
     for _ in 0..stage.cluster.world.rng().random_range(1..=3) {
         raid(stage);
         stage.repaired(Instant::now()).await;
@@ -245,13 +291,18 @@ async fn read_all(stage: &Stage, client: &SimClient) {
 }
 
 async fn keep_fetching(stage: &Stage, client: &SimClient, end: Instant) {
-    let is_reader = client.carrier().lane() == Lane::Reader;
     while wait_within(stage, 4, end).await {
-        let mut files = stage.files();
-        files.retain(|file| !is_reader || file.content.len() < SMALL_BYTES);
-        if let Some(file) = files.choose(&mut stage.cluster.world.rng()) {
-            stage.fetch(client, file, Must::Succeed).await;
-        }
+        fetch_a_small_one(stage, client, Must::Succeed).await;
+    }
+}
+
+/// Any file will do for `desk`.
+async fn fetch_a_small_one(stage: &Stage, client: &SimClient, must: Must) {
+    let (lane, mut files) = (client.carrier().lane(), stage.files());
+    files.retain(|file| lane.is_fast() || file.content.len() < SMALL_BYTES);
+    if let Some(file) = files.choose(&mut stage.cluster.world.rng()) {
+        let is_in_time = lane != Lane::Pocket || file.content.len() < POCKET_BYTES;
+        stage.fetch(client, file, if is_in_time { must } else { Must::Try }).await;
     }
 }
 

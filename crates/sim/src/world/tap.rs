@@ -7,7 +7,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use shelf_net::{host::Purpose, rpc::Call, wire};
+use shelf_net::{fast_start::Tier, host::Purpose, rpc::Call, wire};
 
 use super::{MachineId, World};
 
@@ -54,6 +54,13 @@ impl Packet {
     pub fn call_kind(&self) -> Option<u8> {
         let is_request = self.purpose == Some(Purpose::Calls) && self.from_dialler;
         self.bytes.get(8).copied().filter(|_| is_request)
+    }
+
+    /// The tier that it asks for, if it opens a fast start's link.
+    pub fn fast_start_asked(&self) -> Option<Tier> {
+        let is_up = self.purpose == Some(Purpose::ClientLink) && self.from_dialler;
+        let &[byte] = &self.bytes[..] else { return None };
+        Tier::from_byte(byte).filter(|_| is_up)
     }
 
     /// Its whole calls of one kind.
