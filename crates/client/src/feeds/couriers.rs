@@ -22,7 +22,7 @@ pub(super) struct Couriers {
     are_many: bool,
     /// Until when feeds keep off the steady circuits, which share their paths with key circuits.
     steady_rests_until: Option<Instant>,
-    /// When that fast start ends. It has fewer than 400 circuits, which bounds `feeds`.
+    /// When that fast start ends. Its few hundred circuits bound `feeds`.
     ends_at: Option<Instant>,
 }
 

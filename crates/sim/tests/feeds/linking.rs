@@ -8,7 +8,10 @@ use std::{
 use futures::{FutureExt, TryStreamExt, future::join_all};
 use parking_lot::Mutex;
 use shelf_client::carrier::Route;
-use shelf_format::{StripeName, feed::FeedId};
+use shelf_format::{
+    FileKey, StripeName,
+    feed::{FeedId, FeedSecret},
+};
 use shelf_net::{
     errand::Errand,
     notices::{FeedErrand, Since},
@@ -24,7 +27,7 @@ use crate::{
 };
 
 /// The errands of each circuit.
-type Seen = Arc<Mutex<BTreeMap<u64, Vec<Errand>>>>;
+pub type Seen = Arc<Mutex<BTreeMap<u64, Vec<Errand>>>>;
 
 /// What a courier can make of one circuit, and whose it was.
 #[derive(Default)]
@@ -37,7 +40,7 @@ struct Circuit {
 }
 
 /// No real feed's id starts like this. Its last two bytes tell the judge whose a circuit is.
-const LABEL: [u8; 14] = [0xff; 14];
+pub const LABEL: [u8; 14] = [0xff; 14];
 
 /// Labels each of a reader's circuits. The control also polls all its feeds on the short-lived ones.
 async fn label(crowd: &Crowd, index: usize, polls: bool) {
@@ -60,20 +63,24 @@ async fn label(crowd: &Crowd, index: usize, polls: bool) {
 }
 
 /// The feed of every stack that holds a page or a story.
-async fn stack_owners(crowd: &Crowd, seen: &Seen) -> BTreeMap<Vec<StripeName>, usize> {
-    let mut files = crowd.stories.lock().clone();
+pub async fn stack_owners(
+    reporter: &User,
+    feeds: &[FeedSecret],
+    mut files: Vec<(usize, FileKey)>,
+    seen: &Seen,
+) -> BTreeMap<Vec<StripeName>, usize> {
     for errand in seen.lock().values().flatten() {
         let Errand::Feed(FeedErrand::Propose(PostErrand::Submit(proposal))) = errand else {
             continue;
         };
         let Some(notice) = proposal.step.notice() else { continue };
-        let feed = crowd.feeds.iter().position(|it| it.address().id() == notice.feed()).unwrap();
-        let page = notice.open(&crowd.feeds[feed].address()).unwrap().newest.unwrap();
+        let feed = feeds.iter().position(|it| it.address().id() == notice.feed()).unwrap();
+        let page = notice.open(&feeds[feed].address()).unwrap().newest.unwrap();
         files.push((feed, page.keys[0].clone()));
     }
     let mut owners = BTreeMap::new();
     for (feed, key) in files {
-        let file = crowd.reporter.client.open(&key).await.unwrap();
+        let file = reporter.client.open(&key).await.unwrap();
         let stacks: Vec<_> = file.stacks().try_collect().await.unwrap();
         owners.extend(stacks.iter().map(|stack| (stack.stripes().to_vec(), feed)));
     }
@@ -106,7 +113,8 @@ async fn observe(world: World, feeds: usize, readers: usize, polls: bool) -> [Ve
         _ = join_all((0..readers).map(|index| label(&crowd, index, polls))) => unreachable!(),
     };
 
-    let (owners, mut phases) = (stack_owners(&crowd, &seen).await, [Vec::new(), Vec::new()]);
+    let (stories, mut phases) = (crowd.stories.lock().clone(), [Vec::new(), Vec::new()]);
+    let owners = stack_owners(&crowd.reporter, &crowd.feeds, stories, &seen).await;
     let ids: Vec<_> = crowd.feeds.iter().map(|feed| feed.address().id()).collect();
     for (task, errands) in seen.lock().iter() {
         let mut circuit = Circuit::default();
@@ -136,15 +144,24 @@ async fn observe(world: World, feeds: usize, readers: usize, polls: bool) -> [Ve
 /// The chance that two circuits of one reader outscore two of different readers. A shared feed
 /// counts for more, the rarer it is, and so does a shared unusual span.
 fn auc(circuits: &[Circuit]) -> f64 {
-    let mut scores = BTreeMap::<u64, [f64; 2]>::new();
+    let mut scores = Vec::new();
     for (at, one) in circuits.iter().enumerate() {
         for other in &circuits[..at] {
             let shared = one.feeds.intersection(&other.feeds);
             let feeds: f64 = shared.map(|feed| 1.0 - popularity(*feed).ln()).sum();
             let span = one.span.filter(|span| other.span == Some(*span)).unwrap_or(0);
             let score = (feeds * 1000.0) as u64 * 10_000 + u64::from(span.saturating_sub(80));
-            scores.entry(score).or_default()[usize::from(one.reader == other.reader)] += 1.0;
+            scores.push((score, one.reader == other.reader));
         }
+    }
+    auc_of(scores)
+}
+
+/// The chance that a sample which is marked outscores one which is not.
+pub fn auc_of(samples: impl IntoIterator<Item = (u64, bool)>) -> f64 {
+    let mut scores = BTreeMap::<u64, [f64; 2]>::new();
+    for (score, is_marked) in samples {
+        scores.entry(score).or_default()[usize::from(is_marked)] += 1.0;
     }
     let (mut wins, mut strangers, mut pairs) = (0.0, 0.0, 0.0);
     for [different, same] in scores.into_values() {

@@ -6,10 +6,13 @@ mod closing;
 mod crowd;
 mod faults;
 mod following;
+mod grants;
 mod ledger;
 mod linking;
+mod lone_courier;
 mod own_guard;
 mod posting;
+mod twins;
 mod visits;
 
 use std::{ops::Range, sync::Arc, time::Duration};

@@ -14,7 +14,7 @@ use shelf_sim::{
 };
 use tokio::time::{sleep, timeout};
 
-use crate::{MS, SECOND, client, contains, stripes};
+use crate::{MS, SECOND, contains, stripes};
 
 /// The servers that met the reader, and those that saw any stripe of the file named.
 struct Views {
@@ -29,12 +29,22 @@ impl Views {
 }
 
 /// Fetches `key` while `spy` holds up all that it sends, for 300 ms in every second.
-async fn watch(cluster: &Cluster, key: &FileKey, spy: Option<House>) -> (Views, bool) {
+async fn watch(
+    cluster: &Cluster,
+    key: &FileKey,
+    spy: Option<House>,
+    is_fast: bool,
+) -> (Views, bool) {
     let world = &cluster.world;
     let recording = world.record(|_| true);
-    let (machine, reader) = client(cluster, Lane::Reader, world.rng().random(), None);
-    reader.carrier().ready().await;
-    let spy = spy.map(|house| cluster.server(&reader.carrier().paths()[0][house.index()]));
+    let reader = match is_fast {
+        true => cluster.visitor(world.machine(None), Lane::Reader, None, world.rng().random()),
+        false => cluster.reader(),
+    };
+    let (machine, carrier) = (&reader.machine, reader.carrier());
+    carrier.ready().await;
+    let path = if is_fast { carrier.fast_circuits()[0].path() } else { carrier.paths()[0] };
+    let spy = spy.map(|house| cluster.server(&path[house.index()]));
     let spy = spy.map(|spy| spy.machine.id());
     let _stalls = world.tap(move |packet| {
         if Some(packet.from) == spy {
@@ -88,10 +98,11 @@ fn asks_guards(courier: &SimServer) -> Lie {
 fn no_server_sees_both_the_reader_and_the_file() {
     World::run(1, async |world| {
         let (cluster, key) = published(&world).await;
-        for spy in [None].into_iter().chain(House::ALL.map(Some)) {
-            let (views, fetched) = watch(&cluster, &key, spy).await;
+        let spies = [None].into_iter().chain(House::ALL.map(Some));
+        for (spy, is_fast) in spies.flat_map(|spy| [(spy, false), (spy, true)]) {
+            let (views, fetched) = watch(&cluster, &key, spy, is_fast).await;
             println!(
-                "{spy:?}: {} see the reader, {} the file",
+                "{spy:?}, fast {is_fast}: {} see the reader, {} the file",
                 views.reader.len(),
                 views.file.len()
             );
@@ -99,7 +110,12 @@ fn no_server_sees_both_the_reader_and_the_file() {
             assert_eq!(views.both(), 0, "while {spy:?} stalls");
         }
         cluster.house(House::Courier).for_each(|it| it.set_courier_lie(Some(asks_guards(it))));
-        assert!(watch(&cluster, &key, None).await.0.both() > 0, "the control went unseen");
+        for is_fast in [false, true] {
+            assert!(
+                watch(&cluster, &key, None, is_fast).await.0.both() > 0,
+                "the control went unseen"
+            );
+        }
     });
 }
 
@@ -110,8 +126,10 @@ fn a_key_to_stripes_that_no_open_house_has_draws_no_read_to_a_guard() {
     World::run(3, async |world| {
         let cluster = Cluster::start(&world, Plan::default());
         assert!(!cluster.census().stripes().contains::<StripeName>(&stripes(&bait)[0]));
-        let (views, fetched) = watch(&cluster, &bait, None).await;
-        assert!(!fetched && !views.file.is_empty());
-        assert_eq!(views.both(), 0);
+        for is_fast in [false, true] {
+            let (views, fetched) = watch(&cluster, &bait, None, is_fast).await;
+            assert!(!fetched && !views.file.is_empty());
+            assert_eq!(views.both(), 0);
+        }
     });
 }
