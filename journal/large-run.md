@@ -15,7 +15,7 @@ The figures and the method are in `docs/scale.md`. There were two runs.
 | Publish 1 GB, three at once | 516, 607, 656 s | 335, 344, 359 s |
 
 We put the first run's tail down to its machines: the guards used 0.25 cores, and the tunnel nearly all the rest. The code changed too, so that is not proved.
-Both runs had a `pocket` fetch that lost over three minutes in the raid. We have not found why.
+Both runs had a `pocket` fetch that lost over three minutes in the raid. [The cause](interruptions.md) was found later.
 
 The delay and loss runs used the second run's program. An earlier one, on `f4c74aa` with that backoff, gave a p99 of 2.08 s and a worst of 5.5. Our side of
 the comparison with Tor and Tahoe-LAFS was measured on that too, and once on `f144795`.

@@ -71,3 +71,29 @@ it changed guard after 1.5 s. With all six paths built, any four can fail and th
 - **A notice from the middle, under its layer,** would prove that the guard had passed the circuit on. It was not built. Couriers that mean to move a
   client can finish the handshake and then send too slowly, which nobody can tell from a guard's doing. And of the accidents that take five paths in
   a 10% raid, only one in 40 takes no middle, whose death the guard alone can report.
+
+## Winning the time back
+
+**Problem.** On loopback the p99 had gone from 0.73 to 0.81 s at `b34bd3e` to 0.78 to 0.93. Four in five of the slowest 1% had lost their guard.
+
+**What was lost.** Since `200177b` patience started from a circuit's round trip plus a tick. That round trip is already rounded up, and on real processes
+it is mostly 200 ms, so readers waited 300 ms where 200 do. The simulator's is mostly 100 ms, and hid it.
+
+**What could be won.** Detection and asking again cannot get much shorter. But a link that takes over sends 39% more for 2 s, as room for handshakes that it
+has already made while warm. A third circuit now runs in that room for 1.2 s. The link's bytes are the same, and a fetch with 3 s or more to go gets 0.6 s back.
+
+| Added wait p99, s | Version 0.3 | Without the extra tick | And with the third circuit |
+|---|---|---|---|
+| Real processes on loopback, each run | 0.78, 0.81, 0.83, 0.84, 0.86, 0.88 | 0.80, 0.83, 0.83 | **0.75, 0.77, 0.79** |
+| Their worst fetch | 1.2 to 4.3 | 2.4 to 4.5 | 1.0 to 3.4 |
+| Simulator, short path | | 0.72 | **0.65** |
+| Simulator, long path | | 1.79 | **1.60** |
+| The median of readers whose guard froze, short / long | | 0.65 / 1.69 | 0.12 / 1.22 |
+
+The real runs are `bench --servers 60 --clients 400 --fetches 1500`, and the simulator's are `raid_wait --seeds 10 --clients 400`. Servers sent 133 to 136 KB
+for each reader-second in all of them. The extra tick alone is within the noise of three runs.
+
+**What is left.** Fetches that end within 3 s of the change, and readers who lost circuits but not their guard. R7 forbids their link to speed up.
+A third circuit that starts with the other two would help the first kind, but the client's batch has no room for it until the guard has answered.
+
+**What failed.** The first delay line for `scripts/long-path/run` had one queue. Round trips grew to over a second, and no client of either version got to fetch.

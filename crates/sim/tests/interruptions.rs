@@ -5,7 +5,12 @@ use std::{collections::BTreeSet, time::Duration};
 use bytes::Bytes;
 use futures::future::join_all;
 use rand::Rng;
-use shelf_net::{host::Purpose, lane::Lane, roster::House};
+use shelf_net::{
+    host::Purpose,
+    lane::Lane,
+    link::frame::{HEADER_BYTES, Kind},
+    roster::House,
+};
 use shelf_sim::{Cluster, Conditions, Plan, World, cluster::SimClient, world::Tap};
 use tokio::time::{Instant, sleep};
 
@@ -187,4 +192,33 @@ fn a_fetch_wins_back_what_a_frozen_guard_cost_it() {
             assert!(added < Duration::from_millis(400), "seed {seed}: {added:?}");
         });
     }
+}
+
+#[test]
+fn a_guard_ends_a_link_that_keeps_its_third_circuit() {
+    World::run(1, async |world| {
+        let cluster = start(&world, 2);
+        let client = cluster.reader();
+        sleep(8 * SECOND).await;
+        let guard = || client.carrier().paths()[0][0];
+        cluster.server(&guard()).machine.pause();
+        sleep(SECOND).await;
+        let stand_in = guard();
+        // The client's `Close` frames name a circuit that does not exist.
+        let (from, to) = (client.machine.id(), cluster.server(&stand_in).machine.id());
+        let _tap = world.tap(move |packet| {
+            let is_close = |it: &[u8]| it[0] == Kind::Close as u8 && it[2..] == [0, 1, 0, 0];
+            while (packet.from, packet.to) == (from, to)
+                && let Some(at) = packet.bytes.windows(HEADER_BYTES).position(is_close)
+            {
+                packet.bytes[at + 2] = 0xff;
+            }
+        });
+        let kept = world.record(move |packet| (packet.from, packet.to) == (to, from));
+        sleep(11 * SECOND).await;
+        let packets = kept.take();
+        let first_link = packets.iter().filter(|it| it.connection == packets[0].connection);
+        let lasted = first_link.map(|it| it.at - packets[0].at).max().unwrap();
+        assert!((9 * SECOND..10 * SECOND).contains(&lasted), "{lasted:?}");
+    });
 }
