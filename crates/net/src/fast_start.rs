@@ -117,7 +117,8 @@ impl Tier {
     /// The client's batches for the first [`OPENING`].
     pub const fn opening_beat(self) -> Beat {
         let steady = self.beat(Direction::Up);
-        let handshakes = 3 * HANDSHAKE_BYTES_MAX * (3 * self.key_circuits() + self.feed_circuits());
+        let handshakes =
+            3 * HANDSHAKE_BYTES_MAX * (3 * self.key_circuits() + self.feed_circuits() * 5 / 4);
         Beat { bytes: steady.bytes + share_of(handshakes, steady.tick, OPENING), ..steady }
     }
 

@@ -24,8 +24,8 @@ const DEAD_AFTER: Duration = Duration::from_secs(6);
 const BACKLOG_MAX: Duration = Duration::from_secs(4);
 /// Running circuits, their successors, and spares for the key circuits.
 const CIRCUITS_MAX: usize = 32;
-/// The rate of frames other than cells: twice what the fastest tier needs.
-const REQUEST_INTERVAL: Duration = Duration::from_millis(50);
+/// The rate of frames other than cells: above the most that the fastest tier needs.
+const REQUEST_INTERVAL: Duration = Duration::from_millis(40);
 /// How far a client may get ahead of that, or of twice the link's rate in bytes.
 const BURST: Duration = Duration::from_secs(10);
 

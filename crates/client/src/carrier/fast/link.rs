@@ -35,6 +35,8 @@ use crate::carrier::{
 
 /// Each key circuit has two spares.
 const PATHS_PER_KEY_CIRCUIT: usize = 3;
+/// So many running feed circuits share one spare.
+const TURNS_PER_SPARE: usize = 4;
 /// Feeds get no circuit while more than half of this many have failed. Otherwise a guard could end
 /// all but those that reach its friends, and so steer every feed to them (R9).
 const OUTCOMES_KEPT: usize = 20;
@@ -51,8 +53,10 @@ pub struct FastLink<'a> {
     last_id: CircuitId,
     key_slots: Vec<KeySlot>,
     feed_paths: &'a mut FeedPaths,
-    /// The number in the timetable of the next feed circuit to build.
-    next_feed: u32,
+    /// The timetable's turns that have begun or soon will, and that have no circuit yet.
+    turns: VecDeque<Range<Instant>>,
+    next_turn: u32,
+    feeds_built: u32,
     /// For the latest feed circuits: whether each failed before its time was up.
     feed_failures: VecDeque<bool>,
     batches: u32,
@@ -64,7 +68,8 @@ pub struct FastLink<'a> {
 #[derive(Clone, PartialEq)]
 enum Plan {
     Keys,
-    Feed(Range<Instant>),
+    FeedSpare,
+    Feed { until: Instant },
 }
 
 struct KeySlot {
@@ -94,7 +99,9 @@ impl<'a> FastLink<'a> {
             last_id: NO_CIRCUIT,
             key_slots: feed_paths.key_paths.iter().map(slot).collect(),
             feed_paths,
-            next_feed: 0,
+            turns: VecDeque::new(),
+            next_turn: 0,
+            feeds_built: 0,
             feed_failures: VecDeque::new(),
             batches: 0,
             unjudged_bytes: 0,
@@ -120,7 +127,7 @@ impl<'a> FastLink<'a> {
 
     fn build_key_circuits(&mut self, now: Instant) {
         let tier = self.grant.tier;
-        while self.key_circuits().count() < PATHS_PER_KEY_CIRCUIT * tier.key_circuits() {
+        while self.count(&Plan::Keys) < PATHS_PER_KEY_CIRCUIT * tier.key_circuits() {
             let is_free = |path| self.key_circuits().all(|(_, circuit)| circuit.path != path);
             let due = self.key_slots.iter().find(|it| it.retry_at <= now && is_free(it.path));
             let Some(slot) = due else { return };
@@ -128,34 +135,53 @@ impl<'a> FastLink<'a> {
         }
     }
 
+    /// Keeps a circuit ready for each turn that is about to begin, and a few more. So a path that
+    /// cannot be built costs no turn.
     fn build_feed_circuits(&mut self, now: Instant) {
+        let tier = self.grant.tier;
         loop {
-            let span = timetable::span(self.grant.tier, self.next_feed);
+            let span = timetable::span(tier, self.next_turn);
             let span = self.opened_at + span.start..self.opened_at + span.end;
             if span.start > now + BUILD_AHEAD || span.start + BUILD_AHEAD > self.grant.ends_at {
-                return;
+                break;
             }
-            let Some(path) = self.feed_paths.next() else { return };
-            self.next_feed += 1;
-            // Those that a sleeping client missed are not made up.
-            if now + BUILD_AHEAD < span.end {
-                self.build(path, FEED_LANE, Plan::Feed(span));
-            }
+            self.next_turn += 1;
+            self.turns.push_back(span);
         }
+        let extra = tier.feed_circuits().div_ceil(TURNS_PER_SPARE);
+        // The link has room for half as many handshakes again as its turns need.
+        while self.count(&Plan::FeedSpare) < self.turns.len() + extra
+            && self.feeds_built < self.next_turn * 3 / 2
+            && let Some(path) = self.feed_paths.next()
+        {
+            self.feeds_built += 1;
+            self.build(path, FEED_LANE, Plan::FeedSpare);
+        }
+    }
+
+    fn count(&self, wanted: &Plan) -> usize {
+        self.circuits.values().filter(|(_, plan)| plan == wanted).count()
     }
 
     /// Ends the feed circuits whose time is up, and runs whatever is built and due.
     fn run_circuits(&mut self, now: Instant) {
-        self.close_where(now, false, |_, plan| matches!(plan, Plan::Feed(it) if it.end <= now));
+        self.close_where(
+            now,
+            false,
+            |_, plan| matches!(plan, Plan::Feed { until } if *until <= now),
+        );
+        // Turns that no circuit was ready for are not made up.
+        self.turns.retain(|turn| now + timing::round_trip(FEED_LANE) < turn.end);
         let (guard, ends_at) = (self.guard.contact.id, self.grant.ends_at);
         let failures = self.feed_failures.iter().filter(|failed| **failed).count();
         let role = if 2 * failures > OUTCOMES_KEPT { Role::Unused } else { Role::Feed };
         for (id, (circuit, plan)) in &mut self.circuits {
-            if let Plan::Feed(span) = plan
-                && span.start <= now
+            if *plan == Plan::FeedSpare
                 && circuit.is_spare()
+                && let Some(turn) = self.turns.pop_front_if(|turn| turn.start <= now)
             {
-                circuit.run(&self.shared, guard, role, Some(span.end.min(ends_at)), now);
+                *plan = Plan::Feed { until: turn.end.min(ends_at) };
+                circuit.run(&self.shared, guard, role, Some(turn.end.min(ends_at)), now);
                 self.outbox.push(Kind::Run, *id, &[]);
             }
         }
@@ -194,7 +220,9 @@ impl<'a> FastLink<'a> {
         self.close_where(now, true, |circuit, plan| match plan {
             Plan::Keys => circuit.has_failed(round_trip_max(lane), patience, has_spare),
             // Nothing takes its place, so there is less hurry.
-            Plan::Feed(_) => circuit.has_failed(round_trip_max(lane), 2 * patience, true),
+            Plan::FeedSpare | Plan::Feed { .. } => {
+                circuit.has_failed(round_trip_max(lane), 2 * patience, true)
+            }
         });
     }
 

@@ -18,8 +18,8 @@ use crate::carrier::{
 /// circuits by their middle.
 const PATH_USE: u32 = 4;
 
-/// When feed circuit `number` runs, counted from the link's start. The first ones begin together
-/// and end one by one, so that fresh circuits come at an even pace.
+/// When turn `number` of the feed circuits runs, counted from the link's start. The first turns
+/// begin together and end one by one, so that fresh circuits come at an even pace.
 pub fn span(tier: Tier, number: u32) -> Range<Duration> {
     let (slots, life) = (tier.feed_circuits() as u32, tier.feed_life());
     let end = |number: u32| life / 2 + life * number / slots;
