@@ -12,7 +12,7 @@
 | **A second file of one size, in sealed pages** | Two copies of the disk show how much was added between them |
 
 Each page says which part of which story it is, so there is no index for a crash to break. Opening the file tries every page. With 500 stories and the default size, the list came
-0.36 to 0.48 s after the passphrase, Argon2 included, in a test build on a loaded machine. `five_hundred_kept_stories…` in the end-to-end tests measures that, and kills the client during 20 saves.
+0.34 to 0.48 s after the passphrase, Argon2 included, in a test build on a loaded machine. `five_hundred_kept_stories…` in the end-to-end tests measures that, and kills the client during 20 saves.
 
 **A full disk**, tried on a tmpfs of 12 MiB. The stories' file is cut by a megabyte at a time until the follows fit. The first version did that even when the follows had not changed,
 so each unlock on a full disk cost stories and then failed. A failed write of the same contents now counts as a success.
