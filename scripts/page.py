@@ -17,6 +17,7 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from browsing import (
+    articles,
     documents,
     interruptions,
     paying,
@@ -39,6 +40,7 @@ SUITES = [
     *interruptions.SUITES,
     *paying.SUITES,
     *stories.SUITES,
+    *articles.SUITES,
     *saving.SUITES,
     *reading.SUITES,
     *publishing.SUITES,

@@ -165,7 +165,7 @@ def fetched_files_never_run_or_call_out(desk: Desk) -> None:
         playlist = f"#EXTM3U\n#EXT-X-TARGETDURATION:9\n#EXTINF:9,\n{away}/a.ts\n#EXT-X-ENDLIST\n"
         action = f"/OpenAction<</S/URI/URI({away})/Next<</S/JavaScript/JS(app.launchURL('{away}'))>>>>"
         for name, content, shown in [
-            ("<img src=x onerror=alert(1)>.html", html.encode(), "<script>"),
+            ("<img src=x onerror=alert(1)>.html", html.encode(), "are left out"),
             ("chart.svg", svg.encode(), "<script>"),
             ("../photo.png", svg.encode(), "cannot be shown"),
             ("clip.mp4", playlist.encode(), "cannot be shown"),

@@ -49,6 +49,9 @@ enum Command {
     /// Draw one page of a PDF for the client that started this process
     #[command(name = shelf_web::WORKER_COMMAND, hide = true)]
     DrawPdf,
+    /// Parse one article for the client that started this process
+    #[command(name = shelf_article::WORKER_COMMAND, hide = true)]
+    ParseArticle,
     /// Check files for identifying details, for the command or client that started this process
     #[command(name = shelf_inspect::WORKER_COMMAND, hide = true)]
     CheckFiles,
@@ -92,6 +95,7 @@ fn run(command: Command) -> Result<()> {
         #[cfg(target_os = "linux")]
         Command::Bench(args) => shelf_testnet::bench::run(*args),
         Command::DrawPdf => Ok(shelf_web::serve_as_worker()?),
+        Command::ParseArticle => Ok(shelf_article::serve()?),
         Command::CheckFiles => Ok(shelf_inspect::serve()?),
         Command::Completions { shell } => {
             let mut script = Vec::new();

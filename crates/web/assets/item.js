@@ -4,6 +4,7 @@ import { call } from "/api.js";
 import { bytes, duration, moment } from "/format.js";
 import { clearListing, showListing } from "/listing.js";
 import { pickSaveFolder } from "/picker.js";
+import { ask } from "/question.js";
 import { onState, refresh, state } from "/state.js";
 import { cautions, fingerprint } from "/story.js";
 import { announce, attempt, byId, foreign, latest, make, onChange, setText } from "/view.js";
@@ -11,6 +12,8 @@ import { VERBS, closeViewer, view } from "/viewer.js";
 
 /** What a fetch takes beyond its size over the lane's rate. */
 const ADDED_SECONDS = 0.5;
+/** A story's text or picture of this size is shown before it has arrived. */
+const SMALL_BYTES_MAX = 1_000_000;
 
 /** The client's description, with the key and the options that it was opened with. */
 let item = null;
@@ -21,9 +24,10 @@ const inItem = (work) => attempt("item-error", work);
 /**
  * Fetches the head of `key`'s publication, and shows it at the end of the element `into`.
  * `onClose` runs when the user closes it. `copies` are the keys of a story's copies.
+ * With `keepsLast`, what is open stays until the head has come.
  */
-export async function openItem(key, { into, signal, onClose, copies = [] }) {
-  closeItem();
+export async function openItem(key, { into, signal, onClose, copies = [], keepsLast = false }) {
+  if (!keepsLast) closeItem();
   // The latest choice wins, whichever tab it was made in.
   signal = AbortSignal.any([nextOpening(), signal].filter(Boolean));
   const found = await call("open", { key }, { signal });
@@ -31,12 +35,11 @@ export async function openItem(key, { into, signal, onClose, copies = [] }) {
   closeItem();
   item = { ...found, key, into, onClose, copies, changes: state.feeds.changes };
   showStories(stories);
-  setText(byId("item-name"), item.name || "Untitled");
+  setText(byId("item-name"), (copies.length > 0 && stories[0]?.title) || item.name || "Untitled");
   setText(byId("item-size"), bytes(item.size));
   byId("other-copy").hidden = copies.length < 2;
   setText(byId("save"), item.folder ? "Save the whole folder" : "Save");
-  setText(byId("view"), VERBS[item.viewer] ?? "");
-  byId("view").hidden = !item.viewer;
+  offerToView(found);
   byId("download").hidden = item.folder;
   byId("download").href = `/file/${item.item}?download=true`;
   into.append(byId("item"));
@@ -44,11 +47,48 @@ export async function openItem(key, { into, signal, onClose, copies = [] }) {
   focusItem();
   // A story takes the place of the list, which may have been scrolled far down.
   if (byId("item-name").getBoundingClientRect().top < 0) scrollTo(0, 0);
-  if (item.folder) showListing(item.item, { save: (file) => inItem(() => save(file)), view: (file) => inItem(() => view(file)) });
+  if (item.folder) showListing(item.item, { save: (file) => inItem(() => save(file)), view: show, listed: () => inItem(showFront) });
   // These cost a few seconds of the lane at most, and are what the reader came for.
   const isQuiet = item.viewer === "text" || item.viewer === "image";
-  if (item.viewer === "pdf" || (isQuiet && stories.some(({ ready }) => ready))) inItem(() => view(item));
+  const isCheap = item.isReady || (copies.length > 0 && item.size <= SMALL_BYTES_MAX);
+  if (item.viewer === "pdf" || item.viewer === "article" || (isQuiet && isCheap)) show(item.front);
 }
+
+/** `file` is the publication itself, or a folder's index. */
+function offerToView(file) {
+  item.front = file;
+  setText(byId("view"), VERBS[file.viewer] ?? "");
+  byId("view").hidden = !file.viewer;
+}
+
+/** A folder with an index opens as that article. */
+async function showFront() {
+  const asked = item;
+  const front = await call("front", { item: item.item });
+  if (!front || item !== asked) return;
+  offerToView(front);
+  if (byId("viewer").hidden) show(front);
+}
+
+/** Shows a file of the open publication, or offers to save one that cannot be shown. */
+function show(file) {
+  file = { ...file, item: item.item };
+  return inItem(async () => {
+    if (file.viewer) return view(file, ARTICLE_ACTIONS);
+    const about = `It cannot be shown here. It has ${bytes(file.size)}.`;
+    if (await ask("Save this file?", { yes: "Save", no: "Back to the article" }, foreign(file.name), about)) await save(file);
+  });
+}
+
+const ARTICLE_ACTIONS = {
+  show,
+  open: (key, signal) => openItem(key, { into: item.into, onClose: item.onClose, signal, keepsLast: true }),
+  async follow(text) {
+    await call("follow", { text });
+    announce("Following. Its stories will arrive by themselves.");
+    refresh();
+  },
+};
 
 /** Opens another publication in the place of this one. */
 function replaceItem(key, copies) {
@@ -74,9 +114,13 @@ function expectedWait(size) {
   return fastBytes / rate + (size - fastBytes) / state.lane.rate + ADDED_SECONDS;
 }
 
+function showWait() {
+  setText(byId("item-wait"), item.isReady ? "None: it has arrived" : `about ${duration(expectedWait(item.size))}`);
+}
+
 function showStories(stories) {
-  const isReady = stories.some(({ ready }) => ready);
-  setText(byId("item-wait"), isReady ? "None: it has arrived" : `about ${duration(expectedWait(item.size))}`);
+  item.isReady = stories.some(({ ready }) => ready);
+  showWait();
   showPosts(stories);
 }
 
@@ -112,11 +156,12 @@ async function save({ item, entry, name }) {
 
 onState(({ saveFolder, feeds }) => {
   setText(byId("save-folder"), saveFolder);
+  if (item) showWait();
   updateStories(feeds);
 });
 byId("other-copy").onclick = () => replaceItem(item.copies[(item.copies.indexOf(item.key) + 1) % item.copies.length], item.copies);
 byId("save").onclick = () => inItem(() => save(item));
-byId("view").onclick = () => inItem(() => view(item));
+byId("view").onclick = () => show(item.front);
 byId("save-in").onclick = () => inItem(pickSaveFolder);
 byId("close").onclick = () => {
   const { onClose } = item;

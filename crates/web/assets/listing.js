@@ -13,7 +13,7 @@ const list = byId("files");
 const nextListing = latest();
 let folder = null;
 
-/** `actions` has a `save` and a `view`, which each take a file. */
+/** `actions` has a `save` and a `view`, which each take a file, and `listed`, which runs when the list has come. */
 export function showListing(item, actions) {
   folder = { item, actions };
   byId("listing").hidden = false;
@@ -31,7 +31,9 @@ async function load() {
   if (document.activeElement === byId("list-again")) byId("matches").focus();
   byId("list-again").hidden = true;
   setText(byId("matches"), "Fetching the list of files…");
+  const { actions } = folder;
   await showPage(0);
+  if (folder.actions === actions && list.children.length > 0) actions.listed();
 }
 
 async function showPage(skip) {

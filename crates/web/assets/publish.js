@@ -1,13 +1,16 @@
 // Publishing a file or folder: choose, read the summary, confirm.
 
 import { call } from "/api.js";
+import { showArticle } from "/article.js";
+import { sentence } from "/format.js";
 import { pick } from "/picker.js";
 import { onState, refresh, state } from "/state.js";
 import { describe } from "/summary.js";
 import { showPanel } from "/tabs.js";
-import { attempt, byId, latest, setText } from "/view.js";
+import { announce, attempt, byId, latest, make, setText } from "/view.js";
 
 const nextReview = latest();
+const nextPreview = latest();
 /** The place that was chosen, and whether its hidden files go too. */
 let selection = null;
 let reviewed = null;
@@ -31,6 +34,7 @@ async function review(wanted, notice = "") {
   setText(byId("reviewing"), "Checking for location, author and device details…");
   try {
     reviewed = await call("review", selection, { signal });
+    reviewed.front = await call("front", { review: reviewed.id }, { signal });
   } finally {
     if (!signal.aborted) setText(byId("reviewing"), "");
   }
@@ -38,13 +42,45 @@ async function review(wanted, notice = "") {
   byId("summary").append(...describe(reviewed, state));
   byId("hidden").checked = selection.hidden;
   byId("hidden-choice").hidden = !reviewed.paths;
+  byId("preview-choice").hidden = !reviewed.front;
   byId("review").hidden = false;
   byId("review-title").focus();
+}
+
+/** Shows the article as readers will get it, from the bytes that the summary describes. */
+async function preview(file) {
+  const signal = closePreview();
+  const note = make("p", { className: "quiet", role: "status" }, "Loading…");
+  byId("preview").append(note);
+  showPreviewing(true);
+  const later = () => Promise.reject(new Error("this works once the article is published"));
+  const show = (linked) => (linked.viewer === "article" ? preview(linked) : announce(`Readers will get ${linked.name}.`));
+  try {
+    await showArticle({ review: reviewed.id }, file, note, { show, open: later, follow: later }, signal);
+  } catch (error) {
+    if (signal.aborted) return;
+    note.className = "error";
+    setText(note, sentence(error.message));
+  }
+}
+
+/** Returns the signal for the next preview. */
+function closePreview() {
+  if (byId("preview").contains(document.activeElement)) byId("show-preview").focus();
+  byId("preview").replaceChildren();
+  showPreviewing(false);
+  return nextPreview();
+}
+
+function showPreviewing(isShown) {
+  setText(byId("show-preview"), isShown ? "Hide the preview" : "Preview the article");
+  byId("show-preview").ariaExpanded = String(isShown);
 }
 
 /** Returns the signal for the next review. */
 function forget() {
   reviewed = null;
+  closePreview();
   byId("choose").focus({ preventScroll: true });
   byId("review").hidden = true;
   byId("summary").replaceChildren();
@@ -68,5 +104,6 @@ onState(({ hasPass }) => {
 });
 byId("choose").onclick = () => inTab(choose);
 byId("hidden").onchange = () => inTab(() => review({ ...selection, hidden: byId("hidden").checked }));
+byId("show-preview").onclick = () => void (byId("preview").hasChildNodes() ? closePreview() : preview(reviewed.front));
 byId("confirm").onclick = () => inTab(publish);
 byId("back").onclick = () => void forget();

@@ -1,11 +1,13 @@
 // Shows a fetched file in the page, in a way that lets it run nothing and contact nobody.
 
 import { reasonOf } from "/api.js";
+import { Refused, showArticle } from "/article.js";
+import { bytes, sentence } from "/format.js";
 import { pdfReader } from "/pdf.js";
 import { button, byId, foreign, latest, make, setText } from "/view.js";
 import { onKeys, zoomer } from "/zoom.js";
 
-export const VERBS = { video: "Play", audio: "Play", image: "View", text: "Read", pdf: "Read" };
+export const VERBS = { video: "Play", audio: "Play", image: "View", text: "Read", pdf: "Read", article: "Read" };
 
 const TEXT_BYTES_MAX = 250_000;
 /** MP4 and QuickTime, Matroska, Ogg, FLAC, WAV and MP3. */
@@ -31,7 +33,8 @@ export function closeViewer() {
   return nextViewing();
 }
 
-export async function view(file) {
+/** `actions` are what the links in an article can do. */
+export async function view(file, actions) {
   const opener = viewer.contains(document.activeElement) ? byId("item-name") : document.activeElement;
   const signal = closeViewer();
   const hide = () => {
@@ -39,15 +42,34 @@ export async function view(file) {
     (opener.isConnected ? opener : byId("item-name")).focus();
   };
   const note = make("p", { className: "quiet", role: "status" }, "Loading…");
-  viewer.append(make("p", { className: "actions" }, foreign(file.name, "name"), button("Hide", file.name, hide)), note);
+  const bar = make("p", { className: "actions" }, foreign(file.name, "name"), button("Hide", file.name, hide));
+  viewer.append(bar, note);
   viewer.hidden = false;
   viewer.focus();
   try {
-    note.after(await ({ text: textReader, pdf: pdfReader }[file.viewer] ?? player)(file, note, signal));
+    if (file.viewer === "article") await articleReader(file, { note, bar }, actions, signal);
+    else note.after(await ({ text: textReader, pdf: pdfReader }[file.viewer] ?? player)(file, note, signal));
   } catch (error) {
     if (!signal.aborted) hide();
     throw error instanceof TypeError ? new Error("the fetch failed part of the way. Try again") : error;
   }
+}
+
+/** One that is past a limit is offered as its source, which is shown only in part. */
+async function articleReader(file, { note, bar }, actions, signal) {
+  const source = button("Show the source", `of ${file.name}`, () => actions.show({ ...file, viewer: "text" }));
+  setText(note, `Loading ${bytes(file.size)}…`);
+  try {
+    await showArticle({ item: file.item }, file, note, actions, signal);
+    // The article's title comes first.
+    viewer.append(bar);
+    if (viewer.getBoundingClientRect().top < 0) viewer.scrollIntoView();
+  } catch (error) {
+    if (!(error instanceof Refused)) throw error;
+    note.className = "notice";
+    setText(note, sentence(error.message));
+  }
+  bar.lastChild.before(source);
 }
 
 async function player(file, note, signal) {

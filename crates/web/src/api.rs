@@ -14,8 +14,8 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{
-    Site, assets, gate, listing, overview, pdf, peer::Caller, picker, posting, publishing, shelf,
-    stories, stream, transfers, unfinished,
+    Site, article, assets, gate, listing, overview, pdf, peer::Caller, picker, posting, publishing,
+    shelf, stories, stream, transfers, unfinished,
 };
 
 /// Room for a whole pasted message.
@@ -36,6 +36,9 @@ pub fn routes(site: &Arc<Site>) -> Router {
         .route("/api/open", post(shelf::open))
         .route("/api/close", post(shelf::close))
         .route("/api/files", post(listing::files))
+        .route("/api/front", post(article::front))
+        .route("/api/article", post(article::article))
+        .route("/api/article-picture", post(article::picture))
         .route("/api/pdf", post(pdf::page))
         .route("/api/pdf-texts", post(pdf::texts))
         .route("/api/save", post(transfers::save))

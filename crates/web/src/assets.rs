@@ -10,6 +10,7 @@ macro_rules! files {
 pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
     let files = files!(
         "index.html" "page.css" "lantern.svg"
+        "article.css" "article.html" "article.js" "article-links.js" "article-pictures.js"
         "documents.css" "pdf-find.js" "pdf-text.js" "zoom.js"
         "allowance.js" "api.js" "format.js" "input.js" "item.js" "keeping.js" "key.js"
         "listing.js" "lookup.js" "main.js" "pdf.js" "picker.js" "post.js" "publish.js"
@@ -18,7 +19,7 @@ pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
     );
     files.into_iter().fold(Router::new(), |routes, (path, text)| {
         let (path, kind) = match path.rsplit('.').next() {
-            Some("html") => ("/", "text/html; charset=utf-8"),
+            Some("html") => (path.trim_end_matches("index.html"), "text/html; charset=utf-8"),
             Some("css") => (path, "text/css; charset=utf-8"),
             Some("svg") => (path, "image/svg+xml"),
             _ => (path, "text/javascript; charset=utf-8"),

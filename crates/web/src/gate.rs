@@ -27,7 +27,14 @@ const TICKET_LIFE: Duration = Duration::from_secs(600);
 /// Nothing from outside loads, and no string can become markup or script.
 const PAGE_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
     img-src 'self'; media-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; \
-    frame-ancestors 'none'; require-trusted-types-for 'script'";
+    frame-src 'self'; frame-ancestors 'none'; require-trusted-types-for 'script'";
+
+/// The empty document that the page builds an article in.
+const ARTICLE_PATH: &str = "/article.html";
+/// It runs no script, sends no form, opens no window, and has only the pictures that it is handed.
+const ARTICLE_POLICY: &str = "sandbox allow-same-origin; default-src 'none'; style-src 'self'; \
+    img-src blob:; base-uri 'none'; form-action 'none'; frame-ancestors 'self'; \
+    require-trusted-types-for 'script'";
 
 const EVERY_RESPONSE: [(&str, &str); 7] = [
     ("content-security-policy", PAGE_POLICY),
@@ -104,12 +111,17 @@ impl Gate {
 
 /// Wraps every request.
 pub async fn guard(State(site): State<Arc<Site>>, request: Request, next: Next) -> Response {
+    let is_article = request.uri().path() == ARTICLE_PATH;
     let mut response = if site.gate.is_from_here(request.headers()) {
         next.run(request).await
     } else {
         let advice = "Open this page with `lanternshelf open`, or paste the link that it prints.";
         (StatusCode::FORBIDDEN, advice).into_response()
     };
+    if is_article {
+        let policy = HeaderValue::from_static(ARTICLE_POLICY);
+        response.headers_mut().insert(header::CONTENT_SECURITY_POLICY, policy);
+    }
     for (name, value) in EVERY_RESPONSE {
         response.headers_mut().entry(name).or_insert(HeaderValue::from_static(value));
     }

@@ -3,6 +3,7 @@
 //! It listens on loopback only, and not before the first `lanternshelf open`.
 
 mod api;
+mod article;
 mod assets;
 mod gate;
 mod listing;
@@ -69,6 +70,8 @@ struct Site {
     reviewed: Mutex<Option<Reviewed>>,
     save_folder: Mutex<PathBuf>,
     drawing: Drawing,
+    /// One article is parsed at a time, which bounds the memory.
+    parsing: tokio::sync::Mutex<()>,
     /// Each running download in the browser holds a clone.
     browser_downloads: Arc<()>,
 }
@@ -99,6 +102,7 @@ impl Site {
             reviewed: Mutex::default(),
             save_folder: Mutex::default(),
             drawing: Drawing::default(),
+            parsing: Default::default(),
             browser_downloads: Arc::default(),
         });
         site.service.host().spawn(Pool::Work, site.clone().serve(listener, address));

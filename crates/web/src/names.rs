@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
+use shelf_article::Format;
 use shelf_format::{
     printable::{is_unprintable, printable_path},
     windows_names::legal_on_windows,
@@ -20,6 +21,8 @@ pub enum Viewer {
     Image,
     /// As pictures of its pages, which the client draws.
     Pdf,
+    /// Rebuilt from its Markdown or HTML, in a sandbox.
+    Article,
     /// As characters, markup included.
     Text,
 }
@@ -59,11 +62,22 @@ pub fn presentation(name: &str) -> (Option<Viewer>, &'static str) {
         ".gif" => (Viewer::Image, "image/gif"),
         ".webp" => (Viewer::Image, "image/webp"),
         ".pdf" => (Viewer::Pdf, "application/octet-stream"),
-        ".txt" | ".md" | ".csv" | ".tsv" | ".log" | ".json" | ".xml" | ".eml" | ".html"
-        | ".htm" | ".svg" => (Viewer::Text, "application/octet-stream"),
+        ".txt" | ".csv" | ".tsv" | ".log" | ".json" | ".xml" | ".eml" | ".svg" => {
+            (Viewer::Text, "application/octet-stream")
+        }
+        _ if article_format(name).is_some() => (Viewer::Article, "application/octet-stream"),
         _ => return (None, "application/octet-stream"),
     };
     (Some(viewer), content_type)
+}
+
+/// What a file of this name is written in, if it is an article.
+pub fn article_format(name: &str) -> Option<Format> {
+    match split(name).1.to_ascii_lowercase().as_str() {
+        ".md" | ".markdown" => Some(Format::Markdown),
+        ".html" | ".htm" => Some(Format::Html),
+        _ => None,
+    }
 }
 
 /// A folder as people know it, with their home as `~`.

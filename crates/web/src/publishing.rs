@@ -15,12 +15,15 @@ use shelf_sdk::source::{Source, SourceError};
 use zeroize::Zeroizing;
 
 use super::{
+    Site,
     api::{Answer, Refusal, Shared},
     picker::Place,
     random_id,
     shelf::Pasted,
     transfers::Job,
 };
+
+const OUTDATED: &str = "this summary is old. Choose the file again";
 
 pub struct Reviewed {
     id: String,
@@ -75,8 +78,7 @@ pub async fn review(site: Shared, Json(selection): Json<Selection>) -> Answer<Re
 /// Starts the publish, or names a file that has changed since the summary.
 pub async fn publish(site: Shared, Json(named): Json<Named>) -> Answer {
     let reviewed = site.reviewed.lock().take_if(|reviewed| reviewed.id == named.id);
-    let Reviewed { source, hidden, .. } =
-        reviewed.ok_or(Refusal::new("this summary is old. Choose the file again"))?;
+    let Reviewed { source, hidden, .. } = reviewed.ok_or(Refusal::new(OUTDATED))?;
     let surveyed = source.clone();
     match site.service.host().blocking(move || surveyed.ensure_unchanged()).await {
         Err(SourceError::Changed(path) | SourceError::Removed(path)) => {
@@ -87,6 +89,15 @@ pub async fn publish(site: Shared, Json(named): Json<Named>) -> Answer {
     let size = source.size().unwrap_or_default();
     site.transfers.add(&site, Job::Publish { source, hidden }, size)?;
     Ok(Json(json!({})))
+}
+
+impl Site {
+    /// What the summary with this id describes, for a preview.
+    pub fn reviewed_source(&self, id: &str) -> Result<Arc<Source>, Refusal> {
+        let reviewed = self.reviewed.lock();
+        let reviewed = reviewed.as_ref().filter(|reviewed| reviewed.id == id);
+        reviewed.map(|reviewed| reviewed.source.clone()).ok_or(Refusal::new(OUTDATED))
+    }
 }
 
 /// A key or an address as the rows of a QR code.

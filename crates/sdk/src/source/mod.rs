@@ -144,6 +144,17 @@ impl Source {
         if pending.is_empty() { Ok(()) } else { send(pending).map_err(SourceError::Cancelled) }
     }
 
+    /// The single file, or the folder's file at this index of its list, as it was surveyed.
+    pub fn read_file(&self, entry: Option<usize>) -> Result<Vec<u8>, SourceError> {
+        let earlier = self.folder().into_iter().flat_map(|survey| survey.manifest.entries());
+        let earlier = earlier.take(entry.unwrap_or(0)).filter(|entry| entry.size().is_some());
+        let found = self.snapshots().nth(earlier.count());
+        let (path, file) = found.ok_or_else(|| SourceError::Removed(self.path.clone()))?;
+        let mut content = Vec::new();
+        file.read(&path, &mut |part| io::Write::write_all(&mut content, part))?;
+        Ok(content)
+    }
+
     /// Reads every file again, and fails if one has changed or gone since the survey.
     pub fn ensure_unchanged(&self) -> Result<(), SourceError> {
         self.snapshots().try_for_each(|(path, file)| match file.read(&path, &mut |_| Ok(())) {

@@ -1,0 +1,218 @@
+//! Builds an article from a parsed document. Whatever is not named here is not copied.
+
+use std::ops::Range;
+
+use html5ever::ns;
+use serde::de::{DeserializeOwned, value};
+
+use crate::{
+    Article, Attributes, Error, Part, TARGETS_MAX, Tag, Target,
+    direction::Letters,
+    tree::{LEVELS_MAX, Node},
+};
+
+/// A first heading with more letters than this before it heads a section, not the article.
+const LETTERS_BEFORE_TITLE_MAX: usize = 200;
+const LANGUAGE_BYTES_MAX: usize = 35;
+
+struct Builder<'a> {
+    nodes: &'a [Node],
+    article: Article,
+    letters: Letters,
+    /// The text of the `title` element.
+    title: Option<String>,
+    /// The parts of the heading that serves as the title.
+    heading: Option<Range<usize>>,
+}
+
+/// What a node takes from those around it.
+#[derive(Clone, Copy, Default)]
+struct Context {
+    level: usize,
+    /// The author has set a direction.
+    is_directed: bool,
+}
+
+pub fn article(nodes: &[Node]) -> Result<Article, Error> {
+    let (article, letters) = Default::default();
+    let mut builder = Builder { nodes, article, letters, title: None, heading: None };
+    builder.children(&nodes[0], Context::default())?;
+    let Builder { mut article, letters, title, heading, .. } = builder;
+    article.attributes.dir = article.attributes.dir.or(letters.direction_since(Letters::default()));
+    if let Some(heading) = heading {
+        article.parts[..heading.end].rotate_left(heading.start);
+    } else if let Some(title) = title.filter(|title| !title.trim().is_empty()) {
+        let start = Part::Start(Tag::H1, Attributes::default());
+        article.parts.splice(..0, [start, Part::Text(title), Part::End]);
+    }
+    Ok(article)
+}
+
+impl Builder<'_> {
+    fn children(&mut self, node: &Node, context: Context) -> Result<(), Error> {
+        // The parser moves misnested elements, so this can be deeper than it saw.
+        if context.level > LEVELS_MAX {
+            return Err(Error::TooDeep);
+        }
+        let (nodes, inside) = (self.nodes, Context { level: context.level + 1, ..context });
+        node.children.iter().try_for_each(|child| self.node(&nodes[*child], inside))
+    }
+
+    fn node(&mut self, node: &Node, context: Context) -> Result<(), Error> {
+        let Some(name) = &node.name else { return self.text(&node.text) };
+        if node.attribute("hidden").is_some() {
+            return Ok(());
+        }
+        let anchor = node.attribute("id").or(node.attribute("name").filter(|_| node.tag() == "a"));
+        self.article.parts.extend(anchor.map(|name| Part::Anchor(name.into())));
+        let attributes = attributes(node);
+        let context =
+            Context { is_directed: context.is_directed || attributes.dir.is_some(), ..context };
+        let tag = match node.tag() {
+            "style" | "template" | "annotation" | "noembed" | "noframes" => return Ok(()),
+            "script" | "svg" | "canvas" | "iframe" | "frameset" | "object" | "embed" | "applet"
+            | "input" | "button" | "select" | "textarea" | "datalist" | "dialog" => {
+                self.article.left_out = true;
+                return Ok(());
+            }
+            _ if name.ns != ns!(html) => return self.children(node, context),
+            "html" | "body" => {
+                let whole = &mut self.article.attributes;
+                (whole.dir, whole.lang) =
+                    (attributes.dir.or(whole.dir), attributes.lang.or(whole.lang.take()));
+                return self.children(node, context);
+            }
+            "title" => {
+                let text = node.children.first().map(|it| shown(&self.nodes[*it].text));
+                self.title = self.title.take().or(text);
+                return Ok(());
+            }
+            "img" => return self.picture(node),
+            "a" => return self.link(node.attribute("href"), |it| it.children(node, context)),
+            "video" | "audio" => {
+                let sources = node.children.iter().map(|child| &self.nodes[*child]);
+                let address = [node].into_iter().chain(sources).find_map(|it| it.attribute("src"));
+                return self.link(address, |_| Ok(()));
+            }
+            "article" | "section" | "main" | "header" | "footer" | "nav" | "aside" | "address"
+            | "center" | "details" | "form" | "fieldset" | "hgroup" => Tag::Div,
+            "summary" | "legend" => Tag::P,
+            "kbd" | "samp" | "tt" => Tag::Code,
+            "var" | "dfn" => Tag::I,
+            "strike" => Tag::S,
+            "menu" => Tag::Ul,
+            "xmp" | "listing" | "plaintext" => Tag::Pre,
+            other => match named(other) {
+                Some(tag) => tag,
+                None => return self.children(node, context),
+            },
+        };
+        self.element(tag, attributes, node, context)
+    }
+
+    fn element(
+        &mut self,
+        tag: Tag,
+        mut attributes: Attributes,
+        node: &Node,
+        context: Context,
+    ) -> Result<(), Error> {
+        use Tag::*;
+
+        let (start, before) = (self.article.parts.len(), self.letters);
+        self.article.parts.push(Part::End);
+        self.children(node, context)?;
+        let is_heading = matches!(tag, H1 | H2 | H3 | H4 | H5 | H6);
+        let is_block = matches!(tag, P | Blockquote | Ul | Ol | Dl | Table | Figcaption);
+        if (is_heading || is_block) && !context.is_directed {
+            attributes.dir = self.letters.direction_since(before);
+        }
+        self.article.parts[start] = Part::Start(tag, attributes);
+        self.article.parts.push(Part::End);
+        let leads = before.total() <= LETTERS_BEFORE_TITLE_MAX;
+        if tag == H1 && leads && self.heading.is_none() && !node.children.is_empty() {
+            self.heading = Some(start..self.article.parts.len());
+        }
+        Ok(())
+    }
+
+    fn link(
+        &mut self,
+        address: Option<&str>,
+        content: impl FnOnce(&mut Self) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let Some(address) = address else { return content(self) };
+        let target = self.target(Target::of_link(address))?;
+        self.article.parts.push(Part::Link(target));
+        content(self)?;
+        self.article.parts.push(Part::End);
+        Ok(())
+    }
+
+    fn picture(&mut self, node: &Node) -> Result<(), Error> {
+        let target = self.target(Target::of_picture(node.attribute("src").unwrap_or_default()))?;
+        let description = shown(node.attribute("alt").unwrap_or_default());
+        self.article.parts.push(Part::Picture(target, description));
+        Ok(())
+    }
+
+    /// A key or a feed's address becomes a link with no text.
+    fn text(&mut self, text: &str) -> Result<(), Error> {
+        let mut done = 0;
+        for (word, target) in Target::in_text(text) {
+            self.plain(&text[done..word.start]);
+            let target = self.target(target)?;
+            self.article.parts.extend([Part::Link(target), Part::End]);
+            done = word.end;
+        }
+        self.plain(&text[done..]);
+        Ok(())
+    }
+
+    fn plain(&mut self, text: &str) {
+        if !text.is_empty() {
+            self.letters.count(text);
+            self.article.parts.push(Part::Text(shown(text)));
+        }
+    }
+
+    fn target(&mut self, target: Target) -> Result<usize, Error> {
+        let targets = &mut self.article.targets;
+        targets.push(target);
+        if targets.len() > TARGETS_MAX { Err(Error::TooManyTargets) } else { Ok(targets.len() - 1) }
+    }
+}
+
+fn attributes(node: &Node) -> Attributes {
+    let is_cell = matches!(node.tag(), "td" | "th");
+    let is_language = |text: &&str| {
+        text.len() <= LANGUAGE_BYTES_MAX
+            && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
+    };
+    // Markdown's tables give the alignment as a style.
+    let styled = node.attribute("style").and_then(|style| style.strip_prefix("text-align:"));
+    let align = node.attribute("align").or(styled).filter(|_| is_cell);
+    let count = |name| node.attribute(name).and_then(|text| text.parse().ok()).unwrap_or(1);
+    Attributes {
+        dir: node.attribute("dir").and_then(named),
+        lang: node.attribute("lang").filter(is_language).map(Into::into),
+        align: align.and_then(|text| named(text.trim_matches([' ', ';']))),
+        span: Some((count("colspan"), count("rowspan"))).filter(|it| is_cell && *it != (1, 1)),
+        start: node
+            .attribute("start")
+            .filter(|_| node.tag() == "ol")
+            .and_then(|it| it.parse().ok()),
+    }
+}
+
+/// The variant of an enum that has this name.
+fn named<T: DeserializeOwned>(name: &str) -> Option<T> {
+    T::deserialize(value::StringDeserializer::<value::Error>::new(name.to_ascii_lowercase())).ok()
+}
+
+/// Without control codes, or the overrides that show letters in another order than they have.
+/// The marks and isolates that right-to-left text needs stay.
+fn shown(text: &str) -> String {
+    let is_code = |it: char| it.is_control() && !matches!(it, '\n' | '\t');
+    text.replace(|it| is_code(it) || matches!(it, '\u{202d}' | '\u{202e}'), "")
+}

@@ -1,0 +1,121 @@
+//! What comes out of honest and hostile sources.
+
+use shelf_article::{
+    Article, DEPTH_MAX, Direction, Error, Format, Format::*, Part, SOURCE_BYTES_MAX, TARGETS_MAX,
+    Target, parse,
+};
+
+fn article(format: Format, source: &str) -> Article {
+    parse(format, source.as_bytes()).unwrap()
+}
+
+/// As `P(text)`, with `link(…)` and `[picture]`.
+fn outline(format: Format, source: &str) -> String {
+    let part = |part: &Part| match part {
+        Part::Start(tag, _) => format!("{tag:?}("),
+        Part::Link(_) => "link(".into(),
+        Part::End => ")".into(),
+        Part::Text(text) => text.trim().into(),
+        Part::Picture(_, description) => format!("[{description}]"),
+        Part::Anchor(_) => String::new(),
+    };
+    article(format, source).parts.iter().map(part).collect()
+}
+
+/// The first word of a file of test vectors that starts with `prefix`.
+fn vector(vectors: &'static str, prefix: &str) -> &'static str {
+    vectors.split_whitespace().find(|word| word.starts_with(prefix)).unwrap()
+}
+
+#[test]
+fn the_title_comes_first() {
+    let late = format!("<title>T</title><p>{}<h1>S</h1>", "a".repeat(201));
+    assert!(outline(Html, &late).starts_with("H1(T)P(aaa"));
+    assert_eq!(outline(Html, "<title>Site</title><nav>Home</nav><h1>T</h1>"), "H1(T)Div(Home)");
+    let matter = "---\r\ntitle: '<T>'\r\ntags:\r\n  - a\r\nauthor: A\r\n---\r\n# S";
+    assert_eq!(outline(Markdown, matter), "H1(<T>)P(Small(A))H1(S)");
+    assert_eq!(outline(Markdown, "---\nNo fields\n\n---\nb"), "Hr()P(No fields)Hr()P(b)");
+}
+
+#[test]
+fn only_text_and_plain_elements_are_left() {
+    for (source, shown) in [
+        ("<script>a</script><style>a</style><p onclick=a style=a class=a>b", "P(b)"),
+        ("<form><input value=a><button>a</button><textarea>a</textarea>b</form>", "Div(b)"),
+        ("<svg><a href=a><text>a</text></a></svg><iframe>a</iframe><template>a</template>", ""),
+        ("<meta http-equiv=refresh content=0><base href=a><link rel=prefetch href=a>", ""),
+        ("<math><a href=a>b</a></math><p hidden>a", "b"),
+        ("<x-button>&lt;b&gt;\u{202e}\u{1b}</x-button><!-- a -->", "<b>"),
+        ("<b>1<p>2</b>3", "B(1)P(B(2)3)"),
+        ("<table>1<tr><td>2</table>", "1Table(Tbody(Tr(Td(2))))"),
+    ] {
+        assert_eq!(outline(Html, source), shown, "{source}");
+    }
+    assert!(article(Markdown, "a <script>b</script>").left_out);
+    assert!(!article(Html, "<style>a</style>b").left_out);
+}
+
+#[test]
+fn each_link_is_sorted_by_where_it_leads() {
+    let key = vector(include_str!("../../format/tests/vectors.txt"), "shelf1");
+    let feed = vector(include_str!("../../format/tests/feed-vectors.txt"), "shelffeed1");
+    let (cut, loud) = (&key[..99], key.to_uppercase());
+    let source = format!(
+        "«{loud}», {cut} [a]({feed}) [b](//a.example) [c](JavaScript:a) [d](#%C3%A9) \
+         ![e](a%20b.png?c#d) ![f](data:image/png;base64,AA) ![g](data:image/svg+xml;base64,AA)"
+    );
+    let expected = [
+        Target::Key(key.into()),
+        Target::Feed(feed.into()),
+        Target::Outside("//a.example".into()),
+        Target::Outside("JavaScript:a".into()),
+        Target::Anchor("é".into()),
+        Target::Path("a b.png".into()),
+        Target::Embedded("AA".into()),
+        Target::Outside("data:image/svg+xml;base64,AA".into()),
+    ];
+    assert_eq!(article(Markdown, &source).targets, expected);
+    assert!(outline(Markdown, &source).starts_with(&format!("P(«link()», {cut}link(a)")));
+}
+
+#[test]
+fn text_runs_as_its_author_says_or_as_most_of_it_does() {
+    let direction = |format, source| article(format, source).attributes.dir;
+    assert_eq!(direction(Markdown, "BBC نقلت الخبر"), Some(Direction::Rtl));
+    assert_eq!(direction(Markdown, "שלום is a greeting"), Some(Direction::Ltr));
+    assert_eq!(direction(Markdown, "---\ndir: rtl\n---\nwords"), Some(Direction::Rtl));
+    assert_eq!(direction(Html, "<html dir=RTL><body>words"), Some(Direction::Rtl));
+}
+
+#[test]
+fn a_wrong_encoding_is_reported() {
+    assert!(parse(Html, b"caf\xe9").unwrap().garbled);
+    assert_eq!(parse(Html, b"\xff\xfe\xe9\0").unwrap().parts, [Part::Text("é".into())]);
+}
+
+/// Parsed to their ends, the deep ones would take minutes.
+#[test]
+fn limits_hold_to_the_element() {
+    let refusal = |format, unit: &str, count| parse(format, unit.repeat(count).as_bytes()).err();
+    assert_eq!(refusal(Html, "<div>a", DEPTH_MAX), None);
+    assert_eq!(refusal(Html, "<div>a", DEPTH_MAX + 1), Some(Error::TooDeep));
+    for unit in ["<div>", "<template>", "<b>", "<svg>", "<table><td>"] {
+        assert_eq!(refusal(Html, unit, 300_000), Some(Error::TooDeep), "{unit}");
+    }
+    assert_eq!(refusal(Markdown, ">", 300_000), Some(Error::TooDeep));
+    assert_eq!(refusal(Html, "<br>", 300_000), Some(Error::TooManyNodes));
+    assert_eq!(refusal(Html, "<img>", TARGETS_MAX), None);
+    assert_eq!(refusal(Html, "<img>", TARGETS_MAX + 1), Some(Error::TooManyTargets));
+    assert_eq!(refusal(Html, "a", SOURCE_BYTES_MAX as usize + 1), Some(Error::TooLong));
+}
+
+#[cfg(unix)]
+#[tokio::test(start_paused = true)]
+async fn a_worker_that_hangs_dies_or_babbles_is_given_up() {
+    for script in ["exec sleep 60", "exit 1", "exec yes"] {
+        let mut command = std::process::Command::new("sh");
+        command.args(["-c", script]);
+        let parsed = shelf_article::parse_confined(command, Html, "a".into()).await;
+        assert_eq!(parsed.err(), Some(Error::TooComplex));
+    }
+}

@@ -1,0 +1,126 @@
+// An article's links. None has an address that the browser could follow, look up or fetch ahead.
+
+import { sentence } from "/format.js";
+import { ask } from "/question.js";
+import { announce, make, relabel, setText } from "/view.js";
+
+/** Of an outside address, beside its link. The warning shows the rest. */
+const ADDRESS_CHARS_MAX = 48;
+const ENDING_CHARS = 8;
+const LABEL_CHARS_MAX = 80;
+const OUTSIDE_WARNING =
+  "Lanternshelf does not open it. A visit would show that site, and whoever watches your connection, who you are and that you read this article. If you need it, use Tor Browser, and not right away.";
+
+const aside = (className, text) => make("bdi", { className, dir: "ltr", lang: "en" }, text);
+
+/** Returns a function that makes the finished `element` a link to `target`. */
+export function linker(root, anchors, actions, signal) {
+  const kinds = {
+    outside,
+    key: (element, target) => opener(element, target, actions, signal),
+    feed: (element, target) => follower(element, target, actions),
+    anchor: (element, { name }) => inward(element, () => jump(root, anchors, name)),
+    file(element, { file }) {
+      if (!element.hasChildNodes()) element.append(file.name);
+      inward(element, () => actions.show(file));
+    },
+    missing: (element, { name }) => element.append(" ", aside("aside", `(${name} is not included)`)),
+  };
+  return (element, target) => kinds[target.kind]?.(element, target);
+}
+
+/** The second half of a double click does nothing. */
+function onPress(element, action) {
+  element.addEventListener("click", (event) => {
+    event.stopPropagation();
+    if (event.detail < 2) action();
+  });
+}
+
+function inward(element, action) {
+  Object.assign(element, { className: "link", role: "link", tabIndex: 0 });
+  onPress(element, action);
+  element.addEventListener("keydown", (event) => {
+    if (event.key !== "Enter" || event.repeat || event.target !== element) return;
+    // Or Firefox also presses whichever button has the focus next.
+    event.preventDefault();
+    action();
+  });
+}
+
+/** A heading also answers to its own words, as Markdown's authors expect. */
+function jump(root, anchors, name) {
+  const slug = (text) => text.trim().toLowerCase().replace(/[^\p{L}\p{M}\p{N} _-]/gu, "").replaceAll(" ", "-");
+  const headings = [...root.querySelectorAll("h1, h2, h3, h4, h5, h6")];
+  const place = ["", "top"].includes(name) ? root : (anchors.get(name) ?? headings.find((it) => slug(it.textContent) === slug(name)));
+  if (!place) return announce("The article has no such place.");
+  if (place.tabIndex < 0) place.tabIndex = -1;
+  place.focus({ preventScroll: true });
+  place.scrollIntoView();
+}
+
+function outside(element, { address }) {
+  // Where the text is the address, once is enough.
+  if (element.childElementCount === 0 && element.textContent.trim() === address) element.replaceChildren();
+  const short = address.length > ADDRESS_CHARS_MAX ? `${address.slice(0, ADDRESS_CHARS_MAX)}…` : address;
+  element.replaceChildren(make("span", { className: "words" }, ...element.childNodes), " ", aside("aside", `(outside link: ${short})`));
+  inward(element, async () => {
+    const code = make("code", { dir: "ltr" }, address);
+    const copies = await ask("This link leads outside Lanternshelf", { yes: "Copy the address", no: "Back to the article" }, code, OUTSIDE_WARNING);
+    if (copies) announce(await navigator.clipboard.writeText(address).then(() => "Copied the address.", () => "The browser did not let the page copy it."));
+    element.focus({ preventScroll: true });
+  });
+  Object.assign(element, { className: "outside", role: "button" });
+}
+
+/** The author chooses the words before the button. Only we choose what is on it and after it. */
+function control(element, identity, label, fact) {
+  // A link whose text is its own key has the button already.
+  if (element.querySelector(".control")?.dataset.identity === identity) return null;
+  const about = `${element.textContent.trim().slice(0, LABEL_CHARS_MAX)} ${fact}`.trim();
+  const button = make("button");
+  const status = make("span", { className: "aside" });
+  const box = make("span", { className: "control", dir: "ltr", lang: "en" }, button, " ", status);
+  box.dataset.identity = identity;
+  element.append(" ", box);
+  const show = (label, text = fact, isError = false) => {
+    relabel(button, label, about);
+    setText(status, text);
+    status.classList.toggle("error", isError);
+    if (isError) announce(text);
+  };
+  show(label);
+  return { button, show };
+}
+
+function opener(element, { key }, actions, closed) {
+  const shown = control(element, key, "Open", `key …${key.slice(-ENDING_CHARS)}`);
+  if (!shown) return;
+  let looking = null;
+  onPress(shown.button, async () => {
+    if (looking) return looking.abort();
+    looking = new AbortController();
+    shown.show("Cancel", "Looking…");
+    try {
+      await actions.open(key, AbortSignal.any([looking.signal, closed]));
+      shown.show("Open");
+    } catch (error) {
+      if (error.name === "AbortError") shown.show("Open");
+      else shown.show("Open", sentence(error.message), true);
+    }
+    looking = null;
+  });
+}
+
+function follower(element, { address, fingerprint, isFollowed }, actions) {
+  const shown = control(element, address, "Follow", `feed ${fingerprint}`);
+  if (!shown) return;
+  const settle = () => {
+    shown.show("Following");
+    shown.button.ariaDisabled = "true";
+  };
+  if (isFollowed) settle();
+  onPress(shown.button, () => {
+    if (!shown.button.ariaDisabled) actions.follow(address).then(settle, (error) => shown.show("Follow", sentence(error.message), true));
+  });
+}

@@ -1,0 +1,51 @@
+//! What the page may offer for each link and picture. The worker's word is checked, not taken.
+
+use serde_json::{Value, json};
+use shelf_article::Target;
+use shelf_format::{FileKey, feed::Address, printable::printable};
+
+use super::{
+    files::{File, Files},
+    is_picture,
+    paths::Paths,
+};
+
+/// The most of an address or a path that is shown.
+const SHOWN_BYTES_MAX: usize = 2000;
+
+pub fn describe(targets: &[Target], files: &Files, from: &File, followed: &[Address]) -> Value {
+    let paths = files.manifest().map(Paths::of).unwrap_or_default();
+    let find = |path: &str| files.entry(paths.resolve(&from.path, path)?);
+    targets.iter().map(|target| describe_one(target, find, followed)).collect()
+}
+
+fn describe_one(
+    target: &Target,
+    find: impl Fn(&str) -> Option<File>,
+    followed: &[Address],
+) -> Value {
+    let shown = |text: &str| printable(&text[..text.floor_char_boundary(SHOWN_BYTES_MAX)]);
+    let missing = |name| json!({ "kind": "missing", "name": shown(name) });
+    match target {
+        Target::Outside(address) => json!({ "kind": "outside", "address": shown(address) }),
+        Target::Anchor(name) => json!({ "kind": "anchor", "name": name }),
+        Target::Embedded(data) => json!({ "kind": "embedded", "data": data }),
+        Target::Path(path) => match find(path) {
+            Some(file) => {
+                json!({ "kind": "file", "file": file.describe(), "isPicture": is_picture(&file) })
+            }
+            None => missing(path),
+        },
+        Target::Key(text) => match FileKey::find(text) {
+            Ok(key) => json!({ "kind": "key", "key": key.expose_text() }),
+            Err(_) => missing(text),
+        },
+        Target::Feed(text) => match Address::find(text) {
+            Ok(address) => json!({
+                "kind": "feed", "address": address.expose_text(),
+                "fingerprint": address.fingerprint(), "isFollowed": followed.contains(&address),
+            }),
+            Err(_) => missing(text),
+        },
+    }
+}
