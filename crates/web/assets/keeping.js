@@ -1,28 +1,35 @@
-// Keeping follows past a stop, under a passphrase.
+// Keeping follows and stories past a stop, under a passphrase.
 
 import { call } from "/api.js";
+import { bytes } from "/format.js";
 import { onEnter } from "/input.js";
 import { ask } from "/question.js";
 import { onState, refresh, state } from "/state.js";
 import { attempt, byId, onChange, setText } from "/view.js";
 
+const MEGABYTE = 1_000_000;
 const TITLES = {
-  no: "Follows are forgotten when the client stops",
-  locked: "Unlock the follows that you kept",
-  yes: "Follows are kept under your passphrase",
+  no: "Keep follows and stories: they are forgotten when the client stops",
+  locked: "Unlock your kept follows and stories",
+  yes: "Follows and stories are kept",
 };
+const VERBS = { no: "Keep them", locked: "Unlock", yes: "Change the size" };
+
+const size = byId("keep-size");
 
 const inBox = (work) => () => attempt("keeping-error", work);
 
 async function keep() {
   const passphrase = byId("passphrase").value;
   if (state.feeds.kept === "no" && passphrase !== byId("passphrase-again").value) throw new Error("the two passphrases differ. Type them again");
-  await change({ passphrase });
+  const isResized = state.feeds.kept !== "locked" && size.value !== size.defaultValue;
+  if (isResized && !size.reportValidity()) return;
+  await change({ passphrase, storyBytes: isResized ? size.valueAsNumber * MEGABYTE : null });
 }
 
 async function forget() {
   const loss = "The feeds on this page stay until the client stops. Any that are still locked are gone for good.";
-  if (await ask("Delete the kept follows?", { yes: "Delete them", no: "Keep them" }, loss)) await change({ passphrase: null });
+  if (await ask("Delete the kept follows and stories?", { yes: "Delete them", no: "Keep them" }, loss)) await change({ passphrase: null });
 }
 
 async function change(request) {
@@ -34,14 +41,26 @@ async function change(request) {
 
 const showKept = onChange((kept) => {
   setText(byId("keeping-title"), TITLES[kept]);
-  setText(byId("keep"), kept === "locked" ? "Unlock" : "Keep my follows");
+  setText(byId("keep"), VERBS[kept]);
   byId("keeping").open = kept === "locked";
-  byId("passphrase-field").hidden = byId("keep").hidden = kept === "yes";
   byId("passphrase-again-field").hidden = kept !== "no";
+  byId("keep-size-field").hidden = kept === "locked";
+  byId("kept-size").hidden = kept !== "yes";
   byId("forget").hidden = kept === "no";
 });
 
-onState(({ feeds }) => showKept(feeds.kept));
+const showSize = onChange(({ bytes: chosen, bytesOnDisk, bytesMax }) => {
+  size.value = size.defaultValue = Math.floor(chosen / MEGABYTE);
+  size.max = Math.floor(bytesMax / MEGABYTE);
+  const lack = bytesOnDisk < chosen - MEGABYTE ? ` The disk has room for only ${bytes(bytesOnDisk)} of that.` : "";
+  setText(byId("kept-size"), `Stories have ${bytes(chosen)}.${lack} Changing that takes the passphrase.`);
+});
+
+onState(({ feeds, keptStories }) => {
+  showKept(feeds.kept);
+  showSize(keptStories);
+});
+onEnter(size, inBox(keep));
 onEnter(byId("passphrase"), inBox(keep));
 onEnter(byId("passphrase-again"), inBox(keep));
 byId("keep").onclick = inBox(keep);

@@ -4,7 +4,7 @@ import { call } from "/api.js";
 import { counted } from "/format.js";
 import { arrowKeys, onEnter } from "/input.js";
 import { closeItem, focusItem, openItem } from "/item.js";
-import { offerToFollow } from "/stories.js";
+import { offerToFollow } from "/following.js";
 import { attempt, button, byId, latest, make, setText } from "/view.js";
 
 /** Enough of a key's end to find it in the message. */
@@ -29,7 +29,7 @@ async function lookUp(pasted) {
     if (alone) box.value = pending = pasted;
     const { keys = [], damaged, address } = alone || (await find(text));
     offer(keys, damaged);
-    if (address) offerToFollow(address);
+    if (address) offerToFollow(box.value);
     else if (keys.length > 1) closeItem();
     else await open(keys[0], signal);
     box.value = "";

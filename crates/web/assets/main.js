@@ -2,7 +2,9 @@
 
 import "/allowance.js";
 import { Locked, enter, lock } from "/api.js";
-import { bytes, duration, sentence } from "/format.js";
+import "/back.js";
+import { bytes, sentence } from "/format.js";
+import "/following.js";
 import "/keeping.js";
 import "/lookup.js";
 import "/post.js";
@@ -40,10 +42,10 @@ function showLane({ lane, lanes, proxied }) {
 
 function showFastStart({ fastStart }) {
   byId("fast-start").hidden = !fastStart;
-  if (!fastStart) return;
-  const { secondsLeft, rate } = fastStart;
-  setText(byId("fast-bytes"), bytes(fastStart.bytes));
-  setText(byId("fast-left"), secondsLeft > 0 ? `${bytes(rate)}/s for up to ${duration(secondsLeft)} more.` : "");
+  const { secondsLeft = 0, rate } = fastStart ?? {};
+  const left = `${Math.floor(secondsLeft / 60)}:${String(secondsLeft % 60).padStart(2, "0")}`;
+  setText(byId("fast-left"), secondsLeft > 0 ? `Fast start: ${bytes(rate)}/s for up to ${left} more` : "");
+  if (fastStart) setText(byId("fast-bytes"), bytes(fastStart.bytes));
 }
 
 onState((state) => {
@@ -52,9 +54,9 @@ onState((state) => {
   if (!byId("page").hidden) return;
   showLane(state);
   byId("page").hidden = false;
-  const hasStories = state.feeds.count > 0 || state.feeds.kept === "locked";
+  const hasStories = state.feeds.count > 0 || state.feeds.kept !== "no" || state.staysOffline;
   showPanel(hasStories ? "stories" : "fetch");
-  byId(hasStories ? "stories-tab" : "key").focus();
+  byId(state.feeds.kept === "locked" ? "passphrase" : hasStories ? "stories-tab" : "key").focus();
   refresh();
 });
 // A new link, pasted into this tab, differs only after the # and so would not load by itself.

@@ -1,7 +1,8 @@
 // Posting a key to a feed, and making a feed.
 
 import { call } from "/api.js";
-import { bytes, counted } from "/format.js";
+import { bytes, counted, moment } from "/format.js";
+import { arrowKeys } from "/input.js";
 import { keyBox } from "/key.js";
 import { pick } from "/picker.js";
 import { ask } from "/question.js";
@@ -9,7 +10,7 @@ import { onState, refresh, state } from "/state.js";
 import { fingerprint } from "/story.js";
 import { costLine } from "/summary.js";
 import { showPanel } from "/tabs.js";
-import { attempt, byId, foreign, make, setText } from "/view.js";
+import { attempt, button, byId, foreign, latest, make, quiet, setText } from "/view.js";
 
 /** The lane with the largest crowd. */
 const CROWDED_LANE = "reader";
@@ -20,7 +21,12 @@ let feed = null;
 /** The last post's transfer, and what the form held for it. The form keeps that until it is saved. */
 let sent = null;
 let isReviewing = false;
+/** The feed's entries, once the reporter has asked for them. */
+let entries = [];
+/** What choosing an entry to correct has put in the fields. */
+let filledIn = [];
 
+const nextListing = latest();
 const typed = () => fields.map(({ value }) => value);
 const inTab = (work) => () => attempt("post-error", work);
 const rareLaneAdvice = (lane) =>
@@ -51,12 +57,62 @@ async function create() {
 }
 
 function show(chosen) {
+  if (feed && feed.address !== chosen.address) correct(null);
   feed = chosen;
+  clearEntries();
   byId("post-feed").replaceChildren("Post to ", foreign(feed.name));
   byId("feed-facts").replaceChildren("Fingerprint ", fingerprint(feed.fingerprint), ". Its secret is in ", foreign(feed.file), ". Whoever has that file can post, and without it you cannot.");
   byId("feed-address").lastElementChild.replaceChildren(keyBox(feed.address, feed.name, "address", "Give this to readers. It lets them follow, and not post."));
   byId("post-form").hidden = false;
   byId("post-feed").focus();
+}
+
+async function listEntries() {
+  if (!(await acceptsRisks(byId("post-key").value))) return;
+  const signal = clearEntries();
+  setText(byId("entries-status"), "Reading the feed…");
+  try {
+    entries = await call("feed-entries", feed.place, { signal });
+  } finally {
+    if (!signal.aborted) setText(byId("entries-status"), "");
+  }
+  const [count, last] = [entries.length, entries[0]?.number];
+  setText(byId("entries-status"), count === 0 ? "No entry was found." : counted(count, "entry", "entries") + (count < last ? ` of ${last}. Type the number of any other.` : "."));
+  byId("entries").replaceChildren(...entries.map(entryRow));
+  showCorrected();
+}
+
+/** Returns the signal for the next listing. */
+function clearEntries() {
+  entries = [];
+  byId("entries").replaceChildren();
+  setText(byId("entries-status"), "");
+  showCorrected();
+  return nextListing();
+}
+
+function entryRow(entry) {
+  const { number, title, edition, replaces, replacedBy } = entry;
+  const facts = [`No. ${number}`, moment(edition), replaces && `corrects no. ${replaces}`, replacedBy && `corrected by no. ${replacedBy}`];
+  const name = make("div", { className: "name" }, foreign(title, "title"), quiet(facts.filter(Boolean).join(" · ")));
+  return make("li", {}, name, button("Correct", `no. ${number}, ${title}`, () => correct(entry)));
+}
+
+/** Starts from the entry's title, key and copies, but leaves alone what the reporter has typed. */
+function correct(entry) {
+  const values = entry ? [entry.title, entry.key, entry.number, entry.copies].map(String) : fields.map((it) => it.defaultValue);
+  filledIn = fields.map((field, index) => {
+    const isFree = field.id === "post-replaces" || [field.defaultValue, filledIn[index]].includes(field.value);
+    return isFree ? (field.value = values[index]) : null;
+  });
+  showCorrected();
+  byId("post-title").focus();
+}
+
+function showCorrected() {
+  const entry = entries.find(({ number }) => number === byId("post-replaces").valueAsNumber);
+  byId("correcting").hidden = !entry;
+  if (entry) byId("corrected").replaceChildren(`This corrects no. ${entry.number}, “`, foreign(entry.title), "”. Change the title, the key or both.");
 }
 
 async function post() {
@@ -114,11 +170,16 @@ onState(({ transfers }) => {
   if (!sent || !transfers.some(({ id, posted }) => id === sent.id && posted)) return;
   if (typed().every((value, index) => value === sent.values[index])) fields.forEach((field) => (field.value = field.defaultValue));
   sent = null;
+  clearEntries();
 });
 onState(({ hasPass, lane }) => {
   byId("post-tab").hidden = !hasPass;
   setText(byId("rare-lane"), lane.name === CROWDED_LANE ? "" : rareLaneAdvice(lane.name));
 });
+arrowKeys(byId("entries"));
+byId("list-entries").onclick = inTab(listEntries);
+byId("correct-nothing").onclick = () => correct(null);
+byId("post-replaces").oninput = showCorrected;
 byId("choose-feed").onclick = inTab(choose);
 byId("create-feed").onclick = inTab(create);
 byId("send-post").onclick = inTab(post);

@@ -12,6 +12,7 @@ import { isMoving, onState, refresh } from "/state.js";
 import { longList } from "/summary.js";
 import { showCard } from "/tabs.js";
 import { announce, attempt, button, byId, foreign, keyedRows, make, relabel, setText } from "/view.js";
+import { fetchSeconds } from "/waits.js";
 
 /** The time left follows the speed over this long. */
 const SPEED_WINDOW_MS = 30_000;
@@ -129,7 +130,7 @@ class Row {
 
   /** The speed counts only what crosses the network, and not what an earlier try had kept. */
   timeLeft() {
-    const { size, done, moved } = this.transfer;
+    const { kind, size, done, moved } = this.transfer;
     const now = { at: performance.now(), moved };
     // Until the first bytes arrive, the wait says nothing about the speed.
     this.samples = moved === 0 ? [] : [...this.samples.filter(({ at }) => now.at - at < SPEED_WINDOW_MS), now];
@@ -137,7 +138,7 @@ class Row {
     if (now.at - first.at < SPEED_SETTLE_MS) return "";
     if (moved === first.moved) return ", waiting for the network";
     const rate = (1000 * (moved - first.moved)) / (now.at - first.at);
-    return `, about ${duration((size - done) / rate)} left`;
+    return `, about ${duration(kind === "save" ? fetchSeconds(size - done, rate) : (size - done) / rate)} left`;
   }
 }
 

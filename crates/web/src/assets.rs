@@ -12,6 +12,7 @@ pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "index.html" "page.css" "lantern.svg"
         "article.css" "article.html" "article.js" "article-links.js" "article-pictures.js"
         "documents.css" "pdf-find.js" "pdf-text.js" "zoom.js"
+        "back.js" "feeds.js" "following.js" "stories.css" "story-row.js" "waits.js"
         "allowance.js" "api.js" "format.js" "input.js" "item.js" "keeping.js" "key.js"
         "listing.js" "lookup.js" "main.js" "pdf.js" "picker.js" "post.js" "publish.js"
         "question.js" "state.js" "stop.js" "stories.js" "story.js" "summary.js" "tabs.js"

@@ -17,6 +17,7 @@ mod publishing;
 mod shelf;
 mod stories;
 mod stream;
+mod timeline;
 mod transfers;
 mod unfinished;
 
@@ -48,7 +49,7 @@ use zeroize::Zeroizing;
 pub use self::pdf::{WORKER_COMMAND, serve_as_worker};
 use self::{
     gate::Gate, pdf::Drawing, peer::Caller, publishing::Reviewed, shelf::Shelf,
-    transfers::Transfers,
+    timeline::ReadMarks, transfers::Transfers,
 };
 
 /// Other users can connect too, and must not use up the client's descriptors.
@@ -65,6 +66,7 @@ struct Site {
     service: Arc<Service>,
     gate: Gate,
     shelf: Shelf,
+    read: ReadMarks,
     transfers: Transfers,
     /// What the user was last shown a summary of, and so may publish.
     reviewed: Mutex<Option<Reviewed>>,
@@ -98,6 +100,7 @@ impl Site {
             service,
             gate: Gate::new(address),
             shelf: Shelf::default(),
+            read: ReadMarks::default(),
             transfers: Transfers::default(),
             reviewed: Mutex::default(),
             save_folder: Mutex::default(),

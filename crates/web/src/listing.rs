@@ -14,6 +14,8 @@ use super::{
 };
 
 const FILES_PER_PAGE: usize = 100;
+/// A search ignores the words after these.
+const WORDS_MAX: usize = 32;
 
 /// A folder's list, ready to be shown.
 pub struct Listing {
@@ -26,6 +28,9 @@ pub struct Listing {
 #[derive(Clone, PartialEq, Eq)]
 pub struct Natural(String);
 
+/// What was typed into a search.
+pub struct Words(Vec<String>);
+
 #[derive(Deserialize)]
 pub struct Search {
     item: String,
@@ -33,7 +38,7 @@ pub struct Search {
     skip: usize,
 }
 
-/// One page of a folder's files whose paths hold the filter.
+/// One page of a folder's files whose paths hold the filter's words.
 pub async fn files(site: Shared, Json(search): Json<Search>) -> Answer {
     let (item, host) = (site.shelf.find(&search.item)?, site.service.host());
     let fetch = async || {
@@ -72,16 +77,32 @@ impl Listing {
     }
 
     fn page(&self, filter: &str, skip: usize) -> Value {
-        let filter = folded(filter.trim());
+        let words = Words::of(filter);
         let entry = |index: u32| &self.manifest.entries()[index as usize];
         let path = |index| printable(self.manifest.path(entry(index)));
-        let is_wanted = |index: &u32| filter.is_empty() || folded(&path(*index)).contains(&filter);
+        let is_wanted = |index: &u32| words.is_empty() || words.are_in(&path(*index));
         let matches: Vec<_> = self.order.iter().copied().filter(is_wanted).collect();
         let files = matches.iter().skip(skip).take(FILES_PER_PAGE).map(|&index| {
             let (name, size) = (path(index), entry(index).size());
             json!({ "entry": index, "viewer": names::presentation(&name).0, "name": name, "size": size })
         });
         json!({ "files": files.collect::<Vec<_>>(), "matches": matches.len() })
+    }
+}
+
+impl Words {
+    pub fn of(typed: &str) -> Self {
+        Self(folded(typed).split_whitespace().take(WORDS_MAX).map(String::from).collect())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Whether `text` holds them all, in any order.
+    pub fn are_in(&self, text: &str) -> bool {
+        let text = folded(text);
+        self.0.iter().all(|word| text.contains(word))
     }
 }
 
@@ -111,8 +132,44 @@ pub fn folded(text: &str) -> String {
     if text.is_ascii() {
         return text.to_ascii_lowercase();
     }
-    let letters = text.nfkd().filter(|mark| !('\u{300}'..='\u{36f}').contains(mark));
-    letters.flat_map(char::to_uppercase).flat_map(char::to_lowercase).collect()
+    let letters = text.nfkd().filter(|mark| !is_accent(*mark));
+    let mut plain = String::with_capacity(text.len());
+    for letter in letters.flat_map(char::to_uppercase).flat_map(char::to_lowercase) {
+        match plain_spelling(letter) {
+            Some(spelling) => plain.push_str(spelling),
+            None => plain.push(letter),
+        }
+    }
+    plain
+}
+
+/// Accents, and the marks that Hebrew, Arabic and Persian are written with or without.
+fn is_accent(mark: char) -> bool {
+    matches!(mark, '\u{300}'..='\u{36f}' | '\u{591}'..='\u{5bd}' | '\u{5bf}' | '\u{5c1}' | '\u{5c2}'
+        | '\u{640}' | '\u{64b}'..='\u{65f}' | '\u{670}' | '\u{200c}')
+}
+
+/// What is typed in place of a letter that Unicode does not take apart.
+fn plain_spelling(letter: char) -> Option<&'static str> {
+    Some(match letter {
+        'ł' => "l",
+        'ø' => "o",
+        'đ' | 'ð' => "d",
+        'ħ' => "h",
+        'ŧ' => "t",
+        'ə' => "e",
+        'æ' => "ae",
+        'œ' => "oe",
+        'þ' => "th",
+        'ß' => "ss",
+        '‘' | '’' | 'ʼ' => "'",
+        '“' | '”' | '„' => "\"",
+        '‐' | '–' | '—' => "-",
+        // Persian and Arabic keyboards give different codes for these two.
+        'ی' | 'ى' => "ي",
+        'ک' => "ك",
+        _ => return None,
+    })
 }
 
 #[cfg(test)]
@@ -131,11 +188,18 @@ mod tests {
             ("istanbul", "İstanbul"),
             ("IRMAK", "ırmak"),
             ("strasse", "Straße"),
+            ("lodz", "Łódź"),
+            ("  harbour TROMSO ", "Tromsø's harbour"),
+            ("da nang", "Đà Nẵng"),
+            ("engineer's", "The engineer’s œuvre"),
+            ("שלום", "שָׁלוֹם"),
+            ("كتاب", "کِتاب"),
         ] {
             for stored in [name.nfc().collect::<String>(), name.nfd().collect()] {
-                assert!(folded(&stored).contains(&folded(typed)), "{typed}");
+                assert!(Words::of(typed).are_in(&stored), "{typed}");
             }
         }
+        assert!(!Words::of("lodz harbour").are_in("Łódź"));
         assert_ne!(folded("कु"), folded("के"));
     }
 

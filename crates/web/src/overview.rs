@@ -6,7 +6,7 @@ use axum::Json;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use shelf_net::{host::Pool, lane::Lane};
-use shelf_sdk::{Keeping, fast_start_bytes, monthly_bytes};
+use shelf_sdk::{KEPT_STORY_BYTES, KEPT_STORY_BYTES_MAX, Keeping, fast_start_bytes, monthly_bytes};
 
 use super::{api::Shared, names};
 
@@ -25,17 +25,21 @@ pub async fn state(site: Shared) -> Json<Value> {
     let status = site.service.status();
     let lane = |lane: Lane| json!({ "name": lane, "rate": lane.down_rate(), "monthlyBytes": monthly_bytes(lane) });
     let feeds = site.service.feeds();
-    let kept = match site.service.keeping() {
-        Keeping::Yes { .. } => "yes",
-        Keeping::Locked { .. } => "locked",
-        Keeping::No => "no",
+    let (kept, story_bytes, on_disk) = match site.service.keeping() {
+        Keeping::Yes { story_bytes, story_bytes_on_disk } => {
+            ("yes", story_bytes, story_bytes_on_disk)
+        }
+        Keeping::Locked { .. } => ("locked", KEPT_STORY_BYTES, 0),
+        Keeping::No => ("no", KEPT_STORY_BYTES, 0),
     };
     Json(json!({
         "feeds": { "changes": *feeds.changes().borrow(), "count": feeds.feeds().len(), "kept": kept },
+        "keptStories": { "bytes": story_bytes, "bytesOnDisk": on_disk, "bytesMax": KEPT_STORY_BYTES_MAX },
+        "staysOffline": status.offline,
         "state": status.state,
         "warnings": status.warnings(),
         "lane": lane(status.lane),
-        "fastStart": (!status.steady).then(|| json!({
+        "fastStart": (!status.steady && !status.offline).then(|| json!({
             "bytes": fast_start_bytes(status.lane),
             "secondsLeft": status.fast_seconds_left,
             "rate": status.down_bytes_per_second,

@@ -57,6 +57,22 @@ pub async fn describe(site: Shared, Json(place): Json<Place>) -> Answer {
     Ok(Json(view(&path, &read(&site, &path).await?)))
 }
 
+/// The feed's newest entries, newest first. It asks the feed's servers.
+pub async fn entries(site: Shared, Json(place): Json<Place>) -> Answer {
+    let secret = read(&site, &place.into_path()).await?;
+    let entries = site.service.feeds().own_entries(&secret).await;
+    let entries = entries.map_err(|error| site.refusal(error))?;
+    let views = entries.iter().rev().map(|(number, entry)| {
+        let correction = entries.iter().rfind(|(_, it)| it.replaces == Some(*number));
+        json!({
+            "number": number, "title": printable(&entry.title), "edition": entry.edition,
+            "key": entry.keys[0].expose_text(), "copies": entry.keys.len(),
+            "replaces": entry.replaces, "replacedBy": correction.map(|(number, _)| number),
+        })
+    });
+    Ok(Json(views.collect()))
+}
+
 /// What the last question names. It reads the feed and the story's head, and spends nothing.
 pub async fn review(site: Shared, Json(draft): Json<Draft>) -> Answer {
     let (feed, post) = draft.check(&site).await?;

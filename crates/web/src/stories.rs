@@ -3,61 +3,116 @@
 use std::collections::BTreeMap;
 
 use axum::Json;
+use data_encoding::HEXLOWER;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use shelf_client::feeds::{Feeds, Story};
+use shelf_client::feeds::Story;
 use shelf_format::{feed::Address, printable::printable};
 use zeroize::Zeroizing;
 
 use super::{
-    api::{Answer, Shared},
-    listing::folded,
+    Site,
+    api::{Answer, Refusal, Shared},
+    listing::{Words, folded},
     shelf::{Choice, Pasted},
+    timeline::{self, ReadMarks, Row, file_digest},
 };
 
-/// Of each feed, until the reader asks for more.
-const STORIES_SHOWN: usize = 5;
+const ROWS_PER_PAGE: usize = 50;
+/// Of the entries that list an open item, and of those that one story has corrected.
+const ENTRIES_SHOWN: usize = 5;
 
-#[derive(Deserialize)]
-pub struct Shown {
-    /// How many stories to give of some feeds, by their address.
-    counts: BTreeMap<String, usize>,
+/// The part of the timeline that the page shows.
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "camelCase")]
+pub struct Filter {
+    /// The address of one feed, or none for all.
+    feed: Option<Zeroizing<String>>,
+    search: String,
+    only_new: bool,
+    /// How often the reader has asked for older stories.
+    more: usize,
 }
 
 #[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
 pub struct Keeping {
     /// None deletes what was kept.
     passphrase: Option<Zeroizing<String>>,
+    /// None leaves the size for stories as it is.
+    story_bytes: Option<u64>,
 }
 
-/// Each feed with its newest stories. The front page comes first, and the rest by name.
-pub async fn list(site: Shared, Json(shown): Json<Shown>) -> Json<Value> {
-    let (feeds, offline) = (site.service.feeds().clone(), site.service.status().offline);
-    Json(site.service.host().blocking(move || by_feed(&feeds, &shown, offline)).await)
-}
-
-/// The stories that list an open item's key.
-pub async fn of_item(site: Shared, Json(choice): Json<Choice>) -> Answer {
-    let (item, feeds) = (site.shelf.find(&choice.item)?, site.service.feeds().clone());
-    let find = move || {
-        let listed = feeds.stories_with(&item.key);
-        let is_corrected = listed.iter().any(|story| story.replaced_by.is_some());
-        let all = if is_corrected { feeds.stories() } else { Vec::new() };
-        let describe = |story: &Story| {
-            let mut view = view(story, all.iter().filter(|it| it.address == story.address));
-            view["feed"] = json!(printable(&story.feed));
-            view["fingerprint"] = json!(story.address.fingerprint());
-            view["ready"] = json!(story.ready && story.key == item.key);
-            view
-        };
-        listed.iter().take(STORIES_SHOWN).map(describe).collect()
+/// The feeds, and the newest stories that pass the filter.
+pub async fn list(site: Shared, Json(filter): Json<Filter>) -> Json<Value> {
+    let host = site.service.host().clone();
+    let list = move || {
+        let stories = site.service.feeds().stories();
+        let rows = timeline::rows(&stories);
+        let matches = filter.apply(&rows, &site.read);
+        let count = filter.more.saturating_add(1).saturating_mul(ROWS_PER_PAGE);
+        let shown = matches.iter().take(count).map(|row| view(row, &site.read));
+        json!({
+            "feeds": feed_views(&site, &rows), "matches": matches.len(),
+            "stories": shown.collect::<Vec<_>>(),
+        })
     };
-    Ok(Json(site.service.host().blocking(find).await))
+    Json(host.blocking(list).await)
 }
 
-pub async fn follow(site: Shared, Json(pasted): Json<Pasted>) -> Answer<()> {
-    let address = Address::find(&pasted.text).map_err(|error| site.refusal(error))?;
-    site.service.follow(&address).await.map(Json).map_err(|error| site.refusal(error))
+/// Marks the new stories that pass the filter as read.
+pub async fn mark_read(site: Shared, Json(filter): Json<Filter>) -> Json<()> {
+    let host = site.service.host().clone();
+    let mark = move || {
+        let stories = site.service.feeds().stories();
+        for row in
+            (Filter { only_new: true, ..filter }).apply(&timeline::rows(&stories), &site.read)
+        {
+            site.read.add(row.story);
+        }
+    };
+    host.blocking(mark).await;
+    Json(())
+}
+
+/// The stories that list an open item's key. They are read from now on.
+pub async fn of_item(site: Shared, Json(choice): Json<Choice>) -> Answer {
+    let (item, host) = (site.shelf.find(&choice.item)?, site.service.host().clone());
+    let find = move || {
+        let stories = site.service.feeds().stories();
+        let describe = |row: Row| {
+            let story = row.versions().find(|it| it.keys.contains(&item.key))?;
+            site.read.add(story);
+            let is_current = story.number == row.story.number;
+            let corrected = Row { story, earlier: Vec::new(), correction: Some(row.story) };
+            let mut view = view(if is_current { &row } else { &corrected }, &site.read);
+            // Of two entries with one file, it may be the earlier that has brought it.
+            view["ready"] = json!(row.versions().any(|it| it.ready && it.key == item.key));
+            Some(view)
+        };
+        timeline::rows(&stories).into_iter().filter_map(describe).take(ENTRIES_SHOWN).collect()
+    };
+    Ok(Json(host.blocking(find).await))
+}
+
+/// Follows every address in the text, or none if one is damaged. Answers how many there are.
+pub async fn follow(site: Shared, Json(pasted): Json<Pasted>) -> Answer<usize> {
+    let found: Vec<_> = Address::find_all(&pasted.text).collect();
+    let (count, mut addresses) = (found.len(), Vec::new());
+    for (place, address) in (1..).zip(found) {
+        addresses.push(address.map_err(|error| match count {
+            1 => site.refusal(error),
+            _ => Refusal::new(format!("none was followed. Address {place} of {count}: {error}")),
+        })?);
+    }
+    if addresses.is_empty() {
+        Address::find(&pasted.text).map_err(|error| site.refusal(error))?;
+    }
+    addresses.sort();
+    addresses.dedup();
+    let count = addresses.len();
+    site.service.follow_all(addresses).await.map_err(|error| site.refusal(error))?;
+    Ok(Json(count))
 }
 
 pub async fn unfollow(site: Shared, Json(pasted): Json<Pasted>) -> Answer<bool> {
@@ -65,60 +120,79 @@ pub async fn unfollow(site: Shared, Json(pasted): Json<Pasted>) -> Answer<bool> 
     site.service.unfollow(&address).await.map(Json).map_err(|error| site.refusal(error))
 }
 
-/// Unlocks kept follows, starts to keep them, or deletes them.
+/// Unlocks kept follows and stories, starts to keep them, or deletes them.
 pub async fn keep(site: Shared, Json(keeping): Json<Keeping>) -> Answer<()> {
     let result = match keeping.passphrase {
-        Some(passphrase) => site.service.keep_follows(&passphrase, None).await,
+        Some(passphrase) => site.service.keep_follows(&passphrase, keeping.story_bytes).await,
         None => site.service.forget_follows().await,
     };
     result.map(Json).map_err(|error| site.refusal(error))
 }
 
-fn by_feed(feeds: &Feeds, shown: &Shown, offline: bool) -> Value {
-    let mut stories = BTreeMap::<_, Vec<_>>::new();
-    for story in feeds.stories() {
-        stories.entry(story.address.to_bytes()).or_default().push(story);
+impl Filter {
+    fn apply<'a>(&self, rows: &'a [Row<'a>], read: &ReadMarks) -> Vec<&'a Row<'a>> {
+        let feed = self.feed.as_ref().map(|text| Address::find(text).ok());
+        let words = Words::of(&self.search);
+        rows.iter()
+            .filter(|row| feed.as_ref().is_none_or(|it| it.as_ref() == Some(&row.story.address)))
+            .filter(|row| (!self.only_new || read.is_new(row.story)) && row.matches(&words))
+            .collect()
     }
-    let mut followed: Vec<_> =
-        feeds.feeds().into_iter().map(|feed| (feed.name.as_deref().map(look), feed)).collect();
-    followed
-        .sort_by_cached_key(|(_, feed)| (!feed.is_front_page, feed.name.as_deref().map(folded)));
+}
+
+/// The front page comes first, and the rest by name.
+fn feed_views(site: &Site, rows: &[Row]) -> Value {
+    let mut counts = BTreeMap::<_, (usize, usize)>::new();
+    for Row { story, .. } in rows {
+        let (total, new) = counts.entry(&story.address).or_default();
+        *total += 1;
+        *new += usize::from(site.read.is_new(story));
+    }
+    let feeds = site.service.feeds().feeds().into_iter();
+    let mut followed: Vec<_> = feeds.map(|feed| (feed.name.as_deref().map(look), feed)).collect();
+    followed.sort_by_cached_key(|(_, feed)| {
+        (!feed.is_front_page, feed.name.is_none(), feed.name.as_deref().map(folded))
+    });
     let views = followed.iter().map(|(look, feed)| {
-        let (address, none) = (feed.address.expose_text(), Vec::new());
-        let stories = stories.get(&feed.address.to_bytes()).unwrap_or(&none);
-        let count = shown.counts.get(&*address).copied().unwrap_or(STORIES_SHOWN);
-        let newest = stories.iter().take(count).map(|story| view(story, stories.iter()));
         let alike = followed.iter().filter(|(other, _)| look.is_some() && other == look);
+        let (total, new) = counts.get(&feed.address).copied().unwrap_or_default();
         json!({
-            "id": address, "name": feed.name.as_ref().map(printable),
+            "id": feed.address.expose_text(), "name": feed.name.as_ref().map(printable),
             "fingerprint": feed.address.fingerprint(), "hasLookalike": alike.count() > 1,
             "frontPage": feed.is_front_page, "closed": feed.closed, "forked": feed.forked,
-            "found": feed.is_found, "offline": offline, "checking": feed.checking, "total": stories.len(), "stories": newest.collect::<Vec<_>>(),
+            "found": feed.is_found, "checking": feed.checking, "total": total, "new": new,
         })
     });
     views.collect()
 }
 
-/// A story, with its correction if that is among the `others` of its feed.
-fn view<'a>(story: &Story, mut others: impl Iterator<Item = &'a Story>) -> Value {
-    let correction = story.replaced_by.and_then(|number| others.find(|it| it.number == number));
-    let mut view = plain_view(story);
-    view["correction"] = json!(correction.map(plain_view));
-    view
-}
-
-fn plain_view(story: &Story) -> Value {
-    // The copy to try first leads.
-    let keys = [&story.key].into_iter().chain(story.keys.iter().filter(|it| **it != story.key));
-    let first = story.keys.first().map(|key| blake3::hash(key.expose_text().as_bytes()).to_hex());
+fn view(Row { story, earlier, correction }: &Row, read: &ReadMarks) -> Value {
+    let file = file_digest(story);
+    let version = |other: &Story| {
+        json!({
+            "number": other.number, "title": printable(&other.title), "keys": keys(other),
+            "isSameFile": file_digest(other) == file,
+        })
+    };
+    let (fingerprint, file) = (story.address.fingerprint(), HEXLOWER.encode(&file));
     json!({
         // A forked feed has two stories under one number.
-        "id": format!("{} {} {}", story.number, first.unwrap_or_default(), story.title),
+        "id": format!("{fingerprint} {} {file} {}", story.number, story.title),
+        "feed": printable(&story.feed), "fingerprint": fingerprint, "keys": keys(story),
         "number": story.number, "title": printable(&story.title), "size": story.size,
-        "edition": story.edition, "ready": story.ready, "replaces": story.replaces,
-        "disowned": story.disowned, "forked": story.forked,
-        "keys": keys.map(|key| key.expose_text()).collect::<Vec<_>>(),
+        "edition": story.edition, "replaces": story.replaces,
+        "ready": story.ready, "arrived": story.arrived,
+        "isComing": story.is_coming, "isFailing": story.is_failing,
+        "isNew": read.is_new(story), "isRead": read.has(story),
+        "disowned": story.disowned, "forked": story.forked, "correction": correction.map(version),
+        "earlier": earlier.iter().copied().take(ENTRIES_SHOWN).map(version).collect::<Vec<_>>(),
     })
+}
+
+/// The copy to try first leads.
+fn keys(story: &Story) -> Vec<Zeroizing<String>> {
+    let others = story.keys.iter().filter(|it| **it != story.key);
+    [&story.key].into_iter().chain(others).map(|key| key.expose_text()).collect()
 }
 
 /// Equal for names that a reader could take for each other (Unicode's confusables, UTS 39).

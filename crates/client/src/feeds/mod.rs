@@ -242,6 +242,12 @@ impl Feeds {
         self.poster.preview(secret, post).await
     }
 
+    /// The feed's newest 200 entries with their numbers, as far as they can be read, oldest first.
+    /// Those that wait for their edition are among them.
+    pub async fn own_entries(&self, secret: &FeedSecret) -> Result<Vec<(u64, Entry)>, PostError> {
+        self.poster.entries(secret).await
+    }
+
     /// Adds up to 20 entries in one step, and returns the number of the first.
     pub async fn post_all(
         &self,

@@ -172,6 +172,17 @@ impl Poster {
         Ok(preview)
     }
 
+    pub(super) async fn entries(
+        &self,
+        secret: &FeedSecret,
+    ) -> Result<Vec<(u64, Entry)>, PostError> {
+        let newest = Delivery::new(&self.client, secret).peek().await?;
+        let pointer = base(secret, newest.as_ref())?;
+        let from = pointer.last().saturating_sub(SEARCHED_ENTRIES) + 1;
+        let mut history = History::read(&self.client, &pointer, from).await;
+        Ok(history.entries.split_off(&from).into_iter().collect())
+    }
+
     fn turn(&self, secret: &FeedSecret) -> Turn {
         let mut turns = self.turns.lock();
         let is_idle = |turn: &Turn| {

@@ -1,0 +1,113 @@
+// One story in the list: its source, whether it is here, and opening it.
+
+import { Locked } from "/api.js";
+import { age, bytes, moment, sentence } from "/format.js";
+import { openItem } from "/item.js";
+import { state } from "/state.js";
+import { cautions, fingerprint } from "/story.js";
+import { button, byId, foreign, latest, make, onChange, setText } from "/view.js";
+
+/** Cancels the story that is being looked for, and returns the signal for the next. */
+export const cancelOpening = latest();
+
+/** `onClose` runs when the reader is back in the list. */
+export function storyRow({ title }, onClose) {
+  let story;
+  const opener = make("button", { className: "opener", onclick: () => open(story) }, foreign(title, "title"));
+  const [facts, notes] = [make("p", { className: "quiet about" }), make("div")];
+  const [status, error] = [make("span", { className: "quiet", role: "status" }), make("p", { className: "error", role: "alert" })];
+  const cancel = Object.assign(button("Cancel", `opening ${title}`, cancelOpening), { hidden: true });
+  const bar = make("progress", { ariaLabel: `How much has arrived of ${title}`, hidden: true });
+  const element = make("li", {}, opener, facts, make("div", { className: "actions opening" }, bar, status, cancel), error, notes);
+  element.onkeydown = (event) => {
+    if (event.key !== "Escape" || cancel.hidden) return;
+    event.preventDefault();
+    cancelOpening();
+  };
+
+  function showOpening(text) {
+    if (!text && document.activeElement === cancel) opener.focus();
+    setText(status, text);
+    cancel.hidden = !text;
+    showProgress();
+  }
+
+  function showProgress() {
+    const isArriving = story.isComing && story.arrived > 0 && state.state !== "offline";
+    bar.hidden = !isArriving && cancel.hidden;
+    if (isArriving) bar.value = story.arrived / story.size;
+    else bar.removeAttribute("value");
+  }
+
+  async function open({ keys, ready }) {
+    const signal = cancelOpening();
+    signal.onabort = () => showOpening("");
+    setText(error, "");
+    try {
+      if (ready === false && state.staysOffline) throw new Error("this story is not kept, and the client was started offline");
+      await tryCopies(keys, signal, ready);
+    } catch (failure) {
+      if (failure.name !== "AbortError" && !(failure instanceof Locked)) setText(error, sentence(failure.message));
+    } finally {
+      if (!signal.aborted) showOpening("");
+    }
+  }
+
+  async function tryCopies(keys, signal, isReady) {
+    const top = element.getBoundingClientRect().top;
+    // The row comes back at the same height, even if new stories have come in above it.
+    const comeBack = () => {
+      if (element.isConnected) scrollBy(0, element.getBoundingClientRect().top - top);
+      (element.isConnected ? opener : byId("timeline-title")).focus();
+      onClose();
+    };
+    for (const [index, key] of keys.entries()) {
+      if (!isReady) showOpening(index > 0 ? `Looking for copy ${index + 1} of ${keys.length}…` : state.state === "online" ? "Looking for it…" : "Waiting for the network…");
+      try {
+        return await openItem(key, { into: byId("stories"), signal, onClose: comeBack, copies: keys });
+      } catch (failure) {
+        const isFinal = failure.name === "AbortError" || failure instanceof Locked || state.state !== "online";
+        if (isFinal || index + 1 === keys.length) throw failure;
+      }
+    }
+  }
+
+  const showFacts = onChange(({ when, readiness }) => {
+    const time = make("time", { title: moment(story.edition) }, when);
+    const source = story.showsFeed && make("span", {}, foreign(story.feed, "source"), story.hasLookalike && " ", story.hasLookalike && fingerprint(story.fingerprint));
+    const mark = (story.isNew || story.isRead) && make("span", { className: story.isNew ? "fresh" : "" }, story.isNew ? "New" : "Read");
+    const parts = [mark, source || `No. ${story.number}`, time, bytes(story.size), correctionNote(story), make("span", { className: story.ready ? "ready" : "" }, readiness)];
+    facts.replaceChildren(...parts.filter(Boolean).flatMap((part, index) => (index > 0 ? [" · ", part] : [part])));
+  });
+  const showCautions = onChange(() => {
+    const lookalike = story.showsFeed && story.hasLookalike && make("p", { className: "caution" }, "Another feed that you follow has a name like this one. Check the fingerprint.");
+    notes.replaceChildren(...[lookalike, ...cautions({ ...story, earlier: [] }, open)].filter(Boolean));
+  });
+  opener.ariaLabel = `Open ${title}`;
+  opener.ariaDescribedByElements = [facts];
+  return {
+    element,
+    show(value) {
+      story = value;
+      element.className = [story.isNew && "is-new", story.isRead && "is-read", (story.correction || story.disowned) && "doubtful"].filter(Boolean).join(" ");
+      showFacts({ ...story, when: age(story.edition), readiness: readinessOf(story) });
+      showCautions([story.correction?.number, story.disowned, story.forked, story.showsFeed && story.hasLookalike]);
+      showProgress();
+    },
+  };
+}
+
+function correctionNote({ replaces, earlier }) {
+  if (!replaces) return null;
+  if (earlier.length === 0) return `Corrects no. ${replaces}`;
+  const what = earlier.every(({ isSameFile }) => isSameFile) ? "Title corrected" : "Corrected";
+  return make("span", { className: "corrected" }, earlier.length > 1 ? `${what} more than once` : what);
+}
+
+function readinessOf({ ready, arrived, size, isComing, isFailing }) {
+  if (ready) return "Ready";
+  if (state.state === "offline") return "Not here: it needs the network";
+  if (isFailing) return "Could not be fetched so far";
+  if (!isComing) return "Fetched when you open it";
+  return arrived > 0 ? `Arriving: ${Math.floor((100 * arrived) / size)}%` : "On its way";
+}
