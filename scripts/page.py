@@ -156,12 +156,14 @@ def shoot(arguments: argparse.Namespace) -> None:
         desk.tidy()
         stories.fill_room(desk)
         capture("page")
-        desk.tab.click("#feeds .doubtful button")
+        desk.tab.click("#timeline .opener")
         desk.tab.shows("#viewer")
         capture("story")
         desk.tab.click("#post-tab")
         desk.pick("#choose-feed", next(desk.files.glob("*.feed")))
-        desk.tab.click("#feed-address summary")
+        desk.tab.click("#list-entries")
+        desk.tab.click("#question-yes")
+        desk.tab.click("#entries button")
         capture("post")
 
 

@@ -60,13 +60,14 @@ class Desk:
             text=True,
         ).strip()
 
-    def reopen(self, lane: str, *options: object) -> None:
+    def reopen(self, lane: str, *options: object, state: str = "Connected") -> None:
         """Stops the client, and opens it again without naming a save folder."""
         self.stop()
         self.tab.shows("#locked")
         self.tab.go("about:blank")
         self.tab.go(self.link("--lane", lane, *options))
-        self.tab.shows("#connection", "Connected")
+        self.tab.shows("#page")
+        self.tab.shows("#connection", state)
 
     def call(self, name: str, **body: object) -> Any:
         """Asks the client what the page would."""

@@ -3,15 +3,17 @@
 from __future__ import annotations
 
 import os
+import re
 from dataclasses import dataclass
 
 from selenium.webdriver.common.keys import Keys
 from testnet import run
 
-from .browser import every, query, wait_for
-from .desk import NEWEST, Desk, Suite
+from .browser import NARROW, every, query, wait_for
+from .desk import MEGABYTE, NEWEST, Desk, Suite
 
 HOSTILE = "<img src=x onerror=alert(1)>\u202e" + "W" * 120
+PASSPHRASE = "four plain words here"
 
 
 @dataclass
@@ -38,18 +40,55 @@ class Feed:
         return key
 
     def follow(self) -> None:
-        self.desk.tab.click("#stories-tab")
-        self.desk.tab.paste("#address", f"Follow us: <{self.address}>.")
-        self.desk.tab.until(f"!{query('#address')}.value")
+        follow(self.desk, self)
+
+
+def paste_addresses(desk: Desk, text: str) -> None:
+    desk.tab.click("#stories-tab")
+    if not desk.tab.value(f"{query('#following')}.open"):
+        desk.tab.click("#following summary")
+    desk.tab.paste("#address", text)
+
+
+def follow(desk: Desk, *feeds: Feed) -> None:
+    paste_addresses(desk, "\n".join(f"Follow us: <{it.address}>." for it in feeds))
+    desk.tab.until(f"!{query('#address')}.value")
+
+
+def opener(title: str) -> str:
+    return f"#timeline [aria-label='Open {title}']"
+
+
+def row(title: str) -> str:
+    return f"#timeline li:has(> [aria-label='Open {title}'])"
+
+
+def await_titles(desk: Desk, *titles: str) -> None:
+    wait_for(lambda: desk.tab.texts("#timeline .title") == list(titles), str(titles))
+
+
+def is_in_view(desk: Desk, selector: str) -> bool:
+    top = desk.tab.value(f"{query(selector)}.getBoundingClientRect().top")
+    return bool(0 <= top < desk.tab.value("innerHeight") - 40)
+
+
+def keep(desk: Desk, megabytes: int) -> None:
+    desk.tab.click("#keeping-title")
+    for field in ("#passphrase", "#passphrase-again"):
+        desk.tab.fill(field, PASSPHRASE)
+    desk.tab.click("#keep-size")
+    desk.tab.control("a")
+    desk.tab.press(str(megabytes), Keys.ENTER)
+    desk.tab.shows("#keeping-title", "are kept")
 
 
 def unfollow_all(desk: Desk) -> None:
-    for feed in desk.call("stories", counts={}):
+    for feed in desk.call("stories")["feeds"]:
         desk.call("unfollow", text=feed["id"])
 
 
 def await_ready(desk: Desk, count: int) -> None:
-    desk.tab.until(f"{every('#feeds .ready')}.length == {count}")
+    desk.tab.until(f"{every('#timeline .ready')}.length == {count}")
 
 
 def stories_arrive_with_their_source_and_corrections(desk: Desk) -> None:
@@ -61,47 +100,131 @@ def stories_arrive_with_their_source_and_corrections(desk: Desk) -> None:
     tab.shows("#follow")
     tab.press(Keys.ENTER)
     await_ready(desk, 1)
-    tab.click("#feeds [aria-label='Open Four ships']")
+    tab.click("#timeline [aria-label='Open Four ships']")
     tab.shows("#viewer pre", "four ships")
-    assert "it has arrived" in tab.text("#item") and not tab.sees("#feeds")
+    assert "it has arrived" in tab.text("#item") and not tab.sees("#timeline")
 
     feed.post("Five ships", "There were five ships.", "--replaces", 1)
     tab.shows("#item-posts", "Corrected by no. 2: Five ships")
     tab.check_accessibility()
     tab.click("#close")
-    assert tab.has_focus("[aria-label='Open Four ships']")
-    await_ready(desk, 2)
-    tab.click("#feeds .doubtful [aria-label^='Open the correction']")
+    await_titles(desk, "Five ships")
+    assert "Corrected" in tab.text(row("Five ships"))
+    await_ready(desk, 1)
+    tab.click(opener("Five ships"))
     tab.shows("#viewer pre", "five ships")
+    tab.click("#item-posts [aria-label='Open that version Four ships']")
+    tab.shows("#viewer pre", "four ships")
     desk.look_up(key)
     tab.shows("#item-posts", "Posted by Harbour Post")
     tab.click("#item-posts button")
     tab.shows("#viewer pre", "five ships")
 
+    # A second correction of the first entry also replaces the first correction.
+    six = feed.post("Six shps", "There were six ships.", "--replaces", 1)
+    tab.shows("#item-posts", "Corrected by no. 3: Six shps")
+    tab.click("#item-posts button")
+    tab.shows("#viewer pre", "six ships")
+    feed.command("post", "--title", "Six ships", "--replaces", 3, stdin=six)
+    tab.shows("#item-posts", "No. 3 was the same file, under the title “Six shps”")
+    assert "Corrected by" not in tab.text("#item-posts")
+    tab.click("#stories-tab")
+    await_titles(desk, "Six ships")
+    tab.shows(row("Six ships"), "Read")
+
     feed.command("close", "--after", 1, "--yes")
+    await_titles(desk, "Six ships", "Six shps", "Five ships", "Four ships")
+    assert tab.text("#timeline").count("does not stand by") == 3
+    tab.click("#fetch-tab")
     tab.shows("#item-posts", "does not stand by")
     tab.click("#stories-tab")
-    tab.shows("#feeds", "closed this feed")
-    tab.click("#feeds [aria-label^=Unfollow]")
+    tab.click("#feeds .feed button")
+    tab.shows("#feed-notes", "closed this feed")
+    tab.click("#unfollow")
     tab.click("#question-yes")
     tab.shows("#no-feeds")
+
+
+def one_timeline_is_searched_and_marks_what_is_new_or_read(desk: Desk) -> None:
+    tab, port, court = desk.tab, Feed(desk, "Port News"), Feed(desk, "Court Watch")
+    strike, ruling, quay = "Strike in Łódź", "The ruling", "The quay"
+    port.post(strike, "A strike.")
+    follow(desk, port, court)
+    await_titles(desk, strike)
+    tab.click("#feeds .feed button")
+    tab.shows("#feed-notes", "Not found")
+    tab.driver.back()
+    court.post(ruling, "A ruling.")
+    await_titles(desk, ruling, strike)
+    port.post(quay, "A quay.")
+    await_titles(desk, quay, ruling, strike)
+    await_ready(desk, 3)
+    assert tab.texts("#timeline .is-new .title") == [quay, ruling]
+    tab.shows("#new-count", "2")
+    tab.check_accessibility()
+
+    tab.click("#story-search")
+    tab.press("LODZ strike")
+    await_titles(desk, strike)
+    tab.press(Keys.ESCAPE)
+    await_titles(desk, quay, ruling, strike)
+    tab.resize(NARROW[0], 640)
+    tab.press(Keys.ARROW_DOWN, Keys.ARROW_DOWN)
+    for leave in (lambda: tab.press(Keys.ESCAPE), tab.driver.back):
+        top = f"Math.round({query(opener(ruling))}.getBoundingClientRect().top)"
+        before = tab.value(top)
+        tab.press(Keys.ENTER)
+        tab.shows("#viewer pre", "A ruling")
+        assert is_in_view(desk, "#item-name") and is_in_view(desk, "#viewer pre")
+        leave()
+        tab.shows(row(ruling), "Read")
+        tab.until("!history.state?.depth")
+        assert tab.has_focus(opener(ruling)) and abs(tab.value(top) - before) <= 1
+    tab.check_fit()
+
+    tab.click("#feeds .feed:last-child button")
+    await_titles(desk, quay, strike)
+    tab.click(opener(strike))
+    tab.shows("#viewer pre", "A strike")
+    tab.driver.back()
+    tab.shows("#timeline-title", "Port News")
+    tab.driver.back()
+    tab.shows("#timeline-title", "All stories")
+    assert tab.value("location.href") == tab.value("location.origin") + "/"
+
+    desk.tidy()
+    await_titles(desk, quay, ruling, strike)
+    assert tab.texts("#timeline .is-read .title") == [ruling, strike]
+    tab.click("#feeds .new button")
+    await_titles(desk, quay)
+    tab.click("#mark-read")
+    tab.shows("#timeline-status", "Nothing new")
+    assert not tab.text("#new-count")
+    unfollow_all(desk)
 
 
 def like_names_differ_and_hostile_ones_stay_text(desk: Desk) -> None:
     tab = desk.tab
     feeds = [Feed(desk, it) for it in ("The Times", "The Tim\u0435s", HOSTILE)]
-    tab.click("#stories-tab")
-    tab.paste("#address", feeds[0].address[:-1])
-    tab.shows("#stories-error", "damaged")
+    paste_addresses(desk, f"{feeds[1].address}\n{feeds[0].address[:-1]}")
+    tab.shows("#follow-error", "damaged")
+    assert "2 of 2" in tab.text("#follow-error") and not tab.sees("#feeds")
     for feed in feeds:
         feed.post(HOSTILE, "text")
-    for feed in feeds:
-        feed.follow()
+    follow(desk, *feeds)
     await_ready(desk, 3)
-    assert len(set(tab.texts("#feeds .fingerprint"))) == 3
-    assert tab.text("#feeds").count("has a name like this one") == 2
-    assert tab.text("#feeds").count("<img src=x") == 4
-    assert "\u202e" not in tab.text() and not tab.value(f"{every('#feeds img')}.length")
+    assert len(set(tab.texts("#timeline .fingerprint"))) == 2
+    assert tab.text("#timeline").count("has a name like this one") == 2
+    assert tab.text("#timeline").count("<img src=x") == 4
+    assert "\u202e" not in tab.text() and not tab.value(f"{every('#room img')}.length")
+    tab.check_fit()
+    for place in (3, 4, 5):
+        tab.click(f"#feeds li:nth-child({place}) button")
+        tab.until(
+            f"{query('#feeds [aria-current]')} == {query(f'#feeds li:nth-child({place}) button')}"
+        )
+        assert tab.sees("#feed-notes .fingerprint")
+    assert "has a name like this one" in tab.text("#feed-notes")
     tab.check_fit()
     tab.check_accessibility()
     unfollow_all(desk)
@@ -142,63 +265,143 @@ def a_reporter_makes_a_feed_and_is_steered_before_posting(desk: Desk) -> None:
 
     desk.call("follow", text=address)
     tab.click("#stories-tab")
-    tab.click("#feeds [aria-label='Open The scoop']")
+    tab.click("#timeline [aria-label='Open The scoop']")
     tab.click("#other-copy")
     tab.shows("#item-posts", "Quay News")
     tab.click("#view")
     tab.shows("#viewer pre", "the scoop")
 
+    tab.click("#post-tab")
+    tab.click("#list-entries")
+    tab.click("#question-yes")
+    tab.click("#entries [aria-label='Correct no. 1, The scoop']")
+    tab.shows("#correcting", "The scoop")
+    tab.check_fit()
+    tab.check_accessibility()
+    tab.fill("#post-title", "The whole scoop")
+    tab.click("#send-post")
+    tab.click("#question-yes")
+    tab.shows("#question", "Corrects no. 1: “The scoop”")
+    tab.click("#question-yes")
+    tab.shows(NEWEST, "Posted as no. 2")
+    tab.click("#stories-tab")
+    tab.press(Keys.ESCAPE)
+    await_titles(desk, "The whole scoop")
+    assert "Title corrected" in tab.text("#timeline")
+    unfollow_all(desk)
 
-def kept_follows_come_back_and_a_ready_story_needs_no_network(desk: Desk) -> None:
-    tab, feed, words = desk.tab, Feed(desk, "Kept News"), "four plain words here"
+
+def kept_stories_are_read_offline_and_others_say_why_not(desk: Desk) -> None:
+    tab, feed = desk.tab, Feed(desk, "Kept News")
     feed.post("Kept story", "text")
+    feed.post("Long story", "long " * 600_000)
     feed.follow()
-    tab.click("#keeping-title")
-    for field in ("#passphrase", "#passphrase-again"):
-        tab.fill(field, words)
-    tab.click("#keep")
-    tab.shows("#keeping-title", "are kept")
-    desk.reopen("desk")
-    for typed, selector, outcome in [
-        ("not the passphrase", "#keeping-error", "wrong"),
-        (words, "#feeds", "Kept story"),
-    ]:
-        assert "Kept News" not in tab.text()
-        tab.fill("#passphrase", typed)
-        tab.press(Keys.ENTER)
-        tab.shows(selector, outcome)
-    await_ready(desk, 1)
-    with desk.cut_off():
-        tab.click("#feeds [aria-label='Open Kept story']")
+    keep(desk, megabytes=2)
+    assert (desk.home / "kept-stories").stat().st_size <= 2 * MEGABYTE
+    tab.shows(row("Kept story"), "Ready")
+    tab.click(opener("Kept story"))
+    tab.shows("#viewer pre", "text")
+
+    def unlock() -> None:
+        for typed, selector, outcome in [
+            ("not the passphrase", "#keeping-error", "wrong"),
+            (PASSPHRASE, "#timeline", "Kept story"),
+        ]:
+            assert "Kept News" not in tab.text() and tab.has_focus("#passphrase")
+            tab.fill("#passphrase", typed)
+            tab.press(Keys.ENTER)
+            tab.shows(selector, outcome)
+        assert not tab.sees(".is-read")
+        tab.click(opener("Kept story"))
         tab.shows("#viewer pre", "text")
+        tab.click("#to-list")
+        tab.click(opener("Long story"))
+
+    desk.reopen("desk", "--offline", state="Offline")
+    tab.check_accessibility()
+    unlock()
+    tab.shows(f"{row('Long story')} .error", "not kept")
+    tab.check_fit()
+    tab.check_accessibility()
+
+    with desk.cut_off():
+        desk.reopen("desk", state="")
+        unlock()
+        tab.shows(row("Long story"), "Waiting for the network")
+        assert tab.sees(f"{row('Long story')} progress")
+        tab.check_accessibility()
+        tab.click(f"{row('Long story')} [aria-label^=Cancel]")
+        assert "Waiting" not in tab.text("#timeline")
+        assert tab.has_focus(opener("Long story"))
+    tab.shows(row("Long story"), "Ready")
+    assert not tab.sees("#item")
+
+
+def a_fast_start_shows_its_end_and_waits_allow_for_it(desk: Desk) -> None:
+    tab = desk.tab
+    assert not tab.sees("#fast-left") and not tab.sees("#fast-start")
+    small = desk.publish(desk.write("small.bin", os.urandom(5 * MEGABYTE)))
+    desk.reopen("reader", "--no-steady")
+    tab.shows("#fast-left", "for up to 2:")
+    tab.shows("#fast-start", "whether you read or not")
+    tab.check_fit()
+    tab.check_accessibility()
+    desk.look_up(small)
+    assert re.fullmatch(r"about \d\d? seconds", tab.text("#item-wait"))
+    assert not re.search("fast|speed", " ".join(tab.texts("button")), re.IGNORECASE)
+    desk.save()
+
+    # The end is three minutes away, so the page is told that one second is left.
+    tab.value("""(fetch = ((real) => async (path, ...rest) => {
+      const reply = await real(path, ...rest);
+      if (path != "/api/state") return reply;
+      const state = await reply.json();
+      Object.assign(state.fastStart, {secondsLeft: 1, rate: 1e6});
+      return Response.json(state, reply);
+    })(fetch), null)""")
+    tab.shows("#fast-left", "0:01")
+    tab.shows("#item-wait", "about 2 minutes")
 
 
 def fill_room(desk: Desk) -> None:
     """Made-up stories, for screenshots."""
-    post, court = Feed(desk, "Harbour Post"), Feed(desk, "Court Watch")
-    post.post("Port authority knew of the cracked quay for four years", "An example.")
-    court.post("Day 3: the engineer's testimony, in full", "An example.")
-    post.post("The inspection logs, 2019 to 2026", "An example.")
-    post.post("Port authority knew for five years", "An example.", "--replaces", 1)
-    post.follow()
-    court.follow()
-    await_ready(desk, 4)
-    wait_for(lambda: not desk.tab.text("#toast"))
+    names = ("Harbour Post", "Court Watch", "Valley Radio")
+    post, court, radio = feeds = [Feed(desk, name) for name in names]
+    text = "An example, and no true story. " * 12 + "\n\n"
+    post.post("Port authority knew of the cracked quay for four years", text * 9)
+    court.post("Day 2: the contracts that nobody signed", text * 30)
+    radio.post("Water rationing ends in the upper valley", text * 5)
+    follow(desk, *feeds)
+    await_ready(desk, 3)
+    post.post("The inspection logs, 2019 to 2026", text * 900)
+    court.post("Day 3: the engineer's testimony, in full", text * 120)
+    title = "Port authority knew of the cracked quay for five years"
+    post.post(title, text * 10, "--replaces", 1)
+    desk.tab.shows(row(title), "Ready")
+    await_ready(desk, 5)
+    keep(desk, megabytes=20)
+    desk.tab.click(opener("Day 2: the contracts that nobody signed"))
+    desk.tab.shows("#viewer")
+    desk.tidy()
+    await_ready(desk, 5)
+    desk.tab.click("#timeline-title")
 
 
 SUITES = [
+    Suite("desk", [stories_arrive_with_their_source_and_corrections]),
     Suite(
         "desk",
         [
-            stories_arrive_with_their_source_and_corrections,
-            a_reporter_makes_a_feed_and_is_steered_before_posting,
+            one_timeline_is_searched_and_marks_what_is_new_or_read,
+            a_fast_start_shows_its_end_and_waits_allow_for_it,
         ],
     ),
+    Suite("desk", [a_reporter_makes_a_feed_and_is_steered_before_posting]),
     Suite(
         "desk",
         [
             like_names_differ_and_hostile_ones_stay_text,
-            kept_follows_come_back_and_a_ready_story_needs_no_network,
+            kept_stories_are_read_offline_and_others_say_why_not,
         ],
         can_be_cut=True,
     ),

@@ -116,6 +116,7 @@ onState(({ feeds, state }) => isLoading || loadOnChange([feeds, state, new Date(
 // Opening a story marks it read, in whichever tab that happens. It takes the list's place, at the top.
 new MutationObserver(() => {
   if (byId("item").hidden) return;
+  setText(byId("stories-error"), "");
   if (byId("stories").contains(byId("item"))) byId("way-back").scrollIntoView();
   reload();
 }).observe(byId("item"), { attributeFilter: ["hidden"] });
