@@ -56,9 +56,11 @@ def desks(net: Network, publisher: Path, name: str) -> Iterator[Callable[..., De
     with ExitStack() as cleanup:
         driver = cleanup.enter_context(browser(name, folder))
 
-        def new_desk(lane: str, can_be_cut: bool = False) -> Desk:
+        def new_desk(
+            lane: str, can_be_cut: bool = False, starts_fast: bool = False
+        ) -> Desk:
             proxy = cleanup.enter_context(line()) if can_be_cut else None
-            made.append(Desk(net, driver, publisher, lane, proxy))
+            made.append(Desk(net, driver, publisher, lane, proxy, starts_fast))
             cleanup.callback(made[-1].stop)
             return made[-1]
 
@@ -94,7 +96,7 @@ def check(arguments: argparse.Namespace) -> None:
         if not cases:
             return 0
         with desks(net, publisher, name) as new_desk:
-            desk = new_desk(suite.lane, suite.can_be_cut)
+            desk = new_desk(suite.lane, suite.can_be_cut, suite.starts_fast)
             return [run_case(case, desk) for case in cases].count(False)
 
     names = [arguments.browser] if arguments.browser else BROWSERS
@@ -153,7 +155,7 @@ def shoot(arguments: argparse.Namespace) -> None:
         desk.confirm()
         desk.review(desk.files / "Harbour inquiry")
         capture("publish")
-        desk.tidy()
+        desk = new_desk("reader", starts_fast=True)
         stories.fill_room(desk)
         capture("page")
         desk.tab.click("#timeline .opener")
@@ -162,7 +164,6 @@ def shoot(arguments: argparse.Namespace) -> None:
         desk.tab.click("#post-tab")
         desk.pick("#choose-feed", next(desk.files.glob("*.feed")))
         desk.tab.click("#list-entries")
-        desk.tab.click("#question-yes")
         desk.tab.click("#entries button")
         capture("post")
 

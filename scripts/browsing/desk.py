@@ -31,6 +31,7 @@ class Desk:
         publisher: Path,
         lane: str,
         proxy: Line | None,
+        starts_fast: bool,
     ) -> None:
         """`publisher` is the home of a fast client. The desk's own goes through `proxy`."""
         self.net, self.publisher, self.proxy = net, publisher, proxy
@@ -43,6 +44,7 @@ class Desk:
             *("--network", net.dir / "network.toml", "--lane", lane),
             *("--pass", net.dir / "publish.pass", "--downloads", self.downloads),
             *(("--socks5", proxy.address) if proxy else ()),
+            *(("--no-steady",) if starts_fast else ()),
         )
         self.origin = self.first_link.partition("/#")[0]
         self.tab = Tab(driver, self.first_link)
@@ -177,3 +179,5 @@ class Suite:
     lane: str
     cases: Sequence[Case]
     can_be_cut: bool = False
+    # A steady client takes up a new feed only every half minute.
+    starts_fast: bool = False

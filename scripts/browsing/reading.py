@@ -62,11 +62,12 @@ def a_folder_is_sorted_searched_and_saved(desk: Desk) -> None:
         "보고서": "보고서",
         "οδος": "ΟΔΌΣΤΡΩΜΑ",
         "istanbul": "İstanbul",
+        "port lodz": "Łódź port",
     }
     for name in hard.values():
         desk.write(f"court/z/{unicodedata.normalize('NFD', name)}.txt", b"text")
     desk.look_up(desk.publish(desk.files / "court"))
-    tab.shows("#matches", "254 files, showing 100")
+    tab.shows("#matches", "255 files, showing 100")
     assert tab.texts(FILES)[:3] == [f"day 0/filing {it}.txt" for it in (0, 5, 10)]
     tab.click("#more")
     tab.shows("#matches", "showing 200")
@@ -74,12 +75,12 @@ def a_folder_is_sorted_searched_and_saved(desk: Desk) -> None:
         tab.fill("#filter", words)
         tab.shows(FILES, unicodedata.normalize("NFD", name))
         assert tab.text("#matches") == "1 file"
-    tab.fill("#filter", "FILING 137")
+    tab.fill("#filter", "137 FILING")
     tab.shows(FILES, "137")
     desk.save("#files [aria-label^=Save]")
     assert (desk.downloads / "filing 137.txt").read_bytes() == b"filing 137"
     desk.save()
-    assert len(list(desk.downloads.glob("court/*/*"))) == 254
+    assert len(list(desk.downloads.glob("court/*/*"))) == 255
 
 
 def a_long_list_suits_the_keyboard_and_a_phone(desk: Desk) -> None:

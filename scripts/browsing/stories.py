@@ -149,9 +149,14 @@ def one_timeline_is_searched_and_marks_what_is_new_or_read(desk: Desk) -> None:
     tab, port, court = desk.tab, Feed(desk, "Port News"), Feed(desk, "Court Watch")
     strike, ruling, quay = "Strike in Łódź", "The ruling", "The quay"
     port.post(strike, "A strike.")
+    # Once its edition has come, it is older than the next follow.
+    port.follow()
+    await_titles(desk, strike)
+    unfollow_all(desk)
+    await_titles(desk)
     follow(desk, port, court)
     await_titles(desk, strike)
-    tab.click("#feeds .feed button")
+    tab.click("#feeds .feed:last-child button")
     tab.shows("#feed-notes", "Not found")
     tab.driver.back()
     court.post(ruling, "A ruling.")
@@ -294,7 +299,7 @@ def a_reporter_makes_a_feed_and_is_steered_before_posting(desk: Desk) -> None:
 def kept_stories_are_read_offline_and_others_say_why_not(desk: Desk) -> None:
     tab, feed = desk.tab, Feed(desk, "Kept News")
     feed.post("Kept story", "text")
-    feed.post("Long story", "long " * 600_000)
+    feed.post("Long story", os.urandom(3 * MEGABYTE).hex())
     feed.follow()
     keep(desk, megabytes=2)
     assert (desk.home / "kept-stories").stat().st_size <= 2 * MEGABYTE
@@ -335,6 +340,7 @@ def kept_stories_are_read_offline_and_others_say_why_not(desk: Desk) -> None:
         assert tab.has_focus(opener("Long story"))
     tab.shows(row("Long story"), "Ready")
     assert not tab.sees("#item")
+    desk.call("keep", passphrase=None)
 
 
 def a_fast_start_shows_its_end_and_waits_allow_for_it(desk: Desk) -> None:
@@ -352,13 +358,13 @@ def a_fast_start_shows_its_end_and_waits_allow_for_it(desk: Desk) -> None:
     desk.save()
 
     # The end is three minutes away, so the page is told that one second is left.
-    tab.value("""(fetch = ((real) => async (path, ...rest) => {
+    tab.value("""(window.fetch = ((real) => async (path, ...rest) => {
       const reply = await real(path, ...rest);
       if (path != "/api/state") return reply;
       const state = await reply.json();
       Object.assign(state.fastStart, {secondsLeft: 1, rate: 1e6});
       return Response.json(state, reply);
-    })(fetch), null)""")
+    })(window.fetch.bind(window)), null)""")
     tab.shows("#fast-left", "0:01")
     tab.shows("#item-wait", "about 2 minutes")
 
@@ -388,20 +394,27 @@ def fill_room(desk: Desk) -> None:
 
 
 SUITES = [
-    Suite("desk", [stories_arrive_with_their_source_and_corrections]),
+    Suite(
+        "desk",
+        [
+            stories_arrive_with_their_source_and_corrections,
+            a_reporter_makes_a_feed_and_is_steered_before_posting,
+        ],
+        starts_fast=True,
+    ),
     Suite(
         "desk",
         [
             one_timeline_is_searched_and_marks_what_is_new_or_read,
-            a_fast_start_shows_its_end_and_waits_allow_for_it,
+            like_names_differ_and_hostile_ones_stay_text,
         ],
+        starts_fast=True,
     ),
-    Suite("desk", [a_reporter_makes_a_feed_and_is_steered_before_posting]),
     Suite(
         "desk",
         [
-            like_names_differ_and_hostile_ones_stay_text,
             kept_stories_are_read_offline_and_others_say_why_not,
+            a_fast_start_shows_its_end_and_waits_allow_for_it,
         ],
         can_be_cut=True,
     ),
