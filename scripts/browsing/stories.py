@@ -303,7 +303,7 @@ def kept_stories_are_read_offline_and_others_say_why_not(desk: Desk) -> None:
     feed.follow()
     keep(desk, megabytes=2)
     assert (desk.home / "kept-stories").stat().st_size <= 2 * MEGABYTE
-    tab.shows(row("Kept story"), "Ready")
+    await_ready(desk, 2)
     tab.click(opener("Kept story"))
     tab.shows("#viewer pre", "text")
 
