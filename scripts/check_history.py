@@ -18,7 +18,7 @@ from history.nemesis import VERBS, names
 from history.record import Recorder
 
 LANES = ["pocket"] + ["reader"] * 5 + ["desk"] * 3 + ["newsroom"]
-CASES = ("raids", "ambush", "crowd")
+CASES = ("raids", "ambush", "crowd", "returns")
 BREACHES_SHOWN = 8
 
 
@@ -41,6 +41,7 @@ def parse() -> argparse.Namespace:
     it.add_argument("--servers", type=int, default=60)
     it = command("crowd", "record and judge ten times more clients than fit")
     it.add_argument("--clients-max", type=int, default=5)
+    command("returns", "record and judge homes that come back again and again")
     it = command("judge", "judge one record, or several machines' together")
     it.add_argument("more", nargs="*", type=Path)
 
@@ -94,6 +95,8 @@ def main() -> None:
             cases.ambush(recorder, args.servers, LANES)
         case "crowd":
             cases.crowd(recorder, args.clients_max)
+        case "returns":
+            cases.returns(recorder)
         case "load":
             machines.load(recorder, args.network, args.servers, args.until, args.lanes)
         case "strike":

@@ -8,6 +8,7 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from itertools import product
 
 from testnet import Network, in_parallel, network, run
 
@@ -18,21 +19,31 @@ from history.load import PASSES, Load, pass_path, running
 from history.mix import Mix
 from history.nemesis import STEWARDS, Nemesis
 from history.nodes import TestNodes
-from history.record import STRIPE_BYTES, Recorder, read
+from history.record import GRACE_SECONDS, STRIPE_BYTES, Recorder, read
 from history.tap import Tap
 from history.timeline import Timeline
+from history.visits import Visitor
 
 CALM_SECONDS = 6
 CROWD_SERVERS, CROWD_GUARDS, CROWD_FACTOR = 12, 4, 10
+RETURNS_GRACE_SECONDS, RETURNS_STAY_SECONDS = 4, 5
+# Before each visit. Ten are long enough for a fast start, and two are just too short.
+RETURNS_AWAY_SECONDS = [0, 1, 12, 6, 12, 12, 1, 12, 6, 12, 12, 12, 12, 12]
 
 
 @contextmanager
 def stage(
-    record: Recorder, promises: list[str], servers: int, *options: object
+    record: Recorder,
+    promises: list[str],
+    servers: int,
+    *options: object,
+    grace: int = GRACE_SECONDS,
 ) -> Iterator[tuple[Network, Load]]:
-    with network(servers, *options) as net:
+    with network(servers, *options, "--grace", f"{grace}s") as net:
         shape = {"servers": servers, "slots": net.metrics([1])[0]["holder_slots"]}
-        record.note("plan", **shape, promises=promises, load=os.getloadavg())
+        record.note(
+            "plan", **shape, grace=grace, promises=promises, load=os.getloadavg()
+        )
         load = Load(record, net.dir, net.folder)
         net.cleanup.callback(load.dismiss)
         yield net, load
@@ -71,9 +82,11 @@ def raids(
         with mix.running():
             for raid in range(count):
                 time.sleep(CALM_SECONDS)
-                guards = random.sample(list(mix.tap.guards.values()), 3)
-                nemesis.raid(raid, kinds, list(map(nodes.index_at, guards)))
+                guards = random.sample(mix.guards(), 3)
+                spared = set(map(nodes.index_at, mix.spared()))
+                nemesis.raid(raid, kinds, list(map(nodes.index_at, guards)), spared)
                 evidence.read_disks(record, net.dir, f"raid {raid}")
+            mix.await_twins()
             load.publish(mix.authors[0])
             nemesis.start("kill", "servers", list(range(servers)))
             nemesis.start("kill", "stewards", STEWARDS)
@@ -98,9 +111,11 @@ def await_repair(record: Recorder, net: Network) -> None:
 
 def ambush(record: Recorder, servers: int, lanes: list[str]) -> None:
     """Faults under load, each aimed at a new file's holders just after its key."""
-    with stage(record, list(PROMISES), servers, "--capacity", "96MiB") as (net, load):
+    promises = [name for name in PROMISES if name != "R7"]
+    with stage(record, promises, servers, "--capacity", "96MiB") as (net, load):
         issue_passes(net)
-        mix, ambusher = Mix(load, lanes, rest_seconds=3), Ambusher(record, net, load)
+        mix = Mix(load, lanes, rest_seconds=3, has_twins=False)
+        ambusher = Ambusher(record, net, load)
         with mix.running():
             for fault in AMBUSHES:
                 ambusher.spring(fault)
@@ -111,7 +126,7 @@ def ambush(record: Recorder, servers: int, lanes: list[str]) -> None:
 
 def crowd(record: Recorder, clients_max: int) -> None:
     """Ten times more clients than the guards admit arrive, while some are reading."""
-    promises = [name for name in PROMISES if name not in ("P4", "R18", "R19", "R22")]
+    promises = ["P1", "P2", "P3", "P5", "P6", "P7", "R10", "R21"]
     room, options = CROWD_GUARDS * clients_max, ["--clients-max", clients_max]
     with stage(record, promises, CROWD_SERVERS, *options) as (net, load):
         author = load.join_unlimited()
@@ -138,3 +153,24 @@ def crowd(record: Recorder, clients_max: int) -> None:
         in_parallel(lambda it: load.fetch(it, load.choose(it.lane)), load.clients)
         evidence.note_memory(record, net.dir)
         load.dismiss()
+
+
+def returns(record: Recorder) -> None:
+    """Homes come back more often than they may have a fast start. Half are killed, not stopped."""
+    promises, grace = ["P2", "P3", "R21", "R23"], RETURNS_GRACE_SECONDS
+    with stage(record, promises, CROWD_SERVERS, grace=grace) as (_, load):
+        load.publish(load.join_unlimited(), 10_000)
+        load.dismiss()
+
+        def visit(lane: str, is_crash: bool) -> None:
+            visitor = Visitor(load, lane)
+            for away in RETURNS_AWAY_SECONDS:
+                time.sleep(away)
+                if client := visitor.arrive():
+                    load.fetch(client, load.documents[0])
+                    time.sleep(RETURNS_STAY_SECONDS)
+                    load.leave(client, is_crash=is_crash)
+
+        with running(Tap(load).watch):
+            homes = product(["reader", "pocket"], [False, True])
+            in_parallel(lambda it: visit(*it), homes)

@@ -12,12 +12,17 @@ from pathlib import Path
 from testnet import in_parallel, run
 
 from history.judge_feeds import seconds_allowed
-from history.load import SIZE_MIN, Client, Job, Load, attempt, running
+from history.load import HUNG_SECONDS, SIZE_MIN, Client, Job, Load, attempt, running
 from history.record import MARKER, Event, read
 
 # Two machines race to post to the first.
 FEEDS = ["raced", "alone"]
-FOLLOWERS = ["pocket", "reader", "reader", "desk"]
+# Each one's lane, and whether it has a fast start.
+FOLLOWERS = [
+    (it, is_fast) for it in ["pocket", "reader", "desk"] for is_fast in [False, True]
+]
+# This share of the posts is killed, within this time, and then repeated.
+INTERRUPTED_SHARE, INTERRUPTED_SECONDS = 0.2, 10
 POST_REST_SECONDS, LOOK_SECONDS = 12, 1
 # A test network's editions are a grace period apart.
 EDITION_SECONDS = 20
@@ -60,7 +65,16 @@ class Feeds:
             time.time(),
         )
         words = ["--home", client.home, "--feed", self.secret(feed), "--title", title]
-        output, error = attempt("feed", "post", *words, stdin=story.key)
+        is_interrupted = random.random() < INTERRUPTED_SHARE
+        first = (
+            random.uniform(0, INTERRUPTED_SECONDS) if is_interrupted else HUNG_SECONDS
+        )
+        for seconds in [first, HUNG_SECONDS]:
+            output, error = attempt(
+                "feed", "post", *words, stdin=story.key, seconds=seconds
+            )
+            if error != "" or not is_interrupted:
+                break
         self.record.note(
             "post",
             start,
@@ -73,9 +87,11 @@ class Feeds:
             charged=left - client.stripes_left(),
         )
 
-    def follow(self, lane: str) -> Job:
-        """A new client that follows every feed, notes its list, and opens what is ready."""
-        client = self.load.must_join(lane)
+    def follow(self, lane: str, is_fast: bool) -> Job:
+        return self.watch(self.load.must_join(lane, is_fast=is_fast))
+
+    def watch(self, client: Client) -> Job:
+        """Follows every feed. The job notes the client's list, and opens what is ready."""
         for feed in FEEDS:
             run(
                 "follow",
@@ -83,7 +99,9 @@ class Feeds:
                 client.home,
                 stdin=run("feed", "address", "--feed", self.secret(feed)),
             )
-        self.record.note("follow", client=client.home.name, lane=lane, feeds=FEEDS)
+        self.record.note(
+            "follow", client=client.home.name, lane=client.lane, feeds=FEEDS
+        )
         self.lists[client] = []
 
         def job(stop: threading.Event) -> None:
@@ -95,23 +113,23 @@ class Feeds:
 
         return job
 
-    def look(self, client: Client, *, is_last: bool = False) -> list[Event]:
-        start, names = (
-            time.time(),
-            ["number", "title", "key", "edition", "ready", "forked"],
-        )
-        entries = [
+    def entries(self, client: Client) -> list[Event]:
+        names = ["number", "title", "key", "edition", "ready", "forked"]
+        return [
             {"feed": row["feed"].removeprefix(f"{MARKER} ")}
             | {it: row[it] for it in names}
             for row in json.loads(run("stories", "--home", client.home, "--json"))
         ]
+
+    def look(self, client: Client, *, is_last: bool = False) -> list[Event]:
+        start, entries = time.time(), self.entries(client)
         if is_last or entries != self.lists[client]:
             self.record.note("stories", start, client=client.home.name, entries=entries)
         self.lists[client] = entries
         return entries
 
     def followers(self) -> list[Job]:
-        return in_parallel(self.follow, FOLLOWERS)
+        return in_parallel(lambda it: self.follow(*it), FOLLOWERS)
 
     def await_followers(self) -> None:
         """Waits until all but the slowest lane have every story, or are past their time."""
@@ -129,6 +147,6 @@ class Feeds:
             time.sleep(LOOK_SECONDS)
 
     def catch_up(self) -> None:
-        """Every entry, through a client that has never seen the network."""
-        with running(self.follow("reader")):
+        """Every entry, through clients that have never seen the network."""
+        with running(self.follow("reader", False), self.follow("reader", True)):
             self.await_followers()

@@ -7,7 +7,7 @@ import re
 from collections.abc import Callable, Iterable
 from itertools import pairwise
 
-from history import judge_feeds, judge_links, judge_passes
+from history import judge_fast, judge_feeds, judge_links, judge_passes
 from history.record import MARKER, Event
 from history.timeline import (
     COLUMNS,
@@ -187,11 +187,28 @@ def noise(run: Timeline) -> Verdict:
 
 
 def forgetful(run: Timeline) -> Verdict:
-    """R21: no client's home holds a file's text, name or key, a title or a feed's address."""
+    """R21: no client's home holds a file's text, name or key, a title or a feed's address.
+
+    What a reader chose to keep is all there afterwards, with no connection.
+    """
     verdict = Verdict()
     for it in run.events["leave"]:
         verdict.require(not it["leaks"], f"{it['client']} keeps {it['leaks']}")
     verdict.figures.append(f"{verdict.checked} homes searched")
+    last = {it["client"]: it["entries"] for it in run.events["stories"]}
+    for it in run.events["offline"]:
+        kept = {entry["title"]: entry["ready"] for entry in it["entries"]}
+        lost = [
+            old
+            for old in last.get(it["client"], [])
+            if kept.get(old["title"], -1) < old["ready"]
+        ]
+        verdict.require(not lost, f"{it['client']} did not keep {lost}")
+        verdict.require(not it["sockets"], f"{it['client']} connected while offline")
+    stories = sum(len(it["entries"]) for it in run.events["offline"])
+    verdict.figures.append(
+        f"{stories} kept entries in {len(run.events['offline'])} offline starts"
+    )
     return verdict
 
 
@@ -248,11 +265,14 @@ PROMISES: dict[str, Callable[[Timeline], Verdict]] = {
     "P5": noise,
     "P6": judge_links.steady,
     "P7": kept,
+    "R7": judge_fast.alike,
     "R10": bare,
     "R18": judge_feeds.faithful,
     "R19": judge_feeds.delivered,
     "R21": forgetful,
     "R22": judge_passes.rationed,
+    "R23": judge_fast.rare,
+    "R24": judge_passes.thrifty,
 }
 
 

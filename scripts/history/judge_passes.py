@@ -4,15 +4,28 @@ from __future__ import annotations
 
 import math
 from collections import Counter, defaultdict
+from dataclasses import dataclass
 
 from history.record import STRIPE_BYTES, Event
-from history.timeline import Timeline, overlap, stacks
+from history.timeline import Timeline, stacks
 from history.verdict import Verdict, describe
 
 # Faults after which a witness no longer knows which tokens were spent.
 FORGETTING = {"wipe", "rollback"}
-# A token whose witnesses are down may be lost. With a tenth of the fleet down, under 1% have too few.
+# A token whose witnesses are down may be lost: this share of one write's, rounded up.
 LOST_SHARE_MAX = 0.1
+# With a tenth of the fleet down, under 1% of all tokens have too few witnesses.
+NARROW_LOST_SHARE_MAX = 0.01
+
+
+@dataclass(frozen=True)
+class Loss:
+    """What one file or post cost, and how many more tokens went on it."""
+
+    price: int
+    lost: int
+    # Whether it met over a tenth of the servers at fault.
+    is_wide: bool
 
 
 def is_rightly_unpaid(run: Timeline, write: Event) -> bool:
@@ -46,7 +59,7 @@ def disk_losses(run: Timeline, before: float) -> int:
 
 
 def rationed(run: Timeline) -> Verdict:
-    """R22: a pass stores its allowance and no more, and nothing is paid for twice."""
+    """R22: a pass stores its allowance and no more."""
     verdict = Verdict()
     for draw in run.draws.values():
         if not draw["is_thief"]:
@@ -57,7 +70,6 @@ def rationed(run: Timeline) -> Verdict:
         (it for it in run.writes if it["client"] in run.draws), key=lambda it: it["end"]
     )
     judge_totals(run, writes, verdict)
-    judge_charges(run, writes, verdict)
     return verdict
 
 
@@ -83,31 +95,57 @@ def judge_totals(run: Timeline, writes: list[Event], verdict: Verdict) -> None:
     ]
 
 
-def judge_charges(run: Timeline, writes: list[Event], verdict: Verdict) -> None:
-    """All tries at one file cost what one does. A post that raced may need several pages."""
-    tries = defaultdict(list)
-    for write in writes:
-        if not run.draws[write["client"]]["is_thief"]:
-            tries[write.get("name") or write["title"]].append(write)
-    lost = 0
-    for first, *others in tries.values():
-        price = stacks(first)
-        if first["kind"] == "post":
-            rivals = [it for it in run.events["post"] if it["feed"] == first["feed"]]
-            price = sum(overlap(first, it) for it in rivals)
-            # A new feed costs one more.
-            price += not any(
-                it["number"] is not None and it["end"] < first["start"] for it in rivals
+def thrifty(run: Timeline) -> Verdict:
+    """R24: allowance goes only on what was asked for, once, at a cost that was told first."""
+    verdict, tries = Verdict(), defaultdict(list)
+    owners = {name: it for name, it in run.draws.items() if not it["is_thief"]}
+    for write in (it for it in run.writes if it["client"] in owners):
+        tries[write.get("name") or write["title"]].append(write)
+        if write["error"] and "allowance" in reason(write):
+            verdict.require(
+                not write["charged"], f"paid, and refused: {describe(write)}"
             )
-        charged = sum(it["charged"] for it in [first, *others])
-        met_faults = any(map(run.most_down, [first, *others]))
-        slack = math.ceil(LOST_SHARE_MAX * price) * met_faults
-        lost += max(0, charged - price)
-        breach = (
-            f"paid {charged} for {price} in {1 + len(others)} tries: {describe(first)}"
-        )
-        verdict.require(charged <= price + slack, breach)
+    losses = [judge_tries(run, its, verdict) for its in tries.values()]
+    # Only a wide outage can take the witnesses of many tokens.
+    narrow = [it for it in losses if not it.is_wide]
+    lost, paid = sum(it.lost for it in narrow), sum(it.price for it in narrow)
+    breach = f"{lost} of {paid} tokens were lost with at most a tenth down"
+    verdict.require(lost <= math.ceil(NARROW_LOST_SHARE_MAX * paid), breach)
+    for leave in (it for it in run.events["leave"] if it["client"] in owners):
+        own = (it for it in run.writes if it["client"] == leave["client"])
+        gone = owners[leave["client"]]["left"] - leave["left"]
+        stray = gone - sum(it["charged"] for it in own)
+        verdict.require(not stray, f"{leave['client']} lost {stray} between writes")
     repeated = sum(len(it) > 1 and it[0]["charged"] > 0 for it in tries.values())
-    verdict.figures.append(
-        f"{repeated} files were paid for and tried again; {lost} tokens lost"
-    )
+    verdict.figures += [
+        f"{repeated} files were paid for and tried again",
+        f"{lost} of {paid} tokens lost with up to a tenth down",
+        f"{sum(it.lost for it in losses) - lost} in wider outages",
+    ]
+    return verdict
+
+
+def judge_tries(run: Timeline, tries: list[Event], verdict: Verdict) -> Loss:
+    """All tries at one file or post cost what one does."""
+    first = tries[0]
+    price, is_wide = stacks(first), not all(map(run.is_covered, tries))
+    slack = math.ceil(LOST_SHARE_MAX * price) * any(map(run.most_down, tries))
+    if first["kind"] == "post":
+        # A new feed costs one more.
+        price += not any(
+            it["feed"] == first["feed"]
+            and it["number"] is not None
+            and it["end"] < first["start"]
+            for it in run.events["post"]
+        )
+        # A poster that loses its turn in an outage makes a second page.
+        slack += is_wide
+    else:
+        verdict.require(first["quoted"] == price, f"a wrong cost: {describe(first)}")
+    for it in (it for it in tries if "quoted" in it):
+        breach = f"told {it['quoted']} and paid {it['charged']}: {describe(it)}"
+        verdict.require(it["charged"] <= it["quoted"] + slack, breach)
+    charged = sum(it["charged"] for it in tries)
+    breach = f"paid {charged} for {price} in {len(tries)} tries: {describe(first)}"
+    verdict.require(charged <= price + slack, breach)
+    return Loss(price, max(0, charged - price), is_wide)

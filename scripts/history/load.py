@@ -7,13 +7,16 @@ import json
 import math
 import os
 import random
+import re
+import shutil
+import signal
 import subprocess
 import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -40,6 +43,7 @@ PASSES = {
     "post1": 128,
     "post2": 128,
     "small": 12,
+    "crashing": 256,
 }
 SECRET_PREFIXES = [MARKER.encode(), b"shelf1", b"shelffeed1"]
 
@@ -66,6 +70,11 @@ def attempt(
 
 def pass_path(network: Path, name: str) -> Path:
     return network / "passes" / f"{name}.pass"
+
+
+def copy_home(source: Path, target: Path) -> None:
+    in_use = shutil.ignore_patterns("control", "lock", "pid", ".*")
+    shutil.copytree(source, target, ignore=in_use, dirs_exist_ok=True)
 
 
 def new_content(size: int) -> bytes:
@@ -102,9 +111,39 @@ class Client:
         return allowance
 
     def stripes_left(self) -> int:
-        """Zero for a pass with no limit."""
-        allowance = self.allowance()
+        """Zero with no pass, or one with no limit."""
+        status = json.loads(run("client", "status", "--home", self.home, "--json"))
+        allowance = status["has_pass"] and self.allowance()
         return int(allowance["left_bytes"] // STRIPE_BYTES) if allowance else 0
+
+    def pid(self) -> int:
+        return int((self.home / "pid").read_text())
+
+    def inodes(self) -> list[str]:
+        """Those of its sockets."""
+        found = []
+        with suppress(OSError, ValueError):
+            for path in Path(f"/proc/{self.pid()}/fd").iterdir():
+                with suppress(OSError):
+                    found += re.findall(r"socket:\[(\d+)]", os.readlink(path))
+        return found
+
+    def connections(self) -> int:
+        table = subprocess.check_output(["ss", "-HtuneO"], text=True)
+        return len(set(re.findall(r"ino:(\d+)", table)) & set(self.inodes()))
+
+    def kill(self) -> None:
+        """Returns once it has ended. Its control socket has just shown that the id is its own."""
+        run("client", "status", "--home", self.home)
+        os.kill(self.pid(), signal.SIGKILL)
+        while self.inodes():
+            time.sleep(0.05)
+
+    def quote(self, path: Path) -> int:
+        """The stripes that the reporter is told that a file will still cost."""
+        words = ["publish", "--home", self.home, "--dry-run", "--json", path]
+        cost = json.loads(run(*words)).get("cost")
+        return int(cost["bytes"] // STRIPE_BYTES) if cost else 0
 
     def leaks(self) -> list[str]:
         files = (it for it in self.home.rglob("*") if it.is_file())
@@ -130,20 +169,29 @@ class Load:
         *options: object,
         has_room: bool = True,
         home: Path | None = None,
+        is_fast: bool = False,
+        owner: str | None = None,
     ) -> Client | None:
         client, start = Client(home or self.new_home(lane), lane), time.time()
         options += ("--network", self.network / "network.toml", "--lane", lane)
-        options += ("--steady",)
+        options += ("--steady",) * (not is_fast)
         _, error = attempt("client", "start", "--home", client.home, *options)
         fields = {"client": client.home.name, "lane": lane, "has_room": has_room}
+        fields |= {"is_fast": is_fast, "owner": owner or client.home.name}
         self.record.note("join", start, error=error, **fields)
         if error is not None:
             return None
         self.clients.append(client)
         return client
 
-    def must_join(self, lane: str, *options: object) -> Client:
-        client = self.join(lane, *options)
+    def must_join(
+        self,
+        lane: str,
+        *options: object,
+        home: Path | None = None,
+        is_fast: bool = False,
+    ) -> Client:
+        client = self.join(lane, *options, home=home, is_fast=is_fast)
         if client is None:
             raise RuntimeError(f"a {lane} client could not join: see the record")
         return client
@@ -151,8 +199,10 @@ class Load:
     def join_unlimited(self) -> Client:
         return self.must_join("newsroom", "--pass", self.network / "publish.pass")
 
-    def join_reporter(self, lane: str, name: str) -> Client:
-        client = self.must_join(lane, "--pass", pass_path(self.network, name))
+    def join_reporter(self, lane: str, name: str, *, is_fast: bool = False) -> Client:
+        client = self.must_join(
+            lane, "--pass", pass_path(self.network, name), is_fast=is_fast
+        )
         self.await_draw(client, name, is_thief=False)
         return client
 
@@ -167,16 +217,31 @@ class Load:
             "draw", start, client=client.home.name, is_thief=is_thief, **fields
         )
 
-    def leave(self, client: Client) -> None:
+    def leave(self, client: Client, *, is_crash: bool = False) -> None:
+        start, left = time.time(), client.stripes_left()
         self.clients.remove(client)
-        run("client", "stop", "--home", client.home)
-        self.record.note("leave", client=client.home.name, leaks=client.leaks())
+        if is_crash:
+            client.kill()
+        else:
+            run("client", "stop", "--home", client.home)
+        name, leaks = client.home.name, client.leaks()
+        self.record.note("leave", start, client=name, left=left, leaks=leaks)
+
+    def crash(self, client: Client) -> None:
+        """Kills a reporter's client, and starts it again with what its home remembers."""
+        client.kill()
+        run("client", "start", "--home", client.home)
 
     def dismiss(self) -> None:
         in_parallel(self.leave, list(self.clients))
 
     def publish(
-        self, client: Client, size: int | None = None, *, interrupt: bool = False
+        self,
+        client: Client,
+        size: int | None = None,
+        *,
+        interrupt: bool = False,
+        crash: bool = False,
     ) -> Document | None:
         """A new file. If the first try is killed or fails, a second publishes the same file."""
         exponent = random.uniform(math.log(SIZE_MIN), math.log(SIZE_MAX[client.lane]))
@@ -184,19 +249,28 @@ class Load:
         path.write_bytes(new_content(size or round(math.exp(exponent))))
         seconds = random.uniform(0, INTERRUPTED_SECONDS) if interrupt else HUNG_SECONDS
         with client.writing:
-            document = self.try_publish(client, path, seconds)
+            document = self.try_publish(client, path, seconds, crash=crash)
             document = document or self.try_publish(client, path, HUNG_SECONDS)
         path.unlink()
         return document
 
     def try_publish(
-        self, client: Client, path: Path, seconds: float
+        self, client: Client, path: Path, seconds: float, *, crash: bool = False
     ) -> Document | None:
-        data, left, start = path.read_bytes(), client.stripes_left(), time.time()
+        """After `seconds` the command is killed, or with `crash` the client."""
+        data, left = path.read_bytes(), client.stripes_left()
+        quoted, start = client.quote(path), time.time()
         words = ["publish", "--home", client.home, "--yes", path]
-        output, error = attempt(*words, seconds=seconds)
+        with ThreadPoolExecutor(1) as pool:
+            command = pool.submit(
+                attempt, *words, seconds=HUNG_SECONDS if crash else seconds
+            )
+            has_crashed = crash and not wait([command], seconds).done
+            if has_crashed:
+                self.crash(client)
+            output, error = command.result()
         end, key = time.time(), output.strip() or None
-        is_interrupted = error == "" and seconds < HUNG_SECONDS
+        is_interrupted = has_crashed or (error == "" and seconds < HUNG_SECONDS)
         if is_interrupted:
             error = None if key else "killed by the test"
             time.sleep(0.5)  # The client notices, and stops spending.
@@ -211,6 +285,7 @@ class Load:
             sha256=sha256,
             key=key,
             error=error,
+            quoted=quoted,
             charged=left - client.stripes_left(),
             is_interrupted=is_interrupted,
         )
@@ -260,6 +335,13 @@ class Load:
                     self.publish(client, SIZE_MAX[client.lane], interrupt=True)
                 else:
                     self.publish(client)
+
+        return job
+
+    def crasher(self, client: Client, rest_seconds: float) -> Job:
+        def job(stop: threading.Event) -> None:
+            while not stop.wait(random.uniform(0, 2 * rest_seconds)):
+                self.publish(client, SIZE_MAX[client.lane], interrupt=True, crash=True)
 
         return job
 

@@ -16,7 +16,7 @@ from history.judge import PROMISES
 from history.load import PASSES, Load, pass_path
 from history.mix import Mix
 from history.nemesis import RAIDS, VERBS, Nemesis
-from history.record import STRIPE_BYTES, Recorder, read
+from history.record import GRACE_SECONDS, STRIPE_BYTES, Recorder, read
 from history.timeline import SEED_STRIPES, Timeline
 
 # After a raid, the victims have this long to start before the disks are read, and again after.
@@ -50,7 +50,7 @@ def clients(record: Recorder, network: Path) -> Iterator[Load]:
 def load(
     record: Recorder, network: Path, servers: int, until: int, lanes: list[str]
 ) -> None:
-    record.note("plan", servers=servers, promises=list(PROMISES))
+    record.note("plan", servers=servers, grace=GRACE_SECONDS, promises=list(PROMISES))
     files = ["--network", network / "network.toml", "--pass", network / "publish.pass"]
     run("steward", "seed", "--count", SEED_STRIPES, *files)
     with clients(record, network) as load, Mix(load, lanes, rest_seconds=1).running():
@@ -76,7 +76,7 @@ def strike(record: Recorder, network: Path, servers: int, at: int, raids: int) -
         time.sleep(max(0, at - time.time()))
         if raid == 0:
             nemesis.back_up()
-        nemesis.raid(raid, kinds, guards=[])
+        nemesis.raid(raid, kinds, guards=[], spared=set())
         at += RAIDS[raid % len(RAIDS)][2] + 2 * MENDING_SECONDS
         time.sleep(max(0, at - MENDING_SECONDS - time.time()))
         evidence.read_disks(record, network, f"raid {raid}")

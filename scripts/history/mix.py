@@ -1,24 +1,35 @@
-"""The whole load: readers, reporters, feeds, and a thief who has a reporter's pass."""
+"""The whole load: readers, reporters, feeds, and visitors, and a thief who has a reporter's pass."""
 
 from __future__ import annotations
 
-import shutil
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 
 from testnet import in_parallel
 
 from history.feeds import Feeds
-from history.load import PASSES, SIZE_MIN, Load, pass_path, running
+from history.load import PASSES, SIZE_MIN, Job, Load, copy_home, pass_path, running
 from history.tap import Tap
+from history.twins import Twins
+from history.visits import Visitor
 
 FIRST_FILES = 11
-THEFT_REST_SECONDS = 10
+THEFT_REST_SECONDS = CRASH_REST_SECONDS = 10
+# The lanes of readers with a fast start who stay, and of those who come and go.
+FAST_READERS, VISITORS = ["reader", "pocket"], ["reader", "reader", "pocket"]
 
 
 class Mix:
-    def __init__(self, load: Load, lanes: list[str], rest_seconds: float) -> None:
+    def __init__(
+        self,
+        load: Load,
+        lanes: list[str],
+        rest_seconds: float,
+        *,
+        has_twins: bool = True,
+    ) -> None:
         self.load, self.tap, self.feeds = load, Tap(load), Feeds(load)
         names = ["newsroom", "desk", "small", "post0", "post1", "post2"]
         reporters = in_parallel(
@@ -30,22 +41,48 @@ class Mix:
         self.authors, self.victim = reporters[:2], reporters[2]
         # Taken while it has all its tokens.
         self.stolen = load.folder / "stolen"
-        in_use = shutil.ignore_patterns("control", "lock", "pid", ".*")
-        shutil.copytree(self.victim.home, self.stolen, ignore=in_use)
+        copy_home(self.victim.home, self.stolen)
         for size in [SIZE_MIN, *[None] * FIRST_FILES]:
             load.publish(self.authors[0], size)
-        self.jobs = [
+        fast = in_parallel(partial(load.must_join, is_fast=True), FAST_READERS)
+        crashing = load.join_reporter("desk", "crashing", is_fast=True)
+        self.jobs: list[Job] = [
+            *map(load.reader, fast),
+            *(partial(Visitor(load, it).read_news, self.feeds) for it in VISITORS),
+            load.crasher(crashing, CRASH_REST_SECONDS),
             *map(load.reader, in_parallel(load.must_join, lanes)),
             *(load.publisher(it, rest_seconds) for it in self.authors),
             *self.feeds.posters(reporters[3:]),
             self.overspend,
         ]
         self.followers = self.feeds.followers()
+        self.has_twins = has_twins
+        self.twins: Twins | None = None
+
+    def guards(self) -> list[str]:
+        """The addresses of the guards that clients use now."""
+        guards = dict(self.tap.guards)
+        return [
+            guard for client, guard in guards.items() if client in self.load.clients
+        ]
+
+    def spared(self) -> set[str]:
+        """The addresses of the twins' guards, for as long as the twins run."""
+        twins = self.twins.clients if self.twins else []
+        present = (it for it in twins if it in self.load.clients)
+        return {peer for it in present for peer in self.tap.peers[it]}
+
+    def await_twins(self) -> None:
+        if self.twins:
+            self.twins.await_end()
 
     @contextmanager
     def running(self) -> Iterator[None]:
         """Runs until the block ends and the followers have caught up. Then every client stops."""
         with running(self.tap.watch, *self.followers):
+            if self.has_twins:
+                self.twins = Twins(self.load, self.feeds)
+                self.jobs.append(self.twins.job)
             with running(*self.jobs):
                 yield
             self.feeds.await_followers()
@@ -60,7 +97,7 @@ class Mix:
         while not stop.wait(THEFT_REST_SECONDS):
             home = self.load.new_home("thief")
             if is_copy:
-                shutil.copytree(self.stolen, home, dirs_exist_ok=True)
+                copy_home(self.stolen, home)
             options = "--pass", pass_path(self.load.network, "small")
             if thief := self.load.join("desk", *options, home=home):
                 self.load.await_draw(thief, "small", is_thief=True)

@@ -47,7 +47,9 @@ class Nemesis:
                 folder = Path(role, str(index))
                 copy_disk(self.nodes.dir / folder, self.nodes.dir / "old" / folder)
 
-    def raid(self, number: int, kinds: list[str], guards: list[int]) -> None:
+    def raid(
+        self, number: int, kinds: list[str], guards: list[int], spared: set[int]
+    ) -> None:
         """A tenth of the servers, these guards among them, shared between the kinds of fault."""
         house, stewards, seconds = RAIDS[number % len(RAIDS)]
         tenth, fleet, sample = (
@@ -56,10 +58,12 @@ class Nemesis:
             self.random.sample,
         )
         old = sample(
-            self.backed_up, max(1, tenth // len(kinds)) * ("rollback" in kinds)
+            [it for it in self.backed_up if it not in spared],
+            max(1, tenth // len(kinds)) * ("rollback" in kinds),
         )
         others = [*guards, *sample(fleet, len(fleet))]
         others = [index for index in others if house in (None, index % 3)]
+        others = [index for index in others if index not in spared]
         victims = list(dict.fromkeys(old + others))[len(old) : tenth]
         rest = [kind for kind in sample(kinds, len(kinds)) if kind != "rollback"]
         faults = [

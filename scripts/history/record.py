@@ -1,15 +1,17 @@
 """A record is JSON lines. Each event has a `kind`, and a `start` and `end` in Unix seconds.
 
 kind      other fields
-plan      servers, slots, promises: the size of the fleet and of each disk, and what the run is meant to test
-join      client, lane, error, has_room
+plan      servers, slots, grace, promises: the size of the fleet and of each disk, and what the run is meant to test
+join      client, lane, error, has_room, is_fast: it lacks --steady, owner: the same for all visits of one home
+twins     lane, idle, busy, until: two clients that started together, and are watched until then
 draw      client, pass, granted, left: its allowance in stripes, and is_thief if another home has the pass
-publish   client, name, size, sha256, key, error, charged: stripes of allowance, is_interrupted
-post      client, feed, title, key, number, error, charged
+publish   client, name, size, sha256, key, error, quoted and charged: stripes of allowance, is_interrupted
+post      client, feed, title, key, number, error, charged: by all its tries
 follow    client, lane, feeds
 stories   client, entries: feed, number, title, key, edition, ready and forked, newest first. Noted when they change
 open      like fetch, of a story that was listed as ready
-leave     client, leaks: the files of its home that hold a text, name, key or address
+offline   client, entries, sockets: what its home showed afterwards with --offline, and its count of connections
+leave     client, left: its allowance, leaks: the files of its home that hold a text, name, key or address
 fetch     client, lane, key, error, sha256: of the output, or null if there is none
 links     client, lane, links: bytes sent and received on each of its connections
 fault     what, servers, stewards: they are at fault from `start`
@@ -46,6 +48,9 @@ LANE_RATES = {
 # How long one feed's turn lasts, as docs/feeds.md gives it.
 TURN_SECONDS = {"pocket": 105, "reader": 15, "desk": 30, "newsroom": 30}
 STRIPE_BYTES = 512 << 10
+FAST_SECONDS = 180
+# A test network's default.
+GRACE_SECONDS = 20
 
 
 class Recorder:

@@ -2,13 +2,11 @@
 
 from __future__ import annotations
 
-import os
 import re
 import subprocess
 import threading
 import time
-from contextlib import suppress
-from pathlib import Path
+from collections import defaultdict
 
 from history.load import Client, Load
 
@@ -20,15 +18,18 @@ class Tap:
         self.load = load
         # The address of the guard that sends each client the most.
         self.guards: dict[Client, str] = {}
+        # The addresses of all that each has had a link to.
+        self.peers: dict[Client, set[str]] = defaultdict(set)
 
     def watch(self, stop: threading.Event) -> None:
         while not stop.wait(TAP_SECONDS):
             start, sockets = time.time(), socket_counters()
             end = time.time()
             for client in list(self.load.clients):
-                links = dict(sockets[it] for it in inodes(client) if it in sockets)
+                links = dict(sockets[it] for it in client.inodes() if it in sockets)
                 fields = {"client": client.home.name, "lane": client.lane, "end": end}
                 self.load.record.note("links", start, links=links, **fields)
+                self.peers[client] |= {name.split()[1] for name in links}
                 if links:
                     busiest = max(links, key=lambda name: links[name][1])
                     self.guards[client] = busiest.split()[1]
@@ -50,13 +51,3 @@ def socket_counters() -> dict[str, tuple[str, tuple[int, int]]]:
         ends = " ".join(line.split()[2:4])
         sockets[field["ino"]] = (ends, (sent - again + waiting, received))
     return sockets
-
-
-def inodes(client: Client) -> list[str]:
-    found = []
-    with suppress(OSError):
-        pid = int((client.home / "pid").read_text())
-        for path in Path(f"/proc/{pid}/fd").iterdir():
-            with suppress(OSError):
-                found += re.findall(r"socket:\[(\d+)]", os.readlink(path))
-    return found

@@ -8,9 +8,11 @@ from typing import Any
 
 from history.judge import PROMISES, judge
 from history.record import MARKER, Event
+from history.timeline import stacks
 
 KEY, STRIPE, ALL = "shelf1qqqqqqqqqqqqqqqqqqqzk", "00aa11bb22cc33dd", (1 << 24) - 1
 LINK = "192.0.2.1:50000 198.51.100.1:7400"
+FAST_LINK, FAST_RATE = "192.0.2.1:50002 198.51.100.1:7400", 1_000_000
 NO_ALLOWANCE = "the pass has 0 MiB of its allowance left"
 
 Record = dict[str, Event]
@@ -52,7 +54,8 @@ def publish(start: float, **fields: Any) -> Event:
         "sha256": "f",
         "charged": 0,
     }
-    return event("publish", start, start + 1, **plain | {"key": None} | fields)
+    plain["quoted"] = stacks(plain | fields)
+    return event("publish", start, start + 1, **plain, key=None) | fields
 
 
 def post(number: int, start: float, **fields: Any) -> Event:
@@ -88,6 +91,9 @@ def feed() -> Record:
         "list 3": stories(390, entry(2), entry(1)),
         "open": fetch(120, 120.1, kind="open", client="s"),
         "leave": event("leave", 400, 400, client="s", leaks=[]),
+        "offline": event(
+            "offline", 401, 402, client="s", entries=[entry(2), entry(1)], sockets=0
+        ),
     }
 
 
@@ -101,17 +107,68 @@ def passes() -> Record:
     }
 
 
+def visit(
+    client: str, start: int, seconds: int, fast: Callable[[int], int], **fields: Any
+) -> Record:
+    """`fast` gives the bytes that a second link brings in each second of the visit."""
+    plain = {
+        "client": client,
+        "lane": "reader",
+        "error": None,
+        "is_fast": True,
+        "owner": client,
+    }
+    record = {
+        f"join {client}": event("join", start, start, **plain | fields),
+        f"leave {client}": event(
+            "leave", start + seconds, start + seconds, client=client, leaks=[]
+        ),
+    }
+    received = 0
+    for at in range(seconds):
+        counts = {LINK: [at * 3000, at * 35000]}
+        if fast(at):
+            received += fast(at)
+            counts[FAST_LINK] = [at * 10_000, received]
+        record[f"watch {client} {at}"] = look(client, start + at, counts)
+    return record
+
+
+def fast_for(seconds: int, rate: int = FAST_RATE) -> Callable[[int], int]:
+    return lambda at: rate * (at < seconds)
+
+
+def twins(
+    busy: Callable[[int], int], idle: Callable[[int], int] | None = None
+) -> Record:
+    names: Event = {"idle": "i", "busy": "b", "lane": "reader", "until": 1195}
+    return (
+        {"twins": event("twins", 1000, 1000, **names)}
+        | visit("i", 1000, 196, idle or fast_for(180))
+        | visit("b", 1000, 196, busy)
+        | {f"work {at}": fetch(at, at + 20, client="b") for at in range(1000, 1200, 20)}
+    )
+
+
 def sound() -> Record:
     """A publish, a fetch, an outage that fails a fetch, a crowd, and a loss that is repaired."""
     store = {"pages": 9, "plain_pages": 0, "blocks": 9, "plain_blocks": 0, "names": 0}
     disk = {"server": "0", "files": {"blocks": 90}, "capacity": 100, "store": store}
-    refusal = {"client": "r", "has_room": False, "error": "network busy"}
+    refusal = {
+        "client": "r",
+        "has_room": False,
+        "error": "network busy",
+        "is_fast": False,
+    }
     return (
         links(lambda _: (3000, 35000))
         | feed()
         | passes()
+        | twins(fast_for(180))
         | {
-            "plan": event("plan", 0, 0, servers=10, slots=30, promises=list(PROMISES)),
+            "plan": event(
+                "plan", 0, 0, servers=10, slots=30, grace=20, promises=list(PROMISES)
+            ),
             "memory before": event("memory", 0, 0, servers={"0": [7, 10 << 20]}),
             "publish": publish(1, key=KEY, error=None, charged=2),
             "first": reading("first", 3, "124"),
@@ -135,8 +192,8 @@ def changed(name: str, **fields: Any) -> Record:
     return record
 
 
-def without(prefix: str) -> Record:
-    return {name: it for name, it in sound().items() if not name.startswith(prefix)}
+def without(*prefixes: str) -> Record:
+    return {name: it for name, it in sound().items() if not name.startswith(prefixes)}
 
 
 def one_column_short() -> Record:
@@ -160,6 +217,7 @@ def overtaken(**fields: Any) -> Record:
     lost = post(3, 8, error="not confirmed", charged=0) | {"number": None}
     both = entry(2, **fields), entry(2, title="t3", **fields)
     record = listing(*both, entry(1)) | {"post 3": lost}
+    del record["offline"]
     return record | {
         "early": event("fault", 8, 8, servers=["7", "8"]),
         "over": event("mend", 8.5, 8.5, servers=["7", "8"]),
@@ -185,6 +243,45 @@ def retried(charged: int, at: float) -> Record:
         "try 1": publish(at, charged=1, **fields),
         "try 2": publish(at + 2, charged=charged, **fields),
     }
+
+
+def with_twins(
+    busy: Callable[[int], int], idle: Callable[[int], int] | None = None
+) -> Record:
+    return sound() | twins(busy, idle)
+
+
+def returning(away: int, *are_fast: bool) -> Record:
+    """One home's visits of 10 s, with this long between them."""
+    record = sound()
+    for number, is_fast in enumerate(are_fast):
+        start, fast = 2000 + number * (10 + away), fast_for(10 * is_fast)
+        record |= visit(f"v{number}", start, 10, fast, owner="v")
+    return record
+
+
+def fast_publish(seconds: float) -> Record:
+    """The steady lane needs 10 s to send it."""
+    fields = {
+        "client": "b",
+        "name": "fast",
+        "size": 22_400,
+        "key": "other",
+        "error": None,
+    }
+    return sound() | {"fast": publish(1010, end=1010 + seconds, **fields)}
+
+
+def losing_tokens(files: int) -> Record:
+    """With a tenth down, each of these files of one stripe takes two tokens."""
+    fields = {"size": 1, "error": "killed", "is_interrupted": True, "charged": 2}
+    return sound() | {
+        f"lossy {n}": publish(210 + n, name=f"{n}", **fields) for n in range(files)
+    }
+
+
+def leaving_with(left: int) -> Record:
+    return sound() | {"end": event("leave", 400, 400, client="p", left=left, leaks=[])}
 
 
 def one_more_link_when_busy() -> Record:
@@ -250,7 +347,7 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "another error that says full": refused("the local disk is full", 270),
         "no allowance, with some left": refused(NO_ALLOWANCE, 270),
         "a post fails": changed("post 2", number=None, error="too few answer"),
-        "a file is never read": without("fetch"),
+        "a file is never read": without("fetch", "work"),
     },
     "P4": {
         "a copy is only on the lost server": sound()
@@ -294,6 +391,20 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "memory grows": changed("memory after", servers={"0": [7, 99 << 20]}),
         "a server restarts": changed("memory after", servers={"0": [8, 20 << 20]}),
     },
+    "R7": {
+        "one second has more": with_twins(
+            lambda at: fast_for(180)(at) + 300_000 * (at == 90)
+        ),
+        "one second has less": with_twins(
+            lambda at: fast_for(180)(at) - 300_000 * (at == 90)
+        ),
+        "every second has a little more": with_twins(fast_for(180, 1_015_000)),
+        "the busy one's ends later": with_twins(fast_for(182), fast_for(180)),
+        "the idle one has none": with_twins(fast_for(180), fast_for(0)),
+        "neither has one": with_twins(fast_for(0), fast_for(0)),
+        "neither is busy": without("work"),
+        "there are no twins": without("twins"),
+    },
     "R10": {"a guard has a copy": sound() | {"first": reading("first", 3, "0124")}},
     "R18": {
         "a forged entry": listing(entry(3), entry(2), entry(1)),
@@ -328,20 +439,45 @@ DOCTORED: dict[str, dict[str, Record]] = {
         ),
         "a follower was not watched": without("list"),
     },
-    "R21": {"a home keeps an address": changed("leave", leaks=["follows"])},
+    "R21": {
+        "a home keeps an address": changed("leave", leaks=["follows"]),
+        "a kept entry is gone": changed("offline", entries=[entry(2)]),
+        "a kept story is gone": changed(
+            "offline", entries=[entry(2), entry(1, ready=False)]
+        ),
+        "an offline client connects": changed("offline", sockets=1),
+    },
     "R22": {
         "a draw gives too much": changed("draw", left=7),
         "a draw gives too little": changed("draw", left=5),
         "a thief passes the allowance": theft(3),
         "a thief gets over one more after a loss of disks": theft(9, "wipe"),
         "a thief spends again after a mere crash": theft(8, "kill"),
-        "a file costs too much": changed("publish", charged=3),
-        "a post costs too much": changed("post 2", charged=2),
-        "a second try pays again": retried(1, 50),
-        "an outage takes many tokens": retried(2, 110),
         "nobody tried": without("theft"),
         "nobody tried before a loss of disks": theft(1, "wipe")
         | {"theft": publish(172, client="t", error=NO_ALLOWANCE)},
+    },
+    "R23": {
+        "a second comes too soon": returning(39, True, True),
+        "a ninth comes in one day": returning(50, *[True] * 9),
+        "one is due and does not come": returning(50, True, False),
+        "a steady client has one": changed("join i", is_fast=False),
+        "one lasts too long": with_twins(fast_for(184), fast_for(184)),
+        "one costs too much": with_twins(*[fast_for(180, 1_100_000)] * 2),
+        "a publish is faster": fast_publish(9),
+        "none was seen": without("watch"),
+    },
+    "R24": {
+        "a file costs too much": changed("publish", charged=3),
+        "a post costs too much": changed("post 2", charged=2),
+        "a raced post pays for two pages": changed("post 2", start=7.5, charged=3),
+        "a second try pays again": retried(1, 50),
+        "an outage takes many tokens": retried(2, 110),
+        "small faults take many tokens": losing_tokens(2),
+        "a wrong cost is told": changed("publish", quoted=1),
+        "it pays before it finds too little left": sound()
+        | {"short": publish(5, name="big", error=NO_ALLOWANCE, charged=1)},
+        "a token goes between writes": leaving_with(0),
     },
 }
 
@@ -393,6 +529,18 @@ class JudgeTest(unittest.TestCase):
     def test_a_second_try_is_free_but_for_a_token_lost_in_a_fault(self) -> None:
         self.assertEqual(broken(retried(0, 50)), [])
         self.assertEqual(broken(retried(1, 110)), [])
+
+    def test_small_faults_may_take_one_token(self) -> None:
+        self.assertEqual(broken(losing_tokens(1)), [])
+        self.assertEqual(broken(leaving_with(1)), [])
+
+    def test_twins_may_be_a_moment_apart(self) -> None:
+        self.assertEqual(broken(with_twins(fast_for(181))), [])
+
+    def test_fast_starts_may_come_when_they_are_due(self) -> None:
+        self.assertEqual(broken(returning(40, True, True)), [])
+        self.assertEqual(broken(returning(50, *[True] * 8, False)), [])
+        self.assertNotIn("R23", broken(fast_publish(10)))
 
     def test_a_wipe_excuses_only_the_copies_that_it_erased(self) -> None:
         for wiped, expected in [("2", []), ("3", ["P1"])]:

@@ -44,10 +44,6 @@ def stacks(write: Event) -> int:
     return math.ceil((size * 1.002 + 200) / STRIPE_BYTES)
 
 
-def overlap(one: Event, other: Event) -> bool:
-    return bool(one["start"] <= other["end"] and other["start"] <= one["end"])
-
-
 def holders_in(events: Iterable[Event]) -> Holders:
     holders: Holders = defaultdict(set)
     for event in events:
@@ -69,6 +65,14 @@ class Timeline:
         self.writes = self.events["publish"] + self.events["post"]
         self.draws = {it["client"]: it for it in self.events["draw"]}
         self.stripes = {it["key"]: it["stripes"] for it in self.events["stripes"]}
+
+    @cached_property
+    def looks(self) -> dict[str, list[Event]]:
+        """The looks at each client's links."""
+        looks = defaultdict(list)
+        for look in self.events["links"]:
+            looks[look["client"]].append(look)
+        return looks
 
     @cached_property
     def readings(self) -> list[Reading]:

@@ -67,7 +67,11 @@ struct Founding {
     #[arg(long, default_value_t = 20)]
     grace_seconds: u64,
     /// The reporters' passes to write in `passes/`, each with its id
-    #[arg(long, value_delimiter = ',', default_value = "newsroom,desk,post0,post1,post2,small")]
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "newsroom,desk,post0,post1,post2,small,crashing"
+    )]
     passes: Vec<String>,
 }
 
@@ -109,8 +113,10 @@ fn search(folder: &Path, marker: &[u8]) -> Result<()> {
         plain_blocks += usize::from(is_plain(&block.data));
     })?;
     let mut disk = fs::read(folder.join("blocks"))?;
-    // A guard has none.
-    disk.extend(fs::read(folder.join("notices")).unwrap_or_default());
+    for name in ["notices", "spent"] {
+        // A guard has neither.
+        disk.extend(fs::read(folder.join(name)).unwrap_or_default());
+    }
     let names = tags.iter().filter(|tag| memchr::memmem::find(&disk, *tag).is_some()).count();
     let report = json!({
         "pages": disk.len() / PAGE_BYTES,

@@ -1,0 +1,190 @@
+"""Judges fast starts from the kernel's counts of the bytes on each client's links."""
+
+from __future__ import annotations
+
+import math
+from collections import Counter, defaultdict
+from dataclasses import dataclass
+from itertools import pairwise
+
+from history.record import FAST_SECONDS, LANE_RATES, Event
+from history.timeline import Timeline
+from history.verdict import Verdict, describe
+
+# Twins' ticks are not in step, so a second may gain one batch of ten while the other's loses one.
+SECOND_TOLERANCE, TOTAL_TOLERANCE = 0.2, 0.01
+# A warm link's batch may also fall on either side of a look.
+WARM_BYTES = 250
+BUSY_SHARE_MIN = 0.9
+# A link that receives this many times its lane's rate, twice in a row, is a fast one.
+FAST_FACTOR = 3
+# Between the first link and the first look, and between the last tick and the next look.
+EDGE_SECONDS = 2
+STARTS_A_DAY, ABSENCE_GRACES, DAY_SECONDS = 8, 2, 24 * 3600
+# The last link is remembered to a fifth of a grace period.
+SURE_ABSENCE_GRACES = 2.2
+# Both ways, with the steady link, as readers are told.
+COST_BYTES = {"reader": 201e6, "pocket": 11e6}
+# All the payload of the steady lane's cells.
+UP_RATES = {"reader": 2240, "desk": 525_040}
+
+
+@dataclass(frozen=True)
+class Second:
+    """The time between two looks at a client's links."""
+
+    start: float
+    end: float
+    links: int
+    # Up and down, on all links.
+    moved: tuple[int, int]
+    # The most that one link received.
+    largest: int
+
+
+def seconds_of(looks: list[Event]) -> list[Second]:
+    seconds = []
+    for old, new in pairwise(looks):
+        counts = [
+            [now[way] - old["links"].get(link, (0, 0))[way] for way in (0, 1)]
+            for link, now in new["links"].items()
+        ]
+        moved = sum(it[0] for it in counts), sum(it[1] for it in counts)
+        largest = max((it[1] for it in counts), default=0)
+        seconds.append(Second(old["start"], new["start"], len(counts), moved, largest))
+    return seconds
+
+
+def alike(run: Timeline) -> Verdict:
+    """R7: an idle client and a busy one move the same bytes in every second of a fast start."""
+    verdict = Verdict()
+    for twins in run.events["twins"]:
+        lane, names = twins["lane"], (twins["idle"], twins["busy"])
+        shared = set.intersection(
+            *({look["start"] for look in run.looks[it]} for it in names)
+        )
+        times = {it for it in shared if twins["end"] <= it <= twins["until"]}
+        idle, busy = (
+            seconds_of([look for look in run.looks[it] if look["start"] in times])
+            for it in names
+        )
+        if not is_whole(idle) or busy_share(run, twins) < BUSY_SHARE_MIN:
+            verdict.require(False, f"the {lane} twins show no whole, busy fast start")
+            continue
+        for one, other in [(idle, busy), (busy, idle)]:
+            for place, second in list(enumerate(one))[1:-1]:
+                where = f"{lane} twins differ at {second.start:.1f}"
+                near = other[place - 1 : place + 2]
+                verdict.require(is_among(second, near), f"{where}: {second}, {near[1]}")
+        for way, name in enumerate(["up", "down"]):
+            totals = [sum(it.moved[way] for it in side) for side in (idle, busy)]
+            gap = abs(totals[0] - totals[1]) / max(totals)
+            verdict.require(gap <= TOTAL_TOLERANCE, f"{lane} twins moved {totals} B")
+            verdict.figures.append(f"{lane} {gap:.2%} {name}")
+    return verdict
+
+
+def is_whole(seconds: list[Second]) -> bool:
+    """Whether they go on past a fast start's end, and a link ends then."""
+    if not seconds or seconds[-1].end - seconds[0].start < FAST_SECONDS + EDGE_SECONDS:
+        return False
+    return seconds[len(seconds) // 2].links > seconds[-1].links
+
+
+def busy_share(run: Timeline, twins: Event) -> float:
+    fetches = [it for it in run.events["fetch"] if it["client"] == twins["busy"]]
+    times = range(math.ceil(twins["end"]), int(twins["until"]))
+    busy = (any(it["start"] <= at <= it["end"] for it in fetches) for at in times)
+    return sum(busy) / len(times)
+
+
+def is_among(second: Second, near: list[Second]) -> bool:
+    """Twins start a moment apart, so one's second may be like the other's last or next."""
+    links = [it.links for it in near]
+    is_fine = min(links) <= second.links <= max(links)
+    for way in (0, 1):
+        rate, *rates = (it.moved[way] / (it.end - it.start) for it in [second, *near])
+        slack = SECOND_TOLERANCE * max(rates) + WARM_BYTES
+        is_fine &= min(rates) - slack <= rate <= max(rates) + slack
+    return is_fine
+
+
+def fast_seconds(run: Timeline, join: Event) -> list[Second]:
+    """Only on `reader` and `pocket` does a fast link stand out by its rate."""
+    limit = FAST_FACTOR * LANE_RATES[join["lane"]]
+    pairs = pairwise(seconds_of(run.looks[join["client"]]))
+    fast = (
+        it for it in pairs if all(s.largest > limit * (s.end - s.start) for s in it)
+    )
+    return list(dict.fromkeys(second for pair in fast for second in pair))
+
+
+def rare(run: Timeline) -> Verdict:
+    """R23: fast starts come only when they are due, end in time, and speed up no publish."""
+    verdict, homes = Verdict(), defaultdict(list)
+    for join in run.events["join"]:
+        if join["error"] is None and join["lane"] in COST_BYTES:
+            homes[join["owner"]].append(join)
+    counts = [judge_home(run, joins, verdict) for joins in homes.values()]
+    verdict.require(any(counts), "no fast start was seen")
+    returns = sum(len(it) - 1 for it in homes.values())
+    verdict.figures.append(
+        f"{sum(counts)} fast starts, at most {max(counts, default=0)} of one home"
+    )
+    verdict.figures.append(f"{returns} returns")
+    lanes = {it["client"]: it["lane"] for it in run.events["join"] if it["is_fast"]}
+    tried: set[str] = set()
+    for it in run.events["publish"]:
+        # A second try may find its upload done.
+        if it["client"] in lanes and it["key"] and it["name"] not in tried:
+            least = it["size"] / UP_RATES[lanes[it["client"]]]
+            verdict.require(it["end"] - it["start"] >= least, f"quick: {describe(it)}")
+        tried.add(it["name"])
+    return verdict
+
+
+def judge_home(run: Timeline, joins: list[Event], verdict: Verdict) -> int:
+    """Returns the count of its fast starts."""
+    grace, days = run.plan["grace"], Counter[int]()
+    left = {it["client"]: it for it in run.events["leave"]}
+    for last, join in zip([None, *joins], joins, strict=False):
+        fast, day = fast_seconds(run, join), int(join["end"] // DAY_SECONDS)
+        # It had no link for at least and at most this long.
+        least = join["start"] - left[last["client"]]["end"] if last else math.inf
+        most = join["end"] - left[last["client"]]["start"] if last else math.inf
+        is_due = join["is_fast"] and days[day] < STARTS_A_DAY
+        begins = [join["end"]] * (is_due and most >= ABSENCE_GRACES * grace)
+        begins += absences(run.looks[join["client"]], grace) * is_due
+        stray = [
+            it
+            for it in fast
+            if not any(
+                at - EDGE_SECONDS < it.end
+                and it.start < at + FAST_SECONDS + EDGE_SECONDS
+                for at in begins
+            )
+        ]
+        verdict.require(
+            not stray, f"fast for {len(stray)} s too many: {describe(join)}"
+        )
+        days[day] += sum(
+            any(at < it.end and it.start < at + FAST_SECONDS for it in fast)
+            for at in begins
+        )
+        cost = sum(sum(it.moved) for it in fast)
+        is_cheap = cost <= COST_BYTES[join["lane"]] * max(1, len(begins))
+        verdict.require(is_cheap, f"a fast start took {cost} B: {describe(join)}")
+        is_sure = is_due and least >= SURE_ABSENCE_GRACES * grace + EDGE_SECONDS
+        if is_sure and run.is_calm(join["end"]):
+            verdict.require(fast, f"no fast start was given: {describe(join)}")
+    return days.total()
+
+
+def absences(looks: list[Event], grace: float) -> list[float]:
+    """When a running client heard from a guard again, after long enough without."""
+    heard = [it for it in seconds_of(looks) if it.moved[1]]
+    return [
+        new.end
+        for old, new in pairwise(heard)
+        if new.end - old.start >= ABSENCE_GRACES * grace
+    ]
