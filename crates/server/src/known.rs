@@ -10,7 +10,7 @@ use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use shelf_format::{BlockAddress, COLUMNS, DATA_COLUMNS, StripeName};
 use shelf_net::{
     placement::HOLDER_HOUSES,
-    roster::{House, Member, Roster},
+    roster::{House, Member, Operator, Roster},
 };
 
 /// How many columns of a stripe to ask one independent server about, and how many it takes.
@@ -40,6 +40,7 @@ pub struct Source {
 pub enum Whom {
     FirstIndependent(Source),
     Independent(Source),
+    House { house: House, except: Operator },
     All,
 }
 
@@ -97,6 +98,9 @@ impl Whom {
                 candidates.filter(|it| of.is_independent(it)).take(1).collect()
             }
             Self::Independent(of) => candidates.filter(|it| of.is_independent(it)).collect(),
+            Self::House { house, except } => {
+                candidates.filter(|it| it.house == house && it.operator != except).collect()
+            }
             Self::All => candidates.collect(),
         }
     }

@@ -2,19 +2,16 @@
 //!
 //! A new stripe must be paid for. A copy of an old one need not be, if the network knows it.
 
-use std::{
-    collections::BTreeSet,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use shelf_format::{BlockAddress, CheckedBlock, StripeName};
+use parking_lot::Mutex;
+use shelf_format::{BlockAddress, COLUMNS, CheckedBlock, StripeName};
 use shelf_net::{
     errand::Refusal,
     identity::ServerId,
     permit::Step,
-    placement::{self, Placement},
+    placement::{self, HOLDER_HOUSES, Placement},
     receipt::{Nonce, Stage},
     roster::{House, Member, Roster},
     rpc::{CallError, Peers},
@@ -25,19 +22,21 @@ use super::{
     Holder, Space,
     calls::{Has, Held, Reason},
 };
-use crate::known::{LookUp, Source, Whom};
+use crate::known::{LookUp, Source, Whom, columns};
 
 /// How many of a block's candidates are asked about it.
 const ASKED_MAX: usize = 4;
 const HAS_TIMEOUT: Duration = Duration::from_secs(2);
+/// How many columns a house is asked about, until it has one.
+const HOUSE_WAVES: [usize; 3] = [1, 4, COLUMNS];
 
 /// Asks about one block at a time, which is the only way to learn of unsaved copies.
 struct Asking<'a> {
     peers: &'a Peers,
     roster: &'a Roster,
     least: Held,
-    senders_house: House,
-    has_other_house_answered: AtomicBool,
+    sender: Member,
+    answered: Mutex<BTreeSet<House>>,
 }
 
 impl Holder {
@@ -88,6 +87,8 @@ impl Holder {
     }
 
     /// Whether others hold the stripe at least as `least`. A silent house is left out.
+    ///
+    /// An honest courier passes on what it read from either house, so each must have some.
     async fn is_known(
         &self,
         roster: &Roster,
@@ -96,23 +97,39 @@ impl Holder {
         least: Held,
     ) -> bool {
         let Some(&sender) = roster.admitted(&sender) else { return false };
-        let asking = Asking {
-            peers: &self.node.peers,
-            roster,
-            least,
-            senders_house: sender.house,
-            has_other_house_answered: false.into(),
-        };
+        let asking =
+            Asking { peers: &self.node.peers, roster, least, sender, answered: Mutex::default() };
         let is_known = async |may_be_alone| {
             let source = Source::new(roster, sender, may_be_alone);
             source.invented(vec![address], &asking, &self.secret).await.is_empty()
         };
-        is_known(false).await
-            || !asking.has_other_house_answered.load(Relaxed) && is_known(true).await
+        let is_known = async {
+            is_known(false).await
+                || asking.answered.lock().iter().all(|house| *house == sender.house)
+                    && is_known(true).await
+        };
+        let denials = join_all(HOLDER_HOUSES.map(|house| asking.denies(house, address)));
+        let (is_known, denials) = futures::join!(is_known, denials);
+        is_known && !denials.contains(&true)
     }
 }
 
 impl Asking<'_> {
+    /// Whether `house` answers, and has none of the stripe.
+    async fn denies(&self, house: House, address: BlockAddress) -> bool {
+        let whom = Whom::House { house, except: self.sender.operator };
+        // Every copy of this column may be lost, so the next ones come first.
+        let ring = columns(address.stripe).chain(columns(address.stripe));
+        let ring: Vec<_> = ring.skip(usize::from(address.column) + 1).collect();
+        for count in HOUSE_WAVES {
+            let asked = ring[..count].iter().map(|address| self.is_held(*address, whom));
+            if asked.collect::<FuturesUnordered<_>>().any(async |is_held| is_held).await {
+                return false;
+            }
+        }
+        self.answered.lock().contains(&house)
+    }
+
     async fn is_held(&self, address: BlockAddress, whom: Whom) -> bool {
         let placement = Placement::of(self.roster.ring(), address.position());
         let sound = placement.candidates().iter().filter(|it| !self.peers.is_suspect(&it.id()));
@@ -131,8 +148,9 @@ impl Asking<'_> {
 
     async fn has(&self, holder: &Member, address: BlockAddress) -> bool {
         let answer = self.peers.call(&holder.contact, &Has { address }, HAS_TIMEOUT).await;
-        if holder.house != self.senders_house && matches!(answer, Ok(_) | Err(CallError::Busy)) {
-            self.has_other_house_answered.store(true, Relaxed);
+        let is_other = holder.operator != self.sender.operator;
+        if is_other && matches!(answer, Ok(_) | Err(CallError::Busy)) {
+            self.answered.lock().insert(holder.house);
         }
         answer.is_ok_and(|held| held >= self.least)
     }
