@@ -15,13 +15,20 @@ use shelf_net::{
     },
     source::Source,
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-use super::{Relay, hop::Hop, meter::Meter, port::Port, spare::Loan};
+use super::{
+    Relay,
+    hop::Hop,
+    meter::Meter,
+    port::Port,
+    spare::{KEPT_FOR, Loan},
+};
 
 /// Sooner than on a steady link, since others may be waiting for the room.
 const DEAD_AFTER: Duration = Duration::from_secs(6);
 const BACKLOG_MAX: Duration = Duration::from_secs(4);
+const ROOM_CHECK: Duration = Duration::from_millis(200);
 /// Running circuits, their successors, and spares for the key circuits.
 const CIRCUITS_MAX: usize = 32;
 /// The rate of frames other than cells: above the most that the fastest tier needs.
@@ -54,7 +61,16 @@ impl Relay {
             Some((tier, self.admission.bandwidth.lend(&self.node, rate, Some(source))?))
         };
         let place = self.admission.fast_links.take(1);
-        let granted = place.as_ref().and_then(|_| asked.and_below().find_map(lend));
+        // Arrivals bunch. A short wait, until an earlier fast start may be ended, beats a refusal.
+        let deadline = Instant::now() + KEPT_FOR;
+        let granted = loop {
+            let may_wait = Instant::now() < deadline && self.admission.bandwidth.spare.lent() > 0;
+            match place.as_ref().map(|_| lend(asked)) {
+                Some(None) if may_wait => sleep(ROOM_CHECK).await,
+                Some(None) => break asked.and_below().skip(1).find_map(lend),
+                granted => break granted.flatten(),
+            }
+        };
         entry::decide_fast(&mut *stream, granted.as_ref().map(|(tier, _)| *tier)).await?;
         let Some((tier, loan)) = granted else { return Ok(()) };
         let relay = self.clone();

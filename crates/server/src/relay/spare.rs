@@ -21,9 +21,11 @@ use shelf_net::source::Source;
 use tokio::time::Instant;
 
 /// No other fast start ends a younger one: it takes about this long to start and fetch a document.
-const KEPT_FOR: Duration = Duration::from_secs(6);
-/// A source that holds more than this part of the room, in several loans, gives way first.
-const GREEDY_SHARE: u64 = 8;
+pub const KEPT_FOR: Duration = Duration::from_secs(6);
+/// A source that holds more than this part of the room, in at least so many loans, gives way first.
+/// A small guard has room for about ten, of which a few often share an address by chance.
+const GREEDY_SHARE: u64 = 4;
+const GREEDY_LOANS: usize = 4;
 
 /// One server's loans. Rates are bytes sent each second.
 #[derive(Clone, Default)]
@@ -116,7 +118,7 @@ impl Books {
             (*rate, *count) = (*rate + entry.rate, *count + 1);
         }
         let greed = |source: Option<Source>| match held.get(&source) {
-            Some(&(rate, 2..)) if rate > room / GREEDY_SHARE => rate,
+            Some(&(rate, GREEDY_LOANS..)) if rate > room / GREEDY_SHARE => rate,
             _ => 0,
         };
         let gives_way = |entry: &Entry| {

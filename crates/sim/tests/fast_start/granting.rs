@@ -37,6 +37,17 @@ fn a_rush_shortens_the_oldest_and_steady_newcomers_take_all_the_room_back() {
 }
 
 #[test]
+fn a_bunch_of_visitors_take_turns_and_none_is_refused() {
+    World::run(4, async |world| {
+        let cluster = narrow(&world);
+        let mut visitors = join_all([(); 2].map(|()| visit(&cluster, Lane::Reader))).await;
+        visitors.push(visit(&cluster, Lane::Reader).await);
+        sleep(seconds(3.0)).await;
+        assert_eq!(tier(&visitors[2]), Some(Tier::High));
+    });
+}
+
+#[test]
 fn a_guard_that_hangs_up_is_asked_once_and_the_steady_lane_is_as_without_a_fast_start() {
     World::run(2, async |world| {
         let cluster = Cluster::start(&world, Plan::default());
