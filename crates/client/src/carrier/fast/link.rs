@@ -68,7 +68,7 @@ pub struct FastLink<'a> {
 #[derive(Clone, PartialEq)]
 enum Plan {
     Keys,
-    FeedSpare,
+    FeedSpare { built_by: Instant },
     Feed { until: Instant },
 }
 
@@ -127,7 +127,7 @@ impl<'a> FastLink<'a> {
 
     fn build_key_circuits(&mut self, now: Instant) {
         let tier = self.grant.tier;
-        while self.count(&Plan::Keys) < PATHS_PER_KEY_CIRCUIT * tier.key_circuits() {
+        while self.key_circuits().count() < PATHS_PER_KEY_CIRCUIT * tier.key_circuits() {
             let is_free = |path| self.key_circuits().all(|(_, circuit)| circuit.path != path);
             let due = self.key_slots.iter().find(|it| it.retry_at <= now && is_free(it.path));
             let Some(slot) = due else { return };
@@ -150,17 +150,17 @@ impl<'a> FastLink<'a> {
         }
         let extra = tier.feed_circuits().div_ceil(TURNS_PER_SPARE);
         // The link has room for half as many handshakes again as its turns need.
-        while self.count(&Plan::FeedSpare) < self.turns.len() + extra
+        while self.count(|plan| matches!(plan, Plan::FeedSpare { .. })) < self.turns.len() + extra
             && self.feeds_built < self.next_turn * 3 / 2
             && let Some(path) = self.feed_paths.next()
         {
             self.feeds_built += 1;
-            self.build(path, FEED_LANE, Plan::FeedSpare);
+            self.build(path, FEED_LANE, Plan::FeedSpare { built_by: now + BUILD_AHEAD });
         }
     }
 
-    fn count(&self, wanted: &Plan) -> usize {
-        self.circuits.values().filter(|(_, plan)| plan == wanted).count()
+    fn count(&self, test: impl Fn(&Plan) -> bool) -> usize {
+        self.circuits.values().filter(|(_, plan)| test(plan)).count()
     }
 
     /// Ends the feed circuits whose time is up, and runs whatever is built and due.
@@ -176,8 +176,12 @@ impl<'a> FastLink<'a> {
         let failures = self.feed_failures.iter().filter(|failed| **failed).count();
         let role = if 2 * failures > OUTCOMES_KEPT { Role::Unused } else { Role::Feed };
         for (id, (circuit, plan)) in &mut self.circuits {
-            if *plan == Plan::FeedSpare
-                && circuit.is_spare()
+            let Plan::FeedSpare { built_by } = *plan else { continue };
+            // In the order of their paths, so that only a fault changes which turn each gets.
+            if !circuit.is_spare() && now < built_by {
+                break;
+            }
+            if circuit.is_spare()
                 && let Some(turn) = self.turns.pop_front_if(|turn| turn.start <= now)
             {
                 *plan = Plan::Feed { until: turn.end.min(ends_at) };
@@ -220,7 +224,7 @@ impl<'a> FastLink<'a> {
         self.close_where(now, true, |circuit, plan| match plan {
             Plan::Keys => circuit.has_failed(round_trip_max(lane), patience, has_spare),
             // Nothing takes its place, so there is less hurry.
-            Plan::FeedSpare | Plan::Feed { .. } => {
+            Plan::FeedSpare { .. } | Plan::Feed { .. } => {
                 circuit.has_failed(round_trip_max(lane), 2 * patience, true)
             }
         });
