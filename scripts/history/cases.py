@@ -26,9 +26,9 @@ from history.visits import Visitor
 
 CALM_SECONDS = 6
 CROWD_SERVERS, CROWD_GUARDS, CROWD_FACTOR = 12, 4, 10
-RETURNS_GRACE_SECONDS, RETURNS_STAY_SECONDS = 4, 5
-# Before each visit. Ten are long enough for a fast start, and two are just too short.
-RETURNS_AWAY_SECONDS = [0, 1, 12, 6, 12, 12, 1, 12, 6, 12, 12, 12, 12, 12]
+RETURNS_GRACE_SECONDS, RETURNS_STAY_SECONDS = 6, 4
+# Before each visit. Ten have an absence that would do for a fast start, and three do not.
+RETURNS_AWAY_SECONDS = [0, 1, 7.5, 16, 16, 7.5, *[16] * 7]
 
 
 @contextmanager

@@ -14,6 +14,7 @@ from testnet import in_parallel, run
 from history.judge_feeds import seconds_allowed
 from history.load import HUNG_SECONDS, SIZE_MIN, Client, Job, Load, attempt, running
 from history.record import MARKER, Event, read
+from history.tap import Tap
 
 # Two machines race to post to the first.
 FEEDS = ["raced", "alone"]
@@ -73,7 +74,7 @@ class Feeds:
             output, error = attempt(
                 "feed", "post", *words, stdin=story.key, seconds=seconds
             )
-            if error != "" or not is_interrupted:
+            if error != "" or output or not is_interrupted:
                 break
         self.record.note(
             "post",
@@ -83,7 +84,7 @@ class Feeds:
             title=title,
             key=story.key,
             number=int(output) if output.strip() else None,
-            error=error,
+            error=None if output else error,
             charged=left - client.stripes_left(),
         )
 
@@ -148,5 +149,7 @@ class Feeds:
 
     def catch_up(self) -> None:
         """Every entry, through clients that have never seen the network."""
-        with running(self.follow("reader", False), self.follow("reader", True)):
+        newcomers = [self.follow("reader", is_fast) for is_fast in [False, True]]
+        with running(Tap(self.load).watch, *newcomers):
+            time.sleep(5 * LOOK_SECONDS)
             self.await_followers()

@@ -7,7 +7,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 from itertools import pairwise
 
-from history.record import FAST_SECONDS, LANE_RATES, Event
+from history.record import FAST_SECONDS, Event
 from history.timeline import Timeline
 from history.verdict import Verdict, describe
 
@@ -16,8 +16,8 @@ SECOND_TOLERANCE, TOTAL_TOLERANCE = 0.2, 0.01
 # A warm link's batch may also fall on either side of a look.
 WARM_BYTES = 250
 BUSY_SHARE_MIN = 0.9
-# A link that receives this many times its lane's rate, twice in a row, is a fast one.
-FAST_FACTOR = 3
+# A link that receives this much in two seconds in a row is a fast one. An opening brings under half.
+FAST_BYTES = {"reader": 100_000, "pocket": 40_000}
 # Between the first link and the first look, and between the last tick and the next look.
 EDGE_SECONDS = 2
 STARTS_A_DAY, ABSENCE_GRACES, DAY_SECONDS = 8, 2, 24 * 3600
@@ -111,7 +111,7 @@ def is_among(second: Second, near: list[Second]) -> bool:
 
 def fast_seconds(run: Timeline, join: Event) -> list[Second]:
     """Only on `reader` and `pocket` does a fast link stand out by its rate."""
-    limit = FAST_FACTOR * LANE_RATES[join["lane"]]
+    limit = FAST_BYTES[join["lane"]]
     pairs = pairwise(seconds_of(run.looks[join["client"]]))
     fast = (
         it for it in pairs if all(s.largest > limit * (s.end - s.start) for s in it)

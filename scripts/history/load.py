@@ -15,10 +15,11 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Literal
 
 from testnet import PROGRAM, Document, in_parallel, run
 
@@ -32,8 +33,7 @@ BUSY_SECONDS, IDLE_SECONDS = 10, 6
 # The judge needs longer spells of a lane with few batches.
 POCKET_PACE = 4
 HUNG_SECONDS, DRAW_SECONDS_MAX = 300, 120
-# This share of the publishes is killed, within this time, and then repeated. They are of
-# the lane's largest size, so that some have paid by then.
+# This share of the publishes is killed, within this time or once it has paid, and then repeated.
 INTERRUPTED_SHARE, INTERRUPTED_SECONDS = 0.25, 3
 # Each reporter's pass, with its allowance in stripes.
 PASSES = {
@@ -48,24 +48,45 @@ PASSES = {
 SECRET_PREFIXES = [MARKER.encode(), b"shelf1", b"shelffeed1"]
 
 Job = Callable[[threading.Event], None]
+# What is killed in the middle of a publish.
+Victim = Literal["command", "client"] | None
+
+
+def launch(*arguments: object) -> subprocess.Popen[str]:
+    command, pipe = [PROGRAM, *map(str, arguments)], subprocess.PIPE
+    return subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe, text=True)
+
+
+def finish(
+    command: subprocess.Popen[str], stdin: str = "", seconds: float = HUNG_SECONDS
+) -> tuple[str, str | None]:
+    """Returns the output and the error, which is empty if the command was killed or gave no reason."""
+    try:
+        output, error = command.communicate(stdin, seconds)
+    except subprocess.TimeoutExpired:
+        command.kill()
+        return command.communicate()[0], ""
+    return output, error.strip() if command.returncode else None
 
 
 def attempt(
     *arguments: object, stdin: str = "", seconds: float = HUNG_SECONDS
 ) -> tuple[str, str | None]:
-    """Returns the output and the error, which is empty if the command was killed or gave no reason."""
-    try:
-        done = subprocess.run(
-            [PROGRAM, *map(str, arguments)],
-            input=stdin,
-            capture_output=True,
-            text=True,
-            check=False,
-            timeout=seconds,
-        )
-    except subprocess.TimeoutExpired as killed:
-        return (killed.stdout or b"").decode(), ""
-    return done.stdout, done.stderr.strip() if done.returncode else None
+    return finish(launch(*arguments), stdin, seconds)
+
+
+def await_bad_moment(command: subprocess.Popen[str], client: Client, left: int) -> bool:
+    """Waits for a random time, or until a token is spent. Says whether the command still runs."""
+    until = time.monotonic() + random.choice(
+        [INTERRUPTED_SECONDS * random.random(), HUNG_SECONDS]
+    )
+    while (
+        command.poll() is None
+        and time.monotonic() < until
+        and client.stripes_left() == left
+    ):
+        time.sleep(0.05)
+    return command.poll() is None
 
 
 def pass_path(network: Path, name: str) -> Path:
@@ -236,41 +257,31 @@ class Load:
         in_parallel(self.leave, list(self.clients))
 
     def publish(
-        self,
-        client: Client,
-        size: int | None = None,
-        *,
-        interrupt: bool = False,
-        crash: bool = False,
+        self, client: Client, size: int | None = None, victim: Victim = None
     ) -> Document | None:
         """A new file. If the first try is killed or fails, a second publishes the same file."""
         exponent = random.uniform(math.log(SIZE_MIN), math.log(SIZE_MAX[client.lane]))
         path = self.folder / f"{MARKER}-{os.urandom(8).hex()}"
         path.write_bytes(new_content(size or round(math.exp(exponent))))
-        seconds = random.uniform(0, INTERRUPTED_SECONDS) if interrupt else HUNG_SECONDS
         with client.writing:
-            document = self.try_publish(client, path, seconds, crash=crash)
-            document = document or self.try_publish(client, path, HUNG_SECONDS)
+            document = self.try_publish(client, path, victim)
+            document = document or self.try_publish(client, path, None)
         path.unlink()
         return document
 
     def try_publish(
-        self, client: Client, path: Path, seconds: float, *, crash: bool = False
+        self, client: Client, path: Path, victim: Victim
     ) -> Document | None:
-        """After `seconds` the command is killed, or with `crash` the client."""
         data, left = path.read_bytes(), client.stripes_left()
         quoted, start = client.quote(path), time.time()
-        words = ["publish", "--home", client.home, "--yes", path]
-        with ThreadPoolExecutor(1) as pool:
-            command = pool.submit(
-                attempt, *words, seconds=HUNG_SECONDS if crash else seconds
-            )
-            has_crashed = crash and not wait([command], seconds).done
-            if has_crashed:
-                self.crash(client)
-            output, error = command.result()
+        command = launch("publish", "--home", client.home, "--yes", path)
+        is_interrupted = bool(victim) and await_bad_moment(command, client, left)
+        if is_interrupted and victim == "client":
+            self.crash(client)
+        elif is_interrupted:
+            command.kill()
+        output, error = finish(command)
         end, key = time.time(), output.strip() or None
-        is_interrupted = has_crashed or (error == "" and seconds < HUNG_SECONDS)
         if is_interrupted:
             error = None if key else "killed by the test"
             time.sleep(0.5)  # The client notices, and stops spending.
@@ -332,7 +343,7 @@ class Load:
         def job(stop: threading.Event) -> None:
             while not stop.wait(random.uniform(0, 2 * rest_seconds)):
                 if random.random() < INTERRUPTED_SHARE:
-                    self.publish(client, SIZE_MAX[client.lane], interrupt=True)
+                    self.publish(client, SIZE_MAX[client.lane], "command")
                 else:
                     self.publish(client)
 
@@ -341,7 +352,7 @@ class Load:
     def crasher(self, client: Client, rest_seconds: float) -> Job:
         def job(stop: threading.Event) -> None:
             while not stop.wait(random.uniform(0, 2 * rest_seconds)):
-                self.publish(client, SIZE_MAX[client.lane], interrupt=True, crash=True)
+                self.publish(client, SIZE_MAX[client.lane], "client")
 
         return job
 
