@@ -77,6 +77,11 @@ def a_folder_is_sorted_searched_and_saved(desk: Desk) -> None:
         assert tab.text("#matches") == "1 file"
     tab.fill("#filter", "137 FILING")
     tab.shows(FILES, "137")
+    tab.click("#files [aria-label^=Read]")
+    tab.shows("#viewer pre", "filing 137")
+    tab.driver.back()
+    tab.until(f"{query('#viewer')}.hidden")
+    assert tab.has_focus("#files [aria-label^=Read]")
     desk.save("#files [aria-label^=Save]")
     assert (desk.downloads / "filing 137.txt").read_bytes() == b"filing 137"
     desk.save()

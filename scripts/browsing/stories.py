@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 import re
 from dataclasses import dataclass
+from functools import partial
 
 from selenium.webdriver.common.keys import Keys
 from testnet import run
@@ -175,7 +176,7 @@ def one_timeline_is_searched_and_marks_what_is_new_or_read(desk: Desk) -> None:
     await_titles(desk, quay, ruling, strike)
     tab.resize(NARROW[0], 640)
     tab.press(Keys.ARROW_DOWN, Keys.ARROW_DOWN)
-    for leave in (lambda: tab.press(Keys.ESCAPE), tab.driver.back):
+    for leave in (partial(tab.press, Keys.ESCAPE), tab.driver.back):
         top = f"Math.round({query(opener(ruling))}.getBoundingClientRect().top)"
         before = tab.value(top)
         tab.press(Keys.ENTER)
@@ -343,6 +344,23 @@ def kept_stories_are_read_offline_and_others_say_why_not(desk: Desk) -> None:
     desk.call("keep", passphrase=None)
 
 
+def a_story_on_its_way_shows_progress_and_can_be_cancelled(desk: Desk) -> None:
+    tab, feed = desk.tab, Feed(desk, "Slow News")
+    text = "\n\n".join(os.urandom(50).hex() for _ in range(20_000))
+    key = desk.publish(desk.write("long.md", text.encode()))
+    feed.command("post", "--title", "Long read", stdin=key)
+    feed.follow()
+    tab.shows(f"{row('Long read')} progress")
+    tab.shows(row("Long read"), "Arriving")
+    tab.click(opener("Long read"))
+    tab.until(f"{query('#viewer progress')}?.value > 0")
+    assert is_in_view(desk, "#viewer progress")
+    tab.check_accessibility()
+    tab.click("#viewer [aria-label^=Cancel]")
+    assert not tab.sees("#viewer") and tab.sees("#view")
+    unfollow_all(desk)
+
+
 def a_fast_start_shows_its_end_and_waits_allow_for_it(desk: Desk) -> None:
     tab = desk.tab
     assert not tab.sees("#fast-left") and not tab.sees("#fast-start")
@@ -394,6 +412,7 @@ def fill_room(desk: Desk) -> None:
 
 
 SUITES = [
+    Suite("reader", [a_story_on_its_way_shows_progress_and_can_be_cancelled]),
     Suite(
         "desk",
         [

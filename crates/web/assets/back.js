@@ -41,10 +41,13 @@ function onEscape({ key, target, defaultPrevented, isComposing, repeat }) {
   if (!isTyping && !document.fullscreenElement && !document.querySelector("dialog[open]")) openLevels()[0]?.leave();
 }
 
-const item = byId("item");
+const [item, viewer] = [byId("item"), byId("viewer")];
+// A file of a folder goes back to the folder's list. A folder that has an index is an article.
+const isInFolder = () => viewer.checkVisibility() && !byId("listing").hidden && byId("view").hidden;
+addLevel(isInFolder, () => viewer.querySelector(":scope > .actions > button:last-child").click());
 addLevel(() => item.checkVisibility(), () => byId("close").click());
 const watcher = new MutationObserver(syncHistory);
-for (const element of [item, ...document.querySelectorAll("[role=tabpanel]")]) watcher.observe(element, { attributeFilter: ["hidden"] });
+for (const element of [item, viewer, ...document.querySelectorAll("[role=tabpanel]")]) watcher.observe(element, { attributeFilter: ["hidden"] });
 // The list puts itself back where it was, and the browser need not store that place.
 history.scrollRestoration = "manual";
 addEventListener("popstate", onPopState);

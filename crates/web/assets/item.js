@@ -9,6 +9,7 @@ import { onState, refresh, state } from "/state.js";
 import { cautions, fingerprint } from "/story.js";
 import { announce, attempt, byId, foreign, latest, make, onChange, setText } from "/view.js";
 import { VERBS, closeViewer, view } from "/viewer.js";
+import { fetchSeconds } from "/waits.js";
 
 /** What a fetch takes beyond its size over the lane's rate. */
 const ADDED_SECONDS = 0.5;
@@ -107,15 +108,8 @@ const showPosts = onChange((stories) => {
   byId("item-posts").replaceChildren(...(stories.length > 0 ? stories.flatMap(post) : [nobody]));
 });
 
-/** A fast start brings what it has time for, and the lane the rest. */
-function expectedWait(size) {
-  const { secondsLeft, rate } = state.fastStart ?? { secondsLeft: 0, rate: state.lane.rate };
-  const fastBytes = Math.min(size, secondsLeft * rate);
-  return fastBytes / rate + (size - fastBytes) / state.lane.rate + ADDED_SECONDS;
-}
-
 function showWait() {
-  setText(byId("item-wait"), item.isReady ? "None: it has arrived" : `about ${duration(expectedWait(item.size))}`);
+  setText(byId("item-wait"), item.isReady ? "None: it has arrived" : `about ${duration(fetchSeconds(item.size) + ADDED_SECONDS)}`);
 }
 
 function showStories(stories) {

@@ -1,14 +1,15 @@
 // Shows a fetched file in the page, in a way that lets it run nothing and contact nobody.
 
-import { reasonOf } from "/api.js";
+import { call, reasonOf } from "/api.js";
 import { Refused, showArticle } from "/article.js";
 import { bytes, sentence } from "/format.js";
 import { pdfReader } from "/pdf.js";
-import { button, byId, foreign, latest, make, setText } from "/view.js";
+import { button, byId, foreign, latest, make, relabel, setText } from "/view.js";
 import { onKeys, zoomer } from "/zoom.js";
 
 export const VERBS = { video: "Play", audio: "Play", image: "View", text: "Read", pdf: "Read", article: "Read" };
 
+const PROGRESS_MS = 400;
 const TEXT_BYTES_MAX = 250_000;
 /** MP4 and QuickTime, Matroska, Ogg, FLAC, WAV and MP3. */
 const MEDIA_START = /^(....(ftyp|moov|mdat|wide|free)|\x1aE\xdf\xa3|OggS|fLaC|RIFF|ID3|\xff[\xe0-\xfd])/s;
@@ -42,13 +43,16 @@ export async function view(file, actions) {
     (opener.isConnected ? opener : byId("item-name")).focus();
   };
   const note = make("p", { className: "quiet", role: "status" }, "Loading…");
-  const bar = make("p", { className: "actions" }, foreign(file.name, "name"), button("Hide", file.name, hide));
+  // These two show nothing until all of their bytes have come.
+  const leave = button(["text", "article"].includes(file.viewer) ? "Cancel" : "Hide", file.name, hide);
+  const bar = make("p", { className: "actions" }, foreign(file.name, "name"), leave);
   viewer.append(bar, note);
   viewer.hidden = false;
   viewer.focus();
   try {
     if (file.viewer === "article") await articleReader(file, { note, bar }, actions, signal);
     else note.after(await ({ text: textReader, pdf: pdfReader }[file.viewer] ?? player)(file, note, signal));
+    relabel(leave, "Hide", file.name);
   } catch (error) {
     if (!signal.aborted) hide();
     throw error instanceof TypeError ? new Error("the fetch failed part of the way. Try again") : error;
@@ -58,7 +62,9 @@ export async function view(file, actions) {
 /** One that is past a limit is offered as its source, which is shown only in part. */
 async function articleReader(file, { note, bar }, actions, signal) {
   const source = button("Show the source", `of ${file.name}`, () => actions.show({ ...file, viewer: "text" }));
-  setText(note, `Loading ${bytes(file.size)}…`);
+  const progress = progressAfter(note, file.size);
+  const askProgress = () => call("arrived", { item: file.item }, { signal }).then((count) => (progress.value = count), () => {});
+  const timer = setInterval(askProgress, PROGRESS_MS);
   try {
     await showArticle({ item: file.item }, file, note, actions, signal);
     // The article's title comes first.
@@ -68,8 +74,18 @@ async function articleReader(file, { note, bar }, actions, signal) {
     if (!(error instanceof Refused)) throw error;
     note.className = "notice";
     setText(note, sentence(error.message));
+  } finally {
+    clearInterval(timer);
+    progress.remove();
   }
   bar.lastChild.before(source);
+}
+
+function progressAfter(note, size) {
+  const progress = make("progress", { max: size, value: 0, ariaLabel: "How much has arrived" });
+  setText(note, `Loading ${bytes(size)}…`);
+  note.after(progress);
+  return progress;
 }
 
 async function player(file, note, signal) {
@@ -98,7 +114,9 @@ function zoomable(photo, closed) {
 }
 
 async function textReader(file, note, signal) {
-  const content = await startOf(file, TEXT_BYTES_MAX, signal);
+  const progress = progressAfter(note, Math.min(file.size, TEXT_BYTES_MAX));
+  const content = await startOf(file, TEXT_BYTES_MAX, signal, (count) => (progress.value += count));
+  progress.remove();
   const encoding = BYTE_ORDER_MARKS[content.subarray(0, 2).join()] ?? "utf-8";
   // As a stream, a character that the cut has split is left out, and is no error.
   const stream = file.size > TEXT_BYTES_MAX;
@@ -115,8 +133,19 @@ async function textReader(file, note, signal) {
   return make("pre", { tabIndex: 0 }, decode(false));
 }
 
-async function startOf(file, length, signal) {
+async function startOf(file, length, signal, onBytes = () => {}) {
   const response = await fetch(addressOf(file), { headers: { Range: `bytes=0-${length - 1}` }, signal });
   if (!response.ok) throw new Error(await reasonOf(response));
-  return new Uint8Array(await response.arrayBuffer());
+  const [reader, parts] = [response.body.getReader(), []];
+  for (let part = await reader.read(); !part.done; part = await reader.read()) {
+    parts.push(part.value);
+    onBytes(part.value.length);
+  }
+  const content = new Uint8Array(parts.reduce((sum, part) => sum + part.length, 0));
+  let at = 0;
+  for (const part of parts) {
+    content.set(part, at);
+    at += part.length;
+  }
+  return content;
 }

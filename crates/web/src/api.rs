@@ -34,6 +34,7 @@ pub fn routes(site: &Arc<Site>) -> Router {
         .route("/api/refresh-allowance", post(overview::refresh_allowance))
         .route("/api/find", post(shelf::find))
         .route("/api/open", post(shelf::open))
+        .route("/api/arrived", post(shelf::arrived))
         .route("/api/close", post(shelf::close))
         .route("/api/files", post(listing::files))
         .route("/api/front", post(article::front))

@@ -1,12 +1,21 @@
 //! The publications whose keys the user has pasted. The page names each by a random id.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc};
+use std::{
+    collections::VecDeque,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+};
 
 use axum::{Json, http::StatusCode};
+use bytes::Bytes;
+use futures::TryStreamExt;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::json;
-use shelf_client::{Kind, Publication};
+use shelf_client::{FetchError, Kind, Publication};
 use shelf_format::{FileKey, feed::Address, folder::MANIFEST_BYTES_MAX, printable::printable};
 use zeroize::Zeroizing;
 
@@ -30,6 +39,8 @@ pub struct Item {
     pub publication: Publication,
     /// A folder's list, once the page has asked for it.
     pub listing: tokio::sync::OnceCell<Listing>,
+    /// The bytes that have come so far of the file that is being read whole.
+    arrived: AtomicUsize,
 }
 
 /// A whole publication, or one file of a folder.
@@ -82,6 +93,14 @@ impl Shelf {
 }
 
 impl Item {
+    /// Reads `range` into memory. The caller bounds it.
+    pub async fn read(&self, range: Range<u64>) -> Result<Bytes, FetchError> {
+        self.arrived.store(0, Ordering::Relaxed);
+        let count = |part: &Bytes| _ = self.arrived.fetch_add(part.len(), Ordering::Relaxed);
+        let parts: Vec<_> = self.publication.read(range).inspect_ok(count).try_collect().await?;
+        Ok(parts.concat().into())
+    }
+
     pub fn part(&self, entry: Option<usize>) -> Result<Part, Refusal> {
         let about = self.publication.about();
         let Some(index) = entry else {
@@ -131,7 +150,8 @@ pub async fn open(site: Shared, Json(opening): Json<Opening>) -> Answer {
     let key = FileKey::find(&opening.key).map_err(|error| site.refusal(error))?;
     let publication =
         site.service.client().open(&key).await.map_err(|error| site.refusal(error))?;
-    let item = Item { id: random_id(), key, publication, listing: Default::default() };
+    let item =
+        Item { id: random_id(), key, publication, listing: Default::default(), arrived: 0.into() };
     let about = item.publication.about();
     let folder = about.kind == Kind::Folder;
     let reply = json!({
@@ -144,6 +164,10 @@ pub async fn open(site: Shared, Json(opening): Json<Opening>) -> Answer {
     site.shelf.0.lock().push_front(Arc::new(item));
     site.shelf.trim();
     Ok(Json(reply))
+}
+
+pub async fn arrived(site: Shared, Json(choice): Json<Choice>) -> Answer<usize> {
+    Ok(Json(site.shelf.find(&choice.item)?.arrived.load(Ordering::Relaxed)))
 }
 
 pub async fn close(site: Shared, Json(choice): Json<Choice>) -> Json<()> {

@@ -13,7 +13,7 @@ use zeroize::Zeroizing;
 use super::{
     Site,
     api::{Answer, Refusal, Shared},
-    listing::{Words, folded},
+    listing::{Natural, Words, folded},
     shelf::{Choice, Pasted},
     timeline::{self, ReadMarks, Row, file_digest},
 };
@@ -151,7 +151,7 @@ fn feed_views(site: &Site, rows: &[Row]) -> Value {
     let feeds = site.service.feeds().feeds().into_iter();
     let mut followed: Vec<_> = feeds.map(|feed| (feed.name.as_deref().map(look), feed)).collect();
     followed.sort_by_cached_key(|(_, feed)| {
-        (!feed.is_front_page, feed.name.is_none(), feed.name.as_deref().map(folded))
+        (!feed.is_front_page, feed.name.is_none(), feed.name.as_deref().map(Natural::of))
     });
     let views = followed.iter().map(|(look, feed)| {
         let alike = followed.iter().filter(|(other, _)| look.is_some() && other == look);

@@ -95,3 +95,63 @@ impl ReadMarks {
 pub fn file_digest(story: &Story) -> [u8; 32] {
     blake3::hash(story.keys.first().unwrap_or(&story.key).expose_text().as_bytes()).into()
 }
+
+#[cfg(test)]
+mod tests {
+    use shelf_format::FileKey;
+
+    use super::*;
+
+    const KEY: &str = "shelf1qxyr57ylk2w7qjvupaf3xqwzzs8usznhfvzq72ue49psmpju9qlkjxetpxgcpzq68p8903\
+        0893ftenmxrkpg86rlmk6qhyqvaqzgl0fu9px4a59q8ysfr2336vrl37vjeg6qk9f90g4jfgl6j7\
+        d089g8spf9hs0kms4aa33ne70h9hl60ukyswpzlf28cjchec4sg20pt3th2agqt5qqq6cmcevfe";
+
+    /// A feed's stories, newest first. Each entry has its number and the one that it corrects.
+    fn feed(name: u8, entries: &[(u64, Option<u64>)]) -> Vec<Story> {
+        let key = FileKey::find(KEY).unwrap();
+        let story = |&(number, replaces): &(u64, Option<u64>)| Story {
+            feed: String::new(),
+            address: Address::from_bytes(&[name; Address::BYTES]),
+            number,
+            title: format!("title{number}"),
+            key: key.clone(),
+            keys: vec![key.clone()],
+            size: 1,
+            edition: number,
+            ready: true,
+            arrived: 1,
+            is_coming: false,
+            is_failing: false,
+            is_new: true,
+            replaces,
+            replaced_by: entries.iter().rfind(|it| it.1 == Some(number)).map(|it| it.0),
+            disowned: false,
+            forked: entries.iter().filter(|it| it.0 == number).count() > 1,
+        };
+        entries.iter().rev().map(story).collect()
+    }
+
+    fn numbers(stories: &[Story]) -> Vec<Vec<u64>> {
+        rows(stories).iter().map(|row| row.versions().map(|it| it.number).collect()).collect()
+    }
+
+    #[test]
+    fn corrections_fold_into_the_newest_within_their_own_feed() {
+        let mut stories =
+            feed(1, &[(1, None), (2, None), (3, Some(1)), (4, Some(1)), (5, Some(3))]);
+        // Its first entry is too old to be held.
+        stories.extend(feed(2, &[(2, Some(1)), (3, None), (4, Some(1))]));
+        assert_eq!(numbers(&stories), [vec![5, 4, 3, 1], vec![2], vec![4, 2], vec![3]]);
+        assert!(rows(&stories)[0].matches(&Words::of("title1")));
+    }
+
+    #[test]
+    fn a_correction_hides_no_fork_and_a_disowned_one_hides_nothing() {
+        let forked = feed(1, &[(1, None), (1, None), (2, Some(1))]);
+        assert_eq!(numbers(&forked), [vec![2, 1, 1], vec![1], vec![1]]);
+        assert_eq!(rows(&forked)[1].correction.map(|it| it.number), Some(2));
+        let mut stolen = feed(1, &[(1, None), (2, Some(1)), (3, Some(1))]);
+        stolen[0].disowned = true;
+        assert_eq!(numbers(&stolen), [vec![3], vec![2, 1]]);
+    }
+}

@@ -88,7 +88,7 @@ impl Files {
     pub async fn read(&self, site: &Site, file: &File) -> Result<Bytes, Refusal> {
         match self {
             Self::Published(item) => {
-                let content = item.publication.read_bytes(item.part(file.entry)?.range).await;
+                let content = item.read(item.part(file.entry)?.range).await;
                 content.map_err(|error| site.refusal(error))
             }
             Self::Draft(source) => {
