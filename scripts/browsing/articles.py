@@ -160,10 +160,17 @@ def a_folder_opens_as_an_article_that_keys_can_read(desk: Desk) -> None:
     )
     assert directions == ["rtl"] * 4 + ["ltr"], directions
     check_fit(tab)
-    tab.click("#view")
+
+    def return_to_index() -> None:
+        tab.click("#view")
+        reads(tab, "main > h1:first-child", TITLE)
+        # The picture moves what is below it when it comes.
+        tab.until(f"{inside('img')}[0]?.naturalWidth == 1200")
+
+    return_to_index()
     click(tab, ".link", "statement")
     tab.shows("#viewer pre", "gate open")
-    tab.click("#view")
+    return_to_index()
     click(tab, "button", "Open")
     reads(tab, "h1", "archive.md")
     tab.click("#viewer [aria-label^='Show the source']")
