@@ -11,7 +11,8 @@ takes 16 s there. So the read was moved, and then its honest courier was distrus
 and waits twice as long each further time. A longer limit alone would have hidden this case and kept the kind. The price is that a real liar, when it
 cannot be replaced, spoils a few reads now and then.
 
-With 4,000 clients and 1 MB, and three middles and three couriers lost after 30 s, the worst of each of three runs was 8.8, 10.9 and 13.8 s.
+With 4,000 clients and 1 MB, and three middles and three couriers lost after 30 s, the worst of each of three runs was 8.8, 10.9 and 13.8 s. That machine ran six networks at once.
+With three networks of 3,000 clients and 500 KB, the worst fetches were 2.5, 2.6 and 2.7 s, against 6.3, 7.7 and 77 s before. Each raid had its own random victims.
 
 ## A pause of the client's own line
 

@@ -86,14 +86,17 @@ has already made while warm. A third circuit now runs in that room for 1.2 s. Th
 |---|---|---|---|
 | Real processes on loopback, each run | 0.78, 0.81, 0.83, 0.84, 0.86, 0.88 | 0.80, 0.83, 0.83 | **0.75, 0.77, 0.79** |
 | Their worst fetch | 1.2 to 4.3 | 2.4 to 4.5 | 1.0 to 3.4 |
+| Real processes with 80 ms round trips and 0.5% loss | 1.99, 2.02, 2.11 | | **1.84, 1.96, 1.97** |
+| Their worst fetch | 2.4 to 8.5 | | 3.7 to 6.1 |
 | Simulator, short path | | 0.72 | **0.65** |
 | Simulator, long path | | 1.79 | **1.60** |
 | The median of readers whose guard froze, short / long | | 0.65 / 1.69 | 0.12 / 1.22 |
 
-The real runs are `bench --servers 60 --clients 400 --fetches 1500`, and the simulator's are `raid_wait --seeds 10 --clients 400`. Servers sent 133 to 136 KB
+The real runs are `bench --servers 60 --clients 400 --fetches 1500`, and the simulator's are `raid_wait --seeds 10 --clients 400`. On loopback servers sent 133 to 136 KB
 for each reader-second in all of them. The extra tick alone is within the noise of three runs.
 
-**What is left.** Fetches that end within 3 s of the change, and readers who lost circuits but not their guard. R7 forbids their link to speed up.
+**What is left.** Real processes are 0.1 to 0.3 s slower than the simulator, and have a few waits of several seconds, which we did not trace. The rest are
+fetches that end within 3 s of the change, and readers who lost circuits but not their guard. R7 forbids their link to speed up.
 A third circuit that starts with the other two would help the first kind, but the client's batch has no room for it until the guard has answered.
 
 **What failed.** The first delay line for `scripts/long-path/run` had one queue. Round trips grew to over a second, and no client of either version got to fetch.
