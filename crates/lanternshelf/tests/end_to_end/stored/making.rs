@@ -41,7 +41,7 @@ fn a_network_is_stored_in_the_target_folder() {
 
     let (reporter, pass) = (net.newcomer("home"), net.fresh_path());
     net.testnet("pass --allowance 4MiB").flag("--output", &pass).ok();
-    reporter.start("--lane desk --no-front-page").flag("--pass", pass).ok();
+    reporter.start("--lane desk --no-front-page --no-steady").flag("--pass", pass).ok();
     run_a_feed(&net, &reporter);
     let allowance = reporter.run("client allowance --json").ok();
     fs::write(net.dir().join("allowance.json"), allowance).unwrap();
@@ -100,7 +100,7 @@ fn run_a_feed(net: &Net, reporter: &Home) {
     }
     reporter.run("follow").input(address).ok();
     eventually("the stories arrive", || ready_titles(reporter) == TITLES);
-    reporter.run("keep").input(PASSPHRASE).ok();
+    reporter.run("keep --size 1MiB").input(PASSPHRASE).ok();
 }
 
 /// Leaves one copy of the even data columns and the parity, and zeros in the free slots. Only a
