@@ -58,5 +58,5 @@ On real processes, on a loaded machine, the first row held too, and `pocket` too
 - The old game, with its 20 s editions, scored 0.36 over 48 trials. That is as good to a spy as 0.64: moments are 5 s apart there, and a stall of 2 s moves a step to the next. The test now bounds both sides, at a real network's 300 s.
 - Spreading at once let a feed's owner send every holder a flood of ever stricter closings. An acceptor now takes one at each moment.
 
-**A feed's room still never comes back,** beyond the shares of a feed that is withdrawn. Dropping old notices would evict saved entries (P7, R18), and let a thief reopen a closed feed. Leaving them with their acceptors
+**A feed keeps the room of its newest notice for good.** Room is counted in bytes, so the rest does come back: a notice that shrinks frees the difference, and a feed that never got an entry goes with its promise, within two hours. Dropping old notices would evict saved entries (P7, R18), and let a thief reopen a closed feed. Leaving them with their acceptors
 would let a tenth hide them (R19). Leaving them with a quarter of the holders breaks no rule, but only moves the limit from 50,000 feeds to about 200,000, and makes every lookup that misses call other servers. It was not built.

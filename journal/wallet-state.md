@@ -30,7 +30,10 @@ Keys count as unconfirmed until a majority agree, because a courier could otherw
 
 The view also has the steward's time. The lists alone cannot tell a clock that is ahead from stewards that have been down since the last period, and in that case the next period's tokens must still work.
 
-Asking again within ten minutes has a price: a steward that withholds its signature sees when that reporter is online. So the others are not asked again, and the reporter is warned.
+Asking again within ten minutes has a price: a steward that withholds its signature sees when that reporter is online. So the others are asked only for their views, which name no pass.
+
+A warning left scripts spending tokens that stood out, so they now need a yes to that question. But one dead steward must not stop all publishing (R4), and a client cannot tell a dead steward from one that refuses it alone.
+Stewards' lists would show it only after hours. They already probe each other, so a view says who is silent. Reporters who drew before that steward died still show its signature, so newer tokens are one crowd and older ones another.
 
 ## Signing
 

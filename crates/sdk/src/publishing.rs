@@ -48,8 +48,18 @@ impl Service {
         source: Arc<Source>,
         progress: &Progress,
     ) -> Result<FileKey, Error> {
+        self.publish_standing_out(source, false, progress).await
+    }
+
+    /// As [`Self::publish_source`]. See [`shelf_client::Client::standing_out`] for `has_agreed`.
+    pub async fn publish_standing_out(
+        &self,
+        source: Arc<Source>,
+        has_agreed: bool,
+        progress: &Progress,
+    ) -> Result<FileKey, Error> {
         let draft = self.draft_of(&source).await?;
-        let work = self.client().begin(&draft.plan()).await?;
+        let work = self.client().standing_out(has_agreed).begin(&draft.plan()).await?;
         let mut is_unread = true;
         let open = || {
             let can_read = std::mem::take(&mut is_unread) || source.size().is_some();

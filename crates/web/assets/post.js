@@ -122,8 +122,9 @@ async function post() {
   const draft = { feed: feed.place, title, key, replaces: replaces ? Number(replaces) : null, copies: Number(copies) };
   // The review asks the feed's servers, so this comes first.
   if (!(await acceptsRisks(key))) return;
-  if (!(await confirmed(draft, await review(draft)))) return;
-  sent = { id: await call("post", draft), values };
+  const reviewed = await review(draft);
+  if (!(await confirmed(draft, reviewed))) return;
+  sent = { id: await call("post", { ...draft, standsOut: reviewed.standsOut }), values };
   byId("transfers-card").hidden = false;
   byId("transfers-title").focus();
   refresh();

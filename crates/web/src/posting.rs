@@ -35,6 +35,9 @@ pub struct Draft {
     key: Zeroizing<String>,
     replaces: Option<u64>,
     copies: usize,
+    /// Whether the last question warned of tokens that stand out.
+    #[serde(default, rename = "standsOut")]
+    stand_out: bool,
 }
 
 /// Writes a new feed's secret in the chosen folder, under a name that is free.
@@ -83,6 +86,7 @@ pub async fn review(site: Shared, Json(draft): Json<Draft>) -> Answer {
         anyhow::Ok(json!({
             "feed": printable(feed.name()), "fingerprint": feed.address().fingerprint(),
             "story": printable(&story.name), "size": story.size,
+            "standsOut": cost.as_ref().is_some_and(|cost| cost.caution.is_some()),
             "corrects": corrects.map(printable),
             "cost": cost.map(|cost| json!({ "fits": cost.fits(), "text": cost.to_string() })),
         }))
@@ -92,13 +96,16 @@ pub async fn review(site: Shared, Json(draft): Json<Draft>) -> Answer {
 
 /// Starts the post as a transfer, so that it outlives the tab, and gives the transfer's id.
 pub async fn post(site: Shared, Json(draft): Json<Draft>) -> Answer<String> {
+    let stand_out = draft.stand_out;
     let (feed, post) = draft.check(&site).await?;
-    site.transfers.add(&site, Job::Post { feed: Arc::new(feed), post: post.into() }, 0).map(Json)
+    site.transfers
+        .add(&site, Job::Post { feed: Arc::new(feed), post: post.into(), stand_out }, 0)
+        .map(Json)
 }
 
 impl Draft {
     async fn check(self, site: &Site) -> Result<(FeedSecret, Post), Refusal> {
-        let Self { feed, title, key, replaces, copies } = self;
+        let Self { feed, title, key, replaces, copies, .. } = self;
         let key = FileKey::find(&key).map_err(|error| site.refusal(error))?;
         let post = Post { title: title.trim().into(), key, replaces, copies };
         post.check().map_err(|error| site.refusal(error))?;

@@ -29,6 +29,8 @@ pub struct Reviewed {
     id: String,
     source: Arc<Source>,
     hidden: bool,
+    /// Whether the summary warned of tokens that stand out.
+    stand_out: bool,
 }
 
 #[derive(Deserialize)]
@@ -61,6 +63,7 @@ pub async fn review(site: Shared, Json(selection): Json<Selection>) -> Answer<Re
     };
     let source = site.service.host().blocking(survey).await.map_err(|error| site.refusal(error))?;
     let cost = site.service.cost_of(&source).await.map_err(|error| site.refusal(error))?;
+    let stand_out = cost.as_ref().is_some_and(|cost| cost.caution.is_some());
     let surveyed = source.clone();
     let summarise = move || -> Result<_> {
         let mut summary = Vec::new();
@@ -71,14 +74,14 @@ pub async fn review(site: Shared, Json(selection): Json<Selection>) -> Answer<Re
     };
     let review = site.service.host().blocking(summarise).await;
     let review = review.map_err(|error| site.refusal(error))?;
-    *site.reviewed.lock() = Some(Reviewed { id: review.id.clone(), source, hidden });
+    *site.reviewed.lock() = Some(Reviewed { id: review.id.clone(), source, hidden, stand_out });
     Ok(Json(review))
 }
 
 /// Starts the publish, or names a file that has changed since the summary.
 pub async fn publish(site: Shared, Json(named): Json<Named>) -> Answer {
     let reviewed = site.reviewed.lock().take_if(|reviewed| reviewed.id == named.id);
-    let Reviewed { source, hidden, .. } = reviewed.ok_or(Refusal::new(OUTDATED))?;
+    let Reviewed { source, hidden, stand_out, .. } = reviewed.ok_or(Refusal::new(OUTDATED))?;
     let surveyed = source.clone();
     match site.service.host().blocking(move || surveyed.ensure_unchanged()).await {
         Err(SourceError::Changed(path) | SourceError::Removed(path)) => {
@@ -87,7 +90,7 @@ pub async fn publish(site: Shared, Json(named): Json<Named>) -> Answer {
         result => result.map_err(|error| site.refusal(error))?,
     }
     let size = source.size().unwrap_or_default();
-    site.transfers.add(&site, Job::Publish { source, hidden }, size)?;
+    site.transfers.add(&site, Job::Publish { source, hidden, stand_out }, size)?;
     Ok(Json(json!({})))
 }
 

@@ -254,7 +254,17 @@ impl Feeds {
         secret: &FeedSecret,
         posts: Vec<Post>,
     ) -> Result<Posted, PostError> {
-        self.poster.post(secret, posts).await
+        self.poster.post(secret, posts, false).await
+    }
+
+    /// As [`Self::post`]. See [`Client::standing_out`] for `has_agreed`.
+    pub async fn post_standing_out(
+        &self,
+        secret: &FeedSecret,
+        post: Post,
+        has_agreed: bool,
+    ) -> Result<Posted, PostError> {
+        self.poster.post(secret, vec![post], has_agreed).await
     }
 
     /// Looks at a feed, to end it for good. Readers will be told to distrust the entries after number

@@ -61,6 +61,7 @@ pub struct Client {
     publisher: Option<(Arc<Publisher>, Arc<Vec<Task>>)>,
     /// Whether this handle's fetches keep off a fast start's circuits.
     is_steady: bool,
+    may_stand_out: bool,
 }
 
 impl Client {
@@ -76,7 +77,10 @@ impl Client {
     pub fn start_rationed(host: Host, settings: Settings, pass: Pass, file: WalletFile) -> Self {
         let carrier = Carrier::start(host, settings);
         let (wallet, drawing) = Wallet::start(carrier.clone(), pass, file);
-        Self::with_payer(carrier, Some((Payer::Rationed(wallet), vec![drawing])))
+        Self::with_payer(
+            carrier,
+            Some((Payer::Rationed { wallet, may_stand_out: false }, vec![drawing])),
+        )
     }
 
     fn with_payer(carrier: Carrier, payer: Option<(Payer, Vec<Task>)>) -> Self {
@@ -91,6 +95,7 @@ impl Client {
             prefetched: Arc::default(),
             publisher,
             is_steady: false,
+            may_stand_out: false,
         }
     }
 
@@ -120,6 +125,12 @@ impl Client {
     /// guard could move the post in time by granting one (R23).
     pub(crate) fn at_steady_pace(&self) -> Self {
         Self { is_steady: true, ..self.clone() }
+    }
+
+    /// The same client, for work whose reporter `has_agreed` to a [`Cost::caution`]. Other work
+    /// spends no token that stands out.
+    pub fn standing_out(&self, has_agreed: bool) -> Self {
+        Self { may_stand_out: has_agreed, ..self.clone() }
     }
 
     pub fn has_pass(&self) -> bool {
@@ -163,7 +174,7 @@ impl Client {
 
     /// Checks that the pass can pay for all of `plan`. Everything that is paid for starts here.
     pub async fn begin(&self, plan: &Plan) -> Result<Work, PublishError> {
-        Work::begin(self.publisher()?.clone(), plan).await
+        Work::begin(self.publisher()?.clone(), plan, self.may_stand_out).await
     }
 
     /// Publishes one thing, as [`Work::publish`] does. The checkpoint of the draft's ticket stays
@@ -247,7 +258,7 @@ impl Client {
 
     /// Pays for `subject` as for a stripe.
     pub(crate) async fn voucher(&self, subject: StripeName) -> Result<Voucher, PublishError> {
-        let payer = &self.publisher()?.payer;
+        let payer = self.publisher()?.payer.standing_out(self.may_stand_out);
         let paid = payer.voucher(&session::Session::new(&self.carrier), subject, subject).await;
         payer.settle(&[subject]).await;
         Ok(paid?.0)

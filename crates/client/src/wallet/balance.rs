@@ -82,8 +82,13 @@ impl Balance {
 
     /// What to ask the reporter about before `cost` tokens are spent, if anything.
     pub fn caution(&self, cost: u32) -> Option<String> {
-        let marked = cost.min(self.unspent).saturating_sub(self.unspent - self.standing_out);
+        let marked = self.marked(cost);
         (marked > 0).then(|| format!("{} of what this would spend {STANDS_OUT}", Amount(marked)))
+    }
+
+    /// How many of the next `cost` tokens would stand out.
+    pub(super) fn marked(&self, cost: u32) -> u32 {
+        cost.min(self.unspent).saturating_sub(self.unspent - self.standing_out)
     }
 
     /// Why `needed` tokens cannot be spent.
@@ -162,7 +167,7 @@ impl Balance {
     }
 }
 
-const STANDS_OUT: &str = "would stand out: a steward has not signed it, or the stewards have not \
+pub(super) const STANDS_OUT: &str = "would stand out: a steward has not signed it, or the stewards have not \
     confirmed each other's keys. A server could tell that what it pays for has one publisher. The \
     client asks again within ten minutes; if this lasts, tell a steward";
 

@@ -7,7 +7,7 @@ use shelf_format::PassKey;
 use shelf_net::awake::timeout;
 use tokio::time::Instant;
 
-use super::{Balance, Supply, Wallet};
+use super::{Balance, Supply, Wallet, balance::STANDS_OUT};
 
 /// A draw that is under way changes the balance sooner than this, even on the slowest lane.
 const DRAW_PATIENCE: Duration = Duration::from_secs(300);
@@ -17,6 +17,8 @@ const RETRY_PATIENCE: Duration = Duration::from_secs(90);
 /// The tokens that one publish still needs. They are kept from other publishes until it is dropped.
 pub struct Budget {
     wallet: Arc<Wallet>,
+    /// Whether the reporter has agreed to spend tokens that stand out.
+    may_stand_out: bool,
     state: Mutex<State>,
 }
 
@@ -37,6 +39,16 @@ pub enum WalletError {
          may be out of date. Check the date, leave the client running, and try again later"
     )]
     Refused,
+    #[error(
+        "the allowance that this needs {STANDS_OUT}. Try again then. To spend it all the same, \
+         start again and agree to the warning, or add --stand-out"
+    )]
+    StandsOut,
+    #[error(
+        "no server has said whether the pass's tokens are still good, so no more were spent. \
+         Check your connection, and try again later"
+    )]
+    Unchecked,
     #[error("cannot save the pass's tokens in the client's home, so free some room there: {0}")]
     Disk(io::Error),
 }
@@ -48,8 +60,8 @@ impl From<io::Error> for WalletError {
 }
 
 impl Budget {
-    pub(crate) fn new(wallet: Arc<Wallet>) -> Self {
-        Self { wallet, state: Mutex::new(State { paid: 0, promised: 0 }) }
+    pub(crate) fn new(wallet: Arc<Wallet>, may_stand_out: bool) -> Self {
+        Self { wallet, may_stand_out, state: Mutex::new(State { paid: 0, promised: 0 }) }
     }
 
     /// Returns once this many stripes in all can be paid for. It waits only for a draw under way.
@@ -68,7 +80,10 @@ impl Budget {
         };
         loop {
             self.wallet.wait_until(needed(), promise).await?;
-            if !self.wallet.look_up().await {
+            if !self.may_stand_out && needed() > 0 {
+                self.wallet.wait_for_unmarked(|| *self.wallet.promised.lock()).await?;
+            }
+            if !self.wallet.look_up().await? {
                 return Ok(());
             }
             self.release();
@@ -149,6 +164,18 @@ impl Wallet {
                 return Err(self.too_little(needed, balance));
             }
         }
+    }
+
+    /// Returns once none of the next `count` tokens stands out. A draw that is under way, or its
+    /// first retries, may bring what they lack.
+    pub(super) async fn wait_for_unmarked(
+        &self,
+        count: impl Fn() -> u32,
+    ) -> Result<(), WalletError> {
+        let is_unmarked = |balance: &Balance| balance.marked(count()) == 0;
+        let mut changes = self.balance.subscribe();
+        let mended = timeout(RETRY_PATIENCE, changes.wait_for(is_unmarked)).await;
+        mended.map(drop).map_err(|_| WalletError::StandsOut)
     }
 
     fn too_little(&self, needed: u32, balance: Balance) -> WalletError {

@@ -114,7 +114,9 @@ impl Wallet {
     async fn catch_up(&self, line: &mut Line, lead: Duration, is_check: bool) -> io::Result<Due> {
         let mut needs_views = is_check || self.doubts_clock();
         for period in self.periods(lead) {
-            needs_views |= !self.holdings(self.saved.lock().await.state(), period).has_common_keys;
+            let saved = self.saved.lock().await;
+            let holdings = self.holdings(saved.state(), period);
+            needs_views |= !holdings.has_common_keys || !holdings.missing_signers().is_empty();
         }
         if needs_views {
             self.ask_views(line).await?;

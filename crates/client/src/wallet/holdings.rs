@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use shelf_format::{Pass, PassKey};
 use shelf_net::{
+    identity::ServerId,
     roster::Roster,
     token::{self, Fingerprint, Issuer, KeyId, Period},
 };
@@ -30,6 +31,8 @@ pub(super) struct Holdings<'a> {
     pub confirmed: Vec<KeyId>,
     /// Whether our keys are all confirmed, and a majority see no others.
     pub has_common_keys: bool,
+    /// The keys of the stewards that any reporter can draw from now.
+    on_offer: Vec<KeyId>,
 }
 
 impl Issuers {
@@ -53,7 +56,7 @@ pub(super) fn agreed<T: Ord>(values: impl Iterator<Item = T>, majority: usize) -
 }
 
 impl<'a> Holdings<'a> {
-    pub fn new(contents: &'a Contents, pass: PassKey, issuers: Issuers) -> Self {
+    pub fn new(contents: &'a Contents, pass: PassKey, issuers: Issuers, down: &[ServerId]) -> Self {
         let ours: Vec<_> = issuers.all.iter().map(Issuer::fingerprint).collect();
         let view = |it: &Issuer| contents.views.get(&(issuers.period, it.contact.id));
         let views: Vec<_> = issuers.all.iter().map(view).collect();
@@ -69,7 +72,9 @@ impl<'a> Holdings<'a> {
         let mut seen = views.iter().flatten().copied().flatten();
         let has_common_keys =
             confirmed.len() == ours.len() && !seen.any(|key| !ours.contains(key) && is_common(key));
-        Self { contents, pass, issuers, confirmed, has_common_keys }
+        let up = issuers.all.iter().filter(|it| !down.contains(&it.contact.id));
+        let on_offer = up.map(Issuer::key_id).collect();
+        Self { contents, pass, issuers, confirmed, has_common_keys, on_offer }
     }
 
     /// Whether a majority of the stewards have given all that they owe.
@@ -156,9 +161,15 @@ impl<'a> Holdings<'a> {
         self.issuers.agreed(self.accounts().map(unissued))
     }
 
+    /// Whether the token at `place` could be told from those that other reporters draw now.
+    pub fn is_marked(&self, place: Place) -> bool {
+        self.stands_out(&self.contents.batches[&place.0])
+    }
+
     /// Other reporters' tokens show any majority of the common keys, and this batch's cannot.
+    /// Nobody can draw from a steward that is down, so its signature is not missed (R4).
     fn stands_out(&self, batch: &Batch) -> bool {
-        !self.has_common_keys || batch.votes(&self.issuers.ids) < self.issuers.ids.len()
+        !self.has_common_keys || batch.votes(&self.on_offer) < self.on_offer.len()
     }
 
     fn is_signed(&self, batch: &Batch) -> bool {

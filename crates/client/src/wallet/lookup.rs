@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::{FutureExt, future::try_join_all};
+use futures::{FutureExt, future::join_all};
 use rand::seq::IndexedRandom;
 use shelf_format::Pass;
 use shelf_net::{
@@ -20,7 +20,7 @@ use shelf_net::{
 use tokio::time::sleep;
 
 use super::{
-    Wallet,
+    Wallet, WalletError,
     contents::{Place, Usage},
 };
 use crate::carrier::{Failure, Route};
@@ -28,7 +28,7 @@ use crate::carrier::{Failure, Route};
 /// The chance that a sample finds nothing spent, in a wallet that has too few good tokens.
 const MISS_CHANCE: f64 = 1e-4;
 const ERRANDS_AT_ONCE: usize = 8;
-/// After this long with no answer, the publish goes on and finds out as it pays.
+/// After this long with no answer, the publish is refused.
 const PATIENCE: Duration = Duration::from_secs(60);
 const RETRY_WAIT: Duration = Duration::from_millis(500);
 
@@ -37,26 +37,33 @@ type Sample = Vec<(Place, TokenId)>;
 impl Wallet {
     /// Looks tokens up until there are enough good ones for all that is promised, or no more to ask
     /// about. It erases those that are spent, and says whether there were any.
-    pub(super) async fn look_up(self: &Arc<Self>) -> bool {
+    pub(super) async fn look_up(self: &Arc<Self>) -> Result<bool, WalletError> {
         // A publish may stop polling this while its uploads wait for the wallet's lock.
         let (work, outcome) = self.clone().look_up_here().remote_handle();
         self.host().spawn(Pool::Work, work);
         outcome.await
     }
 
-    async fn look_up_here(self: Arc<Self>) -> bool {
+    async fn look_up_here(self: Arc<Self>) -> Result<bool, WalletError> {
         let (_turn, mut has_erased) = (self.looking_up.lock().await, false);
         loop {
             let sample = self.next_sample().await;
             if sample.is_empty() {
-                return has_erased;
+                return Ok(has_erased);
             }
-            let asking =
-                sample.chunks(LOOK_UP_TOKENS_MAX).map(|it| timeout(PATIENCE, self.spent(it)));
-            let spent = try_join_all(asking).await;
-            self.looked_up.lock().extend(sample.iter().map(|(place, _)| *place));
-            let Ok(spent) = spent else { return has_erased };
-            let spent: BTreeSet<_> = spent.into_iter().flatten().map(|(place, _)| place).collect();
+            let ask = async |tokens: &[(Place, TokenId)]| {
+                let spent = timeout(PATIENCE, self.spent(tokens)).await.ok()?;
+                self.looked_up.lock().extend(tokens.iter().map(|(place, _)| *place));
+                Some(spent)
+            };
+            let asking: Vec<_> = sample.chunks(LOOK_UP_TOKENS_MAX).map(ask).collect();
+            let answers: Vec<_> = join_all(asking).await.into_iter().flatten().collect();
+            // On a slow lane the question may be waiting behind an upload.
+            if answers.is_empty() && self.in_use.lock().is_empty() {
+                return Err(WalletError::Unchecked);
+            }
+            let spent: BTreeSet<_> =
+                answers.into_iter().flatten().map(|(place, _)| place).collect();
             if !spent.is_empty() {
                 has_erased = true;
                 // Another publish may have spent one meanwhile.

@@ -20,6 +20,7 @@ use rand::seq::IndexedRandom;
 use shelf_format::{Pass, PassKey};
 use shelf_net::{
     host::{Host, Pool, Task},
+    identity::ServerId,
     lane::Lane,
     records::{RecordFile, Saved},
     token::{
@@ -60,6 +61,8 @@ pub struct Wallet {
     looking_up: tokio::sync::Mutex<()>,
     losses: Mutex<Losses>,
     news: Mutex<News>,
+    /// The stewards that a majority last said are down.
+    down: Mutex<Vec<ServerId>>,
     balance: watch::Sender<Balance>,
     refresh: Notify,
 }
@@ -97,6 +100,7 @@ impl Wallet {
             looking_up: tokio::sync::Mutex::default(),
             losses: Mutex::default(),
             news: Mutex::default(),
+            down: Mutex::default(),
             balance: watch::Sender::default(),
             refresh: Notify::new(),
             carrier,
@@ -158,7 +162,7 @@ impl Wallet {
     }
 
     fn holdings<'a>(&self, contents: &'a Contents, period: Period) -> Holdings<'a> {
-        Holdings::new(contents, self.pass.key(), self.issuers(period))
+        Holdings::new(contents, self.pass.key(), self.issuers(period), &self.down.lock())
     }
 
     async fn record(&self, saved: &mut Saved<Contents>, records: Vec<Record>) -> io::Result<()> {

@@ -44,8 +44,9 @@ impl Wallet {
         name: &StripeName,
         alias: &StripeName,
         avoid: &[Offer<'_>],
+        may_stand_out: bool,
     ) -> Result<Offer<'_>, WalletError> {
-        let tag = Tag::of(alias);
+        let (tag, mut has_waited) = (Tag::of(alias), false);
         loop {
             let mut saved = self.saved.lock().await;
             let holdings = self.holdings(saved.state(), self.period());
@@ -57,6 +58,16 @@ impl Wallet {
                 self.wait_until(1, |balance| signed(*balance) > before).await?;
                 continue;
             };
+            // One that has paid for this stripe shows nothing new.
+            if !may_stand_out && usage != Usage::Paid(tag) && holdings.is_marked(place) {
+                if std::mem::replace(&mut has_waited, true) {
+                    return Err(WalletError::StandsOut);
+                }
+                self.recount(saved.state());
+                drop(saved);
+                self.wait_for_unmarked(|| u32::MAX).await?;
+                continue;
+            }
             self.in_use.lock().insert(place);
             let token = self.make_out(&holdings, place, name);
             let offer = Offer { wallet: self, place, tag, usage, token };

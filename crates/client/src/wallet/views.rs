@@ -1,11 +1,14 @@
-//! Asking the stewards what they see: each other's keys, and the time.
+//! Asking the stewards what they see: each other's keys, who is down, and the time.
 //!
 //! A steward could sign a list with keys for one reporter alone, and know that reporter's tokens by
 //! them. The other stewards would not have seen those keys.
 
 use std::{io, time::Duration};
 
-use shelf_net::token::{self, Period, draw::Draw};
+use shelf_net::{
+    identity::ServerId,
+    token::{self, Period, draw::Draw},
+};
 
 use super::{Wallet, contents::Record, holdings::agreed, line::Line};
 
@@ -48,6 +51,14 @@ impl Wallet {
             let time = Duration::from_secs(time).max(self.carrier.directory().signed_at());
             let ahead = self.host().unix_time().saturating_sub(time);
             self.news.lock().clock_ahead = if ahead > CLOCK_SLACK { ahead } else { Duration::ZERO };
+        }
+        let is_down = |id: &ServerId| {
+            views.iter().filter(|(_, it)| it.silent.contains(id)).count()
+                >= token::majority(&roster)
+        };
+        if views.len() >= token::majority(&roster) {
+            let ids = stewards.iter().map(|(contact, _)| contact.id);
+            *self.down.lock() = ids.filter(is_down).collect();
         }
         let (mut records, current) = (Vec::new(), self.period());
         for (steward, view) in views {

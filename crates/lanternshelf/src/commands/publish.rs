@@ -39,6 +39,9 @@ pub struct Args {
     /// Publish without the summary and the question
     #[arg(long, short)]
     yes: bool,
+    /// Spend allowance even if a server could tell it from other reporters'
+    #[arg(long)]
+    stand_out: bool,
     /// Print the whole summary, and publish nothing
     #[arg(long, conflicts_with = "yes")]
     dry_run: bool,
@@ -81,7 +84,9 @@ pub fn run(args: Args) -> Result<()> {
     let source = survey(&args)?;
     let draft = source.draft(status.allowance.is_some())?;
     let cost = if status.allowance.is_some() { cost_of(&home, &source)? } else { None };
+    let mut stand_out = args.stand_out;
     if let Some(terminal) = terminal {
+        stand_out |= caution(cost.as_ref(), &status).is_some();
         let mut text = Vec::new();
         summary::summarise(&source, status.lane, SUMMARY_LINES_MAX, &mut text)?;
         if source.folder().is_some() {
@@ -108,7 +113,7 @@ pub fn run(args: Args) -> Result<()> {
     }
 
     let ticket = draft.ticket;
-    let key = publish(&home, &Arc::new(source), draft)?;
+    let key = publish(&home, &Arc::new(source), draft, stand_out)?;
     print_key(&key)?;
     // Only now, or a command that is killed at the very end would pay for the file again.
     // If the client has just stopped, the checkpoint expires like any other.
@@ -138,6 +143,12 @@ fn cost_if_running(home: &Home, source: &Source) -> Result<Option<Cost>> {
     }
 }
 
+/// The warning that [`write_cost`] gives, if any. A pipe may use all that is left.
+fn caution(cost: Option<&Cost>, status: &Status) -> Option<String> {
+    let balance = status.allowance.as_ref()?.balance;
+    cost.map_or_else(|| balance.caution(balance.left()), |cost| cost.caution.clone())
+}
+
 fn write_cost(
     cost: Option<&Cost>,
     status: Option<&Status>,
@@ -147,8 +158,8 @@ fn write_cost(
         (Some(cost), _) => writeln!(out, "{cost}"),
         (None, Some(allowance)) => {
             writeln!(out, "Cost: not known until the pipe ends. Of the allowance, {allowance}.")?;
-            let caution = allowance.balance.caution(allowance.balance.left());
-            caution
+            status
+                .and_then(|status| caution(None, status))
                 .iter()
                 .try_for_each(|caution| writeln!(out, "Take care: if all is used, {caution}."))
         }
@@ -184,9 +195,20 @@ fn print_key(key: &str) -> Result<()> {
 }
 
 /// Sends the source to the running client, as often as it asks, and waits for the key.
-fn publish(home: &Home, source: &Arc<Source>, draft: Draft) -> Result<Zeroizing<String>> {
+fn publish(
+    home: &Home,
+    source: &Arc<Source>,
+    draft: Draft,
+    stand_out: bool,
+) -> Result<Zeroizing<String>> {
     let Draft { name, kind, ticket, stored_bytes_min, .. } = draft;
-    let request = Request::Publish { name, folder: kind == Kind::Folder, ticket, stored_bytes_min };
+    let request = Request::Publish {
+        name,
+        folder: kind == Kind::Folder,
+        ticket,
+        stored_bytes_min,
+        stand_out,
+    };
     let mut connection = Connection::open(home, &request)?;
     let bar = Bar::new("Publishing", source.size());
     loop {

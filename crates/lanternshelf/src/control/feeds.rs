@@ -33,6 +33,7 @@ pub enum FeedRequest {
         key: Secret,
         replaces: Option<u64>,
         copies: usize,
+        stand_out: bool,
     },
     PrepareClosing {
         feed: Secret,
@@ -123,9 +124,12 @@ pub async fn answer(service: &Service, request: FeedRequest) -> Result<FeedReply
             let stories = feeds.stories().into_iter().filter(|story| story.is_new || !only_new);
             return Ok(FeedReply::Stories(stories.map(Into::into).collect(), service.keeping()));
         }
-        FeedRequest::Post { feed, title, key, replaces, copies } => {
+        FeedRequest::Post { feed, title, key, replaces, copies, stand_out } => {
             let post = Post { title, key: FileKey::find(&key)?, replaces, copies };
-            return Ok(feeds.post(&FeedSecret::parse(&feed)?, post).await?.into());
+            return Ok(feeds
+                .post_standing_out(&FeedSecret::parse(&feed)?, post, stand_out)
+                .await?
+                .into());
         }
         FeedRequest::Preview { feed, title, key, replaces, copies } => {
             let post = Post { title, key: FileKey::find(&key)?, replaces, copies };

@@ -60,6 +60,7 @@ pub enum Request {
         folder: bool,
         ticket: Option<[u8; 32]>,
         stored_bytes_min: u64,
+        stand_out: bool,
     },
     /// Asks for a link to the local page.
     Page {

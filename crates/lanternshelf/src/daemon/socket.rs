@@ -125,7 +125,7 @@ async fn perform(
         Request::Check { key } => {
             Reply::Checked(service.client().check(&FileKey::find(&key)?).await?)
         }
-        Request::Publish { name, folder, ticket, stored_bytes_min } => {
+        Request::Publish { name, folder, ticket, stored_bytes_min, stand_out } => {
             let kind = if folder { Kind::Folder } else { Kind::File };
             let draft = Draft { stored_bytes_min, ticket, ..Draft::new(name, kind) };
             let (reader, mut is_unread) = (&Mutex::new(reader), true);
@@ -135,7 +135,8 @@ async fn perform(
                     || ticket.is_some() && interim.send(Reply::SendAgain).is_ok();
                 comes.then(|| chunks(reader))
             };
-            let key = service.client().publish_from(draft, open, progress).await?;
+            let client = service.client().standing_out(stand_out);
+            let key = client.publish_from(draft, open, progress).await?;
             Reply::Published(key.expose_text())
         }
         Request::Cost { stripes, ticket } => {

@@ -74,8 +74,13 @@ fn many_small_files_are_packed_together() {
 /// Publishes any bytes as a folder, as a changed program could.
 fn publish_as_folder(client: &Home<'_>, records: &[u8]) -> String {
     let home = HomeArg { home: Some(client.path.clone()) }.locate().unwrap();
-    let request =
-        Request::Publish { name: "../x".into(), folder: true, ticket: None, stored_bytes_min: 0 };
+    let request = Request::Publish {
+        name: "../x".into(),
+        folder: true,
+        ticket: None,
+        stored_bytes_min: 0,
+        stand_out: false,
+    };
     let connection = Connection::open(&home, &request).unwrap();
     for chunk in [[&[1, records.len() as u8, 0, 0, 0], records].concat(), Vec::new()] {
         connection.uploader().send(chunk).unwrap();

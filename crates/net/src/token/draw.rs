@@ -11,7 +11,11 @@ use shelf_format::{Pass, PassKey, Stamp, StripeName};
 use zeroize::Zeroizing;
 
 use super::{Fingerprint, Issuer, Period};
-use crate::{identity::Identity, rpc::Call, wire};
+use crate::{
+    identity::{Identity, ServerId},
+    rpc::Call,
+    wire,
+};
 
 /// The most tokens in one draw.
 pub const DRAW_TOKENS_MAX: usize = 128;
@@ -50,6 +54,8 @@ pub struct View {
     pub time: u64,
     /// Every steward's keys, for the periods that it would issue for.
     pub keys: Vec<(Period, Vec<Fingerprint>)>,
+    /// The stewards that do not answer it.
+    pub silent: Vec<ServerId>,
 }
 
 /// Asks a steward to sign blinded tokens. With none, it only asks for the [`Account`].

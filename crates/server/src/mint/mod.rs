@@ -52,6 +52,7 @@ pub struct Mint {
     signers: Semaphore,
     /// One draw at a time for each pass, so that repeating one cannot crowd out the others.
     drawing: Mutex<BTreeSet<PassKey>>,
+    silent_stewards: Mutex<Vec<ServerId>>,
 }
 
 impl Mint {
@@ -68,6 +69,7 @@ impl Mint {
             keys: Mutex::default(),
             signers: Semaphore::new(SIGNERS),
             drawing: Mutex::default(),
+            silent_stewards: Mutex::default(),
             host,
             identity,
             directory,
@@ -146,11 +148,20 @@ impl Mint {
         Some(channel.reply(&reply?, self.host.random()))
     }
 
+    /// Sets which stewards reporters are told are down for everyone.
+    pub(crate) fn set_silent_stewards(&self, silent: Vec<ServerId>) {
+        *self.silent_stewards.lock() = silent;
+    }
+
     fn view(&self) -> View {
         let (now, roster) = (self.host.unix_time(), self.directory.current());
         let keys = |period| Issuer::all(&roster, period).iter().map(Issuer::fingerprint).collect();
         let periods = (Period::oldest_at(now).0..=Period::at(now).next().0).map(Period);
-        View { time: now.as_secs(), keys: periods.map(|period| (period, keys(period))).collect() }
+        View {
+            time: now.as_secs(),
+            keys: periods.map(|period| (period, keys(period))).collect(),
+            silent: self.silent_stewards.lock().clone(),
+        }
     }
 
     /// Counts the draw durably before it signs, so that no crash can raise an allowance.

@@ -325,3 +325,33 @@ impl Promise {
         Self { feed, ballot, lapses_at: (now + PROMISE_SECONDS).next_multiple_of(PROMISE_SECONDS) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use shelf_format::{
+        Pass, StripeName,
+        feed::{FeedSecret, Pointer},
+    };
+
+    use super::*;
+
+    #[test]
+    fn only_a_feeds_newest_notice_keeps_its_room() {
+        let (mut board, secret) = (Board::default(), FeedSecret::new([1; 32], "News").unwrap());
+        let ballot = |round| Ballot { round, draw: [0; 8] };
+        let promise = Promise::new(secret.address().id(), ballot(1), 0);
+        board.insert(Record::Promise(promise), 0, true);
+        assert_eq!(board.feeds(), 1);
+        board.advance(2 * PROMISE_SECONDS);
+        assert_eq!((board.feeds(), board.bytes(), board.take_outdated().len()), (0, 0, 1));
+
+        let stamp = Pass::from_seed([2; 32]).stamp(&StripeName([3; 32]));
+        for round in 1..=3 {
+            let notice = secret.notice(ballot(round), 0, None, &Pointer::default());
+            let record = Record::Notice(Stamped { notice, stamp });
+            board.insert(record.clone(), 2 * PROMISE_SECONDS, true);
+            assert_eq!(board.bytes(), record.encode().len());
+        }
+        assert_eq!(board.take_outdated().len(), 2);
+    }
+}

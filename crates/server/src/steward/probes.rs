@@ -41,6 +41,8 @@ struct Probe {
     wake: Arc<Notify>,
     /// Whether the last probe left us with all the lists that the peer has. `None` before the first.
     level: Option<bool>,
+    /// Whether the last probe went unanswered.
+    is_silent: bool,
     /// What the peer ran when it last said.
     version: Option<Version>,
     _task: Task,
@@ -69,7 +71,16 @@ impl Probes {
                 let task = run(shared.clone(), contact, wake.clone());
                 let _task = shared.host.spawn_owned(Pool::Work, task);
                 let (alternate, moved_to, level, version) = Default::default();
-                Probe { contact, alternate, moved_to, wake, level, version, _task }
+                Probe {
+                    contact,
+                    alternate,
+                    moved_to,
+                    wake,
+                    level,
+                    is_silent: false,
+                    version,
+                    _task,
+                }
             });
             probe.alternate = alternates.get(&id).map(|&address| Contact { id, address });
         }
@@ -95,6 +106,10 @@ impl Probes {
 
     pub fn is_level_with(&self, id: &ServerId) -> bool {
         self.0.get(id).is_some_and(|probe| probe.level == Some(true))
+    }
+
+    pub fn is_silent(&self, id: &ServerId) -> bool {
+        self.0.get(id).is_some_and(|probe| probe.is_silent)
     }
 
     pub fn version(&self, id: &ServerId) -> Option<Version> {
@@ -133,6 +148,7 @@ async fn run(shared: Arc<Shared>, contact: Contact, wake: Arc<Notify>) {
             if let Some(probe) = probes.0.get_mut(&contact.id) {
                 probe.version = version.or(probe.version);
                 probe.moved_to = alternate.filter(|_| outcome.is_ok());
+                probe.is_silent = !has_answered;
                 probe.level = Some(outcome.is_ok_and(|swapped| swapped.level));
             }
             probes.beat(grace)

@@ -86,6 +86,30 @@ fn a_restored_home_spends_nothing_on_a_file_that_needs_more_than_is_truly_left()
 }
 
 #[test]
+fn a_restored_home_spends_nothing_while_its_tokens_cannot_be_looked_up() {
+    World::run(1, async |world| {
+        let cluster = Cluster::start(&world, Plan::default());
+        let pass = new_pass(&cluster, 10).await;
+        let home = Home::new(&cluster, &pass).await;
+        let backup = home.file.lock().clone();
+        home.file(&cluster, 6).await.unwrap();
+        home.stop();
+
+        let no_lookups: Lie = Arc::new(|honest, errand| match errand {
+            Errand::LookUp { .. } => async { Err(Refusal::Busy) }.boxed(),
+            errand => async move { honest.answer(errand).await }.boxed(),
+        });
+        cluster.house(House::Courier).for_each(|it| it.set_courier_lie(Some(no_lookups.clone())));
+        let home = Home::open(&cluster, &pass, backup).await;
+        let refused = home.file(&cluster, 5).await.unwrap_err().to_string();
+        assert!(refused.contains("whether the pass's tokens are still good"), "{refused}");
+        assert_eq!(new_stripes(&cluster).len(), 6);
+        cluster.house(House::Courier).for_each(|it| it.set_courier_lie(None));
+        home.file(&cluster, 4).await.unwrap();
+    });
+}
+
+#[test]
 fn one_courier_cannot_have_tokens_erased_by_answering_that_they_are_spent() {
     World::run(4, async |world| {
         let cluster = Cluster::start(&world, Plan::default());

@@ -332,3 +332,20 @@ fn a_post_that_is_killed_again_and_again_pays_once_for_each_copy_page_and_share(
         assert_eq!((new_stripes(&cluster).len(), reporter.checkpoints.count()), (30, 0));
     });
 }
+
+#[test]
+fn a_post_that_is_repeated_with_more_copies_is_refused_unless_it_corrects_the_first() {
+    World::run(1, async |world| {
+        let cluster = patient(&world, 12);
+        let reporter = Reporter::new(&cluster, 20).await;
+        let (feeds, feed) = (reporter.feeds(), FeedSecret::new([1; 32], "News").unwrap());
+        let key = reporter.publish(b"A story").await.unwrap();
+        feeds.post(&feed, post(&key, 1)).await.unwrap();
+        let before = reporter.home.unspent();
+        let repeated = feeds.post(&feed, post(&key, 2)).await;
+        assert!(matches!(repeated, Err(feeds::PostError::FewerCopies(1))), "{repeated:?}");
+        assert_eq!(reporter.home.unspent(), before);
+        let correction = feeds::Post { replaces: Some(1), ..post(&key, 2) };
+        assert_eq!(feeds.post(&feed, correction).await.unwrap().number, 2);
+    });
+}

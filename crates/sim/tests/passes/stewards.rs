@@ -1,6 +1,8 @@
 //! Stewards that fail, cheat or are replaced cost a reporter no token and no publish.
 
 use futures::FutureExt;
+use shelf_client::{Draft, Feeds, Kind, Progress, feeds};
+use shelf_format::feed::FeedSecret;
 use shelf_net::{
     errand::{Answer, Errand, Refusal},
     identity::{Identity, ServerId},
@@ -184,11 +186,21 @@ fn tokens_stand_out_until_a_steward_that_was_down_or_refused_signs_within_ten_mi
             let home = Home::new(&cluster, &pass).await;
             // Long enough for the retries to have slowed down all that they ever will.
             sleep(2 * TEN_MINUTES).await;
+            if is_down {
+                // Everyone draws alike, until the steward is back and refuses this pass alone.
+                assert_eq!(home.wallet().balance().caution(2), None);
+                cy.restart();
+                let refusing = refuse_draws_at(cy.machine.contact().id);
+                cluster
+                    .house(House::Courier)
+                    .for_each(|it| it.set_courier_lie(Some(refusing.clone())));
+                sleep(TEN_MINUTES).await;
+            }
             let caution = home.wallet().balance().caution(2).unwrap();
             assert!(caution.starts_with("1.0 MiB of what this would spend would stand out"));
 
             if is_down {
-                cy.restart()
+                cluster.house(House::Courier).for_each(|it| it.set_courier_lie(None));
             } else {
                 grant(cy, &pass, 6).await
             }
@@ -199,8 +211,29 @@ fn tokens_stand_out_until_a_steward_that_was_down_or_refused_signs_within_ten_mi
     }
 }
 
+fn refuse_draws_at(refusing: ServerId) -> Lie {
+    Arc::new(move |honest, errand| match errand {
+        Errand::Draw { steward, .. } if steward == refusing => {
+            async { Err(Refusal::Unreachable) }.boxed()
+        }
+        errand => async move { honest.answer(errand).await }.boxed(),
+    })
+}
+
 #[test]
-fn tokens_that_stand_out_are_spent_last() {
+fn a_steward_that_is_down_for_everyone_stops_no_publish_even_after_a_restart() {
+    World::run(7, async |world| {
+        let cluster = Cluster::start(&world, Plan::default());
+        let pass = new_pass(&cluster, 6).await;
+        cluster.stewards[2].machine.kill();
+        let home = Home::new(&cluster, &pass).await;
+        home.file(&cluster, 2).await.unwrap();
+        Home::open(&cluster, &pass, home.stop()).await.file(&cluster, 2).await.unwrap();
+    });
+}
+
+#[test]
+fn tokens_that_stand_out_are_spent_last_and_only_if_the_reporter_agrees() {
     World::run(5, async |world| {
         let cluster = Cluster::start(&world, Plan::default());
         let pass = new_pass(&cluster, 3).await;
@@ -213,6 +246,25 @@ fn tokens_that_stand_out_are_spent_last() {
         assert!(balance.caution(3).is_none() && balance.caution(4).is_some());
         home.file(&cluster, 3).await.unwrap();
         assert_eq!((home.unspent(), home.wallet().balance().standing_out), (27, 27));
+
+        let key = home.client.standing_out(true).publish_bytes("memo", "Agreed".into()).await;
+        let post =
+            feeds::Post { title: "Story".into(), key: key.unwrap(), replaces: None, copies: 1 };
+        let feeds = Feeds::start(&home.client, feeds::Settings::for_lane(Lane::Desk));
+        let feed = FeedSecret::new([1; 32], "News").unwrap();
+        let (draft, progress) = (Draft::new("pipe", Kind::File), Progress::default());
+        let refusals = [
+            home.memo(&cluster).await.unwrap_err().to_string(),
+            home.client
+                .publish(draft, &b"Of no known size"[..], &progress)
+                .await
+                .unwrap_err()
+                .to_string(),
+            feeds.post(&feed, post.clone()).await.unwrap_err().to_string(),
+        ];
+        assert!(refusals.iter().all(|it| it.contains("--stand-out")), "{refusals:?}");
+        assert_eq!((home.unspent(), new_stripes(&cluster).len()), (26, 4));
+        feeds.post_standing_out(&feed, post, true).await.unwrap();
     });
 }
 
@@ -254,8 +306,11 @@ fn a_key_that_a_steward_shows_to_one_reporter_alone_is_noticed_and_never_shown_t
         });
         cluster.house(House::Courier).for_each(|it| it.set_courier_lie(Some(accomplice.clone())));
 
-        let home = Home::launch_with(&cluster, &pass, Lane::Desk, Vec::new(), directory.clone());
+        let mut home =
+            Home::launch_with(&cluster, &pass, Lane::Desk, Vec::new(), directory.clone());
         assert_eq!((home.drawn().await.unspent, home.wallet().balance().standing_out), (8, 8));
+        assert_eq!(home.spend_all(&cluster).await, 0);
+        home.client = home.client.standing_out(true);
         assert_eq!(home.spend_all(&cluster).await, 8);
         let issuers = Issuer::all(&directory.current(), Period::at(host.unix_time()));
         let honest = issuers.iter().filter(|it| it.contact.id != contact.id).map(Issuer::key_id);

@@ -31,10 +31,13 @@ pub enum Job {
         source: Arc<Source>,
         /// Whether it was surveyed with its hidden files.
         hidden: bool,
+        /// Whether the user has agreed to spend tokens that stand out.
+        stand_out: bool,
     },
     Post {
         feed: Arc<FeedSecret>,
         post: Box<Post>,
+        stand_out: bool,
     },
 }
 
@@ -132,7 +135,9 @@ impl Transfer {
             Job::Publish { source, .. } => {
                 ("publish", printable(&source.name), folder(source.path()))
             }
-            Job::Post { feed, post } => ("post", printable(&post.title), printable(feed.name())),
+            Job::Post { feed, post, .. } => {
+                ("post", printable(&post.title), printable(feed.name()))
+            }
         };
         let mut view = json!({
             "id": self.id, "kind": kind, "name": name, "where": place,
@@ -145,7 +150,7 @@ impl Transfer {
             Phase::Paused => "paused",
             Phase::Failed { message, is_outdated } => {
                 view["error"] = json!(message);
-                if let (Job::Publish { source, hidden }, true) = (&self.job, is_outdated) {
+                if let (Job::Publish { source, hidden, .. }, true) = (&self.job, is_outdated) {
                     view["outdated"] =
                         json!({ "place": Place::of(source.path()), "hidden": hidden });
                 }
@@ -187,12 +192,13 @@ impl Job {
                 let more = (more > 0).then(|| format!("and {more} more"));
                 Ok(Phase::Saved { renamed: lines.chain(more).collect() })
             }
-            Self::Publish { source, .. } => {
-                Ok(Phase::Published(site.service.publish_source(source, progress).await?))
+            Self::Publish { source, stand_out, .. } => {
+                let key = site.service.publish_standing_out(source, stand_out, progress).await?;
+                Ok(Phase::Published(key))
             }
-            Self::Post { feed, post } => {
-                Ok(Phase::Posted(site.service.feeds().post(&feed, *post).await?))
-            }
+            Self::Post { feed, post, stand_out } => Ok(Phase::Posted(
+                site.service.feeds().post_standing_out(&feed, *post, stand_out).await?,
+            )),
         }
     }
 }

@@ -69,6 +69,11 @@ pub enum PostError {
     Entries,
     #[error("the feed has no entry {0}")]
     NoSuchEntry(u64),
+    #[error(
+        "this is entry {0} already, with fewer copies. To add copies, post it as a correction of \
+         that entry"
+    )]
+    FewerCopies(u64),
     #[error("the feed is closed. Create a new one")]
     Closed,
     #[error(
@@ -135,8 +140,10 @@ impl Poster {
         &self,
         secret: &FeedSecret,
         posts: Vec<Post>,
+        may_stand_out: bool,
     ) -> Result<Posted, PostError> {
-        let (mut attempts, newest) = Attempts::begin(&self.client, secret, &posts).await?;
+        let client = self.client.standing_out(may_stand_out);
+        let (mut attempts, newest) = Attempts::begin(&client, secret, &posts).await?;
         if attempts.find_own().is_none() {
             attempts.pay(newest.as_ref()).await?;
         }
@@ -204,8 +211,11 @@ impl Post {
 
     /// Whether `entry` is all that this post asks for.
     fn is_met_by(&self, entry: &Entry) -> bool {
+        self.repeats(entry) && entry.keys.len() >= self.copies
+    }
+
+    fn repeats(&self, entry: &Entry) -> bool {
         (&entry.title, &entry.keys[0], entry.replaces) == (&self.title, &self.key, self.replaces)
-            && entry.keys.len() >= self.copies
     }
 }
 
@@ -235,6 +245,12 @@ impl<'a> Attempts<'a> {
             self.posts.iter().map(|post| post.replaces),
             self.history.pointer.last(),
         )?;
+        let is_short =
+            |entry| self.posts.iter().any(|it| it.repeats(entry) && !it.is_met_by(entry));
+        let short = self.history.entries.iter().rfind(|(_, entry)| is_short(entry));
+        if let (Some((number, _)), None) = (short, self.find_own()) {
+            return Err(PostError::FewerCopies(*number));
+        }
         Order::new(self.client, self.secret, self.posts, newest).await
     }
 

@@ -208,7 +208,7 @@ impl Publisher {
         let (room, began) = (Room::new(&self.carrier, self.payer.clone()), Instant::now());
         let bill = work.bill(log.earlier());
         source.size_up(&room, bill.as_ref()).await?;
-        let staging = Staging::new(self, &log, avoid, &room, bill.as_ref(), progress);
+        let staging = Staging::new(self, &work.payer, &log, avoid, &room, bill.as_ref(), progress);
         let (key, stripes) = tokio::select! {
             biased;
             staged = staging.run(&mut source) => staged?,
@@ -264,7 +264,7 @@ impl Publisher {
     async fn check_pass(&self) -> Result<(), PublishError> {
         let pass = match &self.payer {
             Payer::Unlimited(pass) => pass,
-            Payer::Rationed(wallet) => return Ok(wallet.check().await?),
+            Payer::Rationed { wallet, .. } => return Ok(wallet.check().await?),
         };
         match self.carrier.directory().current().pass(&pass.key()) {
             PassState::Current => Ok(()),

@@ -26,7 +26,7 @@ const UNWITNESSED_MAX: usize = 4;
 #[derive(Clone)]
 pub(crate) enum Payer {
     Unlimited(Arc<Pass>),
-    Rationed(Arc<Wallet>),
+    Rationed { wallet: Arc<Wallet>, may_stand_out: bool },
 }
 
 impl Payer {
@@ -34,15 +34,22 @@ impl Payer {
     pub(crate) async fn permit_key(&self) -> Arc<Pass> {
         match self {
             Self::Unlimited(pass) => pass.clone(),
-            Self::Rationed(wallet) => wallet.permit_key().await,
+            Self::Rationed { wallet, .. } => wallet.permit_key().await,
         }
+    }
+
+    /// The same payer, for work whose reporter has or has not agreed to tokens that stand out.
+    pub(in crate::transfer) fn standing_out(&self, may_stand_out: bool) -> Self {
+        let rationed =
+            |wallet: &Arc<Wallet>| Self::Rationed { wallet: wallet.clone(), may_stand_out };
+        self.wallet().map_or_else(|| self.clone(), rationed)
     }
 
     /// The wallet of a rationed pass.
     pub(crate) fn wallet(&self) -> Option<&Arc<Wallet>> {
         match self {
             Self::Unlimited(_) => None,
-            Self::Rationed(wallet) => Some(wallet),
+            Self::Rationed { wallet, .. } => Some(wallet),
         }
     }
 
@@ -102,14 +109,14 @@ impl Payer {
         alias: StripeName,
         send: impl Fn(Payment, Tries<'a>) -> F,
     ) -> Result<bool, PublishError> {
-        let wallet = match self {
-            Self::Rationed(wallet) => wallet,
+        let (wallet, may_stand_out) = match self {
+            Self::Rationed { wallet, may_stand_out } => (wallet, *may_stand_out),
             Self::Unlimited(pass) => {
                 send(Payment::Unlimited(pass.stamp(&name)), session.tries_to_write()).await?;
                 return Ok(false);
             }
         };
-        let mut offer = wallet.offer(&name, &alias, &[]).await?;
+        let mut offer = wallet.offer(&name, &alias, &[], may_stand_out).await?;
         let tries = session.tries_to_write().ending_at(BAD_TOKEN);
         match send(Payment::Token(offer.token.clone()), tries).await {
             Err(Trouble::Refused(refusal)) if BAD_TOKEN.contains(&refusal) => {}
@@ -126,7 +133,7 @@ impl Payer {
                 _ if unwitnessed.len() == UNWITNESSED_MAX => return Err(PublishError::NoWitnesses),
                 _ => unwitnessed.push(offer),
             }
-            offer = wallet.offer(&name, &alias, &unwitnessed).await?;
+            offer = wallet.offer(&name, &alias, &unwitnessed, may_stand_out).await?;
         }
         send(Payment::Token(offer.token.clone()), session.tries_to_write()).await?;
         Ok(offer.paid().await?)

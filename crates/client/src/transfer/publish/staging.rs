@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{
-    PublishError, Publisher,
+    Payer, PublishError, Publisher,
     checkpoint::{Log, Mark},
     randomizers::{Pair, Picker},
     receipts::Upload,
@@ -26,6 +26,7 @@ const WINDOW_STACKS: std::ops::RangeInclusive<usize> = 3..=24;
 
 pub(super) struct Staging<'a> {
     publisher: &'a Publisher,
+    payer: &'a Payer,
     picker: Picker,
     log: &'a Log,
     room: &'a Room,
@@ -59,6 +60,7 @@ type Uploads = mpsc::Sender<Box<Made>>;
 impl<'a> Staging<'a> {
     pub(super) fn new(
         publisher: &'a Publisher,
+        payer: &'a Payer,
         log: &'a Log,
         avoid: BTreeSet<StripeName>,
         room: &'a Room,
@@ -67,7 +69,7 @@ impl<'a> Staging<'a> {
     ) -> Self {
         let picker = Picker::new(Session::new(&publisher.carrier), publisher.stock.clone());
         picker.avoid(avoid);
-        Self { publisher, picker, log, room, bill, progress }
+        Self { publisher, payer, picker, log, room, bill, progress }
     }
 
     /// Returns the key, which is not safe to give out yet, and the stripes of all stacks.
@@ -212,7 +214,7 @@ impl<'a> Staging<'a> {
     async fn upload(&self, session: &Session, made: Box<Made>) -> Result<(), PublishError> {
         self.room.ensure().await?;
         self.room.note_upload(made.upload.name);
-        if self.room.insist(|| made.upload.stage(session, &self.publisher.payer)).await? {
+        if self.room.insist(|| made.upload.stage(session, self.payer)).await? {
             self.bill.into_iter().for_each(Bill::spend);
         }
         self.room.note_stored();

@@ -15,7 +15,7 @@ use shelf_net::{token::witness::Voucher, wire};
 use tokio::io::AsyncRead;
 
 use super::{
-    Checkpoint, Draft, Plan, PublishError, Publisher,
+    Checkpoint, Draft, Payer, Plan, PublishError, Publisher,
     checkpoint::{Earlier, InMemory, VOUCHER_ASKED},
     tickets::Ticket,
 };
@@ -36,6 +36,7 @@ const UNLIMITED_LOCK_PATIENCE: Duration = Duration::from_millis(500);
 /// Dropping it leaves its checkpoints, so the same work can be done again without paying twice.
 pub struct Work {
     publisher: Arc<Publisher>,
+    pub(super) payer: Payer,
     /// Only with a rationed pass.
     budget: Option<Budget>,
     spent: AtomicU32,
@@ -55,15 +56,17 @@ impl Work {
     pub(in crate::transfer) async fn begin(
         publisher: Arc<Publisher>,
         plan: &Plan,
+        may_stand_out: bool,
     ) -> Result<Self, PublishError> {
         publisher.check_pass().await?;
         let mut budget = None;
         if let Some(wallet) = publisher.payer.wallet() {
             publisher.carrier.directory().current().require_switched_over()?;
             let due = publisher.cost(wallet, plan).await?.due;
-            budget.insert(Budget::new(wallet.clone())).ensure(due as usize).await?;
+            budget.insert(Budget::new(wallet.clone(), may_stand_out)).ensure(due as usize).await?;
         }
-        Ok(Self { publisher, budget, spent: AtomicU32::new(0), tickets: Mutex::default() })
+        let payer = publisher.payer.standing_out(may_stand_out);
+        Ok(Self { publisher, payer, budget, spent: AtomicU32::new(0), tickets: Mutex::default() })
     }
 
     /// Returns a key only once every block has its receipts (P1).
@@ -100,7 +103,7 @@ impl Work {
         subject: StripeName,
         ticket: Ticket,
     ) -> Result<Voucher, PublishError> {
-        let Publisher { carrier, payer, tickets, .. } = &*self.publisher;
+        let (Publisher { carrier, tickets, .. }, payer) = (&*self.publisher, &self.payer);
         let alias = StripeName(blake3::derive_key("lanternshelf 4 voucher alias", &ticket));
         let session = Session::new(carrier);
         let kept = tickets.load(ticket).await?;

@@ -55,6 +55,9 @@ pub enum Command {
         /// Say what would be posted and what it would cost, and post nothing
         #[arg(long)]
         dry_run: bool,
+        /// Spend allowance even if a server could tell it from other reporters'
+        #[arg(long)]
+        stand_out: bool,
     },
     /// End a feed for good, as when its secret was stolen. It lists the entries that stay yours,
     /// and needs no pass
@@ -88,7 +91,7 @@ pub fn run(command: Command) -> Result<()> {
             write_address(&secret)
         }
         Command::Address(feed) => write_address(&feed.read()?),
-        Command::Post { home, feed, title, replaces, copies, dry_run } => {
+        Command::Post { home, feed, title, replaces, copies, dry_run, mut stand_out } => {
             let (home, feed) = (home.locate()?, feed.read()?.expose_text());
             check_client(&home)?;
             let key = keys::read_one()?.expose_text();
@@ -101,9 +104,9 @@ pub fn run(command: Command) -> Result<()> {
                 if dry_run {
                     return Ok(write!(io::stdout(), "{text}")?);
                 }
-                agree_to(&text, cost)?;
+                stand_out = agree_to(&text, cost, stand_out)?;
             }
-            let post = FeedRequest::Post { feed, title, key, replaces, copies };
+            let post = FeedRequest::Post { feed, title, key, replaces, copies, stand_out };
             let (number, edition) = posted(ask(&home, post)?)?;
             eprintln!("Saved. Its edition, from which followers see it, is {}.", date(edition));
             Ok(writeln!(io::stdout(), "{number}")?)
@@ -182,17 +185,19 @@ fn check_client(home: &Home) -> Result<()> {
 }
 
 /// Shows a post's preview. It asks only about tokens that would stand out, and only at a terminal.
-fn agree_to(text: &str, cost: Option<Cost>) -> Result<()> {
+/// Says whether the user has agreed to spend those.
+fn agree_to(text: &str, cost: Option<Cost>, has_agreed: bool) -> Result<bool> {
     let (shortfall, caution) = cost.map(|it| (it.shortfall, it.caution)).unwrap_or_default();
     // The client may yet draw the rest, and otherwise says why it cannot.
     if shortfall.is_some() {
-        return Ok(());
+        return Ok(has_agreed);
     }
-    match caution.and_then(|_| Terminal::open()) {
-        Some(terminal) => ensure!(terminal.confirm(&format!("{text}Post?"))?, "nothing was posted"),
-        None => eprint!("{text}"),
-    }
-    Ok(())
+    let Some(terminal) = caution.filter(|_| !has_agreed).and_then(|_| Terminal::open()) else {
+        eprint!("{text}");
+        return Ok(has_agreed);
+    };
+    ensure!(terminal.confirm(&format!("{text}Post?"))?, "nothing was posted");
+    Ok(true)
 }
 
 fn write_address(secret: &FeedSecret) -> Result<()> {
