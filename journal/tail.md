@@ -100,3 +100,5 @@ fetches that end within 3 s of the change, and readers who lost circuits but not
 A third circuit that starts with the other two would help the first kind, but the client's batch has no room for it until the guard has answered.
 
 **What failed.** The first delay line for `scripts/long-path/run` had one queue. Round trips grew to over a second, and no client of either version got to fetch.
+
+The figures on the long path were taken with `scripts/long-path/run`, which was written at the same time as `examples/wide_area.rs` and did the same. The example stays, and now also loses single segments.

@@ -32,7 +32,7 @@ const LINE_QUEUE: Duration = Duration::from_millis(300);
 struct Args {
     #[arg(long, default_value_t = 80)]
     round_trip_ms: u64,
-    /// Of packets, each way. Segments that leave together are lost together
+    /// Of packets, each way. With any loss, each segment travels by itself, which takes more threads
     #[arg(long, default_value_t = 0.0)]
     loss_percent: f64,
     /// What all clients together can receive
@@ -54,7 +54,7 @@ fn main() -> Result<()> {
     }
     let line_free_at = Arc::new(Mutex::new(Instant::now()));
     for _ in 0..args.queues {
-        carry(open_queue()?, args.clone(), line_free_at.clone())?;
+        carry(open_queue(args.loss_percent == 0.0)?, args.clone(), line_free_at.clone())?;
     }
     // Only what comes back out of the device counts as local.
     let routes = format!(
@@ -109,10 +109,11 @@ fn carry(mut queue: File, args: Args, line_free_at: Arc<Mutex<Instant>>) -> Resu
 }
 
 #[allow(unsafe_code, reason = "no crate that we use opens a TUN device")]
-fn open_queue() -> Result<File> {
+fn open_queue(joins_segments: bool) -> Result<File> {
     let file = File::options().read(true).write(true).open("/dev/net/tun")?;
     let flags = libc::IFF_TUN | libc::IFF_NO_PI | libc::IFF_VNET_HDR | libc::IFF_MULTI_QUEUE;
-    let offloads = libc::c_ulong::from(libc::TUN_F_CSUM | libc::TUN_F_TSO4);
+    let offloads =
+        libc::c_ulong::from(if joins_segments { libc::TUN_F_CSUM | libc::TUN_F_TSO4 } else { 0 });
     // SAFETY: zeros are a valid `ifreq`, which outlives the calls, and the file is open.
     let is_set = unsafe {
         let mut request: libc::ifreq = std::mem::zeroed();
