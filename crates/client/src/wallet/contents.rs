@@ -8,7 +8,7 @@ use shelf_format::{PassKey, StripeName};
 use shelf_net::{
     identity::ServerId,
     records::State,
-    token::{Fingerprint, KeyId, Period},
+    token::{Fingerprint, KeyId, Period, Salt},
 };
 use zeroize::Zeroizing;
 
@@ -49,6 +49,9 @@ pub struct Slot {
     /// One for each of the batch's signers.
     pub signatures: Vec<Bytes>,
     pub usage: Usage,
+    /// `None` while it is fresh, and if version 0.3 offered it. It is saved as a record of its own.
+    #[serde(skip)]
+    pub salt: Option<Salt>,
 }
 
 /// How far a token has been used.
@@ -91,6 +94,7 @@ pub enum Record {
     /// Version 0.3 wrote none. Its batches belong to the pass of the accounts beside them.
     Owner(u32, PassKey),
     View(Period, ServerId, Vec<Fingerprint>),
+    Salt(Place, Salt),
 }
 
 impl Tag {
@@ -119,7 +123,7 @@ impl Usage {
 
 impl Slot {
     pub fn new(seed: [u8; 32], usage: Usage) -> Self {
-        Self { seed: seed.into(), signatures: Vec::new(), usage }
+        Self { seed: seed.into(), signatures: Vec::new(), usage, salt: None }
     }
 }
 
@@ -177,6 +181,14 @@ impl Contents {
         }
     }
 
+    /// Changes a token, unless it has been erased.
+    fn edit(&mut self, (batch, index): Place, change: impl FnOnce(&mut Slot)) {
+        let slot = self.batches.get_mut(&batch).and_then(|it| it.tokens.get_mut(index));
+        if let Some(slot) = slot.filter(|slot| !slot.usage.is_erased()) {
+            change(slot);
+        }
+    }
+
     pub(super) fn forget_before(&mut self, oldest: Period) {
         self.batches.retain(|_, batch| batch.period >= oldest);
         self.accounts.retain(|_, account| account.period >= oldest);
@@ -203,12 +215,8 @@ impl State for Contents {
                     slot.signatures.extend((!slot.usage.is_erased()).then_some(signature));
                 }
             }
-            Record::Used((batch, index), usage) => {
-                let slot = self.batches.get_mut(&batch).and_then(|it| it.tokens.get_mut(index));
-                if let Some(slot) = slot.filter(|slot| !slot.usage.is_erased()) {
-                    slot.usage = usage;
-                }
-            }
+            Record::Used(place, usage) => self.edit(place, |slot| slot.usage = usage),
+            Record::Salt(place, salt) => self.edit(place, |slot| slot.salt = Some(salt)),
             Record::Account(signer, account) => {
                 for batch in self.batches.values_mut().filter(|it| it.period == account.period) {
                     batch.owner.get_or_insert(account.pass);
@@ -226,7 +234,11 @@ impl State for Contents {
         let views =
             self.views.iter().map(|((period, id), it)| Record::View(*period, *id, it.clone()));
         let owners = owners.map(|(number, pass)| Record::Owner(number, pass));
-        batches.chain(owners).chain(accounts).chain(views).collect()
+        let salts = self.batches.iter().flat_map(|(number, batch)| {
+            let slots = batch.tokens.iter().enumerate();
+            slots.filter_map(|(index, slot)| Some(Record::Salt((*number, index), slot.salt?)))
+        });
+        batches.chain(owners).chain(salts).chain(accounts).chain(views).collect()
     }
 }
 
@@ -270,5 +282,18 @@ mod tests {
         assert_eq!(sizes(&contents), [vec![3, 1], vec![2]]);
         contents.split_batches(2);
         assert_eq!(sizes(&read(contents.records())), [vec![2, 1, 1], vec![2]]);
+    }
+
+    #[test]
+    fn a_salt_stays_with_its_token_until_that_is_erased() {
+        let salts = |contents: &Contents| {
+            let batches = read(contents.records()).batches.into_values();
+            Vec::from_iter(batches.flat_map(|it| it.tokens).map(|slot| slot.salt))
+        };
+        let mut contents = read(vec![batch(0, 3), Record::Salt((0, 2), [7; 16])]);
+        contents.split_batches(2);
+        assert_eq!(salts(&contents), [None, None, Some([7; 16])]);
+        contents.erase(|| [0; 32], |_, _| Some(Usage::Erased));
+        assert_eq!(salts(&contents), [None; 3]);
     }
 }

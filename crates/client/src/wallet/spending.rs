@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use rand::seq::{IteratorRandom, SliceRandom};
 use shelf_format::{Pass, StripeName};
-use shelf_net::token::Token;
+use shelf_net::token::{Payment, Token, subject};
 use tokio::time::Instant;
 
 use super::{
@@ -33,7 +33,7 @@ pub struct Offer<'a> {
     /// Before this offer.
     usage: Usage,
     /// What to send.
-    pub token: Token,
+    pub payment: Payment,
 }
 
 impl Wallet {
@@ -69,10 +69,18 @@ impl Wallet {
                 continue;
             }
             self.in_use.lock().insert(place);
-            let token = self.make_out(&holdings, place, name);
-            let offer = Offer { wallet: self, place, tag, usage, token };
+            let new_salt = (usage == Usage::Fresh).then(|| self.host().random());
+            let salt = new_salt.or(holdings.contents.batches[&place.0].tokens[place.1].salt);
+            let token = self.make_out(&holdings, place, &subject(name, salt));
+            let payment = match salt {
+                Some(salt) => Payment::SaltedToken(token, salt),
+                None => Payment::Token(token),
+            };
+            let offer = Offer { wallet: self, place, tag, usage, payment };
             if usage.tag() != Some(tag) {
-                self.record(&mut saved, vec![Record::Used(place, Usage::Offered(tag))]).await?;
+                let mut records = Vec::from_iter(new_salt.map(|salt| Record::Salt(place, salt)));
+                records.push(Record::Used(place, Usage::Offered(tag)));
+                self.record(&mut saved, records).await?;
             }
             return Ok(offer);
         }
@@ -109,7 +117,7 @@ impl Wallet {
 
     /// Shows a random majority of the signatures, since the full set would mark one wallet's tokens.
     /// A key that the other stewards have not confirmed is shown only if there are too few others.
-    fn make_out(&self, holdings: &Holdings, place: Place, name: &StripeName) -> Token {
+    fn make_out(&self, holdings: &Holdings, place: Place, subject: &StripeName) -> Token {
         let batch = &holdings.contents.batches[&place.0];
         let slot = &batch.tokens[place.1];
         let all = batch.signers.iter().copied().zip(slot.signatures.iter().cloned());
@@ -119,7 +127,11 @@ impl Wallet {
         signatures.sort_by_key(|(id, _)| !holdings.confirmed.contains(id));
         signatures.truncate(holdings.issuers.majority);
         signatures.sort();
-        Token { period: batch.period, stamp: Pass::from_seed(*slot.seed).stamp(name), signatures }
+        Token {
+            period: batch.period,
+            stamp: Pass::from_seed(*slot.seed).stamp(subject),
+            signatures,
+        }
     }
 
     /// If the disk refuses, the file is written again as soon as it can be.

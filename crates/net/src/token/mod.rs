@@ -30,14 +30,30 @@ pub const TOKEN_BYTES: u64 = STRIPE_DATA_BYTES as u64;
 pub enum Payment {
     /// By a pass that has no limit.
     Unlimited(Stamp),
+    /// As version 0.3 offers a token.
     Token(Token),
+    SaltedToken(Token, Salt),
+}
+
+/// Drawn when a token is first offered, and erased with it.
+///
+/// Witnesses sign again for what a token has paid for. Without a salt, anyone with an older copy of
+/// the wallet could therefore ask them whether it has paid for a given stripe.
+pub type Salt = [u8; 16];
+
+/// What the key of a token signs, to pay for `name`.
+pub fn subject(name: &StripeName, salt: Option<Salt>) -> StripeName {
+    let salted = |salt: Salt| {
+        blake3::derive_key("lanternshelf 4 salted name", &[&name.0[..], &salt].concat())
+    };
+    salt.map(salted).map_or(*name, StripeName)
 }
 
 /// A token, as it is spent on one stripe.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Token {
     pub period: Period,
-    /// The token's own key, and its signature on the stripe's name. A courier that sees it
+    /// The token's own key, and its signature on the stripe's [`subject`]. A courier that sees it
     /// therefore cannot spend it on another stripe.
     pub stamp: Stamp,
     /// Stewards' signatures on that key, in ascending order of key id.
@@ -45,13 +61,13 @@ pub struct Token {
 }
 
 impl Token {
-    /// Whether it was made out for `name`, and a majority of today's stewards issued it.
-    pub fn is_genuine(&self, roster: &Roster, name: &StripeName) -> bool {
+    /// Whether it was made out for `subject`, and a majority of today's stewards issued it.
+    pub fn is_genuine(&self, roster: &Roster, subject: &StripeName) -> bool {
         let is_signed_by = |issuer: &&Issuer| {
             let signature = self.signatures.iter().find(|(id, _)| *id == issuer.key_id());
             signature.is_some_and(|(_, it)| issuer.keys.tokens.signed(&self.stamp.pass, it))
         };
-        self.stamp.covers(name)
+        self.stamp.covers(subject)
             && Issuer::all(roster, self.period).iter().filter(is_signed_by).count()
                 >= majority(roster)
     }

@@ -18,7 +18,7 @@ use shelf_net::{
     rpc::{Call, Router},
     seats::SeatsId,
     token::{
-        Token,
+        Salt, Token, subject,
         witness::{Spending, TokenId},
     },
 };
@@ -32,6 +32,7 @@ use crate::{Node, seats::Handover};
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Spend {
     pub name: StripeName,
+    pub salt: Option<Salt>,
     pub token: Token,
     /// The token's witnesses, as the caller sees them.
     pub seats: SeatsId,
@@ -80,18 +81,19 @@ impl Spend {
 impl Witness {
     async fn spend(self: Arc<Self>, spend: Spend) -> Result<Signature, SpendRefusal> {
         let Node { directory, host, identity, .. } = &*self.node;
-        let (Spend { name, token, seats }, spending) = (&spend, spend.spending());
+        let (Spend { name, salt, token, seats }, spending) = (&spend, spend.spending());
+        let subject = subject(name, *salt);
         let require_seat = || {
             let own = self.handover.seats(spending.token.group());
             own.filter(|own| own.id() == *seats).ok_or(SpendRefusal::NotReady)
         };
         require_seat()?;
         if !token.period.is_spendable_at(host.unix_time())
-            || !token.is_genuine(&directory.current(), name)
+            || !token.is_genuine(&directory.current(), &subject)
         {
             return Err(SpendRefusal::BadToken);
         }
-        self.spent.spend(spending.token, Entry::new(token, name)).await?;
+        self.spent.spend(spending.token, Entry::new(token, &subject)).await?;
         require_seat()?;
         Ok(spending.sign(identity))
     }

@@ -7,7 +7,7 @@ use shelf_net::{
     errand::Refusal,
     host::Pool,
     token::{
-        Payment, Token,
+        Payment, Salt, Token, subject,
         witness::{TokenId, Voucher},
     },
 };
@@ -30,20 +30,28 @@ pub async fn redeem(
             let is_good = voucher.covers(&node.directory.current(), name);
             is_good.then_some(voucher).ok_or(Refusal::BadPass)
         }
-        Payment::Token(token) => spend(node, name, token).await,
+        Payment::Token(token) => spend(node, name, token, None).await,
+        Payment::SaltedToken(token, salt) => spend(node, name, token, Some(salt)).await,
     }
 }
 
-async fn spend(node: &Arc<Node>, name: &StripeName, token: Token) -> Result<Voucher, Refusal> {
+async fn spend(
+    node: &Arc<Node>,
+    name: &StripeName,
+    token: Token,
+    salt: Option<Salt>,
+) -> Result<Voucher, Refusal> {
     let (roster, id) = (node.directory.current(), TokenId::of(&token.stamp.pass));
     roster.require_switched_over().map_err(|_| Refusal::Busy)?;
     // Checked here too, so that a false token costs the fleet no call.
-    if !token.period.is_spendable_at(node.host.unix_time()) || !token.is_genuine(&roster, name) {
+    if !token.period.is_spendable_at(node.host.unix_time())
+        || !token.is_genuine(&roster, &subject(name, salt))
+    {
         return Err(Refusal::BadPass);
     }
     let witnesses = id.witnesses(&roster);
     let (quorum, all) = (witnesses.quorum(), witnesses.members());
-    let spend = Arc::new(Spend { name: *name, token, seats: witnesses.id() });
+    let spend = Arc::new(Spend { name: *name, salt, token, seats: witnesses.id() });
     let (replies, mut inbox) = mpsc::channel(all.len().max(1));
     for witness in all.iter().map(|member| member.contact) {
         let (caller, spend, replies) = (node.clone(), spend.clone(), replies.clone());

@@ -18,8 +18,8 @@ const PAGE_ENTRIES: usize = 4096;
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub period: Period,
-    /// A hash of the stripe's name under the token's key, which is not kept. So the table names no
-    /// stripe. `None` if witnesses disagree.
+    /// A hash of the stripe's salted name under the token's key. Neither is kept, so the table names
+    /// no stripe. `None` if witnesses disagree.
     stripe: Option<[u8; 16]>,
 }
 
@@ -43,8 +43,8 @@ pub struct Changes {
 }
 
 impl Entry {
-    pub fn new(token: &Token, name: &StripeName) -> Self {
-        let hash = blake3::keyed_hash(&token.stamp.pass.0.0, &name.0);
+    pub fn new(token: &Token, subject: &StripeName) -> Self {
+        let hash = blake3::keyed_hash(&token.stamp.pass.0.0, &subject.0);
         Self { period: token.period, stripe: hash.as_bytes().first_chunk().copied() }
     }
 }

@@ -10,6 +10,7 @@ use shelf_net::{
     errand::{Errand, Refusal},
     records::RecordFile,
     roster::House,
+    token::{Payment, Token},
     wire,
 };
 use shelf_sim::{Plan, World, cluster::Lie};
@@ -61,6 +62,39 @@ fn each_pass_of_a_home_keeps_its_own_tokens() {
         let home = Home::open(&cluster, &first, home.stop()).await;
         assert_eq!((home.wallet().balance().allowance, home.warnings()), (5, String::new()));
         assert_eq!(home.spend_all(&cluster).await, 4);
+    });
+}
+
+#[test]
+fn an_older_copy_of_a_home_cannot_ask_what_its_tokens_paid_for() {
+    World::run(1, async |world| {
+        let cluster = Cluster::start(&world, Plan::default());
+        let home = Home::new(&cluster, &new_pass(&cluster, 1).await).await;
+        let (backup, stored) = (home.file.lock().clone(), Arc::new(Mutex::new(None)));
+        let seen = stored.clone();
+        let spy: Lie = Arc::new(move |honest, errand| {
+            if let Errand::Store { name, payment, .. } = &errand {
+                *seen.lock() = Some((*name, payment.clone()));
+            }
+            async move { honest.answer(errand).await }.boxed()
+        });
+        cluster.house(House::Courier).for_each(|it| it.set_courier_lie(Some(spy.clone())));
+        home.memo(&cluster).await.unwrap();
+        let (name, payment) = stored.lock().take().unwrap();
+        let Payment::SaltedToken(token, salt) = payment.clone() else { panic!("it has no salt") };
+        assert!([&backup, &home.stop()].iter().all(|file| file.windows(16).all(|it| it != salt)));
+
+        let mut keys = backup.windows(32).map(|seed| Pass::from_seed(seed.try_into().unwrap()));
+        let key = keys.find(|key| key.key() == token.stamp.pass).unwrap();
+        let courier = cluster.courier();
+        for name in [name, StripeName([0; 32])] {
+            let payment = Payment::Token(Token { stamp: key.stamp(&name), ..token.clone() });
+            assert_eq!(courier.answer(Errand::Pay { name, payment }).await, Err(Refusal::Spent));
+        }
+        // A courier that changes the salt spends nothing, and the true one may be repeated.
+        let altered = Errand::Pay { name, payment: Payment::SaltedToken(token, [0; 16]) };
+        assert_eq!(courier.answer(altered).await, Err(Refusal::BadPass));
+        assert!(courier.answer(Errand::Pay { name, payment }).await.is_ok());
     });
 }
 

@@ -62,7 +62,7 @@ fn eavesdrop(cluster: &Cluster) -> Arc<Mutex<Seen>> {
                     own.extend(request.blinded.into_iter().chain(signatures));
                     log.draws += 1;
                 }
-                (Errand::Store { name, payment: Payment::Token(token), .. }, _) => {
+                (Errand::Store { name, payment: Payment::SaltedToken(token, _), .. }, _) => {
                     log.tokens.insert(name, token);
                 }
                 _ => {}

@@ -39,8 +39,12 @@ impl<'a> Spender<'a> {
     async fn ask(&self, (key, token): &(Pass, Token), stripe: u8, to: &Member) -> Option<Answer> {
         let name = StripeName([stripe; 32]);
         let seats = TokenId::of(&key.key()).witnesses(&self.0.roster()).id();
-        let spend =
-            Spend { name, seats, token: Token { stamp: key.stamp(&name), ..token.clone() } };
+        let spend = Spend {
+            name,
+            salt: None,
+            seats,
+            token: Token { stamp: key.stamp(&name), ..token.clone() },
+        };
         let reply = self.0.peers.call(&to.contact, &spend, SECOND / 2).await.ok()?;
         Some(reply.map(drop))
     }

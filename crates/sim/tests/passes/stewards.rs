@@ -292,7 +292,7 @@ fn a_key_that_a_steward_shows_to_one_reporter_alone_is_noticed_and_never_shown_t
         let shown = Arc::new(Mutex::new(BTreeSet::new()));
         let log = shown.clone();
         let accomplice: Lie = Arc::new(move |honest, errand| {
-            if let Errand::Store { payment: Payment::Token(token), .. } = &errand {
+            if let Errand::Store { payment: Payment::SaltedToken(token, _), .. } = &errand {
                 log.lock().extend(token.signatures.iter().map(|(key, _)| *key));
             }
             let peers = peers.clone();

@@ -112,6 +112,7 @@ impl<'a> Thief<'a> {
                 let name = stripe.name();
                 let spend = Spend {
                     name,
+                    salt: None,
                     seats,
                     token: Token { stamp: key.stamp(&name), ..token.clone() },
                 };

@@ -118,7 +118,7 @@ impl Payer {
         };
         let mut offer = wallet.offer(&name, &alias, &[], may_stand_out).await?;
         let tries = session.tries_to_write().ending_at(BAD_TOKEN);
-        match send(Payment::Token(offer.token.clone()), tries).await {
+        match send(offer.payment.clone(), tries).await {
             Err(Trouble::Refused(refusal)) if BAD_TOKEN.contains(&refusal) => {}
             sent => return Ok(sent.map(|()| offer.paid())?.await?),
         }
@@ -135,7 +135,7 @@ impl Payer {
             }
             offer = wallet.offer(&name, &alias, &unwitnessed, may_stand_out).await?;
         }
-        send(Payment::Token(offer.token.clone()), session.tries_to_write()).await?;
+        send(offer.payment.clone(), session.tries_to_write()).await?;
         Ok(offer.paid().await?)
     }
 }
@@ -147,7 +147,7 @@ async fn try_token(
     name: StripeName,
     offer: &Offer<'_>,
 ) -> Result<Option<Refusal>, PublishError> {
-    let errand = Errand::Pay { name, payment: Payment::Token(offer.token.clone()) };
+    let errand = Errand::Pay { name, payment: offer.payment.clone() };
     let (mut tries, mut last, started) = (session.tries_to_write(), None, Instant::now());
     loop {
         let outcome = session.call(&errand, &tries.route()).await?;
