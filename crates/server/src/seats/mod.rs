@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use shelf_net::{
     host::Pool,
     placement::HOLDER_HOUSES,
-    roster::Roster,
+    roster::{Operator, Roster},
     rpc::Router,
     seats::{Group, Seats},
 };
@@ -58,7 +58,12 @@ pub trait Table: Send + Sync + 'static {
     fn page(&self, group: Group, after: Option<&Self::Entry>) -> Vec<Self::Entry>;
 
     /// Takes in another server's entries, which may be false. Says whether they are durable.
-    fn merge(&self, group: Group, entries: Vec<Self::Entry>) -> impl Future<Output = bool> + Send;
+    fn merge(
+        &self,
+        from: Operator,
+        group: Group,
+        entries: Vec<Self::Entry>,
+    ) -> impl Future<Output = bool> + Send;
 
     /// Says whether `histories`, and all entries, are durable. The histories must share the entries'
     /// disk, since a server that has one is trusted to have lost no entry.

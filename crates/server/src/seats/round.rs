@@ -221,7 +221,7 @@ impl<T: Table> Handover<T> {
             let Some(last) = page.last() else { return Some(true) };
             let Some(left) = limit.checked_sub(page.len() as u64) else { return Some(false) };
             (ask.after, limit) = (Some(last.clone()), left);
-            self.table.merge(group, page).await.then_some(())?;
+            self.table.merge(from.operator, group, page).await.then_some(())?;
         }
     }
 }

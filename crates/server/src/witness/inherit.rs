@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use shelf_net::{
-    identity::{Contact, ServerId},
+    identity::ServerId,
+    roster::Member,
     rpc::Call,
     seats::{Group, Seats},
     token::witness::TokenId,
@@ -41,12 +42,12 @@ pub(super) async fn until_switched_over(node: Arc<Node>, spent: Arc<SpendRegistr
         if roster.is_switched_over() {
             return;
         }
-        let mut shared = BTreeMap::<ServerId, (Contact, Vec<Group>)>::new();
+        let mut shared = BTreeMap::<ServerId, (Member, Vec<Group>)>::new();
         for group in Group::all().filter(|_| spent.is_in_use(&roster)) {
             let seats = Seats::of_admitted(&roster, group, OLD_WITNESSES);
             let others = seats.members().iter().filter(|it| it.id() != node.id);
             for other in others.filter(|_| seats.include(&node.id)) {
-                shared.entry(other.id()).or_insert((other.contact, Vec::new())).1.push(group);
+                shared.entry(other.id()).or_insert((*other, Vec::new())).1.push(group);
             }
         }
         join_all(shared.into_values().map(|(from, groups)| recall(&node, &spent, from, groups)))
@@ -58,14 +59,14 @@ pub(super) async fn until_switched_over(node: Arc<Node>, spent: Arc<SpendRegistr
 async fn recall(
     node: &Node,
     spent: &SpendRegistry,
-    from: Contact,
+    from: Member,
     groups: Vec<Group>,
 ) -> Option<()> {
     let mut recall = Recall { groups, from: TokenId([0; 16]) };
     for _ in 0..PAGES_MAX {
-        let (mut page, next) = node.peers.call(&from, &recall, PATIENCE).await.ok()??;
+        let (mut page, next) = node.peers.call(&from.contact, &recall, PATIENCE).await.ok()??;
         page.retain(|(id, _)| recall.groups.binary_search(&id.group()).is_ok());
-        spent.take_in(page).await.then_some(())?;
+        spent.take_in(from.operator, page).await.then_some(())?;
         recall.from = next?;
     }
     None

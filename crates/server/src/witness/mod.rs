@@ -2,6 +2,7 @@
 //!
 //! A token is on the disk before the witness signs, and [`crate::seats`] brings it to later seats.
 
+mod hearsay;
 mod inherit;
 mod lookup;
 mod redeem;

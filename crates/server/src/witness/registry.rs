@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use prometheus_client::{metrics::gauge::Gauge, registry::Registry};
 use serde::{Deserialize, Serialize};
 use shelf_net::{
-    roster::Roster,
+    roster::{Operator, Roster},
     seats::Group,
     token::{
         Period,
@@ -90,10 +90,10 @@ impl SpendRegistry {
     }
 
     /// Adds another witness's entries, and says whether they are on the disk.
-    pub async fn take_in(&self, mut entries: Vec<(TokenId, Entry)>) -> bool {
+    pub async fn take_in(&self, from: Operator, mut entries: Vec<(TokenId, Entry)>) -> bool {
         let newest = Period::at(self.node.host.unix_time()).next();
         entries.retain(|(_, entry)| entry.period <= newest);
-        let merged = self.edit(|spent| entries.into_iter().for_each(|it| spent.merge(it.0, it.1)));
+        let merged = self.edit(|spent| spent.hear(from, entries));
         self.save(Vec::new()).await && merged.is_some()
     }
 
@@ -125,9 +125,9 @@ impl Table for SpendRegistry {
         self.spent.lock().page(group, after.map(|(id, _)| *id))
     }
 
-    async fn merge(&self, group: Group, mut entries: Vec<Self::Entry>) -> bool {
+    async fn merge(&self, from: Operator, group: Group, mut entries: Vec<Self::Entry>) -> bool {
         entries.retain(|(id, _)| id.group() == group);
-        self.take_in(entries).await
+        self.take_in(from, entries).await
     }
 
     async fn save(&self, histories: Vec<History>) -> bool {

@@ -5,11 +5,13 @@ use std::{collections::BTreeMap, ops::Bound};
 use serde::{Deserialize, Serialize};
 use shelf_format::StripeName;
 use shelf_net::{
+    roster::Operator,
     seats::Group,
     token::{Period, Token, witness::TokenId},
     wire,
 };
 
+use super::hearsay::Hearsay;
 use crate::seats::Summary;
 
 const PAGE_ENTRIES: usize = 4096;
@@ -23,7 +25,7 @@ pub struct Entry {
     stripe: Option<[u8; 16]>,
 }
 
-/// Only stewards' allowances make it grow, and it forgets each period at its end.
+/// Only stewards' allowances, or two operators together, make it grow, and it forgets each period at its end.
 #[derive(Default)]
 pub struct SpentTokens {
     entries: BTreeMap<TokenId, Entry>,
@@ -31,6 +33,7 @@ pub struct SpentTokens {
     summaries: BTreeMap<Group, (u64, u128)>,
     forgotten_before: Option<Period>,
     changes: Changes,
+    hearsay: Hearsay,
 }
 
 /// What the disk does not know yet.
@@ -66,13 +69,29 @@ impl SpentTokens {
 
     /// Records `entry`, and says whether the token has paid for nothing else.
     pub fn spend(&mut self, id: TokenId, entry: Entry) -> bool {
+        if self.hearsay.contradicts(id, entry) {
+            return false;
+        }
         if !self.entries.contains_key(&id) {
             self.merge(id, entry);
         }
         self.entries.get(&id) == Some(&entry)
     }
 
-    /// Adds another witness's entry. If it disagrees with ours either may be a lie, and so the
+    /// Takes in another witness's entries. A token that is new to us needs a second operator's word.
+    pub fn hear(&mut self, from: Operator, entries: Vec<(TokenId, Entry)>) {
+        for (id, entry) in entries {
+            if let Some(other) =
+                self.entries.get(&id).copied().or_else(|| self.hearsay.hear(from, id, entry))
+            {
+                self.merge(id, other);
+                self.merge(id, entry);
+            }
+        }
+        self.hearsay.trim();
+    }
+
+    /// Adds an entry. If it disagrees with ours either may be a lie, and so the
     /// token then pays for nothing.
     pub fn merge(&mut self, id: TokenId, entry: Entry) {
         let old = self.entries.get(&id).copied();
@@ -94,6 +113,7 @@ impl SpentTokens {
             return;
         }
         self.forgotten_before = Some(oldest);
+        self.hearsay.forget_before(oldest);
         self.changes.added.retain(|(_, entry)| entry.period >= oldest);
         for (id, entry) in self.entries.extract_if(.., |_, entry| entry.period < oldest) {
             let (count, digest) = self.summaries.entry(id.group()).or_default();

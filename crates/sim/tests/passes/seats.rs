@@ -99,6 +99,48 @@ fn holders(cluster: &Cluster) -> Vec<&SimServer> {
     running.filter(|it| it.member.house != House::Guard).collect()
 }
 
+fn restart_with_made_up_tokens(holder: &SimServer, count: u32) {
+    let period = Period::at(holder.machine.host().unix_time());
+    let record = |n: u32| {
+        let id: [u8; 16] = *blake3::hash(&n.to_le_bytes()).as_bytes().first_chunk().unwrap();
+        wire::encode(&(0u8, id, period, Some(id))).into()
+    };
+    holder.kill();
+    holder.spent_disk.restore(Snapshot::blank(64 << 20));
+    let mut records = Records::open(holder.spent_disk.clone(), &holder.store_key(), [0; 32]);
+    records.as_mut().unwrap().put((0..count).map(record).collect()).unwrap();
+    holder.restart();
+}
+
+#[test]
+fn one_witness_cannot_fill_the_others_disks_with_made_up_tokens() {
+    World::run(8, async |world| {
+        let cluster = Cluster::start(&world, plan(12));
+        let (spender, holders) = (Spender::new(&cluster, 1).await, holders(&cluster));
+        restart_with_made_up_tokens(holders[0], 6000);
+        for holder in &holders[1..] {
+            holder.restart();
+            sleep(2 * SECOND).await;
+        }
+        assert_eq!(spender.offer(1, Ok(())).await, holders.len());
+        assert!(holders[1..].iter().all(|it| it.metric("witness_spent_tokens") == 1.0));
+    });
+}
+
+#[test]
+fn a_token_stays_spent_when_only_one_who_signed_for_it_keeps_its_disk() {
+    World::run(9, async |world| {
+        let cluster = Cluster::start(&world, plan(36));
+        let spender = Spender::new(&cluster, 1).await;
+        let wiped = &spender.spend_quietly().await[1..];
+        wiped.iter().for_each(|it| it.wipe());
+        wiped.iter().for_each(|it| it.restart());
+        sleep(GRACE).await;
+        assert_eq!(spender.offer(2, Err(SpendRefusal::Spent)).await, 7);
+        assert_eq!(spender.offer(1, Ok(())).await, 7);
+    });
+}
+
 #[test]
 fn every_group_has_all_its_witnesses_after_three_waves_of_losses() {
     World::run(1, async |world| {
@@ -209,20 +251,9 @@ fn a_witness_with_an_empty_disk_catches_up_on_over_half_a_million_tokens() {
     const TOKENS: u32 = 530_000;
     World::run(6, async |world| {
         let cluster = Cluster::start(&world, plan(5));
-        let period = Period::at(cluster.servers[0].machine.host().unix_time());
-        let record = |n: u32| {
-            let id: [u8; 16] = *blake3::hash(&n.to_le_bytes()).as_bytes().first_chunk().unwrap();
-            wire::encode(&(0u8, id, period, Some(id))).into()
-        };
         let holders = holders(&cluster);
         for (index, holder) in holders.iter().enumerate() {
-            holder.kill();
-            holder.spent_disk.restore(Snapshot::blank(64 << 20));
-            let mut records =
-                Records::open(holder.spent_disk.clone(), &holder.store_key(), [0; 32]);
-            let tokens = (0..TOKENS).filter(|_| index > 0).map(record).collect();
-            records.as_mut().unwrap().put(tokens).unwrap();
-            holder.restart();
+            restart_with_made_up_tokens(holder, if index > 0 { TOKENS } else { 0 });
         }
         let spender = Spender::new(&cluster, 1).await;
         sleep(6 * GRACE).await;
