@@ -33,7 +33,7 @@ const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(300);
 const COLLECT_WAIT: Duration = Duration::from_secs(4);
 /// How long after its moment a tally is kept.
 const KEPT_FOR: Duration = Duration::from_secs(60);
-/// Proposals and tallies that are held. Past this, the feed that has the most makes way.
+/// Proposals and tallies that are held. Past this, some make way.
 const HELD_MAX: usize = 1024;
 /// Votes wait for disks, on the connections that reads need too.
 const RUNNING_MAX: usize = 32;
@@ -131,11 +131,10 @@ impl Forwarder {
         let wait = wait.filter(|it| *it <= 2 * (editions.moment_gap() + LEAD_MAX));
         let wait = wait.filter(|_| editions.next_moment(moment) == moment).ok_or(Refusal::Busy)?;
         if held.len() >= HELD_MAX {
-            let mut counts = BTreeMap::<_, usize>::new();
-            held.values().for_each(|it| *counts.entry(it.feed).or_default() += 1);
-            let most = counts.into_iter().max_by_key(|(id, count)| (*count, *id == feed));
-            let most = most.map(|(id, _)| id).filter(|id| *id != feed).ok_or(Refusal::Busy)?;
-            let evicted = held.iter().find(|(_, it)| it.feed == most).map(|(nonce, _)| *nonce);
+            let (feeds, board) = (held.values().map(|it| it.feed), self.node.board.lock());
+            let loser = makes_way(feeds, feed, |it| board.knows(it)).ok_or(Refusal::Busy)?;
+            drop(board);
+            let evicted = held.iter().find(|(_, it)| it.feed == loser).map(|(nonce, _)| *nonce);
             evicted.and_then(|nonce| held.remove(&nonce));
         }
         let (node, running) = (self.node.clone(), self.running.clone());
@@ -149,6 +148,20 @@ impl Forwarder {
         held.insert(nonce, Held { feed, until, answer, _task: task });
         Ok(())
     }
+}
+
+/// The feed that gives up a place for `newcomer`, which is the one with the most. Feeds that the
+/// network does not know go first, since making them up costs nothing.
+fn makes_way(
+    held: impl Iterator<Item = FeedId>,
+    newcomer: FeedId,
+    is_known: impl Fn(&FeedId) -> bool,
+) -> Option<FeedId> {
+    let mut counts = BTreeMap::from([(newcomer, 1usize)]);
+    held.for_each(|feed| *counts.entry(feed).or_default() += 1);
+    let first =
+        counts.into_iter().max_by_key(|(id, count)| (!is_known(id), *count, *id != newcomer));
+    first.map(|(id, _)| id).filter(|id| *id != newcomer)
 }
 
 async fn forward(node: &Node, proposal: Proposal) -> Answer {
@@ -202,5 +215,23 @@ async fn gather(
         true => Ok(counts[1] >= quorum),
         false if bad_pass + quorum > voters.members().len() => Err(Refusal::BadPass),
         false => Err(Refusal::Unreachable),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn made_up_feeds_make_way_before_known_ones_and_then_the_feed_with_the_most() {
+        let loser = |held: &[u8], newcomer| {
+            let (feed, is_known) = (|it| FeedId([it; 16]), |it: &FeedId| it.0[0] >= 100);
+            makes_way(held.iter().copied().map(feed), feed(newcomer), is_known).map(|it| it.0[0])
+        };
+        assert_eq!(loser(&[1, 2, 200, 200], 3), Some(2));
+        assert_eq!(loser(&[1, 200, 200], 100), Some(1));
+        assert_eq!(loser(&[100, 200], 3), None);
+        assert_eq!(loser(&[100, 100, 200], 150), Some(100));
+        assert_eq!(loser(&[100, 100, 200], 100), None);
     }
 }
