@@ -25,6 +25,10 @@ fn old_network(world: &World, servers: usize) -> Cluster {
     cluster
 }
 
+fn has_as_upgraded(roster: &Roster, server: &SimServer) -> bool {
+    roster.is_switched_over() && roster.member(&server.id()).is_some()
+}
+
 fn roster(cluster: &Cluster) -> std::sync::Arc<Roster> {
     cluster.servers[29].directory().current()
 }
@@ -40,11 +44,11 @@ fn a_network_switches_over_when_its_last_server_is_upgraded_and_a_late_old_one_s
         for server in rest {
             sleep(SECOND).await;
             assert!(roster(&cluster).require_switched_over().is_err());
-            assert!(!roster(&cluster).is_upgraded(&rest[0].id()));
+            assert!(!has_as_upgraded(&roster(&cluster), &rest[0]));
             server.restart();
         }
         sleep(3 * SECOND).await;
-        assert!(rest.iter().all(|it| it.directory().current().is_upgraded(&rest[0].id())));
+        assert!(rest.iter().all(|it| has_as_upgraded(&it.directory().current(), &rest[0])));
 
         restart_old(late);
         cluster.stewards.iter().for_each(|it| it.restart());
@@ -55,7 +59,7 @@ fn a_network_switches_over_when_its_last_server_is_upgraded_and_a_late_old_one_s
         assert!(cluster.stewards[0].directory().lists().iter().all(|it| it.is_switched_over()));
         late.restart();
         sleep(GRACE).await;
-        assert!(roster(&cluster).is_upgraded(&late.id()));
+        assert!(has_as_upgraded(&roster(&cluster), late));
         restart_old(late);
         sleep(3 * SECOND).await;
         assert_eq!(roster(&cluster).standing(&late.id()), Standing::Silent);

@@ -7,7 +7,6 @@
 use shelf_format::{PassKey, signing::PublicKey};
 
 use super::{Draft, DraftError, PassState, Roster, SignedList, list::Notes};
-use crate::identity::ServerId;
 
 const MARK: PassKey = PassKey(PublicKey(*b"lanternshelf rules of version 04"));
 
@@ -29,11 +28,6 @@ impl Roster {
     /// The check before a write whose rules changed in 0.4.
     pub fn require_switched_over(&self) -> Result<(), NotSwitchedOver> {
         self.switched_over.then_some(()).ok_or(NotSwitchedOver)
-    }
-
-    /// Whether `server` is known to take the frames, lanes, errands and calls that 0.4 added.
-    pub fn is_upgraded(&self, server: &ServerId) -> bool {
-        self.switched_over && self.member(server).is_some()
     }
 }
 
