@@ -259,11 +259,17 @@ fn a_keeper_of_promises_that_refuses_all_stops_no_publish() {
             let cluster = with_room(&world, 12, 10 * MB, 20);
             let roster = cluster.servers[0].directory().current();
             let keeper = cluster.server(&Placement::of(roster.ring(), 0).holders()[rank].id());
+            let refused = Arc::new(Mutex::new(0));
             keeper.restart_answering(|_, router| {
-                router.route::<Promise>(|_, _| std::future::ready(Err(Refusal::Full)));
+                let refused = refused.clone();
+                router.route::<Promise>(move |_, it: Promise| {
+                    *refused.lock() += u32::from(it.request.stripes > 0);
+                    std::future::ready(Err(Refusal::Full))
+                });
             });
             // Enough to make the room contested, so that the keepers are asked.
             cluster.publish(&world.random_bytes(3 * MB)).await.unwrap();
+            assert!(*refused.lock() > 0);
         });
     }
 }

@@ -9,10 +9,11 @@ use shelf_format::{
     feed::{Ballot, Link, Notice, Pointer},
 };
 use shelf_net::{
+    checklist::{Checklist, part_of},
     errand::{Errand, Refusal},
     lane::Lane,
-    notices::{FeedErrand, subject},
-    proposals::{Outcome, PostErrand, Step},
+    notices::{FeedErrand, News, Since, subject},
+    proposals::{Outcome, PEEK, PostErrand, Step},
     roster::House,
     rpc::Call,
     wire,
@@ -106,18 +107,40 @@ fn no_client_is_shown_a_notice_before_its_edition_and_no_guard_hears_of_it() {
         let (cluster, feed) = (start(&world, 60), new_feed(&world, "Lantern"));
         let reporter = User::reporter(&cluster, Lane::Desk).await;
         let key = reporter.publish(&world, 1000).await;
+        let guards = Vec::from_iter(cluster.house(House::Guard).map(|it| it.machine.id()));
+        let feed_key = wire::encode(&feed.author(b""))[..32].to_vec();
+        let told_guards = world.record(move |it| {
+            guards.contains(&it.to) && it.bytes.windows(32).any(|bytes| *bytes == feed_key)
+        });
         let hand = ByHand::new(&cluster, &feed);
         sleep(SECOND * hand.editions.next(hand.now().as_secs()) as u32 - hand.now()).await;
         let posted = reporter.post(&feed, "First", &key).await;
         sleep(SECOND * posted.edition as u32 - reporter.now() - SECOND / 2).await;
-        let is_shown = async || {
-            let lookup = Errand::Feed(FeedErrand::Lookup(feed.address().id()));
-            let answer = reporter.client.carrier().flow().call(lookup, Default::default()).await;
-            wire::decode::<Option<Notice>>(&answer.unwrap().bytes).unwrap().is_some()
+        let (carrier, id) = (reporter.client.carrier(), feed.address().id());
+        let ask = async |errand| {
+            carrier.flow().call(Errand::Feed(errand), Default::default()).await.unwrap().bytes
         };
-        assert!(!is_shown().await);
+        let shown = async || {
+            let (found, news, list, newest) = futures::join!(
+                ask(FeedErrand::Lookup(id)),
+                ask(FeedErrand::News(Since::SecondsAgo(80))),
+                ask(FeedErrand::Checklist(part_of(id))),
+                ask(FeedErrand::Propose(PostErrand::Peek(feed.author(PEEK)))),
+            );
+            let newest = wire::decode::<Option<Notice>>(&newest).unwrap().unwrap();
+            [
+                wire::decode::<Option<Notice>>(&found).unwrap().is_some(),
+                !wire::decode::<News>(&news).unwrap().notices.is_empty(),
+                wire::decode::<Checklist>(&list).unwrap().contains(&newest.digest()),
+            ]
+        };
+        assert_eq!(shown().await, [false; 3]);
         sleep(SECOND).await;
-        assert!(is_shown().await);
+        assert_eq!(shown().await[..2], [true; 2]);
+        // A courier gives the same checklist for so long.
+        sleep(20 * SECOND).await;
+        assert_eq!(shown().await, [true; 3]);
+        assert!(told_guards.take().is_empty());
         for server in &cluster.servers {
             let expected = f64::from(server.member.house != House::Guard);
             assert_eq!(server.metric("feeds"), expected);
@@ -231,7 +254,9 @@ fn a_flood_of_proposals_holds_up_no_read() {
             world.elapsed() - started
         };
         let (votes, waited) = futures::join!(flood, read);
-        assert!(votes.iter().any(Result::is_ok) && waited < SECOND, "{waited:?}");
+        // A courier runs 32 at once, and a tally is awaited for as long as nine such rounds take.
+        let answered = votes.iter().filter(|it| it.is_ok()).count();
+        assert!(answered >= 256 && waited < SECOND, "{answered}, {waited:?}");
     });
 }
 
