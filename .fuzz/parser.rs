@@ -1,4 +1,4 @@
-//! Fuzzes the parser that `SHELF_TARGET` names. `docs/simulator.md` has the commands.
+//! Fuzzes the parser that `SHELF_TARGET` names. `docs/reference/simulator.md` has the commands.
 
 #![no_main]
 

@@ -4,7 +4,7 @@ Commit `8d6a7f9` is the first that publishes and fetches from start to finish on
 the first with `lanternshelf bench`. Later speed work compares with it.
 
 One run of each, release build, on a shared 32-core virtual machine with other work on it (load
-average 35 to 100), so CPU figures are on the high side. The method is in `docs/testing.md`.
+average 35 to 100), so CPU figures are on the high side. The method is in `docs/reference/testing.md`.
 
 | `lanternshelf bench ...` | Fetches (failed) | Added wait p50 / p99 / worst, s | Plain wait p50 / p99, s | CPU, ms per reader-second | Sent, KB per reader-second |
 |---|---|---|---|---|---|
@@ -59,7 +59,7 @@ gives its readers no pass.
 
 ## Version 0.2 against 0.1
 
-Three alternating runs of each, twice, on an otherwise idle 32-core AMD EPYC virtual machine. The setups are those of [performance.md](../docs/performance.md). No fetch failed.
+Three alternating runs of each, twice, on an otherwise idle 32-core AMD EPYC virtual machine. The setups are those of [performance.md](../docs/how-it-works/performance.md). No fetch failed.
 
 | | `8220ccf` | `b7fec49` | `8220ccf` | `008cdaf`, where work gives way |
 |---|---|---|---|---|

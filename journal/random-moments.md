@@ -133,7 +133,7 @@ retrying a key that cannot be found. It is its lane's only client, so its relay 
 
 Two logistic regressions and a random forest learn to tell idle from busy in 2 s windows, from sizes, gaps, phase against the tick, the pieces of a batch,
 acknowledgements and TCP windows, both ways, with nanosecond timestamps. Each run is scored by models that never saw it, and the best
-model is reported. An AUC of 0.5 is chance, and the limit is 0.55. The brackets are 95% intervals. [Protocol](../docs/protocol.md#departure-times) describes when packets
+model is reported. An AUC of 0.5 is chance, and the limit is 0.55. The brackets are 95% intervals. [Protocol](../docs/reference/protocol.md#departure-times) describes when packets
 leave. So that a shared core does not make them late, work offers up its processor between steps, once it has run for 100 µs.
 
 The table had 10,014 windows on `reader`, 10,934 on `desk` and 13,442 on `newsroom`, and 3,804 with frozen couriers. Three rounds give intervals of about ± 0.03.

@@ -1,6 +1,6 @@
 # The roster: small updates, a ring that a raid does not rebuild, stewards that doubt themselves
 
-Current figures are in `docs/roster.md`. This page says why the design is as it is. Only the chosen design was built; figures
+Current figures are in `docs/reference/roster.md`. This page says why the design is as it is. Only the chosen design was built; figures
 for the others are arithmetic, and marked so.
 
 ## Updates on a 500 B/s trickle

@@ -2,7 +2,7 @@
 
 The job: a disk that looks like noise and keeps no order (R14), survives torn writes, opens a million
 blocks in under 2 s, and indexes 8 million in a 4 GB server. Figures for today's code and their method
-are in [docs/storage.md](../docs/storage.md). All runs shared a 32-core machine with other builds.
+are in [docs/reference/storage.md](../docs/reference/storage.md). All runs shared a 32-core machine with other builds.
 
 ## A table that is only a cache
 

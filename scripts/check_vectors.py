@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A second implementation of docs/format.md, which must reproduce the pinned test vectors.
+"""A second implementation of docs/reference/format.md, which must reproduce the pinned test vectors.
 
 Needs: pip install blake3 cryptography
 """

@@ -45,7 +45,7 @@ LANE_RATES = {
     "newsroom": 8 << 20,
     "archive": 96 << 20,
 }
-# How long one feed's turn lasts, as docs/feeds.md gives it.
+# How long one feed's turn lasts, as docs/reference/feeds.md gives it.
 TURN_SECONDS = {"pocket": 105, "reader": 15, "desk": 30, "newsroom": 30}
 STRIPE_BYTES = 512 << 10
 FAST_SECONDS = 180

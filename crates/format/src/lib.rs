@@ -1,6 +1,6 @@
 //! Blocks, stripes, file keys and the layout of a published file.
 //!
-//! Everything here is pure computation. `docs/format.md` specifies the bytes.
+//! Everything here is pure computation. `docs/reference/format.md` specifies the bytes.
 
 pub mod block;
 mod erasure;

@@ -157,7 +157,7 @@ mod tests {
 
     #[test]
     fn sizes_are_those_of_the_protocol_document() {
-        let table = include_str!("../../../docs/protocol.md");
+        let table = include_str!("../../../docs/reference/protocol.md");
         for tier in Tier::ALL {
             let [up, down] = [Direction::Up, Direction::Down].map(|way| tier.beat(way));
             let (feeds, life) = (tier.feed_circuits(), tier.feed_life().as_secs_f32());

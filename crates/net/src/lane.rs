@@ -222,7 +222,7 @@ mod tests {
 
     #[test]
     fn sizes_are_those_of_the_protocol_document() {
-        let table = include_str!("../../../docs/protocol.md");
+        let table = include_str!("../../../docs/reference/protocol.md");
         for lane in Lane::ALL {
             let (links, tick) = (lane.links(), lane.tick().as_millis());
             let both = |size: fn(Lane, Direction) -> usize| {

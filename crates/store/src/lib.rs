@@ -1,6 +1,6 @@
 //! The noise-filled slot store that holds a server's blocks.
 //!
-//! `docs/storage.md` gives the format. Every call that touches the disk blocks.
+//! `docs/reference/storage.md` gives the format. Every call that touches the disk blocks.
 
 mod disk;
 mod index;

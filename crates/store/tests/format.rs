@@ -1,4 +1,4 @@
-//! Reads a store with nothing but `docs/storage.md`, which pins the format.
+//! Reads a store with nothing but `docs/reference/storage.md`, which pins the format.
 
 use std::{fs, sync::Arc};
 

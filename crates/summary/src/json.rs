@@ -1,4 +1,4 @@
-//! The summary for programs. `docs/identifying-details.md` describes its fields.
+//! The summary for programs. `docs/reference/identifying-details.md` describes its fields.
 
 use std::{
     cell::RefCell,

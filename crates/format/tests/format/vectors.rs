@@ -1,4 +1,4 @@
-//! The bytes of format version 1, which must never change. `docs/format.md` gives the inputs.
+//! The bytes of format version 1, which must never change. `docs/reference/format.md` gives the inputs.
 
 use std::fmt::Write;
 

@@ -1,6 +1,6 @@
 //! A disk of any size that keeps four bytes a slot, and makes up each page when it is read.
 //!
-//! Stripe `n` is grown from the number `n`. The pages follow `docs/storage.md`.
+//! Stripe `n` is grown from the number `n`. The pages follow `docs/reference/storage.md`.
 
 use std::{
     io,

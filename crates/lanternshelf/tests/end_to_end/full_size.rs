@@ -1,4 +1,4 @@
-//! The promises at full size, with their figures printed. See `docs/testing.md` for the command.
+//! The promises at full size, with their figures printed. See `docs/reference/testing.md` for the command.
 
 use std::{
     thread::{self, sleep},

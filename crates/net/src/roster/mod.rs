@@ -1,6 +1,6 @@
 //! Who belongs to the network: each steward signs a list, and the roster is what most lists say.
 //!
-//! `docs/roster.md` gives the exact formats.
+//! `docs/reference/roster.md` gives the exact formats.
 
 mod address;
 mod chain;

@@ -1,6 +1,6 @@
 //! Calls between servers and stewards, many at a time on one connection.
 //!
-//! [`Peers`] makes calls and [`Router`] answers them. `docs/calls.md` gives the bytes.
+//! [`Peers`] makes calls and [`Router`] answers them. `docs/reference/calls.md` gives the bytes.
 
 mod arrival;
 mod connection;

@@ -1,7 +1,7 @@
 //! One-use blind tokens, which ration publishing without naming the payer (R22).
 //!
 //! A token is a fresh signing key that a majority of the stewards have signed blind. It pays for
-//! one stripe by stamping its name. `docs/passes.md` gives the rules and the bytes.
+//! one stripe by stamping its name. `docs/reference/passes.md` gives the rules and the bytes.
 
 pub mod blind;
 pub mod draw;

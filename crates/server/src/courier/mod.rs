@@ -1,6 +1,6 @@
 //! The far end of a circuit: runs a client's errands against the holders.
 //!
-//! `docs/calls.md` specifies the errands.
+//! `docs/reference/calls.md` specifies the errands.
 
 mod cache;
 mod gather;

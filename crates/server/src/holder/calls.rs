@@ -1,4 +1,4 @@
-//! What couriers and other holders ask a holder. `docs/calls.md` describes each call.
+//! What couriers and other holders ask a holder. `docs/reference/calls.md` describes each call.
 
 use serde::{Deserialize, Serialize};
 use shelf_format::{Block, BlockAddress, StripeName};

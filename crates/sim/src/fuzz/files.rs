@@ -175,7 +175,7 @@ fn stack() -> Stack {
     Stack::new([1, 2, 3].map(|byte| StripeName([byte; 32]))).expect("the names differ")
 }
 
-/// Encrypts any head and returns its key, as a stranger would from `docs/format.md`.
+/// Encrypts any head and returns its key, as a stranger would from `docs/reference/format.md`.
 fn publish_head(head: &mut [u8]) -> String {
     let secret = blake3::derive_key("lanternshelf 1 head", head);
     UnboundCipherKey::new(&AES_256, &blake3::derive_key("lanternshelf 1 head key", &secret))

@@ -1,4 +1,4 @@
-//! Follows `docs/stewards.md` from nothing to a fetched file, with a process for every machine.
+//! Follows `docs/guides/stewards.md` from nothing to a fetched file, with a process for every machine.
 
 mod years;
 
