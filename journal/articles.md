@@ -27,3 +27,4 @@ Now the folder's list alone decides, at the price of fetching pictures that no a
 
 - Enter on an outside link opened the warning, and in Firefox the same key press closed it again.
 - Each path was first found by a search of the folder's list. With 5,000 links and 100,000 files that is billions of comparisons outside the worker's time limit, so the list is indexed once.
+- Limits on the parser did not protect the browser. A 1 MB table of spanning cells crashed Chromium's tab, and 100,000 accents on one letter froze it for 10 s on a loaded machine. Both are now bounded.

@@ -6,6 +6,7 @@
 mod direction;
 mod markdown;
 mod rebuild;
+mod tables;
 mod target;
 mod tree;
 mod worker;
@@ -26,6 +27,8 @@ pub const DEPTH_MAX: usize = 100;
 pub const NODES_MAX: usize = 200_000;
 /// Links, pictures, keys and addresses.
 pub const TARGETS_MAX: usize = 5000;
+/// Rows times columns, over all tables.
+pub const CELLS_MAX: usize = 1_000_000;
 
 /// What an article is written in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,6 +121,9 @@ pub enum Error {
     /// Past [`TARGETS_MAX`].
     #[error("this cannot be shown as an article: it has over {},000 links and pictures", TARGETS_MAX / 1000)]
     TooManyTargets,
+    /// Past [`CELLS_MAX`].
+    #[error("this cannot be shown as an article: its tables span over a million cells")]
+    TooManyCells,
     /// The worker ran out of time or memory.
     #[error("this is too complex to show as an article")]
     TooComplex,
@@ -136,5 +142,7 @@ pub fn parse(format: Format, source: &[u8]) -> Result<Article, Error> {
         Format::Markdown => markdown::to_html(&text).into(),
         Format::Html => text,
     };
-    Ok(Article { garbled, ..rebuild::article(&tree::parse(&html)?)? })
+    let article = rebuild::article(&tree::parse(&html)?)?;
+    tables::check(&article.parts)?;
+    Ok(Article { garbled, ..article })
 }

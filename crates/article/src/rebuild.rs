@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use html5ever::ns;
 use serde::de::{DeserializeOwned, value};
+use unicode_bidi::{BidiClass, bidi_class};
 
 use crate::{
     Article, Attributes, Error, Part, TARGETS_MAX, Tag, Target,
@@ -14,6 +15,8 @@ use crate::{
 /// A first heading with more letters than this before it heads a section, not the article.
 const LETTERS_BEFORE_TITLE_MAX: usize = 200;
 const LANGUAGE_BYTES_MAX: usize = 35;
+/// On one letter, as in Unicode's stream-safe text. A browser takes seconds to stack thousands.
+const ACCENTS_MAX: usize = 30;
 
 struct Builder<'a> {
     nodes: &'a [Node],
@@ -214,5 +217,12 @@ fn named<T: DeserializeOwned>(name: &str) -> Option<T> {
 /// The marks and isolates that right-to-left text needs stay.
 fn shown(text: &str) -> String {
     let is_code = |it: char| it.is_control() && !matches!(it, '\n' | '\t');
-    text.replace(|it| is_code(it) || matches!(it, '\u{202d}' | '\u{202e}'), "")
+    let kept = text.chars().filter(|it| !is_code(*it) && !matches!(it, '\u{202d}' | '\u{202e}'));
+    let mut accents = 0;
+    let is_within_limit = |it: &char| {
+        let joins = matches!(bidi_class(*it), BidiClass::NSM | BidiClass::BN);
+        accents = if joins { accents + 1 } else { 0 };
+        accents <= ACCENTS_MAX
+    };
+    kept.filter(is_within_limit).collect()
 }

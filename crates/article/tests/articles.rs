@@ -109,6 +109,16 @@ fn limits_hold_to_the_element() {
     assert_eq!(refusal(Html, "a", SOURCE_BYTES_MAX as usize + 1), Some(Error::TooLong));
 }
 
+#[test]
+fn nothing_small_makes_a_browser_lay_out_something_huge() {
+    let refusal = |rows: String| parse(Html, format!("<table>{rows}").as_bytes()).err();
+    assert_eq!(refusal("<tr><td rowspan=2>a<td>b<tr><td>c".repeat(500)), None);
+    assert_eq!(refusal("<tr><td colspan=255 rowspan=255>".repeat(99)), Some(Error::TooManyCells));
+    assert_eq!(refusal("<td>".repeat(1001) + &"<tr>".repeat(1000)), Some(Error::TooManyCells));
+    let stacked = |count| format!("a{}b", "\u{301}".repeat(count));
+    assert_eq!(outline(Html, &stacked(9999)), stacked(30));
+}
+
 #[cfg(unix)]
 #[tokio::test(start_paused = true)]
 async fn a_worker_that_hangs_dies_or_babbles_is_given_up() {
