@@ -23,6 +23,8 @@ from .stories import Feed, unfollow_all
 FRAME = query(".article iframe")
 INSIDE = f"{FRAME}?.contentDocument"
 TITLE = "The night shift"
+OUR_ATTRIBUTES = {"class", "dir", "lang", "role", "tabindex"}
+OUR_ATTRIBUTES |= {"alt", "src", "width", "height"}
 
 
 class Listener(socketserver.ThreadingTCPServer):
@@ -83,6 +85,8 @@ def reads(tab: Tab, selector: str, words: str = "") -> None:
 
 def click(tab: Tab, selector: str, words: str) -> None:
     reads(tab, selector, words)
+    # A picture that came in now would move what is aimed at.
+    tab.until("!" + saying(".absent", "not here yet"))
     point = tab.value(
         f"""((it) => {{
           it.scrollIntoView({{block: "center"}});
@@ -195,15 +199,7 @@ def a_hostile_article_runs_nothing_and_calls_nobody(desk: Desk) -> None:
                 for names in each(tab, "main *", "it.getAttributeNames()")
                 for it in names
             }
-            assert names <= {
-                "class",
-                "dir",
-                "lang",
-                "role",
-                "tabindex",
-                "alt",
-                "src",
-            }, names
+            assert names <= OUR_ATTRIBUTES, names
             assert each(tab, "[src]", "it.src.slice(0, 5)") == ["blob:"]
             assert not each(
                 tab,
@@ -250,11 +246,23 @@ def an_article_past_a_limit_is_refused_or_waits(desk: Desk) -> None:
     desk.write("limits/deep.html", b"<div>" * 5000)
     desk.write("limits/index.md", b"![](large.png)")
     desk.write("limits/bomb.md", b"![](bomb.png)")
+    lines = "".join(f"\n\nline {it}" for it in range(99))
+    desk.write("limits/long read.md", f"![](chart.png){lines}".encode())
+    desk.write("limits/chart.png", png(1200, 900))
     desk.write("limits/bomb.png", png(10_000, 6000))
     desk.write("limits/large.png", os.urandom(5_000_001))
     desk.write("limits/long.md", b"a" * 4_000_001)
     desk.look_up(desk.publish(desk.files / "limits"))
     tab.shows(".article button", "Fetch 1 picture (5 MB)")
+    tab.click("[aria-label='Read long read.md']")
+    tab.shows(".article button", " kB)")
+    line = saying("p", "line 50")
+    top = f"{FRAME}.getBoundingClientRect().y + {line}.getBoundingClientRect().y"
+    before = tab.value(
+        f"({query('.article button')}.click(), {line}.scrollIntoView(), {top})"
+    )
+    reads(tab, "img")
+    assert abs(tab.value(top) - before) < 2, "the picture moved the text"
     tab.click("[aria-label='Read bomb.md']")
     tab.shows(".article button", " kB)")
     tab.press(Keys.TAB, Keys.ENTER)
@@ -290,7 +298,8 @@ def a_reporter_previews_an_article(desk: Desk) -> None:
 
 def an_article_that_has_arrived_needs_no_network(desk: Desk) -> None:
     tab, feed = desk.tab, Feed(desk, "Harbour Post")
-    key = desk.publish(write_report(desk, "none", feed.address))
+    archive = desk.publish(desk.write("archive.txt", b"Not fetched ahead."))
+    key = desk.publish(write_report(desk, archive, feed.address))
     feed.command("post", "--title", "Quay 4", stdin=key)
     feed.follow()
     tab.shows("#stories .ready")
@@ -300,11 +309,18 @@ def an_article_that_has_arrived_needs_no_network(desk: Desk) -> None:
         reads(tab, "h1", TITLE)
         reads(tab, "button", "Following")
         tab.until(f"{inside('img')}[0]?.naturalWidth == 1200")
+        # The key in it does need the network, and the article stays while that is tried.
+        click(tab, "button", "Open")
+        reads(tab, "button", "Cancel")
+        tab.press(Keys.ENTER)
+        reads(tab, "button", "Open")
+        tab.press(Keys.ESCAPE)
+        tab.until("document.activeElement.ariaLabel == 'Open Quay 4'")
 
 
 SUITES = [
     Suite(
-        "desk",
+        "reader",
         [
             a_folder_opens_as_an_article_that_keys_can_read,
             a_hostile_article_runs_nothing_and_calls_nobody,

@@ -9,7 +9,7 @@ const ADDRESS_CHARS_MAX = 48;
 const ENDING_CHARS = 8;
 const LABEL_CHARS_MAX = 80;
 const OUTSIDE_WARNING =
-  "Lanternshelf does not open it. A visit would show that site, and whoever watches your connection, who you are and that you read this article. If you need it, use Tor Browser, and not right away.";
+  "Lanternshelf does not open it. A visit could show that site, and whoever watches your connection, who you are and that you read this article. If you need it, use Tor Browser, and not right away.";
 
 const aside = (className, text) => make("bdi", { className, dir: "ltr", lang: "en" }, text);
 

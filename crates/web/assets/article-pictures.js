@@ -49,7 +49,7 @@ export function gallery(place, { isHere, fewPictures }, signal) {
     const area = image && image.naturalWidth * image.naturalHeight;
     if (!image) fail("Picture not shown: it is damaged");
     else if (area > PIXELS_MAX || (pixels += area) > ALL_PIXELS_MAX) fail(PAST_LIMIT);
-    else for (const { element, description } of spots) Object.assign(element, { className: "" }).replaceChildren(Object.assign(image.cloneNode(), { alt: description }));
+    else spots.forEach((spot) => put(image, spot));
     return true;
   }
 
@@ -64,7 +64,7 @@ export function gallery(place, { isHere, fewPictures }, signal) {
     if (wanted.length === 0) return;
     const total = wanted.reduce((sum, { file }) => sum + file.size, 0);
     const accept = () => {
-      offer.nextElementSibling.focus();
+      offer.nextElementSibling.focus({ preventScroll: true });
       offer.hidden = true;
       load(wanted);
     };
@@ -81,6 +81,19 @@ export function gallery(place, { isHere, fewPictures }, signal) {
   }
 
   return { add, start, offer };
+}
+
+/** A picture that comes in above the screen does not push away the line that is being read. */
+function put(image, { element, description }) {
+  const { body, defaultView } = element.ownerDocument;
+  const frame = defaultView?.frameElement;
+  if (!frame) return;
+  const isAbove = frame.getBoundingClientRect().top + element.getBoundingClientRect().bottom < 0;
+  const [height, scrolled] = [body.offsetHeight, scrollY];
+  element.className = "";
+  element.replaceChildren(Object.assign(image.cloneNode(), { alt: description, width: image.naturalWidth, height: image.naturalHeight }));
+  frame.style.height = `${body.offsetHeight}px`;
+  if (isAbove) scrollTo(scrollX, scrolled + body.offsetHeight - height);
 }
 
 function obstacleTo({ kind, address, name, file, isPicture }) {

@@ -69,7 +69,9 @@ async function articleReader(file, { note, bar }, actions, signal) {
     await showArticle({ item: file.item }, file, note, actions, signal);
     // The article's title comes first.
     viewer.append(bar);
-    if (viewer.getBoundingClientRect().top < 0) viewer.scrollIntoView();
+    const { top } = viewer.getBoundingClientRect();
+    // Who posted it, and any correction, stay in view above it.
+    if (document.activeElement === viewer && (top < 0 || top > innerHeight * 0.6)) byId("item-name").scrollIntoView();
   } catch (error) {
     if (!(error instanceof Refused)) throw error;
     note.className = "notice";
