@@ -59,7 +59,7 @@ gives its readers no pass.
 
 ## Version 0.2 against 0.1
 
-Three alternating runs of each, twice, on an otherwise idle 32-core AMD EPYC virtual machine. The setups are those of [performance.md](../docs/how-it-works/performance.md). No fetch failed.
+Three alternating runs of each, twice, on an otherwise idle 32-core AMD EPYC virtual machine. The setups are those of [the later measurements](measurements-0.3.md#waits-and-costs). No fetch failed.
 
 | | `8220ccf` | `b7fec49` | `8220ccf` | `008cdaf`, where work gives way |
 |---|---|---|---|---|

@@ -96,3 +96,16 @@ It costs two round trips, on sparse networks only. With 60 readers among 300 ser
 - **A holder that is already frozen** is found out by the first read that meets it, and skipped by the next. That shows that some block of that holder was wanted.
 - **A holder** sees whether it was asked for the block or only about it, and it now hears of every read. It never sees a client.
 - The courier's own port is not modelled, and nothing here was measured on real sockets.
+
+## The detailed rules in 0.4
+
+The manual leaves these out, because a second implementation need not copy them.
+
+### What reply times show
+
+Readers share a cache (`cache` in `server.toml`), which keeps a block for 60 s from its last use. Timing it should not show what others read (R10), so:
+
+- For a cached block the courier runs the same search with `Has` in place of `Get`, and then waits as long as a recent block took to arrive.
+- After 6 hits a block is popular, and its holders are asked only once a minute. Ten times the readers of one story then make under twice the calls.
+- Reply times are rounded up to a multiple of 20 ms, and `NotFound` takes at least 400 ms.
+- A courier keeps a set of holders connected. A read from any other first waits as long as its connection took to open.

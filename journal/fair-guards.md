@@ -32,3 +32,41 @@ arrives each second and stays for 20, and half of them share the readers' addres
 One run of a debug build, on a shared 32-core virtual machine that other work kept busy. Times are the median, the 95th percentile and the worst.
 
 The simulator's test `guards` does the same where places, the guards' bandwidth or the middles' bandwidth runs out first. Its control is a newcomer at the flood's own address, who stays out.
+
+## The detailed rules in 0.4
+
+The manual leaves these out, because a second implementation need not copy them.
+
+### Rules
+
+A **source** is an IPv4 address or an IPv6 /48. Its **share** is the sum of its links' parts of the guard. Each link counts by its places or its bandwidth, whichever part is larger. Sources are kept in memory only.
+
+| When | Then |
+|---|---|
+| A newcomer does not fit, or has no circuit because a middle or courier is full | The source with the largest share loses an eighth of it, newest links first, and may add none for 30 s |
+| That source has an eighth of the guard or less | It loses nothing. That is about 300 readers on a 1 Gbit/s guard |
+| It has no more than twice what the newcomer's source would have | It loses nothing |
+| A new link is about to displace others | Its client first solves a puzzle: about 20 ms of one core, and up to 16 times that while more than ten are solved a second |
+| A source has over half of a guard that others use | It gets none of the reserve for clients whose own guard has failed |
+| Too many handshakes are unfinished | The source with most of them loses its oldest |
+
+The metrics `guard_puzzles` and `guard_links_displaced` count these.
+
+### Limits
+
+- Whoever shares an address with a flood shares its fate. Through Tor, each guard is reached on a circuit of its own.
+- Someone with many addresses can still fill a guard, and can cut a large source down to an eighth. Its readers then move to their other guards.
+- A flood that fills the guard's port, or its processors with handshakes, is not stopped here.
+
+### Who is admitted
+
+A guard gives 90% of its `bandwidth` to lanes, and a middle or courier 70%. A full guard is shared between addresses.
+
+| Who asks | Is admitted until |
+|---|---|
+| A newcomer on `pocket` or `reader` | The guard has its share of 85% of the narrowest house, by the roster's bandwidths, or has `clients_max` clients. A house of 4 to 6 servers keeps back one server's share instead of 15% |
+| A newcomer on a faster lane | Three quarters of that |
+| A client whose guard failed (`Mode` 2), and any circuit | The server's whole share is taken, and a third more than `clients_max` |
+
+When a server is full, a `pocket` or `reader` client of the last kind takes the room of the largest fast link or circuit. That one is
+closed for lack of room, and its client warns its user. A guard takes `Mode` 2 on trust.

@@ -48,3 +48,41 @@ The waits are for 150 stories of 10 KB to 1 MB in random feeds, on 30 servers, w
 
 **Faults.** On each of 200 seeds, three machines race to post 12 entries among 30 servers. Two couriers hide, replay and alter notices and drop votes, two holders agree to everything and keep
 nothing, and the others are killed, lose power or are wiped in turn. Every post succeeded, and no follower saw a forged, lost or reordered entry.
+
+## The detailed rules in 0.4
+
+The manual leaves these out, because a second implementation need not copy them.
+
+### Following
+
+Every client asks three couriers for the new notices of *all* feeds, whatever it follows. At each start, and after ten minutes without news, it also asks three couriers for
+the checklists, before any passphrase. A feed is looked up by its id only if it is new to the client, if a checklist lacks its notice, and about every six hours.
+So a returning reader's quiet feeds need no circuit. Couriers of version 0.3 have no checklists, and among those every feed is looked up.
+
+A short-lived circuit serves one feed (R20), and only where it would otherwise carry padding. A fast start has many such circuits at once, and a feed with much to fetch takes several.
+After it, stories arrive at half the lane's rate, and **feeds take turns at one circuit**: about 15 s on `reader`, 105 s on `pocket` and 30 s on the other lanes.
+The front page marks nobody, so it uses the circuits that fetches share.
+
+Titles come first. Stories of the last two days follow, and then older ones, each from small to large: under 64 KiB, under 256 KiB, and so on.
+Among those of one size, news of the last five minutes goes in the order that it came, and the rest newest first.
+
+Two things are fetched twice on purpose. A story that the reader fetches early is still fetched ahead in full, so that nothing shows that it was opened (R21).
+A story that two followed feeds list is fetched for each, since skipping it would show both follows to one courier.
+
+| Limit | Value |
+|---|---|
+| Feeds that a client follows | 256 |
+| Entries kept of each | The newest 1,000 |
+| A story that is fetched ahead | What half the lane brings in 30 minutes: 3.7 MB on `pocket`, 29 MB on `reader`, and 32 MiB at most |
+| Memory for stories | 128 MiB, or the size of the kept stories if that is more, for the newest. While several feeds are followed, none gets over half |
+| A title, a name | 1,000 bytes, 160 bytes |
+| Feeds on a network | About 50,000 if holders have 2.2 GB or more, and 2,300 on a test network. Past that, new feeds are refused and known ones go on. A feed keeps the room of its newest notice for good, even when closed |
+
+### Keeping
+
+Follows, entries and stories are in memory. `lanternshelf keep` stores them under a passphrase, and brings them back after a start. `client start --offline` then shows them with no network.
+
+- The newest whole stories go into a file of one size, 128 MiB unless `--size` sets from 0 to 1 GiB. It grows to half of the disk's free room at most.
+- The files are written after a follow or an unfollow, at a stop, and on a timer that grows from 10 s to ten minutes. What was opened has no effect on them (R21).
+- A crash loses the stories since the last write. On a full disk, stories are deleted to make room for the follows.
+- A follow that is made before the passphrase is kept too, unless version 0.3 was the last to write the file.

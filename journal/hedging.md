@@ -43,3 +43,45 @@ Calls that are queued together already share a write. One signature for many blo
 
 **What remains.** A holder that answers pings and withholds blocks costs a hedge each time, and up to 1 s if the other first
 choice is lost too. With a tenth frozen, the 1% of blocks that need a rebuild add about a fifth to the holders' load.
+
+## The detailed rules in 0.4
+
+The manual leaves these out, because a second implementation need not copy them.
+
+### Reading
+
+The courier checks each block against its proof, and stops at the first step that yields it. Placement names the servers.
+
+1. The three rightful holders, one after another, from a random one.
+2. The first three fallbacks.
+3. A rebuild from 16 other columns. Nine are tried first; if none exists, the rebuild ends.
+4. The other fallbacks.
+
+A step ends when its holders say no, or after the **hedge**: a wait that follows recent reply times, up to 1.2 s. Silent holders and recent cheats are
+asked late. Hedges draw on a budget, so that slowness does not multiply the load. A rebuilt block is written back to each rightful holder that lacks it and grants a `Claim` (R13).
+
+### When an answer is bad
+
+| Event | What the client does |
+|---|---|
+| A refusal | asks another courier at once, then backs off from 50 ms to 2 s |
+| Bytes that fail their hash | asks one courier at a time. Once it has the right bytes, it ends the circuit of the courier that alone sent wrong ones. After 16 wrong answers with several senders, it drops all the senders of the next |
+| Nobody sends the right bytes | drops nobody, since the file may be at fault |
+| A randomizer is missing, inconsistent or not random | picks another |
+| A courier's picks fail 3 times while the other's work | drops it |
+| A write is told "full" or "bad pass" 4 times in a row | fails at once |
+| 60 s without a byte, or without verified progress | fails, with the latest cause. That includes "not found", which no server can prove (R5) |
+
+### Bounds
+
+Every queue has a bound (R11). These are the ones that a caller meets:
+
+| What | Bound | Past it |
+|---|---|---|
+| Connections from one peer | 16, each unused for up to 180 s | closed |
+| Calls in flight on a connection | 256 | they wait their turn |
+| Calls being answered, counting each 64 KiB of a large one | 512 a peer, or 8 when the server is crowded | "busy" |
+| One peer's work on a holder's disk | 16 reads, 16 confirmations, 2 offers and 128 writes at once | it waits behind its own calls |
+| One peer's claims | 64 in 8 s | refused |
+| An ignored ping, or a blocked write | 15 s | closed |
+| Errands at one courier | 4,096 reads, 64 stores, 512 seals, 32 proposals, 64 draws and 512 others | `Busy` |

@@ -170,4 +170,4 @@ Added wait with servers down, in seconds.
 | Full; `ambush` | `8d84ae1` | 4.1; 3.7 | 6.1; 6.9 | Kept, as was `crowd` |
 | 10,000 seeds | `47bc068` | | | 6 failed |
 
-`docs/how-it-works/reliability.md` has the runs of `8d84ae1` for its last two columns, and of `aacf253` for the rest and the seeds.
+`measurements-0.3.md` has the runs of `8d84ae1` for its last two columns, and of `aacf253` for the rest and the seeds.

@@ -61,3 +61,21 @@ The other 32 files are not checked. No miss is a position. The nine are in an en
 
 On one core of an AMD EPYC server that was busy with other work, all 410 MB take about 8 s and 30 MB of memory. The worst of 18 files built to
 exhaust the limits took 7 s, and the largest used 184 MiB.
+
+## The detailed rules in 0.4
+
+The manual leaves these out, because a second implementation need not copy them.
+
+### Limits
+
+These apply to each file. Whatever is past one is listed as unread.
+
+| Limit | Value |
+|---|---|
+| Files within files | 8 deep |
+| Unpacked parts in memory at once | 48 MiB. Members of a tar archive, and those that a zip archive stores unpacked, are read in place |
+| One block of metadata, or an SVG or RTF file | 16 MiB |
+| Work | 32 MiB plus 200 times the file's size, up to 2 GiB, counted in bytes read, unpacked or searched |
+| A PDF whose text is searched | 256 MiB, and 200,000 characters a page |
+| The process | 1 GiB of memory, and 60 s plus 1 s for each MiB of the file |
+| Values of one kind, and unread parts | 1,000 each |

@@ -1,6 +1,6 @@
 # The large run
 
-The figures and the method are in `docs/how-it-works/scale.md`. There were two runs.
+The figures and the method are in [the measurements of 0.3](measurements-0.3.md#runs-across-machines). There were two runs.
 
 | | First | Second |
 |---|---|---|

@@ -31,3 +31,44 @@ The tenth gave up just before another's surplus was abandoned, so a young publis
 ## What is left
 
 A stripe's name links the circuits that pick, read, store and seal it, as a fetch's reads do. A seal shows in the room where under 32 GiB is free.
+
+## The detailed rules in 0.4
+
+The manual leaves these out, because a second implementation need not copy them.
+
+### When room is short
+
+The compressed size is what counts. The client compresses up to 64 MiB ahead to learn it, and `publish` samples a larger file for a lower bound. A pipe asks for more as it grows.
+
+| Event | What happens |
+|---|---|
+| The publish cannot fit | It is refused within seconds: "the network is full" |
+| It fits, but others asked first | It pauses, and is refused if none gives room back within seconds. What it has paid for counts if it is resumed |
+| It fails or is cancelled | Its uploads stay for resuming, and are the first to give way when room is needed |
+| The client is killed | Its uploads may give way after 30 s. Those that it had begun to seal stay for good |
+| Some of its uploads gave way | A file is read again, and only what is gone is uploaded, up to twice. A pipe fails |
+
+Couriers that say "full" are believed only if the holders' signatures bear them out. Otherwise the publish tries for 60 s more.
+
+First come, first served can leave a gap that none of the refused files fits. Reliability has the figures.
+
+### Room
+
+For `Measure`, the courier asks the 48 holders whose ids have the lowest BLAKE3 hash, keyed with `derive_key("lanternshelf 4 spare slots", nonce)`. The client needs
+signatures from over half of them, and scales their slots to the whole ring, less a margin for uneven disks. With 32 GiB or more usable, the answer is empty.
+
+The room is **contested** while uploads take an eighth of it. Until then answers show no uploads, and `Room` says `Plenty`. After that, publishes take turns with `Room`,
+each on its long-lived circuit alone. The first two holders of ring position 0 hand out **promises**, first come first
+served. Either may grant one, so one liar stops nothing. A promise lasts 10 s unless it is renewed with a higher serial. A publish that is refused more
+room loses all that it had, so that another can finish.
+
+### Unsaved copies
+
+An uploaded copy is **unsaved** until the holder signs a sealed receipt or a proof for it. Until then it is not offered, repair does not see it, and it gives way when its room is
+needed (R17). Abandoned copies go first, and then those longest unused. A copy is safe from other publishes for 30 s after its last `Put` or `Has`, or for a shorter grace period.
+
+The marks are in memory only, for at most 524,288 blocks. So no disk shows them (R14), and a restart makes every copy permanent.
+
+A saved copy is offered from the next **release**: a multiple of half the grace period since 1970, and of at most 150 s. So the moment does not follow the upload.
+Only a holder with hardly any older blocks offers it sooner. From then on the first courier of column 0 counts the stripe as **fresh**, until another file is sealed with it.
+An `Offer` gives fresh stripes first, and keeps each from other publishers for up to 30 s.

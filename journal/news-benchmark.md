@@ -35,4 +35,4 @@ One more run before that change, on an overloaded machine, gave a p99 of 27 s fo
 **Two runs are too few for a link score.** The first two on `pocket` gave 0.67 and 0.66 between relays, from 104 windows. Ten new runs gave 0.54 and 0.52, and all twelve 0.52 and 0.50.
 The two runs of a lone `reader` have not been repeated.
 
-**Which code.** In `docs/how-it-works/performance.md`, News ran `507a3a0` with the changes that became `200177b`. The 10,000 entries were read at `5896ec7`. The rest ran `50dabf5`.
+**Which code.** In `measurements-0.3.md`, News ran `507a3a0` with the changes that became `200177b`. The 10,000 entries were read at `5896ec7`. The rest ran `50dabf5`.

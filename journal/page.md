@@ -1,6 +1,6 @@
 # The local page: who saves, who picks, and how a tab gets in
 
-Only the chosen options were built. `docs/reference/page.md` has the timings, and [PDFs](pdf.md) have their own entry.
+Only the chosen options were built. `measurements-0.3.md` has the timings, and [PDFs](pdf.md) have their own entry.
 
 ## The client saves, not the browser
 

@@ -37,3 +37,21 @@ beforehand by the same writer, which is exact. A pass with no limit keeps the sa
 
 A stack is noted before it is paid for, and the check credits noted stacks up to the wallet's count of unfinished payments. If another abandoned publish
 has raised that count, the check can be too kind by the few stacks that were in flight. The publish then stops near its end, and resumes after a raise.
+
+## The detailed rules in 0.4
+
+The manual leaves these out, because a second implementation need not copy them.
+
+### Paying
+
+A file is one plan, and so is a post with its copies, pages and room. `Client::begin` refuses a plan that the allowance does not cover in full, and keeps its tokens
+from other publishes. The cost is exact, because a file is compressed once beforehand. A pipe's is unknown, so it is checked as the pipe is read.
+
+Each file, copy and voucher has a checkpoint in the home. It is removed when the key is printed or the post is confirmed, or after 31 days. No failure removes it.
+
+| A resumed publish finds | It does | Cost |
+|---|---|---|
+| A stack that can be sealed | Keeps it | None |
+| Its own stripe gone | Uploads it again, on the same randomizers | None, within the period |
+| A randomizer gone, by two couriers' word, while new ones show five sixths of their copies | Makes a new stack | A token, and one for each stack of the index above it |
+| A randomizer unreadable in a wider outage | Fails, and keeps the checkpoint | None |

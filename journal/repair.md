@@ -136,3 +136,84 @@ Seconds to three copies of every block, with 60 servers and a 300 s grace period
 | A wiped disk | 1,330 | 1,325; 1,296 |
 
 Each copy was written once, to within 2%, by the time that all were back. The grace period did not need to be shortened.
+
+## The detailed rules in 0.4
+
+The manual leaves these out, because a second implementation need not copy them.
+
+### How a copy is replaced
+
+1. **Survey.** A holder compares a segment's digest with the other holders', and names single blocks only where they differ. A silent server counts
+   as having its blocks, so an absence shorter than the grace period starts no repair (R5). Unsaved copies are never counted or sent (R17).
+2. **Offer.** It offers each block to the first server that lacks it. Every holder walks the same order, so offers for one gap meet at one server.
+3. **Fetch.** That server queues the block once, and pulls it from its sources in turn. Second copies go before third copies, and both before moves.
+4. **Repeat**, after a delay that doubles up to half the grace period, until three operators hold every block.
+
+A survey follows a change of the roster, a holder's start with blocks missing, a failed check or a retirement, and sometimes a save. Two slow loops catch the rest:
+
+- The **sweep** compares digests with a few co-holders every 2 minutes, and has each prove some random blocks. One that lists what it cannot prove counts as empty
+  for a day, so its copies are replaced.
+- The **scrub** reads 16 blocks a second, or 10 million in a week, to find rot. It runs faster after a start or any rot.
+
+### Fallbacks
+
+A server promises only what it can fetch by P4's deadline at its repair rate, or at 300 Mbit/s if it has none. It turns the rest away, as does a server that
+is full or cannot write, and the offer goes to the next fallback.
+So all survivors share a large loss. A fallback's copy counts as one of the three. It **moves** to its rightful holder when that has room outside
+its repair reserve, and neither has a missing copy to handle.
+
+### Surplus copies
+
+A server removes its copy only when three servers ahead of it have each read the block and returned a hash of it under a fresh nonce (R6). It
+marks the block as leaving before it asks, and proves nothing that it has marked, so two servers cannot remove copies on each other's word.
+
+A retiring server does not wait for unsaved copies, or for stripes that have under 16 saved columns or only unsaved ones in the other house. A silent holder counts as having its blocks.
+
+### Blocks with no copy left
+
+Such a block is in no digest. But a store remembers where each block's next column lies, and a run of lost columns always follows one that survives.
+So when three holders of a segment are lost within an hour, every holder looks for next columns there. The scrub asks about all the others in time.
+
+Whoever finds a lost column checks all 24, and asks each lost one's next holder to decode it from parity. If that has not happened after a grace period,
+another server is asked. A stripe with fewer than 16 columns is left as it is.
+
+### What one peer can take
+
+| Resource | Bound |
+|---|---|
+| Threads and disk | One call at a time for each peer, and two threads for all peers |
+| The sender's cap | One turn at a time, in the order of asking |
+| The receiver's queue | An eighth of it, or more in a small network. Failed pulls cut that to 8 blocks. A block that it could not verify gets the lowest priority for 10 minutes |
+| A promise to fetch | It is passed over once the block has been short for 30 minutes |
+| Room | A copy that nobody paid for is stored only if the house that its source is not in has that block, or a sample of its stripe. A block that three others hold gets no room in the reserve |
+
+`repair_rate` limits the blocks that repair sends and, separately, those that it receives. A decode counts as 16 received. Surveys, and the reads
+that serve a decode, count only against `bandwidth`.
+
+### The upgrade from 0.2
+
+Guards held a third of the copies, so holders need half as much room again. `lanternshelf server upgrade-check` estimates that from one server's
+share of the ring, with a tenth to spare. A network over about half full needs more.
+
+A guard with blocks asks each block's holders for proofs, and sends it to those that lack it. They take it only with bandwidth that repair does not
+need, and never into the reserve. Nobody asks a guard for a block. It keeps all its blocks until each has had three proofs, and then frees its disk.
+It does not wait for blocks of which the holders have had under 8 columns for a grace period.
+A restart only makes it ask again. If the holders lack room, `server status` and the log say so. Holders also make the missing third copies
+themselves, and keep them out of the reserve while guards say that they are draining.
+
+### Metrics
+
+`holder_repaired_blocks` counts the blocks written by repair and by write-back. The rest start with `repair_`: `blocks_sent`, `blocks_received`,
+`backlog_blocks` (promised), `unsettled_segments`, `stripes_decoded`, `stripes_beyond_repair`, `surplus_removed`, `failed_audits`, `blocks_scrubbed`,
+`rounds` (surveys) and `calls` (all but `Pull`).
+
+### Limits
+
+- A proof does not stop a server that fetches the block from another holder to make it. A liar costs a block at most its one copy. In a fleet of
+  3,000, one pass of the sweep takes about 7 hours.
+- Two operators in different houses can store blocks with no pass, by vouching for each other. So can two of one house, on a server in the hour
+  after its disk was wiped. One server can complete a stripe of which a third is stored.
+- After a restart, a store knows no next columns until the scrub has passed. If three holders of a segment are lost before then, it reads every label
+  once, at 10,000 a second.
+- Stewards drop nobody while over a quarter of the fleet is silent, so a larger loss waits until the servers return or are revoked.
+- Two blocks at one position look like one. A fleet of 800 TB is expected to have about 16 such pairs, and parity covers them.

@@ -1,6 +1,6 @@
 # The roster: small updates, a ring that a raid does not rebuild, stewards that doubt themselves
 
-Current figures are in `docs/reference/roster.md`. This page says why the design is as it is. Only the chosen design was built; figures
+Its figures are in `measurements-0.3.md`. This page says why the design is as it is. Only the chosen design was built; figures
 for the others are arithmetic, and marked so.
 
 ## Updates on a 500 B/s trickle
@@ -49,3 +49,45 @@ conspiring steward, but needs a round of commitments among people who run a comm
 
 A real loss of over a quarter is not repaired until the stewards revoke the lost servers. Dropping them automatically after
 some hours was tempting, but copying that much can fill the survivors, and people can tell a raid from a blackout.
+
+## The detailed rules in 0.4
+
+The manual leaves these out, because a second implementation need not copy them.
+
+### Watching
+
+| A steward | When |
+|---|---|
+| Probes each server, and its alternate if that fails | Every 1 to 30 s, by the fleet's size, and at least four times a grace period |
+| Marks it silent, or present again | After a grace period with no answer; at its first answer |
+| Moves it | When only its alternate answers. An alternate lapses after 30 days |
+| Revokes it | After 30 days of silence, of which it timed the last hour itself |
+| Drops nobody | While over a quarter of the servers, and over 3, do not answer. Also briefly while the fleet comes back, or after it was itself paused |
+| Signs nothing | After a start, until it has heard from over half of the servers or a majority of the stewards |
+| Signs an unchanged list | Once an hour |
+
+### Seats
+
+The first ten bits of a token's id name one of 1,024 groups. A group's **seats** go to the present middles and couriers of different operators with the lowest rank, so
+a silent server gives up its seat. Of *n* seats, a quorum is (*n* + 3) ÷ 2, rounded down. Every vote covers the seats' id, so votes in two sets of seats never add up.
+
+After a start or a change of seats, a server votes only when it is *ready*:
+
+| Stage | Ends when |
+|---|---|
+| Behind | It has copied the entries of over half of the last seats, who have stopped voting and have not lost their disks. Or of all that are still admitted |
+| Informed | A quorum of the new seats are informed. They become the last seats in its `History` |
+
+The last seats are those that most servers name, and at least two. If none are named, even by the best 8*n* holders whom a later newcomer asks, the group is new, and needs over half of the seats that it would have
+with nobody silent. A group that loses half of its seats at once stops until they return or are revoked.
+
+```
+lot         = salt XOR the id's first 8 bytes, little-endian
+rank        = SplitMix64's mix of lot + group × 0x9e3779b97f4a7c15
+seats' id   = the first 8 bytes of derive("lanternshelf 4 seats", their ids in order of rank)
+History     = group: u16, revision: u64, LastSeats          LastSeats = Vec<the low 4 bytes of a lot>
+AskProgress = Vec<(group, seats' id)>  →  Vec<Option<(Option<LastSeats>, Option<stage>, Option<(entries: u64, digest: [u8; 16])>)>>
+AskEntries  = group, Option<the last entry so far>  →  Option<Vec<entry>>
+```
+
+The stage is absent if the two servers see different seats. Only a server with a seat is given the digest or the entries.

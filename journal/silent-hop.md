@@ -43,3 +43,37 @@ So the slowest 1% are double failures, and the design is aimed at those.
 4. Two bad couriers at once blocked a file until the 30-minute rotation. Reacting would show the guard that the client wants a
    file, and a made-up key could provoke it. So one circuit now moves on every half minute, busy or idle (`bc37dde`). The price
    is that a long fetch meets all six of the link's couriers, and a large upload on `reader` gets half the uplink.
+
+## The detailed rules in 0.4
+
+The manual leaves these out, because a second implementation need not copy them.
+
+### What a client does
+
+**Guards.** It ranks the admitted guards by a keyed hash of its secret, weighted by bandwidth, and saves the first 8 (16 on `archive`).
+A guard leaves that list only when it is revoked. Behind a proxy the client has another secret and another list, gives the proxy different
+credentials for each guard, and rounds the list versions that it reports down to a multiple of 64.
+
+**Weights.** A server's weight is its admitted bandwidth. One operator's share of a house is capped at four times the average operator's,
+but the cap is never under 2% or, with three operators or more, over half.
+
+**Changing guard.** It is active on the first guard that works, and warm on the next two. A warm guard that answers a ping takes over when a batch is later than the
+client's *patience*: twice the longest recent delay, from 0.2 s up to 2.5 s. A slow answer shows that the client's own line paused, so the active guard then gets up to 2 s more.
+No further guard is dialled for the first 2 s of a silence. A warm link also takes over when the active one has had no circuit for 1.5 s, or only one for 10 s,
+since a client cannot tell failed paths from a guard that refuses them. A better guard gets its place back after a sound minute, or half an hour after it had no room.
+
+**Paths.** The same secret and weights fix six paths through each guard for a day. A failed path is retried later and never drawn again,
+so a guard or middle that refuses honest servers gains no new draws. Every link keeps a circuit on each path, and an active link runs two.
+A circuit is replaced when its cells are missing for the patience, when it falls 4 s behind two thirds of its rate, and on a timer:
+
+| | `pocket` | `reader` | Faster lanes |
+|---|---|---|---|
+| The long-lived circuit | 150 to 225 min | 30 to 45 min | 30 to 45 min |
+| The short-lived circuit | 90 to 124 s | 12 to 18 s | 24 to 36 s |
+
+The timer first probes a spare, and then drains the old circuit. Two couriers that both withhold a file cost one short life, which on
+`pocket` is longer than a transfer waits. A large upload on a slow lane fits only the long-lived circuit, and so gets half the uplink.
+
+**Errands** never affect any of that, with one exception. A courier that is proved wrong by another, or that holds back an answer for 14 s (31 s on `pocket`), loses its circuit
+2 to 10 s later, if a spare is ready. Otherwise it gets errands again after about 12 s, and twice as late each further time. A read that has waited through 2 s of cover is asked of another courier instead.
+`crates/client/src/carrier/timing.rs` derives all these times from the lane.

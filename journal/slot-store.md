@@ -2,7 +2,7 @@
 
 The job: a disk that looks like noise and keeps no order (R14), survives torn writes, opens a million
 blocks in under 2 s, and indexes 8 million in a 4 GB server. Figures for today's code and their method
-are in [docs/reference/storage.md](../docs/reference/storage.md). All runs shared a 32-core machine with other builds.
+are in [measurements-0.3.md](measurements-0.3.md). All runs shared a 32-core machine with other builds.
 
 ## A table that is only a cache
 
@@ -94,3 +94,30 @@ when 50 MB is published on `newsroom`, with the whole test network on one loop d
 ## Made-up disks
 
 The `full_disk` example makes up each block when it is read. That takes about a millisecond, which is left out of the processor's share.
+
+## The detailed rules in 0.4
+
+The manual leaves these out, because a second implementation need not copy them.
+
+### Faults
+
+The store assumes that a flush is honest, and that a torn write damages only the pages it touches.
+
+| Fault | Result |
+|---|---|
+| Power cut during a put | Earlier blocks are untouched. Each new one is whole or absent |
+| A bad table page | Rebuilt from its slots at the next start. If none of them can be read, the server does not start |
+| A bad header | The other is used. With both bad, `S` follows from the size of the file |
+| A slot fails its checks | The block is dropped, repair is told, and the alarm is raised |
+| A slot cannot be read | The same, but it is tried again at the next start |
+| Writes fail | They go to the next holder, and the alarm is raised. Reads continue |
+| The file is missing, short or another server's | The server does not start, and never makes a store by itself |
+| The file is removed while in use | No more receipts, and the server stops within 5 s |
+
+### Room
+
+`capacity` covers everything that the server writes. A twentieth of it, from 512 KiB to 64 MiB, is left for the small files. Spent tokens take a 128th, from 192 KiB to 64 MiB, of which the first 4 MiB come from that. Publishes may fill 80%
+of the slots, and only repair the rest (R6). Losing a tenth of a full fleet's holders brings the others to 89%. No saved copy is ever evicted.
+
+`server resize` changes the number of slots in place. The table grows or shrinks by nine pages at a time, which is one slot, so the other slots keep
+their offsets. Blocks in slots that go are first copied to random free ones. After a crash the store has one size or the other, and every block.

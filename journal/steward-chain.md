@@ -44,3 +44,9 @@ therefore covers it whenever it is there.
 stewards that are restarted and cut off. `founding::years` replaces all three stewards on real processes, and then joins a server, a
 steward and a client from the first export.
 With the rule against changing a signed vote taken out, the test of rival changes reports a split at seed 73.
+
+## The rules of a vote
+
+1. A steward backs one change in each round. It moves up to a later round in which another backs the same change.
+2. It signs once a majority back that change in its round. A majority's signatures in one round make the amendment.
+3. Having signed, it backs another change only if someone has signed that one in a later round.

@@ -1,6 +1,6 @@
 # What a raid costs 1,000 servers
 
-The method was version 0.2's `scripts/scale.py`; today's figures are in `docs/how-it-works/scale.md`. Three things showed only at this size. All three began
+The method was version 0.2's `scripts/scale.py`; later figures are in [the measurements of 0.3](measurements-0.3.md#runs-across-machines). Three things showed only at this size. All three began
 when the stewards dropped the victims, 20 s after the raid, and not at the raid itself.
 
 ## Every server answered in the same second

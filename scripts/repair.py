@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Damages a network of real processes, and measures its repair. docs/reference/repair.md lists the cases.
+"""Damages a network of real processes, and measures its repair. docs/reference/testing.md lists the cases.
 
 Prints each figure with "ok" or "MISS", and exits with 1 after any miss. The network lives under
 TMPDIR. Needs `cargo build --release --bins --example witness`. LANTERNSHELF and WITNESS name

@@ -2,7 +2,7 @@
 //!
 //! The manifest is a tree of single names, never of paths, with siblings in strictly rising order.
 //! A manifest that decodes therefore cannot name anything outside the folder, or anything twice.
-//! `docs/reference/folders.md` gives the bytes.
+//! `docs/reference/format.md` gives the bytes.
 
 use std::ops::Range;
 

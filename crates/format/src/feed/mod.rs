@@ -1,4 +1,4 @@
-//! Feeds: numbered series of entries, signed by one key. `docs/reference/feed-format.md` specifies the bytes.
+//! Feeds: numbered series of entries, signed by one key. `docs/reference/feeds.md` specifies the bytes.
 //!
 //! An [`Address`] finds and decrypts a feed's newest [`Notice`]. The notice holds the key of a
 //! [`Page`], which is an ordinary file that lists the latest entries and links to older pages.

@@ -1,4 +1,4 @@
-//! The notices of feeds, which every holder keeps (R19). `docs/reference/feed-format.md` specifies the calls.
+//! The notices of feeds, which every holder keeps (R19). `docs/reference/feeds.md` specifies the calls.
 //!
 //! [`board`] is what this server knows, [`acceptor`] votes on posts, [`spread`] exchanges notices
 //! with other holders, [`errands`] answers followers, and [`forwarder`] serves posters.

@@ -1,4 +1,4 @@
-//! What holders say to each other about copies. `docs/reference/repair.md` describes each call.
+//! What holders say to each other about copies. `docs/reference/calls.md` describes each call.
 //!
 //! Blocks are named by ring position, which a server knows without reading its disk. Only saved
 //! copies count. A list that is too long is cut to its limit.

@@ -1,4 +1,4 @@
-//! Keeps three copies of every saved block, with no key and no reader. `docs/reference/repair.md` has the whole.
+//! Keeps three copies of every saved block, with no key and no reader. `docs/reference/storage.md` describes it.
 //!
 //! The [`machine`] holds all state and decides what to do and when. This file runs it: one task
 //! feeds it events, and carries out its [`jobs`]. [`serve`] answers other servers. The rules for a

@@ -174,7 +174,7 @@ fn stewards_and_disks_name_no_payer() {
 }
 
 #[test]
-#[ignore = "the full-size run that docs/reference/passes.md quotes"]
+#[ignore = "the full-size run that journal/rationed-passes.md quotes"]
 fn stewards_and_disks_name_no_payer_among_300_stripes() {
     check(10, 30);
 }

@@ -191,7 +191,7 @@ fn a_thief_spends_again_after_every_holder_loses_its_disk_at_the_same_moment() {
 }
 
 #[test]
-#[ignore = "the full-size run that docs/reference/passes.md quotes"]
+#[ignore = "the full-size run that journal/rationed-passes.md quotes"]
 fn a_thief_among_a_thousand_servers_stores_under_twice_the_allowance() {
     assert_eq!(stolen(1000, 3, 20), [12, 0]);
 }

@@ -176,7 +176,7 @@ mod tests {
         }
     }
 
-    /// Each hour 0.5% of 3,000 servers go silent, as in `docs/reference/roster.md`. Prints the figures.
+    /// Each hour 0.5% of 3,000 servers go silent, as in `journal/measurements-0.3.md`. Prints the figures.
     #[test]
     fn under_steady_churn_a_full_disk_reads_a_thousandth_of_its_labels_an_hour() {
         const HOURS: u32 = 100;
