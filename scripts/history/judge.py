@@ -106,11 +106,17 @@ def timely(run: Timeline) -> Verdict:
         )
         verdict.require(is_fine, f"refused: {describe(write)}")
     onsets = [it["start"] for it in run.events["fault"] if it["servers"]]
+    # A twin's fetches share its lane, so their waits would say little.
+    twins = {it["busy"] for it in run.events["twins"]}
+    steady = [it for it in covered if it["client"] not in run.fast]
     groups = {
-        "in all": covered,
-        "with servers down": list(filter(run.most_down, covered)),
+        "steady": steady,
+        "with servers down": list(filter(run.most_down, steady)),
         "hit mid-fetch": [
-            it for it in covered if any(it["start"] < at < it["end"] for at in onsets)
+            it for it in steady if any(it["start"] < at < it["end"] for at in onsets)
+        ],
+        "with default settings": [
+            it for it in covered if it["client"] in run.fast - twins
         ],
     }
     for name, fetches in groups.items():

@@ -23,8 +23,8 @@ EDGE_SECONDS = 2
 STARTS_A_DAY, ABSENCE_GRACES, DAY_SECONDS = 8, 2, 24 * 3600
 # The last link is remembered to a fifth of a grace period.
 SURE_ABSENCE_GRACES = 2.2
-# Both ways, with the steady link, as readers are told.
-COST_BYTES = {"reader": 201e6, "pocket": 11e6}
+# What readers are told that a fast start adds, both ways, and a hundredth for TLS.
+COST_BYTES = {"reader": 1.01 * 201e6, "pocket": 1.01 * 11e6}
 # All the payload of the steady lane's cells.
 UP_RATES = {"reader": 2240, "desk": 525_040}
 
@@ -38,8 +38,8 @@ class Second:
     links: int
     # Up and down, on all links.
     moved: tuple[int, int]
-    # The most that one link received.
-    largest: int
+    # Up and down, on the link that received most.
+    largest: tuple[int, int]
 
 
 def seconds_of(looks: list[Event]) -> list[Second]:
@@ -50,8 +50,10 @@ def seconds_of(looks: list[Event]) -> list[Second]:
             for link, now in new["links"].items()
         ]
         moved = sum(it[0] for it in counts), sum(it[1] for it in counts)
-        largest = max((it[1] for it in counts), default=0)
-        seconds.append(Second(old["start"], new["start"], len(counts), moved, largest))
+        up, down = max(counts, key=lambda it: it[1], default=(0, 0))
+        seconds.append(
+            Second(old["start"], new["start"], len(counts), moved, (up, down))
+        )
     return seconds
 
 
@@ -114,7 +116,7 @@ def fast_seconds(run: Timeline, join: Event) -> list[Second]:
     limit = FAST_BYTES[join["lane"]]
     pairs = pairwise(seconds_of(run.looks[join["client"]]))
     fast = (
-        it for it in pairs if all(s.largest > limit * (s.end - s.start) for s in it)
+        it for it in pairs if all(s.largest[1] > limit * (s.end - s.start) for s in it)
     )
     return list(dict.fromkeys(second for pair in fast for second in pair))
 
@@ -171,7 +173,7 @@ def judge_home(run: Timeline, joins: list[Event], verdict: Verdict) -> int:
             any(at < it.end and it.start < at + FAST_SECONDS for it in fast)
             for at in begins
         )
-        cost = sum(sum(it.moved) for it in fast)
+        cost = sum(sum(it.largest) for it in fast)
         is_cheap = cost <= COST_BYTES[join["lane"]] * max(1, len(begins))
         verdict.require(is_cheap, f"a fast start took {cost} B: {describe(join)}")
         is_sure = is_due and least >= SURE_ABSENCE_GRACES * grace + EDGE_SECONDS

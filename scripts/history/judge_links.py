@@ -43,8 +43,9 @@ def steady(run: Timeline) -> Verdict:
     """P6: each steady client sends and receives at one rate, whether it has a transfer or not."""
     verdict, transfers = Verdict(), defaultdict(list)
     # The others have two rates. `judge_fast` compares them with their twins.
-    fast = {it["client"] for it in run.events["join"] if it["is_fast"]}
-    samples = {name: it for name, it in run.looks.items() if it and name not in fast}
+    samples = {
+        name: it for name, it in run.looks.items() if it and name not in run.fast
+    }
     for transfer in run.events["fetch"] + run.writes:
         transfers[transfer["client"]].append(transfer)
     gaps = []

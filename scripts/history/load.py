@@ -322,9 +322,9 @@ class Load:
             sha256=None if got is None else hashlib.sha256(got).hexdigest(),
         )
 
-    def choose(self, lane: str) -> Document:
+    def choose(self, lane: str, at_once: int = 1) -> Document:
         """The file of rank R in proportion to 1/R, ranking the oldest or the newest first."""
-        limit = LANE_RATES[lane] * LANE_SECONDS_MAX
+        limit = LANE_RATES[lane] * LANE_SECONDS_MAX / at_once
         fitting = [it for it in self.documents if it.size <= limit]
         ranked = fitting[:: random.choice([1, -1])]
         return random.choices(ranked, [1 / (n + 1) for n in range(len(ranked))])[0]

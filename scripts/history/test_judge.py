@@ -463,7 +463,7 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "one is due and does not come": returning(50, True, False),
         "a steady client has one": changed("join i", is_fast=False),
         "one lasts too long": with_twins(fast_for(184), fast_for(184)),
-        "one costs too much": with_twins(*[fast_for(180, 1_100_000)] * 2),
+        "one costs too much": with_twins(*[fast_for(180, 1_130_000)] * 2),
         "a publish is faster": fast_publish(9),
         "none was seen": without("watch"),
     },

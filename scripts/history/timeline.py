@@ -64,6 +64,7 @@ class Timeline:
         self.saved = {it["key"]: it for it in self.events["publish"] if it["key"]}
         self.writes = self.events["publish"] + self.events["post"]
         self.draws = {it["client"]: it for it in self.events["draw"]}
+        self.fast = {it["client"] for it in self.events["join"] if it["is_fast"]}
         self.stripes = {it["key"]: it["stripes"] for it in self.events["stripes"]}
 
     @cached_property

@@ -58,7 +58,9 @@ class Twins:
             return job
 
         load = self.load
-        fetching = repeated(lambda: load.fetch(client, load.choose(client.lane)))
+        fetching = repeated(
+            lambda: load.fetch(client, load.choose(client.lane, FETCHES_AT_ONCE))
+        )
         jobs = [self.feeds.watch(client), *[fetching] * FETCHES_AT_ONCE]
         if client.lane != "pocket":
             jobs.append(lambda _: self.publish(client))
