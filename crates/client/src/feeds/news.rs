@@ -66,7 +66,12 @@ pub(super) async fn listen(shared: Arc<Shared>) {
 
 /// Hears all that a courier has since `since`, and returns the cursor for the next time.
 async fn poll(shared: &Shared, circuit: &CircuitHandle, mut since: Since) -> Option<u64> {
-    let flow = shared.client.carrier().flow_on(circuit);
+    let carrier = shared.client.carrier();
+    // A long fetch leaves no padding here, while a fast start's feed circuits wait for news.
+    let flow = match carrier.fast_start() {
+        Some(_) => carrier.prompt_flow_on(circuit),
+        None => carrier.flow_on(circuit),
+    };
     loop {
         let News { notices, next, more } = ask(&flow, FeedErrand::News(since)).await?;
         if shared.library.lock().announced(&notices) {

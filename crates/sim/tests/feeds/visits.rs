@@ -146,6 +146,33 @@ fn a_new_home_has_ten_feeds_within_seconds_on_every_lane() {
     });
 }
 
+#[test]
+fn news_reaches_a_visitor_whose_fetches_fill_its_lane() {
+    World::run(4, async |world| {
+        let stand = Newsstand::open(&world, 1).await;
+        let key = stand.reporter.publish(&world, 4_000_000).await;
+        let reader = stand.visitor(Lane::Desk);
+        reader.follow(&stand.feeds[0]);
+        let fetching = join_all([(); 3].map(async |()| {
+            loop {
+                reader.client.fetch_bytes(&key).await.unwrap();
+            }
+        }));
+        let reading = async {
+            sleep(20 * SECOND).await;
+            let story = stand.reporter.publish(&world, 100).await;
+            let posted = stand.reporter.post(&stand.feeds[0], "News", &story).await;
+            stand.reporter.wait_for_edition(posted).await;
+            wait_for("the story", 30 * SECOND, || reader.ready().len() == 1).await;
+        };
+        tokio::select! {
+            biased;
+            _ = fetching => {}
+            () = reading => {}
+        }
+    });
+}
+
 /// Comes back to `kept` feeds, of which `changed` have news, and returns the wait for the titles.
 async fn come_back<const N: usize>(
     world: World,
