@@ -36,6 +36,10 @@ pub struct Plan {
     /// Server 0's. The other servers follow, then the stewards.
     pub first: SocketAddrV4,
     pub seeded: bool,
+    /// What the mean server may send each second, if there is a limit.
+    pub bandwidth: Option<u64>,
+    /// The largest port and disk of a house are this many times the smallest.
+    pub spread: Option<u32>,
 }
 
 impl Plan {
@@ -53,6 +57,8 @@ impl Plan {
                 grace_seconds,
                 first,
                 seeded: false,
+                bandwidth: None,
+                spread: None,
             }
         };
         (0..PLACEMENTS_MAX)
@@ -80,6 +86,30 @@ impl Plan {
         };
         let ip = Ipv4Addr::from_bits(self.first.ip().to_bits() + place as u32);
         SocketAddrV4::new(ip, self.first.port() + place as u16)
+    }
+
+    /// What a server may send each second. The ports of a house grow with the index.
+    pub fn bandwidth_of(&self, server: usize) -> Option<u64> {
+        self.bandwidth.map(|mean| self.share(mean, server, |place, _| place))
+    }
+
+    /// A holder's disk allowance. Small and large disks take turns, so that they do not follow
+    /// the ports: the second slowest holder of a house has its largest disk.
+    pub fn capacity_of(&self, server: usize) -> u64 {
+        self.share(self.capacity, server, |place, count| match place % 2 {
+            0 => place / 2,
+            _ => count - 1 - place / 2,
+        })
+    }
+
+    /// One of the amounts that are even on a log scale and have this `mean`. `rank` picks it, from
+    /// the server's place in its house and the size of that house.
+    fn share(&self, mean: u64, server: usize, rank: fn(usize, usize) -> usize) -> u64 {
+        let count = (server % 3..self.servers).step_by(3).count();
+        let spread = f64::from(self.spread.unwrap_or(1));
+        let size = |rank: usize| spread.powf(rank as f64 / (count - 1) as f64);
+        let mean_size = (0..count).map(size).sum::<f64>() / count as f64;
+        (mean as f64 * size(rank(server / 3, count)) / mean_size) as u64
     }
 
     pub fn ports(&self) -> RangeInclusive<u16> {
@@ -118,6 +148,19 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+
+    #[test]
+    fn a_spread_keeps_the_means_and_gives_a_slow_holder_the_largest_disk() {
+        let even = Plan { bandwidth: Some(1_000_000), ..Plan::new(31, 3, 1_000_000, 0).unwrap() };
+        assert_eq!((even.bandwidth_of(4), even.capacity_of(4)), (Some(1_000_000), 1_000_000));
+        let plan = Plan { spread: Some(20), ..even };
+        let ports: Vec<_> = (1..31).step_by(3).filter_map(|it| plan.bandwidth_of(it)).collect();
+        let mut disks: Vec<_> = (1..31).step_by(3).map(|it| plan.capacity_of(it)).collect();
+        assert_eq!((ports[9] / (ports[0] - 1), disks[1]), (20, ports[9]));
+        assert!(ports.iter().sum::<u64>().abs_diff(10_000_000) < 10);
+        disks.sort_unstable();
+        assert_eq!(disks, ports);
+    }
 
     #[test]
     fn the_largest_network_has_distinct_loopback_addresses_and_low_ports() {

@@ -14,7 +14,7 @@ use shelf_format::Pass;
 use shelf_net::{
     identity::{Contact, Identity, ServerId},
     lane::Lane,
-    roster::{self, House, Member, Network, STEWARDS_MAX},
+    roster::{self, BANDWIDTH_USUAL, House, Member, Network, STEWARDS_MAX},
 };
 use shelf_runtime::{Machine, files};
 
@@ -38,6 +38,12 @@ pub struct Options {
     /// Each holder's whole disk allowance [default: 96MiB]
     #[arg(long, value_name = "SIZE")]
     pub capacity: Option<ByteSize>,
+    /// The most that each server sends each second [default: no limit]
+    #[arg(long, value_name = "SIZE")]
+    pub bandwidth: Option<ByteSize>,
+    /// Make ports and disks differ up to this many times, around --bandwidth and --capacity
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=100))]
+    pub spread: Option<u32>,
     /// How long a server may be silent before repair starts [default: 20s]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub grace: Option<Duration>,
@@ -119,6 +125,8 @@ impl Testnet {
             options.capacity.unwrap_or(CAPACITY_USUAL).0,
             options.grace.unwrap_or(GRACE_USUAL).as_secs(),
         )?;
+        let bandwidth = options.bandwidth.map(|rate| rate.0);
+        let plan = Plan { bandwidth, spread: options.spread, ..plan };
         let net = Self { dir: dir.canonicalize()?, plan, tethered: false };
         net.check_room()?;
         let created = net.create_files().and_then(|()| net.save_plan());
@@ -163,9 +171,12 @@ impl Testnet {
             address: self.plan.address(*node).into(),
         };
         let houses = servers.iter().zip(House::ALL.into_iter().cycle());
-        let members: Vec<_> = houses
-            .map(|(server, house)| Member::new(contact(server), house, shelf_runtime::random()))
-            .collect();
+        let member = |(server, house): (&(Node, Identity), _)| Member {
+            points: Member::points_for(self.plan.capacity_of(server.0.index()), self.plan.capacity),
+            bandwidth: self.plan.bandwidth_of(server.0.index()).unwrap_or(BANDWIDTH_USUAL),
+            ..Member::new(contact(server), house, shelf_runtime::random())
+        };
+        let members: Vec<_> = houses.map(member).collect();
         let grace = Duration::from_secs(self.plan.grace_seconds);
         let network = Network::new(stewards.iter().map(contact).collect(), grace, true);
         let network = Network { usual_capacity: self.plan.capacity, ..network };
@@ -185,10 +196,11 @@ impl Testnet {
         let (folder, listen) = (self.folder(node), self.plan.address(node).into());
         let network = SHARED_NETWORK_FILE.into();
         match node {
-            Node::Server(_) => {
-                let capacity = node.is_holder().then_some(self.plan.capacity);
+            Node::Server(index) => {
+                let capacity = node.is_holder().then(|| self.plan.capacity_of(index));
                 let mut settings = volunteer::Settings::new(listen, capacity);
                 settings.network = network;
+                settings.bandwidth = self.plan.bandwidth_of(index);
                 (settings.paced_threads, settings.work_threads) = (Some(1), Some(1));
                 volunteer::Folder::new(folder).create(&settings, identity)
             }
@@ -206,6 +218,8 @@ impl Testnet {
             ("--servers", options.servers.is_some_and(|count| count != plan.servers)),
             ("--stewards", options.stewards.is_some_and(|count| count != plan.stewards)),
             ("--capacity", options.capacity.is_some_and(|size| size.0 != plan.capacity)),
+            ("--bandwidth", options.bandwidth.is_some_and(|rate| Some(rate.0) != plan.bandwidth)),
+            ("--spread", options.spread.is_some_and(|times| Some(times) != plan.spread)),
             ("--grace", options.grace.is_some_and(|time| time.as_secs() != plan.grace_seconds)),
         ] {
             ensure!(

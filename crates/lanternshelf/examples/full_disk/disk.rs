@@ -45,21 +45,43 @@ pub fn processor_nanos(clock: ClockId) -> u64 {
 }
 
 impl MadeUpDisk {
-    /// Holds `blocks` in random slots, and has as many slots again as half of them.
+    /// Holds `blocks` in random slots, and has `spare_percent` more slots.
     pub fn new(
         identity: &Identity,
         stamp: Stamp,
         names: Vec<StripeName>,
         mut blocks: Vec<u32>,
+        spare_percent: usize,
         rng: &mut impl rand::Rng,
     ) -> Self {
-        blocks.resize(blocks.len() * 3 / 2, FREE);
+        blocks.resize(blocks.len() * (100 + spare_percent) / 100, FREE);
         rand::seq::SliceRandom::shuffle(&mut blocks[..], rng);
         let mut by_name: Vec<u32> = (0..names.len() as u32).collect();
         by_name.sort_unstable_by_key(|number| names[*number as usize]);
         let key = blake3::derive_key("lanternshelf store key", identity.expose_seed());
         let slots = blocks.into_iter().map(AtomicU32::new).collect();
         Self { key, stamp, names, by_name, slots, operations: 0.into(), own_nanos: 0.into() }
+    }
+
+    /// Writes all that it would make up to a real disk of the same size.
+    pub fn copy_to(&self, real: &dyn Disk) -> io::Result<()> {
+        let (last, threads) = (self.len() as usize - PAGE, std::thread::available_parallelism()?);
+        let first = last - self.slots.len() * SLOT_BYTES;
+        let copy = |offset: usize, len| {
+            let mut bytes = vec![0; len];
+            self.make_up(offset as u64, &mut bytes);
+            real.write_at(offset as u64, &bytes)
+        };
+        let copy_slots = |start| {
+            let mut slots = (start..self.slots.len()).step_by(threads.get());
+            slots.try_for_each(|slot| copy(first + slot * SLOT_BYTES, SLOT_BYTES))
+        };
+        std::thread::scope(|scope| {
+            let parts =
+                Vec::from_iter((0..threads.get()).map(|n| scope.spawn(move || copy_slots(n))));
+            parts.into_iter().try_for_each(|it| it.join().expect("a copy does not panic"))
+        })?;
+        copy(0, first).and_then(|()| copy(last, PAGE)).and_then(|()| real.sync())
     }
 
     fn slot_at(&self, offset: u64) -> Option<&AtomicU32> {

@@ -4,6 +4,7 @@
 //!
 //! Each holder is a process with the real server, on loopback. Its disk makes up blocks when they
 //! are read, and the time that takes is left out of the processor's share. Every read is checked.
+//! With `--file`, the holder that is read has a real store, and is killed in the middle of repair.
 
 mod disk;
 
@@ -21,7 +22,10 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use futures::future::join_all;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use rustix::time::ClockId;
+use rustix::{
+    fs::{Advice, fadvise},
+    time::ClockId,
+};
 use shelf_format::{COLUMNS, Pass, StripeName};
 use shelf_net::{
     identity::{Contact, Identity, ServerId},
@@ -31,7 +35,7 @@ use shelf_net::{
 };
 use shelf_runtime::{Reach, Threads};
 use shelf_server::{Config, Limits, Server, holder::calls::Get, repair::calls::Digest};
-use shelf_store::{Records, Store, StoreKey};
+use shelf_store::{Disk, FileDisk, Records, Store, StoreKey};
 use tokio::time::sleep;
 
 use self::disk::{MadeUpDisk, NoDisk, address, processor_nanos, stripe};
@@ -52,6 +56,15 @@ struct Args {
     /// Stop this long after the loss, even if repair has not ended
     #[arg(long, default_value_t = 60)]
     minutes: u32,
+    /// Keep holder 0's store in this new file, and out of the page cache. It is removed afterwards
+    #[arg(long)]
+    file: Option<PathBuf>,
+    /// Free slots, for each hundred blocks
+    #[arg(long, default_value_t = 50)]
+    spare_percent: usize,
+    /// How long the holders settle, and then are watched at rest
+    #[arg(long, default_value_t = 120)]
+    rest_seconds: u64,
     /// Run as this holder, with the names in `--names` and the steward's address last in `--ports`
     #[arg(long, hide = true)]
     serve: Option<u8>,
@@ -69,8 +82,14 @@ struct Holder(Child);
 fn main() -> Result<()> {
     let args = Args::parse();
     match (args.serve, &args.names) {
-        (Some(me), Some(names)) => serve(me, &args.ports, &read_names(names)?),
-        _ => measure(&args),
+        (Some(me), Some(names)) => serve(me, &args, &read_names(names)?),
+        _ => {
+            // Also makes sure that the file is new.
+            args.file.as_ref().map(fs::File::create_new).transpose()?;
+            let outcome = measure(&args);
+            args.file.as_ref().map(fs::remove_file).transpose()?;
+            outcome
+        }
     }
 }
 
@@ -105,8 +124,8 @@ fn memory(field: &str) -> Result<f64> {
 }
 
 /// Answers each line with a [`Reading`]. The line lists the holders that are lost.
-fn serve(me: u8, ports: &[u16], names: &[StripeName]) -> Result<()> {
-    let ((directory, contacts), key) = (directory(ports)?, identity(me));
+fn serve(me: u8, args: &Args, names: &[StripeName]) -> Result<()> {
+    let ((directory, contacts), key) = (directory(&args.ports)?, identity(me));
     let (roster, own) = (directory.current(), contacts[usize::from(me)]);
     let segments = placement::segments_of(roster.ring(), &own.id);
     let is_ours = |at: u64| {
@@ -118,9 +137,24 @@ fn serve(me: u8, ports: &[u16], names: &[StripeName]) -> Result<()> {
         (0..(names.len() * COLUMNS) as u32).filter(|it| is_ours(address(names, *it).position()));
     let (stamp, mut rng) =
         (Pass::from_seed([0; 32]).stamp(&names[0]), StdRng::seed_from_u64(me.into()));
-    let disk = Arc::new(MadeUpDisk::new(&key, stamp, names.to_vec(), blocks.collect(), &mut rng));
+    let file = args.file.as_ref().filter(|_| me == 0);
+    let is_restart = file.map(fs::metadata).transpose()?.is_some_and(|it| it.len() > 0);
+    let blocks = if is_restart { Vec::new() } else { blocks.collect() };
+    let disk = MadeUpDisk::new(&key, stamp, names.to_vec(), blocks, args.spare_percent, &mut rng);
+    let disk = Arc::new(disk);
+    let stored: Arc<dyn Disk> = match file {
+        None => disk.clone(),
+        Some(path) => {
+            if !is_restart {
+                fs::remove_file(path)?;
+                disk.copy_to(&FileDisk::create(path, disk.len())?)?;
+            }
+            keep_uncached(fs::File::open(path)?);
+            Arc::new(FileDisk::open(path)?)
+        }
+    };
     let (store_key, disks_memory) = (StoreKey::derive(&key), memory("VmRSS:")?);
-    let store = Arc::new(Store::open(disk.clone(), &store_key, rng.random())?);
+    let store = Arc::new(Store::open(stored, &store_key, rng.random())?);
     let notices = Records::open(Arc::new(NoDisk), &store_key, rng.random())?;
     shelf_runtime::run(Threads { paced: 1, work: 2 }, async |machine| {
         let host = machine.server_host(&key, own.address, REACH)?;
@@ -155,6 +189,19 @@ fn serve(me: u8, ports: &[u16], names: &[StripeName]) -> Result<()> {
         }
         Ok(())
     })
+}
+
+/// A full-size store is far larger than memory, so a read must not find its block there.
+fn keep_uncached(file: fs::File) {
+    std::thread::spawn(move || {
+        while uncache(&file).is_ok() {
+            std::thread::sleep(Duration::from_secs(1));
+        }
+    });
+}
+
+fn uncache(file: &fs::File) -> Result<()> {
+    Ok(fadvise(file, 0, None, Advice::DontNeed)?)
 }
 
 impl Holder {
@@ -194,13 +241,15 @@ fn measure(args: &Args) -> Result<()> {
     let ports = sockets.iter().map(|it| Ok(it.local_addr()?.port())).collect::<Result<Vec<_>>>()?;
     let _steward = sockets.pop();
     drop(sockets);
-    let start = |me: u8| {
+    let start_holder = |me: u8| {
         let ports = Vec::from_iter(ports.iter().map(u16::to_string)).join(",");
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["--serve", &me.to_string(), "--ports", &ports, "--names"]).arg(file.path());
+        command.args(["--spare-percent", &args.spare_percent.to_string()]);
+        command.args(args.file.iter().flat_map(|path| [Path::new("--file"), path]));
         Ok(Holder(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?))
     };
-    let mut holders = (0..args.holders).map(start).collect::<Result<Vec<_>>>()?;
+    let mut holders = (0..args.holders).map(start_holder).collect::<Result<Vec<_>>>()?;
     let (directory, contacts) = directory(&ports)?;
 
     shelf_runtime::run(Threads::ONE, async |machine| {
@@ -235,10 +284,12 @@ fn measure(args: &Args) -> Result<()> {
         let pause = Duration::from_millis(5);
         read_all(&mut holders, "")?;
         // The scrub hurries at first, and the disk is slow.
-        sleep(2 * MINUTE).await;
+        let rest = Duration::from_secs(args.rest_seconds);
+        sleep(rest).await;
         let before = read_all(&mut holders, "")?;
-        sleep(2 * MINUTE).await;
-        report("at rest", &before, &read_all(&mut holders, "")?, 2 * MINUTE);
+        println!("holder 0 has {} blocks", before[0][2]);
+        sleep(rest).await;
+        report("at rest", &before, &read_all(&mut holders, "")?, rest);
         report_reads("at rest", time_reads(3000, pause).await?);
 
         let digest = Digest(vec![0..=u64::MAX]);
@@ -257,6 +308,7 @@ fn measure(args: &Args) -> Result<()> {
             Vec::from_iter((holders.len()..contacts.len()).map(|it| it.to_string())).join(" ");
         let (before, start, mut times) =
             (read_all(&mut holders, &lost)?, Instant::now(), Vec::new());
+        let mut to_crash = args.file.as_ref();
         loop {
             times.extend(time_reads(500, 4 * pause).await?);
             let now = read_all(&mut holders, &lost)?;
@@ -268,6 +320,24 @@ fn measure(args: &Args) -> Result<()> {
                 report("during repair", &before, &now, start.elapsed());
                 report_reads("during repair", times);
                 return Ok(());
+            }
+            if let Some(path) = to_crash.take_if(|_| now[0][2] > before[0][2]) {
+                drop(holders.remove(0));
+                let file = fs::File::open(path)?;
+                file.sync_all()?;
+                uncache(&file)?;
+                let began = Instant::now();
+                holders.insert(0, start_holder(0)?);
+                let blocks = holders[0].read(&lost)?[2];
+                println!(
+                    "killed with {} blocks, and serving {blocks} after {:.3?}",
+                    now[0][2],
+                    began.elapsed()
+                );
+                ensure!(blocks >= now[0][2], "blocks are missing");
+                // The reader must notice that its connection has ended.
+                sleep(Duration::from_secs(1)).await;
+                report_reads("after the crash", time_reads(1000, pause).await?);
             }
         }
     })
