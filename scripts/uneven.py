@@ -11,6 +11,7 @@ from __future__ import annotations
 import argparse
 import json
 import math
+import re
 import signal
 import subprocess
 import sys
@@ -59,7 +60,9 @@ def wait_of(event: Event) -> float:
         return math.inf
     is_steady = event["activity"] == "fetch"
     return float(
-        event["end"] - event["start"] - is_steady * event.get("size", 0) / READER_GOODPUT
+        event["end"]
+        - event["start"]
+        - is_steady * event.get("size", 0) / READER_GOODPUT
     )
 
 
@@ -82,7 +85,9 @@ def report(events: list[Event], since: float, until: float) -> bool:
     return not failures and refused == 0
 
 
-def start_part(net: Network, *arguments: object) -> tuple[subprocess.Popen[bytes], Path]:
+def start_part(
+    net: Network, *arguments: object
+) -> tuple[subprocess.Popen[bytes], Path]:
     """Starts one process of `bench`, and names the file of its events."""
     output = net.folder / f"events-{time.monotonic_ns()}"
     files = ["--network", net.dir / "network.toml", "--catalog", net.folder / "catalog"]
@@ -104,7 +109,8 @@ def publish_catalog(net: Network, files: int) -> None:
     sizes = ["--files", files, "--feeds", 20]
     run("bench", "catalog", *access, *sizes, "--output", net.folder / "catalog")
     for path, text in settings.items():
-        path.write_text(text)
+        # The cache of a real volunteer, whose disk is far larger.
+        path.write_text(re.sub(r"(?m)^cache = .*", 'cache = "256 MiB"', text))
     net.restart_all()
 
 
@@ -121,7 +127,16 @@ def measure(net: Network, args: argparse.Namespace) -> bool:
         f"--wave={it + JOIN_SECONDS},{it + phase},{args.visits},{VISIT_SECONDS},{index}"
         for index, it in enumerate(starts[:-1])
     ]
-    posting = ["--count", REPORTERS, "--rest", 10, "--from", first, "--until", last - 15]
+    posting = [
+        "--count",
+        REPORTERS,
+        "--rest",
+        10,
+        "--from",
+        first,
+        "--until",
+        last - 15,
+    ]
     parts = [
         start_part(net, "visitors", *waves, "--end", last),
         start_part(net, "reporters", *publish_pass, *posting),
@@ -149,7 +164,9 @@ def measure(net: Network, args: argparse.Namespace) -> bool:
     for load, start in zip(LOADS[:-1], starts, strict=False):
         print(f"{load:.0%} full:")
         is_ok &= report(events, start, start + phase)
-    joins = [it for it in events if it.get("activity") == "join" and it["start"] >= last]
+    joins = [
+        it for it in events if it.get("activity") == "join" and it["start"] >= last
+    ]
     joins.sort(key=lambda it: float(it["start"]))
     admitted = next((n for n, it in enumerate(joins) if it["failure"]), len(joins))
     taken = ((readers - len(joins) + admitted) * READER_RATE + desks) / usable
@@ -165,7 +182,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("--spread", type=int, default=20, help="largest port or disk over smallest")
-    add("--servers", type=int, default=45)
+    add("--servers", type=int, default=30)
     add("--mbit", type=int, default=30, help="the mean port")
     add("--capacity", default="128MiB", help="the mean disk")
     add("--files", type=int, default=100)

@@ -20,6 +20,8 @@ pub const READ_STRIPES_MAX: usize = 3;
 pub const PICK_COUNT_MAX: u8 = 64;
 /// A courier answers every errand within this time of starting it, if only with a refusal.
 pub const ANSWER_WITHIN: Duration = Duration::from_secs(8);
+/// A courier with less bandwidth, in bytes a second, cannot send a stripe's copies in that time.
+pub const STORING_BANDWIDTH_MIN: u64 = 1_300_000;
 /// The most tokens that one [`Errand::LookUp`] asks about.
 pub const LOOK_UP_TOKENS_MAX: usize = 16;
 /// How long the room that an [`Errand::Room`] was granted stays promised, unless it is asked again.

@@ -62,3 +62,23 @@ fn a_frozen_holder_is_still_passed_over() {
 fn the_narrowest_couriers_take_one_store_at_a_time() {
     publish_through(15, Lane::Desk, 2, 2 * MB, 0);
 }
+
+#[test]
+fn uploads_pass_by_couriers_that_are_too_slow_to_store() {
+    World::run(2, async |world| {
+        let plan = Plan { servers: 12, slots: 600, seed_stripes: 8, ..Plan::default() };
+        // Half the couriers. One reporter starts with both circuits on them.
+        let is_slow = |index: usize| index % 6 == House::Courier.index();
+        let bandwidth = |index| Some(if is_slow(index) { 10 } else { 200 } * 125_000);
+        let cluster = Cluster::start_uneven(&world, plan, bandwidth);
+        let publish = async |_| {
+            let (client, began) = (cluster.client(Lane::Desk).await, Instant::now());
+            client.publish_bytes("", world.random_bytes(4 * MB)).await.unwrap();
+            began.elapsed()
+        };
+        let longest = join_all((0..2).map(publish)).await.into_iter().max().unwrap();
+        assert_eq!(cluster.metric(r#"courier_errands_total{kind="store",outcome="busy"}"#), 0.0);
+        // One circuit needs 16 s, once the first randomizers have come.
+        assert!(longest < Duration::from_secs(30), "{longest:?}");
+    });
+}

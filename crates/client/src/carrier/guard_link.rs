@@ -219,7 +219,7 @@ impl GuardLink {
             let fits = |path: &Path| path.courier != courier && !self.was_full(path, now);
             Some((id, self.best_spare(fits, now)?))
         });
-        let Some((old, new)) = swap else {
+        let Some((old, new)) = swap.or_else(|| self.swap_for_uploads(now)) else {
             if are_twins && let Some(id) = self.spare_in_the_way(now) {
                 self.close(id, now, false);
             }
@@ -234,6 +234,21 @@ impl GuardLink {
         let liar = circuit.liar();
         self.remember_distrust(liar, now);
         self.run(new, now);
+    }
+
+    /// Only the long-lived circuit has time for a large upload. So if its courier is too slow to
+    /// store one, it gives way to a spare that can. That follows from the roster, not from demand.
+    fn swap_for_uploads(&self, now: Instant) -> Option<(CircuitId, CircuitId)> {
+        let can_store = |path: &Path| self.shared.can_store(&path.courier);
+        let (old, _) =
+            self.circuits.iter().find(|(_, it)| it.is_long_lived() && !can_store(&it.path))?;
+        let fits = |path: &Path| {
+            can_store(path)
+                && !self.was_full(path, now)
+                && !self.is_twin(path)
+                && !self.is_distrusted(path, now)
+        };
+        Some((*old, self.best_spare(fits, now)?))
     }
 
     /// After an outage every circuit may end at one courier, which leaves no room to build another.
@@ -283,10 +298,16 @@ impl GuardLink {
 
     /// What speaks against running `path`, weightiest first.
     fn objections(&self, path: &Path, now: Instant) -> impl Ord + use<> {
-        let is_twin = self.count(|it| it.is_running() && it.path.courier == path.courier) > 0;
-        let is_distrusted =
-            self.slots.iter().any(|it| it.path == *path && it.distrusted_until > now);
+        let (is_twin, is_distrusted) = (self.is_twin(path), self.is_distrusted(path, now));
         (self.was_full(path, now), is_twin, is_distrusted, self.shared.pipes.sharing(path))
+    }
+
+    fn is_twin(&self, path: &Path) -> bool {
+        self.count(|it| it.is_running() && it.path.courier == path.courier) > 0
+    }
+
+    fn is_distrusted(&self, path: &Path, now: Instant) -> bool {
+        self.slots.iter().any(|slot| slot.path == *path && slot.distrusted_until > now)
     }
 
     fn was_full(&self, path: &Path, now: Instant) -> bool {

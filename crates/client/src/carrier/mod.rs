@@ -24,6 +24,7 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use shelf_net::{
+    errand::STORING_BANDWIDTH_MIN,
     host::{Host, Pool, Task},
     identity::ServerId,
     lane::{CIRCUITS_PER_LINK, Lane},
@@ -106,6 +107,12 @@ struct Shared {
 }
 
 impl Shared {
+    /// Whether `courier` is admitted with the bandwidth that an upload needs.
+    fn can_store(&self, courier: &ServerId) -> bool {
+        let roster = self.directory.current();
+        roster.admitted(courier).is_some_and(|it| it.bandwidth >= STORING_BANDWIDTH_MIN)
+    }
+
     fn pipes_for(&self, role: Role) -> &Pipes {
         match role {
             Role::LongLived | Role::ShortLived => &self.pipes,

@@ -49,6 +49,8 @@ pub struct Pipe {
     pub retire_at: Instant,
     pub lane: Lane,
     pub role: Role,
+    /// Whether its courier has the bandwidth for an upload.
+    pub can_store: bool,
     /// The one flow that may use the circuit, if it is private.
     pub owner: OnceLock<Serial>,
     pub outgoing: Mutex<Sender>,
@@ -95,9 +97,20 @@ impl Pipe {
         lane: Lane,
         role: Role,
         retire_at: Instant,
+        can_store: bool,
     ) -> Arc<Self> {
         let (owner, outgoing, distrusts) = Default::default();
-        Arc::new(Self { serial, hops, retire_at, lane, role, owner, outgoing, distrusts })
+        Arc::new(Self {
+            serial,
+            hops,
+            retire_at,
+            lane,
+            role,
+            can_store,
+            owner,
+            outgoing,
+            distrusts,
+        })
     }
 
     pub fn courier(&self) -> ServerId {
@@ -126,7 +139,8 @@ impl PipeEnd {
         role: Role,
         retire_at: Instant,
     ) -> Self {
-        let pipe = Pipe::new(shared.mailbox.serial(), hops, lane, role, retire_at);
+        let can_store = shared.can_store(&hops[2]);
+        let pipe = Pipe::new(shared.mailbox.serial(), hops, lane, role, retire_at, can_store);
         shared.mailbox.send(Event::Opened(pipe.clone()));
         shared.pipes_for(role).change(|pipes| drop(pipes.insert(pipe.serial, pipe.clone())));
         Self { shared, pipe, dropped_cells: false }

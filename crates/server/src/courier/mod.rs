@@ -165,3 +165,21 @@ impl Queue {
         Ok(Bytes::from(wire::encode(&work.await?)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use shelf_net::errand::STORING_BANDWIDTH_MIN;
+
+    use super::*;
+    use crate::{Limits, throttle::Throttle};
+
+    #[test]
+    fn stores_are_admitted_from_the_bandwidth_at_which_clients_send_them() {
+        let admits = |bandwidth| {
+            let limits = Limits { bandwidth: Some(bandwidth), ..Limits::default() };
+            let each = Throttle::new(limits.call_budget()).time_for(write::STORE_BYTES);
+            Queue::of_stores(each).admitted.available_permits() > 0
+        };
+        assert!(admits(STORING_BANDWIDTH_MIN) && !admits(STORING_BANDWIDTH_MIN * 98 / 100));
+    }
+}

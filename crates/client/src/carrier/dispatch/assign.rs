@@ -50,8 +50,10 @@ impl Dispatcher {
             };
             let Question::Whole { message, is_upload } = &pending.job.question else { return };
             let route = &pending.job.route;
-            let cut_short = |load: &Load| *is_upload && !load.outlasts(message.len(), now);
-            let best = eligible(&mut self.circuits, &queue.flow, route, part, cut_short)
+            let wastes = |load: &Load| {
+                *is_upload && !(load.pipe.can_store && load.outlasts(message.len(), now))
+            };
+            let best = eligible(&mut self.circuits, &queue.flow, route, part, wastes)
                 .filter(|load| load.has_room_for_call(message.len()))
                 .min_by_key(|load| load.message_bytes());
             match best {
@@ -153,13 +155,14 @@ fn live<'a>(
     jobs.get(&part.job)
 }
 
-/// The circuits that suit `part` best, whether or not they have room.
+/// The circuits that suit `part` best, whether or not they have room. A circuit `wastes` an upload
+/// that it would cut short, or that its courier is too slow for.
 fn eligible<'a, F: Fn(&Load) -> bool + 'a>(
     circuits: &'a mut BTreeMap<Serial, Load>,
     flow: &'a FlowState,
     route: &'a Route,
     part: &Part,
-    cut_short: F,
+    wastes: F,
 ) -> impl Iterator<Item = &'a mut Load> + use<'a, F> {
     let slow = part.slow;
     let objections = move |load: &Load| {
@@ -169,7 +172,7 @@ fn eligible<'a, F: Fn(&Load) -> bool + 'a>(
             Route::Avoid(couriers) => couriers.contains(&courier),
             Route::Via(wanted) => *wanted != courier,
         };
-        (unwanted, slow == Some(courier), load.is_avoided(), Reverse(load.rate()), cut_short(load))
+        (unwanted, slow == Some(courier), load.is_avoided(), Reverse(load.rate()), wastes(load))
     };
     let fewest = circuits.values().filter(|load| load.serves(flow)).map(&objections).min();
     circuits.values_mut().filter(move |load| load.serves(flow) && Some(objections(load)) == fewest)

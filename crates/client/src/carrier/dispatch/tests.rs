@@ -30,7 +30,7 @@ impl Rig {
         let (mailbox, _) = Mailbox::new();
         let retire_at = Instant::now() + Duration::from_secs(3600);
         let pipes = [(0, Role::LongLived), (1, Role::ShortLived)].map(|(side, role)| {
-            Pipe::new(mailbox.serial(), [courier(side); 3], LANE, role, retire_at)
+            Pipe::new(mailbox.serial(), [courier(side); 3], LANE, role, retire_at, true)
         });
         let flow = FlowState::new(mailbox.serial(), false, Reach::Steady);
         let mut rig =
@@ -268,7 +268,7 @@ fn a_private_circuit_is_new_and_short_lived_and_carries_only_its_own_flow() {
         let Pipe { serial, hops, retire_at, .. } = *rig.pipes[side];
         rig.handle(Event::Closed(serial));
         let (serial, role) = (rig.dispatcher.mailbox.serial(), rig.pipes[side].role);
-        rig.pipes[side] = Pipe::new(serial, hops, LANE, role, retire_at);
+        rig.pipes[side] = Pipe::new(serial, hops, LANE, role, retire_at, true);
         rig.handle(Event::Opened(rig.pipes[side].clone()));
     }
     let circuit = reserved.try_recv().unwrap();
