@@ -27,8 +27,8 @@ Event = dict[str, Any]
 
 # The share of a middle's or courier's bandwidth that lanes may use. Guards have more.
 LANE_SHARE = 0.7
-# What one client takes of that, and what a reader receives, in bytes a second.
-READER_RATE, DESK_RATE, READER_GOODPUT = 33_600, 526_000, 32_768
+# In bytes a second: what a middle sends for one client, and what a reader receives.
+READER_RATE, DESK_RATE, READER_GOODPUT = 39_800, 1_138_600, 32_768
 # How full the fleet is in each phase. The last only looks for the first refusal.
 LOADS = (0.5, 0.8, 1.0)
 JOIN_SECONDS = 15
@@ -141,9 +141,10 @@ def measure(net: Network, args: argparse.Namespace) -> bool:
         start_part(net, "visitors", *waves, "--end", last),
         start_part(net, "reporters", *publish_pass, *posting),
     ]
+    visitors = args.visits * VISIT_SECONDS * READER_RATE
     readers, desks = 0, (REPORTERS + PUBLISHERS) * DESK_RATE
     for load, start in zip(LOADS, starts, strict=True):
-        wanted = math.ceil((load * usable - desks) / READER_RATE)
+        wanted = math.ceil((load * usable - desks - visitors) / READER_RATE)
         while count := min(wanted - readers, READERS_PER_PROCESS):
             readers += count
             times = ["--join", start, start + JOIN_SECONDS - 5, "--end", end]
@@ -185,7 +186,7 @@ def main() -> int:
     add("--servers", type=int, default=30)
     add("--mbit", type=int, default=30, help="the mean port")
     add("--capacity", default="128MiB", help="the mean disk")
-    add("--files", type=int, default=100)
+    add("--files", type=int, default=50)
     add("--seconds", type=int, default=45, help="of each phase")
     add("--rest", type=float, default=30, help="a reader's mean rest, in seconds")
     add("--visits", type=float, default=0.5, help="visitors a second")

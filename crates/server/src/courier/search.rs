@@ -1,6 +1,6 @@
 //! The search for one block, in ever wider waves of holders.
 
-use std::{mem, ops::Range, sync::Arc, time::Duration};
+use std::{cmp::Reverse, mem, ops::Range, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, TryFutureExt, future::BoxFuture, stream::FuturesUnordered};
 use shelf_format::{BlockAddress, CheckedBlock};
@@ -22,6 +22,8 @@ const NEAR_DEPTH: usize = COPIES + 3;
 const REBUILD_PRICE: usize = 8;
 /// How long a search stays with slow holders when going on would only add to their load.
 const UNHURRIED: Duration = Duration::from_secs(1);
+/// A holder with under half of one chance in this many is never asked first.
+const CHANCES_MAX: u64 = 32;
 
 /// Each step returns early with the block, and goes on after "not found" (R5).
 /// Requests of earlier steps stay open, so a slow holder can still win.
@@ -47,6 +49,8 @@ pub struct Search<'a> {
 struct Holder {
     contact: Contact,
     rank: usize,
+    /// Its bandwidth for each of its ring points.
+    ease: u64,
 }
 
 impl<'a> Search<'a> {
@@ -73,9 +77,7 @@ impl<'a> Search<'a> {
     /// Asks the rightful holders, one after the other.
     pub async fn first(&mut self) -> Option<CheckedBlock> {
         let mut holders = self.widen(COPIES);
-        // A random start spreads the load.
-        let start = usize::from(self.gatherer.node.host.random::<1>()[0]) % holders.len().max(1);
-        holders.rotate_left(start);
+        spread_load(&mut holders, |it| it.ease, self.gatherer.node.host.random::<1>()[0]);
         for holder in holders {
             if let Some(block) = self.wave(vec![holder]).await {
                 return Some(block);
@@ -148,8 +150,10 @@ impl<'a> Search<'a> {
             ..=COPIES => placement::holders(ring, self.position),
             _ => Placement::of(ring, self.position).candidates().to_vec(),
         };
-        let holders =
-            members.iter().enumerate().map(|(rank, it)| Holder { contact: it.contact, rank });
+        let holders = members.iter().enumerate().map(|(rank, it)| {
+            let ease = it.bandwidth / u64::from(it.points.max(1));
+            Holder { contact: it.contact, rank, ease }
+        });
         holders.take(ranks.end).skip(ranks.start).collect()
     }
 
@@ -222,5 +226,43 @@ impl<'a> Search<'a> {
             }
         }
         None
+    }
+}
+
+/// Puts first a holder that `lot` draws in proportion to `ease`, and the others from the easiest
+/// down. With equal chances, a slow server with a large disk would be asked for more than it can send.
+fn spread_load<T>(holders: &mut [T], ease: impl Fn(&T) -> u64, lot: u8) {
+    let eases = || holders.iter().map(&ease);
+    let Some((least, most)) = eases().min().zip(eases().max()) else { return };
+    let unit = least.max(most / CHANCES_MAX).max(1);
+    let chances = |it: u64| (it + unit / 2) / unit;
+    let mut lot = u64::from(lot) % eases().map(chances).sum::<u64>().max(1);
+    let drawn =
+        eases().position(|it| lot.checked_sub(chances(it)).map(|left| lot = left).is_none());
+    holders.rotate_left(drawn.unwrap_or(0));
+    holders[1..].sort_by_key(|it| Reverse(ease(it)));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn holders_are_asked_first_in_proportion_to_their_ease_and_all_are_asked() {
+        let firsts = |eases: [u64; 3]| {
+            let mut counts = [0; 3];
+            for lot in 0..240 {
+                let mut holders = [0, 1, 2];
+                spread_load(&mut holders, |it| eases[*it], lot);
+                assert!(eases[holders[1]] >= eases[holders[2]]);
+                assert!((0..3).all(|it| holders.contains(&it)));
+                counts[holders[0]] += 1;
+            }
+            counts
+        };
+        assert_eq!(firsts([700, 700, 700]), [80, 80, 80]);
+        assert_eq!(firsts([100, 2000, 300]), [10, 200, 30]);
+        assert_eq!(firsts([1, 3200, 1600]), [0, 160, 80]);
+        assert_eq!(firsts([0, 0, 0]), [240, 0, 0]);
     }
 }
