@@ -170,7 +170,9 @@ def measure(net: Network, args: argparse.Namespace) -> bool:
     ]
     joins.sort(key=lambda it: float(it["start"]))
     admitted = next((n for n, it in enumerate(joins) if it["failure"]), len(joins))
-    taken = ((readers - len(joins) + admitted) * READER_RATE + desks) / usable
+    # The reporters and visitors have left by then.
+    readers += admitted - len(joins)
+    taken = (readers * READER_RATE + PUBLISHERS * DESK_RATE) / usable
     print(f"the first reader who was never admitted came at {taken:.1%}")
     outcomes = publishers[0].fetch_all(net.documents)
     print(f"the 2 MB files afterwards: {dict(outcomes)}")
