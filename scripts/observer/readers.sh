@@ -4,7 +4,7 @@
 # each four cores. With fewer than 32, the runs take turns.
 set -euo pipefail
 folder=$1 seconds=${2:-500}
-here=$(dirname "$0") groups=$(($(nproc) / 4)) started=0
+here=$(dirname "$0") groups=$(($(getconf _NPROCESSORS_ONLN) / 4)) started=0
 mkdir -p "$folder"
 
 record() {
