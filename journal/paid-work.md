@@ -32,11 +32,14 @@ beforehand by the same writer, which is exact. A pass with no limit keeps the sa
 - Entry ids were random, so a repeated post made another page and paid for it again. They now follow from the post.
 - Counting a checkpoint's records as paid was wrong once the wallet had erased the tokens: a finished copy looked unpaid. A last record now says "saved".
 - A voucher's token was erased whenever its payment failed, because its note named the feed. It is now noted under an alias that needs the feed's secret.
+- Crediting every noted stack, up to the wallet's count of unfinished payments, let one abandoned publish take credit for another's. A record now says which stacks are paid for.
+  Written after the wallet's own record, it left a killed post one token short in the simulator, so it is written first.
 
 ## Left over
 
-A stack is noted before it is paid for, and the check credits noted stacks up to the wallet's count of unfinished payments. If another abandoned publish
-has raised that count, the check can be too kind by the few stacks that were in flight. The publish then stops near its end, and resumes after a raise.
+- A poster that loses its turn through a fault pays for a second page. A page names its entries' numbers, for 0.3's followers, so the first cannot be used.
+- A publish that is refused as full midway has paid for the stripes that went up. Its checkpoint keeps them for a repeat of the same file. Tokens cannot be moved to another file, since their witnesses have signed.
+- A draw holds the short-lived circuit until its time is up, and a pair of randomizers needs two couriers. So a publish that outruns the stock waits up to 35 s. Ending that circuit early would show the draw to the guard, and sharing it would tie the publish to the pass.
 
 ## The detailed rules in 0.4
 

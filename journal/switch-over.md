@@ -28,4 +28,10 @@ A 0.3 server that comes back late stays silent. Its vouchers have another form a
 The network switched over within a second of the last restart, every fetch was exact, and no feed forked. A pass with no limit published throughout.
 As a control, a build that does not copy spent tokens from 0.3 stored 47 stripes for 24 tokens on 21 servers, and the script failed.
 
-In the first run above, the 0.3 poster paid one token more than its posts needed. 0.3 cannot be told why it is refused, so it may give up on a token that it has offered.
+In the first run above, the 0.3 poster paid one token more than its posts needed. The run did not record where. 0.3's code has three ways, and its own servers can cause each:
+
+- It claims, pays for a page, and then finds too few of its witnesses left to announce it. It keeps no record of that page.
+- It erases a token that it has offered for a feed's room, whatever the answer.
+- A 0.3 courier shows a token to a minority of 0.3 witnesses. Their tables must be inherited whole, so that token may then pay only for the same stripe.
+
+Only taking 0.3's writes beside the new ones would prevent these, and two sets of rules must never be live. A reporter who upgrades or pauses first loses nothing, since 0.4 refuses before it offers a token.

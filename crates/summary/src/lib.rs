@@ -17,7 +17,7 @@ use shelf_format::{
     STRIPE_DATA_BYTES,
     printable::{printable, printable_path},
 };
-use shelf_net::lane::Lane;
+use shelf_net::lane::{Direction, Lane};
 use shelf_sdk::source::{Source, open_surveyed};
 use tally::{List, Tally};
 
@@ -105,7 +105,9 @@ fn checker() -> impl FnMut(File) -> io::Result<Report> {
 
 /// A publish downloads two randomizer bytes for each byte that it uploads.
 fn publish_rate(lane: Lane) -> u64 {
-    lane.up_rate().min(lane.down_rate() / 2)
+    // On a slow lane a short-lived circuit ends before a stripe has gone up, which leaves one of two.
+    let is_slow = lane.circuit_bytes_in(Direction::Up, Duration::from_secs(30)) < STRIPE_DATA_BYTES;
+    (lane.up_rate() / if is_slow { 2 } else { 1 }).min(lane.down_rate() / 2)
 }
 
 /// The first stack's randomizers must arrive whole before anything can go up.

@@ -52,7 +52,7 @@ impl Wallet {
         let (mut rng, directory) = (self.host().rng(), self.carrier.directory());
         let lead = rng.random_range(Period::DRAW_AHEAD / 7..Period::DRAW_AHEAD);
         let (mut check_at, mut rewrite_at) = (next_check(&mut rng), Instant::now());
-        let (mut retry_at, mut failures, mut known_keys) = (Instant::now(), 0, Vec::new());
+        let (mut retry_at, mut failures, mut known) = (Instant::now(), 0, None);
         let mut line = self.first_line().await;
         loop {
             let (generation, now) = (directory.generation(), Instant::now());
@@ -61,9 +61,10 @@ impl Wallet {
                 rewrite_at = now + REWRITE_INTERVAL;
             }
             self.recount(self.saved.lock().await.state());
-            let keys = self.keys_in_use(lead);
-            if keys != known_keys {
-                (retry_at, failures, known_keys) = (now, 0, keys);
+            // By the switch-over, enough stewards give views to confirm each other's keys.
+            let stewards = Some((self.keys_in_use(lead), directory.current().is_switched_over()));
+            if stewards != known {
+                (retry_at, failures, known) = (now, 0, stewards);
             }
             let is_check = now >= check_at;
             if self.balance().supply != Supply::Unsaved && (is_check || now >= retry_at) {

@@ -349,3 +349,20 @@ fn a_post_that_is_repeated_with_more_copies_is_refused_unless_it_corrects_the_fi
         assert_eq!(feeds.post(&feed, correction).await.unwrap().number, 2);
     });
 }
+
+#[test]
+fn one_unfinished_publish_is_not_credited_with_what_another_has_paid() {
+    World::run(1, async |world| {
+        let cluster = patient(&world, 12);
+        let reporter = Reporter::new(&cluster, 8).await;
+        let [first, second] = [(); 2].map(|()| world.random_bytes(3 * STRIPE + 1000));
+        let no_uploads: Lie = Arc::new(|honest, errand| match errand {
+            Errand::Store { .. } => async { Err(Refusal::Busy) }.boxed(),
+            errand => async move { honest.answer(errand).await }.boxed(),
+        });
+        set_lie(&cluster, Some(no_uploads));
+        reporter.publish(&first).await.unwrap_err();
+        reporter.upload_only(&cluster, &second).await;
+        assert_eq!(reporter.due(&draft(&first).plan()).await, 4);
+    });
+}

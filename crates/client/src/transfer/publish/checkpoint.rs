@@ -17,14 +17,16 @@ use shelf_net::host::Host;
 
 use super::PublishError;
 
-const VERSION: u8 = 1;
-pub(super) const VOUCHER_ASKED: [u8; 1] = [VERSION];
-const TAG_BYTES: usize = 16;
+const VERSION: u8 = 2;
+/// Version 0.3's files do not say which stacks are paid for.
+const VERSION_WITHOUT_PAYMENTS: u8 = 1;
+pub(super) const VOUCHER_ASKED: [u8; 1] = [1];
+pub(super) const TAG_BYTES: usize = 16;
 /// A stack, and then which of its stripes was new.
 const PLAIN_BYTES: usize = Stack::BYTES + 1;
 const RECORD_BYTES: usize = TAG_BYTES + NONCE_LEN + PLAIN_BYTES + 16;
 /// More than the largest publish writes.
-const RECORDS_MAX: usize = 1 << 17;
+const RECORDS_MAX: usize = 1 << 18;
 
 /// A file that only grows. Its methods may block. Its owner deletes it once the key is out.
 pub trait Checkpoint: Send + Sync {
@@ -54,20 +56,20 @@ pub(super) struct Log {
     secret: [u8; 32],
     file: Arc<dyn Checkpoint>,
     records: BTreeMap<[u8; TAG_BYTES], Vec<u8>>,
-    /// The tag of the record which says that the publish was saved.
-    saved_tag: [u8; TAG_BYTES],
+    header: [u8; RECORD_BYTES],
 }
 
 /// How far earlier runs of a publish got. It can be read without the content.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Earlier {
+    /// Of an unfinished publish, only those that may be paid for.
     stacks: u32,
     was_saved: bool,
 }
 
 /// What finds and opens the record of one load.
 pub(super) struct Mark {
-    tag: [u8; TAG_BYTES],
+    pub(super) tag: [u8; TAG_BYTES],
     key: LessSafeKey,
     /// The same in every run, so that a stripe which is uploaded again keeps its name.
     pub(super) filler: [u8; 32],
@@ -91,13 +93,13 @@ impl Log {
             file,
             // A later record of the same load replaces an earlier one.
             records: records(&saved).map(|(tag, rest)| (*tag, rest.to_vec())).collect(),
-            saved_tag: saved_tag(header),
+            header: header.try_into().expect("the header is one record"),
         };
         Ok((log, salt(COMPRESSOR, first_chunk, header)))
     }
 
     pub(super) fn earlier(&self) -> Earlier {
-        Earlier::of(self.records.keys().collect(), &self.saved_tag)
+        Earlier::of(self.records.keys().collect(), &self.header)
     }
 
     pub(super) async fn mark(&self, load: bytes::Bytes) -> Mark {
@@ -145,8 +147,17 @@ impl Log {
 
     /// Notes that every stack is sealed, before the wallet forgets which tokens paid for them.
     pub(super) async fn note_saved(&self) -> Result<(), PublishError> {
+        self.note_tag(saved_tag(&self.header)).await
+    }
+
+    /// Notes that a token has paid for the stack whose mark has this tag.
+    pub(super) async fn note_paid(&self, stack: &[u8; TAG_BYTES]) -> Result<(), PublishError> {
+        self.note_tag(paid_tag(stack)).await
+    }
+
+    async fn note_tag(&self, tag: [u8; TAG_BYTES]) -> Result<(), PublishError> {
         let mut record = self.host.random::<RECORD_BYTES>();
-        record[..TAG_BYTES].copy_from_slice(&self.saved_tag);
+        record[..TAG_BYTES].copy_from_slice(&tag);
         self.append(record.into()).await
     }
 
@@ -159,7 +170,7 @@ impl Log {
 impl Earlier {
     pub(super) fn in_file(saved: &[u8]) -> Self {
         match saved.get(..RECORD_BYTES).filter(|header| is_sound(header)) {
-            Some(header) => Self::of(records(saved).map(|it| it.0).collect(), &saved_tag(header)),
+            Some(header) => Self::of(records(saved).map(|it| it.0).collect(), header),
             None => Self::default(),
         }
     }
@@ -169,12 +180,15 @@ impl Earlier {
         Self { stacks: (!saved.is_empty()).into(), was_saved: saved.len() > VOUCHER_ASKED.len() }
     }
 
-    fn of(mut tags: BTreeSet<&[u8; TAG_BYTES]>, saved_tag: &[u8; TAG_BYTES]) -> Self {
-        let was_saved = tags.remove(saved_tag);
-        Self { stacks: tags.len() as u32, was_saved }
+    fn of(mut tags: BTreeSet<&[u8; TAG_BYTES]>, header: &[u8]) -> Self {
+        let was_saved = tags.remove(&saved_tag(header));
+        let paid = tags.iter().filter(|stack| tags.contains(&paid_tag(stack))).count();
+        let counts_all = was_saved || header[0] == VERSION_WITHOUT_PAYMENTS;
+        let stacks = if counts_all { tags.len() - paid } else { paid };
+        Self { stacks: stacks as u32, was_saved }
     }
 
-    /// How many stripes need no new token. A stack is noted before it is paid for, so an unfinished
+    /// How many stripes need no new token. The wallet may be another by now, so an unfinished
     /// publish counts only as many as it can take from the wallet's `resumable` tokens.
     pub(super) fn credit(self, resumable: &mut u32) -> u32 {
         if self.was_saved {
@@ -195,13 +209,17 @@ fn saved_tag(header: &[u8]) -> [u8; TAG_BYTES] {
     tag("lanternshelf 4 saved tag", header)
 }
 
+fn paid_tag(stack: &[u8; TAG_BYTES]) -> [u8; TAG_BYTES] {
+    tag("lanternshelf 4 paid tag", stack)
+}
+
 fn tag(context: &str, of: &[u8]) -> [u8; TAG_BYTES] {
     *blake3::derive_key(context, of).first_chunk().expect("a hash is longer than a tag")
 }
 
 /// The header of another version, or one that a crash zeroed, must not become a salt.
 fn is_sound(header: &[u8]) -> bool {
-    header[0] == VERSION && !header.ends_with(&[0; 16])
+    matches!(header[0], VERSION | VERSION_WITHOUT_PAYMENTS) && !header.ends_with(&[0; 16])
 }
 
 /// A piece's key stream follows from the salt and its content, but encrypts its compressed form.

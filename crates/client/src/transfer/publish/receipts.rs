@@ -1,7 +1,7 @@
 //! Storing and sealing stripes, and checking the receipts that prove it (P1, R3).
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future::ready, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future::ready, stream};
 use rand::seq::SliceRandom;
 use shelf_format::{Stripe, StripeName};
 use shelf_net::{
@@ -30,10 +30,11 @@ pub(super) struct Upload {
 
 impl Upload {
     /// Says whether it cost a token.
-    pub(super) async fn stage(
+    pub(super) async fn stage<F: Future<Output = ()>>(
         &self,
         session: &Session,
         payer: &Payer,
+        stored: impl Fn() -> F,
     ) -> Result<bool, PublishError> {
         let (name, filler, checking) = (self.name, self.filler, &Mutex::new(()));
         // The next try may find other holders, and must not compete with the copies of this one.
@@ -47,6 +48,7 @@ impl Upload {
                 Errand::Store { name, payment, filler, nonce, used }
             };
             collect(session, tries, checking, name, Stage::Staged, store, make_way)
+                .and_then(|()| stored().map(Ok))
         };
         payer.pay(session, name, send).await
     }
@@ -59,7 +61,7 @@ pub(super) async fn stage_noise(
 ) -> Result<StripeName, PublishError> {
     let filler = session.host().random();
     let name = session.host().blocking(move || Stripe::padded(&[], &filler).name()).await;
-    Upload { name, filler, used: Bytes::new() }.stage(session, payer).await?;
+    Upload { name, filler, used: Bytes::new() }.stage(session, payer, || async {}).await?;
     Ok(name)
 }
 

@@ -10,7 +10,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::{
     Payer, PublishError, Publisher,
-    checkpoint::{Log, Mark},
+    checkpoint::{Log, Mark, TAG_BYTES},
     randomizers::{Pair, Picker},
     receipts::Upload,
     resume::{self, Resume},
@@ -39,6 +39,8 @@ pub(super) struct Staging<'a> {
 struct Made {
     stack: Stack,
     upload: Upload,
+    /// Of its record in the checkpoint.
+    tag: [u8; TAG_BYTES],
     credit: u64,
     _place: OwnedSemaphorePermit,
 }
@@ -192,7 +194,7 @@ impl<'a> Staging<'a> {
         place: OwnedSemaphorePermit,
     ) -> Result<Box<Made>, PublishError> {
         let host = self.publisher.carrier.host();
-        let filler = mark.filler;
+        let (filler, tag) = (mark.filler, mark.tag);
         let upload = host.blocking(move || {
             let mut used = Vec::from(load.bytes);
             for randomizer in [first.data, second.data] {
@@ -208,13 +210,21 @@ impl<'a> Staging<'a> {
             .ok_or(PublishError::NoRandomizers)?;
         self.picker.note(upload.name, stack.stripes());
         self.log.note(mark, stack, upload.name).await?;
-        Ok(Box::new(Made { stack, upload, credit: load.credit, _place: place }))
+        Ok(Box::new(Made { stack, upload, tag, credit: load.credit, _place: place }))
     }
 
     async fn upload(&self, session: &Session, made: Box<Made>) -> Result<(), PublishError> {
         self.room.ensure().await?;
         self.room.note_upload(made.upload.name);
-        if self.room.insist(|| made.upload.stage(session, self.payer)).await? {
+        // Noted before the wallet counts it, so that no crash makes a paid stack look unpaid.
+        let stored = || async {
+            if self.bill.is_some()
+                && let Err(error) = self.log.note_paid(&made.tag).await
+            {
+                log::warn!("{error}");
+            }
+        };
+        if self.room.insist(|| made.upload.stage(session, self.payer, stored)).await? {
             self.bill.into_iter().for_each(Bill::spend);
         }
         self.room.note_stored();
