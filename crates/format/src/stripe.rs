@@ -18,7 +18,7 @@ pub const PARITY_COLUMNS: usize = 8;
 pub const COLUMNS: usize = DATA_COLUMNS + PARITY_COLUMNS;
 pub const STRIPE_DATA_BYTES: usize = DATA_COLUMNS * BLOCK_BYTES;
 
-// reed-solomon-simd promises the same bytes in later versions only for such sizes.
+// reed-solomon-simd guarantees the same bytes in later versions only for such sizes.
 const _: () = assert!(BLOCK_BYTES.is_multiple_of(64));
 
 /// The root of a stripe's Merkle tree. `Debug` shows no bytes (R15).

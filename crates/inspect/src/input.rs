@@ -22,9 +22,9 @@ const SEARCH_BYTES_MAX: u64 = 1 << 20;
 pub type Result<T = ()> = std::result::Result<T, Reason>;
 
 /// The work that one file may still cause, in bytes read or unpacked.
-pub struct Allowance(Cell<u64>);
+pub struct WorkLimit(Cell<u64>);
 
-impl Allowance {
+impl WorkLimit {
     /// Grows with the file, so a folder of small bombs is as cheap as its size suggests.
     pub fn for_file(size: u64) -> Self {
         Self(Cell::new(size.saturating_mul(200).saturating_add(32 << 20).min(2 << 30)))
@@ -74,18 +74,18 @@ impl<'a> Disk<'a> {
 
 /// Hides a [`Disk`]'s lifetime from [`Input`].
 trait ReadAt {
-    fn read_at(&self, offset: u64, buffer: &mut [u8], allowance: &Allowance) -> Result;
+    fn read_at(&self, offset: u64, buffer: &mut [u8], work_limit: &WorkLimit) -> Result;
 }
 
 impl ReadAt for Disk<'_> {
-    fn read_at(&self, offset: u64, buffer: &mut [u8], allowance: &Allowance) -> Result {
+    fn read_at(&self, offset: u64, buffer: &mut [u8], work_limit: &WorkLimit) -> Result {
         let mut file = self.file.borrow_mut();
         let jump = offset.wrapping_sub(self.position.get()).cast_signed();
         let buffered = file.buffer().len();
         let read = file.seek_relative(jump).and_then(|()| {
             if file.buffer().is_empty() && buffered > 0 {
-                // The next read notices if this was the last of the allowance.
-                let _ = allowance.spend(DISK_BUFFER_BYTES as u64);
+                // The next read notices if this was the last of the work limit.
+                let _ = work_limit.spend(DISK_BUFFER_BYTES as u64);
             }
             file.read_exact(buffer)
         });
@@ -93,7 +93,7 @@ impl ReadAt for Disk<'_> {
         read.map_err(|error| {
             self.error.borrow_mut().get_or_insert(error);
             // Ends the check: its report is thrown away.
-            let _ = allowance.spend(u64::MAX);
+            let _ = work_limit.spend(u64::MAX);
             Damaged
         })
     }
@@ -111,18 +111,18 @@ pub struct Input<'a> {
     source: Source<'a>,
     start: u64,
     len: u64,
-    allowance: &'a Allowance,
+    work_limit: &'a WorkLimit,
 }
 
 impl<'a> Input<'a> {
     /// All of a file.
-    pub fn of_disk(disk: &'a Disk, allowance: &'a Allowance) -> Self {
-        Self { source: Source::Disk(disk), start: 0, len: disk.len, allowance }
+    pub fn of_disk(disk: &'a Disk, work_limit: &'a WorkLimit) -> Self {
+        Self { source: Source::Disk(disk), start: 0, len: disk.len, work_limit }
     }
 
     /// All of `bytes`.
-    pub fn of_memory(bytes: &'a [u8], allowance: &'a Allowance) -> Self {
-        Self { source: Source::Memory(bytes), start: 0, len: bytes.len() as u64, allowance }
+    pub fn of_memory(bytes: &'a [u8], work_limit: &'a WorkLimit) -> Self {
+        Self { source: Source::Memory(bytes), start: 0, len: bytes.len() as u64, work_limit }
     }
 
     /// How many bytes are left.
@@ -203,7 +203,7 @@ impl<'a> Input<'a> {
     pub fn bytes(self) -> Result<Cow<'a, [u8]>> {
         match self.source {
             Source::Memory(bytes) => {
-                self.allowance.spend(self.len.max(READ_COST_MIN))?;
+                self.work_limit.spend(self.len.max(READ_COST_MIN))?;
                 Ok(bytes[self.start as usize..][..self.len as usize].into())
             }
             Source::Disk(_) if self.len > LOAD_BYTES_MAX => Err(TooLarge),
@@ -260,13 +260,13 @@ impl<'a> Input<'a> {
 
     fn fill(&mut self, buffer: &mut [u8]) -> Result {
         let front = self.split(buffer.len() as u64)?;
-        self.allowance.spend(front.len.max(READ_COST_MIN))?;
+        self.work_limit.spend(front.len.max(READ_COST_MIN))?;
         match self.source {
             Source::Memory(bytes) => {
                 buffer.copy_from_slice(&bytes[front.start as usize..][..buffer.len()]);
                 Ok(())
             }
-            Source::Disk(disk) => disk.read_at(front.start, buffer, self.allowance),
+            Source::Disk(disk) => disk.read_at(front.start, buffer, self.work_limit),
         }
     }
 }

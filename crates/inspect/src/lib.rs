@@ -28,7 +28,7 @@ pub use report::{Coverage, Detail, Kind, Reason, Report, Topic, Unread};
 pub use worker::{Checker, WORKER_COMMAND, serve};
 
 use crate::{
-    input::{Allowance, Disk, Input},
+    input::{Disk, Input, WorkLimit},
     scan::{Finding, Scan},
 };
 
@@ -42,7 +42,7 @@ pub fn inspect(file: impl Read + Seek) -> io::Result<Report> {
 /// The file's first bytes decide its format, not its name.
 fn inspect_telling(file: impl Read + Seek, tell: &dyn Fn(Finding)) -> io::Result<Report> {
     let disk = Disk::new(file)?;
-    let allowance = Allowance::for_file(disk.len());
-    let report = Scan::run(Input::of_disk(&disk, &allowance), &allowance, tell);
+    let work_limit = WorkLimit::for_file(disk.len());
+    let report = Scan::run(Input::of_disk(&disk, &work_limit), &work_limit, tell);
     disk.into_error().map_or(Ok(report), Err)
 }

@@ -11,7 +11,7 @@ use shelf_format::printable::printable;
 
 use crate::{
     Detail, Kind, Reason, Report, Unread, formats,
-    input::{Allowance, Input, Result},
+    input::{Input, Result, WorkLimit},
     names, sweep,
 };
 
@@ -38,7 +38,7 @@ pub enum Finding {
 
 /// What a format's reader reports to.
 pub struct Scan<'a> {
-    allowance: &'a Allowance,
+    work_limit: &'a WorkLimit,
     tell: &'a dyn Fn(Finding),
     /// The names of the parts that lead to the current one.
     path: Vec<String>,
@@ -51,14 +51,15 @@ pub struct Scan<'a> {
 
 impl<'a> Scan<'a> {
     /// Checks the user's file.
-    pub fn run(file: Input, allowance: &'a Allowance, tell: &'a dyn Fn(Finding)) -> Report {
+    pub fn run(file: Input, work_limit: &'a WorkLimit, tell: &'a dyn Fn(Finding)) -> Report {
         let Ok(Some(format)) = formats::identify(file) else { return Report::default() };
         tell(Finding::Format(format.name.into()));
         let (path, details, unread) = Default::default();
-        let mut scan = Self { allowance, tell, path, depth: 0, unpacked_bytes: 0, details, unread };
+        let mut scan =
+            Self { work_limit, tell, path, depth: 0, unpacked_bytes: 0, details, unread };
         scan.part("", |scan| (format.scan)(file, scan));
         // A parser may take a read that failed for a part that is absent.
-        if allowance.is_spent() {
+        if work_limit.is_spent() {
             scan.unread("", Reason::TooLarge);
         }
         let details = scan.details.into_iter().flat_map(|(kind, values)| {
@@ -112,8 +113,8 @@ impl<'a> Scan<'a> {
 
     /// Lists a part of the current one as unread. An empty name means the current one.
     pub fn unread(&mut self, name: &str, reason: Reason) {
-        // Once the allowance is spent every read fails, and `run` says so once.
-        let unread = if self.allowance.is_spent() {
+        // Once the work limit is spent every read fails, and `run` says so once.
+        let unread = if self.work_limit.is_spent() {
             Unread { part: String::new(), reason: Reason::TooLarge }
         } else if self.unread.len() >= LIST_LEN_MAX {
             Unread { part: "further parts".into(), reason: Reason::TooMany }
@@ -198,7 +199,7 @@ impl<'a> Scan<'a> {
         packed: impl Read,
         read: impl FnOnce(Input, &mut Self) -> Result,
     ) -> Result {
-        self.allowance.spend(UNPACK_COST)?;
+        self.work_limit.spend(UNPACK_COST)?;
         let room = UNPACKED_BYTES_MAX.saturating_sub(self.unpacked_bytes);
         let mut bytes = Vec::new();
         let unpacked = self.metered(packed).take(room + 1).read_to_end(&mut bytes);
@@ -218,12 +219,12 @@ impl<'a> Scan<'a> {
 
     /// Pays for work that reads little but takes long.
     pub fn spend(&self, bytes: u64) -> Result {
-        self.allowance.spend(bytes)
+        self.work_limit.spend(bytes)
     }
 
-    /// A reader whose output is paid for from the allowance.
+    /// A reader whose output is paid for from the work limit.
     pub fn metered<R: Read>(&self, reader: R) -> impl Read + use<'a, R> {
-        Metered { reader, allowance: self.allowance }
+        Metered { reader, work_limit: self.work_limit }
     }
 
     /// `bytes` as input to a parser. Use [`Self::unpack`] for a copy that may be large.
@@ -231,7 +232,7 @@ impl<'a> Scan<'a> {
     where
         'a: 'b,
     {
-        Input::of_memory(bytes, self.allowance)
+        Input::of_memory(bytes, self.work_limit)
     }
 
     /// Whether the current part belongs to the user's own file, not to one inside it.
@@ -257,13 +258,13 @@ fn cut(text: &str, chars: usize) -> &str {
 
 struct Metered<'a, R> {
     reader: R,
-    allowance: &'a Allowance,
+    work_limit: &'a WorkLimit,
 }
 
 impl<R: Read> Read for Metered<'_, R> {
     fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
         let count = self.reader.read(buffer)?;
-        self.allowance.spend(count as u64).map_err(|_| std::io::ErrorKind::FileTooLarge)?;
+        self.work_limit.spend(count as u64).map_err(|_| std::io::ErrorKind::FileTooLarge)?;
         Ok(count)
     }
 }

@@ -22,7 +22,7 @@ pub struct Receipt {
     pub signature: Signature,
 }
 
-/// What a receipt promises.
+/// What a receipt attests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
     /// The copy is durable, but may give way when its room is needed (R17).

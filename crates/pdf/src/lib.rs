@@ -83,7 +83,7 @@ impl Page {
 
 /// What a worker asks for next.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Step {
+pub enum Demand {
     /// It cannot go on without these bytes of the file.
     Fetch(Vec<Range<u64>>),
     /// It has drawn the page.

@@ -33,7 +33,7 @@ const UNSEEN_IN_ANNOTATION: [&str; 13] = [
 
 /// What an object is to the page, which decides what is followed from it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Role {
+enum ObjectRole {
     Catalog,
     /// The page, or a node above it that it may inherit from.
     Page,
@@ -53,8 +53,8 @@ struct Walk<'a> {
     settled: &'a BTreeSet<u32>,
     xref: &'a XRef,
     mentions: &'a mut Mentions,
-    queue: Vec<(MaybeRef<Object<'a>>, Role)>,
-    visited: BTreeSet<(u32, Role)>,
+    queue: Vec<(MaybeRef<Object<'a>>, ObjectRole)>,
+    visited: BTreeSet<(u32, ObjectRole)>,
     missing: Vec<ObjRef>,
 }
 
@@ -70,8 +70,8 @@ pub fn gather(excerpt: &mut Excerpt<'_>, catalog: ObjRef, path: &[ObjRef]) -> Re
     let mut mentions = Mentions::default();
     loop {
         let (pdf, known) = (excerpt.open(None)?, mentions.names.len());
-        let pages = path.iter().map(|node| (MaybeRef::Ref(*node), Role::Page));
-        let queue = pages.chain([(MaybeRef::Ref(catalog), Role::Catalog)]).collect();
+        let pages = path.iter().map(|node| (MaybeRef::Ref(*node), ObjectRole::Page));
+        let queue = pages.chain([(MaybeRef::Ref(catalog), ObjectRole::Catalog)]).collect();
         let (visited, missing) = Default::default();
         let (settled, xref) = (excerpt.settled(), pdf.xref());
         let walk = Walk { settled, xref, mentions: &mut mentions, queue, visited, missing };
@@ -106,7 +106,8 @@ impl<'a> Walk<'a> {
                 MaybeRef::NotRef(Object::Dict(dict)) => self.follow(&dict, role),
                 MaybeRef::NotRef(Object::Stream(stream)) => {
                     // Forms and tiling patterns, which are content too, have a bounding box.
-                    let is_content = role == Role::Content || stream.dict().contains_key("BBox");
+                    let is_content =
+                        role == ObjectRole::Content || stream.dict().contains_key("BBox");
                     // The filter may be an object of its own, and still to come.
                     let is_ready = ["Length", "Filter", "DecodeParms"]
                         .iter()
@@ -118,7 +119,7 @@ impl<'a> Walk<'a> {
                     {
                         self.mentions.read(&stream.decoded().unwrap_or_default());
                     }
-                    self.follow(stream.dict(), Role::Other);
+                    self.follow(stream.dict(), ObjectRole::Other);
                 }
                 MaybeRef::NotRef(_) => {}
             }
@@ -126,14 +127,14 @@ impl<'a> Walk<'a> {
         self.missing
     }
 
-    fn follow(&mut self, dict: &Dict<'a>, role: Role) {
+    fn follow(&mut self, dict: &Dict<'a>, role: ObjectRole) {
         for (key, value) in dict.entries() {
             self.queue.extend(role.of_entry(&key, self.mentions).map(|role| (value, role)));
         }
     }
 }
 
-impl Role {
+impl ObjectRole {
     /// The role of the value under `key`, or `None` if drawing does not need it.
     fn of_entry(self, key: &Name<'_>, mentions: &Mentions) -> Option<Self> {
         match (self, key.as_str()) {

@@ -1,7 +1,7 @@
 //! The worker process, and its parent's hold on it.
 //!
 //! They take turns. The parent sends a [`Task`], and then [`Chunk`]s whenever the worker
-//! answers with [`Step::Fetch`].
+//! answers with [`Demand::Fetch`].
 
 use std::{io, process::Stdio, time::Duration};
 
@@ -13,7 +13,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{Chunk, Error, Step, Task, draw, read_arrived};
+use crate::{Chunk, Demand, Error, Task, draw, read_arrived};
 
 /// For one page, not counting the waits for the network.
 const WORK_TIME_MAX: Duration = Duration::from_secs(20);
@@ -27,7 +27,10 @@ pub struct Worker {
 
 impl Worker {
     /// Runs `command`, which must call [`serve`], and gives its first step.
-    pub async fn start(command: std::process::Command, task: Task) -> Result<(Self, Step), Error> {
+    pub async fn start(
+        command: std::process::Command,
+        task: Task,
+    ) -> Result<(Self, Demand), Error> {
         let mut command = Command::from(command);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
         let child = command.kill_on_drop(true).spawn().map_err(|_| Error::NoWorker)?;
@@ -36,19 +39,19 @@ impl Worker {
         Ok((worker, step))
     }
 
-    /// Answers a [`Step::Fetch`], and gives the next step.
-    pub async fn supply(&mut self, chunks: Vec<Chunk>) -> Result<Step, Error> {
+    /// Answers a [`Demand::Fetch`], and gives the next step.
+    pub async fn supply(&mut self, chunks: Vec<Chunk>) -> Result<Demand, Error> {
         self.turn(&chunks).await
     }
 
-    async fn turn(&mut self, message: &impl Serialize) -> Result<Step, Error> {
+    async fn turn(&mut self, message: &impl Serialize) -> Result<Demand, Error> {
         let start = Instant::now();
         let reply = timeout(self.time_left, self.exchange(frame(message))).await;
         self.time_left = self.time_left.saturating_sub(start.elapsed());
         reply.ok().flatten().unwrap_or(Err(Error::TooMuch))
     }
 
-    async fn exchange(&mut self, frame: Vec<u8>) -> Option<Result<Step, Error>> {
+    async fn exchange(&mut self, frame: Vec<u8>) -> Option<Result<Demand, Error>> {
         self.child.stdin.as_mut()?.write_all(&frame).await.ok()?;
         let output = self.child.stdout.as_mut()?;
         let length = output.read_u32().await.ok().filter(|length| *length <= REPLY_BYTES_MAX)?;
@@ -62,18 +65,18 @@ impl Worker {
 pub fn serve() -> io::Result<()> {
     let task = receive()?;
     let mut fetch = |ranges| {
-        send(&Ok(Step::Fetch(ranges))).and_then(|()| receive()).map_err(|_| Error::NoWorker)
+        send(&Ok(Demand::Fetch(ranges))).and_then(|()| receive()).map_err(|_| Error::NoWorker)
     };
     let confined = shelf_confine::this_process().ok_or(Error::NoWorker);
     send(&confined.and_then(|()| match task {
-        Task::Draw(request) => draw(request, &mut fetch).map(Step::Done),
+        Task::Draw(request) => draw(request, &mut fetch).map(Demand::Done),
         Task::Read { file_bytes, from } => {
-            Ok(Step::Read(read_arrived(file_bytes, from, &mut fetch)))
+            Ok(Demand::Read(read_arrived(file_bytes, from, &mut fetch)))
         }
     }))
 }
 
-fn send(step: &Result<Step, Error>) -> io::Result<()> {
+fn send(step: &Result<Demand, Error>) -> io::Result<()> {
     shelf_confine::send(io::stdout(), step)
 }
 

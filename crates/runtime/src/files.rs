@@ -20,7 +20,7 @@ const DRAFT_PREFIX: &str = ".tmp-lanternshelf-";
 const IDENTITY_PREFIX: &str = "lanternshelf-secret-key-1:";
 
 /// What is free on a disk.
-pub struct Room {
+pub struct FreeSpace {
     /// For this user.
     pub bytes: u64,
     /// Each file takes a multiple of this.

@@ -28,14 +28,14 @@ const RECORD_BYTES: usize = 22;
 const HANDSHAKE_BYTES: usize = 2048;
 /// A write of requests up to this size passes those that wait for their turns.
 const SHORT_BYTES: usize = 2048;
-/// Unused allowance is kept for this long.
+/// Unused credit is kept for this long.
 const BURST: Duration = Duration::from_millis(100);
 
-/// One allowance, shared by every stream that it wraps.
+/// One cap, shared by every stream that it wraps.
 #[derive(Clone)]
-pub struct Throttle(Option<Arc<Allowance>>);
+pub struct Throttle(Option<Arc<RateCap>>);
 
-struct Allowance {
+struct RateCap {
     bucket: Mutex<TokenBucket>,
     /// Half the rate, for short requests that go out of turn. `bucket` is charged for them too.
     out_of_turn: Mutex<TokenBucket>,
@@ -60,7 +60,7 @@ impl Throttle {
         Self(bytes_per_second.map(|rate| {
             let [bucket, out_of_turn] =
                 [rate, rate / 2].map(|it| Mutex::new(TokenBucket::new(it, BURST, Instant::now())));
-            Arc::new(Allowance {
+            Arc::new(RateCap {
                 bucket,
                 out_of_turn,
                 prepaid: Mutex::new(0),
@@ -78,16 +78,16 @@ impl Throttle {
     ///
     /// A call that waits inside its connection holds up pings, and makes its peer look slow.
     pub async fn pay_ahead(&self, bytes: usize) {
-        let Some(allowance) = &self.0 else { return };
-        let _first = allowance.payers.lock().await;
+        let Some(cap) = &self.0 else { return };
+        let _first = cap.payers.lock().await;
         let (paid_at, burst) = {
-            let mut bucket = allowance.bucket.lock();
+            let mut bucket = cap.bucket.lock();
             (bucket.take(Instant::now(), bytes), bucket.tokens_in(BURST))
         };
         if paid_at > Instant::now() {
             sleep_until(paid_at).await;
         }
-        let mut prepaid = allowance.prepaid.lock();
+        let mut prepaid = cap.prepaid.lock();
         *prepaid = bytes + burst.min(*prepaid);
     }
 
@@ -106,10 +106,10 @@ impl Throttle {
     }
 
     fn wrap(&self, stream: Box<dyn Stream>, waits: Waits) -> Box<dyn Stream> {
-        let Some(allowance) = self.0.clone() else { return stream };
+        let Some(cap) = self.0.clone() else { return stream };
         Box::new(Throttled {
             stream,
-            allowance,
+            cap,
             turn: Box::pin(sleep_until(Instant::now())),
             turn_cost: 0,
             booked: 0,
@@ -119,7 +119,7 @@ impl Throttle {
     }
 }
 
-impl Allowance {
+impl RateCap {
     /// Pays `cost`, and says when those bytes may leave.
     fn book(&self, cost: usize, may_pass: bool) -> Instant {
         let now = Instant::now();
@@ -142,7 +142,7 @@ impl Allowance {
 
 struct Throttled {
     stream: Box<dyn Stream>,
-    allowance: Arc<Allowance>,
+    cap: Arc<RateCap>,
     turn: Pin<Box<Sleep>>,
     /// Bytes that may be written once `turn` has come.
     booked: usize,
@@ -156,7 +156,7 @@ impl Drop for Throttled {
     /// Gives back a turn that never came, or callers that hang up could run up any debt.
     fn drop(&mut self) {
         if self.waits != Waits::None && self.turn.deadline() > Instant::now() {
-            self.allowance.bucket.lock().refund(self.turn_cost);
+            self.cap.bucket.lock().refund(self.turn_cost);
         }
     }
 }
@@ -170,9 +170,9 @@ impl AsyncWrite for Throttled {
         if self.booked == 0 {
             self.booked = bytes.len().min(TURN_BYTES);
             let overhead = RECORD_BYTES + std::mem::take(&mut self.unpaid);
-            self.turn_cost = self.allowance.less_prepaid(self.booked + overhead);
+            self.turn_cost = self.cap.less_prepaid(self.booked + overhead);
             let may_pass = self.waits == Waits::Long && self.booked <= SHORT_BYTES;
-            let at = self.allowance.book(self.turn_cost, may_pass);
+            let at = self.cap.book(self.turn_cost, may_pass);
             self.turn.as_mut().reset(at);
         }
         if self.waits != Waits::None && self.turn.deadline() > Instant::now() {
@@ -255,8 +255,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn short_requests_pass_waiting_blocks_and_the_limit_still_holds() {
-        let (start, allowance) = (Instant::now(), Throttle::new(Some(100_000)).0.unwrap());
-        let millis = |cost, may_pass| (allowance.book(cost, may_pass) - start).as_millis();
+        let (start, cap) = (Instant::now(), Throttle::new(Some(100_000)).0.unwrap());
+        let millis = |cost, may_pass| (cap.book(cost, may_pass) - start).as_millis();
         assert_eq!(millis(100_000, false), 1000);
         assert_eq!(millis(500, true), 10);
         assert_eq!(millis(500, false), 1010);

@@ -58,7 +58,7 @@ pub(crate) fn route(
 }
 
 impl Usage {
-    /// `lane_rate` is the bytes a second that the server has promised to lanes.
+    /// `lane_rate` is the bytes a second that the server has allotted to lanes.
     pub(crate) fn of(node: &Node, holder: &Holder, lane_rate: u64) -> Self {
         let (used, free) = (holder.store().len() as u64, holder.room(Space::Open) as u64);
         // Unrounded, the sum would follow the uploads that are under way.

@@ -20,15 +20,15 @@ fn a_crashed_server_leaves_the_roster_and_returns_with_its_blocks() {
         assert_eq!(before.copies(), cluster.plan.seed_stripes * COLUMNS * 3);
         let victim = cluster.house(House::Middle).next().unwrap();
         victim.kill();
-        let witness = cluster.pick(1)[0];
+        let observer = cluster.pick(1)[0];
         assert!(cluster.census().under_replicated() > 0);
 
         sleep(2 * cluster.plan.grace).await;
-        assert!(witness.directory().current().member(&victim.id()).is_none());
+        assert!(observer.directory().current().member(&victim.id()).is_none());
         victim.restart();
         assert_eq!(cluster.census().under_replicated(), 0);
         sleep(cluster.plan.grace).await;
-        assert!(witness.directory().current().member(&victim.id()).is_some());
+        assert!(observer.directory().current().member(&victim.id()).is_some());
     });
 }
 

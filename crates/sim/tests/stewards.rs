@@ -23,9 +23,9 @@ async fn settled(world: &World, servers: usize) -> Cluster {
     cluster
 }
 
-fn assert_roster_size(witnesses: &[SimServer], size: usize) {
-    for witness in witnesses {
-        assert_eq!(witness.directory().current().len(), size);
+fn assert_roster_size(observers: &[SimServer], size: usize) {
+    for observer in observers {
+        assert_eq!(observer.directory().current().len(), size);
     }
 }
 
@@ -69,8 +69,8 @@ fn a_month_of_silence_revokes_a_server_but_a_wrong_date_does_not() {
     const DAY_SECONDS: i64 = 24 * 3600;
     World::run(1, async |world| {
         let cluster = settled(&world, 12).await;
-        let [gone, absent, late, witness, ..] = &cluster.servers[..] else { unreachable!() };
-        let standing = |it: &SimServer| witness.directory().current().standing(&it.id());
+        let [gone, absent, late, observer, ..] = &cluster.servers[..] else { unreachable!() };
+        let standing = |it: &SimServer| observer.directory().current().standing(&it.id());
         let pass_days = |days| {
             cluster.stewards.iter().for_each(|it| it.machine.jump_clock(days * DAY_SECONDS));
         };

@@ -17,7 +17,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-pub use plan::{Node, Plan};
+pub use plan::{Node, Topology};
 pub use scratch::{Scratch, until_interrupted};
 use shelf_runtime::{Threads, files};
 use shelf_sdk::Entrance;
@@ -28,7 +28,7 @@ const PLAN_FILE: &str = "testnet.toml";
 pub struct Testnet {
     /// Absolute, because the nodes run elsewhere.
     dir: PathBuf,
-    pub plan: Plan,
+    pub plan: Topology,
     /// Whether the nodes that this handle starts end with this process.
     tethered: bool,
 }
@@ -40,7 +40,7 @@ impl Testnet {
             "{} holds no test network. Check --dir, or make one with `lanternshelf testnet up`",
             dir.display()
         );
-        let plan: Plan = files::read_toml(&dir.join(PLAN_FILE))?;
+        let plan: Topology = files::read_toml(&dir.join(PLAN_FILE))?;
         ensure!(
             plan.version == plan::VERSION,
             "another version made this test network. Use that one"

@@ -27,7 +27,7 @@ pub enum Node {
 /// Every node has its own loopback address. So a firewall can cut one off, and no other network
 /// can take its port while it is down.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Plan {
+pub struct Topology {
     pub version: u32,
     pub servers: usize,
     pub stewards: usize,
@@ -42,7 +42,7 @@ pub struct Plan {
     pub spread: Option<u32>,
 }
 
-impl Plan {
+impl Topology {
     /// A plan at addresses that are free now.
     pub fn new(servers: usize, stewards: usize, capacity: u64, grace_seconds: u64) -> Result<Self> {
         let mut rng = StdRng::from_seed(shelf_runtime::random());
@@ -151,9 +151,10 @@ mod tests {
 
     #[test]
     fn a_spread_keeps_the_means_and_gives_a_slow_holder_the_largest_disk() {
-        let even = Plan { bandwidth: Some(1_000_000), ..Plan::new(31, 3, 1_000_000, 0).unwrap() };
+        let even =
+            Topology { bandwidth: Some(1_000_000), ..Topology::new(31, 3, 1_000_000, 0).unwrap() };
         assert_eq!((even.bandwidth_of(4), even.capacity_of(4)), (Some(1_000_000), 1_000_000));
-        let plan = Plan { spread: Some(20), ..even };
+        let plan = Topology { spread: Some(20), ..even };
         let ports: Vec<_> = (1..31).step_by(3).filter_map(|it| plan.bandwidth_of(it)).collect();
         let mut disks: Vec<_> = (1..31).step_by(3).map(|it| plan.capacity_of(it)).collect();
         assert_eq!((ports[9] / (ports[0] - 1), disks[1]), (20, ports[9]));
@@ -164,7 +165,7 @@ mod tests {
 
     #[test]
     fn the_largest_network_has_distinct_loopback_addresses_and_low_ports() {
-        let plan = Plan::new(1000, 15, 0, 0).unwrap();
+        let plan = Topology::new(1000, 15, 0, 0).unwrap();
         let addresses: Vec<_> = plan.nodes().map(|node| plan.address(node)).collect();
         assert_eq!(addresses.iter().map(SocketAddrV4::ip).collect::<BTreeSet<_>>().len(), 1015);
         assert_eq!(plan.ports().len(), 1015);

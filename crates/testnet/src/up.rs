@@ -18,7 +18,7 @@ use shelf_net::{
 };
 use shelf_runtime::{Machine, files};
 
-use super::{Node, PLAN_FILE, Plan, Testnet, in_parallel};
+use super::{Node, PLAN_FILE, Testnet, Topology, in_parallel};
 
 const SERVERS_MIN: usize = 12;
 const SERVERS_MAX: usize = 1000;
@@ -119,14 +119,14 @@ impl Testnet {
             (SERVERS_MIN..=SERVERS_MAX).contains(&servers),
             "--servers must be from {SERVERS_MIN} to {SERVERS_MAX}"
         );
-        let plan = Plan::new(
+        let plan = Topology::new(
             servers,
             options.stewards.unwrap_or(STEWARDS_USUAL),
             options.capacity.unwrap_or(CAPACITY_USUAL).0,
             options.grace.unwrap_or(GRACE_USUAL).as_secs(),
         )?;
         let bandwidth = options.bandwidth.map(|rate| rate.0);
-        let plan = Plan { bandwidth, spread: options.spread, ..plan };
+        let plan = Topology { bandwidth, spread: options.spread, ..plan };
         let net = Self { dir: dir.canonicalize()?, plan, tethered: false };
         net.check_room()?;
         let created = net.create_files().and_then(|()| net.save_plan());

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use shelf_client::FetchError;
 use shelf_format::{layout::PIECE_BYTES, printable::is_unprintable};
 pub use shelf_pdf::serve as serve_as_worker;
-use shelf_pdf::{Chunk, Error, FETCH_BYTES_MAX, Page, Request, Step, Task, WIDTH_MAX, Worker};
+use shelf_pdf::{Chunk, Demand, Error, FETCH_BYTES_MAX, Page, Request, Task, WIDTH_MAX, Worker};
 
 use super::{
     api::{Answer, Refusal, Shared},
@@ -73,14 +73,14 @@ pub async fn page(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
     let index = wanted.page.or(site.drawing.places.lock().get(&document).copied()).unwrap_or(0);
     let request = Request { file_bytes: file.end - file.start, page: index, width: wanted.width };
     let (mut worker, mut step) = Worker::start(worker_command()?, Task::Draw(request)).await?;
-    let mut allowance = FETCH_BYTES_MAX / PIECE;
-    while let Step::Fetch(ranges) = step {
-        let numbers = pieces_under(&file, &ranges, &mut allowance)?;
+    let mut pieces_left = FETCH_BYTES_MAX / PIECE;
+    while let Demand::Fetch(ranges) = step {
+        let numbers = pieces_under(&file, &ranges, &mut pieces_left)?;
         let pieces = site.drawing.pieces(&item, numbers).await;
         let pieces = pieces.map_err(|error| site.refusal(error))?;
         step = worker.supply(pieces.into_iter().map(|it| clip(it, &file)).collect()).await?;
     }
-    let Step::Done(page) = step else { return Err(Error::Damaged.into()) };
+    let Demand::Done(page) = step else { return Err(Error::Damaged.into()) };
     site.drawing.places.lock().put(document, index);
     Ok(Json(describe(index, page)))
 }
@@ -92,12 +92,12 @@ pub async fn texts(site: Shared, Json(searched): Json<Searched>) -> Answer {
     let _turn = site.drawing.turn.lock().await;
     let task = Task::Read { file_bytes: file.end - file.start, from: searched.from };
     let (mut worker, mut step) = Worker::start(worker_command()?, task).await?;
-    while let Step::Fetch(ranges) = step {
+    while let Demand::Fetch(ranges) = step {
         let numbers = pieces_under(&file, &ranges, &mut (FETCH_BYTES_MAX / PIECE));
         let pieces = site.drawing.arrived(&item, numbers.unwrap_or_default()).await;
         step = worker.supply(pieces.into_iter().map(|it| clip(it, &file)).collect()).await?;
     }
-    let Step::Read(mut texts) = step else { return Err(Error::Damaged.into()) };
+    let Demand::Read(mut texts) = step else { return Err(Error::Damaged.into()) };
     texts.pages.iter_mut().for_each(|(_, text)| clean(text));
     Ok(Json(json!(texts)))
 }
@@ -200,7 +200,7 @@ fn worker_command() -> Result<Command, Error> {
 fn pieces_under(
     file: &Range<u64>,
     ranges: &[Range<u64>],
-    allowance: &mut u64,
+    pieces_left: &mut u64,
 ) -> Result<BTreeSet<u64>, Error> {
     let within = |offset: u64| file.start.saturating_add(offset).min(file.end);
     let mut ranges: Vec<_> = ranges.iter().map(|it| within(it.start)..within(it.end)).collect();
@@ -209,7 +209,7 @@ fn pieces_under(
     for range in ranges.iter().filter(|range| !range.is_empty()) {
         let first = numbers.last().map_or(0, |last| last + 1).max(range.start / PIECE);
         for number in first..range.end.div_ceil(PIECE) {
-            *allowance = allowance.checked_sub(1).ok_or(Error::TooMuch)?;
+            *pieces_left = pieces_left.checked_sub(1).ok_or(Error::TooMuch)?;
             numbers.insert(number);
         }
     }
@@ -228,10 +228,10 @@ mod tests {
 
     #[test]
     fn a_worker_gets_only_its_own_file_and_only_so_much() {
-        let (file, mut allowance) = (PIECE + 10..4 * PIECE - 5, 4);
-        let numbers = pieces_under(&file, &[PIECE..u64::MAX, 0..1, 0..2], &mut allowance);
+        let (file, mut pieces_left) = (PIECE + 10..4 * PIECE - 5, 4);
+        let numbers = pieces_under(&file, &[PIECE..u64::MAX, 0..1, 0..2], &mut pieces_left);
         assert_eq!(numbers, Ok([1, 2, 3].into()));
-        assert_eq!(pieces_under(&file, &[0..1, 1..PIECE], &mut allowance), Err(Error::TooMuch));
+        assert_eq!(pieces_under(&file, &[0..1, 1..PIECE], &mut pieces_left), Err(Error::TooMuch));
         let piece = Bytes::from(vec![0; PIECE_BYTES]);
         let extent = |(offset, bytes): Chunk| (offset, bytes.len() as u64);
         assert_eq!(extent(clip((PIECE, piece.clone()), &file)), (0, PIECE - 10));

@@ -36,7 +36,7 @@ enum Wanted {
     PastTheEnd,
 }
 
-/// The length is always promised, so a stream that fails later shows as a failed download.
+/// The length is always sent, so a stream that fails later shows as a failed download.
 pub async fn send(
     site: Shared,
     Path(id): Path<String>,

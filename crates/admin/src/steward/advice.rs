@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use shelf_net::roster::House;
-use shelf_server::steward::{FleetUsage, Report, Supply};
+use shelf_server::steward::{FleetUsage, Report, Utilization};
 
 const DAY_SECONDS: u64 = 24 * 3600;
 /// Past this share, the loss of a tenth of the servers leaves little to spare.
@@ -32,10 +32,10 @@ impl Outlook {
         let lanes = |day: &FleetUsage| day.lanes[house.index()];
         let now = lanes(&report.usage?);
         let peak = report.days.iter().rev().take(2).map(|day| lanes(day).used).max();
-        Some(Self::new(Supply { used: now.used.max(peak.unwrap_or(0)), ..now }, report, lanes))
+        Some(Self::new(Utilization { used: now.used.max(peak.unwrap_or(0)), ..now }, report, lanes))
     }
 
-    fn new(now: Supply, report: &Report, pick: impl Fn(&FleetUsage) -> Supply) -> Self {
+    fn new(now: Utilization, report: &Report, pick: impl Fn(&FleetUsage) -> Utilization) -> Self {
         let free = now.total.saturating_sub(now.used);
         let used_per_day = report.days.first().zip(report.usage).and_then(|(first, latest)| {
             // A day's entry is from its end.
@@ -71,7 +71,7 @@ mod tests {
 
     fn report(days: &[(u64, u64)], now: (u64, u64)) -> Report {
         let usage = |(half_days, used): (u64, u64)| {
-            let supply = Supply { total: 1000, used };
+            let supply = Utilization { total: 1000, used };
             FleetUsage {
                 at: half_days * DAY_SECONDS / 2,
                 servers: 9,

@@ -51,7 +51,7 @@ struct Proposal {
 
 /// One application in `steward queue --json`.
 #[derive(Serialize)]
-struct Line<'a> {
+struct QueueRow<'a> {
     number: u64,
     card: String,
     house: House,
@@ -190,9 +190,9 @@ fn entries(directory: &Directory, me: &ServerId) -> (Entries, Entries) {
 }
 
 impl Proposal {
-    fn line(&self, usual_capacity: u64) -> Line<'_> {
+    fn line(&self, usual_capacity: u64) -> QueueRow<'_> {
         let Queued { number, application, .. } = &self.queued;
-        Line {
+        QueueRow {
             number: *number,
             card: self.member.contact.to_string(),
             house: self.member.house,
@@ -205,9 +205,9 @@ impl Proposal {
     }
 }
 
-fn table(lines: &[Line]) -> Result<String> {
+fn table(lines: &[QueueRow]) -> Result<String> {
     let mut text = String::new();
-    for Line { number, card, house, capacity, bandwidth, operator, note, change } in lines {
+    for QueueRow { number, card, house, capacity, bandwidth, operator, note, change } in lines {
         write!(text, "{number:>4}  {card}  {house:7}  ")?;
         if let Some(change) = change {
             write!(text, "CHANGE: {change}")?;

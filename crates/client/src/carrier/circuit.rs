@@ -24,7 +24,7 @@ use tokio::time::Instant;
 use super::{
     Shared,
     paths::Path,
-    pipe::{PipeEnd, Role},
+    pipe::{CircuitRole, PipeEnd},
     timing::{self, DISTRUST_DELAY},
 };
 
@@ -46,7 +46,7 @@ pub struct Circuit {
 struct Running {
     window: Window,
     pipe: PipeEnd,
-    role: Role,
+    role: CircuitRole,
     has_served: bool,
     /// Cells that have come since it was last aged.
     new_cells: u32,
@@ -101,7 +101,7 @@ impl Circuit {
     }
 
     pub fn is_relief(&self) -> bool {
-        self.is_sending() && self.running.as_ref().is_some_and(|it| it.role == Role::Relief)
+        self.is_sending() && self.running.as_ref().is_some_and(|it| it.role == CircuitRole::Relief)
     }
 
     pub fn is_draining(&self) -> bool {
@@ -128,7 +128,7 @@ impl Circuit {
 
     pub fn is_long_lived(&self) -> bool {
         self.is_running()
-            && self.running.as_ref().is_some_and(|running| running.role == Role::LongLived)
+            && self.running.as_ref().is_some_and(|running| running.role == CircuitRole::LongLived)
     }
 
     /// Starts its cells. It is due to end at `ends_at`, or without that after a life drawn for its role.
@@ -136,11 +136,11 @@ impl Circuit {
         &mut self,
         shared: &Arc<Shared>,
         guard: ServerId,
-        role: Role,
+        role: CircuitRole,
         ends_at: Option<Instant>,
         now: Instant,
     ) {
-        let (mut rng, is_long_lived) = (shared.host.rng(), role == Role::LongLived);
+        let (mut rng, is_long_lived) = (shared.host.rng(), role == CircuitRole::LongLived);
         let retire_at = ends_at
             .unwrap_or_else(|| now + rng.random_range(timing::lifetime(self.lane, is_long_lived)));
         let hops = [guard, self.path.middle, self.path.courier];

@@ -15,7 +15,7 @@ use tokio::{sync::oneshot, time::Instant};
 
 use super::{
     Carrier,
-    pipe::{Event, Pipe, Role, Serial},
+    pipe::{CircuitRole, Event, Pipe, Serial},
 };
 
 /// Tags 1 to this are for small errands. Uploads take the rest, so that no read waits behind one.
@@ -115,7 +115,7 @@ impl CircuitHandle {
 
     /// Whether it runs on a fast start's link.
     pub fn is_of_fast_start(&self) -> bool {
-        !matches!(self.pipe.role, Role::LongLived | Role::ShortLived)
+        !matches!(self.pipe.role, CircuitRole::LongLived | CircuitRole::ShortLived)
     }
 
     /// Its guard, middle and courier. For measurements; never log it (R15).

@@ -21,7 +21,7 @@ use tokio::time::Instant;
 use super::{
     Shared,
     circuit::Circuit,
-    guard_set::{LinkHealth, Role},
+    guard_set::{LinkHealth, LinkRole},
     liveness::Liveness,
     paths::{self, Guard, PATHS_PER_GUARD, Path},
     pipe,
@@ -278,7 +278,7 @@ impl GuardLink {
         {
             let (guard, ends_at) = (self.guard.contact.id, now + relief_time(self.shared.lane));
             let circuit = self.circuits.get_mut(&id).expect("it was just found");
-            circuit.run(&self.shared, guard, pipe::Role::Relief, Some(ends_at), now);
+            circuit.run(&self.shared, guard, pipe::CircuitRole::Relief, Some(ends_at), now);
             self.outbox.push(Kind::Run, id, &[]);
         }
     }
@@ -286,7 +286,11 @@ impl GuardLink {
     fn run(&mut self, id: CircuitId, now: Instant) {
         let is_long_lived = self.count(Circuit::is_long_lived) == 0;
         let circuit = self.circuits.get_mut(&id).expect("the caller found it");
-        let role = if is_long_lived { pipe::Role::LongLived } else { pipe::Role::ShortLived };
+        let role = if is_long_lived {
+            pipe::CircuitRole::LongLived
+        } else {
+            pipe::CircuitRole::ShortLived
+        };
         circuit.run(&self.shared, self.guard.contact.id, role, None, now);
         self.outbox.push(Kind::Run, id, &[]);
     }
@@ -388,7 +392,7 @@ impl Endpoint for GuardLink {
             let mut guards = self.shared.guards.lock();
             (guards.role(&self.guard), guards.take_ping(&self.guard))
         };
-        let mode = if role == Role::Active { Mode::Active } else { Mode::Warm };
+        let mode = if role == LinkRole::Active { Mode::Active } else { Mode::Warm };
         if mode != self.schedule.mode() {
             self.set_mode(mode, now);
             return self.is_active().then_some(FIRST_TICK);
@@ -403,7 +407,7 @@ impl Endpoint for GuardLink {
     }
 
     fn handle_tick(&mut self, now: Instant, _silence: Duration) -> Result<(), LinkError> {
-        if self.shared.guards.lock().role(&self.guard) == Role::Unneeded {
+        if self.shared.guards.lock().role(&self.guard) == LinkRole::Unneeded {
             return Err(LinkError::Unused);
         }
         if self.liveness.lateness(now) >= DEAD_AFTER {

@@ -39,7 +39,7 @@ use self::{
     fast::FastState,
     flow::Reach,
     guard_set::GuardSet,
-    pipe::{Mailbox, Pipes, Role},
+    pipe::{CircuitRole, Mailbox, Pipes},
     timing::{FULL_RATE_WAIT, READY_POLL},
     wakefulness::Wakefulness,
 };
@@ -113,10 +113,12 @@ impl Shared {
         roster.admitted(courier).is_some_and(|it| it.bandwidth >= STORING_BANDWIDTH_MIN)
     }
 
-    fn pipes_for(&self, role: Role) -> &Pipes {
+    fn pipes_for(&self, role: CircuitRole) -> &Pipes {
         match role {
-            Role::LongLived | Role::ShortLived => &self.pipes,
-            Role::Relief | Role::Keys | Role::Feed | Role::Unused => &self.fast_pipes,
+            CircuitRole::LongLived | CircuitRole::ShortLived => &self.pipes,
+            CircuitRole::Relief | CircuitRole::Keys | CircuitRole::Feed | CircuitRole::Unused => {
+                &self.fast_pipes
+            }
         }
     }
 }
@@ -241,27 +243,27 @@ impl Carrier {
 
     /// The running circuits that a timer will soon replace: one on each active link.
     pub fn short_lived(&self) -> Vec<CircuitHandle> {
-        self.circuits(Role::ShortLived)
+        self.circuits(CircuitRole::ShortLived)
     }
 
     /// The running circuits that last for half an hour or more: one on each active link.
     pub fn long_lived(&self) -> Vec<CircuitHandle> {
-        self.circuits(Role::LongLived)
+        self.circuits(CircuitRole::LongLived)
     }
 
     /// A fast start's key circuits. They are on the steady link's six paths, so they are for what
     /// the reader asks for and what everyone does, and never for a followed feed (R20).
     pub fn fast_circuits(&self) -> Vec<CircuitHandle> {
-        self.circuits(Role::Keys)
+        self.circuits(CircuitRole::Keys)
     }
 
     /// A fast start's running feed circuits, oldest first. Each lasts a few seconds, and no flow
     /// uses one unless it keeps to it.
     pub fn feed_circuits(&self) -> Vec<CircuitHandle> {
-        self.circuits(Role::Feed)
+        self.circuits(CircuitRole::Feed)
     }
 
-    fn circuits(&self, role: Role) -> Vec<CircuitHandle> {
+    fn circuits(&self, role: CircuitRole) -> Vec<CircuitHandle> {
         let pipes = self.shared.pipes_for(role).all().into_iter();
         let open = pipes.filter(|pipe| pipe.role == role && pipe.owner.get().is_none());
         open.map(|pipe| CircuitHandle { carrier: self.clone(), pipe }).collect()

@@ -27,7 +27,7 @@ pub type Serial = u64;
 
 /// What a running circuit is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
+pub enum CircuitRole {
     /// One of the steady link's two, which any flow may use.
     LongLived,
     ShortLived,
@@ -48,7 +48,7 @@ pub struct Pipe {
     /// When the circuit is due to be replaced, if it does not fail first.
     pub retire_at: Instant,
     pub lane: Lane,
-    pub role: Role,
+    pub role: CircuitRole,
     /// Whether its courier has the bandwidth for an upload.
     pub can_store: bool,
     /// The one flow that may use the circuit, if it is private.
@@ -95,7 +95,7 @@ impl Pipe {
         serial: Serial,
         hops: [ServerId; 3],
         lane: Lane,
-        role: Role,
+        role: CircuitRole,
         retire_at: Instant,
         can_store: bool,
     ) -> Arc<Self> {
@@ -136,7 +136,7 @@ impl PipeEnd {
         shared: Arc<Shared>,
         hops: [ServerId; 3],
         lane: Lane,
-        role: Role,
+        role: CircuitRole,
         retire_at: Instant,
     ) -> Self {
         let can_store = shared.can_store(&hops[2]);

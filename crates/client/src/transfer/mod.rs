@@ -1,8 +1,8 @@
 //! Fetching and publishing, on top of the carrier's padded circuits.
 
-mod budget;
 mod check;
 mod fetch;
+mod memory;
 mod progress;
 mod publish;
 mod reading;
@@ -26,11 +26,6 @@ use tokio::{
 };
 
 pub(crate) use self::fetch::Prefetched;
-use self::{
-    budget::Budget,
-    fetch::{Limited, MemorySink, Origin, PrefetchIndex},
-    publish::{Payer, Publisher},
-};
 pub use self::{
     check::Health,
     fetch::{FetchError, Publication, Sink},
@@ -39,6 +34,11 @@ pub use self::{
         Checkpoint, Checkpoints, CheckpointsInMemory, Cost, Draft, Meter, PUBLISH_BYTES_MAX, Plan,
         PublishError, Ticket, Work,
     },
+};
+use self::{
+    fetch::{Limited, MemorySink, Origin, PrefetchIndex},
+    memory::MemoryPool,
+    publish::{Payer, Publisher},
 };
 use crate::{
     carrier::{Carrier, Flow, Settings},
@@ -56,7 +56,7 @@ const READY_POLL: Duration = Duration::from_millis(50);
 #[derive(Clone)]
 pub struct Client {
     carrier: Carrier,
-    budget: Arc<Budget>,
+    memory: Arc<MemoryPool>,
     prefetched: Arc<PrefetchIndex>,
     publisher: Option<(Arc<Publisher>, Arc<Vec<Task>>)>,
     /// Whether this handle's fetches keep off a fast start's circuits.
@@ -91,7 +91,7 @@ impl Client {
         });
         Self {
             carrier,
-            budget: Arc::new(Budget::new()),
+            memory: Arc::new(MemoryPool::new()),
             prefetched: Arc::default(),
             publisher,
             is_steady: false,
@@ -284,10 +284,10 @@ impl Client {
 
     /// For a fetch that the reader waits for.
     fn origin(&self, key: &FileKey) -> Origin {
-        let (carrier, budget) = (self.carrier.clone(), self.budget.clone());
+        let (carrier, memory) = (self.carrier.clone(), self.memory.clone());
         Origin {
             carrier,
-            budget,
+            memory,
             prefetched: self.prefetched.find(key),
             background: None,
             is_steady: self.is_steady,
@@ -296,10 +296,10 @@ impl Client {
 
     /// For a fetch that serves one feed, and so must not use what another has brought.
     fn origin_on(&self, flow: Flow) -> Origin {
-        let (carrier, budget) = (self.carrier.clone(), self.budget.clone());
+        let (carrier, memory) = (self.carrier.clone(), self.memory.clone());
         Origin {
             carrier,
-            budget,
+            memory,
             prefetched: None,
             background: Some(flow),
             is_steady: self.is_steady,

@@ -11,7 +11,7 @@ use shelf_format::{Span, StripeName, stack};
 use shelf_net::identity::ServerId;
 
 use super::{
-    budget::Room,
+    memory::HeldMemory,
     session::{Session, Tries, Trouble},
 };
 use crate::carrier::{Delivered, Route};
@@ -20,7 +20,7 @@ use crate::carrier::{Delivered, Route};
 pub(super) struct ReadAhead {
     span: Span,
     columns: Vec<Shared<BoxFuture<'static, Option<Delivered>>>>,
-    _room: Room,
+    _room: HeldMemory,
 }
 
 /// Call [`next`](Self::next) until the bytes are right, then [`accept`](Self::accept).
@@ -43,7 +43,7 @@ const REJECTED_MAX: usize = 64;
 
 impl ReadAhead {
     /// Queues all of `span`, which starts at the beginning of its stack.
-    pub(super) async fn start(session: &Session, span: Span, room: Room) -> Self {
+    pub(super) async fn start(session: &Session, span: Span, room: HeldMemory) -> Self {
         let stack = span.stack;
         let mut columns = Vec::new();
         for (column, range) in stack::columns(span.bytes.clone()) {

@@ -37,7 +37,7 @@ pub fn scan(input: Input, scan: &mut Scan) -> Result {
     let is_office = has("[content_types].xml");
     let is_document = is_office || has("meta-inf/manifest.xml") || has("meta-inf/container.xml");
 
-    // Small members go first, so that a huge sheet cannot use up the allowance before the author.
+    // Small members go first, so that a huge sheet cannot use up the work limit before the author.
     let mut order: Vec<_> = (0..archive.len()).collect();
     order.sort_by_cached_key(|&index| archive.by_index_data(index).map_or(0, |entry| entry.size()));
     let mut ranges = Vec::new();

@@ -2,7 +2,7 @@
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
-use crate::control::Step;
+use crate::control::TransferProgress;
 
 const SIZED: &str = "{msg} [{wide_bar}] {bytes}/{total_bytes}, {eta} left";
 const UNSIZED: &str = "{msg} {spinner} {bytes}";
@@ -18,7 +18,7 @@ impl Bar {
         bar
     }
 
-    pub fn show(&self, step: Step) {
+    pub fn show(&self, step: TransferProgress) {
         if step.total.is_some() && step.total != self.0.length() {
             self.set_total(step.total);
         }

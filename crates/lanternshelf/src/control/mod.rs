@@ -84,7 +84,7 @@ pub enum Request {
 pub enum Reply {
     /// First in the list, so that every version can read it.
     Failed(String),
-    Progress(Step),
+    Progress(TransferProgress),
     Status(Status),
     /// With a line for each entry that had to be renamed.
     Fetched(Vec<String>),
@@ -103,7 +103,7 @@ pub enum Reply {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Step {
+pub struct TransferProgress {
     pub done: u64,
     pub total: Option<u64>,
     pub sealing: bool,
@@ -174,12 +174,12 @@ impl Connection {
     }
 
     /// Waits for the final reply.
-    pub fn finish(mut self, progress: impl FnMut(Step)) -> Result<Reply> {
+    pub fn finish(mut self, progress: impl FnMut(TransferProgress)) -> Result<Reply> {
         self.next(progress)
     }
 
     /// Waits for a reply other than progress.
-    pub fn next(&mut self, mut progress: impl FnMut(Step)) -> Result<Reply> {
+    pub fn next(&mut self, mut progress: impl FnMut(TransferProgress)) -> Result<Reply> {
         let Uploader { aborted, runtime, .. } = &self.uploader;
         loop {
             let next =

@@ -21,7 +21,7 @@ use tokio::{
 };
 use tokio_util::io::StreamReader;
 
-use crate::control::{self, REQUEST_BYTES_MAX, Reply, Request, Step};
+use crate::control::{self, REQUEST_BYTES_MAX, Reply, Request, TransferProgress};
 use shelf_format::printable::printable_path;
 use shelf_sdk::Service;
 use shelf_web::Page;
@@ -78,7 +78,7 @@ async fn answer(socket: Accepted, service: Arc<Service>, page: Arc<Page>) -> io:
                     return io::Result::Ok(());
                 }
             }
-            let step = Step {
+            let step = TransferProgress {
                 done: progress.done(),
                 total: progress.total(),
                 sealing: progress.sealing(),

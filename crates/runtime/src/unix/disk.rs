@@ -18,7 +18,7 @@ use rustix::{
 };
 
 pub use super::marks::{is_marked_hidden, mark_downloaded};
-use crate::files::Room;
+use crate::files::FreeSpace;
 
 /// Creates one folder that only this user can enter.
 pub fn create_private_folder(path: &Path) -> io::Result<()> {
@@ -130,9 +130,9 @@ pub fn flush_disk(folder: &Path) -> io::Result<()> {
 }
 
 /// What is free on the disk of `folder`, if it says.
-pub fn room(folder: &Path) -> Option<Room> {
+pub fn room(folder: &Path) -> Option<FreeSpace> {
     let disk = rustix::fs::statvfs(folder).ok().filter(|disk| disk.f_blocks > 0)?;
-    Some(Room {
+    Some(FreeSpace {
         bytes: disk.f_bavail.saturating_mul(disk.f_frsize),
         unit_bytes: disk.f_frsize.max(1),
         files: (disk.f_files > 0).then_some(disk.f_favail),

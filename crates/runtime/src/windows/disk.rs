@@ -22,7 +22,7 @@ use windows_sys::Win32::{
 };
 
 use super::{access::Private, check, wide};
-use crate::files::Room;
+use crate::files::FreeSpace;
 
 /// NTFS's usual cluster.
 const UNIT_BYTES: u64 = 4096;
@@ -139,12 +139,12 @@ pub fn flush_disk(_: &Path) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
-pub fn room(folder: &Path) -> Option<Room> {
+pub fn room(folder: &Path) -> Option<FreeSpace> {
     let (folder, mut bytes) = (wide(folder), 0);
     // SAFETY: the path ends in a zero, and the results that we do not want may be null.
     check(unsafe { GetDiskFreeSpaceExW(folder.as_ptr(), &raw mut bytes, null_mut(), null_mut()) })
         .ok()?;
-    Some(Room { bytes, unit_bytes: UNIT_BYTES, files: None })
+    Some(FreeSpace { bytes, unit_bytes: UNIT_BYTES, files: None })
 }
 
 /// Files have no holes unless they ask for them.

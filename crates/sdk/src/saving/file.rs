@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use shelf_client::{About, Kind, Sink};
 use shelf_runtime::disk;
 
-use super::{WHOLE_FOLDER_BYTES_MAX, partial::Partial, space::Budget};
+use super::{WHOLE_FOLDER_BYTES_MAX, partial::Partial, space::SpaceNeeded};
 
 pub struct FileSink {
     partial: Arc<Partial>,
@@ -67,9 +67,9 @@ impl Sink for FileSink {
             }
         }
         let size = self.part.as_ref().map_or(about.size, |part| part.end - part.start);
-        let mut budget = Budget::on(self.partial.path());
-        budget.add(size, self.path().metadata().ok());
-        budget.check()?;
+        let mut needed_space = SpaceNeeded::on(self.partial.path());
+        needed_space.add(size, self.path().metadata().ok());
+        needed_space.check()?;
         let file = File::options()
             .create(true)
             .truncate(false)

@@ -3,17 +3,17 @@
 use std::{io, path::Path};
 
 use bytesize::ByteSize;
-use shelf_runtime::{disk, files::Room};
+use shelf_runtime::{disk, files::FreeSpace};
 
 /// What a fetch is about to add to a disk.
-pub struct Budget {
+pub struct SpaceNeeded {
     /// A disk that reports no size at all will have to show by trying.
-    room: Option<Room>,
+    room: Option<FreeSpace>,
     bytes: u64,
     entries: u64,
 }
 
-impl Budget {
+impl SpaceNeeded {
     pub fn on(folder: &Path) -> Self {
         Self { room: disk::room(folder), bytes: 0, entries: 0 }
     }
@@ -48,11 +48,12 @@ mod tests {
     #[test]
     fn a_fetch_that_cannot_fit_is_called_disk_full() {
         let folder = tempfile::tempdir().unwrap();
-        let mut budget = Budget::on(folder.path());
-        budget.add(1, None);
-        budget.check().unwrap();
-        budget.add(u64::MAX, None);
-        let message = SaveError::of(budget.check().unwrap_err(), Path::new("out")).to_string();
+        let mut needed_space = SpaceNeeded::on(folder.path());
+        needed_space.add(1, None);
+        needed_space.check().unwrap();
+        needed_space.add(u64::MAX, None);
+        let message =
+            SaveError::of(needed_space.check().unwrap_err(), Path::new("out")).to_string();
         assert!(
             message.starts_with("disk full") && message.contains("Free some space"),
             "{message}"

@@ -15,7 +15,7 @@ use shelf_client::{About, Sink};
 use shelf_format::folder::Manifest;
 use shelf_runtime::disk;
 
-use super::{Renamed, arrange::arrange, names::Rules, partial::Partial, space::Budget};
+use super::{Renamed, arrange::arrange, names::Rules, partial::Partial, space::SpaceNeeded};
 
 /// With more entries than this, one flush of the whole disk is quicker than one for each.
 const SINGLE_FLUSHES_MAX: usize = 64;
@@ -38,12 +38,12 @@ impl TreeSink {
     ) -> io::Result<Self> {
         let tree = Self { partial, manifest, top };
         tree.partial.expect_folder()?;
-        let mut budget = Budget::on(tree.partial.path());
+        let mut needed_space = SpaceNeeded::on(tree.partial.path());
         for (path, size) in tree.entries() {
             let earlier = tree.partial.resumed().then(|| path.metadata().ok()).flatten();
-            budget.add(size.unwrap_or(1), earlier);
+            needed_space.add(size.unwrap_or(1), earlier);
         }
-        budget.check()?;
+        needed_space.check()?;
         let mut group = None;
         for (path, size) in tree.entries() {
             let Some(size) = size else { continue };

@@ -186,12 +186,13 @@ impl Gatherer {
                 && let Some(column) = untried.pop()
             {
                 let search = Search::new(self, cache, BlockAddress { stripe, column });
-                running.push(advance(search, Step::First));
+                running.push(advance(search, SearchPhase::First));
             }
             if running.is_empty() {
                 // Deep searches are many calls, so they wait for a sign that the stripe exists.
-                let step = if found.is_empty() { Step::Settle } else { Step::Far };
-                let go_on = |it: &mut Search| !it.is_exhausted() && (step == Step::Far || !settled);
+                let step = if found.is_empty() { SearchPhase::Settle } else { SearchPhase::Far };
+                let go_on =
+                    |it: &mut Search| !it.is_exhausted() && (step == SearchPhase::Far || !settled);
                 running.extend(failed.extract_if(.., go_on).map(|search| advance(search, step)));
                 settled = true;
             }
@@ -254,17 +255,17 @@ impl Gatherer {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Step {
+enum SearchPhase {
     First,
     Settle,
     Far,
 }
 
-async fn advance(mut search: Search<'_>, step: Step) -> Result<CheckedBlock, Search<'_>> {
+async fn advance(mut search: Search<'_>, step: SearchPhase) -> Result<CheckedBlock, Search<'_>> {
     let found = match step {
-        Step::First => search.first().await,
-        Step::Settle => search.settle().await,
-        Step::Far => search.far().await,
+        SearchPhase::First => search.first().await,
+        SearchPhase::Settle => search.settle().await,
+        SearchPhase::Far => search.far().await,
     };
     found.ok_or(search)
 }

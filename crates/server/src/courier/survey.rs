@@ -23,7 +23,7 @@ const SOURCES_PER_HOUSE_MAX: usize = 12;
 /// A publisher asks for one name at a time. So many holders in turn are asked for a fresh one.
 const SOURCES_FOR_FRESH: usize = 4;
 /// How many other holders are asked whether an offered stripe exists.
-const WITNESSES: usize = 3;
+const CROSS_CHECKS: usize = 3;
 
 /// Up to `count` distinct stripes, fresh ones first.
 pub async fn pick(
@@ -105,17 +105,17 @@ async fn is_disowned(
     stripe: StripeName,
 ) -> bool {
     let first = gatherer.node.host.rng().random_range(0..COLUMNS as u8);
-    let witnesses = (0..COLUMNS as u8).flat_map(|step| {
+    let others = (0..COLUMNS as u8).flat_map(|step| {
         let address = BlockAddress { stripe, column: (first + step) % COLUMNS as u8 };
         let holders = placement::holders(roster.ring(), address.position());
         holders.into_iter().map(move |holder| (holder, address))
     });
     let mut answers = FuturesUnordered::new();
-    for (holder, address) in witnesses {
+    for (holder, address) in others {
         if holder.operator != source.operator && !gatherer.peers.is_suspect(&holder.id()) {
             answers.push(async move { gatherer.ask(&holder.contact, &Has { address }).await });
         }
-        if answers.len() == WITNESSES {
+        if answers.len() == CROSS_CHECKS {
             break;
         }
     }

@@ -81,9 +81,9 @@ impl Admission {
             refusals: Counter::default(),
             neighbours: Mutex::default(),
         };
-        let Bandwidth { promised, revocations, spare, .. } = admission.bandwidth.clone();
+        let Bandwidth { allotted, revocations, spare, .. } = admission.bandwidth.clone();
         spare.register(registry);
-        registry.register("lane_rate_bytes", "Bytes a second promised to lanes", promised);
+        registry.register("lane_rate_bytes", "Bytes a second promised to lanes", allotted);
         let help = "Links and circuits of fast lanes that gave way to readers";
         registry.register("relay_revocations", help, revocations);
         let help = "Clients and circuits refused for lack of room";
@@ -98,9 +98,9 @@ impl Admission {
     }
 
     /// Room for a link to open at `rate` beyond its steady beat. Openings may also borrow a quarter
-    /// of what is unpromised, so that an empty guard can take in a crowd.
+    /// of what is unallotted, so that an empty guard can take in a crowd.
     pub fn opening(&self, node: &Node, rate: u64) -> Option<Share> {
-        let borrowed = self.bandwidth.unpromised(node) / 4;
+        let borrowed = self.bandwidth.unallotted(node) / 4;
         self.openings.take_within(rate, self.openings.limit.saturating_add(borrowed))
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Guards admit newcomers only while the fleet could still carry them with a tenth of its servers
 //! down. Clients that were already served may use the rest, and then the room of fast lanes.
-//! What is promised to nobody goes to fast starts, which count for nothing here: see [`Spare`].
+//! What is allotted to nobody goes to fast starts, which count for nothing here: see [`Spare`].
 
 use std::{
     collections::BTreeMap,
@@ -47,7 +47,7 @@ pub enum Priority {
 /// One server's books. Rates are bytes sent each second.
 #[derive(Clone, Default)]
 pub struct Bandwidth {
-    pub promised: Gauge,
+    pub allotted: Gauge,
     /// Counts the grants that fast lanes gave up for slower ones.
     pub revocations: Counter,
     pub spare: Spare,
@@ -59,15 +59,15 @@ struct Books {
     /// The grants of fast lanes, by rate and serial, each with its flag for being revoked.
     fast: BTreeMap<(u64, u64), Arc<AtomicBool>>,
     serials: u64,
-    /// The budget, and the roster's generation that it was worked out for.
-    budget: Option<(u64, Budget)>,
+    /// The limits, and the roster's generation that they were worked out for.
+    limits: Option<(u64, RateLimits)>,
 }
 
 #[derive(Clone, Copy)]
-struct Budget {
+struct RateLimits {
     total: u64,
     newcomers: u64,
-    /// Promises and loans together may come to this much once a loan is made.
+    /// Allotments and loans together may come to this much once a loan is made.
     lendable: u64,
     /// Past this, loans are taken back.
     with_loans: u64,
@@ -75,11 +75,11 @@ struct Budget {
 
 /// A rate that its owner may send at, given back on drop.
 pub enum Grant {
-    Promised(Promised),
+    Allotted(Allotment),
     Lent(Loan),
 }
 
-pub struct Promised {
+pub struct Allotment {
     bandwidth: Bandwidth,
     /// Its rate and serial.
     key: (u64, u64),
@@ -87,72 +87,72 @@ pub struct Promised {
 }
 
 impl Bandwidth {
-    /// Promises `rate` to a client of `lane`, if there is room for its priority.
+    /// Allots `rate` to a client of `lane`, if there is room for its priority.
     pub fn grant(&self, node: &Node, lane: Lane, rate: u64, priority: Priority) -> Option<Grant> {
         if lane.is_spare() {
             return self.lend(node, rate, None).map(Grant::Lent);
         }
-        self.grant_within(self.budget(node), lane.is_fast(), rate, priority)
+        self.grant_within(self.limits(node), lane.is_fast(), rate, priority)
     }
 
     /// Lends `rate` to a fast start, which a guard knows the `source` of.
     pub fn lend(&self, node: &Node, rate: u64, source: Option<Source>) -> Option<Loan> {
-        let room = self.budget(node).lendable.saturating_sub(self.promised.get() as u64);
+        let room = self.limits(node).lendable.saturating_sub(self.allotted.get() as u64);
         self.spare.lend(room, rate, source)
     }
 
     /// Whether an admitted client of `lane` would be granted `rate` now.
     pub fn has_room(&self, node: &Node, lane: Lane, rate: u64) -> bool {
-        let total = self.budget(node).total;
+        let total = self.limits(node).total;
         let books = self.books.lock();
         let revocable = books.fast.keys().filter(|_| !lane.is_fast()).map(|(rate, _)| rate);
-        self.promised.get() as u64 - revocable.sum::<u64>() + rate <= total
+        self.allotted.get() as u64 - revocable.sum::<u64>() + rate <= total
     }
 
-    /// How much may be promised in all, once a newcomer of `lane` has its rate.
+    /// How much may be allotted in all, once a newcomer of `lane` has its rate.
     pub fn for_newcomers(&self, node: &Node, lane: Lane) -> u64 {
-        self.budget(node).for_newcomers(lane.is_fast())
+        self.limits(node).for_newcomers(lane.is_fast())
     }
 
-    /// What is neither promised nor lent.
-    pub fn unpromised(&self, node: &Node) -> u64 {
-        self.budget(node).total.saturating_sub(self.promised.get() as u64 + self.spare.lent())
+    /// What is neither allotted nor lent.
+    pub fn unallotted(&self, node: &Node) -> u64 {
+        self.limits(node).total.saturating_sub(self.allotted.get() as u64 + self.spare.lent())
     }
 
-    fn budget(&self, node: &Node) -> Budget {
+    fn limits(&self, node: &Node) -> RateLimits {
         let generation = node.directory.generation();
-        let cached = &mut self.books.lock().budget;
+        let cached = &mut self.books.lock().limits;
         cached.take_if(|(seen, _)| *seen != generation);
-        cached.get_or_insert_with(|| (generation, Budget::of(node))).1
+        cached.get_or_insert_with(|| (generation, RateLimits::of(node))).1
     }
 
     fn grant_within(
         &self,
-        budget: Budget,
+        limits: RateLimits,
         is_fast: bool,
         rate: u64,
         priority: Priority,
     ) -> Option<Grant> {
         let limit = match priority {
-            Priority::Newcomer => budget.for_newcomers(is_fast),
-            Priority::Admitted => budget.total,
+            Priority::Newcomer => limits.for_newcomers(is_fast),
+            Priority::Admitted => limits.total,
         };
         let books = &mut *self.books.lock();
-        while self.promised.get() as u64 + rate > limit {
+        while self.allotted.get() as u64 + rate > limit {
             if is_fast || priority == Priority::Newcomer {
                 return None;
             }
             let ((largest, _), is_revoked) = books.fast.pop_last()?;
             is_revoked.store(true, Relaxed);
-            self.promised.dec_by(largest as i64);
+            self.allotted.dec_by(largest as i64);
             self.revocations.inc();
         }
-        self.promised.inc_by(rate as i64);
-        self.spare.take_back(budget.with_loans.saturating_sub(self.promised.get() as u64));
+        self.allotted.inc_by(rate as i64);
+        self.spare.take_back(limits.with_loans.saturating_sub(self.allotted.get() as u64));
         books.serials += 1;
         let (key, is_revoked) = ((rate, books.serials), is_fast.then(Arc::default));
         books.fast.extend(is_revoked.clone().map(|flag| (key, flag)));
-        Some(Grant::Promised(Promised { bandwidth: self.clone(), key, is_revoked }))
+        Some(Grant::Allotted(Allotment { bandwidth: self.clone(), key, is_revoked }))
     }
 }
 
@@ -160,22 +160,22 @@ impl Grant {
     /// Whether a slower lane has taken its room. Its owner must then stop sending.
     pub fn is_revoked(&self) -> bool {
         match self {
-            Self::Promised(it) => it.is_revoked.as_ref().is_some_and(|flag| flag.load(Relaxed)),
+            Self::Allotted(it) => it.is_revoked.as_ref().is_some_and(|flag| flag.load(Relaxed)),
             Self::Lent(loan) => loan.is_revoked(),
         }
     }
 }
 
-impl Drop for Promised {
+impl Drop for Allotment {
     fn drop(&mut self) {
         let mut books = self.bandwidth.books.lock();
         if self.is_revoked.is_none() || books.fast.remove(&self.key).is_some() {
-            self.bandwidth.promised.dec_by(self.key.0 as i64);
+            self.bandwidth.allotted.dec_by(self.key.0 as i64);
         }
     }
 }
 
-impl Budget {
+impl RateLimits {
     fn for_newcomers(self, is_fast: bool) -> u64 {
         if is_fast { (self.newcomers as f64 * FAST_SHARE) as u64 } else { self.newcomers }
     }
@@ -210,14 +210,14 @@ fn reserve_of(servers: usize) -> f64 {
 
 /// How full guards can be, so that the narrowest house still has its `reserve`.
 fn guards_share(roster: &Roster, reserve: impl Fn(usize) -> f64) -> f64 {
-    let budget = |house| -> f64 {
+    let house_total = |house| -> f64 {
         let limits = |bandwidth| Limits { bandwidth: Some(bandwidth), ..Limits::default() };
         let members = roster.house(house).iter();
         members.filter_map(|it| limits(it.bandwidth).lane_budget(house)).sum::<u64>() as f64
     };
-    let usable = |house| budget(house) * (1.0 - reserve(roster.house(house).len()));
+    let usable = |house| house_total(house) * (1.0 - reserve(roster.house(house).len()));
     let narrowest = House::ALL.map(usable).into_iter().fold(f64::INFINITY, f64::min);
-    narrowest / budget(House::Guard).max(1.0)
+    narrowest / house_total(House::Guard).max(1.0)
 }
 
 #[cfg(test)]
@@ -227,8 +227,8 @@ mod tests {
     #[test]
     fn admitted_readers_get_the_reserve_and_then_the_room_of_the_largest_fast_lane() {
         let bandwidth = Bandwidth::default();
-        let budget = Budget { total: 100, newcomers: 80, lendable: 90, with_loans: 100 };
-        let ask = |is_fast, rate, priority| bandwidth.grant_within(budget, is_fast, rate, priority);
+        let limits = RateLimits { total: 100, newcomers: 80, lendable: 90, with_loans: 100 };
+        let ask = |is_fast, rate, priority| bandwidth.grant_within(limits, is_fast, rate, priority);
         let fast = [40, 20].map(|rate| ask(true, rate, Newcomer).unwrap());
         assert!(ask(true, 1, Newcomer).is_none() && ask(true, 41, Admitted).is_none());
         let mut slow = vec![ask(false, 20, Newcomer).unwrap()];
@@ -239,9 +239,9 @@ mod tests {
         slow.push(ask(false, 40, Admitted).unwrap());
         assert_eq!(fast.each_ref().map(Grant::is_revoked), [true, false]);
         drop(fast);
-        assert_eq!(bandwidth.promised.get(), 80);
+        assert_eq!(bandwidth.allotted.get(), 80);
         assert!(ask(false, 21, Admitted).is_none());
         drop(slow);
-        assert_eq!(bandwidth.promised.get(), 0);
+        assert_eq!(bandwidth.allotted.get(), 0);
     }
 }

@@ -76,9 +76,9 @@ impl Relay {
         })
     }
 
-    /// Bytes a second that are promised to lanes now.
+    /// Bytes a second that are allotted to lanes now.
     pub fn lane_rate(&self) -> u64 {
-        self.admission.bandwidth.promised.get() as u64
+        self.admission.bandwidth.allotted.get() as u64
     }
 
     /// Serves a guard as its middle, or a middle as its courier.

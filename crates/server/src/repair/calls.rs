@@ -21,7 +21,7 @@ pub const PROOFS_MAX: usize = 64;
 
 /// How much a server will take. Past anything but `Open`, copies may lie with later candidates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Room {
+pub enum Intake {
     /// It takes what it is offered.
     Open,
     /// It has lately turned blocks away, as it could not have fetched or written them in time.
@@ -50,7 +50,7 @@ pub enum Need {
 pub enum Possession {
     /// It has no copy that others may count on.
     Lacks,
-    /// It has promised to fetch the block, and not as a mere move.
+    /// It has agreed to fetch the block, and not as a mere move.
     Awaits,
     /// It has a saved copy.
     Holds,
@@ -64,10 +64,10 @@ pub struct Digest(pub Vec<RangeInclusive<u64>>);
 #[derive(Serialize, Deserialize)]
 pub struct Digests {
     /// How much the server will take.
-    pub room: Room,
+    pub room: Intake,
     /// Whether its whole store is empty.
     pub is_empty: bool,
-    /// For each range: what it holds there, and whether it has promised to fetch anything there.
+    /// For each range: what it holds there, and whether it has agreed to fetch anything there.
     pub summaries: Vec<(Summary, bool)>,
 }
 
@@ -153,7 +153,7 @@ macro_rules! calls {
 
 calls! {
     50: Digest => Digests;
-    51: Which => (Room, Vec<Possession>);
+    51: Which => (Intake, Vec<Possession>);
     52: Supply => Vec<bool>;
     53: Pull => Vec<Option<Block>>;
     54: Nudge => ();

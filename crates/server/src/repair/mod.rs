@@ -42,7 +42,7 @@ use tokio::{
 };
 
 use self::{
-    calls::{LIST_MAX, Need, Possession, Room},
+    calls::{Intake, LIST_MAX, Need, Possession},
     machine::{Event, Machine},
     metrics::Metrics,
 };
@@ -226,18 +226,18 @@ impl Repair {
         positions.iter().zip(saved).map(possession).collect()
     }
 
-    fn room(&self) -> Room {
+    fn room(&self) -> Intake {
         if self.refuses_writes() && !self.holder.is_retiring() {
             // Not `Closed`, so that the fallbacks keep trying until the disk is back.
-            Room::Crowded
+            Intake::Crowded
         } else if self.holder.room(Space::Reserve) == 0 {
-            Room::Closed
+            Intake::Closed
         } else if self.holder.room(Space::Open) == 0 {
-            Room::Reserve
+            Intake::Reserve
         } else if self.machine.lock().queue.is_crowded(Instant::now()) {
-            Room::Crowded
+            Intake::Crowded
         } else {
-            Room::Open
+            Intake::Open
         }
     }
 

@@ -14,7 +14,7 @@ use shelf_net::{
     roster::{Member, Operator},
 };
 
-use super::calls::{Need, Possession, Room};
+use super::calls::{Intake, Need, Possession};
 
 /// Blocks that share their placement, and what is known of each candidate.
 pub struct Group {
@@ -24,7 +24,7 @@ pub struct Group {
     pub positions: Arc<[u64]>,
     /// In the order of the placement.
     pub candidates: Vec<Candidate>,
-    /// Whether a copy has been promised for too long. One promise or silence is then passed over.
+    /// Whether a copy has been awaited for too long. One accepted offer or silence is then passed over.
     pub is_overdue: bool,
 }
 
@@ -41,7 +41,7 @@ pub enum Answer {
     /// Silence is no proof of loss (R5). Only leaving the roster starts repair.
     Silent,
     /// One state for each of the group's blocks.
-    Given(Room, Vec<State>),
+    Given(Intake, Vec<State>),
 }
 
 /// One candidate's standing with one block.
@@ -56,7 +56,7 @@ pub enum State {
 
 /// The next step for a block that this server holds. Candidates are given by index.
 #[derive(Debug, PartialEq, Eq)]
-pub enum Plan {
+pub enum NextAction {
     Ask(Vec<usize>),
     Offer(Vec<usize>, Need),
     /// It has fewer than three copies, and nothing more can be done for now.
@@ -72,7 +72,7 @@ pub enum Plan {
 #[derive(Default)]
 struct Walk {
     unasked: Vec<usize>,
-    /// Those that have promised a copy, or are silent.
+    /// Those that have agreed to fetch a copy, or are silent.
     expected: Vec<usize>,
     /// Those that lack the block and are not closed.
     vacant: Vec<usize>,
@@ -103,10 +103,10 @@ impl Group {
     }
 
     /// What to do next for a block that this server holds.
-    pub fn plan(&self, block: usize) -> Plan {
+    pub fn plan(&self, block: usize) -> NextAction {
         let walk = self.walk(block);
         if !walk.unasked.is_empty() {
-            return Plan::Ask(walk.unasked);
+            return NextAction::Ask(walk.unasked);
         }
         let says = |it: &usize, said| self.state(*it, block) == Some(State::Said(said));
         let holders = self.holders(block);
@@ -119,10 +119,14 @@ impl Group {
             let fillers = filled.iter().take(COPIES).skip(covered.len());
             let offers: Vec<_> = awaiting.chain(fillers).copied().collect();
             let need = if holders.len() < 2 { Need::SecondCopy } else { Need::ThirdCopy };
-            return if offers.is_empty() { Plan::Short } else { Plan::Offer(offers, need) };
+            return if offers.is_empty() {
+                NextAction::Short
+            } else {
+                NextAction::Offer(offers, need)
+            };
         };
         // A move never eats into the repair reserve.
-        let roomy = walk.vacant.iter().filter(|it| self.room(**it) < Some(Room::Reserve));
+        let roomy = walk.vacant.iter().filter(|it| self.room(**it) < Some(Intake::Reserve));
         let mut best: Vec<_> = roomy.chain(&walk.expected).chain(&holders).copied().collect();
         best.sort_unstable();
         let mut better = self.one_per_operator(best);
@@ -131,16 +135,16 @@ impl Group {
         let moves: Vec<_> =
             better.iter().filter(|it| says(it, Possession::Lacks)).copied().collect();
         if moves.is_empty() {
-            Plan::Kept { keepers, is_moving: !better.is_empty() }
+            NextAction::Kept { keepers, is_moving: !better.is_empty() }
         } else {
-            Plan::Offer(moves, Need::Move)
+            NextAction::Offer(moves, Need::Move)
         }
     }
 
     /// Whom to ask next about a block that may have no copy. Two that hold it are enough.
-    pub fn plan_search(&self, block: usize) -> Plan {
+    pub fn plan_search(&self, block: usize) -> NextAction {
         let is_found = self.holders(block).len() >= 2;
-        Plan::Ask(if is_found { Vec::new() } else { self.walk(block).unasked })
+        NextAction::Ask(if is_found { Vec::new() } else { self.walk(block).unasked })
     }
 
     /// The first candidate of each operator that says it holds the block.
@@ -149,7 +153,7 @@ impl Group {
         self.one_per_operator((0..self.candidates.len()).filter(holds))
     }
 
-    /// Whether a candidate has promised a copy, or is silent and may have one.
+    /// Whether a candidate has agreed to fetch a copy, or is silent and may have one.
     pub fn is_expected(&self, block: usize) -> bool {
         !self.walk(block).expected.is_empty()
     }
@@ -177,9 +181,9 @@ impl Group {
                 (Answer::NotAsked, _) => walk.unasked.push(index),
                 (_, Some(State::Said(Possession::Holds))) => {}
                 (Answer::Given(room, _), Some(State::Said(Possession::Lacks) | State::Offered)) => {
-                    walk.vacant.extend((*room != Room::Closed).then_some(index));
+                    walk.vacant.extend((*room != Intake::Closed).then_some(index));
                     // Nobody had a reason to go past a server that takes everything.
-                    if *room != Room::Open {
+                    if *room != Intake::Open {
                         continue;
                     }
                 }
@@ -205,7 +209,7 @@ impl Group {
         Some(self.candidates[candidate].states()?[block])
     }
 
-    fn room(&self, candidate: usize) -> Option<Room> {
+    fn room(&self, candidate: usize) -> Option<Intake> {
         match self.candidates[candidate].answer {
             Answer::Given(room, _) => Some(room),
             Answer::NotAsked | Answer::Silent => None,
@@ -220,7 +224,7 @@ impl Candidate {
         let is_missing = need != Need::Move;
         states[block] = if is_missing && is_accepted { State::Accepted } else { State::Offered };
         if is_missing && !is_accepted {
-            *room = Room::Crowded.max(*room);
+            *room = Intake::Crowded.max(*room);
         }
     }
 
@@ -236,7 +240,7 @@ impl Candidate {
 mod tests {
     use shelf_format::signing::PublicKey;
 
-    use super::{Need::*, Plan::*, *};
+    use super::{Need::*, NextAction::*, *};
 
     /// One block, with a word for each candidate: its operator's digit, and what it said.
     fn group(words: &str) -> Group {
@@ -245,12 +249,12 @@ mod tests {
             let answer = match &word[1..] {
                 "?" => Answer::NotAsked,
                 "silent" => Answer::Silent,
-                "holds" => given(Room::Open, Possession::Holds),
-                "awaits" => given(Room::Open, Possession::Awaits),
-                "open" => given(Room::Open, Possession::Lacks),
-                "crowded" => given(Room::Crowded, Possession::Lacks),
-                "reserve" => given(Room::Reserve, Possession::Lacks),
-                "closed" => given(Room::Closed, Possession::Lacks),
+                "holds" => given(Intake::Open, Possession::Holds),
+                "awaits" => given(Intake::Open, Possession::Awaits),
+                "open" => given(Intake::Open, Possession::Lacks),
+                "crowded" => given(Intake::Crowded, Possession::Lacks),
+                "reserve" => given(Intake::Reserve, Possession::Lacks),
+                "closed" => given(Intake::Closed, Possession::Lacks),
                 other => panic!("no such answer: {other}"),
             };
             let operator = Operator([word.as_bytes()[0]; 4]);
@@ -300,7 +304,7 @@ mod tests {
     }
 
     #[test]
-    fn one_overdue_promise_is_passed_over() {
+    fn one_overdue_copy_is_passed_over() {
         for (answers, offered) in
             [("1holds 2holds 3awaits 4open", 3), ("1holds 2silent 3awaits 4open", 2)]
         {
@@ -313,7 +317,8 @@ mod tests {
     fn runs_end_where_any_answer_changes() {
         use Possession::*;
         let mut group = Group { positions: [1, 2, 3, 4].into(), ..group("1? 2? 3?") };
-        let given = |said: [Possession; 4]| Answer::Given(Room::Open, said.map(State::Said).into());
+        let given =
+            |said: [Possession; 4]| Answer::Given(Intake::Open, said.map(State::Said).into());
         group.candidates[0].answer = given([Holds, Holds, Holds, Lacks]);
         group.candidates[2].answer = given([Awaits, Lacks, Lacks, Lacks]);
         assert_eq!(group.runs(), [0..1, 1..3, 3..4]);

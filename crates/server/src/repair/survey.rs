@@ -12,10 +12,10 @@ use shelf_store::Summary;
 
 use super::{
     Repair,
-    calls::{Digest, LIST_MAX, Need, Possession, RANGES_MAX, Room, Supply, Which},
+    calls::{Digest, Intake, LIST_MAX, Need, Possession, RANGES_MAX, Supply, Which},
     each,
     machine::Event,
-    plan::{Answer, Group, Plan, State},
+    plan::{Answer, Group, NextAction, State},
 };
 use crate::known::Whom;
 
@@ -25,7 +25,7 @@ const DIGEST_MIN: usize = 4;
 const INLINE_BLOCKS_MAX: usize = 128;
 
 /// Gives the next step for one block of a group.
-type Planner = fn(&Group, usize) -> Plan;
+type Planner = fn(&Group, usize) -> NextAction;
 
 /// What one step asks of one peer.
 #[derive(Default)]
@@ -132,9 +132,9 @@ impl Repair {
 
     /// Compares digests, and names single blocks only where they differ.
     async fn ask(&self, peer: ServerId, questions: &[Question]) -> Option<Vec<Answer>> {
-        let (mut room, mut for_all) = (Room::Open, vec![None; questions.len()]);
+        let (mut room, mut for_all) = (Intake::Open, vec![None; questions.len()]);
         if self.machine.lock().distrusts(&peer) {
-            (room, for_all) = (Room::Closed, vec![Some(Possession::Lacks); questions.len()]);
+            (room, for_all) = (Intake::Closed, vec![Some(Possession::Lacks); questions.len()]);
         }
         let is_long =
             |it: &usize| for_all[*it].is_none() && questions[*it].positions.len() >= DIGEST_MIN;
@@ -159,7 +159,7 @@ impl Repair {
             (room, said) = self.call(peer, &Which(chunk.to_vec())).await?;
             singles.extend((said.len() == chunk.len()).then_some(said)?);
         }
-        if room >= Room::Reserve {
+        if room >= Intake::Reserve {
             self.handle(Event::SawFullServer);
         }
         let mut singles = singles.into_iter();
@@ -177,8 +177,8 @@ fn next_requests(groups: &[Group], plan: Planner) -> BTreeMap<ServerId, Request>
         let mut to_ask = BTreeSet::new();
         for run in group.runs() {
             match plan(group, run.start) {
-                Plan::Ask(candidates) => to_ask.extend(candidates),
-                Plan::Offer(candidates, need) => {
+                NextAction::Ask(candidates) => to_ask.extend(candidates),
+                NextAction::Offer(candidates, need) => {
                     for candidate in candidates {
                         let offer = |block| {
                             let position = group.positions[block];
@@ -188,7 +188,7 @@ fn next_requests(groups: &[Group], plan: Planner) -> BTreeMap<ServerId, Request>
                         request.offers.extend(run.clone().map(offer));
                     }
                 }
-                Plan::Short | Plan::Kept { .. } => {}
+                NextAction::Short | NextAction::Kept { .. } => {}
             }
         }
         for candidate in to_ask {

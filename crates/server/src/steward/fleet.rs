@@ -23,7 +23,7 @@ const DAYS_KEPT: usize = 30;
 
 /// How much of something there is, and how much is taken.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Supply {
+pub struct Utilization {
     pub total: u64,
     pub used: u64,
 }
@@ -35,12 +35,12 @@ pub struct FleetUsage {
     pub at: u64,
     pub servers: usize,
     /// Bytes of disk that publishes may fill.
-    pub room: Supply,
+    pub room: Utilization,
     /// Bytes a second for lanes, by house. In a past day's total, the day's peak.
-    pub lanes: [Supply; 3],
+    pub lanes: [Utilization; 3],
 }
 
-impl Supply {
+impl Utilization {
     fn add(&mut self, total: u64, percent: u8) {
         self.total += total;
         self.used += total * u64::from(percent.min(100)) / 100;

@@ -26,7 +26,7 @@ pub use applications::{
     Queued, Reject,
 };
 pub use detector::Distrust;
-pub use fleet::{FleetUsage, Supply};
+pub use fleet::{FleetUsage, Utilization};
 pub use orders::{Inquiry, Order, OrderError, Orders, Report};
 pub use oversight::{ComparePasses, ListVersions};
 use parking_lot::Mutex;
@@ -271,8 +271,9 @@ impl Shared {
         let stewards = self.stewards_heard().len();
         let probes = self.probes.lock();
         let servers = roster.members().filter(|m| probes.is_level_with(&m.id())).count();
-        let has_witness = stewards > 0 || roster.is_empty();
-        let has_quorum = has_witness && stewards + 1 >= network.majority() && probes.all_tried();
+        let has_heard_steward = stewards > 0 || roster.is_empty();
+        let has_quorum =
+            has_heard_steward && stewards + 1 >= network.majority() && probes.all_tried();
         network.steward(&self.id).is_some() && (2 * servers > roster.len() || has_quorum)
     }
 }

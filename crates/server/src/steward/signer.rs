@@ -20,7 +20,7 @@ const VOTE_GAP: Duration = Duration::from_secs(1);
 /// A silent guard keeps its place in clients' lists, so those that never return must go in the end.
 const REVOKE_AFTER: Duration = Duration::from_secs(30 * 24 * 3600);
 /// The part of that which we must have timed ourselves, in case our date is wrong.
-const REVOKE_WITNESSED: Duration = Duration::from_secs(3600);
+const REVOKE_TIMED_MIN: Duration = Duration::from_secs(3600);
 
 impl Shared {
     pub(super) async fn order(
@@ -134,7 +134,7 @@ impl Shared {
         let (detector, now) = (self.detector.lock(), Instant::now());
         for id in own.silent_before(self.host.unix_time().saturating_sub(REVOKE_AFTER)) {
             if detector.distrust().is_none()
-                && detector.unanswered_for(&id, now) >= REVOKE_WITNESSED
+                && detector.unanswered_for(&id, now) >= REVOKE_TIMED_MIN
             {
                 log::info!("revoking a server that has been silent for a month");
                 draft.set_standing(&id, Standing::Stranger);

@@ -20,7 +20,7 @@ use shelf_server::{
     holder::calls::{
         Abandon, Claim, Confirm, Get, Has, Held, Offer, Promise, Put, SignedSpare, Spare,
     },
-    repair::calls::{Digest, Possession, Prove, Pull, Room, Supply, Which},
+    repair::calls::{Digest, Intake, Possession, Prove, Pull, Supply, Which},
 };
 use tokio::time::sleep;
 
@@ -186,7 +186,7 @@ fn sign_and_drop(node: &Arc<Node>, router: &mut Router) {
         .route::<Promise>(|_, _| ready(Err(Refusal::Full)))
         .route::<Claim>(|_, _| ready(false))
         .route::<Offer>(move |_, it: Offer| ready((0..it.count).map(&made_up).collect()))
-        .route::<Which>(|_, it: Which| ready((Room::Open, vec![Possession::Holds; it.0.len()])))
+        .route::<Which>(|_, it: Which| ready((Intake::Open, vec![Possession::Holds; it.0.len()])))
         .route::<Supply>(|_, it: Supply| ready(vec![true; it.0.len()]))
         .route::<Prove>(|_, it: Prove| ready(vec![Some([0; 32]); it.addresses.len()]))
         .route::<Pull>(|_, it: Pull| ready(vec![None; it.positions.len()]));

@@ -93,7 +93,7 @@ pub(super) enum Dialled {
 }
 
 /// Leave to write.
-pub(super) struct Room {
+pub(super) struct Writable {
     pub bytes: usize,
     pub from: MachineId,
     pub to: MachineId,
@@ -231,7 +231,7 @@ impl Network {
         Poll::Ready((end, peer, self.route(end).1))
     }
 
-    pub fn poll_room(&mut self, end: End, context: &Context<'_>) -> Poll<io::Result<Room>> {
+    pub fn poll_room(&mut self, end: End, context: &Context<'_>) -> Poll<io::Result<Writable>> {
         let Some(connection) = open(&mut self.connections, end) else { return broken() };
         if let Some(reset_at) = connection.pipes[end.other().side()].reset_at() {
             if reset_at <= Instant::now() {
@@ -241,7 +241,7 @@ impl Network {
         }
         let (from, to) = (connection.machines[end.side()], connection.machines[end.other().side()]);
         let room = connection.pipes[end.side()].poll_room(self.conditions.buffer_bytes, context);
-        room.map(|bytes| Ok(Room { bytes, from, to, purpose: connection.purpose }))
+        room.map(|bytes| Ok(Writable { bytes, from, to, purpose: connection.purpose }))
     }
 
     pub fn send(&mut self, end: End, packet: Packet) {

@@ -2,10 +2,10 @@
 
 mod capped;
 mod healing;
+mod refilling;
 mod retiring;
 mod rogues;
 mod upgrade;
-mod witnesses;
 
 use std::time::Duration;
 

@@ -12,7 +12,9 @@ use shelf_net::{
 use shelf_server::{
     Limits, Node,
     holder::calls::{Claim, Get, Put, Reason},
-    repair::calls::{Digest, Digests, Need, Possession, Prove, Pull, Rebuild, Room, Supply, Which},
+    repair::calls::{
+        Digest, Digests, Intake, Need, Possession, Prove, Pull, Rebuild, Supply, Which,
+    },
 };
 
 use super::*;
@@ -52,9 +54,11 @@ fn answer_surveys(router: &mut Router, holds: impl Fn(u64) -> bool + Send + Sync
     let state = move |at| if holds(at) { Possession::Holds } else { Possession::Lacks };
     router
         .route::<Digest>(|_, _| {
-            ready(Digests { room: Room::Closed, is_empty: false, summaries: Vec::new() })
+            ready(Digests { room: Intake::Closed, is_empty: false, summaries: Vec::new() })
         })
-        .route::<Which>(move |_, it| ready((Room::Closed, it.0.into_iter().map(&state).collect())));
+        .route::<Which>(move |_, it| {
+            ready((Intake::Closed, it.0.into_iter().map(&state).collect()))
+        });
 }
 
 /// A middle is lost while the rogue is at work.
@@ -197,7 +201,7 @@ fn a_lost_column_comes_back_whatever_one_server_claims() {
         // It agrees to decode the block, and never does.
         |_, router, _| {
             router
-                .route::<Which>(|_, it| ready((Room::Open, vec![Possession::Awaits; it.0.len()])))
+                .route::<Which>(|_, it| ready((Intake::Open, vec![Possession::Awaits; it.0.len()])))
                 .route::<Rebuild>(|_, it| ready(vec![true; it.0.len()]));
         },
     ];
@@ -223,7 +227,7 @@ fn a_lost_column_comes_back_whatever_one_server_claims() {
 }
 
 #[test]
-fn a_promise_that_is_never_kept_costs_a_block_its_third_copy_for_one_deadline() {
+fn an_accepted_offer_that_is_never_fetched_costs_a_block_its_third_copy_for_one_deadline() {
     World::run(11, async |world| {
         let cluster = settled(&world, Plan::default()).await;
         rogue(&cluster).wipe();
@@ -232,12 +236,12 @@ fn a_promise_that_is_never_kept_costs_a_block_its_third_copy_for_one_deadline() 
             router
                 .route::<Digest>(move |_, it| {
                     ready(Digests {
-                        room: Room::Open,
+                        room: Intake::Open,
                         is_empty: true,
                         summaries: summaries(it.0.len()),
                     })
                 })
-                .route::<Which>(|_, it| ready((Room::Open, vec![Possession::Awaits; it.0.len()])))
+                .route::<Which>(|_, it| ready((Intake::Open, vec![Possession::Awaits; it.0.len()])))
                 .route::<Supply>(|_, it| ready(vec![true; it.0.len()]));
         });
         // The sweep has to find the gap first.
@@ -258,10 +262,10 @@ fn a_server_that_keeps_its_index_and_drops_its_data_is_replaced() {
             router
                 .route::<Digest>(move |_, it| {
                     let summaries = it.0.iter().map(|range| (own.summary(range), false)).collect();
-                    ready(Digests { room: Room::Open, is_empty: false, summaries })
+                    ready(Digests { room: Intake::Open, is_empty: false, summaries })
                 })
                 .route::<Which>(move |_, it| {
-                    ready((Room::Open, it.0.into_iter().map(&state).collect()))
+                    ready((Intake::Open, it.0.into_iter().map(&state).collect()))
                 })
                 .route::<Prove>(|_, it| ready(vec![None; it.addresses.len()]));
         });

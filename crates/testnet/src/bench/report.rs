@@ -41,7 +41,7 @@ pub struct Report {
     pub busiest_holder_calls: Option<Calls>,
     /// Failures among all fetches, whether they count or not.
     pub failures: usize,
-    pub cost: Option<Cost>,
+    pub cost: Option<ResourceUse>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fast_cost: Option<FastCost>,
 }
@@ -95,7 +95,7 @@ struct Spread {
 struct Seconds(f64);
 
 #[derive(Serialize)]
-pub struct Cost {
+pub struct ResourceUse {
     server_peak_memory_bytes: u64,
     cpu_ms_per_reader_second: f64,
     bytes_per_reader_second: u64,
@@ -150,7 +150,7 @@ impl Spread {
     }
 }
 
-impl Cost {
+impl ResourceUse {
     pub fn of(usage: Usage, reader_seconds: f64) -> Self {
         Self {
             server_peak_memory_bytes: usage.peak_memory_bytes,

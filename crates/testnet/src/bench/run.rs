@@ -23,7 +23,7 @@ use super::{
     feeds::{self, Findings, Setup, User},
     meter::{Meter, Usage},
     raid,
-    report::{Cost, Report, Waits},
+    report::{Report, ResourceUse, Waits},
 };
 use crate::{Options, Scratch, Testnet};
 
@@ -32,7 +32,7 @@ const SERVERS_USUAL: usize = 60;
 const GRACE_USUAL: Duration = Duration::from_secs(300);
 const PUBLISHES_AT_ONCE: usize = 8;
 const JOINS_AT_ONCE: usize = 256;
-/// A client is promised its spare circuits this long after it starts.
+/// A client should have its spare circuits this long after it starts.
 const WARM_UP: Duration = Duration::from_secs(5);
 /// A new network has room for this many files from each background publisher.
 const PUBLISHES_EXPECTED: usize = 60;
@@ -137,7 +137,7 @@ async fn measure(
     let Findings { mut raids, classes, failures, busiest_holder, fast_cost } = found;
     // The fast lane of the feeds' reporter would be counted as the readers' cost.
     let meter = meter.filter(|_| classes.is_empty());
-    let cost = meter.map(|mut meter| Cost::of(meter.read(), seconds * args.clients as f64));
+    let cost = meter.map(|mut meter| ResourceUse::of(meter.read(), seconds * args.clients as f64));
 
     let all = record.fetches.lock().clone();
     if let Some(path) = &args.samples {

@@ -75,7 +75,7 @@ impl Dispatcher {
             true => timing::idle_ahead(lane),
             false => timing::flow_ahead(lane).min(timing::lane_ahead(lane) / flows),
         };
-        let allowance = |load: &Load| {
+        let window = |load: &Load| {
             let lane = load.pipe.lane;
             lane.circuit_bytes_in(Direction::Down, ahead(lane)).max(AHEAD_BYTES_MIN)
         };
@@ -96,11 +96,10 @@ impl Dispatcher {
             let Question::Read { stripes, column, .. } = &pending.job.question else { return };
             let route = &pending.job.route;
             let is_free = *route == Route::Any && part.slow.is_none();
-            let level = |load: &Load| allowance(load).min(if is_free { even } else { usize::MAX });
+            let level = |load: &Load| window(load).min(if is_free { even } else { usize::MAX });
             let has_room = |load: &Load| {
-                let (level, allowance) = (level(load), allowance(load));
-                let slice_min =
-                    if level == allowance { part.range.len().min(allowance / 3) } else { 1 };
+                let (level, window) = (level(load), window(load));
+                let slice_min = if level == window { part.range.len().min(window / 3) } else { 1 };
                 load.has_room_for_read() && load.reading(flow) + slice_min <= level
             };
             let best = eligible(&mut self.circuits, flow, route, part, |_| false)
@@ -113,15 +112,15 @@ impl Dispatcher {
                 index += 1;
                 continue;
             };
-            let (lane, level, allowance) = (load.pipe.lane, level(load), allowance(load));
+            let (lane, level, window) = (load.pipe.lane, level(load), window(load));
             // Less than this is not worth a slice of its own.
             let sliver = lane.payload_bytes(Direction::Down) / 4;
             let room = (level - load.reading(flow)).max(sliver);
             // Two couriers would each fetch the blocks of a cut read, so cut only near the end.
-            let far_from_end = load.reading(flow) + part.range.len() + allowance / 2 <= even;
+            let far_from_end = load.reading(flow) + part.range.len() + window / 2 <= even;
             let whole = part.range.len() < room + sliver
                 || far_from_end && ahead(lane) == timing::flow_ahead(lane)
-                || flow.is_pinned() && part.range.len() <= 2 * allowance;
+                || flow.is_pinned() && part.range.len() <= 2 * window;
             let len = if whole { part.range.len() } else { room } as u32;
             let offset = part.range.start;
             let read = Errand::Read { stripes: stripes.clone(), column: *column, offset, len };

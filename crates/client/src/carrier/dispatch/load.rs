@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use super::Part;
 use crate::carrier::{
     flow::{FlowState, Reach},
-    pipe::{Pipe, Role, Serial},
+    pipe::{CircuitRole, Pipe, Serial},
     timing::{self, PROGRESS_INTERVAL, READ_TIME, STORE_TIME},
 };
 
@@ -52,13 +52,13 @@ pub struct Load {
     /// Of errands that have not left yet, when last seen.
     queued_bytes: usize,
     /// The earliest errand that has had bytes of its answer since `served_since`.
-    served: Option<Turn>,
+    served: Option<StartOrder>,
     served_since: Instant,
 }
 
 /// An errand's place in the order in which a courier starts them.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Turn {
+pub struct StartOrder {
     pub is_idle: bool,
     order: u64,
 }
@@ -132,8 +132,8 @@ impl Load {
     pub fn serves(&self, flow: &FlowState) -> bool {
         let is_in_reach = match (flow.reach, self.pipe.role) {
             (Reach::Only(circuit), _) => circuit == self.pipe.serial,
-            (_, Role::LongLived | Role::ShortLived)
-            | (Reach::Fastest, Role::Keys | Role::Relief) => true,
+            (_, CircuitRole::LongLived | CircuitRole::ShortLived)
+            | (Reach::Fastest, CircuitRole::Keys | CircuitRole::Relief) => true,
             _ => false,
         };
         is_in_reach && self.pipe.owner.get().is_none_or(|owner| *owner == flow.serial)
@@ -223,14 +223,14 @@ impl Load {
     }
 
     /// Gives, once a second, the earliest errand whose answer has moved in that time.
-    pub fn take_served(&mut self, now: Instant) -> Option<Turn> {
+    pub fn take_served(&mut self, now: Instant) -> Option<StartOrder> {
         let served = self.served.take_if(|_| now - self.served_since >= PROGRESS_INTERVAL)?;
         self.served_since = now;
         Some(served)
     }
 
     /// The errands whose answers are still wanted.
-    pub fn wanted(&self) -> impl Iterator<Item = (Turn, &Part)> {
+    pub fn wanted(&self) -> impl Iterator<Item = (StartOrder, &Part)> {
         self.sent.values().filter_map(|sent| Some((sent.turn(), sent.part.as_ref()?)))
     }
 
@@ -366,8 +366,8 @@ impl Load {
 }
 
 impl Sent {
-    fn turn(&self) -> Turn {
-        Turn { is_idle: self.is_idle, order: self.order }
+    fn turn(&self) -> StartOrder {
+        StartOrder { is_idle: self.is_idle, order: self.order }
     }
 
     fn release(&mut self, bytes: usize, reading: &mut [BTreeMap<Serial, usize>; 2]) {

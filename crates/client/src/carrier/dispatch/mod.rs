@@ -24,11 +24,11 @@ use tokio::{
     time::Instant,
 };
 
-use self::load::{Filling, Load, Sent, Turn};
+use self::load::{Filling, Load, Sent, StartOrder};
 use super::{
     Delivered, Failure,
     flow::{FlowState, Question, Request},
-    pipe::{Event, Mailbox, Role, Serial},
+    pipe::{CircuitRole, Event, Mailbox, Serial},
     timing,
 };
 
@@ -107,12 +107,12 @@ impl Dispatcher {
             Event::Opened(pipe) => {
                 self.reserving.retain(|(_, reply)| !reply.is_closed());
                 if let Some((flow, reply)) =
-                    self.reserving.pop_front_if(|_| pipe.role == Role::ShortLived)
+                    self.reserving.pop_front_if(|_| pipe.role == CircuitRole::ShortLived)
                 {
                     pipe.owner.get_or_init(|| flow);
                     let _ = reply.send(pipe.serial);
                 }
-                if pipe.role == Role::Keys {
+                if pipe.role == CircuitRole::Keys {
                     let is_slower = |load: &&mut Load| load.rate() < pipe.lane.down_rate();
                     let slower = self.circuits.values_mut().filter(is_slower);
                     let reads = slower.flat_map(Load::take_fast_reads).collect();
@@ -177,7 +177,7 @@ impl Dispatcher {
 
     /// Counts an answer on `circuit` as progress for the flows that are in line behind it, since
     /// waiting for one's own lane is no failure. An errand that was passed over gets no credit.
-    fn credit_waiting(&self, now: Instant, circuit: Serial, served: Turn) {
+    fn credit_waiting(&self, now: Instant, circuit: Serial, served: StartOrder) {
         let flow_of = |part: &Part| Some(&self.jobs.get(&part.job)?.job.flow);
         let behind = self.circuits[&circuit].wanted().filter(|(turn, _)| *turn > served);
         behind.filter_map(|(_, part)| flow_of(part)).for_each(|flow| flow.progressed(now));

@@ -29,9 +29,10 @@ impl Rig {
     fn on(lane: Lane) -> Self {
         let (mailbox, _) = Mailbox::new();
         let retire_at = Instant::now() + Duration::from_secs(3600);
-        let pipes = [(0, Role::LongLived), (1, Role::ShortLived)].map(|(side, role)| {
-            Pipe::new(mailbox.serial(), [courier(side); 3], LANE, role, retire_at, true)
-        });
+        let pipes =
+            [(0, CircuitRole::LongLived), (1, CircuitRole::ShortLived)].map(|(side, role)| {
+                Pipe::new(mailbox.serial(), [courier(side); 3], LANE, role, retire_at, true)
+            });
         let flow = FlowState::new(mailbox.serial(), false, Reach::Steady);
         let mut rig =
             Self { dispatcher: Dispatcher::new(lane, mailbox), pipes: pipes.clone(), flow };

@@ -14,7 +14,7 @@ const SHORT_WINDOWS_MAX: [u32; 2] = [2, 4];
 const RAMP: f64 = 2.5;
 
 /// Counts in ticks, so that time for which the client did not run is not held against the line.
-pub struct Line {
+pub struct LineMonitor {
     tier: Tier,
     ticks: u32,
     batches_sent: u32,
@@ -24,7 +24,7 @@ pub struct Line {
     short_windows: u32,
 }
 
-impl Line {
+impl LineMonitor {
     pub fn new(tier: Tier) -> Self {
         let (ticks, batches_sent, bytes, last_bytes, has_kept_up, short_windows) =
             Default::default();
@@ -84,7 +84,7 @@ mod tests {
 
     /// The tier that fits after seconds in which the line brings so many kilobytes.
     fn after(tier: Tier, seconds: &[usize]) -> Option<Tier> {
-        let (mut line, ticks) = (Line::new(tier), tier.key_lane().ticks_in(WINDOW) as usize);
+        let (mut line, ticks) = (LineMonitor::new(tier), tier.key_lane().ticks_in(WINDOW) as usize);
         for kilobytes in seconds.iter().flat_map(|second| vec![second; ticks]) {
             line.tick();
             line.sent_batch();

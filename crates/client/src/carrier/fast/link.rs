@@ -21,7 +21,7 @@ use tokio::time::Instant;
 
 use super::{
     FastStart,
-    line::Line,
+    line::LineMonitor,
     timetable::{self, FeedPaths},
 };
 use crate::carrier::{
@@ -29,7 +29,7 @@ use crate::carrier::{
     circuit::Circuit,
     paths::{Guard, Path},
     patience::Patience,
-    pipe::Role,
+    pipe::CircuitRole,
     timing::{self, BUILD_AHEAD, DEAD_AFTER, LINE_PAUSE},
 };
 
@@ -47,9 +47,9 @@ pub struct FastLink<'a> {
     grant: FastStart,
     opened_at: Instant,
     outbox: Outbox,
-    line: Line,
+    line: LineMonitor,
     patience: Patience,
-    circuits: BTreeMap<CircuitId, (Circuit, Plan)>,
+    circuits: BTreeMap<CircuitId, (Circuit, Purpose)>,
     last_id: CircuitId,
     key_slots: Vec<KeySlot>,
     feed_paths: &'a mut FeedPaths,
@@ -66,7 +66,7 @@ pub struct FastLink<'a> {
 
 /// What a circuit is built for.
 #[derive(Clone, PartialEq)]
-enum Plan {
+enum Purpose {
     Keys,
     FeedSpare { built_by: Instant },
     Feed { until: Instant },
@@ -93,7 +93,7 @@ impl<'a> FastLink<'a> {
             grant,
             opened_at: now,
             outbox: Outbox::default(),
-            line: Line::new(grant.tier),
+            line: LineMonitor::new(grant.tier),
             patience: Patience::new(grant.tier.key_lane(), now),
             circuits: BTreeMap::new(),
             last_id: NO_CIRCUIT,
@@ -114,15 +114,15 @@ impl<'a> FastLink<'a> {
     }
 
     fn key_circuits(&self) -> impl Iterator<Item = (CircuitId, &Circuit)> {
-        let keys = self.circuits.iter().filter(|(_, (_, plan))| *plan == Plan::Keys);
+        let keys = self.circuits.iter().filter(|(_, (_, purpose))| *purpose == Purpose::Keys);
         keys.map(|(id, (circuit, _))| (*id, circuit))
     }
 
-    fn build(&mut self, path: Path, lane: Lane, plan: Plan) {
+    fn build(&mut self, path: Path, lane: Lane, purpose: Purpose) {
         // A fast start ends long before the numbers do.
         self.last_id += 1;
         let circuit = Circuit::create(path, lane, self.last_id, &[lane as u8], &mut self.outbox);
-        self.circuits.insert(self.last_id, (circuit, plan));
+        self.circuits.insert(self.last_id, (circuit, purpose));
     }
 
     fn build_key_circuits(&mut self, now: Instant) {
@@ -131,7 +131,7 @@ impl<'a> FastLink<'a> {
             let is_free = |path| self.key_circuits().all(|(_, circuit)| circuit.path != path);
             let due = self.key_slots.iter().find(|it| it.retry_at <= now && is_free(it.path));
             let Some(slot) = due else { return };
-            self.build(slot.path, tier.key_lane(), Plan::Keys);
+            self.build(slot.path, tier.key_lane(), Purpose::Keys);
         }
     }
 
@@ -150,17 +150,18 @@ impl<'a> FastLink<'a> {
         }
         let extra = tier.feed_circuits().div_ceil(TURNS_PER_SPARE);
         // The link has room for half as many handshakes again as its turns need.
-        while self.count(|plan| matches!(plan, Plan::FeedSpare { .. })) < self.turns.len() + extra
+        while self.count(|purpose| matches!(purpose, Purpose::FeedSpare { .. }))
+            < self.turns.len() + extra
             && self.feeds_built < self.next_turn * 3 / 2
             && let Some(path) = self.feed_paths.next()
         {
             self.feeds_built += 1;
-            self.build(path, FEED_LANE, Plan::FeedSpare { built_by: now + BUILD_AHEAD });
+            self.build(path, FEED_LANE, Purpose::FeedSpare { built_by: now + BUILD_AHEAD });
         }
     }
 
-    fn count(&self, test: impl Fn(&Plan) -> bool) -> usize {
-        self.circuits.values().filter(|(_, plan)| test(plan)).count()
+    fn count(&self, test: impl Fn(&Purpose) -> bool) -> usize {
+        self.circuits.values().filter(|(_, purpose)| test(purpose)).count()
     }
 
     /// Ends the feed circuits whose time is up, and runs whatever is built and due.
@@ -168,15 +169,16 @@ impl<'a> FastLink<'a> {
         self.close_where(
             now,
             false,
-            |_, plan| matches!(plan, Plan::Feed { until } if *until <= now),
+            |_, purpose| matches!(purpose, Purpose::Feed { until } if *until <= now),
         );
         // Turns that no circuit was ready for are not made up.
         self.turns.retain(|turn| now + timing::round_trip(FEED_LANE) < turn.end);
         let (guard, ends_at) = (self.guard.contact.id, self.grant.ends_at);
         let failures = self.feed_failures.iter().filter(|failed| **failed).count();
-        let role = if 2 * failures > OUTCOMES_KEPT { Role::Unused } else { Role::Feed };
-        for (id, (circuit, plan)) in &mut self.circuits {
-            let Plan::FeedSpare { built_by } = *plan else { continue };
+        let role =
+            if 2 * failures > OUTCOMES_KEPT { CircuitRole::Unused } else { CircuitRole::Feed };
+        for (id, (circuit, purpose)) in &mut self.circuits {
+            let Purpose::FeedSpare { built_by } = *purpose else { continue };
             // In the order of their paths, so that only a fault changes which turn each gets.
             if !circuit.is_spare() && now < built_by {
                 break;
@@ -184,14 +186,14 @@ impl<'a> FastLink<'a> {
             if circuit.is_spare()
                 && let Some(turn) = self.turns.pop_front_if(|turn| turn.start <= now)
             {
-                *plan = Plan::Feed { until: turn.end.min(ends_at) };
+                *purpose = Purpose::Feed { until: turn.end.min(ends_at) };
                 circuit.run(&self.shared, guard, role, Some(turn.end.min(ends_at)), now);
                 self.outbox.push(Kind::Run, *id, &[]);
             }
         }
         while let Some(id) = self.next_key_circuit() {
             let (circuit, _) = self.circuits.get_mut(&id).expect("it was just found");
-            circuit.run(&self.shared, guard, Role::Keys, Some(ends_at), now);
+            circuit.run(&self.shared, guard, CircuitRole::Keys, Some(ends_at), now);
             self.outbox.push(Kind::Run, id, &[]);
         }
     }
@@ -221,26 +223,31 @@ impl<'a> FastLink<'a> {
         let round_trips = self.circuits.values().filter_map(|(circuit, _)| circuit.round_trip());
         let patience = self.patience.limit(round_trips.min().unwrap_or(round_trip_max(lane)));
         let has_spare = self.key_circuits().any(|(_, circuit)| circuit.is_spare());
-        self.close_where(now, true, |circuit, plan| match plan {
-            Plan::Keys => circuit.has_failed(round_trip_max(lane), patience, has_spare),
+        self.close_where(now, true, |circuit, purpose| match purpose {
+            Purpose::Keys => circuit.has_failed(round_trip_max(lane), patience, has_spare),
             // Nothing takes its place, so there is less hurry.
-            Plan::FeedSpare { .. } | Plan::Feed { .. } => {
+            Purpose::FeedSpare { .. } | Purpose::Feed { .. } => {
                 circuit.has_failed(round_trip_max(lane), 2 * patience, true)
             }
         });
     }
 
-    fn close_where(&mut self, now: Instant, failed: bool, test: impl Fn(&Circuit, &Plan) -> bool) {
-        let chosen = self.circuits.iter().filter(|(_, (circuit, plan))| test(circuit, plan));
+    fn close_where(
+        &mut self,
+        now: Instant,
+        failed: bool,
+        test: impl Fn(&Circuit, &Purpose) -> bool,
+    ) {
+        let chosen = self.circuits.iter().filter(|(_, (circuit, purpose))| test(circuit, purpose));
         for id in Vec::from_iter(chosen.map(|(id, _)| *id)) {
             self.close(id, now, failed);
         }
     }
 
     fn close(&mut self, id: CircuitId, now: Instant, failed: bool) {
-        let Some((circuit, plan)) = self.circuits.remove(&id) else { return };
+        let Some((circuit, purpose)) = self.circuits.remove(&id) else { return };
         self.outbox.push_by_kind(Kind::Close, id, &[&[0]]);
-        if plan != Plan::Keys {
+        if purpose != Purpose::Keys {
             self.feed_failures.push_front(failed || !circuit.has_served());
             return self.feed_failures.truncate(OUTCOMES_KEPT);
         }

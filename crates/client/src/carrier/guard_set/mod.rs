@@ -69,7 +69,7 @@ enum Connection {
 }
 
 struct Link {
-    role: Role,
+    role: LinkRole,
     /// Whether it got its role because another link failed.
     is_failover: bool,
     health: LinkHealth,
@@ -89,7 +89,7 @@ struct Link {
 
 /// What a link is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
+pub enum LinkRole {
     Active,
     Warm,
     Unneeded,
@@ -135,30 +135,30 @@ impl GuardSet {
 
     /// The guards to dial now: those that would be among the best few that work.
     pub fn dial(&mut self, now: Instant) -> Vec<Guard> {
-        let (mut promising, mut sound, mut dials) = (0, 0, Vec::new());
+        let (mut hopeful, mut sound, mut dials) = (0, 0, Vec::new());
         let wanted = self.active_wanted + WARM_LINKS;
-        let working = self.links(Role::Active).filter(|(_, link)| link.is_sound()).count();
+        let working = self.links(LinkRole::Active).filter(|(_, link)| link.is_sound()).count();
         let is_in_need = working < self.active_wanted;
         let timeout = if is_in_need { NO_CIRCUIT_TIMEOUT } else { WARM_NO_CIRCUIT_TIMEOUT };
         // Silence may be a pause of our own line, from which the links recover one by one.
-        let is_recovering = self.links(Role::Active).any(|(_, link)| link.leave_at > Some(now));
+        let is_recovering = self.links(LinkRole::Active).any(|(_, link)| link.leave_at > Some(now));
         let silence_max = if is_in_need && !is_recovering { LINE_PAUSE } else { 2 * LINE_PAUSE };
         for entry in &mut self.entries {
             match &mut entry.state {
-                Connection::Down { retry_at } if promising < wanted && *retry_at <= now => {
+                Connection::Down { retry_at } if hopeful < wanted && *retry_at <= now => {
                     entry.state = Connection::Dialling { since: now };
                     dials.push(entry.guard);
-                    promising += 1;
+                    hopeful += 1;
                 }
                 Connection::Down { .. } => {}
-                Connection::Dialling { .. } => promising += usize::from(entry.has_head_start(now)),
-                Connection::Linked(link) if link.role == Role::Warm && sound >= wanted => {
-                    link.set_role(Role::Unneeded, now);
+                Connection::Dialling { .. } => hopeful += usize::from(entry.has_head_start(now)),
+                Connection::Linked(link) if link.role == LinkRole::Warm && sound >= wanted => {
+                    link.set_role(LinkRole::Unneeded, now);
                 }
                 Connection::Linked(link) => {
                     let is_useless = link.health.circuits == 0 && now - link.since >= timeout;
                     let is_lost = link.health.silent && now - link.since >= silence_max;
-                    promising += usize::from(!is_lost && !is_useless);
+                    hopeful += usize::from(!is_lost && !is_useless);
                     sound += usize::from(link.is_sound());
                 }
             }
@@ -170,7 +170,7 @@ impl GuardSet {
     /// Notes that a dial succeeded. `waker` is woken when the link has something new to do.
     pub fn linked(&mut self, guard: &Guard, waker: Arc<AtomicWaker>, now: Instant) {
         if let Some(entry) = self.entry(guard) {
-            let (role, health) = (Role::Warm, LinkHealth::default());
+            let (role, health) = (LinkRole::Warm, LinkHealth::default());
             let link = Link {
                 role,
                 is_failover: false,
@@ -207,11 +207,11 @@ impl GuardSet {
     pub fn heard(&mut self, guard: &Guard, now: Instant) {
         let Some(link) = self.link_mut(guard) else { return };
         (link.heard, link.overdue_since, link.leave_at) = (Some(now), None, None);
-        if link.role != Role::Warm {
+        if link.role != LinkRole::Warm {
             return;
         }
         let opened_at = link.opened_at;
-        for active in self.links_mut(Role::Active).filter(|link| link.leave_at.is_none()) {
+        for active in self.links_mut(LinkRole::Active).filter(|link| link.leave_at.is_none()) {
             if let Some(pinged_at) = active.overdue_since {
                 active.leave_at = Some(now + timing::catch_up_time(now - pinged_at.max(opened_at)));
                 active.waker.wake();
@@ -227,8 +227,8 @@ impl GuardSet {
         let link = self.link_mut(guard)?;
         let (is_news, leave_at) = (link.overdue_since.is_none(), link.leave_at);
         link.overdue_since.get_or_insert(now);
-        if is_news && link.role == Role::Active {
-            for warm in self.links_mut(Role::Warm) {
+        if is_news && link.role == LinkRole::Active {
+            for warm in self.links_mut(LinkRole::Warm) {
                 warm.should_ping = true;
                 warm.waker.wake();
             }
@@ -266,12 +266,16 @@ impl GuardSet {
 
     /// The best guard whose link is active, and when it was last heard.
     pub fn active(&self) -> Option<(Guard, Option<Instant>)> {
-        self.links(Role::Active).next().map(|(rank, link)| (self.entries[rank].guard, link.heard))
+        self.links(LinkRole::Active)
+            .next()
+            .map(|(rank, link)| (self.entries[rank].guard, link.heard))
     }
 
     /// What a link should be doing.
-    pub fn role(&mut self, guard: &Guard) -> Role {
-        self.entry(guard).and_then(|entry| entry.link()).map_or(Role::Unneeded, |link| link.role)
+    pub fn role(&mut self, guard: &Guard) -> LinkRole {
+        self.entry(guard)
+            .and_then(|entry| entry.link())
+            .map_or(LinkRole::Unneeded, |link| link.role)
     }
 
     /// Whether an active link takes over a service that the client already had.
@@ -333,32 +337,32 @@ impl GuardSet {
         }
     }
 
-    fn links_mut(&mut self, role: Role) -> impl Iterator<Item = &mut Link> {
+    fn links_mut(&mut self, role: LinkRole) -> impl Iterator<Item = &mut Link> {
         self.entries.iter_mut().filter_map(move |entry| match &mut entry.state {
             Connection::Linked(link) if link.role == role => Some(link),
             _ => None,
         })
     }
 
-    fn links(&self, role: Role) -> impl DoubleEndedIterator<Item = (usize, &Link)> {
+    fn links(&self, role: LinkRole) -> impl DoubleEndedIterator<Item = (usize, &Link)> {
         let links =
             self.entries.iter().enumerate().filter_map(|(rank, entry)| Some((rank, entry.link()?)));
         links.filter(move |(_, link)| link.role == role)
     }
 
     fn assign_roles(&mut self, now: Instant) {
-        while self.links(Role::Active).count() < self.active_wanted {
+        while self.links(LinkRole::Active).count() < self.active_wanted {
             let Some(rank) = self.next_to_promote(now) else { return };
-            self.set_role(rank, Role::Active, true, now);
+            self.set_role(rank, LinkRole::Active, true, now);
         }
         while let Some((active, warm)) = self.next_to_swap(now) {
             let is_failover = !self.entries[active].link().is_some_and(Link::is_sound);
-            self.set_role(active, Role::Warm, is_failover, now);
-            self.set_role(warm, Role::Active, is_failover, now);
+            self.set_role(active, LinkRole::Warm, is_failover, now);
+            self.set_role(warm, LinkRole::Active, is_failover, now);
         }
     }
 
-    fn set_role(&mut self, rank: usize, role: Role, is_failover: bool, now: Instant) {
+    fn set_role(&mut self, rank: usize, role: LinkRole, is_failover: bool, now: Instant) {
         if let Connection::Linked(link) = &mut self.entries[rank].state {
             link.set_role(role, now);
             link.is_failover = is_failover;
@@ -379,7 +383,7 @@ impl GuardSet {
     fn next_to_swap(&self, now: Instant) -> Option<(usize, usize)> {
         // A link that was only just dialled may be heard first, and would take seconds to start.
         let (_, best) = self.best_warm(|_, _| true)?;
-        self.links(Role::Active).rev().find_map(|(active_rank, active)| {
+        self.links(LinkRole::Active).rev().find_map(|(active_rank, active)| {
             let should_replace = |rank: usize, warm: &Link| {
                 let is_preferred = rank < active_rank && !self.entries[rank].was_full_lately(now);
                 let is_excused = active.health.silent && self.crowded_until > Some(now);
@@ -392,7 +396,7 @@ impl GuardSet {
     }
 
     fn best_warm(&self, fits: impl Fn(usize, &Link) -> bool) -> Option<(usize, &Link)> {
-        self.links(Role::Warm)
+        self.links(LinkRole::Warm)
             .filter(|(rank, link)| !link.health.silent && fits(*rank, link))
             .min_by_key(|(rank, link)| (Reverse(link.health.circuits), *rank))
     }
@@ -435,7 +439,7 @@ impl Link {
         self.health == LinkHealth { silent: false, circuits: CIRCUITS_PER_LINK }
     }
 
-    fn set_role(&mut self, role: Role, now: Instant) {
+    fn set_role(&mut self, role: LinkRole, now: Instant) {
         (self.role, self.since, self.overdue_since, self.leave_at) = (role, now, None, None);
         self.waker.wake();
     }

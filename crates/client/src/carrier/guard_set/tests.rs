@@ -36,7 +36,7 @@ fn link(guards: &mut GuardSet, rank: u8, now: Instant) {
 }
 
 fn active(guards: &mut GuardSet) -> Vec<u8> {
-    (0..5).filter(|rank| guards.role(&guard(*rank)) == Role::Active).collect()
+    (0..5).filter(|rank| guards.role(&guard(*rank)) == LinkRole::Active).collect()
 }
 
 #[test]
@@ -88,7 +88,7 @@ fn a_better_guard_returns_after_a_sound_minute_and_its_replacement_is_dropped() 
     assert_eq!(guards.dial(back), [guard(0)]);
     link(&mut guards, 0, back);
     guards.dial(back + RETURN_AFTER - SECOND);
-    assert_eq!((active(&mut guards), guards.role(&guard(3))), (vec![1], Role::Unneeded));
+    assert_eq!((active(&mut guards), guards.role(&guard(3))), (vec![1], LinkRole::Unneeded));
     guards.dial(back + RETURN_AFTER);
     assert_eq!(active(&mut guards), [0]);
 }

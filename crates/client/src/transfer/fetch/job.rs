@@ -15,7 +15,7 @@ use shelf_format::{
 
 use super::{FetchError, Publication, Sink};
 use crate::transfer::{
-    budget::{Allowance, RESERVE_BYTES, Room},
+    memory::{FetchMemory, HeldMemory, RESERVE_BYTES},
     progress::Progress,
     reading::ReadAhead,
     session::Session,
@@ -37,7 +37,7 @@ type Results<T> = BoxStream<'static, Result<T, FetchError>>;
 pub(in crate::transfer) struct Job {
     publication: Publication,
     session: Session,
-    allowance: Allowance,
+    memory: FetchMemory,
     ahead: Option<ReadAhead>,
 }
 
@@ -54,17 +54,17 @@ struct Part {
     bytes: Bytes,
     /// The sink has these bytes from an earlier fetch.
     kept: bool,
-    _room: Room,
+    _room: HeldMemory,
 }
 
 impl Job {
     pub(super) fn new(
         publication: Publication,
         session: Session,
-        allowance: Allowance,
+        memory: FetchMemory,
         ahead: Option<ReadAhead>,
     ) -> Arc<Self> {
-        Arc::new(Self { publication, session, allowance, ahead })
+        Arc::new(Self { publication, session, memory, ahead })
     }
 
     pub(super) fn read_in_order(self: Arc<Self>, wanted: Range<u64>) -> Results<Bytes> {
@@ -154,7 +154,7 @@ impl Job {
         let admit = move |batch: Batch| {
             let (job, wanted, earlier) = (self.clone(), wanted.clone(), earlier.clone());
             async move {
-                let room = job.allowance.room(batch.memory_bytes()).await;
+                let room = job.memory.room(batch.memory_bytes()).await;
                 Ok(job.part(Arc::new(batch), wanted, earlier, room).boxed())
             }
         };
@@ -197,7 +197,7 @@ impl Job {
         batch: Arc<Batch>,
         wanted: Range<u64>,
         earlier: Option<Arc<dyn Sink>>,
-        room: Room,
+        room: HeldMemory,
     ) -> Result<Part, FetchError> {
         let mut content = None;
         if let Some(sink) = earlier {

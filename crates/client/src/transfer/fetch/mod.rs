@@ -27,7 +27,7 @@ pub(super) use self::{
     sink::MemorySink,
 };
 use super::{
-    budget::Budget,
+    memory::MemoryPool,
     progress::Progress,
     reading::{ReadAhead, Reading},
     session::{Session, Trouble},
@@ -67,7 +67,7 @@ pub struct Publication(Arc<Opened>);
 #[derive(Clone)]
 pub(super) struct Origin {
     pub(super) carrier: Carrier,
-    pub(super) budget: Arc<Budget>,
+    pub(super) memory: Arc<MemoryPool>,
     /// What has been fetched ahead of this file.
     pub(super) prefetched: Option<Arc<Prefetched>>,
     /// Set if nobody waits for the file: the only flow to use. Such a fetch gives up early.
@@ -126,7 +126,7 @@ impl Publication {
     }
 
     pub(super) async fn open(origin: Origin, key: &FileKey) -> Result<Self, FetchError> {
-        let _running = origin.budget.admit().await;
+        let _running = origin.memory.admit().await;
         Self::read_head(&origin.session(), origin, key, None).await
     }
 
@@ -136,13 +136,13 @@ impl Publication {
         sink: Arc<dyn Sink>,
         progress: &Progress,
     ) -> Result<About, FetchError> {
-        let allowance = origin.budget.admit().await;
+        let memory = origin.memory.admit().await;
         let session = origin.session();
         // The whole root stack is asked for before the head says what is in it, so a memo takes
         // one round trip. A resumed fetch may have most of it already.
         let root = key.root_span();
         let is_new = !sink.resumes() && origin.prefetched.iter().all(|held| held.is_empty());
-        let ahead = match allowance.spare_room(root.bytes.end) {
+        let ahead = match memory.spare_room(root.bytes.end) {
             Some(room) if is_new => Some(ReadAhead::start(&session, root, room).await),
             _ => None,
         };
@@ -150,7 +150,7 @@ impl Publication {
         let size = this.about().size;
         // What is on its way already is taken first.
         let tail = this.tail_start();
-        let job = Job::new(this.clone(), session, allowance, ahead);
+        let job = Job::new(this.clone(), session, memory, ahead);
         job.save(vec![tail..size, 0..tail], sink, progress).await?;
         Ok(this.about().clone())
     }
@@ -175,8 +175,8 @@ impl Publication {
     }
 
     async fn job(&self) -> Arc<Job> {
-        let allowance = self.0.origin.budget.admit().await;
-        Job::new(self.clone(), self.0.origin.session(), allowance, None)
+        let memory = self.0.origin.memory.admit().await;
+        Job::new(self.clone(), self.0.origin.session(), memory, None)
     }
 }
 

@@ -17,7 +17,7 @@ use tokio::{
 use super::{
     Draft, LOADS_AHEAD_MAX, PublishError, Publisher, checkpoint::Log, room::Room, work::Bill,
 };
-use crate::transfer::budget::acquire;
+use crate::transfer::memory::acquire;
 
 pub(super) const CHUNK_BYTES: usize = 16 * PIECE_BYTES;
 /// A source that takes this long over one chunk lets another publish run.

@@ -18,7 +18,7 @@ use super::{
     source::{Load, Source},
     work::Bill,
 };
-use crate::transfer::{budget::acquire, progress::Progress, session::Session};
+use crate::transfer::{memory::acquire, progress::Progress, session::Session};
 
 /// How far ahead of the lane each direction is fed.
 const WINDOW_SECONDS: u64 = 2;

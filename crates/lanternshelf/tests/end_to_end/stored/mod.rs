@@ -17,7 +17,7 @@ use shelf_admin::volunteer::Folder;
 use shelf_format::{Pass, Stripe};
 use shelf_runtime::files;
 use shelf_store::{FileDisk, Store, StoreKey};
-use shelf_testnet::{Node, Plan, Testnet};
+use shelf_testnet::{Node, Testnet, Topology};
 
 use shelf_net::{
     identity::{Contact, ServerId},
@@ -163,8 +163,8 @@ fn assert_blocks_are_where_the_ring_says(net: &Net) {
 /// them runs. Ring points do not depend on addresses, so the blocks stay in place.
 fn move_to_free_addresses(net: &Net) {
     let old = Testnet::open(&net.dir()).unwrap();
-    let Plan { servers, stewards, capacity, grace_seconds, .. } = old.plan;
-    let new = Plan::new(servers, stewards, capacity, grace_seconds).unwrap();
+    let Topology { servers, stewards, capacity, grace_seconds, .. } = old.plan;
+    let new = Topology::new(servers, stewards, capacity, grace_seconds).unwrap();
     let readdress = |path: &Path, node| {
         let [from, to] = [&old.plan, &new].map(|plan| plan.address(node).to_string());
         fs::write(path, fs::read_to_string(path).unwrap().replace(&from, &to)).unwrap();

@@ -15,7 +15,7 @@ const BACKLOG_MAX: Duration = Duration::from_millis(250);
 const TIMER_LATE: Duration = Duration::from_micros(500);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Work {
+pub enum LagKind {
     /// A block's way from this holder, from its first byte to its last.
     Transfer(ServerId),
     /// The latest such from each of several holders, for one that has sent none yet.
@@ -26,12 +26,12 @@ pub enum Work {
 }
 
 /// Times belong to holders and not to blocks, so they say nothing of when a block was loaded.
-pub struct Lags(Mutex<(LruCache<Work, Line>, StdRng)>);
+pub struct Lags(Mutex<(LruCache<LagKind, Timings>, StdRng)>);
 
 /// Work of one kind is done in turn, so skipped work waits its turn too.
 #[derive(Default)]
-struct Line {
-    samples: VecDeque<(Work, Duration)>,
+struct Timings {
+    samples: VecDeque<(LagKind, Duration)>,
     next_turn: Option<Instant>,
     last_end: Option<Instant>,
 }
@@ -42,7 +42,7 @@ impl Lags {
     }
 
     /// Notes real work that has just ended, and waits for skipped work that was ahead of it.
-    pub async fn record(&self, work: Work, took: Option<Duration>) {
+    pub async fn record(&self, work: LagKind, took: Option<Duration>) {
         let end = {
             let (lines, _) = &mut *self.0.lock();
             if let Some(took) = took {
@@ -60,18 +60,18 @@ impl Lags {
     }
 
     /// Notes how long real work took, where work of that kind does not wait its turn.
-    pub fn note(&self, work: Work, took: Duration) {
+    pub fn note(&self, work: LagKind, took: Duration) {
         line(&mut self.0.lock().0, work).note(work, took);
     }
 
     /// How long `work` took on some recent occasion.
-    pub fn sample(&self, work: Work) -> Option<Duration> {
+    pub fn sample(&self, work: LagKind) -> Option<Duration> {
         let (lines, rng) = &mut *self.0.lock();
         lines.peek(&work)?.samples.iter().choose(rng).map(|(_, took)| *took)
     }
 
     /// Takes as long as `work` did on some recent occasion.
-    pub async fn mimic(&self, work: Work) {
+    pub async fn mimic(&self, work: LagKind) {
         let end = {
             let (lines, rng) = &mut *self.0.lock();
             let known =
@@ -86,14 +86,14 @@ impl Lags {
     }
 }
 
-impl Work {
+impl LagKind {
     fn fallback(self) -> Option<Self> {
         matches!(self, Self::Transfer(_)).then_some(Self::AnyTransfer)
     }
 }
 
-impl Line {
-    fn note(&mut self, source: Work, took: Duration) {
+impl Timings {
+    fn note(&mut self, source: LagKind, took: Duration) {
         self.samples.truncate(SAMPLES_MAX - 1);
         self.samples.push_front((source, took));
     }
@@ -107,11 +107,11 @@ impl Line {
     }
 }
 
-fn line(lines: &mut LruCache<Work, Line>, work: Work) -> &mut Line {
+fn line(lines: &mut LruCache<LagKind, Timings>, work: LagKind) -> &mut Timings {
     if lines.len() > 2 * CONNECTIONS_MAX {
         lines.pop_lru();
     }
-    lines.get_or_insert_mut(work, Line::default)
+    lines.get_or_insert_mut(work, Timings::default)
 }
 
 /// Sleeps until `end`, and on average no later.
@@ -132,7 +132,7 @@ mod tests {
     async fn one_slow_holder_does_not_set_the_wait_for_others() {
         let lags = Lags::new(StdRng::seed_from_u64(1));
         let (from, ms) =
-            (|id| Work::Transfer(ServerId(PublicKey([id; 32]))), Duration::from_millis);
+            (|id| LagKind::Transfer(ServerId(PublicKey([id; 32]))), Duration::from_millis);
         for honest in 1..=15 {
             lags.record(from(honest), Some(ms(2))).await;
         }

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::{
     blocks::{Blocks, Lookup},
-    lag::{Lags, Work},
+    lag::{LagKind, Lags},
 };
 use super::gather::{Gatherer, Lack, Loaded, Shortage};
 use crate::{
@@ -102,7 +102,7 @@ impl Cache {
         siblings: Vec<CheckedBlock>,
     ) -> Result<CheckedBlock, Shortage> {
         if let Some(block) = self.blocks.get(&address) {
-            self.lags.mimic(Work::Decoding).await;
+            self.lags.mimic(LagKind::Decoding).await;
             return Ok(block);
         }
         let started = Instant::now();
@@ -112,7 +112,7 @@ impl Cache {
                 self.blocks.put(stripe.block(column).detached());
             }
         }
-        self.lags.record(Work::Decoding, Some(started.elapsed())).await;
+        self.lags.record(LagKind::Decoding, Some(started.elapsed())).await;
         Ok(stripe.block(address.column))
     }
 
@@ -128,10 +128,10 @@ impl Cache {
         let (started, was_connected) = (Instant::now(), from.peers.is_connected(&holder.id));
         let (block, transfer) = from.load(&holder, at).await?;
         if let Some(transfer) = transfer.filter(|_| was_connected) {
-            self.lags.note(Work::Call(holder.id), started.elapsed().saturating_sub(transfer));
+            self.lags.note(LagKind::Call(holder.id), started.elapsed().saturating_sub(transfer));
         }
         if holder.id != from.node.id {
-            self.lags.record(Work::Transfer(holder.id), transfer).await;
+            self.lags.record(LagKind::Transfer(holder.id), transfer).await;
         }
         Ok(block)
     }
@@ -143,7 +143,7 @@ impl Cache {
         holder: &Contact,
         at: BlockAddress,
     ) -> Result<(), Lack> {
-        let call = Work::Call(holder.id);
+        let call = LagKind::Call(holder.id);
         match self.is_popular(at).then(|| self.lags.sample(call)).flatten() {
             Some(took) => lag::wait_for(Instant::now() + took).await,
             None => {
@@ -160,7 +160,7 @@ impl Cache {
         }
         from.stats.metrics.hits.inc();
         if holder.id != from.node.id {
-            self.lags.mimic(Work::Transfer(holder.id)).await;
+            self.lags.mimic(LagKind::Transfer(holder.id)).await;
         }
         Ok(())
     }

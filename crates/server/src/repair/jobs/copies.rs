@@ -14,7 +14,7 @@ use crate::repair::{
     machine::{
         Attempt, Event, Loss, REPAIR_DEADLINE, Ranges, Review, Risk, Surplus, Surveyed, Unsettled,
     },
-    plan::{Answer, Group, Plan, State},
+    plan::{Answer, Group, NextAction, State},
 };
 
 /// These bound a survey's memory.
@@ -119,7 +119,7 @@ impl Repair {
         surveyed.blocks += group.positions.len();
         let (mut is_short, mut is_settled) = (false, true);
         for run in group.runs() {
-            let Plan::Kept { keepers, is_moving } = group.plan(run.start) else {
+            let NextAction::Kept { keepers, is_moving } = group.plan(run.start) else {
                 (is_short, is_settled) = (true, false);
                 continue;
             };

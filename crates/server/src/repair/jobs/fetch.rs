@@ -1,4 +1,4 @@
-//! Pulls or decodes the blocks that this server has promised to take, and stores them.
+//! Pulls or decodes the blocks that this server has agreed to take, and stores them.
 
 use std::{sync::Arc, time::Duration};
 

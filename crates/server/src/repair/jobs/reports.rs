@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use crate::repair::{
     Repair,
-    calls::{IsDraining, Nudge, Possession, Refill, Room},
+    calls::{Intake, IsDraining, Nudge, Possession, Refill},
     each,
     machine::{Event, back_off},
 };
@@ -50,7 +50,7 @@ impl Repair {
         sleep(OFFER_WAIT).await;
         positions.retain(|position| placement::is_holder(roster.ring(), *position, &self.node.id));
         let is_missing = self.possessions(&positions).contains(&Possession::Lacks);
-        Event::ReportedDamage { is_still_missing: is_missing && self.room() == Room::Open }
+        Event::ReportedDamage { is_still_missing: is_missing && self.room() == Intake::Open }
     }
 
     /// What most of a few guards say, so that no single one decides. `None` if none answers.

@@ -9,7 +9,7 @@ use shelf_net::{identity::ServerId, placement};
 
 use crate::repair::{
     Repair,
-    calls::{Digest, Nudge, RANGES_MAX, Room},
+    calls::{Digest, Intake, Nudge, RANGES_MAX},
     each,
     machine::{Event, Ranges, Sweep, Swept},
 };
@@ -43,7 +43,7 @@ impl Repair {
             answered: visits.len(),
             differing,
             // A full server lacks what it had no room for.
-            lacks_blocks: visits.iter().any(|it| it.lacks_blocks) && self.room() != Room::Reserve,
+            lacks_blocks: visits.iter().any(|it| it.lacks_blocks) && self.room() != Intake::Reserve,
             is_store_empty,
             is_network_empty: is_store_empty
                 && !visits.is_empty()
@@ -86,7 +86,7 @@ impl Repair {
                 .filter(|it| it.summaries.len() == chunk.len())?;
             theirs.extend(reply.summaries.into_iter().map(|(summary, _)| summary));
             visit.is_empty = reply.is_empty;
-            if reply.room >= Room::Reserve {
+            if reply.room >= Intake::Reserve {
                 self.handle(Event::SawFullServer);
             }
         }

@@ -7,7 +7,7 @@ use tokio::time::Instant;
 
 use crate::{bucket::TokenBucket, repair::calls::Need};
 
-/// Unused allowance is kept for this long, or for two blocks if they take longer.
+/// Unused credit is kept for this long, or for two blocks if they take longer.
 const BURST: Duration = Duration::from_secs(1);
 /// Faster than any port.
 const NO_CAP: u64 = 1 << 44;

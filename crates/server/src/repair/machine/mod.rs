@@ -71,7 +71,7 @@ const SEARCH_PAUSE: Duration = Duration::from_millis(25);
 
 /// The repair state of one holder.
 pub struct Machine {
-    /// The blocks that this server has promised to fetch.
+    /// The blocks that this server has agreed to fetch.
     pub queue: FetchQueue,
     /// The cap on the blocks that others fetch from it.
     pub send_cap: SendCap,
@@ -114,10 +114,10 @@ impl Machine {
         rate: Option<u64>,
         mut rng: StdRng,
     ) -> Self {
-        let promise =
+        let fetch_within =
             REPAIR_DEADLINE.saturating_sub(grace + DEADLINE_SLACK).max(REPAIR_DEADLINE / 2);
         let mut machine = Self {
-            queue: FetchQueue::new(now, rate, promise),
+            queue: FetchQueue::new(now, rate, fetch_within),
             send_cap: SendCap::new(now, rate),
             leaving: BTreeSet::new(),
             me,

@@ -1,7 +1,7 @@
-//! The blocks that this server has promised to fetch, who offered each, and whom to ask next.
+//! The blocks that this server has agreed to fetch, who offered each, and whom to ask next.
 //!
-//! It promises only what it can fetch in time, and the rest goes to fallbacks. Sources take turns,
-//! and none gets more than a share of the promises, because an offer costs its sender nothing.
+//! It accepts only what it can fetch in time, and the rest goes to fallbacks. Sources take turns,
+//! and none gets more than a share of the queue, because an offer costs its sender nothing.
 
 mod offers;
 
@@ -44,7 +44,7 @@ pub struct FetchQueue {
     cap: Cap,
     /// The time that a block is expected to take.
     block_time: Duration,
-    /// The most blocks that it promises.
+    /// The most blocks that it accepts.
     limit: usize,
     turned_away_at: Option<Instant>,
     /// When moves last had their turn.
@@ -92,8 +92,8 @@ pub enum Delivery {
 }
 
 impl FetchQueue {
-    /// `promise` is the time within which accepted blocks should be fetched.
-    pub fn new(now: Instant, bytes_per_second: Option<u64>, promise: Duration) -> Self {
+    /// `fetch_within` is the time within which accepted blocks should be fetched.
+    pub fn new(now: Instant, bytes_per_second: Option<u64>, fetch_within: Duration) -> Self {
         let expected = bytes_per_second.unwrap_or(u64::MAX).clamp(1, USUAL_BYTES_PER_SECOND);
         let block_time = Duration::from_secs_f64(BLOCK_BYTES as f64 / expected as f64);
         Self {
@@ -101,7 +101,7 @@ impl FetchQueue {
             rejected: BTreeMap::new(),
             cap: Cap::new(now, bytes_per_second),
             block_time,
-            limit: promise.div_duration_f64(block_time).ceil() as usize,
+            limit: fetch_within.div_duration_f64(block_time).ceil() as usize,
             turned_away_at: None,
             moved_at: now,
             fetches: 0,
@@ -109,7 +109,7 @@ impl FetchQueue {
         }
     }
 
-    /// How many blocks are promised.
+    /// How many blocks are queued.
     pub fn len(&self) -> usize {
         self.offers.blocks.len()
     }
@@ -124,7 +124,7 @@ impl FetchQueue {
         self.offers.need(position).is_some_and(|need| need != Need::Move)
     }
 
-    /// Whether any block in `range` is promised.
+    /// Whether any block in `range` is queued.
     pub fn has_any(&self, range: RangeInclusive<u64>) -> bool {
         self.offers.blocks.range(range).next().is_some()
     }

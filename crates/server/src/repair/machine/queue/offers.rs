@@ -22,7 +22,7 @@ pub struct Offers {
     pub addresses: BTreeMap<u64, BlockAddress>,
     pub sources: Vec<Source>,
     pub source_numbers: BTreeMap<ServerId, u16>,
-    pub load: Load,
+    pub load: NeedCounts,
 }
 
 /// The offers for one block.
@@ -37,7 +37,7 @@ pub struct Entry {
 pub struct Source {
     pub id: ServerId,
     pub offers: BTreeSet<(Need, u64)>,
-    pub load: Load,
+    pub load: NeedCounts,
     /// `None` while a fetch is under way.
     pub free_at: Option<Instant>,
     /// Blocks asked of it, for fair turns.
@@ -47,7 +47,7 @@ pub struct Source {
 
 /// How many blocks there are of each [`Need`].
 #[derive(Default)]
-pub struct Load([usize; 4]);
+pub struct NeedCounts([usize; 4]);
 
 impl Offers {
     /// A source's offers that nobody is fetching, most urgent first.
@@ -130,7 +130,7 @@ impl Entry {
     }
 }
 
-impl Load {
+impl NeedCounts {
     /// The count for one need.
     pub fn of(&self, need: Need) -> usize {
         self.0[need as usize]

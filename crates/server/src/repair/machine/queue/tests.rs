@@ -5,7 +5,7 @@ use super::{Need::*, *};
 const SECOND: Duration = Duration::from_secs(1);
 const ROOMY: Capacity = Capacity { slots: [usize::MAX; 4], holders: 4 };
 
-/// A queue that fetches a block a second and promises 1,000, and the time on its clock.
+/// A queue that fetches a block a second and accepts 1,000, and the time on its clock.
 struct Rig(FetchQueue, Instant);
 
 fn source(number: u8) -> ServerId {
@@ -61,7 +61,7 @@ fn a_block_with_two_sources_is_fetched_once_at_the_cap_and_the_most_urgent_first
 }
 
 #[test]
-fn it_promises_only_what_it_can_fetch_by_the_deadline() {
+fn it_accepts_only_what_it_can_fetch_by_the_deadline() {
     let mut rig = Rig::new();
     assert_eq!(rig.offer(1, 0..1500, ThirdCopy, &ROOMY), 1000);
     assert!(rig.0.is_crowded(rig.1));
@@ -95,7 +95,7 @@ fn each_need_is_held_to_its_room() {
 }
 
 #[test]
-fn an_urgent_source_gets_a_share_of_the_promises_and_every_other_turn() {
+fn an_urgent_source_gets_a_share_of_the_queue_and_every_other_turn() {
     let (mut rig, capacity) = (Rig::new(), Capacity { holders: 100, ..ROOMY });
     assert_eq!(rig.offer(1, 0..5000, SecondCopy, &capacity), 125);
     assert_eq!(rig.offer(2, 5000..5050, ThirdCopy, &capacity), 50);

@@ -1,4 +1,4 @@
-//! Repair asks for witnesses before it stores a block, which must not keep wiped disks empty.
+//! Repair asks whether others know a stripe before it stores a block, which must not keep wiped disks empty.
 
 use super::*;
 

@@ -13,28 +13,28 @@ const SHARED_BYTES: usize = 64 << 20;
 pub(super) const RESERVE_BYTES: usize = 128 << 10;
 
 /// Memory that is given back on drop.
-pub(super) type Room = OwnedSemaphorePermit;
+pub(super) type HeldMemory = OwnedSemaphorePermit;
 
-pub(super) struct Budget {
+pub(super) struct MemoryPool {
     running: Arc<Semaphore>,
     shared: Arc<Semaphore>,
 }
 
-/// One running fetch's claim on the budget.
-pub(super) struct Allowance {
+/// One running fetch's part of the pool.
+pub(super) struct FetchMemory {
     _running: OwnedSemaphorePermit,
     reserve: Arc<Semaphore>,
     shared: Arc<Semaphore>,
 }
 
-impl Budget {
+impl MemoryPool {
     pub(super) fn new() -> Self {
         let semaphore = |permits| Arc::new(Semaphore::new(permits));
         Self { running: semaphore(RUNNING_MAX), shared: semaphore(SHARED_BYTES) }
     }
 
-    pub(super) async fn admit(&self) -> Allowance {
-        Allowance {
+    pub(super) async fn admit(&self) -> FetchMemory {
+        FetchMemory {
             _running: acquire(&self.running, 1).await,
             reserve: Arc::new(Semaphore::new(RESERVE_BYTES)),
             shared: self.shared.clone(),
@@ -42,9 +42,9 @@ impl Budget {
     }
 }
 
-impl Allowance {
+impl FetchMemory {
     /// Waits for `bytes`, which are at most [`RESERVE_BYTES`].
-    pub(super) async fn room(&self, bytes: u32) -> Room {
+    pub(super) async fn room(&self, bytes: u32) -> HeldMemory {
         tokio::select! {
             biased;
             room = acquire(&self.reserve, bytes) => room,
@@ -52,7 +52,7 @@ impl Allowance {
         }
     }
 
-    pub(super) fn spare_room(&self, bytes: u32) -> Option<Room> {
+    pub(super) fn spare_room(&self, bytes: u32) -> Option<HeldMemory> {
         self.shared.clone().try_acquire_many_owned(bytes).ok()
     }
 }
