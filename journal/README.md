@@ -36,6 +36,8 @@ Each file records one decision: the problem, the options with their numbers, and
 
 ## Privacy
 
+- [privacy-measurements](privacy-measurements.md): The full tables behind the threat model.
+- [fast-start-privacy](fast-start-privacy.md): What a fast start gives away, and one feed to a courier.
 - [link-timing](link-timing.md): Equal batches on a fixed tick were not enough.
 - [random-moments](random-moments.md): Send and acknowledge every packet at a random moment.
 - [cache-timing](cache-timing.md): Keep a courier's cache from showing in its reply times.

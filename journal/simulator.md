@@ -120,3 +120,53 @@ put on the disks, read and removed, while the shared stripe and the couriers' ca
 The checker looks once a second. A seal added a stand-in's copy in the same second as the planted eviction, so it still counted three. A copy that is new
 since the last look now counts only if some server asked it for a proof. Requiring that the dropper itself had asked failed 7 of 738 seeds, and that any
 dropper had asked, 1 of 1,774. In the three that I traced, two surplus copies had rightly gone one after the other within one second.
+
+## The scenarios and checkers of 0.4
+
+The seed picks 12 to 60 servers, their settings, delay, loss and a story. Every story ends with each saved file read back and each block on three servers.
+
+| Story | Share | What happens |
+|---|---|---|
+| Churn | 40% | A tenth of the servers have a fault at any moment, while clients fetch and publish. Clocks jump, stewards fail and a client sleeps |
+| Turnover | 10% | The same, while up to 4 servers join and one retires |
+| Outage | 10% | 30% or 50% of the servers are down for up to 100 s |
+| Blackout | 20% | 30% to all of the servers lose power, in the middle of a publish's writes or as its key is returned |
+| Raids | 10% | A tenth of the servers is lost for good, up to three times, with no client running |
+| Flood | 10% | A publish is cancelled or killed amid faults. Others then offer twice the fleet's capacity, and a tenth of it is lost |
+
+| Kind | Faults |
+|---|---|
+| Machine | Killed, power cut, power cut in a write, paused, isolated, cut one way or both from many peers |
+| Disk | Slow, wiped, restored from an old backup, read-only, rotten |
+| Lying holder | Returns garbage; drips its replies; answers only pings; signs for every block, keeps none and offers made-up randomizers |
+| Lying courier | Flips bits; refuses everything; never answers; answers late; picks made-up stripes and fakes seals |
+
+Each checker has a bug that it must catch, planted in a disk wrapper, a tap or a result.
+
+| | What is checked | Planted bug |
+|---|---|---|
+| P1 | At the instant of a key, the synced part of three disks holds every block of the file | A disk ignores flushes |
+| P2 | Every fetch gives the exact bytes or an error, and ends | A fetch loses its last byte |
+| P3 | With at most a tenth of the servers at fault, and after any outage, every fetch ends within 60 s | Reads of blocks take 70 s |
+| P4 | Every saved block has three intact copies on running servers within 30 minutes | Repair's transfers are reset |
+| P5 | One server's disk is noise page by page, and its decrypted blocks look random. No disk, log or metric shows a stripe's name or a file's name, key or first bytes | A stripe's name is written in a header |
+| P6 | Every write on a client's link, both ways, has its lane's or its tier's size and keeps its tick. A fast link lasts as long as its fast start | Batches leave 1 ms late during reads: also while another guard is down, and on a fast link alone. A fast link ends with a read |
+| P7 | No copy leaves a sound disk unless three other servers already hold the block. A full network says that it is full | A server drops a block when half full |
+| R17 | A copy with a sealed receipt stays until three others have it. A full network keeps at most three stripes' worth of unsealed uploads | Holders sign and leave their copies unsaved; every upload is permanent |
+
+Publishes must also succeed under P3's limit, although no promise says so. Every story but Flood has a visitor that fetches during its fast start, mostly on `pocket`. P3 covers that lane's files up to 27 KB.
+
+The checkers excuse four things.
+
+- A server that was wiped, rolled back, rotten or dropping blocks during a publish counts for P1 as
+  holding the blocks for which it signed a sealed receipt.
+- Such a server's lost copy counts for P7 for 30 s, but only for a server that had just asked it for a
+  proof of that block. Its own losses are never called evictions.
+- A link may open, pause, or change between warm and active while packets are being lost, while its
+  client starts or sleeps, when a guard that it has a link to fails, and when over a tenth of the servers are down. The
+  last three excuses run 120 s past the fault, or 5 s past a start. A client cannot tell a guard whose
+  middles are down from one that refuses them. Nothing that a holder or courier answers is ever an
+  excuse. Sizes are checked throughout.
+- The time for which both of a client's couriers lie does not count towards the 60 s, and a transfer
+  may fail, though never with wrong bytes, if that was most of its time. A client leaves a courier
+  early only when another proves it wrong. Runs count these cases as `surrounded`.

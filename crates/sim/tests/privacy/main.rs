@@ -1,6 +1,6 @@
 //! What spies learn. Each measurement has a leaky control that it must catch.
 //!
-//! The ignored tests are the full-size runs that `docs/how-it-works/threat-model.md` quotes.
+//! The ignored tests are the full-size runs that `journal/privacy-measurements.md` quotes.
 
 mod cache;
 mod cells;
