@@ -20,7 +20,7 @@ NARROW_LOST_SHARE_MAX = 0.01
 
 @dataclass(frozen=True)
 class Loss:
-    """What one file or post cost, and how many more tokens went on it."""
+    """What was paid of the price of one file or post, and how many more tokens went on it."""
 
     price: int
     lost: int
@@ -148,4 +148,4 @@ def judge_tries(run: Timeline, tries: list[Event], verdict: Verdict) -> Loss:
     charged = sum(it["charged"] for it in tries)
     breach = f"paid {charged} for {price} in {len(tries)} tries: {describe(first)}"
     verdict.require(charged <= price + slack, breach)
-    return Loss(price, max(0, charged - price), is_wide)
+    return Loss(min(price, charged), max(0, charged - price), is_wide)
