@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Records a real network under faults, and judges the record. docs/how-it-works/promises.md explains it.
+"""Records a real network under faults, and judges the record. docs/how-it-works/reliability.md explains it.
 
 Needs `cargo build --release --bins --example witness`. LANTERNSHELF and WITNESS name other
 builds. Networks and clients live under TMPDIR. Exits with 1 if a promise is broken.
