@@ -338,3 +338,28 @@ fn ten_times_the_readers_of_a_block_make_at_most_twice_the_calls() {
         assert!(many <= 2 * few);
     }
 }
+
+#[test]
+fn a_holder_with_a_twentieth_of_the_bandwidth_is_asked_for_no_more_than_it_can_send() {
+    World::run(11, async |world| {
+        let plan = Plan { servers: 18, slots: 600, seed_stripes: 40, ..Plan::default() };
+        let is_slow = |index: usize| index % 9 == House::Middle.index();
+        let bandwidth = |index| Some(if is_slow(index) { 5 } else { 100 } * 125_000);
+        let cluster = Cluster::start_uneven(&world, plan, bandwidth);
+        sleep(Duration::from_secs(10)).await;
+        let courier = &cluster.courier();
+        let blocks = cluster.seed_stripes.iter().copied().flat_map(shelf_sim::cluster::addresses);
+        // 200 blocks a second. A twelfth of that is three times what a slow holder may send.
+        let read = async |(turn, BlockAddress { stripe, column })| {
+            sleep(5 * MS * turn).await;
+            let read = Errand::Read { stripes: vec![stripe], column, offset: 0, len: 1 };
+            courier.answer(read).await.unwrap();
+        };
+        join_all((0..).zip(blocks).map(read)).await;
+        for slow in (0..18).filter(|it| is_slow(*it)) {
+            // It may send 27 blocks in that time.
+            let asked = cluster.servers[slow].metric("holder_served");
+            assert!((1.0..27.0).contains(&asked), "{asked}");
+        }
+    });
+}
