@@ -217,3 +217,17 @@ themselves, and keep them out of the reserve while guards say that they are drai
   once, at 10,000 a second.
 - Stewards drop nobody while over a quarter of the fleet is silent, so a larger loss waits until the servers return or are revoked.
 - Two blocks at one position look like one. A fleet of 800 TB is expected to have about 16 such pairs, and parity covers them.
+
+## Did 0.4 slow the capped cases?
+
+Some small cases took 1,810 to 1,930 s against P4's 1,800, and I suspected the loss of the shrinking promise (`094781c`). So `repair_pace` ran the same seeds on
+`7c3ef2f` and on 0.4: `holders` and `house`, with seeds 1 to 6 on 30 servers and 1 to 3 on 60.
+
+| Servers, stripes | Runs | 0.3: seconds, and misses | 0.4 |
+|---|---|---|---|
+| 30, 40 | 12 | 1,710 to 1,910; 7 | 1,710 to 1,910; 6 |
+| 30, 100 | 12 | 1,670 to 1,890; 1 | 1,670 to 1,930; 1 |
+| 60, 400 | 6 | 1,680 to 1,810; 1 | 1,690 to 1,840; 1 |
+
+It did not. One seed misses only on 0.4, and two only on 0.3. Both miss where a holder has 144 to 720 blocks, so that one block takes 10 to 50 s of its cap and one
+decode 16 times that. The misses at the two larger sizes had 5 and 26 decodes; the first was 43 of 1,106 copies short at 1,680 s, and needed 250 s for those. I left repair alone.
