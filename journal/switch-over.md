@@ -34,4 +34,6 @@ In the first run above, the 0.3 poster paid one token more than its posts needed
 - It erases a token that it has offered for a feed's room, whatever the answer.
 - A 0.3 courier shows a token to a minority of 0.3 witnesses. Their tables must be inherited whole, so that token may then pay only for the same stripe.
 
+A later run on 21 servers fits the third: two copies of a 0.3 home each had one publish refused, and 24 tokens stored 22 stripes.
+
 Only taking 0.3's writes beside the new ones would prevent these, and two sets of rules must never be live. A reporter who upgrades or pauses first loses nothing, since 0.4 refuses before it offers a token.
