@@ -38,13 +38,25 @@ Copying from 4 of 8 would meet every quorum, but two halves could then each star
 ## The disk
 
 `rationed-passes.md` kept tokens off the disk so that they could not date its stripes. But memory cannot outlast a blackout. An entry holds a token's hash, its period and
-a hash of the stripe under a key that is not kept, so it dates no stripe. The price: someone with a witness's disk and an older copy of a wallet can test which stripes those tokens paid for.
-A spying witness could always do that. Leaving the stripe's hash out would make every resumed upload pay again after one witness restarts.
+a hash of the stripe under a key that is not kept, so it dates no stripe. Leaving the stripe's hash out would make every resumed upload pay again after one witness restarts.
+
+The price seemed to be that a witness's disk and an older copy of a wallet show which stripes those tokens paid for. It was higher: no disk was needed. Witnesses sign again
+for the right name and refuse any other, so the copy could test a published file through any courier, as in 0.3. A token now stamps the name with a salt, which is drawn at
+its first offer and erased with it. A salt that the courier chose would have needed no new payment, but a lying courier could then have spoiled every token that it saw.
+
+A copy can still ask *whether* its tokens are spent, and so time the publishes. It cannot be told from a restored home, which needs that answer. Answers that lag
+by a day would blur the time, but a home restored on the same day would then spend its good tokens on a file that it cannot finish.
+
+## One liar
+
+A server that caught up took up to 1,024 more entries a group from one seat than the next had, and again in every round. With 8 holders, one that made up 6,000 tokens
+filled the other seven's files, and 1 of 8 witnesses signed. Dropping what only one names would let a token pay twice when its other signers are away. So such
+an entry counts, but stays in bounded memory and is not passed on until a second operator names it. Now 8 of 8 sign.
 
 ## What is not proved
 
 The rule for the last seats is a vote, and not consensus. It relies on rosters that differ only briefly. Whatever it picks, a server also copies from every seat that answers.
-One liar can add 1,024 false entries to a group at each change of seats.
+Two liars in one group can still fill its other witnesses' files.
 
 ## Checks
 

@@ -12,7 +12,8 @@ use shelf_net::{
 
 use super::spent::Entry;
 
-/// More than the largest file of spent tokens holds. Past this, whoever has named most loses all.
+/// Far more than wait for their second word during a catch-up.
+/// Past this, whoever has named most loses all.
 const ENTRIES_MAX: usize = 1 << 20;
 
 #[derive(Default)]
