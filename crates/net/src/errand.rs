@@ -9,7 +9,7 @@ use shelf_format::{Pass, StripeName};
 use crate::{
     identity::ServerId,
     notices::FeedErrand,
-    permit::{Permit, Step},
+    permit::{Action, Permit},
     receipt::Nonce,
     token::{Payment, draw::Draw, witness::TokenId},
 };
@@ -24,8 +24,8 @@ pub const ANSWER_WITHIN: Duration = Duration::from_secs(8);
 pub const STORING_BANDWIDTH_MIN: u64 = 1_300_000;
 /// The most tokens that one [`Errand::LookUp`] asks about.
 pub const LOOK_UP_TOKENS_MAX: usize = 16;
-/// How long the room that an [`Errand::Room`] was granted stays promised, unless it is asked again.
-pub const ROOM_PROMISED_FOR: Duration = Duration::from_secs(10);
+/// How long the room that an [`Errand::Room`] was granted stays reserved, unless it is asked again.
+pub const ROOM_RESERVED_FOR: Duration = Duration::from_secs(10);
 
 /// How long an upload keeps its room against other publishes, which go to the next holder instead.
 pub fn upload_kept_for(grace: Duration) -> Duration {
@@ -79,8 +79,8 @@ pub struct RoomRequest {
 pub enum RoomAnswer {
     /// Uploads take so little of the room that publishes need not take turns.
     Plenty,
-    /// Room is short, and this much is kept from other publishes for [`ROOM_PROMISED_FOR`].
-    Promised,
+    /// Room is short, and this much is kept from other publishes for [`ROOM_RESERVED_FOR`].
+    Reserved,
     /// Other publishes asked first, and leave too little.
     Taken,
 }
@@ -112,40 +112,40 @@ pub type Answer = Result<Bytes, Refusal>;
 impl Errand {
     /// A [`Self::Pick`] with its permit.
     pub fn pick(count: u8, pass: &Pass) -> Self {
-        Self::Pick { count, permit: Permit::new(pass, Step::Pick) }
+        Self::Pick { count, permit: Permit::new(pass, Action::Pick) }
     }
 
     /// A [`Self::Seal`] with its permit.
     pub fn seal(name: StripeName, nonce: Nonce, pass: &Pass) -> Self {
-        Self::Seal { name, nonce, permit: Permit::new(pass, Step::Seal(&name, &nonce)) }
+        Self::Seal { name, nonce, permit: Permit::new(pass, Action::Seal(&name, &nonce)) }
     }
 
     /// A [`Self::Abandon`] with its permit.
     pub fn abandon(name: StripeName, pass: &Pass) -> Self {
-        Self::Abandon { name, permit: Permit::new(pass, Step::Abandon(&name)) }
+        Self::Abandon { name, permit: Permit::new(pass, Action::Abandon(&name)) }
     }
 
     /// A [`Self::Room`] with its permit.
     pub fn room(request: RoomRequest, pass: &Pass) -> Self {
-        Self::Room { request, permit: Permit::new(pass, Step::Room(&request)) }
+        Self::Room { request, permit: Permit::new(pass, Action::Room(&request)) }
     }
 
     /// A [`Self::Measure`] with its permit.
     pub fn measure(nonce: Nonce, pass: &Pass) -> Self {
-        Self::Measure { nonce, permit: Permit::new(pass, Step::Measure(&nonce)) }
+        Self::Measure { nonce, permit: Permit::new(pass, Action::Measure(&nonce)) }
     }
 
     /// The permit that the errand carries, and what it must be for.
-    pub fn permit(&self) -> Option<(&Permit, Step<'_>)> {
+    pub fn permit(&self) -> Option<(&Permit, Action<'_>)> {
         match self {
             Self::Read { .. } | Self::Store { .. } | Self::Check { .. } | Self::Feed(_) => None,
             Self::Pay { .. } | Self::Draw { .. } => None,
-            Self::LookUp { permit, .. } => Some((permit, Step::LookUp)),
-            Self::Pick { permit, .. } => Some((permit, Step::Pick)),
-            Self::Seal { name, nonce, permit } => Some((permit, Step::Seal(name, nonce))),
-            Self::Abandon { name, permit } => Some((permit, Step::Abandon(name))),
-            Self::Room { request, permit } => Some((permit, Step::Room(request))),
-            Self::Measure { nonce, permit } => Some((permit, Step::Measure(nonce))),
+            Self::LookUp { permit, .. } => Some((permit, Action::LookUp)),
+            Self::Pick { permit, .. } => Some((permit, Action::Pick)),
+            Self::Seal { name, nonce, permit } => Some((permit, Action::Seal(name, nonce))),
+            Self::Abandon { name, permit } => Some((permit, Action::Abandon(name))),
+            Self::Room { request, permit } => Some((permit, Action::Room(request))),
+            Self::Measure { nonce, permit } => Some((permit, Action::Measure(nonce))),
         }
     }
 

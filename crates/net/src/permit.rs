@@ -1,4 +1,4 @@
-//! Proof that someone with a pass asks for a step of a publish. It adds no data, so it costs nothing.
+//! Proof that a publish's action comes from someone with a pass. It adds no data, so it is free.
 
 use std::time::Duration;
 
@@ -12,9 +12,9 @@ use crate::{
     token, wire,
 };
 
-/// A step that only a publisher may take.
+/// An action that only a publisher may take.
 #[derive(Clone, Copy, Serialize)]
-pub enum Step<'a> {
+pub enum Action<'a> {
     /// Learning which stripes to use as randomizers.
     Pick,
     /// Making a stripe permanent.
@@ -29,20 +29,20 @@ pub enum Step<'a> {
     Measure(&'a Nonce),
 }
 
-/// A pass's signature on one [`Step`]. Couriers and holders both check it.
+/// A pass's signature on one [`Action`]. Couriers and holders both check it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Permit(Stamp);
 
 impl Permit {
-    /// Signs `step`.
-    pub fn new(pass: &Pass, step: Step<'_>) -> Self {
-        Self(pass.stamp(&step.subject()))
+    /// Signs `action`.
+    pub fn new(pass: &Pass, action: Action<'_>) -> Self {
+        Self(pass.stamp(&action.subject()))
     }
 
-    /// Succeeds if a publisher signed `step`. `now` is the time since 1970.
-    pub fn check(&self, roster: &Roster, now: Duration, step: Step<'_>) -> Result<(), Refusal> {
+    /// Succeeds if a publisher signed `action`. `now` is the time since 1970.
+    pub fn check(&self, roster: &Roster, now: Duration, action: Action<'_>) -> Result<(), Refusal> {
         let Self(stamp) = self;
-        let is_good = is_publisher(roster, &stamp.pass, now) && stamp.covers(&step.subject());
+        let is_good = is_publisher(roster, &stamp.pass, now) && stamp.covers(&action.subject());
         is_good.then_some(()).ok_or(Refusal::BadPass)
     }
 }
@@ -52,7 +52,7 @@ pub fn is_publisher(roster: &Roster, key: &PassKey, now: Duration) -> bool {
     roster.pass(key) == PassState::Current || token::accepts_permit(roster, key, now)
 }
 
-impl Step<'_> {
+impl Action<'_> {
     /// Never a stripe's own name, because every holder knows the stamp on that.
     fn subject(&self) -> StripeName {
         StripeName(blake3::derive_key("lanternshelf 2 permit", &wire::encode(self)))

@@ -101,7 +101,7 @@ pub enum Outcome {
 
 /// In which capacity a server votes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub enum Role {
+pub enum VoterRole {
     Acceptor,
     /// A holder that was drawn to say whether a notice has reached it.
     Sample,
@@ -128,7 +128,7 @@ pub struct Vote {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tally {
     notices: Vec<Notice>,
-    /// By [`Role`].
+    /// By [`VoterRole`].
     votes: [Vec<ShortVote>; 2],
 }
 
@@ -184,10 +184,10 @@ impl Proposal {
     }
 
     /// Who votes on it in `role`.
-    pub fn voters(&self, role: Role, roster: &Roster) -> Seats {
+    pub fn voters(&self, role: VoterRole, roster: &Roster) -> Seats {
         match role {
-            Role::Acceptor => acceptors(roster, self.feed()),
-            Role::Sample => Seats::of(roster, Group::of(&self.nonce), SAMPLE),
+            VoterRole::Acceptor => acceptors(roster, self.feed()),
+            VoterRole::Sample => Seats::of(roster, Group::of(&self.nonce), SAMPLE),
         }
     }
 
@@ -222,7 +222,7 @@ impl Verdict {
         Self { outcome, promised: 0, newest: None }
     }
 
-    fn statement(&self, role: Role, proposal: &Proposal) -> Vec<u8> {
+    fn statement(&self, role: VoterRole, proposal: &Proposal) -> Vec<u8> {
         let newest = self.newest.as_ref().map(Notice::digest);
         let asked = (role, proposal.feed(), proposal.statement());
         wire::encode(&(asked, self.outcome, self.promised, newest))
@@ -233,12 +233,12 @@ impl Vote {
     const LABEL: &str = "lanternshelf 4 feed vote";
 
     /// Signs a vote on `proposal`.
-    pub fn sign(voter: &Identity, role: Role, proposal: &Proposal, verdict: Verdict) -> Self {
+    pub fn sign(voter: &Identity, role: VoterRole, proposal: &Proposal, verdict: Verdict) -> Self {
         Self { signature: voter.sign(Self::LABEL, &verdict.statement(role, proposal)), verdict }
     }
 
     /// Whether `voter` signed this vote on `proposal`, and the feed's owner the notice in it.
-    pub fn holds(&self, voter: &ServerId, role: Role, proposal: &Proposal) -> bool {
+    pub fn holds(&self, voter: &ServerId, role: VoterRole, proposal: &Proposal) -> bool {
         let is_genuine = |it: &Notice| it.feed() == proposal.feed() && it.is_signed();
         voter.signed(Self::LABEL, &self.verdict.statement(role, proposal), &self.signature)
             && self.verdict.newest.iter().all(is_genuine)
@@ -247,7 +247,7 @@ impl Vote {
 
 impl Tally {
     /// Adds the vote of `voter`.
-    pub fn add(&mut self, voter: &ServerId, role: Role, vote: Vote) {
+    pub fn add(&mut self, voter: &ServerId, role: VoterRole, vote: Vote) {
         let Vote { verdict: Verdict { outcome, promised, newest }, signature } = vote;
         let newest = newest.map(|notice| {
             self.notices.iter().position(|known| *known == notice).unwrap_or_else(|| {
@@ -262,17 +262,17 @@ impl Tally {
     /// What a quorum of the acceptors said. `None` if their genuine votes are too few, or if they
     /// agreed to a notice that the sample has not confirmed.
     pub fn count(&self, proposal: &Proposal, roster: &Roster) -> Option<Verdict> {
-        let verdict = self.count_role(Role::Acceptor, proposal, roster)?;
+        let verdict = self.count_role(VoterRole::Acceptor, proposal, roster)?;
         let needs_sample = verdict.outcome == Outcome::Agreed && proposal.step.notice().is_some();
         if needs_sample
-            && self.count_role(Role::Sample, proposal, roster)?.outcome != Outcome::Agreed
+            && self.count_role(VoterRole::Sample, proposal, roster)?.outcome != Outcome::Agreed
         {
             return None;
         }
         Some(verdict)
     }
 
-    fn count_role(&self, role: Role, proposal: &Proposal, roster: &Roster) -> Option<Verdict> {
+    fn count_role(&self, role: VoterRole, proposal: &Proposal, roster: &Roster) -> Option<Verdict> {
         let verdict_of = |voter: &Member| {
             let short = self.votes[role as usize].iter().find(|it| it.hint == hint(&voter.id()))?;
             let newest = short.newest.and_then(|at| self.notices.get(usize::from(at))).cloned();

@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use shelf_client::wallet::{Amount, Balance, Supply, Wallet};
+use shelf_client::wallet::{Amount, Balance, DrawState, Wallet};
 
 use crate::Service;
 
@@ -25,7 +25,7 @@ pub struct Allowance {
     pub elsewhere_bytes: u64,
     /// When the next period starts, in seconds since 1970.
     pub renews_at: u64,
-    pub supply: Supply,
+    pub supply: DrawState,
     /// The wallet's whole state, in tokens. Every message about the allowance follows from it.
     pub balance: Balance,
 }
@@ -74,7 +74,7 @@ impl Service {
         let Some(wallet) = self.client().wallet() else { return };
         wallet.refresh();
         let heard =
-            wallet.wait_for(|balance| balance.supply != Supply::Drawing || balance.coming > 0);
+            wallet.wait_for(|balance| balance.supply != DrawState::Drawing || balance.coming > 0);
         let _ = tokio::time::timeout(REFRESH_WAIT, heard).await;
     }
 }

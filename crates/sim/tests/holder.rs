@@ -8,7 +8,7 @@ use shelf_format::{BlockAddress, COLUMNS, CheckedBlock, Pass, Stamp, Stripe};
 use shelf_net::{
     errand::{Errand, Refusal},
     identity::{Identity, ServerId},
-    permit::{Permit, Step},
+    permit::{Action, Permit},
     placement::{self, Placement},
     receipt::{Nonce, Receipt, Shortfall, Stage, StripeReceipts},
     ring::DEPTH,
@@ -21,7 +21,9 @@ use shelf_server::{
     control::{Inspect, Retire},
     holder::{
         DiskState,
-        calls::{Abandon, Claim, Confirm, Get, Has, Held, Offer, Put, Reason, Spare},
+        calls::{
+            Abandon, AskToWriteBack, Confirm, Get, Has, Held, PickRandomizers, Put, Reason, Spare,
+        },
         release_period,
     },
     repair::calls::Which,
@@ -71,7 +73,7 @@ impl Caller {
         self.call(Put { block: block.clone().into_inner(), reason, nonce: NONCE }).await
     }
 
-    fn permit(&self, step: Step<'_>) -> Permit {
+    fn permit(&self, step: Action<'_>) -> Permit {
         Permit::new(&self.cluster.pass, step)
     }
 
@@ -88,7 +90,7 @@ impl Caller {
     }
 
     async fn seal(&self, address: BlockAddress) -> bool {
-        let seal = Some(self.permit(Step::Seal(&address.stripe, &NONCE)));
+        let seal = Some(self.permit(Action::Seal(&address.stripe, &NONCE)));
         let receipt = self.call(Confirm { address, nonce: NONCE, seal }).await;
         receipt.is_ok_and(|receipt| receipt.holds(&address, &NONCE, Stage::Sealed))
     }
@@ -160,7 +162,7 @@ fn abandoned_then_old_uploads_give_way_and_sealed_or_restarted_ones_never_do() {
         };
         let abandon = |index: usize| {
             let stripe = blocks[index].address.stripe;
-            caller.call(Abandon { stripe, permit: caller.permit(Step::Abandon(&stripe)) })
+            caller.call(Abandon { stripe, permit: caller.permit(Action::Abandon(&stripe)) })
         };
         for index in 0..4 {
             assert_eq!(upload(index).await, None);
@@ -215,7 +217,7 @@ fn no_write_gets_in_without_a_pass() {
         let borrowed_stamp = stripe.block(0, caller.block().stamp);
         let uploads = [own_pass.stamp, borrowed_stamp.stamp].map(paid_by);
         // A true permit is free, so it must not bring in a stripe either.
-        let seals = [Step::Pick, Step::Seal(&own_pass.address.stripe, &NONCE)]
+        let seals = [Action::Pick, Action::Seal(&own_pass.address.stripe, &NONCE)]
             .map(|step| Reason::Seal(caller.permit(step)));
         for reason in uploads.into_iter().chain(seals).chain([Reason::WriteBack]) {
             assert_eq!(caller.put(&own_pass, reason.clone()).await, Err(Refusal::BadPass));
@@ -298,22 +300,22 @@ fn a_holder_takes_only_what_the_ring_puts_near_it() {
 }
 
 #[test]
-fn one_claimant_sends_and_cannot_keep_the_claim_without_sending() {
+fn one_peer_writes_back_and_cannot_keep_the_leave_without_sending() {
     World::run(1, async |world| {
         let caller = Caller::new(&world, Plan::default());
         let (block, other) = (caller.own_block(), peers_as(&world, caller.cluster.servers[4].id()));
-        let claim = Claim { address: block.address };
+        let ask = AskToWriteBack { address: block.address };
         let granted = async || {
-            let answers = join_all((0..50).map(|_| caller.call(claim.clone()))).await;
+            let answers = join_all((0..50).map(|_| caller.call(ask.clone()))).await;
             answers.into_iter().filter(|is_granted| *is_granted).count()
         };
-        let others_claim = || other.call(&caller.holder.member.contact, &claim, PATIENCE);
-        assert_eq!((granted().await, others_claim().await), (1, Ok(false)));
+        let other_asks = || other.call(&caller.holder.member.contact, &ask, PATIENCE);
+        assert_eq!((granted().await, other_asks().await), (1, Ok(false)));
         sleep(Duration::from_secs(10)).await;
-        assert_eq!((granted().await, others_claim().await), (0, Ok(true)));
+        assert_eq!((granted().await, other_asks().await), (0, Ok(true)));
         caller.put_sealed(&block).await.unwrap();
         sleep(Duration::from_secs(10)).await;
-        assert_eq!(others_claim().await, Ok(false));
+        assert_eq!(other_asks().await, Ok(false));
     });
 }
 
@@ -330,7 +332,7 @@ fn a_stripe_is_offered_only_with_a_pass_and_from_the_release_after_its_seal() {
         };
         let block = std::iter::repeat_with(|| caller.block()).find(is_tracked).unwrap();
         let news = async |pass: &Pass| {
-            let offer = Offer { count: 16, permit: Permit::new(pass, Step::Pick) };
+            let offer = PickRandomizers { count: 16, permit: Permit::new(pass, Action::Pick) };
             let mut offered = caller.call(offer).await;
             offered.retain(|(name, _)| !old.contains(name));
             offered
@@ -361,11 +363,11 @@ fn a_guard_gets_no_answer_about_blocks_and_gives_none() {
             let (to, nonce) = (&to.member.contact, NONCE);
             let put =
                 Put { block: block.clone().into_inner(), reason: paid_by(block.stamp), nonce };
-            let offer = Offer { count: 1, permit: caller.permit(Step::Pick) };
+            let offer = PickRandomizers { count: 1, permit: caller.permit(Action::Pick) };
             [
                 from.call(to, &Get { address }, PATIENCE).await.is_ok(),
                 from.call(to, &Has { address }, PATIENCE).await == Ok(Held::Saved),
-                from.call(to, &Claim { address }, PATIENCE).await.is_ok(),
+                from.call(to, &AskToWriteBack { address }, PATIENCE).await.is_ok(),
                 from.call(to, &Confirm { address, nonce, seal: None }, PATIENCE).await.is_ok(),
                 from.call(to, &put, PATIENCE).await.is_ok(),
                 from.call(to, &offer, PATIENCE).await.is_ok(),

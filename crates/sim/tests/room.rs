@@ -16,7 +16,7 @@ use shelf_net::{
     roster::House,
     wire,
 };
-use shelf_server::holder::calls::Promise;
+use shelf_server::holder::calls::ReserveRoom;
 use shelf_sim::{
     Cluster, Plan, World,
     cluster::{Lie, SimClient},
@@ -253,7 +253,7 @@ fn a_publish_whose_uploads_gave_way_while_it_slept_uploads_them_again() {
 }
 
 #[test]
-fn a_keeper_of_promises_that_refuses_all_stops_no_publish() {
+fn a_keeper_of_reservations_that_refuses_all_stops_no_publish() {
     for rank in 0..2 {
         World::run(10, async |world| {
             let cluster = with_room(&world, 12, 10 * MB, 20);
@@ -262,7 +262,7 @@ fn a_keeper_of_promises_that_refuses_all_stops_no_publish() {
             let refused = Arc::new(Mutex::new(0));
             keeper.restart_answering(|_, router| {
                 let refused = refused.clone();
-                router.route::<Promise>(move |_, it: Promise| {
+                router.route::<ReserveRoom>(move |_, it: ReserveRoom| {
                     *refused.lock() += u32::from(it.request.stripes > 0);
                     std::future::ready(Err(Refusal::Full))
                 });
@@ -288,7 +288,7 @@ fn a_size_that_is_known_ahead_spares_the_upload_of_a_slow_source() {
     });
 }
 
-/// What someone with a pass hears who asks for the room, and for a promise of `stripes`.
+/// What someone with a pass hears who asks for the room, and for a reservation of `stripes`.
 async fn ask_for_free(cluster: &Cluster, serial: u32, stripes: u32) -> (Vacancy, Answer) {
     let (courier, nonce) = (cluster.courier(), cluster.world.rng().random());
     let signed = courier.answer(Errand::measure(nonce, &cluster.pass)).await.unwrap();

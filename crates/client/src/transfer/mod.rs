@@ -42,7 +42,7 @@ use self::{
 };
 use crate::{
     carrier::{Carrier, Flow, Settings},
-    wallet::{Supply, Wallet, WalletFile},
+    wallet::{DrawState, Wallet, WalletFile},
 };
 
 /// How long a start waits for a first draw, and for the circuit that it took to be replaced.
@@ -104,7 +104,7 @@ impl Client {
         self.carrier.ready().await;
         let Some(wallet) = self.wallet() else { return };
         let first_draw = async {
-            wallet.wait_for(|it| it.unspent > 0 || it.supply != Supply::Drawing).await;
+            wallet.wait_for(|it| it.unspent > 0 || it.supply != DrawState::Drawing).await;
             while self.carrier.couriers().len() < 2 {
                 sleep(READY_POLL).await;
             }

@@ -27,13 +27,13 @@ pub struct Balance {
     pub renews_at: u64,
     /// How far the computer's clock is ahead of the stewards'. The wallet goes by theirs.
     pub clock_ahead_seconds: u64,
-    pub supply: Supply,
+    pub supply: DrawState,
 }
 
 /// How drawing stands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Supply {
+pub enum DrawState {
     /// A draw is under way.
     #[default]
     Drawing,
@@ -56,7 +56,7 @@ pub struct Amount(pub u32);
 impl Balance {
     /// What can be spent now, or as soon as the draw that is under way brings it.
     pub fn left(&self) -> u32 {
-        self.unspent + if self.supply == Supply::Drawing { self.coming } else { 0 }
+        self.unspent + if self.supply == DrawState::Drawing { self.coming } else { 0 }
     }
 
     /// About how many bytes [`Self::left`] pays for.
@@ -75,7 +75,7 @@ impl Balance {
                 "this computer's clock is {ahead} ahead of the stewards'. Set its date and time"
             )
         });
-        let marked = (self.standing_out > 0 && self.supply != Supply::Drawing)
+        let marked = (self.standing_out > 0 && self.supply != DrawState::Drawing)
             .then(|| format!("{} of the allowance {STANDS_OUT}", Amount(self.standing_out)));
         [self.obstacle(), clock, self.loss(), marked].into_iter().flatten().collect()
     }
@@ -99,9 +99,9 @@ impl Balance {
             _ if needed <= self.unspent => {
                 return "other publishes that are running need the rest of the allowance".into();
             }
-            (Supply::NotGranted | Supply::Unsaved, Some(obstacle)) => obstacle,
+            (DrawState::NotGranted | DrawState::Unsaved, Some(obstacle)) => obstacle,
             (_, Some(obstacle)) if !is_past_all => obstacle,
-            (Supply::Drawing, _) if !is_past_all => {
+            (DrawState::Drawing, _) if !is_past_all => {
                 return "the pass's allowance is still being drawn, or other publishes need it. \
                         Leave the client running, and try again later"
                     .into();
@@ -126,23 +126,25 @@ impl Balance {
             coming => format!("another {} of the pass's allowance", Amount(coming)),
         };
         Some(match self.supply {
-            Supply::Drawing | Supply::Drawn => return None,
-            Supply::NotGranted if self.coming > 0 => format!(
+            DrawState::Drawing | DrawState::Drawn => return None,
+            DrawState::NotGranted if self.coming > 0 => format!(
                 "too few of the present stewards have accepted this pass to sign {rest}. Ask a steward"
             ),
-            Supply::NotGranted => "the stewards grant this pass no allowance: it is stopped, or \
+            DrawState::NotGranted => {
+                "the stewards grant this pass no allowance: it is stopped, or \
                 too few have accepted it. Ask a steward"
-                .into(),
-            Supply::Unreachable => format!(
+                    .into()
+            }
+            DrawState::Unreachable => format!(
                 "too few stewards have answered to draw {rest}. Leave the client running: it tries \
                  again within ten minutes"
             ),
-            Supply::WrongDate => {
+            DrawState::WrongDate => {
                 "this computer's date is far ahead of the stewards' lists, so the \
                 allowance cannot be drawn. Set the date; if it is right, too few stewards answer"
                     .into()
             }
-            Supply::Unsaved => "the allowance cannot be saved in the client's home, so none is \
+            DrawState::Unsaved => "the allowance cannot be saved in the client's home, so none is \
                 drawn or spent. Free some room on its disk, and check that it can be written to"
                 .into(),
         })

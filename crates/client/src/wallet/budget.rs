@@ -7,7 +7,7 @@ use shelf_format::PassKey;
 use shelf_net::awake::timeout;
 use tokio::time::Instant;
 
-use super::{Balance, Supply, Wallet, balance::STANDS_OUT};
+use super::{Balance, DrawState, Wallet, balance::STANDS_OUT};
 
 /// A draw that is under way changes the balance sooner than this, even on the slowest lane.
 const DRAW_PATIENCE: Duration = Duration::from_secs(300);
@@ -25,8 +25,8 @@ pub struct Budget {
 struct State {
     /// Its stripes that are paid for.
     paid: u32,
-    /// Its part of [`Wallet::promised`].
-    promised: u32,
+    /// Its part of [`Wallet::earmarked`].
+    earmarked: u32,
 }
 
 /// Why a wallet cannot pay.
@@ -61,27 +61,27 @@ impl From<io::Error> for WalletError {
 
 impl Budget {
     pub(crate) fn new(wallet: Arc<Wallet>, may_stand_out: bool) -> Self {
-        Self { wallet, may_stand_out, state: Mutex::new(State { paid: 0, promised: 0 }) }
+        Self { wallet, may_stand_out, state: Mutex::new(State { paid: 0, earmarked: 0 }) }
     }
 
     /// Returns once this many stripes in all can be paid for. It waits only for a draw under way.
     pub(crate) async fn ensure(&self, stripes: usize) -> Result<(), WalletError> {
         let stripes = u32::try_from(stripes).unwrap_or(u32::MAX);
         let needed = || stripes.saturating_sub(self.state.lock().paid);
-        let promise = |balance: &Balance| {
+        let earmark = |balance: &Balance| {
             let (needed, mut state) = (needed(), self.state.lock());
-            let mut promised = self.wallet.promised.lock();
-            let others = *promised - state.promised;
+            let mut earmarked = self.wallet.earmarked.lock();
+            let others = *earmarked - state.earmarked;
             let fits = needed <= balance.left().saturating_sub(others);
-            if fits && needed > state.promised {
-                (*promised, state.promised) = (others + needed, needed);
+            if fits && needed > state.earmarked {
+                (*earmarked, state.earmarked) = (others + needed, needed);
             }
-            fits || needed <= state.promised
+            fits || needed <= state.earmarked
         };
         loop {
-            self.wallet.wait_until(needed(), promise).await?;
+            self.wallet.wait_until(needed(), earmark).await?;
             if !self.may_stand_out && needed() > 0 {
-                self.wallet.wait_for_unmarked(|| *self.wallet.promised.lock()).await?;
+                self.wallet.wait_for_unmarked(|| *self.wallet.earmarked.lock()).await?;
             }
             if !self.wallet.look_up().await? {
                 return Ok(());
@@ -91,28 +91,28 @@ impl Budget {
     }
 
     /// Whether this many more stripes than are known of would pass the allowance.
-    pub(crate) fn is_within(&self, stripes: usize) -> bool {
+    pub(crate) fn is_exceeded_by(&self, stripes: usize) -> bool {
         self.wallet.shortfall(stripes.try_into().unwrap_or(u32::MAX)).is_some()
     }
 
     /// Counts a token that this publish has just spent.
     pub(crate) fn spend(&self) {
         let mut state = self.state.lock();
-        let promised = state.promised.min(1);
-        *self.wallet.promised.lock() -= promised;
-        (state.paid, state.promised) = (state.paid + 1, state.promised - promised);
+        let earmarked = state.earmarked.min(1);
+        *self.wallet.earmarked.lock() -= earmarked;
+        (state.paid, state.earmarked) = (state.paid + 1, state.earmarked - earmarked);
     }
 
     fn release(&self) {
-        let own = std::mem::take(&mut self.state.lock().promised);
-        *self.wallet.promised.lock() -= own;
+        let own = std::mem::take(&mut self.state.lock().earmarked);
+        *self.wallet.earmarked.lock() -= own;
     }
 }
 
 impl Drop for Budget {
     fn drop(&mut self) {
         self.release();
-        if *self.wallet.promised.lock() == 0 {
+        if *self.wallet.earmarked.lock() == 0 {
             self.wallet.looked_up.lock().clear();
         }
     }
@@ -122,13 +122,13 @@ impl Wallet {
     /// Why `cost` tokens cannot be spent now, if they cannot. It asks nobody.
     pub fn shortfall(&self, cost: u32) -> Option<WalletError> {
         let balance = self.balance();
-        let is_short = cost > balance.left().saturating_sub(*self.promised.lock());
+        let is_short = cost > balance.left().saturating_sub(*self.earmarked.lock());
         is_short.then(|| self.too_little(cost, balance))
     }
 
     /// Returns once the wallet can be saved and has this period's permit key.
     pub(crate) async fn check(&self) -> Result<(), WalletError> {
-        if self.balance().supply == Supply::Unsaved {
+        if self.balance().supply == DrawState::Unsaved {
             self.rewrite(|_| {}).await?;
         }
         self.recount(self.saved.lock().await.state());
@@ -154,9 +154,9 @@ impl Wallet {
             let could_help = balance.allowance == 0
                 || (balance.coming > 0 && needed <= balance.unspent + balance.coming);
             let patience = match balance.supply {
-                Supply::Drawing if balance.coming > 0 => DRAW_PATIENCE,
-                Supply::Drawing => RETRY_PATIENCE,
-                Supply::Unreachable if could_help => RETRY_PATIENCE,
+                DrawState::Drawing if balance.coming > 0 => DRAW_PATIENCE,
+                DrawState::Drawing => RETRY_PATIENCE,
+                DrawState::Unreachable if could_help => RETRY_PATIENCE,
                 _ => Duration::ZERO,
             };
             let left = patience.saturating_sub(self.carrier.awake_since(since));

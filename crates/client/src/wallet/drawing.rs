@@ -6,7 +6,7 @@ use rand::Rng;
 use shelf_net::token::{KeyId, Period};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::{Supply, Wallet, line::Line, round::Round};
+use super::{DrawState, Wallet, circuit::DrawCircuit, round::Round};
 
 /// How often the calendar is looked at.
 const TICK: Duration = Duration::from_secs(60);
@@ -53,10 +53,10 @@ impl Wallet {
         let lead = rng.random_range(Period::DRAW_AHEAD / 7..Period::DRAW_AHEAD);
         let (mut check_at, mut rewrite_at) = (next_check(&mut rng), Instant::now());
         let (mut retry_at, mut failures, mut known) = (Instant::now(), 0, None);
-        let mut line = self.first_line().await;
+        let mut circuit = self.first_circuit().await;
         loop {
             let (generation, now) = (directory.generation(), Instant::now());
-            if now >= rewrite_at || self.balance().supply == Supply::Unsaved {
+            if now >= rewrite_at || self.balance().supply == DrawState::Unsaved {
                 self.forget_old_periods().await;
                 rewrite_at = now + REWRITE_INTERVAL;
             }
@@ -67,15 +67,15 @@ impl Wallet {
                 (retry_at, failures, known) = (now, 0, stewards);
             }
             let is_check = now >= check_at;
-            if self.balance().supply != Supply::Unsaved && (is_check || now >= retry_at) {
+            if self.balance().supply != DrawState::Unsaved && (is_check || now >= retry_at) {
                 if is_check {
                     check_at = next_check(&mut rng);
                 }
-                let due = self.catch_up(&mut line, lead, is_check).await.unwrap_or(Due::Draw);
+                let due = self.catch_up(&mut circuit, lead, is_check).await.unwrap_or(Due::Draw);
                 retry_at = Instant::now() + due.retry_wait(failures, &mut rng);
                 failures = if due == Due::Nothing { 0 } else { failures + 1 };
             }
-            let is_unsaved = self.balance().supply == Supply::Unsaved;
+            let is_unsaved = self.balance().supply == DrawState::Unsaved;
             let tick_at = Instant::now() + if is_unsaved { UNSAVED_TICK } else { TICK };
             let wake_at =
                 if failures > 0 && retry_at > now { retry_at.min(tick_at) } else { tick_at };
@@ -90,11 +90,11 @@ impl Wallet {
 
     /// Reserves the client's first short-lived circuit if a draw is due, since the next one is half
     /// a minute away. Then it gives old lists a moment to be replaced.
-    async fn first_line(&self) -> Line {
-        let (mut line, period) = (Line::new(self.carrier.clone()), self.period());
-        self.report(Supply::Drawn).await;
+    async fn first_circuit(&self) -> DrawCircuit {
+        let (mut circuit, period) = (DrawCircuit::new(self.carrier.clone()), self.period());
+        self.report(DrawState::Drawn).await;
         if self.due(period).await == Due::Draw {
-            line.open().await;
+            circuit.open().await;
         } else {
             self.carrier.ready().await;
         }
@@ -108,11 +108,16 @@ impl Wallet {
             }
         };
         let _ = timeout(LISTS_PATIENCE, lists_arrive).await;
-        line
+        circuit
     }
 
     /// Does what is due, or everything if `is_check`. Returns what is due even so.
-    async fn catch_up(&self, line: &mut Line, lead: Duration, is_check: bool) -> io::Result<Due> {
+    async fn catch_up(
+        &self,
+        circuit: &mut DrawCircuit,
+        lead: Duration,
+        is_check: bool,
+    ) -> io::Result<Due> {
         let mut needs_views = is_check || self.doubts_clock();
         for period in self.periods(lead) {
             let saved = self.saved.lock().await;
@@ -120,11 +125,11 @@ impl Wallet {
             needs_views |= !holdings.has_common_keys || !holdings.missing_signers().is_empty();
         }
         if needs_views {
-            self.ask_views(line).await?;
+            self.ask_views(circuit).await?;
         }
         let mut worst = if self.doubts_clock() { Due::TopUp } else { Due::Nothing };
         for period in self.periods(lead) {
-            worst = worst.max(self.catch_up_on(period, line, is_check).await?);
+            worst = worst.max(self.catch_up_on(period, circuit, is_check).await?);
         }
         Ok(worst)
     }
@@ -132,11 +137,11 @@ impl Wallet {
     async fn catch_up_on(
         &self,
         period: Period,
-        line: &mut Line,
+        circuit: &mut DrawCircuit,
         is_check: bool,
     ) -> io::Result<Due> {
         let is_current = period == self.period();
-        let is_open = !matches!(self.news.lock().supply, Supply::Drawn | Supply::NotGranted);
+        let is_open = !matches!(self.news.lock().supply, DrawState::Drawn | DrawState::NotGranted);
         if !(is_check || (is_current && is_open) || self.due(period).await == Due::Draw) {
             let (missing, issuers) = {
                 let saved = self.saved.lock().await;
@@ -144,22 +149,22 @@ impl Wallet {
                 (holdings.missing_signers(), holdings.issuers)
             };
             if !missing.is_empty() {
-                Round::new(self, issuers, line).top_up(missing).await?;
+                Round::new(self, issuers, circuit).top_up(missing).await?;
             }
             return Ok(self.due(period).await);
         }
-        let supply = Round::new(self, self.issuers(period), line).draw().await?;
+        let supply = Round::new(self, self.issuers(period), circuit).draw().await?;
         let is_in_doubt = self.doubts_clock() && self.due(period).await == Due::Draw;
         let supply =
-            if is_in_doubt && supply != Supply::Drawing { Supply::WrongDate } else { supply };
+            if is_in_doubt && supply != DrawState::Drawing { DrawState::WrongDate } else { supply };
         if is_current {
             self.report(supply).await;
         }
         Ok(match supply {
-            Supply::Drawn => self.due(period).await,
+            DrawState::Drawn => self.due(period).await,
             // Tokens that were drawn before wait for a new steward to accept the pass.
-            Supply::NotGranted if self.balance().coming > 0 => Due::TopUp,
-            Supply::NotGranted => Due::Refused,
+            DrawState::NotGranted if self.balance().coming > 0 => Due::TopUp,
+            DrawState::NotGranted => Due::Refused,
             _ => Due::Draw,
         })
     }

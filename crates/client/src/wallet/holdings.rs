@@ -10,7 +10,7 @@ use shelf_net::{
 };
 
 use super::{
-    Balance, Supply,
+    Balance, DrawState,
     contents::{Account, Batch, Contents, Place, Usage},
 };
 
@@ -118,14 +118,14 @@ impl<'a> Holdings<'a> {
         accounts.map(|(_, account)| Arc::new(Pass::from_seed(*account.permit_seed))).collect()
     }
 
-    pub fn balance(&self, supply: Supply, clock_ahead: Duration) -> Balance {
+    pub fn balance(&self, supply: DrawState, clock_ahead: Duration) -> Balance {
         let count = |test: fn(Usage) -> bool| self.signed().map(|(_, it)| it.count(test)).sum();
         let marked = self.signed().filter(|(_, batch)| self.stands_out(batch));
         let issued = self.issuers.agreed(self.accounts().map(|(_, it)| it.issued));
         // Until a draw has ended, a steward may have counted tokens whose signatures are on their way.
         let (coming, elsewhere) = match supply {
             _ if self.is_drawn() => (0, issued.saturating_sub(count(|_| true))),
-            Supply::NotGranted => (self.count_unsigned(Usage::is_unspent), 0),
+            DrawState::NotGranted => (self.count_unsigned(Usage::is_unspent), 0),
             _ => (self.count_unsigned(Usage::is_unspent) + self.undrawn(), 0),
         };
         Balance {

@@ -13,7 +13,7 @@ use shelf_net::{
     errand::{Errand, LOOK_UP_TOKENS_MAX},
     host::Pool,
     identity::ServerId,
-    permit::{Permit, Step},
+    permit::{Action, Permit},
     token::witness::TokenId,
     wire,
 };
@@ -35,8 +35,8 @@ const RETRY_WAIT: Duration = Duration::from_millis(500);
 type Sample = Vec<(Place, TokenId)>;
 
 impl Wallet {
-    /// Looks tokens up until there are enough good ones for all that is promised, or no more to ask
-    /// about. It erases those that are spent, and says whether there were any.
+    /// Looks tokens up until there are enough good ones for all that is earmarked, or no more to
+    /// ask about. It erases those that are spent, and says whether there were any.
     pub(super) async fn look_up(self: &Arc<Self>) -> Result<bool, WalletError> {
         // A publish may stop polling this while its uploads wait for the wallet's lock.
         let (work, outcome) = self.clone().look_up_here().remote_handle();
@@ -76,7 +76,7 @@ impl Wallet {
     async fn next_sample(&self) -> Sample {
         let saved = self.saved.lock().await;
         let holdings = self.holdings(saved.state(), self.period());
-        let (wanted, balance) = (*self.promised.lock() as usize, self.balance());
+        let (wanted, balance) = (*self.earmarked.lock() as usize, self.balance());
         let looked_up = self.looked_up.lock();
         // An offered token may be spent on the very stripe that it will be offered for again.
         let is_settled = |(place, usage): &(Place, Usage)| {
@@ -111,7 +111,7 @@ impl Wallet {
         let (flow, mut failed) = (self.carrier.flow(), None);
         let tokens: Vec<_> = sample.iter().map(|(_, id)| *id).collect();
         loop {
-            let permit = Permit::new(&*self.permit_key().await, Step::LookUp);
+            let permit = Permit::new(&*self.permit_key().await, Action::LookUp);
             let errand = Errand::LookUp { tokens: tokens.clone(), permit };
             let shunned: Vec<_> = avoid.iter().copied().chain(failed.take()).collect();
             let route = if shunned.is_empty() { Route::Any } else { Route::Avoid(shunned) };

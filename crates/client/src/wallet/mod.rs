@@ -4,10 +4,10 @@
 
 mod balance;
 mod budget;
+mod circuit;
 mod contents;
 mod drawing;
 mod holdings;
-mod line;
 mod lookup;
 mod round;
 mod spending;
@@ -31,10 +31,10 @@ use shelf_net::{
 use tokio::sync::{Notify, watch};
 
 pub use self::{
-    balance::{Amount, Balance, Supply},
+    balance::{Amount, Balance, DrawState},
     budget::WalletError,
 };
-pub(crate) use self::{budget::Budget, spending::Offer};
+pub(crate) use self::{budget::Budget, spending::PendingToken};
 use self::{
     contents::{Contents, Place, Record},
     holdings::{Holdings, Issuers},
@@ -55,7 +55,7 @@ pub struct Wallet {
     /// The permit keys that the stewards have handed out for this period.
     permit_keys: Mutex<Vec<Arc<Pass>>>,
     /// Tokens that running publishes still need.
-    promised: Mutex<u32>,
+    earmarked: Mutex<u32>,
     /// Tokens whose ids those publishes have shown to a courier.
     looked_up: Mutex<BTreeSet<Place>>,
     looking_up: tokio::sync::Mutex<()>,
@@ -71,7 +71,7 @@ pub struct Wallet {
 #[derive(Clone, Copy, Default)]
 struct News {
     /// How the last draw went.
-    supply: Supply,
+    supply: DrawState,
     /// Whether the last write to the file failed.
     is_unsaved: bool,
     /// How far the clock was ahead of the stewards' clocks.
@@ -95,7 +95,7 @@ impl Wallet {
             saved: tokio::sync::Mutex::new(saved),
             in_use: Mutex::default(),
             permit_keys: Mutex::default(),
-            promised: Mutex::default(),
+            earmarked: Mutex::default(),
             looked_up: Mutex::default(),
             looking_up: tokio::sync::Mutex::default(),
             losses: Mutex::default(),
@@ -122,8 +122,8 @@ impl Wallet {
 
     /// Asks the stewards again now, as after a raise. They learn that this reporter is online.
     pub fn refresh(&self) {
-        self.news.lock().supply = Supply::Drawing;
-        self.balance.send_modify(|balance| balance.supply = Supply::Drawing);
+        self.news.lock().supply = DrawState::Drawing;
+        self.balance.send_modify(|balance| balance.supply = DrawState::Drawing);
         self.refresh.notify_one();
     }
 
@@ -186,17 +186,17 @@ impl Wallet {
         outcome
     }
 
-    async fn report(&self, supply: Supply) {
+    async fn report(&self, supply: DrawState) {
         let saved = self.saved.lock().await;
         self.news.lock().supply = supply;
         self.recount(saved.state());
     }
 
-    fn supply(&self, holdings: &Holdings) -> Supply {
+    fn supply(&self, holdings: &Holdings) -> DrawState {
         match *self.news.lock() {
-            News { is_unsaved: true, .. } => Supply::Unsaved,
+            News { is_unsaved: true, .. } => DrawState::Unsaved,
             // A new period has begun, or the stewards have changed.
-            News { supply: Supply::Drawn, .. } if !holdings.is_drawn() => Supply::Drawing,
+            News { supply: DrawState::Drawn, .. } if !holdings.is_drawn() => DrawState::Drawing,
             News { supply, .. } => supply,
         }
     }

@@ -7,10 +7,10 @@ use shelf_format::Pass;
 use shelf_net::token::draw::{self, DRAW_TOKENS_MAX, Draw, Reply};
 
 use super::{
-    Supply, Wallet, batch_tokens,
+    DrawState, Wallet, batch_tokens,
+    circuit::DrawCircuit,
     contents::{Account, Batch, Record, Slot, Usage},
     holdings::Issuers,
-    line::Line,
 };
 
 /// No honest majority grants more. It bounds the wallet's size.
@@ -19,7 +19,7 @@ const TOKENS_MAX: u32 = 1 << 16;
 pub(super) struct Round<'a> {
     wallet: &'a Wallet,
     issuers: Issuers,
-    line: &'a mut Line,
+    circuit: &'a mut DrawCircuit,
     /// What each steward last said, in the order of `issuers`. `None` once it has failed.
     accounts: Vec<Option<draw::Account>>,
     /// Stewards that have declined a batch, as it would pass their allowance.
@@ -27,20 +27,20 @@ pub(super) struct Round<'a> {
 }
 
 impl<'a> Round<'a> {
-    pub(super) fn new(wallet: &'a Wallet, issuers: Issuers, line: &'a mut Line) -> Self {
+    pub(super) fn new(wallet: &'a Wallet, issuers: Issuers, circuit: &'a mut DrawCircuit) -> Self {
         let accounts = issuers.all.iter().map(|_| None).collect();
-        Self { wallet, issuers, line, accounts, exhausted: BTreeSet::new() }
+        Self { wallet, issuers, circuit, accounts, exhausted: BTreeSet::new() }
     }
 
-    /// Draws all that is due. It ends early, as [`Supply::Drawing`], if the stewards change.
-    pub(super) async fn draw(mut self) -> io::Result<Supply> {
+    /// Draws all that is due. It ends early, as [`DrawState::Drawing`], if the stewards change.
+    pub(super) async fn draw(mut self) -> io::Result<DrawState> {
         let (stewards, majority) = (self.issuers.all.len(), self.issuers.majority);
         if stewards < majority || stewards - self.greet((0..stewards).collect()).await < majority {
-            return Ok(Supply::NotGranted);
+            return Ok(DrawState::NotGranted);
         }
         self.save_accounts(false).await?;
         if self.has_majority() && self.issuers.period == self.wallet.period() {
-            self.wallet.report(Supply::Drawing).await;
+            self.wallet.report(DrawState::Drawing).await;
         }
         let mut tokens = self.complete_all().await?;
         while self.is_current() {
@@ -48,12 +48,16 @@ impl<'a> Round<'a> {
             tokens += size;
             if size == 0 || tokens > TOKENS_MAX + DRAW_TOKENS_MAX as u32 {
                 self.save_accounts(self.has_majority()).await?;
-                return Ok(if self.has_majority() { Supply::Drawn } else { Supply::Unreachable });
+                return Ok(if self.has_majority() {
+                    DrawState::Drawn
+                } else {
+                    DrawState::Unreachable
+                });
             }
             let number = self.new_batch(size).await?;
             self.complete(number).await?;
         }
-        Ok(Supply::Drawing)
+        Ok(DrawState::Drawing)
     }
 
     /// Has these stewards sign what the others have. No other steward hears of it.
@@ -196,7 +200,7 @@ impl<'a> Round<'a> {
             let (issuer, seed) = (&issuers[*steward], wallet.host().random());
             Some((issuer.contact.id, Draw::new(issuer, &wallet.pass, blinded.clone(), &seed)?))
         };
-        let answers = self.line.ask(requests.iter().map(make).collect()).await;
+        let answers = self.circuit.ask(requests.iter().map(make).collect()).await;
         let read = |((steward, _), answer): (&(usize, _), Option<(draw::Channel, Bytes)>)| {
             let reply = answer.and_then(|(channel, bytes)| channel.read_reply(&bytes))?;
             // A permit key that was made for one reporter would mark that reporter's errands.

@@ -8,7 +8,7 @@ use shelf_net::token::{Payment, Token, subject};
 use tokio::time::Instant;
 
 use super::{
-    Balance, Supply, Wallet, WalletError,
+    Balance, DrawState, Wallet, WalletError,
     contents::{Place, Record, Tag, Usage},
     holdings::Holdings,
 };
@@ -26,7 +26,7 @@ pub(super) struct Losses {
 }
 
 /// A token that is set aside for one stripe. Dropping it keeps the token for that stripe's next try.
-pub struct Offer<'a> {
+pub struct PendingToken<'a> {
     wallet: &'a Wallet,
     place: Place,
     tag: Tag,
@@ -43,9 +43,9 @@ impl Wallet {
         &self,
         name: &StripeName,
         alias: &StripeName,
-        avoid: &[Offer<'_>],
+        avoid: &[PendingToken<'_>],
         may_stand_out: bool,
-    ) -> Result<Offer<'_>, WalletError> {
+    ) -> Result<PendingToken<'_>, WalletError> {
         let (tag, mut has_waited) = (Tag::of(alias), false);
         loop {
             let mut saved = self.saved.lock().await;
@@ -76,7 +76,7 @@ impl Wallet {
                 Some(salt) => Payment::SaltedToken(token, salt),
                 None => Payment::Token(token),
             };
-            let offer = Offer { wallet: self, place, tag, usage, payment };
+            let offer = PendingToken { wallet: self, place, tag, usage, payment };
             if usage.tag() != Some(tag) {
                 let mut records = Vec::from_iter(new_salt.map(|salt| Record::Salt(place, salt)));
                 records.push(Record::Used(place, Usage::Offered(tag)));
@@ -93,14 +93,20 @@ impl Wallet {
     }
 
     /// `None` if there is none, or if the token that was offered for `tag` will be signed again.
-    fn choose(&self, holdings: &Holdings, tag: Tag, avoid: &[Offer<'_>]) -> Option<(Place, Usage)> {
+    fn choose(
+        &self,
+        holdings: &Holdings,
+        tag: Tag,
+        avoid: &[PendingToken<'_>],
+    ) -> Option<(Place, Usage)> {
         let is_allowed = |place: &Place| avoid.iter().all(|it| it.place != *place);
         let tokens = holdings.spendable().filter(|(place, _)| is_allowed(place));
         let earlier = |usage| tokens.clone().find(|it| it.1 == usage);
         if let Some(token) = earlier(Usage::Paid(tag)).or_else(|| earlier(Usage::Offered(tag))) {
             return Some(token);
         }
-        let will_be_signed = matches!(self.supply(holdings), Supply::Drawing | Supply::Unreachable);
+        let will_be_signed =
+            matches!(self.supply(holdings), DrawState::Drawing | DrawState::Unreachable);
         if will_be_signed && holdings.count_unsigned(|usage| usage.tag() == Some(tag)) > 0 {
             return None;
         }
@@ -140,7 +146,7 @@ impl Wallet {
     }
 }
 
-impl Offer<'_> {
+impl PendingToken<'_> {
     /// Notes that the stripe was stored, and says whether that cost a token now.
     pub(crate) async fn paid(self) -> Result<bool, WalletError> {
         let (wallet, record) = (self.wallet, Record::Used(self.place, Usage::Paid(self.tag)));
@@ -169,7 +175,7 @@ impl Offer<'_> {
     }
 }
 
-impl Drop for Offer<'_> {
+impl Drop for PendingToken<'_> {
     fn drop(&mut self) {
         self.wallet.in_use.lock().remove(&self.place);
     }

@@ -10,7 +10,7 @@ use shelf_net::{
     token::{self, Period, draw::Draw},
 };
 
-use super::{Wallet, contents::Record, holdings::agreed, line::Line};
+use super::{Wallet, circuit::DrawCircuit, contents::Record, holdings::agreed};
 
 /// Stewards sign hourly, and a clock that differs by less than this does no harm.
 const CLOCK_SLACK: Duration = Duration::from_secs(3 * 3600);
@@ -32,7 +32,7 @@ impl Wallet {
     }
 
     /// Saves each steward's view, and sets the wallet's clock by a majority of them.
-    pub(super) async fn ask_views(&self, line: &mut Line) -> io::Result<()> {
+    pub(super) async fn ask_views(&self, circuit: &mut DrawCircuit) -> io::Result<()> {
         let roster = self.carrier.directory().current();
         let stewards: Vec<_> = token::published(&roster).collect();
         if stewards.is_empty() {
@@ -41,7 +41,7 @@ impl Wallet {
         let messages = stewards.iter().map(|(contact, keys)| {
             Some((contact.id, Draw::for_view(&keys.draw_key, &self.host().random())?))
         });
-        let answers = line.ask(messages.collect()).await;
+        let answers = circuit.ask(messages.collect()).await;
         let views = stewards.iter().zip(answers).filter_map(|((contact, _), answer)| {
             let (channel, bytes) = answer?;
             Some((contact.id, channel.read_view(&bytes)?))

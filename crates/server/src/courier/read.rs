@@ -21,7 +21,7 @@ use super::{
     search::Search,
     write::WRITE_CALL_MAX,
 };
-use crate::holder::calls::{Claim, Put, Reason};
+use crate::holder::calls::{AskToWriteBack, Put, Reason};
 
 const WRITE_BACKS_MAX: usize = 64;
 
@@ -98,12 +98,12 @@ impl Reader {
         let gatherer = self.gatherer.clone();
         self.gatherer.node.host.spawn(Pool::Work, async move {
             let _turn = turn;
-            let claim = gatherer.ask(&holder, &Claim { address: block.address }).await;
-            if claim == Ok(true) {
+            let leave = gatherer.ask(&holder, &AskToWriteBack { address: block.address }).await;
+            if leave == Ok(true) {
                 gatherer.stats.metrics.write_backs.inc();
                 let put =
                     Put { block: block.into_inner(), reason: Reason::WriteBack, nonce: [0; 16] };
-                // If it fails, the holder's claim runs out and repair takes over.
+                // If it fails, the holder's leave runs out and repair takes over.
                 let _ = gatherer.peers.call(&holder, &put, WRITE_CALL_MAX).await;
             }
         });

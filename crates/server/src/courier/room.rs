@@ -15,9 +15,9 @@ use shelf_net::{
 use tokio::time::{sleep, timeout};
 
 use super::gather::Gatherer;
-use crate::holder::calls::{Promise, SignedSpare, Spare};
+use crate::holder::calls::{ReserveRoom, SignedSpare, Spare};
 
-/// How long the first keeper's promises to others may take to reach the second.
+/// How long the first keeper's reservations for others may take to reach the second.
 const KEEPER_LAG: Duration = Duration::from_millis(300);
 const KEEPER_CALL_MAX: Duration = Duration::from_secs(1);
 
@@ -49,17 +49,21 @@ pub async fn ask(
             .then_some(RoomAnswer::Plenty)
             .ok_or(Refusal::Full);
     }
-    let call = Promise { request, permit, room: vacancy.usable };
-    match promise(gatherer, &roster, &call).await {
-        Ok(()) => Ok(RoomAnswer::Promised),
+    let call = ReserveRoom { request, permit, room: vacancy.usable };
+    match reserve_room(gatherer, &roster, &call).await {
+        Ok(()) => Ok(RoomAnswer::Reserved),
         Err(_) if request.stripes <= call.room => Ok(RoomAnswer::Taken),
         Err(refusal) => Err(refusal),
     }
 }
 
-/// Two holders keep the promises, and either may grant one. The first decides the order. The
+/// Two holders keep the reservations, and either may grant one. The first decides the order. The
 /// second refuses what the first rightly refused, and nothing else, since each notes all grants.
-async fn promise(gatherer: &Gatherer, roster: &Roster, call: &Promise) -> Result<(), Refusal> {
+async fn reserve_room(
+    gatherer: &Gatherer,
+    roster: &Roster,
+    call: &ReserveRoom,
+) -> Result<(), Refusal> {
     let placement = placement::Placement::of(roster.ring(), 0);
     let keepers = placement.choose(|it| !gatherer.peers.is_suspect(&it.id()));
     let (mut answers, mut asked) = (Vec::new(), call.clone());
@@ -79,7 +83,7 @@ async fn promise(gatherer: &Gatherer, roster: &Roster, call: &Promise) -> Result
     match answers[..] {
         _ if answers.contains(&Ok(())) => Ok(()),
         [Err(Refusal::Full), Err(Refusal::Full)] => Err(Refusal::Full),
-        // Promises only settle who goes first, so a publish does not fail for want of one.
+        // Reservations only settle who goes first, so a publish does not fail for want of one.
         _ => (call.request.stripes <= call.room).then_some(()).ok_or(Refusal::Full),
     }
 }

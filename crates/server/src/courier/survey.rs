@@ -15,7 +15,7 @@ use shelf_net::{
 use tokio::time::timeout;
 
 use super::gather::Gatherer;
-use crate::holder::calls::{Has, Held, Offer};
+use crate::holder::calls::{Has, Held, PickRandomizers};
 
 /// A pick draws on up to this many holders at once, so that no one of them chooses it all.
 const SOURCES_AT_ONCE: usize = 8;
@@ -41,7 +41,7 @@ pub async fn pick(
     let at_once = couriers.len().clamp(1, SOURCES_AT_ONCE).min(wanted);
     let mut sources = couriers.into_iter().chain(sources(gatherer, &roster, House::Middle));
     // An offer leases its fresh stripes, so no holder is asked for more than its share.
-    let offer = Offer { count: count.div_ceil(at_once as u8), permit };
+    let offer = PickRandomizers { count: count.div_ceil(at_once as u8), permit };
     let share = usize::from(offer.count);
     let ask = |source| real_offers(gatherer, &roster, source, &offer);
     let mut offers: FuturesUnordered<_> = sources.by_ref().take(at_once).map(ask).collect();
@@ -87,7 +87,7 @@ async fn real_offers(
     gatherer: &Gatherer,
     roster: &Roster,
     source: Member,
-    offer: &Offer,
+    offer: &PickRandomizers,
 ) -> Result<Vec<(StripeName, bool)>, CallError> {
     let mut offered = gatherer.ask(&source.contact, offer).await?;
     offered.truncate(offer.count.into());

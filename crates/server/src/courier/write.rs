@@ -121,7 +121,7 @@ impl Writer {
         }
     }
 
-    /// Has three holders of each block promise to keep it.
+    /// Has three holders of each block agree to keep it.
     pub async fn seal(
         &self,
         name: StripeName,

@@ -10,7 +10,7 @@ use shelf_format::{BlockAddress, COLUMNS, CheckedBlock, StripeName};
 use shelf_net::{
     errand::Refusal,
     identity::ServerId,
-    permit::Step,
+    permit::Action,
     placement::{self, HOLDER_HOUSES, Placement},
     receipt::{Nonce, Stage},
     roster::{House, Member, Roster},
@@ -54,7 +54,7 @@ impl Holder {
             Reason::Upload(voucher) => self.is_paid(&roster, voucher, address.stripe),
             Reason::Seal(permit) => {
                 let now = self.node.host.unix_time();
-                permit.check(&roster, now, Step::Seal(&address.stripe, nonce))?;
+                permit.check(&roster, now, Action::Seal(&address.stripe, nonce))?;
                 self.is_known(&roster, address, sender, Held::Unsaved).await
             }
             Reason::WriteBack => self.is_known(&roster, address, sender, Held::Saved).await,

@@ -11,8 +11,8 @@ use shelf_net::{
     token::witness::Voucher,
 };
 
-/// The most stripes in the answer to one [`Offer`].
-pub const OFFER_MAX: u8 = 16;
+/// The most stripes in the answer to one [`PickRandomizers`].
+pub const RANDOMIZERS_MAX: u8 = 16;
 
 /// Asks for a block. `None` is never proof that it is gone (R5).
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,7 +28,7 @@ pub struct Put {
     pub nonce: Nonce,
 }
 
-/// Why a block is sent, which decides what the holder demands and promises.
+/// Why a block is sent, which decides what the holder demands and signs for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reason {
     /// A new stripe, which stays unsaved until its seal.
@@ -64,7 +64,7 @@ pub enum Held {
 
 /// Asks for randomizers. Each comes with whether it is fresh: not yet reused by any file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Offer {
+pub struct PickRandomizers {
     /// Fresh stripes come first, and are then kept from other publishers for a while.
     pub count: u8,
     pub permit: Permit,
@@ -72,7 +72,7 @@ pub struct Offer {
 
 /// Asks leave to write a block back, so that of all who noticed it missing, one sends it (R13).
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Claim {
+pub struct AskToWriteBack {
     pub address: BlockAddress,
 }
 
@@ -84,9 +84,9 @@ pub struct Spare;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SignedSpare(pub Nonce);
 
-/// Asks that a publish be promised its share of the network's last room.
+/// Reserves a share of the network's last room for a publish.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Promise {
+pub struct ReserveRoom {
     pub request: RoomRequest,
     pub permit: Permit,
     /// The stripes that fit in the whole network, as the caller has just measured it.
@@ -127,12 +127,12 @@ impl Call for Has {
     type Reply = Held;
 }
 
-impl Call for Offer {
+impl Call for PickRandomizers {
     const KIND: u8 = 14;
     type Reply = Vec<(StripeName, bool)>;
 }
 
-impl Call for Claim {
+impl Call for AskToWriteBack {
     const KIND: u8 = 15;
     /// Whether the caller should send it now.
     type Reply = bool;
@@ -143,7 +143,7 @@ impl Call for Spare {
     type Reply = Slots;
 }
 
-impl Call for Promise {
+impl Call for ReserveRoom {
     const KIND: u8 = 17;
     type Reply = Result<(), Refusal>;
 }

@@ -15,7 +15,7 @@ use tokio::{
     time::Instant,
 };
 
-use super::{Holder, Notice, Space};
+use super::{CopyChange, Holder, Space};
 
 /// Writes that may wait for the disk. Publishes may take three quarters of the places.
 pub const QUEUE_MAX: usize = 1024;
@@ -32,7 +32,7 @@ pub struct Write {
 
 /// The changes of one commit.
 #[derive(Default)]
-struct Plan {
+struct Batch {
     added: BTreeSet<BlockAddress>,
     evicted: Vec<BlockAddress>,
 }
@@ -66,14 +66,14 @@ impl Holder {
     }
 
     async fn commit(&self, group: Vec<Write>) {
-        let (mut plan, mut accepted) = (Plan::default(), Vec::new());
+        let (mut batch, mut accepted) = (Batch::default(), Vec::new());
         for write in group {
-            match self.make_room(&write, &mut plan) {
+            match self.make_room(&write, &mut batch) {
                 Ok(()) => accepted.push(write),
                 Err(refusal) => drop(write.done.send(Err(refusal))),
             }
         }
-        let Plan { mut added, evicted } = plan;
+        let Batch { mut added, evicted } = batch;
         for write in accepted.extract_if(.., |it| evicted.contains(&it.block.address)) {
             let _ = write.done.send(Err(Refusal::Busy));
         }
@@ -88,7 +88,7 @@ impl Holder {
                 Stage::Staged => self.unsaved.lock().mark(block.address, self.upload_due()),
                 Stage::Sealed => {
                     let wait = self.wait_for_release();
-                    self.offers.lock().note_saved(block.address.position(), None, wait);
+                    self.randomizers.lock().note_saved(block.address.position(), None, wait);
                 }
             }
         }
@@ -120,15 +120,15 @@ impl Holder {
             self.metrics.written(is_publish).inc_by(is_new.into());
             let is_kept = stage == Stage::Staged || self.vouch(position);
             if is_new && stage == Stage::Sealed {
-                self.notify(Notice::Saved { position });
+                self.notify(CopyChange::Saved { position });
             }
-            self.claims.lock().settle(position);
+            self.write_backs.lock().settle(position);
             let _ = done.send(is_kept.then_some(()).ok_or(Refusal::Busy));
         }
     }
 
     /// Adds a write to the plan, with the unsaved copies that must give way to it.
-    fn make_room(&self, write: &Write, plan: &mut Plan) -> Result<(), Refusal> {
+    fn make_room(&self, write: &Write, batch: &mut Batch) -> Result<(), Refusal> {
         let address = write.block.address;
         let mut unsaved = self.unsaved.lock();
         if self.is_retiring() {
@@ -138,22 +138,22 @@ impl Holder {
             return Err(Refusal::Busy);
         }
         // Nothing marks a copy that already exists.
-        if self.store.contains(&address) || plan.added.contains(&address) {
+        if self.store.contains(&address) || batch.added.contains(&address) {
             unsaved.renew(address, self.upload_due());
             return Ok(());
         }
         if !self.takes_writes() {
             return Err(Refusal::Full);
         }
-        let needed = self.reserve(write.space) + plan.added.len() + 1;
-        let lacking = needed.saturating_sub(self.store.room() + plan.evicted.len());
+        let needed = self.reserve(write.space) + batch.added.len() + 1;
+        let lacking = needed.saturating_sub(self.store.room() + batch.evicted.len());
         let evicted = match write.space {
             // A saved block's copy comes before any upload, however recent.
             Space::Reserve if lacking == 1 => unsaved.evict_first(),
             _ => unsaved.evict(lacking, Instant::now()),
         };
-        plan.evicted.extend(evicted.ok_or(Refusal::Full)?);
-        plan.added.insert(address);
+        batch.evicted.extend(evicted.ok_or(Refusal::Full)?);
+        batch.added.insert(address);
         Ok(())
     }
 

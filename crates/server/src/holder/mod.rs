@@ -5,15 +5,15 @@
 
 mod admission;
 pub mod calls;
-mod claims;
 mod commit;
 mod health;
 mod metrics;
-mod offers;
-mod promises;
+mod randomizers;
+mod reservations;
 mod routes;
 mod shares;
 mod unsaved;
+mod write_backs;
 
 use std::{
     io::ErrorKind,
@@ -32,11 +32,11 @@ use shelf_net::{host::Pool, roster::House};
 use shelf_store::Store;
 use tokio::{sync::mpsc, time::sleep};
 
+pub use self::{health::DiskState, randomizers::release_period};
 use self::{
-    claims::Claims, health::Health, metrics::Metrics, offers::Offers, promises::Promises,
-    shares::Shares, unsaved::Unsaved,
+    health::Health, metrics::Metrics, randomizers::Randomizers, reservations::Reservations,
+    shares::Shares, unsaved::Unsaved, write_backs::WriteBacks,
 };
-pub use self::{health::DiskState, offers::release_period};
 use crate::{Node, expiring::Expiring};
 
 /// The share of the slots that only repair may fill (R6). Losing a tenth of the fleet adds a ninth
@@ -59,7 +59,7 @@ pub enum Space {
 
 /// A change that repair may want to act on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Notice {
+pub enum CopyChange {
     /// A copy has become permanent here.
     Saved { position: u64 },
     /// A copy was found damaged, and is gone.
@@ -71,11 +71,11 @@ pub struct Holder {
     node: Arc<Node>,
     store: Arc<Store>,
     writes: mpsc::Sender<commit::Write>,
-    /// Taken before `offers` and `health`.
+    /// Taken before `randomizers` and `health`.
     unsaved: Mutex<Unsaved>,
-    offers: Mutex<Offers>,
-    claims: Mutex<Claims>,
-    promises: Mutex<Promises>,
+    randomizers: Mutex<Randomizers>,
+    write_backs: Mutex<WriteBacks>,
+    reservations: Mutex<Reservations>,
     shares: Shares,
     /// Picks the columns that [`admission`] samples.
     secret: [u8; 32],
@@ -83,7 +83,7 @@ pub struct Holder {
     paid: Mutex<Expiring<StripeName, ()>>,
     health: Mutex<Health>,
     retiring: AtomicBool,
-    notices: Mutex<Option<mpsc::Sender<Notice>>>,
+    changes: Mutex<Option<mpsc::Sender<CopyChange>>>,
     metrics: Metrics,
 }
 
@@ -97,14 +97,14 @@ impl Holder {
             store,
             writes,
             unsaved: Mutex::default(),
-            offers: Mutex::new(Offers::new()),
-            claims: Mutex::new(Claims::new()),
-            promises: Mutex::new(Promises::new()),
+            randomizers: Mutex::new(Randomizers::new()),
+            write_backs: Mutex::new(WriteBacks::new()),
+            reservations: Mutex::new(Reservations::new()),
             shares: Shares::default(),
             paid: Mutex::new(Expiring::new(PAID_MAX, PAID_FOR)),
             health: Mutex::default(),
             retiring: AtomicBool::new(false),
-            notices: Mutex::new(None),
+            changes: Mutex::new(None),
             metrics: Metrics::new(registry),
         });
         if holder.store.is_read_only() {
@@ -156,16 +156,16 @@ impl Holder {
         }
         if let Some(address) = unsaved.clear(position) {
             let new = self.tracks_reuse(&address).then_some(address.stripe);
-            self.offers.lock().note_saved(position, new, self.wait_for_release());
-            self.notify(Notice::Saved { position });
+            self.randomizers.lock().note_saved(position, new, self.wait_for_release());
+            self.notify(CopyChange::Saved { position });
         }
         true
     }
 
-    /// Starts the notices for their one listener. Those that it is too slow for are dropped.
-    pub fn notices(&self) -> mpsc::Receiver<Notice> {
+    /// Starts reporting changes to their one listener. Those that it is too slow for are dropped.
+    pub fn changes(&self) -> mpsc::Receiver<CopyChange> {
         let (sender, receiver) = mpsc::channel(NOTICES_MAX);
-        *self.notices.lock() = Some(sender);
+        *self.changes.lock() = Some(sender);
         receiver
     }
 
@@ -189,7 +189,7 @@ impl Holder {
         for position in self.store.take_damaged() {
             self.health.lock().found_damage();
             self.metrics.damaged.inc();
-            self.notify(Notice::Lost { position });
+            self.notify(CopyChange::Lost { position });
         }
         self.metrics.blocks.set(self.store.len() as i64);
         self.metrics.unsaved.set(self.unsaved.lock().len() as i64);
@@ -216,9 +216,9 @@ impl Holder {
         address.column == 0 && first().is_some_and(|it| it.id() == self.node.id)
     }
 
-    fn notify(&self, notice: Notice) {
-        if let Some(listener) = &*self.notices.lock() {
-            let _ = listener.try_send(notice);
+    fn notify(&self, change: CopyChange) {
+        if let Some(listener) = &*self.changes.lock() {
+            let _ = listener.try_send(change);
         }
     }
 }

@@ -6,7 +6,7 @@ use shelf_format::{Block, BlockAddress, COLUMNS, CheckedBlock, StripeName};
 use shelf_net::{
     errand::Refusal,
     identity::ServerId,
-    permit::{Permit, Step},
+    permit::{Action, Permit},
     receipt::{Receipt, Stage},
     room::{SignedSlots, Slots},
     rpc::Router,
@@ -16,9 +16,10 @@ use tokio::time::Instant;
 use super::{
     Holder, Space,
     calls::{
-        Abandon, Claim, Confirm, Get, Has, Held, OFFER_MAX, Offer, Promise, Put, SignedSpare, Spare,
+        Abandon, AskToWriteBack, Confirm, Get, Has, Held, PickRandomizers, Put, RANDOMIZERS_MAX,
+        ReserveRoom, SignedSpare, Spare,
     },
-    shares::Work,
+    shares::DiskWork,
 };
 
 /// Room is told to this many significant bits, so that it seldom shows a single publish.
@@ -36,15 +37,18 @@ impl Holder {
         let holder = self.clone();
         router.route::<Has>(move |peer, call| holder.clone().has(peer, call));
         let holder = self.clone();
-        router.route::<Offer>(move |peer, call| holder.clone().offer(peer, call));
+        router.route::<PickRandomizers>(move |peer, call| {
+            holder.clone().pick_randomizers(peer, call)
+        });
         let holder = self.clone();
-        router.route::<Claim>(move |peer, call| ready(holder.claim(peer, call)));
+        router
+            .route::<AskToWriteBack>(move |peer, call| ready(holder.allow_write_back(peer, call)));
         let holder = self.clone();
         router.route::<Spare>(move |_, Spare| ready(holder.spare()));
         let holder = self.clone();
         router.route::<SignedSpare>(move |_, call| ready(holder.signed_spare(call)));
         let holder = self.clone();
-        router.route::<Promise>(move |_, call| ready(holder.promise(call)));
+        router.route::<ReserveRoom>(move |_, call| ready(holder.reserve_room(call)));
         let holder = self.clone();
         router.route::<Abandon>(move |_, call| {
             holder.abandon(call);
@@ -53,7 +57,7 @@ impl Holder {
     }
 
     async fn get(self: Arc<Self>, peer: ServerId, Get { address }: Get) -> Option<Block> {
-        let block = self.read(peer, Work::Read, address).await?;
+        let block = self.read(peer, DiskWork::Read, address).await?;
         self.metrics.served.inc();
         Some(block.into_inner())
     }
@@ -64,7 +68,7 @@ impl Holder {
         if !self.store.contains(&address) {
             return Held::No;
         }
-        let _turn = self.shares.turn(peer, Work::Read).await;
+        let _turn = self.shares.turn(peer, DiskWork::Read).await;
         self.node.host.blocking_turn().await;
         self.metrics.touched.inc();
         // A resumed publish asks about its uploads, which should then not give way to its next ones.
@@ -75,7 +79,7 @@ impl Holder {
 
     async fn put(self: Arc<Self>, peer: ServerId, call: Put) -> Result<Receipt, Refusal> {
         let Put { block, reason, nonce } = call;
-        let _turn = self.shares.turn(peer, Work::Write).await;
+        let _turn = self.shares.turn(peer, DiskWork::Write).await;
         let block = block.check().map_err(|_| Refusal::Malformed)?;
         let address = block.address;
         let kept = self.keep_sent(block, peer, &reason, &nonce).await;
@@ -86,38 +90,42 @@ impl Holder {
     async fn confirm(self: Arc<Self>, peer: ServerId, call: Confirm) -> Result<Receipt, Refusal> {
         let Confirm { address, nonce, seal } = call;
         if let Some(permit) = seal {
-            self.check(permit, Step::Seal(&address.stripe, &nonce))?;
+            self.check(permit, Action::Seal(&address.stripe, &nonce))?;
         }
         // Nobody may count on a copy that is about to leave.
         if self.is_retiring() {
             return Err(Refusal::Full);
         }
-        self.read(peer, Work::Confirm, address).await.ok_or(Refusal::NotFound)?;
+        self.read(peer, DiskWork::Confirm, address).await.ok_or(Refusal::NotFound)?;
         if seal.is_none() {
             self.unsaved.lock().renew(address, self.upload_due());
             return Ok(Receipt::sign(&self.node.identity, &address, &nonce, Stage::Staged));
         }
         self.vouch(address.position()).then_some(()).ok_or(Refusal::NotFound)?;
-        self.offers.lock().note_use(&address.stripe);
+        self.randomizers.lock().note_use(&address.stripe);
         Ok(Receipt::sign(&self.node.identity, &address, &nonce, Stage::Sealed))
     }
 
-    async fn offer(self: Arc<Self>, peer: ServerId, call: Offer) -> Vec<(StripeName, bool)> {
-        let _turn = self.shares.turn(peer, Work::Offer).await;
-        if self.check(call.permit, Step::Pick).is_err() {
+    async fn pick_randomizers(
+        self: Arc<Self>,
+        peer: ServerId,
+        call: PickRandomizers,
+    ) -> Vec<(StripeName, bool)> {
+        let _turn = self.shares.turn(peer, DiskWork::Pick).await;
+        if self.check(call.permit, Action::Pick).is_err() {
             return Vec::new();
         }
-        let (host, count) = (self.node.host.clone(), call.count.min(OFFER_MAX).into());
+        let (host, count) = (self.node.host.clone(), call.count.min(RANDOMIZERS_MAX).into());
         let rng = host.rng();
-        host.blocking(move || self.choose_offers(count, rng)).await
+        host.blocking(move || self.choose_randomizers(count, rng)).await
     }
 
-    fn claim(&self, peer: ServerId, Claim { address }: Claim) -> bool {
+    fn allow_write_back(&self, peer: ServerId, AskToWriteBack { address }: AskToWriteBack) -> bool {
         let position = address.position();
         !self.store.contains_at(position)
             && self.room(Space::Open) > 0
             && self.check_placed(position).is_ok()
-            && self.claims.lock().grant(peer, position)
+            && self.write_backs.lock().grant(peer, position)
     }
 
     fn spare(&self) -> Slots {
@@ -135,23 +143,26 @@ impl Holder {
         [slots.without_uploads(), slots].map(|it| SignedSlots::new(&self.node.identity, it, &nonce))
     }
 
-    fn promise(&self, Promise { request, permit, room }: Promise) -> Result<(), Refusal> {
-        self.check(permit, Step::Room(&request))?;
-        self.promises.lock().grant(request, room)
+    fn reserve_room(
+        &self,
+        ReserveRoom { request, permit, room }: ReserveRoom,
+    ) -> Result<(), Refusal> {
+        self.check(permit, Action::Room(&request))?;
+        self.reservations.lock().grant(request, room)
     }
 
     fn abandon(&self, Abandon { stripe, permit }: Abandon) {
-        if self.check(permit, Step::Abandon(&stripe)).is_ok() {
+        if self.check(permit, Action::Abandon(&stripe)).is_ok() {
             let mut unsaved = self.unsaved.lock();
             (0..COLUMNS as u8).for_each(|column| unsaved.abandon(BlockAddress { stripe, column }));
         }
     }
 
-    fn check(&self, permit: Permit, step: Step<'_>) -> Result<(), Refusal> {
+    fn check(&self, permit: Permit, step: Action<'_>) -> Result<(), Refusal> {
         permit.check(&self.node.directory.current(), self.node.host.unix_time(), step)
     }
 
-    async fn read(&self, peer: ServerId, work: Work, at: BlockAddress) -> Option<CheckedBlock> {
+    async fn read(&self, peer: ServerId, work: DiskWork, at: BlockAddress) -> Option<CheckedBlock> {
         if !self.store.contains(&at) {
             return None;
         }

@@ -8,26 +8,26 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Kinds of disk work. They queue apart, so that a burst of seals delays no read.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Work {
+pub enum DiskWork {
     Read,
     Confirm,
-    Offer,
+    Pick,
     Write,
 }
 
 /// One queue for each admitted peer and kind of work, so the roster bounds it.
 #[derive(Default)]
-pub struct Shares(Mutex<BTreeMap<(ServerId, Work), Arc<Semaphore>>>);
+pub struct Shares(Mutex<BTreeMap<(ServerId, DiskWork), Arc<Semaphore>>>);
 
 impl Shares {
     /// Waits until `peer` may start one more job of this kind.
-    pub async fn turn(&self, peer: ServerId, work: Work) -> OwnedSemaphorePermit {
+    pub async fn turn(&self, peer: ServerId, work: DiskWork) -> OwnedSemaphorePermit {
         let at_once = match work {
-            Work::Read | Work::Confirm => 16,
-            // One offer may read a hundred pages.
-            Work::Offer => 2,
+            DiskWork::Read | DiskWork::Confirm => 16,
+            // One pick may read a hundred pages.
+            DiskWork::Pick => 2,
             // Writes share a flush, so a wide share costs the disk little.
-            Work::Write => 128,
+            DiskWork::Write => 128,
         };
         let new = || Arc::new(Semaphore::new(at_once));
         let queue = self.0.lock().entry((peer, work)).or_insert_with(new).clone();

@@ -8,7 +8,7 @@ use shelf_net::{
     errand::Refusal,
     notices::{Editions, SKEW_MAX, feed_subject},
     permit::is_publisher,
-    proposals::{Outcome, Proposal, Role, Step, Verdict, Vote, place_kept_for},
+    proposals::{Outcome, Proposal, Step, Verdict, Vote, VoterRole, place_kept_for},
     roster::PassState,
     rpc::{Call, Router},
 };
@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     Board, NEW_FEEDS_PERCENT, Notices, Stamped,
-    board::{Promise, Record},
+    board::{BallotPromise, Record},
 };
 use crate::Node;
 
@@ -74,7 +74,7 @@ pub(super) fn check(node: &Node, proposal: &Proposal) -> Result<(), Refusal> {
 impl Notices {
     async fn vote(self: Arc<Self>, proposal: Proposal) -> Result<Vote, Refusal> {
         let is_current = proposal.moment.abs_diff(self.now()) <= SKEW_MAX.as_secs();
-        let seats = proposal.voters(Role::Acceptor, &self.node.directory.current());
+        let seats = proposal.voters(VoterRole::Acceptor, &self.node.directory.current());
         let has_seat = seats.id() == proposal.seats && seats.include(&self.node.id);
         // Most holders have every confirmed notice, so a new acceptor needs nothing from the last.
         if !self.node.board.lock().is_caught_up || !is_current || !has_seat {
@@ -90,7 +90,7 @@ impl Notices {
         let newest = board.newest(&feed).filter(|it| Some(*it) != proposal.step.notice()).cloned();
         drop(board);
         let verdict = Verdict { outcome, promised, newest };
-        Ok(Vote::sign(&self.node.identity, Role::Acceptor, &proposal, verdict))
+        Ok(Vote::sign(&self.node.identity, VoterRole::Acceptor, &proposal, verdict))
     }
 
     async fn carry_out(&self, proposal: &Proposal) -> Result<Outcome, Refusal> {
@@ -135,7 +135,7 @@ impl Notices {
                 let agrees = self.lines.lock().take_turn(&feed, &place.poster, now)
                     && promised <= Some(*ballot)
                     && newest.is_none_or(|it| it.closed.is_none() && it.ballot < *ballot);
-                return agrees.then(|| Record::Promise(Promise::new(feed, *ballot, now)));
+                return agrees.then(|| Record::Promise(BallotPromise::new(feed, *ballot, now)));
             }
             // It may have come from another acceptor first. A promise since then stands.
             Step::Announce { notice, .. } if newest == Some(notice) => (notice, promised.is_none()),
@@ -169,7 +169,7 @@ impl Notices {
             Some(held) => self.keep(Record::Notice(held)).await?,
             None => Outcome::Refused,
         };
-        Ok(Vote::sign(&self.node.identity, Role::Sample, &proposal, Verdict::plain(outcome)))
+        Ok(Vote::sign(&self.node.identity, VoterRole::Sample, &proposal, Verdict::plain(outcome)))
     }
 
     /// Makes `record` durable, unless it is already. The caller holds `writing`.

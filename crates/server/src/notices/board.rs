@@ -35,7 +35,7 @@ pub struct Stamped {
 
 /// An acceptor's word to take no notice of a lower ballot.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Promise {
+pub struct BallotPromise {
     pub feed: FeedId,
     pub ballot: Ballot,
     /// In seconds since 1970.
@@ -47,7 +47,7 @@ pub struct Promise {
 #[expect(clippy::large_enum_variant, reason = "nearly all are notices")]
 pub enum Record {
     Notice(Stamped),
-    Promise(Promise),
+    Promise(BallotPromise),
 }
 
 /// The start of a notice's digest.
@@ -79,7 +79,7 @@ struct Feed {
     shown: Option<Stamped>,
     /// Rising in both rank and edition.
     waiting: Vec<Stamped>,
-    promise: Option<Promise>,
+    promise: Option<BallotPromise>,
 }
 
 impl Record {
@@ -276,7 +276,7 @@ impl Board {
             self.discard(Record::Notice(feed.waiting.remove(1)));
         }
         let newest = feed.waiting.last().or(feed.shown.as_ref()).map(|it| it.notice.ballot);
-        let is_over = |it: &mut Promise| it.lapses_at <= now || Some(it.ballot) <= newest;
+        let is_over = |it: &mut BallotPromise| it.lapses_at <= now || Some(it.ballot) <= newest;
         if let Some(promise) = feed.promise.take_if(is_over) {
             self.due.remove(&(promise.lapses_at, id));
             self.discard(Record::Promise(promise));
@@ -319,7 +319,7 @@ impl Feed {
     }
 }
 
-impl Promise {
+impl BallotPromise {
     /// A promise made at `now`. Its end is rounded, so that a disk does not time a post.
     pub fn new(feed: FeedId, ballot: Ballot, now: u64) -> Self {
         Self { feed, ballot, lapses_at: (now + PROMISE_SECONDS).next_multiple_of(PROMISE_SECONDS) }
@@ -339,7 +339,7 @@ mod tests {
     fn only_a_feeds_newest_notice_keeps_its_room() {
         let (mut board, secret) = (Board::default(), FeedSecret::new([1; 32], "News").unwrap());
         let ballot = |round| Ballot { round, draw: [0; 8] };
-        let promise = Promise::new(secret.address().id(), ballot(1), 0);
+        let promise = BallotPromise::new(secret.address().id(), ballot(1), 0);
         board.insert(Record::Promise(promise), 0, true);
         assert_eq!(board.feeds(), 1);
         board.advance(2 * PROMISE_SECONDS);

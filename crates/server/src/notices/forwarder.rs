@@ -13,7 +13,7 @@ use shelf_net::{
     errand::{Answer, Refusal},
     host::{Pool, Task},
     notices::Editions,
-    proposals::{LEAD_MAX, Outcome, PEEK, PostErrand, Proposal, Role, Tally},
+    proposals::{LEAD_MAX, Outcome, PEEK, PostErrand, Proposal, Tally, VoterRole},
     roster::{House, Member},
     rpc::{Call, Router},
     wire,
@@ -166,9 +166,9 @@ fn makes_way(
 
 async fn forward(node: &Node, proposal: Proposal) -> Answer {
     let mut tally = Tally::default();
-    let agreed = gather(node, Role::Acceptor, &proposal, &mut tally).await?;
+    let agreed = gather(node, VoterRole::Acceptor, &proposal, &mut tally).await?;
     if agreed && proposal.step.notice().is_some() {
-        gather(node, Role::Sample, &proposal, &mut tally).await?;
+        gather(node, VoterRole::Sample, &proposal, &mut tally).await?;
     }
     Ok(wire::encode(&tally).into())
 }
@@ -176,7 +176,7 @@ async fn forward(node: &Node, proposal: Proposal) -> Answer {
 /// Adds the votes of those in `role` to `tally`, and says whether a quorum agreed.
 async fn gather(
     node: &Node,
-    role: Role,
+    role: VoterRole,
     proposal: &Proposal,
     tally: &mut Tally,
 ) -> Result<bool, Refusal> {
@@ -184,10 +184,10 @@ async fn gather(
     let quorum = voters.quorum();
     let ask = |Member { contact, .. }: Member| async move {
         let reply = match role {
-            Role::Acceptor => {
+            VoterRole::Acceptor => {
                 node.peers.call(&contact, &Propose(proposal.clone()), VOTE_TIMEOUT).await
             }
-            Role::Sample => {
+            VoterRole::Sample => {
                 node.peers.call(&contact, &Confirm(proposal.clone()), VOTE_TIMEOUT).await
             }
         };

@@ -49,7 +49,7 @@ use self::{
 use crate::{
     Node,
     courier::Gatherer,
-    holder::{DiskState, Holder, Notice, Space},
+    holder::{CopyChange, DiskState, Holder, Space},
 };
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -111,7 +111,7 @@ impl Repair {
             peers,
         });
         serve::add_routes(&repair, router);
-        repair.node.host.spawn(Pool::Work, repair.clone().run(generation, repair.holder.notices()));
+        repair.node.host.spawn(Pool::Work, repair.clone().run(generation, repair.holder.changes()));
         repair
     }
 
@@ -132,15 +132,15 @@ impl Repair {
         }
     }
 
-    async fn run(self: Arc<Self>, mut generation: u64, mut inbox: mpsc::Receiver<Notice>) {
-        let (mut jobs, mut notices) = (FuturesUnordered::new(), Vec::new());
+    async fn run(self: Arc<Self>, mut generation: u64, mut inbox: mpsc::Receiver<CopyChange>) {
+        let (mut jobs, mut changes) = (FuturesUnordered::new(), Vec::new());
         loop {
             let wake_at = {
                 let (now, mut machine) = (Instant::now(), self.machine.lock());
-                for notice in notices.drain(..) {
-                    let event = match notice {
-                        Notice::Saved { position } => Event::Saved(position),
-                        Notice::Lost { position } => Event::Damaged(position),
+                for change in changes.drain(..) {
+                    let event = match change {
+                        CopyChange::Saved { position } => Event::Saved(position),
+                        CopyChange::Lost { position } => Event::Damaged(position),
                     };
                     machine.handle(now, event);
                 }
@@ -158,7 +158,7 @@ impl Repair {
                     Event::RosterChanged(self.node.directory.current())
                 }
                 Some(event) = jobs.next() => event,
-                1.. = inbox.recv_many(&mut notices, LIST_MAX) => continue,
+                1.. = inbox.recv_many(&mut changes, LIST_MAX) => continue,
                 () = self.changed.notified() => continue,
                 () = sleep_until(wake_at.unwrap_or_else(Instant::now)), if wake_at.is_some() => continue,
             };

@@ -18,7 +18,8 @@ use shelf_server::{
     Node,
     courier::Courier,
     holder::calls::{
-        Abandon, Claim, Confirm, Get, Has, Held, Offer, Promise, Put, SignedSpare, Spare,
+        Abandon, AskToWriteBack, Confirm, Get, Has, Held, PickRandomizers, Put, ReserveRoom,
+        SignedSpare, Spare,
     },
     repair::calls::{Digest, Intake, Possession, Prove, Pull, Supply, Which},
 };
@@ -183,9 +184,11 @@ fn sign_and_drop(node: &Arc<Node>, router: &mut Router) {
         .route::<SignedSpare>(move |_, it: SignedSpare| {
             ready([SignedSlots::new(&spare, SLOTS, &it.0); 2])
         })
-        .route::<Promise>(|_, _| ready(Err(Refusal::Full)))
-        .route::<Claim>(|_, _| ready(false))
-        .route::<Offer>(move |_, it: Offer| ready((0..it.count).map(&made_up).collect()))
+        .route::<ReserveRoom>(|_, _| ready(Err(Refusal::Full)))
+        .route::<AskToWriteBack>(|_, _| ready(false))
+        .route::<PickRandomizers>(move |_, it: PickRandomizers| {
+            ready((0..it.count).map(&made_up).collect())
+        })
         .route::<Which>(|_, it: Which| ready((Intake::Open, vec![Possession::Holds; it.0.len()])))
         .route::<Supply>(|_, it: Supply| ready(vec![true; it.0.len()]))
         .route::<Prove>(|_, it: Prove| ready(vec![Some([0; 32]); it.addresses.len()]))
@@ -196,8 +199,10 @@ fn stall(router: &mut Router) {
     fn never<C: Call>(router: &mut Router) {
         router.route::<C>(|_, _| std::future::pending());
     }
-    let stalls = [never::<Get>, never::<Put>, never::<Confirm>, never::<Has>, never::<Offer>];
-    let more = [never::<Claim>, never::<Digest>, never::<Which>, never::<Supply>, never::<Pull>];
-    let room = [never::<Spare>, never::<SignedSpare>, never::<Promise>, never::<Abandon>];
+    let stalls =
+        [never::<Get>, never::<Put>, never::<Confirm>, never::<Has>, never::<PickRandomizers>];
+    let more =
+        [never::<AskToWriteBack>, never::<Digest>, never::<Which>, never::<Supply>, never::<Pull>];
+    let room = [never::<Spare>, never::<SignedSpare>, never::<ReserveRoom>, never::<Abandon>];
     stalls.into_iter().chain(more).chain(room).for_each(|stall: fn(&mut Router)| stall(router));
 }

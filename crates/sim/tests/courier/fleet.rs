@@ -29,7 +29,7 @@ use shelf_server::{
     courier::Courier,
     holder::{
         Holder,
-        calls::{Claim, Confirm, Get, Has, Offer, Put},
+        calls::{AskToWriteBack, Confirm, Get, Has, PickRandomizers, Put},
     },
 };
 use shelf_sim::{
@@ -234,7 +234,7 @@ impl Seat {
 
     fn front(&self) -> Router {
         let mut front = Router::new();
-        self.pass_on::<Offer>(
+        self.pass_on::<PickRandomizers>(
             &mut front,
             |_, _| None,
             |conduct, reply| {
@@ -243,7 +243,7 @@ impl Seat {
                 }
             },
         );
-        self.pass_on::<Claim>(&mut front, |_, _| None, |_, _| ());
+        self.pass_on::<AskToWriteBack>(&mut front, |_, _| None, |_, _| ());
         self.pass_on::<Confirm>(&mut front, |_, _| None, |_, _| ());
         fn count_get<C: Call>(watch: &Watch, _: &C) -> Option<C::Reply> {
             watch.gets.fetch_add(1, Relaxed);

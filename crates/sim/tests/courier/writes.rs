@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use shelf_format::{COLUMNS, Pass, STRIPE_DATA_BYTES, Stripe, StripeName};
 use shelf_net::{
     errand::{Errand, Refusal, RoomRequest},
-    permit::{Permit, Step},
+    permit::{Action, Permit},
     roster::House,
     token::Payment,
     wire,
@@ -165,7 +165,7 @@ fn bad_writes_are_refused_before_any_holder_is_troubled() {
             Errand::room(request, &stranger),
             Errand::measure(NONCE, &stranger),
             // A permit is good for its own step only.
-            Errand::Seal { name, nonce: NONCE, permit: Permit::new(&fleet.pass, Step::Pick) },
+            Errand::Seal { name, nonce: NONCE, permit: Permit::new(&fleet.pass, Action::Pick) },
         ] {
             assert_eq!(fleet.ask(errand).await, Err(Refusal::BadPass));
         }

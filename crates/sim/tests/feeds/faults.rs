@@ -11,7 +11,7 @@ use shelf_net::{
     errand::{Errand, Refusal},
     lane::Lane,
     notices::{Editions, FeedErrand, News},
-    proposals::{Outcome, PostErrand, Proposal, Role, Verdict, Vote, acceptors},
+    proposals::{Outcome, PostErrand, Proposal, Verdict, Vote, VoterRole, acceptors},
     roster::House,
     rpc::Call,
     wire,
@@ -71,8 +71,8 @@ fn make_lying_holder(server: &SimServer) {
             std::future::ready(Ok(Vote::sign(&node.identity, role, &proposal, verdict)))
         };
         let confirm = agree.clone();
-        router.route::<Propose>(move |_, Propose(proposal)| agree(Role::Acceptor, proposal));
-        router.route::<Confirm>(move |_, Confirm(proposal)| confirm(Role::Sample, proposal));
+        router.route::<Propose>(move |_, Propose(proposal)| agree(VoterRole::Acceptor, proposal));
+        router.route::<Confirm>(move |_, Confirm(proposal)| confirm(VoterRole::Sample, proposal));
         router.route::<Tell>(async |_, _| ());
         router.route::<Summary>(async |_, _| vec![[0; 8]; 256]);
         router.route::<Pull>(async |_, _| Vec::new());

@@ -238,7 +238,7 @@ fn a_full_disk_is_named_and_costs_no_token_whenever_it_fills() {
             disk.is_full.store(true, Relaxed);
             let refused = home.memo(&cluster).await.unwrap_err().to_string();
             assert!(refused.contains("ree some room"), "{refused}");
-            assert_eq!(home.wallet().balance().supply, Supply::Unsaved);
+            assert_eq!(home.wallet().balance().supply, DrawState::Unsaved);
 
             disk.is_full.store(false, Relaxed);
             home.memo(&cluster).await.unwrap();

@@ -22,7 +22,7 @@ use rand::Rng;
 use shelf_client::{
     Client, PublishError,
     carrier::Settings,
-    wallet::{Balance, Supply, Wallet, WalletFile},
+    wallet::{Balance, DrawState, Wallet, WalletFile},
 };
 use shelf_format::{FileKey, Pass, StripeName};
 use shelf_net::{lane::Lane, roster::Directory};
@@ -118,7 +118,7 @@ impl Home {
     }
 
     async fn drawn(&self) -> Balance {
-        self.wallet().wait_for(|balance| balance.supply != Supply::Drawing).await
+        self.wallet().wait_for(|balance| balance.supply != DrawState::Drawing).await
     }
 
     async fn refresh(&self) -> Balance {

@@ -75,7 +75,7 @@ fn one_pass_is_raised_and_another_stopped_and_each_period_renews_the_rest() {
         set_grant(&cluster, &raised, Grant::Tokens(3)).await;
         set_grant(&cluster, &stopped, Grant::Stopped).await;
         assert_eq!(homes[0].refresh().await.unspent, 3);
-        assert_eq!(homes[1].refresh().await.supply, Supply::NotGranted);
+        assert_eq!(homes[1].refresh().await.supply, DrawState::NotGranted);
         for home in &homes {
             home.memo(&cluster).await.unwrap();
         }

@@ -5,7 +5,7 @@ use shelf_format::{COLUMNS, Pass, Stripe};
 use shelf_net::{
     errand::Errand,
     lane::Lane,
-    permit::{Permit, Step},
+    permit::{Action, Permit},
     roster::House,
     rpc::Peers,
     token::witness::Voucher,
@@ -62,7 +62,7 @@ fn copies_written(way: Way, has_pass: bool) -> usize {
             }
             Way::Put => {
                 let peers = Peers::new(rogue.machine.host(), rogue.id());
-                let permit = Permit::new(&pass, Step::Seal(&name, &[0; 16]));
+                let permit = Permit::new(&pass, Action::Seal(&name, &[0; 16]));
                 let reasons =
                     [Reason::Upload(Voucher::Unlimited(pass.stamp(&name))), Reason::Seal(permit)]
                         .into_iter()

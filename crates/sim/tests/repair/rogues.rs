@@ -11,7 +11,7 @@ use shelf_net::{
 };
 use shelf_server::{
     Limits, Node,
-    holder::calls::{Claim, Get, Put, Reason},
+    holder::calls::{AskToWriteBack, Get, Put, Reason},
     repair::calls::{
         Digest, Digests, Intake, Need, Possession, Prove, Pull, Rebuild, Supply, Which,
     },
@@ -187,7 +187,7 @@ fn a_lost_column_comes_back_whatever_one_server_claims() {
         // It takes leave to write the block back, again and again.
         |node, router, address| {
             answer_surveys(router, |_| false);
-            pester(node, Duration::from_secs(1), Claim { address });
+            pester(node, Duration::from_secs(1), AskToWriteBack { address });
         },
         // It offers the block to everyone, and never sends it.
         |node, router, address| {

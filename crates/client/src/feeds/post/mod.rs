@@ -27,7 +27,7 @@ pub use self::{closing::Closing, order::Preview};
 use self::{
     delivery::Delivery,
     history::History,
-    order::{Order, Placed},
+    order::{Placed, PlannedPosts},
     proposer::{Proposer, base},
 };
 use crate::{Client, FetchError, PublishError};
@@ -109,12 +109,12 @@ pub enum PostError {
 
 pub(super) struct Poster {
     pub(super) client: Client,
-    turns: Mutex<BTreeMap<FeedId, Turn>>,
+    turns: Mutex<BTreeMap<FeedId, PostLock>>,
 }
 
 /// One client's posts to a feed go one at a time. It holds the name in the acceptors' line of a post
 /// that did not finish, so that the next one need not wait for that place to lapse.
-type Turn = Arc<tokio::sync::Mutex<Option<[u8; 16]>>>;
+type PostLock = Arc<tokio::sync::Mutex<Option<[u8; 16]>>>;
 
 /// One post's tries.
 struct Attempts<'a> {
@@ -190,9 +190,9 @@ impl Poster {
         Ok(history.entries.split_off(&from).into_iter().collect())
     }
 
-    fn turn(&self, secret: &FeedSecret) -> Turn {
+    fn turn(&self, secret: &FeedSecret) -> PostLock {
         let mut turns = self.turns.lock();
-        let is_idle = |turn: &Turn| {
+        let is_idle = |turn: &PostLock| {
             Arc::strong_count(turn) == 1 && turn.try_lock().is_ok_and(|name| name.is_none())
         };
         turns.retain(|_, turn| !is_idle(turn));
@@ -240,7 +240,7 @@ impl<'a> Attempts<'a> {
     }
 
     /// Copies cost room for good, so a post that is sure to fail must fail here.
-    async fn order(&self, newest: Option<&Notice>) -> Result<Order<'a>, PostError> {
+    async fn order(&self, newest: Option<&Notice>) -> Result<PlannedPosts<'a>, PostError> {
         check_corrections(
             self.posts.iter().map(|post| post.replaces),
             self.history.pointer.last(),
@@ -251,7 +251,7 @@ impl<'a> Attempts<'a> {
         if let (Some((number, _)), None) = (short, self.find_own()) {
             return Err(PostError::FewerCopies(*number));
         }
-        Order::new(self.client, self.secret, self.posts, newest).await
+        PlannedPosts::new(self.client, self.secret, self.posts, newest).await
     }
 
     /// Checks the whole cost, and makes the entries with their copies.

@@ -11,7 +11,7 @@ use super::{
 use crate::{About, Client, Plan, Work};
 
 /// Some posts and their plan. Making it spends nothing.
-pub(super) struct Order<'a> {
+pub(super) struct PlannedPosts<'a> {
     client: &'a Client,
     secret: &'a FeedSecret,
     posts: &'a [Post],
@@ -31,11 +31,11 @@ pub struct Preview {
 
 /// An order that the allowance covers in full. Dropping it keeps what it has paid for.
 pub(super) struct Placed<'a> {
-    order: Order<'a>,
+    order: PlannedPosts<'a>,
     work: Work,
 }
 
-impl<'a> Order<'a> {
+impl<'a> PlannedPosts<'a> {
     /// `newest` is the feed's notice, unless the feed is new. `posts` must not be empty.
     pub(super) async fn new(
         client: &'a Client,
@@ -72,7 +72,7 @@ impl Placed<'_> {
 
     /// Publishes the copies of the page that adds the posts to `base`.
     pub(super) async fn page(&self, page: &Page, base: &Pointer) -> Result<Keys, PostError> {
-        let Order { client, secret, posts, .. } = self.order;
+        let PlannedPosts { client, secret, posts, .. } = self.order;
         Pages::new(secret, posts, base).keys(client, &self.work, page).await
     }
 

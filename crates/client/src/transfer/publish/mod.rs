@@ -10,13 +10,13 @@ mod permits;
 mod plan;
 mod randomizers;
 mod receipts;
+mod reservation;
 mod resume;
 mod room;
 mod source;
 mod staging;
 mod stock;
 mod tickets;
-mod turn;
 mod work;
 
 use std::{collections::BTreeSet, io, sync::Arc};

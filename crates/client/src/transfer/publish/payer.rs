@@ -14,7 +14,7 @@ use super::PublishError;
 use crate::{
     carrier::Failure,
     transfer::session::{Session, Tries, Trouble},
-    wallet::{Offer, Wallet},
+    wallet::{PendingToken, Wallet},
 };
 
 /// The refusals that blame the token.
@@ -116,27 +116,27 @@ impl Payer {
                 return Ok(false);
             }
         };
-        let mut offer = wallet.offer(&name, &alias, &[], may_stand_out).await?;
+        let mut pending = wallet.offer(&name, &alias, &[], may_stand_out).await?;
         let tries = session.tries_to_write().ending_at(BAD_TOKEN);
-        match send(offer.payment.clone(), tries).await {
+        match send(pending.payment.clone(), tries).await {
             Err(Trouble::Refused(refusal)) if BAD_TOKEN.contains(&refusal) => {}
-            sent => return Ok(sent.map(|()| offer.paid())?.await?),
+            sent => return Ok(sent.map(|()| pending.paid())?.await?),
         }
         // An upload can take minutes, so the next one waits for a token that is known to work.
         let mut unwitnessed = Vec::new();
-        while let Some(refusal) = try_token(session, name, &offer).await? {
+        while let Some(refusal) = try_token(session, name, &pending).await? {
             match refusal {
                 Refusal::Spent => {
                     session.succeeded();
-                    offer.discard().await;
+                    pending.discard().await;
                 }
                 _ if unwitnessed.len() == UNWITNESSED_MAX => return Err(PublishError::NoWitnesses),
-                _ => unwitnessed.push(offer),
+                _ => unwitnessed.push(pending),
             }
-            offer = wallet.offer(&name, &alias, &unwitnessed, may_stand_out).await?;
+            pending = wallet.offer(&name, &alias, &unwitnessed, may_stand_out).await?;
         }
-        send(offer.payment.clone(), session.tries_to_write()).await?;
-        Ok(offer.paid().await?)
+        send(pending.payment.clone(), session.tries_to_write()).await?;
+        Ok(pending.paid().await?)
     }
 }
 
@@ -145,9 +145,9 @@ impl Payer {
 async fn try_token(
     session: &Session,
     name: StripeName,
-    offer: &Offer<'_>,
+    pending: &PendingToken<'_>,
 ) -> Result<Option<Refusal>, PublishError> {
-    let errand = Errand::Pay { name, payment: offer.payment.clone() };
+    let errand = Errand::Pay { name, payment: pending.payment.clone() };
     let (mut tries, mut last, started) = (session.tries_to_write(), None, Instant::now());
     loop {
         let outcome = session.call(&errand, &tries.route()).await?;
@@ -156,7 +156,7 @@ async fn try_token(
             && let Some((earlier, other)) = last.replace((refusal, courier))
             && earlier == refusal
             && other != courier
-            && (refusal == Refusal::Spent || offer.may_abandon(started))
+            && (refusal == Refusal::Spent || pending.may_abandon(started))
         {
             return Ok(Some(refusal));
         }

@@ -9,13 +9,13 @@ use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use shelf_format::{Pass, StripeName};
 use shelf_net::{
-    errand::{Errand, ROOM_PROMISED_FOR, Refusal},
+    errand::{Errand, ROOM_RESERVED_FOR, Refusal},
     host::Pool,
     room::{CONTESTED_PARTS, SignedSlots, Vacancy},
 };
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::{Payer, PublishError, turn::Turn};
+use super::{Payer, PublishError, reservation::Reservation};
 use crate::{
     carrier::{Carrier, Route},
     transfer::session::{PATIENCE, Session, Trouble},
@@ -26,22 +26,22 @@ const SHORT_STRIPES: u32 = 4096;
 /// With more, it may grow by this much before it must look again.
 const PLENTY_STRIPES: u32 = 1024;
 const PLENTY_FOR: Duration = Duration::from_secs(60);
-/// Without a promise, a publish uploads one part in this many of the room, and then looks again.
-/// Otherwise a crowd could fill the room before anyone had noticed the others.
+/// Without a reservation, a publish uploads one part in this many of the room, and then looks
+/// again. Otherwise a crowd could fill the room before anyone had noticed the others.
 const LOOKS_MIN: u32 = 32;
-/// With less than 128 MiB, small publishes that sealed unnoticed could take much that is promised.
+/// With less than 128 MiB, small publishes that sealed unnoticed could take much that is reserved.
 const LAST_STRIPES: u32 = 256;
 /// Those who began to upload together with a publish show in the room after this long.
 const RIVALS_SHOW_AFTER: Duration = Duration::from_secs(1);
-/// Others may finish, or be refused more, and give their promises back. A publish waits for that
-/// until it is this old, and at least for the second time.
+/// Others may finish, or be refused more, and give their reservations back. A publish waits for
+/// that until it is this old, and at least for the second time.
 const TAKEN_UNTIL: Duration = Duration::from_millis(4500);
 const TAKEN_WAIT_MIN: Duration = Duration::from_millis(1500);
 const TAKEN_RETRY: Duration = Duration::from_millis(200);
 /// Those who lose their turn take this long to learn it, and to abandon their uploads.
 const GIVE_WAY_TIME: Duration = Duration::from_millis(3500);
-/// A courier's count of the room may be this old when it asks for a promise. One that missed our
-/// seals must still find our promise, or that room would be promised twice.
+/// A courier's count of the room may be this old when it asks for a reservation. One that missed
+/// our seals must still find our reservation, or that room would be reserved twice.
 const SAMPLE_AGE_MAX: Duration = Duration::from_secs(1);
 const ABANDONS_AT_ONCE: usize = 32;
 const GIVE_BACK_MAX: Duration = Duration::from_secs(60);
@@ -52,7 +52,7 @@ pub(super) struct Room {
     payer: Payer,
     began: Instant,
     /// Held while asking, so that requests arrive in order.
-    turn: tokio::sync::Mutex<Turn>,
+    reservation: tokio::sync::Mutex<Reservation>,
     state: Mutex<State>,
 }
 
@@ -79,8 +79,8 @@ struct State {
 
 impl Room {
     pub(super) fn new(carrier: &Carrier, payer: Payer) -> Self {
-        let (turn, state) = Default::default();
-        Self { session: Session::new(carrier), payer, began: Instant::now(), turn, state }
+        let (reservation, state) = Default::default();
+        Self { session: Session::new(carrier), payer, began: Instant::now(), reservation, state }
     }
 
     /// Notes that the publish has at least this many new stripes.
@@ -99,9 +99,9 @@ impl Room {
     pub(super) async fn ensure(&self) -> Result<(), Trouble> {
         let needed = self.state.lock().needed;
         while !self.state.lock().start_upload(needed) {
-            let mut turn = self.turn.lock().await;
-            if !self.state.lock().may_upload(needed) && !self.grow(&mut turn).await {
-                self.ask(&mut turn).await?;
+            let mut reservation = self.reservation.lock().await;
+            if !self.state.lock().may_upload(needed) && !self.grow(&mut reservation).await {
+                self.ask(&mut reservation).await?;
             }
         }
         Ok(())
@@ -110,7 +110,7 @@ impl Room {
     /// Returns once the uploads may be sealed.
     pub(super) async fn ensure_seal(&self) -> Result<(), Trouble> {
         let is_unsure = self.state.lock().is_unsure;
-        if is_unsure { self.ask(&mut *self.turn.lock().await).await } else { Ok(()) }
+        if is_unsure { self.ask(&mut *self.reservation.lock().await).await } else { Ok(()) }
     }
 
     /// Asks now, and again for as long as the upload lasts. It returns only when the room is gone.
@@ -120,15 +120,15 @@ impl Room {
         let look_every = lane.tick() * if lane.is_fast() { 15 } else { 100 };
         loop {
             if let Err(full @ Trouble::Refused(Refusal::Full)) =
-                self.ask(&mut *self.turn.lock().await).await
+                self.ask(&mut *self.reservation.lock().await).await
             {
                 return full;
             }
             let next = Instant::now() + if self.is_short() { look_every } else { PLENTY_FOR };
-            while Instant::now() + ROOM_PROMISED_FOR / 3 < next {
-                sleep(ROOM_PROMISED_FOR / 3).await;
+            while Instant::now() + ROOM_RESERVED_FOR / 3 < next {
+                sleep(ROOM_RESERVED_FOR / 3).await;
                 let key = self.payer.permit_key().await;
-                self.turn.lock().await.renew(&key).await;
+                self.reservation.lock().await.renew(&key).await;
             }
             sleep_until(next).await;
         }
@@ -202,20 +202,20 @@ impl Room {
         self.state.lock().uploads.clear();
     }
 
-    /// Extends a promise to what is needed now, which takes no look at the room.
-    async fn grow(&self, turn: &mut Turn) -> bool {
+    /// Extends a reservation to what is needed now, which takes no look at the room.
+    async fn grow(&self, reservation: &mut Reservation) -> bool {
         let needed = self.state.lock().needed;
-        if turn.promised() > 0 {
-            turn.take(&self.session.carrier, &*self.payer.permit_key().await, needed).await;
+        if reservation.reserved() > 0 {
+            reservation.take(&self.session.carrier, &*self.payer.permit_key().await, needed).await;
         }
-        let has_grown = turn.promised() >= needed.max(1);
+        let has_grown = reservation.reserved() >= needed.max(1);
         if has_grown {
             self.state.lock().grant(needed, needed, true);
         }
         has_grown
     }
 
-    async fn ask(&self, turn: &mut Turn) -> Result<(), Trouble> {
+    async fn ask(&self, reservation: &mut Reservation) -> Result<(), Trouble> {
         let (carrier, mut taken_since) = (&self.session.carrier, None);
         loop {
             // The rhythm of these errands would link the circuits that they took.
@@ -226,11 +226,11 @@ impl Room {
             if let Some(vacancy) = vacancy {
                 // Uploads that a holder's restart made permanent are out of the usable room already.
                 let hidden = self.state.lock().stored.saturating_sub(vacancy.uploading);
-                if needed > vacancy.usable.saturating_add(hidden).max(turn.promised()) {
+                if needed > vacancy.usable.saturating_add(hidden).max(reservation.reserved()) {
                     return Err(Trouble::Refused(Refusal::Full));
                 }
-                let is_behind = (vacancy.is_contested() || turn.promised() > 0)
-                    && !turn.take(carrier, &*self.payer.permit_key().await, needed).await;
+                let is_behind = (vacancy.is_contested() || reservation.reserved() > 0)
+                    && !reservation.take(carrier, &*self.payer.permit_key().await, needed).await;
                 if is_behind && self.has_rivals(&vacancy) {
                     let waited = carrier.awake_since(*taken_since.get_or_insert_with(Instant::now));
                     if waited >= TAKEN_WAIT_MIN && self.began.elapsed() >= TAKEN_UNTIL {
@@ -242,12 +242,12 @@ impl Room {
                 }
             }
             let usable = vacancy.map_or(u32::MAX, |it| it.usable);
-            self.state.lock().grant(needed, usable, turn.promised() >= needed.max(1));
+            self.state.lock().grant(needed, usable, reservation.reserved() >= needed.max(1));
             return Ok(());
         }
     }
 
-    /// Whether others have really uploaded. A promise costs nothing, so alone it stops nobody.
+    /// Whether others have really uploaded. A reservation costs nothing, so alone it stops nobody.
     fn has_rivals(&self, vacancy: &Vacancy) -> bool {
         let theirs = vacancy.uploading.saturating_sub(self.state.lock().stored);
         theirs > vacancy.usable / CONTESTED_PARTS / 2
@@ -285,8 +285,8 @@ impl Room {
 }
 
 impl State {
-    fn grant(&mut self, needed: u32, usable: u32, is_promised: bool) {
-        (self.granted, self.uploads_left) = match is_promised {
+    fn grant(&mut self, needed: u32, usable: u32, is_reserved: bool) {
+        (self.granted, self.uploads_left) = match is_reserved {
             true => (needed, u32::MAX),
             false => (
                 usable.clamp(needed, needed.saturating_add(PLENTY_STRIPES)),
@@ -295,7 +295,7 @@ impl State {
         };
         let has_seen_rivals =
             self.first_upload_at.is_some_and(|at| at.elapsed() >= RIVALS_SHOW_AFTER);
-        self.is_unsure = !is_promised && !has_seen_rivals && usable < LAST_STRIPES;
+        self.is_unsure = !is_reserved && !has_seen_rivals && usable < LAST_STRIPES;
     }
 
     fn hold_back(&mut self) {
@@ -324,8 +324,8 @@ impl Drop for Room {
             return;
         }
         let (flow, payer) = (self.session.flow.clone(), self.payer.clone());
-        let (uploads, turn) =
-            (std::mem::take(&mut state.uploads), std::mem::take(self.turn.get_mut()));
+        let (uploads, reservation) =
+            (std::mem::take(&mut state.uploads), std::mem::take(self.reservation.get_mut()));
         let delay = if state.is_sealed { SAMPLE_AGE_MAX } else { Duration::ZERO };
         let give_back = async move {
             let pass = payer.permit_key().await;
@@ -334,7 +334,7 @@ impl Drop for Room {
                 stream::iter(uploads).for_each_concurrent(ABANDONS_AT_ONCE, abandon).boxed();
             let returned = async {
                 sleep(delay).await;
-                turn.give_back(&pass).await;
+                reservation.give_back(&pass).await;
             };
             futures::join!(returned, abandoned);
         };

@@ -44,7 +44,7 @@ pub(super) struct Source<'a> {
     /// The loads made so far, of all levels.
     loads: usize,
     /// The stacks that the draft's size calls for.
-    stacks_promised: usize,
+    stacks_expected: usize,
     /// This publish's share of the loads that may be read ahead.
     ahead: OwnedSemaphorePermit,
 }
@@ -59,7 +59,7 @@ struct Input<'a> {
 }
 
 /// The ciphertext for one stack.
-pub(super) struct Load {
+pub(super) struct StackLoad {
     pub(super) bytes: Bytes,
     /// Roughly how much content it stands for. The credits add up to the exact size.
     pub(super) credit: u64,
@@ -74,7 +74,7 @@ impl<'a> Source<'a> {
         let (host, running) = (publisher.carrier.host(), publisher.running.clone());
         let place = Some(acquire(&running, 1).await);
         let mut input = Input { reader, chunk: Vec::new(), running, place };
-        let stacks_promised = draft.stripes_min() as usize;
+        let stacks_expected = draft.stripes_min() as usize;
         let first = input.read_chunk().await?;
         let (log, salt) = Log::open(host, draft.checkpoint, &first).await?;
         let mut source = Self {
@@ -86,7 +86,7 @@ impl<'a> Source<'a> {
             chunks: acquire(&publisher.chunks, 0).await,
             uncredited: 0,
             loads: 0,
-            stacks_promised,
+            stacks_expected,
             ahead: acquire(&publisher.loads_ahead, 0).await,
         };
         source.take_in(first).await?;
@@ -95,7 +95,7 @@ impl<'a> Source<'a> {
 
     /// The publish has at least this many stacks, with its root.
     pub(super) fn stacks_min(&self) -> usize {
-        self.stacks_promised.max(self.loads + 1)
+        self.stacks_expected.max(self.loads + 1)
     }
 
     /// Learns enough of the size to ask for room. For a large file that depends on how much is free.
@@ -107,7 +107,7 @@ impl<'a> Source<'a> {
         self.look_ahead(GLANCE).await?;
         if let Some(bill) = bill {
             bill.ensure(self.stacks_min()).await?;
-            if bill.is_within(LOADS_AHEAD_MAX) {
+            if bill.is_exceeded_by(LOADS_AHEAD_MAX) {
                 self.look_ahead(LONG_LOOK).await?;
                 bill.ensure(self.stacks_min()).await?;
             }
@@ -135,7 +135,7 @@ impl<'a> Source<'a> {
     }
 
     /// The next load of the current level.
-    pub(super) async fn next(&mut self) -> Result<Option<Load>, PublishError> {
+    pub(super) async fn next(&mut self) -> Result<Option<StackLoad>, PublishError> {
         while self.ready.is_empty() && !self.level_ended {
             let chunk = self.input.read_chunk().await?;
             self.take_in(chunk).await?;
@@ -144,7 +144,7 @@ impl<'a> Source<'a> {
         drop(self.ahead.split(self.ahead.num_permits().saturating_sub(self.ready.len())));
         // One stack's worth is always held back for the root.
         let shares = self.ready.len() as u64 + 2;
-        Ok(Some(Load { bytes, credit: self.credit(shares) }))
+        Ok(Some(StackLoad { bytes, credit: self.credit(shares) }))
     }
 
     /// Indexes the level that `stacks` hold. Gives the root and its credit if that was the last.

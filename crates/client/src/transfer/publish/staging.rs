@@ -15,7 +15,7 @@ use super::{
     receipts::Upload,
     resume::{self, Resume},
     room::Room,
-    source::{Load, Source},
+    source::{Source, StackLoad},
     work::Bill,
 };
 use crate::transfer::{memory::acquire, progress::Progress, session::Session};
@@ -102,7 +102,7 @@ impl<'a> Staging<'a> {
             stripes.extend(stacks.iter().flat_map(Stack::stripes));
             if let Some((root, credit)) = source.climb(stacks).await {
                 let (pair, place) = for_root.expect("the first level ends with the root's pair");
-                let load = Load { bytes: root.load.clone(), credit };
+                let load = StackLoad { bytes: root.load.clone(), credit };
                 let stack = match self.resume_or_make(load, Some(pair), place).await? {
                     Stacked::Made(made) => send(&mut uploads, made).await,
                     Stacked::Resumed(stack) => stack,
@@ -150,7 +150,7 @@ impl<'a> Staging<'a> {
 
     async fn prepare(
         &self,
-        load: Option<Load>,
+        load: Option<StackLoad>,
         place: OwnedSemaphorePermit,
     ) -> Result<Prepared, PublishError> {
         let Some(load) = load else {
@@ -162,7 +162,7 @@ impl<'a> Staging<'a> {
     /// `pair` is randomizers that are at hand, for a load that no earlier run has made a stack for.
     async fn resume_or_make(
         &self,
-        load: Load,
+        load: StackLoad,
         mut pair: Option<Pair>,
         place: OwnedSemaphorePermit,
     ) -> Result<Stacked, PublishError> {
@@ -188,7 +188,7 @@ impl<'a> Staging<'a> {
 
     async fn make(
         &self,
-        load: Load,
+        load: StackLoad,
         [first, second]: Pair,
         mark: Mark,
         place: OwnedSemaphorePermit,

@@ -167,8 +167,8 @@ impl Bill<'_> {
     }
 
     /// Whether this many more stripes than are known of would pass the allowance.
-    pub(super) fn is_within(&self, stripes: usize) -> bool {
-        self.budget.is_within(stripes)
+    pub(super) fn is_exceeded_by(&self, stripes: usize) -> bool {
+        self.budget.is_exceeded_by(stripes)
     }
 
     /// Counts a token that the publish has just spent.

@@ -10,29 +10,29 @@ use tokio::time::Instant;
 
 use crate::expiring::Expiring;
 
-/// How long a sender has to deliver a block that it claimed.
-const CLAIM_FOR: Duration = Duration::from_secs(8);
-/// A peer that did not deliver gets no claim for this long, so it cannot keep others from sending.
+/// How long a sender has to deliver a block that it asked to send.
+const LEAVE_FOR: Duration = Duration::from_secs(8);
+/// A peer that did not deliver gets no leave for this long, so it cannot keep others from sending.
 const BARRED_FOR: Duration = Duration::from_secs(600);
-const PEER_CLAIMS_MAX: usize = 64;
-const CLAIMS_MAX: usize = 16_384;
+const PEER_OPEN_MAX: usize = 64;
+const OPEN_MAX: usize = 16_384;
 
-/// The open claims at one holder.
-pub struct Claims {
+/// The open write-backs at one holder.
+pub struct WriteBacks {
     open: BTreeMap<u64, (ServerId, Instant)>,
-    /// Every claim of the last [`CLAIM_FOR`], oldest first.
+    /// Every leave of the last [`LEAVE_FOR`], oldest first.
     granted: VecDeque<(Instant, ServerId, u64)>,
     granted_to: BTreeMap<ServerId, usize>,
     barred: Expiring<ServerId, ()>,
 }
 
-impl Claims {
+impl WriteBacks {
     pub fn new() -> Self {
         Self {
             open: BTreeMap::new(),
             granted: VecDeque::new(),
             granted_to: BTreeMap::new(),
-            barred: Expiring::new(CLAIMS_MAX, BARRED_FOR),
+            barred: Expiring::new(OPEN_MAX, BARRED_FOR),
         }
     }
 
@@ -42,8 +42,8 @@ impl Claims {
         self.expire(now);
         let is_granted = !self.open.contains_key(&position)
             && self.barred.get(&peer).is_none()
-            && self.granted_to.get(&peer).is_none_or(|count| *count < PEER_CLAIMS_MAX)
-            && self.granted.len() < CLAIMS_MAX;
+            && self.granted_to.get(&peer).is_none_or(|count| *count < PEER_OPEN_MAX)
+            && self.granted.len() < OPEN_MAX;
         if is_granted {
             self.open.insert(position, (peer, now));
             self.granted.push_back((now, peer, position));
@@ -59,7 +59,7 @@ impl Claims {
 
     fn expire(&mut self, now: Instant) {
         while let Some((at, peer, position)) =
-            self.granted.pop_front_if(|(at, ..)| *at + CLAIM_FOR <= now)
+            self.granted.pop_front_if(|(at, ..)| *at + LEAVE_FOR <= now)
         {
             let count = self.granted_to.remove(&peer).unwrap_or(1) - 1;
             self.granted_to.extend((count > 0).then_some((peer, count)));
@@ -79,13 +79,13 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_peer_has_a_share_of_the_claims_and_loses_it_by_not_sending() {
+    async fn a_peer_has_a_share_of_the_write_backs_and_loses_it_by_not_sending() {
         let [idle, honest] = [1, 2].map(|id| ServerId(PublicKey([id; 32])));
-        let mut claims = Claims::new();
-        assert_eq!((0..1000).filter(|at| claims.grant(idle, *at)).count(), PEER_CLAIMS_MAX);
-        assert!(!claims.grant(honest, 0) && claims.grant(honest, 999));
-        claims.settle(999);
-        advance(CLAIM_FOR).await;
-        assert!(!claims.grant(idle, 0) && claims.grant(honest, 0));
+        let mut write_backs = WriteBacks::new();
+        assert_eq!((0..1000).filter(|at| write_backs.grant(idle, *at)).count(), PEER_OPEN_MAX);
+        assert!(!write_backs.grant(honest, 0) && write_backs.grant(honest, 999));
+        write_backs.settle(999);
+        advance(LEAVE_FOR).await;
+        assert!(!write_backs.grant(idle, 0) && write_backs.grant(honest, 0));
     }
 }

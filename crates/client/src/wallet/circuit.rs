@@ -22,14 +22,14 @@ const CIRCUITS_MAX: usize = 4;
 /// A question, the steward that it is for, and the channel that reads the answer.
 pub(super) type Message = (ServerId, (Draw, Channel));
 
-pub(super) struct Line {
+pub(super) struct DrawCircuit {
     carrier: Carrier,
     circuit: Option<Flow>,
 }
 
 struct CircuitEnded;
 
-impl Line {
+impl DrawCircuit {
     pub(super) fn new(carrier: Carrier) -> Self {
         Self { carrier, circuit: None }
     }

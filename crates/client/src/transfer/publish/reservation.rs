@@ -5,7 +5,7 @@
 
 use shelf_format::Pass;
 use shelf_net::{
-    errand::{Errand, ROOM_PROMISED_FOR, RoomAnswer, RoomRequest},
+    errand::{Errand, ROOM_RESERVED_FOR, RoomAnswer, RoomRequest},
     wire,
 };
 use tokio::time::{Instant, timeout};
@@ -13,16 +13,16 @@ use tokio::time::{Instant, timeout};
 use crate::carrier::{Carrier, Failure, Flow, Route};
 
 #[derive(Default)]
-pub(super) struct Turn {
+pub(super) struct Reservation {
     /// The latest request, and the flow that keeps to its circuit.
     asked: Option<(Flow, RoomRequest)>,
-    /// The stripes that were last promised, and when.
-    promised: Option<(u32, Instant)>,
-    /// Whether that promise was made to a ticket whose circuit has ended.
+    /// The stripes that were last reserved, and when.
+    reserved: Option<(u32, Instant)>,
+    /// Whether that reservation was made for a ticket whose circuit has ended.
     has_moved: bool,
 }
 
-impl Turn {
+impl Reservation {
     /// Asks for `stripes` in all. False if others came first. The line only settles who goes
     /// first, so a courier that does not answer stops no publish.
     pub(super) async fn take(&mut self, carrier: &Carrier, pass: &Pass, stripes: u32) -> bool {
@@ -34,10 +34,10 @@ impl Turn {
         self.send(pass, stripes).await
     }
 
-    /// Keeps the promise alive, if there is one.
+    /// Keeps the reservation alive, if there is one.
     pub(super) async fn renew(&mut self, pass: &Pass) {
-        if self.promised() > 0 {
-            self.send(pass, self.promised()).await;
+        if self.reserved() > 0 {
+            self.send(pass, self.reserved()).await;
         }
     }
 
@@ -46,23 +46,23 @@ impl Turn {
     }
 
     /// The stripes that are kept for this publish now.
-    pub(super) fn promised(&self) -> u32 {
-        self.promised.filter(|(_, at)| at.elapsed() < ROOM_PROMISED_FOR).map_or(0, |it| it.0)
+    pub(super) fn reserved(&self) -> u32 {
+        self.reserved.filter(|(_, at)| at.elapsed() < ROOM_RESERVED_FOR).map_or(0, |it| it.0)
     }
 
     async fn send(&mut self, pass: &Pass, stripes: u32) -> bool {
         let Some((flow, request)) = &mut self.asked else { return true };
         *request = RoomRequest { serial: request.serial + 1, stripes, ..*request };
         let answer = flow.call(Errand::room(*request, pass), Route::Any);
-        match timeout(ROOM_PROMISED_FOR, answer).await {
+        match timeout(ROOM_RESERVED_FOR, answer).await {
             Ok(Ok(answer)) => match wire::decode(&answer.bytes) {
-                Ok(RoomAnswer::Promised) => {
-                    (self.promised, self.has_moved) = (Some((stripes, Instant::now())), false);
+                Ok(RoomAnswer::Reserved) => {
+                    (self.reserved, self.has_moved) = (Some((stripes, Instant::now())), false);
                 }
-                // The old ticket's promise still stands, and is ours.
-                Ok(RoomAnswer::Taken) if self.has_moved && self.promised() >= stripes => {}
+                // The old ticket's reservation still stands, and is ours.
+                Ok(RoomAnswer::Taken) if self.has_moved && self.reserved() >= stripes => {}
                 Ok(RoomAnswer::Taken) => {
-                    self.promised = None;
+                    self.reserved = None;
                     return false;
                 }
                 Ok(RoomAnswer::Plenty) | Err(_) => {}

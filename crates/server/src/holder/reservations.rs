@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use shelf_net::errand::{ROOM_PROMISED_FOR, Refusal, RoomRequest};
+use shelf_net::errand::{ROOM_RESERVED_FOR, Refusal, RoomRequest};
 
 use crate::expiring::Expiring;
 
@@ -15,35 +15,35 @@ const SERIALS_FOR: Duration = Duration::from_secs(24 * 3600);
 
 type Ticket = [u8; 16];
 
-/// The stripes that each running publish was promised.
-pub struct Promises {
-    promised: Expiring<Ticket, u32>,
-    /// The latest granted request of each ticket, so that no replay keeps a promise alive.
+/// The stripes that are reserved for each running publish.
+pub struct Reservations {
+    reserved: Expiring<Ticket, u32>,
+    /// The latest granted request of each ticket, so that no replay keeps a reservation alive.
     serials: Expiring<Ticket, u32>,
 }
 
-impl Promises {
+impl Reservations {
     pub fn new() -> Self {
         Self {
-            promised: Expiring::new(TICKETS_MAX, ROOM_PROMISED_FOR),
+            reserved: Expiring::new(TICKETS_MAX, ROOM_RESERVED_FOR),
             serials: Expiring::new(SERIALS_MAX, SERIALS_FOR),
         }
     }
 
-    /// Grants a request that fits in `room` beside the other promises. A promise is never cut
-    /// back, but a publish that is refused more loses all, so that the next one can grow.
+    /// Grants a request that fits in `room` beside the other reservations. A reservation is never
+    /// cut back, but a publish that is refused more loses all, so that the next one can grow.
     pub fn grant(&mut self, request: RoomRequest, room: u32) -> Result<(), Refusal> {
         let RoomRequest { ticket, serial, stripes } = request;
         if self.serials.get(&ticket).is_some_and(|latest| serial <= *latest) {
             return Err(Refusal::Busy);
         }
-        let before = self.promised.remove(&ticket).unwrap_or(0);
-        let others: u64 = self.promised.oldest_first().map(|(_, it)| u64::from(*it)).sum();
+        let before = self.reserved.remove(&ticket).unwrap_or(0);
+        let others: u64 = self.reserved.oldest_first().map(|(_, it)| u64::from(*it)).sum();
         if stripes > before && others + u64::from(stripes) > room.into() {
             return Err(Refusal::Full);
         }
         self.serials.insert(ticket, serial);
-        self.promised.insert(ticket, stripes);
+        self.reserved.insert(ticket, stripes);
         Ok(())
     }
 }
@@ -55,16 +55,16 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn room_is_promised_once_and_comes_back() {
-        let mut promises = Promises::new();
+    async fn room_is_reserved_once_and_comes_back() {
+        let mut reservations = Reservations::new();
         let mut ask = |ticket, serial, stripes, room| {
-            promises.grant(RoomRequest { ticket: [ticket; 16], serial, stripes }, room)
+            reservations.grant(RoomRequest { ticket: [ticket; 16], serial, stripes }, room)
         };
         assert_eq!([ask(1, 0, 6, 10), ask(2, 0, 6, 10)], [Ok(()), Err(Refusal::Full)]);
         assert_eq!([ask(2, 1, 4, 10), ask(1, 1, 6, 0)], [Ok(()), Ok(())]);
         assert_eq!([ask(2, 2, 5, 10), ask(1, 2, 10, 10)], [Err(Refusal::Full), Ok(())]);
 
-        advance(ROOM_PROMISED_FOR).await;
+        advance(ROOM_RESERVED_FOR).await;
         assert_eq!([ask(1, 2, 10, 10), ask(3, 0, 10, 10)], [Err(Refusal::Busy), Ok(())]);
         assert_eq!([ask(3, 1, 0, 10), ask(4, 0, 10, 10)], [Ok(()), Ok(())]);
     }

@@ -33,7 +33,7 @@ pub fn release_period(grace: Duration) -> Duration {
 }
 
 /// What awaits the next release, and the *fresh* stripes: those that only one file uses.
-pub struct Offers {
+pub struct Randomizers {
     /// The copies saved since the last release.
     recent: BTreeSet<u64>,
     /// The new stripes among them that this holder keeps track of.
@@ -47,7 +47,7 @@ struct Lease {
     offers: usize,
 }
 
-impl Offers {
+impl Randomizers {
     pub fn new() -> Self {
         let fresh = Expiring::new(FRESH_MAX, FRESH_FOR);
         Self { recent: BTreeSet::new(), sealed: Vec::new(), next_release: None, fresh }
@@ -107,8 +107,12 @@ impl Holder {
 
     /// Fresh stripes first, then a uniform choice, so that no stripe is reused for being popular.
     /// It reads the disk.
-    pub(super) fn choose_offers(&self, count: usize, mut rng: StdRng) -> Vec<(StripeName, bool)> {
-        let fresh = self.offers.lock().lease(count);
+    pub(super) fn choose_randomizers(
+        &self,
+        count: usize,
+        mut rng: StdRng,
+    ) -> Vec<(StripeName, bool)> {
+        let fresh = self.randomizers.lock().lease(count);
         let mut offers: Vec<_> = fresh.into_iter().map(|stripe| (stripe, true)).collect();
         let draws = std::iter::repeat_with(|| self.store.random_position(&mut rng));
         let draws: Vec<u64> = draws.take(count * DRAWS_PER_OFFER).flatten().collect();
@@ -120,9 +124,10 @@ impl Holder {
         });
         // A network's first seeds are offered at once, or its first publish would have to wait.
         let unsaved = self.unsaved.lock().len();
-        let is_new = self.store.len() <= unsaved + self.offers.lock().recent.len() + COLUMNS;
-        let may_offer =
-            |at: &u64| !self.is_unsaved(*at) && (is_new || !self.offers.lock().recent.contains(at));
+        let is_new = self.store.len() <= unsaved + self.randomizers.lock().recent.len() + COLUMNS;
+        let may_offer = |at: &u64| {
+            !self.is_unsaved(*at) && (is_new || !self.randomizers.lock().recent.contains(at))
+        };
         let allowed = draws.iter().copied().chain(neighbours).filter(may_offer);
         for position in allowed.take(count * DRAWS_PER_OFFER) {
             if offers.len() == count {
@@ -149,21 +154,21 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_stripe_is_fresh_from_its_release_until_a_file_reuses_it() {
-        let mut offers = Offers::new();
-        offers.note_saved(7, Some(STRIPE), MINUTE);
+        let mut randomizers = Randomizers::new();
+        randomizers.note_saved(7, Some(STRIPE), MINUTE);
         advance(MINUTE / 2).await;
-        offers.note_saved(8, None, MINUTE);
-        assert!(offers.lease(1).is_empty() && offers.recent.len() == 2);
+        randomizers.note_saved(8, None, MINUTE);
+        assert!(randomizers.lease(1).is_empty() && randomizers.recent.len() == 2);
 
         advance(MINUTE / 2).await;
-        offers.note_use(&STRIPE);
-        assert_eq!(offers.lease(2), [STRIPE]);
-        assert!(offers.lease(1).is_empty() && offers.recent.is_empty());
+        randomizers.note_use(&STRIPE);
+        assert_eq!(randomizers.lease(2), [STRIPE]);
+        assert!(randomizers.lease(1).is_empty() && randomizers.recent.is_empty());
 
         advance(LEASES[0]).await;
-        assert_eq!(offers.lease(1), [STRIPE]);
-        offers.note_use(&STRIPE);
+        assert_eq!(randomizers.lease(1), [STRIPE]);
+        randomizers.note_use(&STRIPE);
         advance(LEASES[1]).await;
-        assert!(offers.lease(1).is_empty());
+        assert!(randomizers.lease(1).is_empty());
     }
 }
