@@ -42,3 +42,13 @@ but each wrong guess costs up to a second. Linearized copies of two files needed
 
 My first decompression bomb lacked its end marks, and came back as a clean blank page: hayro skips content that does not
 unpack, with no warning. The page now says when that happens.
+
+## With a fast start
+
+The lane is then no limit, and the round trips are. A wrong guess costs 37 ms, so the first round also fetches nine pieces from each end of the file.
+`page.py time` behind `wide_area` (80 ms), 14 manuals of 2 to 10 MB, one look at each, both builds side by side at a load of 30:
+
+| | Median | Range |
+|---|---|---|
+| Only what the worker asks for | 6.4 s | 4.3 to 10.0 s |
+| Both ends first | 3.3 s | 1.9 to 6.8 s |

@@ -14,6 +14,7 @@ import traceback
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 
 from browsing import (
@@ -32,7 +33,7 @@ from browsing.desk import MEGABYTE, Case, Desk, Suite
 from browsing.line import line
 from browsing.samples import page_saying, pdf
 from selenium.common.exceptions import WebDriverException
-from testnet import CommandError, Network, network
+from testnet import CommandError, Network, in_parallel, network
 
 BROWSERS = ["chromium", "firefox"]
 # The longest come first.
@@ -115,11 +116,16 @@ def time_all(arguments: argparse.Namespace) -> None:
     with (
         network(12, "--capacity", "192MiB") as net,
         desks(
-            net, net.client("newsroom").home, arguments.browser or "chromium"
+            net,
+            (publisher := net.client("newsroom")).home,
+            arguments.browser or "chromium",
         ) as new_desk,
     ):
         if arguments.pdfs:
-            return waits.of_pdfs(new_desk("reader"), arguments.pdfs)
+            publish = partial(publisher.run, "publish", "--yes")
+            keys = [it.strip() for it in in_parallel(publish, arguments.pdfs)]
+            desk = new_desk("reader", starts_fast=not arguments.steady)
+            return waits.of_pdfs(desk, dict(zip(arguments.pdfs, keys, strict=True)))
         waits.of_file(new_desk("reader"), 10_000)
         waits.of_file(desk := new_desk("newsroom"), 100 * MEGABYTE)
         waits.of_folder(desk, 100_000)
@@ -182,8 +188,10 @@ def main() -> None:
     task("check", check, "every feature and guard").add_argument(
         "only", nargs="?", default="", help="a part of a case's name"
     )
-    task("time", time_all, "waits, or only the first pages of some PDFs").add_argument(
-        "pdfs", nargs="*", type=Path
+    timing = task("time", time_all, "waits, or only the first pages of some PDFs")
+    timing.add_argument("pdfs", nargs="*", type=Path)
+    timing.add_argument(
+        "--steady", action="store_true", help="open them without a fast start"
     )
     task("shoot", shoot, "screenshots").add_argument("folder", type=Path)
     arguments = parser.parse_args()

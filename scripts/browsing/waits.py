@@ -68,12 +68,11 @@ def of_folder(desk: Desk, count: int) -> None:
     report("search", [search(f"/{count - back}.txt") for back in (1, 2, 3)])
 
 
-def of_pdfs(desk: Desk, paths: list[Path]) -> None:
+def of_pdfs(desk: Desk, keys: dict[Path, str]) -> None:
+    """Opens each once, so that a dozen fit in one fast start."""
     print(f"from pasting the key to the first page, on {desk.tab.text('#lane')}")
-    medians = []
-    for path in paths:
-        key = desk.publish(path)
-        seconds = [look_up(desk, key, "#viewer canvas") for _ in range(3)]
-        report(f"{path.name[:24]}, {path.stat().st_size / 1e6:.1f} MB", seconds)
-        medians.append(statistics.median(seconds))
-    report("all", medians)
+    seconds = []
+    for path, key in keys.items():
+        seconds.append(look_up(desk, key, "#viewer canvas"))
+        report(f"{path.name[:24]}, {path.stat().st_size / 1e6:.1f} MB", seconds[-1:])
+    report("all", seconds)

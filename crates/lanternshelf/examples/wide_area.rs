@@ -88,6 +88,11 @@ fn carry(mut queue: File, args: Args, line_free_at: Arc<Mutex<Instant>>) -> Resu
         while let Ok(length) = queue.read(&mut buffer) {
             let (packet, now) = (&buffer[..length], Instant::now());
             let is_for_client = packet[OFFLOAD_HEADER_BYTES + 16..].starts_with(&CLIENTS);
+            // A browser and the client's page are on one machine.
+            if is_for_client && packet[OFFLOAD_HEADER_BYTES + 12..].starts_with(&CLIENTS) {
+                let _ = queue.write(packet);
+                continue;
+            }
             let (way, leaves_at) = match args.line_mbit.filter(|_| is_for_client) {
                 None => (&direct, now),
                 Some(mbit) => {

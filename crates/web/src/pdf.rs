@@ -74,6 +74,10 @@ pub async fn page(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
     let request = Request { file_bytes: file.end - file.start, page: index, width: wanted.width };
     let (mut worker, mut step) = Worker::start(worker_command()?, Task::Draw(request)).await?;
     let mut pieces_left = FETCH_BYTES_MAX / PIECE;
+    if let Some(fast) = site.service.client().carrier().fast_start() {
+        let ends = ends_of(&file, fast.tier.down_rate());
+        site.drawing.pieces(&item, ends).await.map_err(|error| site.refusal(error))?;
+    }
     while let Demand::Fetch(ranges) = step {
         let numbers = pieces_under(&file, &ranges, &mut pieces_left)?;
         let pieces = site.drawing.pieces(&item, numbers).await;
@@ -196,6 +200,13 @@ fn worker_command() -> Result<Command, Error> {
     shelf_confine::worker(WORKER_COMMAND).map_err(|_| Error::NoWorker)
 }
 
+/// The pieces at each end of the PDF at `file` that `rate` brings in a third of a second. Most of what
+/// a first page needs is there, and finding it step by step would take a round trip for each step.
+fn ends_of(file: &Range<u64>, rate: u64) -> BTreeSet<u64> {
+    let (all, count) = (file.start / PIECE..file.end.div_ceil(PIECE), (rate / 3 / PIECE) as usize);
+    all.clone().take(count).chain(all.rev().take(count)).collect()
+}
+
 /// The publication's pieces that hold `ranges` of the PDF at `file`. The worker is not trusted.
 fn pieces_under(
     file: &Range<u64>,
@@ -225,6 +236,13 @@ fn clip((offset, piece): Chunk, file: &Range<u64>) -> Chunk {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_fast_start_guesses_and_only_inside_the_file() {
+        assert_eq!(ends_of(&(PIECE + 1..9 * PIECE), 6 * PIECE), [1, 2, 7, 8].into());
+        assert_eq!(ends_of(&(0..10), 27 * PIECE), [0].into());
+        assert!(ends_of(&(0..9 * PIECE), PIECE / 2).is_empty());
+    }
 
     #[test]
     fn a_worker_gets_only_its_own_file_and_only_so_much() {
