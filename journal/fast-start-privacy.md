@@ -60,6 +60,10 @@ On 12 servers, the feed circuits' handshakes share its links between relays.
 **The third row misses the limit of 0.55.** The publish keeps to the steady lane, but a grant takes the fetch off it. Only strict priority for publishes would remove that,
 and on `reader` an upload would then starve fetches for hours. Making clients with a pass steady would show their guards that they have one.
 
+**It was then closed from the other side.** While a publish or a post runs, fetches keep off the key circuits (`SteadyPace`), so the steady lane is shared as it is without a grant.
+The same game gives 76.2 against 74.4 s to the key, 186 against 182 s to the post, and AUC 0.49 for both. The price is that a reporter's fetches are slow meanwhile, as in 0.3.
+What remains is the control: a reporter who waits for a fetch and only then publishes.
+
 ## Twins and the checker
 
 Two clients with one secret start together. One follows 12 feeds, and keeps fetching, publishing and posting. On `reader` and `pocket`, their bytes are equal in each of 190 seconds,

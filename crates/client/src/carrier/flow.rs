@@ -166,8 +166,10 @@ impl Flow {
 
     /// The couriers of the key circuits that it may use.
     pub fn fast_couriers(&self) -> Vec<ServerId> {
+        let may_use =
+            self.state.reach == Reach::Fastest && !self.carrier.shared.mailbox.is_pace_steady();
         let circuits = self.carrier.fast_circuits().into_iter();
-        circuits.filter(|_| self.state.reach == Reach::Fastest).map(|it| it.courier()).collect()
+        circuits.filter(|_| may_use).map(|it| it.courier()).collect()
     }
 
     /// The XOR of `range` of one column of each stripe.

@@ -46,6 +46,7 @@ use self::{
 pub use self::{
     fast::{FastRecord, FastStart},
     flow::{CircuitHandle, Delivered, Failure, Flow, Route},
+    pipe::SteadyPace,
     status::{Outage, State, Status},
 };
 
@@ -229,6 +230,12 @@ impl Carrier {
     /// so it suits whatever others can see the end of: publishes, posts and draws (R23).
     pub fn flow(&self) -> Flow {
         Flow::new(self.clone(), false, Reach::Steady)
+    }
+
+    /// For as long as a publish or a post runs. If fetches left the steady lane to it only when
+    /// a fast start is granted, a guard could still hurry it by granting one (R23).
+    pub fn steady_pace(&self) -> SteadyPace {
+        self.shared.mailbox.steady_pace()
     }
 
     /// One fetch's share of the fastest circuits that there are.

@@ -88,6 +88,13 @@ pub struct Mailbox {
     events: mpsc::UnboundedSender<Event>,
     backlog_bytes: AtomicUsize,
     serials: AtomicU64,
+    /// Each [`SteadyPace`] holds a clone.
+    steady_paces: Arc<()>,
+}
+
+/// Keeps fetches off a fast start's key circuits until it is dropped.
+pub struct SteadyPace {
+    _count: Arc<()>,
 }
 
 impl Pipe {
@@ -219,9 +226,17 @@ impl Pipes {
 impl Mailbox {
     pub fn new() -> (Arc<Self>, mpsc::UnboundedReceiver<Event>) {
         let (events, inbox) = mpsc::unbounded_channel();
-        let mailbox =
-            Self { events, backlog_bytes: AtomicUsize::new(0), serials: AtomicU64::new(0) };
-        (Arc::new(mailbox), inbox)
+        let (backlog_bytes, serials, steady_paces) = Default::default();
+        (Arc::new(Self { events, backlog_bytes, serials, steady_paces }), inbox)
+    }
+
+    pub fn steady_pace(&self) -> SteadyPace {
+        SteadyPace { _count: self.steady_paces.clone() }
+    }
+
+    /// Whether any [`SteadyPace`] is held.
+    pub fn is_pace_steady(&self) -> bool {
+        Arc::strong_count(&self.steady_paces) > 1
     }
 
     pub fn send(&self, event: Event) {

@@ -113,6 +113,8 @@ fn a_grant_does_not_hurry_a_publish_unless_that_waits_for_a_fetch() {
     };
     let (plain, control) = (gain(Habit::Nothing), gain(Habit::ReadsFirst));
     assert!((0.8..1.25).contains(&plain) && control > 1.5, "{plain} and {control}");
+    let fetching = gain(Habit::Fetches);
+    assert!((0.8..1.25).contains(&fetching), "{fetching}");
 }
 
 #[test]
@@ -124,9 +126,8 @@ fn a_guard_that_grants_at_random_finds_no_publisher_or_poster() {
     }
 }
 
-/// A known leak: a grant moves the fetch off the steady lane, which leaves more to the publish.
 #[test]
 #[ignore = "takes minutes"]
-fn a_reporter_who_fetches_meanwhile_is_found() {
-    assert!(play(Habit::Fetches, 3, 16).iter().all(|auc| *auc > 0.55), "mend the threat model");
+fn nor_one_who_fetches_meanwhile() {
+    assert!(play(Habit::Fetches, 3, 16).iter().all(|auc| *auc <= 0.55));
 }

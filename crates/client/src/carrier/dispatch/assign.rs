@@ -25,6 +25,8 @@ impl Dispatcher {
         if self.queues.is_empty() {
             return;
         }
+        let is_pace_steady = self.mailbox.is_pace_steady();
+        self.circuits.values_mut().for_each(|load| load.is_pace_steady = is_pace_steady);
         let mut turns: Vec<Serial> = self.queues.keys().copied().collect();
         let first = turns.partition_point(|flow| *flow <= self.last_served);
         turns.rotate_left(first);

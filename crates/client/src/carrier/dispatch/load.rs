@@ -28,6 +28,8 @@ const DOUBLINGS_MAX: u32 = 5;
 
 pub struct Load {
     pub pipe: Arc<Pipe>,
+    /// Whether a publish or a post keeps fetches to the steady lane now.
+    pub is_pace_steady: bool,
     lane: Lane,
     sent: BTreeMap<MessageId, Sent>,
     sent_count: u64,
@@ -101,6 +103,7 @@ pub struct Sent {
 impl Load {
     pub fn new(pipe: Arc<Pipe>) -> Self {
         Self {
+            is_pace_steady: false,
             lane: pipe.lane,
             pipe,
             sent: BTreeMap::new(),
@@ -133,7 +136,8 @@ impl Load {
         let is_in_reach = match (flow.reach, self.pipe.role) {
             (Reach::Only(circuit), _) => circuit == self.pipe.serial,
             (_, CircuitRole::LongLived | CircuitRole::ShortLived)
-            | (Reach::Fastest, CircuitRole::Keys | CircuitRole::Relief) => true,
+            | (Reach::Fastest, CircuitRole::Relief) => true,
+            (Reach::Fastest, CircuitRole::Keys) => !self.is_pace_steady,
             _ => false,
         };
         is_in_reach && self.pipe.owner.get().is_none_or(|owner| *owner == flow.serial)

@@ -112,7 +112,7 @@ impl Dispatcher {
                     pipe.owner.get_or_init(|| flow);
                     let _ = reply.send(pipe.serial);
                 }
-                if pipe.role == CircuitRole::Keys {
+                if pipe.role == CircuitRole::Keys && !self.mailbox.is_pace_steady() {
                     let is_slower = |load: &&mut Load| load.rate() < pipe.lane.down_rate();
                     let slower = self.circuits.values_mut().filter(is_slower);
                     let reads = slower.flat_map(Load::take_fast_reads).collect();

@@ -71,7 +71,8 @@ impl Carrier {
 
     /// File bytes a second that a fetch can get now.
     pub fn down_rate(&self) -> u64 {
-        self.rate_with(self.fast_start().map(|it| it.tier))
+        let usable = self.fast_start().filter(|_| !self.shared.mailbox.is_pace_steady());
+        self.rate_with(usable.map(|it| it.tier))
     }
 
     /// The most that [`Self::down_rate`] can be.

@@ -143,6 +143,7 @@ impl Poster {
         may_stand_out: bool,
     ) -> Result<Posted, PostError> {
         let client = self.client.standing_out(may_stand_out);
+        let _pace = client.carrier().steady_pace();
         let (mut attempts, newest) = Attempts::begin(&client, secret, &posts).await?;
         if attempts.find_own().is_none() {
             attempts.pay(newest.as_ref()).await?;

@@ -20,6 +20,7 @@ use super::{
     tickets::Ticket,
 };
 use crate::{
+    carrier::SteadyPace,
     transfer::{progress::Progress, session::Session},
     wallet::{Budget, WalletError},
 };
@@ -41,6 +42,7 @@ pub struct Work {
     budget: Option<Budget>,
     spent: AtomicU32,
     tickets: Mutex<BTreeSet<Ticket>>,
+    _pace: SteadyPace,
 }
 
 /// What one run of a publish owes to the budget of its work.
@@ -58,6 +60,7 @@ impl Work {
         plan: &Plan,
         may_stand_out: bool,
     ) -> Result<Self, PublishError> {
+        let _pace = publisher.carrier.steady_pace();
         publisher.check_pass().await?;
         let mut budget = None;
         if let Some(wallet) = publisher.payer.wallet() {
@@ -66,7 +69,14 @@ impl Work {
             budget.insert(Budget::new(wallet.clone(), may_stand_out)).ensure(due as usize).await?;
         }
         let payer = publisher.payer.standing_out(may_stand_out);
-        Ok(Self { publisher, payer, budget, spent: AtomicU32::new(0), tickets: Mutex::default() })
+        Ok(Self {
+            publisher,
+            payer,
+            budget,
+            spent: AtomicU32::new(0),
+            tickets: Mutex::default(),
+            _pace,
+        })
     }
 
     /// Returns a key only once every block has its receipts (P1).
