@@ -52,7 +52,7 @@ enum Command {
 #[derive(clap::Args)]
 struct Founding {
     dir: PathBuf,
-    /// Every machine's address, in the same order on all of them
+    /// Every machine's address, in the same order on all of them. One listed twice gets two shares
     #[arg(required = true)]
     machines: Vec<IpAddr>,
     /// This machine's place in that list. Leave it out on a machine for clients
@@ -168,7 +168,7 @@ impl Founding {
         };
         let each = self.servers_each;
         let servers: Vec<_> = (0..self.machines.len() * each)
-            .map(|index| node("server", index, index / each, STEWARDS + index % each))
+            .map(|index| node("server", index, index / each, STEWARDS + index))
             .collect();
         let stewards: Vec<_> = (0..STEWARDS)
             .map(|index| node("steward", index, index % self.machines.len(), index))
@@ -197,7 +197,9 @@ impl Founding {
             files::write_public(&path.with_extension("id"), pass.key().reporter_id())?;
         }
 
-        let is_here = |(_, (machine, ..)): &(_, &(usize, _, _))| Some(*machine) == self.place;
+        let here = self.place.map(|place| self.machines[place]);
+        let is_here =
+            |(_, (machine, ..)): &(_, &(usize, _, _))| Some(self.machines[*machine]) == here;
         for (index, (_, contact, key)) in servers.iter().enumerate().filter(is_here) {
             let capacity = (members[index].house != House::Guard).then_some(self.capacity.0);
             let mut settings = volunteer::Settings::new(contact.address, capacity);
