@@ -29,7 +29,8 @@ Each file records one decision: the problem, the options with their numbers, and
 - [tail](tail.md): What the slowest 1% of fetches wait for.
 - [hedging](hedging.md): When a courier gives up on a holder.
 - [fair-guards](fair-guards.md): Share a full guard between addresses.
-- [uneven-fleet](uneven-fleet.md): Spread clients by bandwidth, with room for a failure.
+- [uneven-fleet](uneven-fleet.md): Spread clients and reads by bandwidth, with room for a failure.
+- [large-store](large-store.md): A real store of 545,000 blocks, through a loss and a crash.
 - [crowds](crowds.md): Admit a crowd that arrives at once.
 - [cost-per-reader](cost-per-reader.md): Cut what an idle reader costs.
 - [read-cost](read-cost.md): Cut what a busy reader costs.

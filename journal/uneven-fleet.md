@@ -23,3 +23,31 @@ tenth down. Everyone kept a circuit in each row.
 
 Six different middles out of ten cannot follow such weights, so small ones fill. The timer then gave up a working circuit for one that was refused.
 The same test showed that a fast lane lost a circuit at its next change whenever its guard had become three quarters full.
+
+## On real processes
+
+The simulator's test had only held links. `scripts/uneven.py` adds fetches, a visitor every two seconds who asks for a new megabyte, two reporters and two publishers of 2 MB files.
+It has 30 servers, whose `bandwidth` runs from 4.4 to 88 Mbit/s. That setting is the only limit: no port is shaped. Disks are as far apart, and the second slowest holder of each house has its largest.
+Each column is one run under `wide_area`, on an 8-core AMD EPYC virtual machine. Every byte was right, and nothing failed.
+
+| Seconds, 50% full / 80% full | Even fleet | Uneven, before | With all three changes |
+|---|---|---|---|
+| Added wait, median | 0.69 / 0.69 | 3.7 / 2.0 | 0.73 / 0.76 |
+| Added wait, p99 | 1.02 / 1.12 | 29 / 11 | 1.19 / 2.08 |
+| A visitor's megabyte, median | 4.4 / 21 | 11 / 22 | 2.4 / 5.2 |
+| Publishing 2 MB, median | 12 / 14 | 56 / 23 | 11 / 9.8 |
+| Receipts from fallbacks, in the whole run | 0 | 2,002 | 5 |
+| Most readers in the state "busy" at once | 0 / 8 | 3 / 11 | 3 / 7 |
+
+The first two columns already have the first change below. An earlier run without it, which was fuller than I meant, also failed both publishes.
+
+1. **Uploads pass by couriers under 10.4 Mbit/s**, which cannot send 72 copies within an errand's 8 s, and such a courier does not keep the long-lived circuit. In the simulator, with half
+   the couriers that slow, a 4 MB publish took 46 s with 31 refused stores. Steering uploads alone, with a short life for that circuit, gave 40 s and 19: both circuits had started on slow couriers.
+   Building the better paths first changed nothing, since the first to answer runs. An immediate swap gave 24 s and none. Its price is that a guard can tell, from the early change, that the old courier was a slow one.
+   A network with only such couriers still cannot publish.
+2. **Holders are asked in proportion to bandwidth for each ring point.** This was the cause of the collapse, and I had expected the couriers. A holder that may send 230 KB/s had a seventh of the copies, and was
+   asked first for a third of the reads of those. Its queue made it look deaf to writers too. Its price is that a holder with much bandwidth sees up to three times as many requests for its blocks.
+3. **Short requests pass queued blocks** in a server's throttle, at up to half its rate. Replies do not, or a cache hit would come sooner than a load.
+
+**Still missed.** Readers who met a full guard were in the state "busy" for a moment, from 50% on, where a `desk` takes most of a small guard. All were served within 5.3 s of their start.
+The first who never got in came at 86 to 87%. A block whose three holders are all slow stays slow.
