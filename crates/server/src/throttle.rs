@@ -26,8 +26,6 @@ const TURN_BYTES: usize = 16 * 1024;
 /// What TLS adds to each write, and its handshake to each connection.
 const RECORD_BYTES: usize = 22;
 const HANDSHAKE_BYTES: usize = 2048;
-/// A write of requests up to this size passes those that wait for their turns.
-const SHORT_BYTES: usize = 2048;
 /// Unused credit is kept for this long.
 const BURST: Duration = Duration::from_millis(100);
 
@@ -37,35 +35,17 @@ pub struct Throttle(Option<Arc<RateCap>>);
 
 struct RateCap {
     bucket: Mutex<TokenBucket>,
-    /// Half the rate, for short requests that go out of turn. `bucket` is charged for them too.
-    out_of_turn: Mutex<TokenBucket>,
     /// Bytes that [`Throttle::pay_ahead`] has paid for, and that no stream has sent yet.
     prepaid: Mutex<usize>,
     /// Those who pay ahead share one place among the streams, so they delay a reply little.
     payers: tokio::sync::Mutex<()>,
 }
 
-/// Which of a stream's writes wait for their turn.
-#[derive(Clone, Copy, PartialEq)]
-enum Waits {
-    /// For replies. A short one must take as long as a block's start, or it would show a cache hit (R10).
-    All,
-    /// For requests, so that a courier's reads do not wait behind the blocks that it serves as a holder.
-    Long,
-    None,
-}
-
 impl Throttle {
     pub fn new(bytes_per_second: Option<u64>) -> Self {
         Self(bytes_per_second.map(|rate| {
-            let [bucket, out_of_turn] =
-                [rate, rate / 2].map(|it| Mutex::new(TokenBucket::new(it, BURST, Instant::now())));
-            Arc::new(RateCap {
-                bucket,
-                out_of_turn,
-                prepaid: Mutex::new(0),
-                payers: Default::default(),
-            })
+            let bucket = Mutex::new(TokenBucket::new(rate, BURST, Instant::now()));
+            Arc::new(RateCap { bucket, prepaid: Mutex::new(0), payers: Default::default() })
         }))
     }
 
@@ -92,12 +72,12 @@ impl Throttle {
     }
 
     pub fn stream(&self, stream: Box<dyn Stream>) -> Box<dyn Stream> {
-        self.wrap(stream, Waits::All)
+        self.wrap(stream, true)
     }
 
     /// A stream that never waits. What it sends holds the others back instead.
     pub fn urgent_stream(&self, stream: Box<dyn Stream>) -> Box<dyn Stream> {
-        self.wrap(stream, Waits::None)
+        self.wrap(stream, false)
     }
 
     /// The same host, with every connection that it dials under this limit.
@@ -105,7 +85,7 @@ impl Throttle {
         Host::new(Arc::new(ThrottledPlatform { host: host.clone(), throttle: self.clone() }))
     }
 
-    fn wrap(&self, stream: Box<dyn Stream>, waits: Waits) -> Box<dyn Stream> {
+    fn wrap(&self, stream: Box<dyn Stream>, waits: bool) -> Box<dyn Stream> {
         let Some(cap) = self.0.clone() else { return stream };
         Box::new(Throttled {
             stream,
@@ -120,17 +100,6 @@ impl Throttle {
 }
 
 impl RateCap {
-    /// Pays `cost`, and says when those bytes may leave.
-    fn book(&self, cost: usize, may_pass: bool) -> Instant {
-        let now = Instant::now();
-        let in_turn = if cost == 0 { now } else { self.bucket.lock().take(now, cost) };
-        let mut out_of_turn = self.out_of_turn.lock();
-        match may_pass && out_of_turn.ready_at(now, cost).max(now) < in_turn {
-            true => out_of_turn.take(now, cost),
-            false => in_turn,
-        }
-    }
-
     /// What is left to pay of `bytes`.
     fn less_prepaid(&self, bytes: usize) -> usize {
         let mut prepaid = self.prepaid.lock();
@@ -149,13 +118,13 @@ struct Throttled {
     turn_cost: usize,
     /// The handshake, which is paid for with the first turn.
     unpaid: usize,
-    waits: Waits,
+    waits: bool,
 }
 
 impl Drop for Throttled {
     /// Gives back a turn that never came, or callers that hang up could run up any debt.
     fn drop(&mut self) {
-        if self.waits != Waits::None && self.turn.deadline() > Instant::now() {
+        if self.waits && self.turn.deadline() > Instant::now() {
             self.cap.bucket.lock().refund(self.turn_cost);
         }
     }
@@ -171,11 +140,13 @@ impl AsyncWrite for Throttled {
             self.booked = bytes.len().min(TURN_BYTES);
             let overhead = RECORD_BYTES + std::mem::take(&mut self.unpaid);
             self.turn_cost = self.cap.less_prepaid(self.booked + overhead);
-            let may_pass = self.waits == Waits::Long && self.booked <= SHORT_BYTES;
-            let at = self.cap.book(self.turn_cost, may_pass);
+            let at = match self.turn_cost {
+                0 => Instant::now(),
+                cost => self.cap.bucket.lock().take(Instant::now(), cost),
+            };
             self.turn.as_mut().reset(at);
         }
-        if self.waits != Waits::None && self.turn.deadline() > Instant::now() {
+        if self.waits && self.turn.deadline() > Instant::now() {
             ready!(self.turn.poll_unpin(cx));
         }
         let allowed = &bytes[..bytes.len().min(self.booked)];
@@ -221,11 +192,7 @@ struct ThrottledPlatform {
 impl Platform for ThrottledPlatform {
     fn dial(&self, to: &Contact) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
         let throttle = self.throttle.clone();
-        self.host
-            .platform()
-            .dial(to)
-            .map_ok(move |stream| throttle.wrap(stream, Waits::Long))
-            .boxed()
+        self.host.platform().dial(to).map_ok(move |stream| throttle.stream(stream)).boxed()
     }
 
     fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>) {
@@ -246,22 +213,5 @@ impl Platform for ThrottledPlatform {
 
     fn unix_time(&self) -> Duration {
         self.host.unix_time()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn short_requests_pass_waiting_blocks_and_the_limit_still_holds() {
-        let (start, cap) = (Instant::now(), Throttle::new(Some(100_000)).0.unwrap());
-        let millis = |cost, may_pass| (cap.book(cost, may_pass) - start).as_millis();
-        assert_eq!(millis(100_000, false), 1000);
-        assert_eq!(millis(500, true), 10);
-        assert_eq!(millis(500, false), 1010);
-        // A flood of them gets half the rate, and delays the next block by all that it sends.
-        assert_eq!((0..99).map(|_| millis(500, true)).max(), Some(1000));
-        assert_eq!(millis(500, false), 1510);
     }
 }
