@@ -30,24 +30,23 @@ The simulator's test had only held links. `scripts/uneven.py` adds fetches, a vi
 It has 30 servers, whose `bandwidth` runs from 4.4 to 88 Mbit/s. That setting is the only limit: no port is shaped. Disks are as far apart, and the second slowest holder of each house has its largest.
 Each column is one run under `wide_area`, on an 8-core AMD EPYC virtual machine. Every byte was right, and nothing failed.
 
-| Seconds, 50% full / 80% full | Even fleet | Uneven, before | With all three changes |
-|---|---|---|---|
-| Added wait, median | 0.69 / 0.69 | 3.7 / 2.0 | 0.73 / 0.76 |
-| Added wait, p99 | 1.02 / 1.12 | 29 / 11 | 1.19 / 2.08 |
-| A visitor's megabyte, median | 4.4 / 21 | 11 / 22 | 2.4 / 5.2 |
-| Publishing 2 MB, median | 12 / 14 | 56 / 23 | 11 / 9.8 |
-| Receipts from fallbacks, in the whole run | 0 | 2,002 | 5 |
-| Most readers in the state "busy" at once | 0 / 8 | 3 / 11 | 3 / 7 |
+| Seconds, 50% full / 80% full | Even fleet, change 1 | Uneven, change 1 | **Changes 1 and 2** | All three | All three, again |
+|---|---|---|---|---|---|
+| Added wait, median | 0.69 / 0.69 | 3.7 / 2.0 | 0.73 / 0.70 | 0.73 / 0.76 | 0.79 / 0.74 |
+| Added wait, p99 | 1.02 / 1.12 | 29 / 11 | 1.21 / 1.11 | 1.19 / 2.08 | 1.52 / 1.12 |
+| A visitor's megabyte, median | 4.4 / 21 | 11 / 22 | 2.3 / 4.4 | 2.4 / 5.2 | 2.8 / 7.0 |
+| Publishing 2 MB, median | 12 / 14 | 56 / 23 | 11 / 9.9 | 11 / 9.8 | 11 / 14 |
+| Most readers in the state "busy" at once | 0 / 8 | 3 / 11 | 0 / 8 | 3 / 7 | 2 / 5 |
 
-The first two columns already have the first change below. An earlier run without it, which was fuller than I meant, also failed both publishes.
+The 2.08 s came while another network was being set up on the machine, and the clients themselves lagged by 0.5 s. An earlier run with no change, which was fuller than I meant, failed both of its 2 MB publishes.
 
 1. **Uploads pass by couriers under 10.4 Mbit/s**, which cannot send 72 copies within an errand's 8 s, and such a courier does not keep the long-lived circuit. In the simulator, with half
    the couriers that slow, a 4 MB publish took 46 s with 31 refused stores. Steering uploads alone, with a short life for that circuit, gave 40 s and 19: both circuits had started on slow couriers.
    Building the better paths first changed nothing, since the first to answer runs. An immediate swap gave 24 s and none. Its price is that a guard can tell, from the early change, that the old courier was a slow one.
    A network with only such couriers still cannot publish.
 2. **Holders are asked in proportion to bandwidth for each ring point.** This was the cause of the collapse, and I had expected the couriers. A holder that may send 230 KB/s had a seventh of the copies, and was
-   asked first for a third of the reads of those. Its queue made it look deaf to writers too. Its price is that a holder with much bandwidth sees up to three times as many requests for its blocks.
-3. **Short requests pass queued blocks** in a server's throttle, at up to half its rate. Replies do not, or a cache hit would come sooner than a load.
+   asked first for a third of the reads of those. Writers passed it over too: 2,002 receipts came from fallbacks, against none in the even fleet. Its price is that a holder with much bandwidth sees up to three times as many requests for its blocks.
+3. Short requests passed queued blocks in a server's throttle (`815125e`). Once slow holders had no queue it gained nothing, so it is gone.
 
-**Still missed.** Readers who met a full guard were in the state "busy" for a moment, from 50% on, where a `desk` takes most of a small guard. All were served within 5.3 s of their start.
-The first who never got in came at 86 to 87%. A block whose three holders are all slow stays slow.
+**Still missed.** Readers who met a full guard were in the state "busy" for a moment, in the even fleet too, and in some uneven runs from 50% on. All were served within 5.3 s of their start.
+The first who never got in came at 83 to 87%. A block whose three holders are all slow should stay slow; no run looked for one.
