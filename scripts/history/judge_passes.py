@@ -141,7 +141,10 @@ def judge_tries(run: Timeline, tries: list[Event], verdict: Verdict) -> Loss:
         # A poster that loses its turn in an outage makes a second page.
         slack += is_wide
     else:
-        verdict.require(first["quoted"] == price, f"a wrong cost: {describe(first)}")
+        # The size of a file's index is not known here to the byte.
+        is_right = first["size"] / STRIPE_BYTES <= first["quoted"] <= price
+        verdict.require(is_right, f"a wrong cost: {describe(first)}")
+        price = min(price, first["quoted"])
     for it in (it for it in tries if "quoted" in it):
         breach = f"told {it['quoted']} and paid {it['charged']}: {describe(it)}"
         verdict.require(it["charged"] <= it["quoted"] + slack, breach)

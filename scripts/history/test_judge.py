@@ -474,7 +474,8 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "a second try pays again": retried(1, 50),
         "an outage takes many tokens": retried(2, 110),
         "small faults take many tokens": losing_tokens(2),
-        "a wrong cost is told": changed("publish", quoted=1),
+        "too low a cost is told": changed("publish", quoted=1, charged=1),
+        "too high a cost is told": changed("publish", quoted=3),
         "it pays before it finds too little left": sound()
         | {"short": publish(5, name="big", error=NO_ALLOWANCE, charged=1)},
         "a token goes between writes": leaving_with(0),
