@@ -15,6 +15,7 @@ from pathlib import Path
 from history import cases, evidence, machines, record
 from history.judge import judge
 from history.nemesis import VERBS, names
+from history.nodes import Nodes
 from history.record import Recorder
 
 LANES = ["pocket"] + ["reader"] * 5 + ["desk"] * 3 + ["newsroom"]
@@ -57,6 +58,10 @@ def parse() -> argparse.Namespace:
     it.add_argument("--servers", type=int, required=True)
     it.add_argument("--at", type=int, required=True, help="the same Unix time on all")
     it.add_argument("--raids", type=int, default=5)
+    it.add_argument(
+        "--spare", nargs="+", type=int, default=[], help="what `spared` prints"
+    )
+    command("spared", "print the twins' guards, once a load has started its twins")
     it = command("note", "note a fault just before it starts, or its end just after")
     it.add_argument("what", help="any name for the fault, or `mend`")
     it.add_argument("servers", nargs="+", type=int)
@@ -100,7 +105,10 @@ def main() -> None:
         case "load":
             machines.load(recorder, args.network, args.servers, args.until, args.lanes)
         case "strike":
-            machines.strike(recorder, args.network, args.servers, args.at, args.raids)
+            here = Nodes(args.network, args.servers)
+            machines.strike(recorder, here, args.at, args.raids, set(args.spare))
+        case "spared":
+            print(*machines.twins_guards(recorder))
         case "recall":
             machines.recall(recorder, args.network)
         case "note":

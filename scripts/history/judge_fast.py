@@ -7,6 +7,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 from itertools import pairwise
 
+from history.judge_links import is_quick
 from history.record import FAST_SECONDS, Event
 from history.timeline import Timeline
 from history.verdict import Verdict, describe
@@ -63,7 +64,10 @@ def alike(run: Timeline) -> Verdict:
     for twins in run.events["twins"]:
         lane, names = twins["lane"], (twins["idle"], twins["busy"])
         shared = set.intersection(
-            *({look["start"] for look in run.looks[it]} for it in names)
+            *(
+                {look["start"] for look in filter(is_quick, run.looks[it])}
+                for it in names
+            )
         )
         times = {it for it in shared if twins["end"] <= it <= twins["until"]}
         idle, busy = (

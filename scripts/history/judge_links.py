@@ -91,6 +91,10 @@ def steady(run: Timeline) -> Verdict:
     return verdict
 
 
+def is_quick(look: Event) -> bool:
+    return bool(look["end"] - look["start"] <= LOOK_SECONDS_MAX)
+
+
 def is_beyond_chance(steps: list[int]) -> bool:
     """Faults can meet half of a few steps, but hardly move nearly all of them one way."""
     agreeing = max(sum(it > 0 for it in steps), sum(it < 0 for it in steps))
@@ -105,7 +109,7 @@ def windows(samples: list[Event], transfers: list[Event]) -> Iterator[Window]:
         old, new = first["links"], second["links"]
         if any(new[it][1] and not old.get(it, (0, 0))[1] for it in new):
             opened = second["start"]
-        if any(it["end"] - it["start"] > LOOK_SECONDS_MAX for it in [first, second]):
+        if not (is_quick(first) and is_quick(second)):
             continue
         if not old or old.keys() != new.keys():
             continue

@@ -19,8 +19,10 @@ from history.nemesis import RAIDS, VERBS, Nemesis
 from history.record import GRACE_SECONDS, STRIPE_BYTES, Recorder, read
 from history.timeline import SEED_STRIPES, Timeline
 
-# After a raid, the victims have this long to start before the disks are read, and again after.
-MENDING_SECONDS = 5
+# After a raid, the disks are read at both these times. Machines never read at the same moment,
+# so one round could miss a copy that moves between two of them.
+READING_SECONDS, REST_SECONDS = (8, 20), 24
+FIRST_SERVER_PORT = 7403
 
 
 def start(network: Path) -> None:
@@ -68,15 +70,27 @@ def recall(record: Recorder, network: Path) -> None:
         evidence.note_stripes(record, network, load.documents)
 
 
-def strike(record: Recorder, network: Path, servers: int, at: int, raids: int) -> None:
+def strike(
+    record: Recorder, here: nodes.Nodes, at: int, raids: int, spared: set[int]
+) -> None:
     """Every fault but cuts, which are for whoever runs the network between the machines."""
-    nemesis = Nemesis(record, nodes.Nodes(network, servers), seed=at)
+    nemesis = Nemesis(record, here, seed=at)
     kinds = [it for it in VERBS if not it.startswith("cut")]
     for raid in range(raids):
         time.sleep(max(0, at - time.time()))
         if raid == 0:
             nemesis.back_up()
-        nemesis.raid(raid, kinds, guards=[], spared=set())
-        at += RAIDS[raid % len(RAIDS)][2] + 2 * MENDING_SECONDS
-        time.sleep(max(0, at - MENDING_SECONDS - time.time()))
-        evidence.read_disks(record, network, f"raid {raid}")
+        nemesis.raid(raid, kinds, [], spared)
+        at += RAIDS[raid % len(RAIDS)][2]
+        for seconds in READING_SECONDS:
+            time.sleep(max(0, at + seconds - time.time()))
+            evidence.read_disks(record, here.dir, f"raid {raid}")
+        at += REST_SECONDS
+
+
+def twins_guards(record: Recorder) -> list[int]:
+    """The servers that the twins have links to, by the ports that `witness found` gives."""
+    run = Timeline(read([record.path]))
+    looks = (look for it in run.events["twins"] for look in run.looks[it["idle"]])
+    ports = {int(link.rpartition(":")[2]) for it in looks for link in it["links"]}
+    return sorted(port - FIRST_SERVER_PORT for port in ports)

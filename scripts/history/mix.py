@@ -10,7 +10,16 @@ from functools import partial
 from testnet import in_parallel
 
 from history.feeds import Feeds
-from history.load import PASSES, SIZE_MIN, Job, Load, copy_home, pass_path, running
+from history.load import (
+    PASSES,
+    SIZE_MIN,
+    Client,
+    Job,
+    Load,
+    copy_home,
+    pass_path,
+    running,
+)
 from history.tap import Tap
 from history.twins import Twins
 from history.visits import Visitor
@@ -31,33 +40,37 @@ class Mix:
         has_twins: bool = True,
     ) -> None:
         self.load, self.tap, self.feeds = load, Tap(load), Feeds(load)
-        names = ["newsroom", "desk", "small", "post0", "post1", "post2"]
-        reporters = in_parallel(
-            lambda it: load.join_reporter(
-                "newsroom" if it == "newsroom" else "desk", it
-            ),
-            names,
-        )
+        names = ["newsroom", "desk", "small", "crashing", "post0", "post1", "post2"]
+        with running(self.stock):
+            reporters = in_parallel(self.join_reporter, names)
         self.authors, self.victim = reporters[:2], reporters[2]
         # Taken while it has all its tokens.
         self.stolen = load.folder / "stolen"
         copy_home(self.victim.home, self.stolen)
-        for size in [SIZE_MIN, *[None] * FIRST_FILES]:
-            load.publish(self.authors[0], size)
         fast = in_parallel(partial(load.must_join, is_fast=True), FAST_READERS)
-        crashing = load.join_reporter("desk", "crashing", is_fast=True)
         self.jobs: list[Job] = [
             *map(load.reader, fast),
             *(partial(Visitor(load, it).read_news, self.feeds) for it in VISITORS),
-            load.crasher(crashing, CRASH_REST_SECONDS),
+            load.crasher(reporters[3], CRASH_REST_SECONDS),
             *map(load.reader, in_parallel(load.must_join, lanes)),
             *(load.publisher(it, rest_seconds) for it in self.authors),
-            *self.feeds.posters(reporters[3:]),
+            *self.feeds.posters(reporters[4:]),
             self.overspend,
         ]
         self.followers = self.feeds.followers()
         self.has_twins = has_twins
         self.twins: Twins | None = None
+
+    def join_reporter(self, name: str) -> Client:
+        lane = "newsroom" if name == "newsroom" else "desk"
+        return self.load.join_reporter(lane, name, is_fast=name == "crashing")
+
+    def stock(self, _: threading.Event) -> None:
+        """Publishes the first files, while the reporters draw their allowances."""
+        author = self.load.join_unlimited()
+        for size in [SIZE_MIN, *[None] * FIRST_FILES]:
+            self.load.publish(author, size)
+        self.load.leave(author)
 
     def guards(self) -> list[str]:
         """The addresses of the guards that clients use now."""

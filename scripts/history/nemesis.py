@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import random
 import shutil
 from collections.abc import Iterable
@@ -113,4 +114,6 @@ def copy_disk(source: Path, target: Path) -> None:
     for name in CHANGING_FILES:
         (target / name).unlink(missing_ok=True)
         if (source / name).exists():
-            shutil.copy(source / name, target / name)
+            # Flushed, or a later power cut would damage it.
+            with Path(shutil.copy(source / name, target / name)).open("rb") as copy:
+                os.fsync(copy.fileno())
