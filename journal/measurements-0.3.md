@@ -327,6 +327,7 @@ went through tunnels with packets of up to 60,000 bytes, so loss hurt less than 
 at a time were cut off, cut off one way and then the other, slowed, and left without power, which drops unflushed writes. Then all lost power, and last two were lost for good. No transfer or post failed.
 
 ```sh
+# In 0.4, the first fault must wait until 195 s after the record's `twins` lines, about 7 minutes in.
 # On each machine. Leave out --place and `start` on the clients' machine.
 target/release/examples/witness found net IP0 ... IP19 --place N --seed WORD --servers-each 50 --capacity 24MiB
 scripts/check_history.py start net
