@@ -82,7 +82,8 @@ impl Vacancy {
         let usable = stripes(answers, points, |it| it.usable);
         let free = stripes(answers, points, |it| it.free.min(it.usable));
         let full = answers.iter().filter(|(_, slots)| slots.free == 0).count();
-        Self { usable, uploading: usable.saturating_sub(free), is_tight: 4 * full > answers.len() }
+        let uploading = usable.saturating_sub(free).min(uploading_max(answers, points));
+        Self { usable, uploading, is_tight: 4 * full > answers.len() }
     }
 
     /// What `signed` proves, if it is from most of the [`sample`] for `nonce`.
@@ -123,6 +124,27 @@ pub fn answers_min(size: usize) -> usize {
 
 fn holders(roster: &Roster) -> impl Iterator<Item = &Member> {
     HOLDER_HOUSES.iter().flat_map(|house| roster.house(*house))
+}
+
+/// The most stripes of uploads that `answers` bear out, on holders with `points` in all.
+///
+/// Real uploads spread over all holders. So none is believed to have over twice as much as the
+/// upper quartile, or a few could make up rivals for every publish.
+fn uploading_max(answers: &[(Member, Slots)], points: u64) -> u32 {
+    // What the ring would hold if all were like this holder. A full one may have turned more away.
+    let blocks = |(member, slots): &(Member, Slots)| match slots.free {
+        0 => u64::MAX,
+        free => {
+            slots.usable.saturating_sub(free).saturating_mul(points)
+                / u64::from(member.points.max(1))
+        }
+    };
+    let mut estimates: Vec<_> = answers.iter().map(blocks).collect();
+    estimates.sort_unstable();
+    let Some(quartile) = estimates.get(estimates.len().saturating_sub(1) * 3 / 4) else { return 0 };
+    let believed = estimates.iter().map(|it| u128::from(quartile.saturating_mul(2).min(*it)));
+    let stripes = believed.sum::<u128>().div_ceil((estimates.len() * COPIES * COLUMNS) as u128);
+    stripes.try_into().unwrap_or(u32::MAX)
 }
 
 /// How many stripes fit on holders with `points` in all, judging by `answers`.

@@ -20,6 +20,7 @@ use shelf_server::holder::calls::ReserveRoom;
 use shelf_sim::{
     Cluster, Plan, World,
     cluster::{Lie, SimClient},
+    scenario::HolderLie,
 };
 use tokio::{
     io::AsyncReadExt,
@@ -272,6 +273,18 @@ fn a_keeper_of_reservations_that_refuses_all_stops_no_publish() {
             assert!(*refused.lock() > 0);
         });
     }
+}
+
+#[test]
+fn two_keepers_that_make_up_uploads_stop_no_publish() {
+    World::run(10, async |world| {
+        let cluster = with_room(&world, 30, 15 * MB, 20);
+        let roster = cluster.servers[0].directory().current();
+        for keeper in &Placement::of(roster.ring(), 0).holders()[..2] {
+            HolderLie::SignsAndDrops.start(cluster.server(&keeper.id()));
+        }
+        cluster.publish(&world.random_bytes(MB)).await.unwrap();
+    });
 }
 
 #[test]
