@@ -11,7 +11,7 @@ use shelf_net::{
     lane::Lane,
     link::frame::{HEADER_BYTES, Kind},
 };
-use shelf_sim::{Cluster, Conditions, Plan, World, world::Tap};
+use shelf_sim::{Cluster, Conditions, Plan, World, scenario::one_path_max, world::Tap};
 use tokio::time::{Instant, sleep};
 
 async fn start(world: &World, lane: Lane) -> (Cluster, Carrier, Stripe) {
@@ -77,6 +77,37 @@ fn a_frozen_hop_costs_about_a_second() {
             assert!(added < Duration::from_millis(1500), "seed {seed}: {added:?}");
         });
     }
+}
+
+/// Whether a client keeps its guard when four of its paths have long been down, and a fifth goes
+/// down too. `back_after` that, one of the four returns.
+fn keeps_its_guard(seed: u64, lane: Lane, back_after: Duration) -> bool {
+    World::run(seed, async |world| {
+        let plan = Plan { servers: 30, grace: Duration::from_secs(300), ..Plan::default() };
+        let cluster = Cluster::start(&world, plan);
+        let client = cluster.start_client(world.machine(None), lane, None);
+        sleep(Duration::from_secs(15)).await;
+        let guard = client.carrier().paths()[0][0];
+        let paths = client.paths_through(cluster.server(&guard));
+        let middles: Vec<_> = paths.iter().map(|path| cluster.server(&path.middle)).collect();
+        middles[..4].iter().for_each(|middle| middle.kill());
+        sleep(Duration::from_secs(30 + 2 * seed)).await;
+        middles[4].kill();
+        sleep(back_after).await;
+        middles[0].restart();
+        sleep(Duration::from_secs(10)).await;
+        client.carrier().paths().iter().all(|path| path[0] == guard)
+    })
+}
+
+#[test]
+fn a_path_that_works_again_is_found_before_the_guard_is_left() {
+    for lane in [Lane::Reader, Lane::Desk] {
+        for seed in 0..5 {
+            assert!(keeps_its_guard(seed, lane, one_path_max(lane)), "{lane}, seed {seed}");
+        }
+    }
+    assert!(!keeps_its_guard(0, Lane::Reader, Duration::from_secs(20)), "one path is too few");
 }
 
 #[test]

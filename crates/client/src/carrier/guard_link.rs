@@ -345,13 +345,18 @@ impl GuardLink {
             return None;
         }
         let has_enough = self.count(Circuit::is_usable) + building >= CIRCUITS_ENOUGH;
+        let rest_max = self.shared.guards.lock().rest_max(&self.guard, now);
+        let retry_at = |slot: &Slot| match rest_max.filter(|_| slot.full_until <= now) {
+            Some(max) => slot.retry_at - timing::rebuild_after(slot.failures).saturating_sub(max),
+            None => slot.retry_at,
+        };
         let is_due = |slot: &&Slot| {
-            slot.retry_at + REBUILD_WITH_ENOUGH * u32::from(has_enough && slot.failures > 0) <= now
+            retry_at(slot) + REBUILD_WITH_ENOUGH * u32::from(has_enough && slot.failures > 0) <= now
         };
         let free = self.slots.iter().filter(|slot| self.count(|used| used.path == slot.path) == 0);
         let best = free.filter(is_due).min_by_key(|slot| {
             let sharing = self.shared.pipes.sharing(&slot.path);
-            (slot.distrusted_until.max(now), slot.retry_at, sharing)
+            (slot.distrusted_until.max(now), retry_at(slot), sharing)
         });
         let path = best?.path;
         let id = self.last_id.checked_add(1).unwrap_or(1);

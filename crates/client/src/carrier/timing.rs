@@ -109,6 +109,8 @@ pub const REVIEW_INTERVAL: [Duration; 2] = [Duration::from_millis(250), REDIAL_A
 pub const FIRST_CIRCUITS_TIME: Duration = tenths(MEMORY, 2);
 /// An active link with so many circuits for this long gives way to a warm one with more.
 pub const STARVED_AFTER: [Duration; CIRCUITS_PER_LINK] = [DIAL_HEAD_START, tenths(LINE_PAUSE, 50)];
+/// Within that time each of its failed paths may be tried this often.
+pub const TRIES_WHILE_STARVING: u32 = 5;
 /// A link with no circuit for this long no longer counts as one of those to keep, and a client
 /// with none calls itself offline.
 pub const NO_CIRCUIT_TIMEOUT: Duration = DIAL_TIMEOUT;

@@ -5,12 +5,15 @@ use std::ops::Deref;
 use bytes::Bytes;
 use shelf_client::{
     Client, FetchError, PublishError,
-    carrier::{FastRecord, Settings},
+    carrier::{
+        FastRecord, Settings,
+        paths::{self, Guard, Path},
+    },
 };
 use shelf_format::{FileKey, Pass};
 use shelf_net::lane::Lane;
 
-use super::Cluster;
+use super::{Cluster, SimServer};
 use crate::Machine;
 
 /// The real [`Client`], on a machine of its own.
@@ -18,6 +21,16 @@ use crate::Machine;
 pub struct SimClient {
     pub machine: Machine,
     client: Client,
+    secret: [u8; 32],
+}
+
+impl SimClient {
+    /// The paths that it may try through `guard` now.
+    pub fn paths_through(&self, guard: &SimServer) -> Vec<Path> {
+        let day = paths::day(&self.secret, self.carrier().host().unix_time());
+        let guard = Guard { contact: guard.member.contact, repeat: 0 };
+        paths::paths(&self.secret, &self.carrier().directory().current(), &guard, day)
+    }
 }
 
 impl Deref for SimClient {
@@ -49,8 +62,9 @@ impl Cluster {
     /// Starts a client with the roster of the founding, and does not wait for it.
     pub fn start_client(&self, machine: Machine, lane: Lane, pass: Option<Pass>) -> SimClient {
         let host = machine.host();
-        let settings = Settings::new(lane, self.network.directory(), host.random());
-        SimClient { client: Client::start(host, settings, pass), machine }
+        let secret = host.random();
+        let settings = Settings::new(lane, self.network.directory(), secret);
+        SimClient { client: Client::start(host, settings, pass), machine, secret }
     }
 
     /// As [`Self::start_client`], for a client that asks for a fast start, and that has `secret`.
@@ -63,7 +77,7 @@ impl Cluster {
     ) -> SimClient {
         let steady = Settings::new(lane, self.network.directory(), secret);
         let settings = Settings { fast_record: Some(FastRecord::default()), ..steady };
-        SimClient { client: Client::start(machine.host(), settings, pass), machine }
+        SimClient { client: Client::start(machine.host(), settings, pass), machine, secret }
     }
 
     /// Publishes through a new `desk` client.

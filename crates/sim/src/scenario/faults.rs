@@ -14,7 +14,7 @@ use super::{
 use crate::{Machine, cluster::SimServer};
 
 /// How long after a guard's fault has ended its clients may still be returning to it.
-const RETURN_TO_GUARD: Duration = Duration::from_secs(120);
+pub const RETURN_TO_GUARD: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -132,7 +132,7 @@ impl Fault {
     }
 
     /// Whether it is a fault of the server as a relay, and not only in what it answers.
-    fn touches_links(self) -> bool {
+    pub fn touches_links(self) -> bool {
         use Fault::*;
         !matches!(self, ReadOnly | Rot | SlowDisk | Garbage | Drip | Courier(_))
     }
@@ -141,6 +141,7 @@ impl Fault {
 /// A guard's crash may change its clients' links. So may an outage past P3's tenth: a client
 /// cannot tell a guard whose middles are down from one that refuses them (R9).
 fn unsettle(stage: &Stage, victim: &SimServer, lasting: Duration) {
+    stage.look_at_paths();
     let is_down = |server: &&_| stage.fault_of(server).is_some_and(Fault::touches_links);
     let down = stage.cluster.servers.iter().filter(is_down).count();
     if down > stage.cluster.plan.servers / 10 {

@@ -6,6 +6,7 @@ mod logs;
 mod planted;
 mod rogue;
 mod stage;
+mod starved;
 mod stories;
 
 use std::time::Duration;
@@ -18,6 +19,7 @@ use self::stage::Stage;
 pub use self::{
     planted::Bug,
     rogue::{CourierLie, HolderLie},
+    starved::one_path_max,
     stories::Story,
 };
 use crate::{Cluster, Conditions, Plan, World, check::Violation};

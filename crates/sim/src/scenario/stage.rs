@@ -17,9 +17,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     Bug, Report,
-    faults::{Fault, lose_for_good},
+    faults::{Fault, RETURN_TO_GUARD, lose_for_good},
     guard_faults::GuardFaults,
     logs,
+    starved::Starved,
 };
 use crate::{
     Cluster, Conditions,
@@ -75,6 +76,7 @@ struct Notes {
     /// Servers whose fault may have ended in a restart.
     restarted: BTreeSet<ServerId>,
     receipts: reclaimed::Watch,
+    starved: Starved,
 }
 
 impl Stage {
@@ -105,6 +107,7 @@ impl Stage {
             loop {
                 self.look_at_copies();
                 self.look_at_couriers();
+                self.look_at_paths();
                 sleep(LOOK_EVERY).await;
             }
         };
@@ -171,6 +174,7 @@ impl Stage {
     }
 
     pub fn note_recovery(&self, server: &SimServer) {
+        self.look_at_paths();
         self.notes.borrow_mut().ill.remove(&server.id());
         self.say(format!("server {} is back", server.machine.id().0));
     }
@@ -190,6 +194,17 @@ impl Stage {
     pub fn note_guard_fault(&self, guard: &SimServer, lasting: Duration) {
         let time = self.now()..self.now().saturating_add(lasting);
         self.guard_faults.lock().add(guard.machine.id(), time);
+    }
+
+    /// Excuses the clients that must leave a guard, because the relays behind it are down.
+    pub fn look_at_paths(&self) {
+        let Notes { clients, ill, starved, .. } = &mut *self.notes.borrow_mut();
+        let is_down = |id: &ServerId| ill.get(id).is_some_and(|fault| fault.touches_links());
+        for (id, (client, _)) in clients {
+            if starved.look(&self.cluster, client, is_down) {
+                self.note_unsettled(Some(*id), RETURN_TO_GUARD);
+            }
+        }
     }
 
     pub async fn client(&self, lane: Lane) -> SimClient {

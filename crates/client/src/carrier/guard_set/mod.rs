@@ -22,7 +22,7 @@ use super::{
     timing::{
         self, BUSY_FOR, DIAL_HEAD_START, FIRST_CIRCUITS_TIME, LINE_PAUSE, NO_CIRCUIT_TIMEOUT,
         REDIAL_AFTER, RETURN_AFTER, RETURN_AFTER_REFUSAL, SERVED_FOR, STARVED_AFTER,
-        WARM_NO_CIRCUIT_TIMEOUT,
+        TRIES_WHILE_STARVING, WARM_NO_CIRCUIT_TIMEOUT,
     },
 };
 
@@ -282,6 +282,14 @@ impl GuardSet {
     pub fn is_failover(&mut self, guard: &Guard, now: Instant) -> bool {
         self.served_at.is_some_and(|at| now - at < SERVED_FOR)
             && self.link_mut(guard).is_some_and(|link| link.is_failover)
+    }
+
+    /// The longest that a failed path may rest, while an active link is about to be left for
+    /// having too few circuits. A path that works again must be found before that (R7).
+    pub fn rest_max(&mut self, guard: &Guard, now: Instant) -> Option<Duration> {
+        let link = self.link_mut(guard).filter(|link| link.role == LinkRole::Active)?;
+        let limit = *STARVED_AFTER.get(link.health.circuits)?;
+        (now - link.since < limit).then_some(limit / TRIES_WHILE_STARVING)
     }
 
     /// Notes that a circuit is bringing cells.
