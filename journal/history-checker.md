@@ -171,3 +171,38 @@ Added wait with servers down, in seconds.
 | 10,000 seeds | `47bc068` | | | 6 failed |
 
 `measurements-0.3.md` has the runs of `8d84ae1` for its last two columns, and of `aacf253` for the rest and the seeds.
+
+## Version 0.4: fast starts, kept stories and spending
+
+The load gained readers and followers with default settings, visitors who keep their stories and open them offline, killed posts, and a reporter whose client is killed.
+Killed publishes had rarely paid by then (0 to 2 files in a run), so the kill now also comes just after the first token (6 to 17).
+
+| Question | Options | Chosen |
+|---|---|---|
+| The twins' guards | Each its own; or copies of one home | Copies. A guard that misses a tick then misses it for both. Raids spare those guards and hit the rest of their paths, so the judge needs no excuse |
+| "The same in every second" | Equal counts; or within the range of the other's three nearest seconds, and 1% in all | The second. Twins start a moment apart, and a look can fall on either side of a tick |
+| Whether a start was fast | `client status`; or the kernel's counts | The counts, which tell only on `reader` and `pocket` |
+
+### What it found
+
+- **A busy client heard no news.** The busy twin on `desk` listed no entry in 195 s. The request for all feeds' notices waited for padding on a steady circuit, while ten feed circuits were idle.
+  During a fast start it now gets a fair share (`4c88baa`). A steady client whose fetches fill its lane still gets no entry until they end, as in 0.3.
+- **A fast start's stated cost is its own link's.** With the steady link, the twins moved 205 MB on `reader` and 11.4 MB on `pocket`, before TCP and IP headers.
+- **The simulator's twins agree only on some seeds.** On seeds 2 to 9, five pairs differed, and so did two idle twins on the same five. The cause is a race in the first two seconds, not demand.
+
+### Planted bugs
+
+| Build | Verdict |
+|---|---|
+| 60 more bytes in each fast batch, once a client has published | R7: the twins' uplinks differ by 2.5% |
+| A fast start after one grace period, eleven times a day | R23, 12 times in `returns` |
+| A publish ignores its checkpoint | R24, 14 times |
+| Stories are not written to their file | R21, at all 9 offline starts |
+
+### Where the checker was wrong
+
+- An opening link on `pocket` passed for a fast one, and newcomers whose links nobody watched "got no fast start".
+- It counted the steady link in a fast start's cost, and took its own upper bound on a file's stripes for the price.
+- **P1 and P7 on seven machines.** Three blocks had two copies in one reading. Each lacked the copy of a server that had returned 2 to 4 s before its machine was read, and had it in the next reading.
+  Other machines were read up to 15 s later, so I take it that the stand-in's copy had gone by then. The record cannot prove that. Disks are now read twice after a raid.
+- Its rollbacks were not flushed, so a later power cut damaged 26 saved rosters. The servers fetched them again.
