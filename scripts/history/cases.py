@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from itertools import product
+from pathlib import Path
 
 from testnet import Network, in_parallel, network, run
 
@@ -25,6 +26,7 @@ from history.timeline import Timeline
 from history.visits import Visitor
 
 CALM_SECONDS = 6
+SETTLING_SECONDS_MAX, RUNNABLE_MAX = 90, 100
 CROWD_SERVERS, CROWD_GUARDS, CROWD_FACTOR = 12, 4, 10
 RETURNS_GRACE_SECONDS, RETURNS_STAY_SECONDS = 6, 4
 # Before each visit. Ten have an absence that would do for a fast start, and three do not.
@@ -53,8 +55,19 @@ def stage(
         evidence.seize(record, net.dir)
 
 
+def await_idle_processors() -> None:
+    """New holders take their seats all at once, and a steward may not answer until they have."""
+    time.sleep(CALM_SECONDS)
+    for _ in range(SETTLING_SECONDS_MAX):
+        time.sleep(1)
+        runnable = Path("/proc/loadavg").read_text().split()[3].partition("/")[0]
+        if int(runnable) < RUNNABLE_MAX:
+            return
+
+
 def issue_passes(net: Network) -> None:
     (net.dir / "passes").mkdir()
+    await_idle_processors()
     for name, stripes in PASSES.items():
         terms = [
             "--allowance",
