@@ -15,7 +15,7 @@ The first, third and last were measured. The others were rejected on reasoning.
 
 ## The measurement
 
-`cargo test --release -p shelf-sim --test privacy cache:: -- --ignored --nocapture`. A spy reads 48 blocks that someone did or did not
+`cargo test --release -p shelf-sim privacy::cache:: -- --ignored --nocapture`. A spy reads 48 blocks that someone did or did not
 just read, and then polls them, on links of 10 to 50 ms with 15 ms of jitter. It has seven scores, and a logistic regression over them that
 is scored on seeds it was not fitted to. Each setting has 8 seeds of 400 trials, so an AUC is good to ±0.02. Under 0.5 means that hits
 were slower. I worked with seeds 1 to 18, and the last column is from 101 to 108 (`FIRST_SEED=101`). A plain cache scores over 0.9.

@@ -3,7 +3,7 @@
 **Problem.** A returning reader looked up every kept feed, one to a circuit. For 100 feeds that took over six minutes, and showed couriers every follow, quiet ones included.
 The target is every new title within 30 s, when 30 of them have news among 20,000 that do.
 
-**Method.** `crates/sim/tests/feeds/visits.rs`: 18 servers, round trips of 80 ms, two stories of 4 to 60 KB for each feed with news, and one run for each figure. The 20,000 other
+**Method.** `crates/sim/tests/sim/feeds/visits.rs`: 18 servers, round trips of 80 ms, two stories of 4 to 60 KB for each feed with news, and one run for each figure. The 20,000 other
 feeds are added to the couriers' answers, and are not on the boards. Times count from the client's start, with the passphrase given at once.
 
 ## Which feeds have news

@@ -25,5 +25,5 @@ The table of slots comes before the slots, and each label is sealed to its offse
 | **Grow the table by whole slots, and renumber** | Rewrites the table, and one slot for each 170 MB added |
 
 A slot is nine pages, so sizes go in steps of nine table pages, or 170 MB. The table can be rebuilt from the slots, so erasing it first
-makes each later step safe against a crash; `crates/sim/tests/resize.rs` cuts the power at every sync. The slow part, filling the new
+makes each later step safe against a crash; `crates/sim/tests/sim/resize.rs` cuts the power at every sync. The slow part, filling the new
 space with noise, runs beside the server. Shrinking still copies the blocks in the part that goes while the server is down.

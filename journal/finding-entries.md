@@ -5,7 +5,7 @@
 - *Notices.* Every client is sent every feed's notice, and fetches only when one of its own has news.
 - *Private polling.* Each short-lived circuit looks up one followed feed, in turn.
 
-**Method.** `crates/sim/tests/feeds/crowd.rs`: 40 readers follow 10 of 200 feeds, with one story for each reader every 300 s, and a raid. Both ways saw the same posts.
+**Method.** `crates/sim/tests/sim/feeds/crowd.rs`: 40 readers follow 10 of 200 feeds, with one story for each reader every 300 s, and a raid. Both ways saw the same posts.
 Times are from edition to ready, less size over half the rate, for 349 deliveries.
 
 | Way | Median, s | 90% | 99% |

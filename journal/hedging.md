@@ -5,7 +5,7 @@ is first asked of one, and a stack needs three blocks. Waiting long sets the p99
 multiplies the load just when the network is slow.
 
 **Method.** Simulated time, one courier, real holders, no circuits:
-`cargo test -p shelf-sim --test courier reads:: -- --nocapture`. *Frozen*: 480 reads, 96 at a time, from the moment
+`cargo test -p shelf-sim courier::reads:: -- --nocapture`. *Frozen*: 480 reads, 96 at a time, from the moment
 that 6 of 60 servers freeze. *Slow*: 960 reads, 200 at a time, from the moment that every disk of 30 starts to take
 0 to 600 ms. One seed each. Times are rounded up to the courier's 20 ms step.
 

@@ -88,7 +88,7 @@ All but News ran on a shared, overloaded 32-core machine. [The journal](news-ben
 Performance has the waits on real processes. The figures on this page and in the threat model come from the simulator, and take about half an hour:
 
 ```sh
-cargo test --release -p shelf-sim --test feeds -- --include-ignored --nocapture
+cargo test --release -p shelf-sim feeds:: -- --include-ignored --nocapture
 ```
 
 These are the waits from a client's start, with round trips of 80 ms and 20,000 other feeds. Each feed with news has two stories of 4 to 60 KB. The tests are in `visits.rs`.
@@ -440,7 +440,7 @@ machine. In *churn*, each hour 0.5% of the servers go silent and return, and one
 
 ## A courier's wait for a block
 
-The wait for one block, just after 6 of 60 servers freeze, in simulated time: `cargo test -p shelf-sim --test courier a_tenth -- --nocapture`.
+The wait for one block, just after 6 of 60 servers freeze, in simulated time: `cargo test -p shelf-sim courier::reads::a_tenth -- --nocapture`.
 
 | Round trip | p90 | p99 | Worst of 480 |
 |---|---|---|---|
@@ -463,7 +463,7 @@ This is one run of a debug build on a busy machine. Times are the median, the 95
 
 ## Passes
 
-Theft and linking are measured in the simulator: `cargo test -p shelf-sim --test passes -- --include-ignored --nocapture`. [The journal](rationed-passes.md#the-runs) has the full tables.
+Theft and linking are measured in the simulator: `cargo test -p shelf-sim passes:: -- --include-ignored --nocapture`. [The journal](rationed-passes.md#the-runs) has the full tables.
 
 | Question | Result | Control |
 |---|---|---|

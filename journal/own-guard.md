@@ -5,7 +5,7 @@ follows something that it does to one client's link, it learns who published the
 
 ## First defence: two phases and a short wait
 
-**The game** (`crates/sim/tests/privacy/own_guard.rs`). Two `desk` clients publish 100 KB files in turns. The guard of one holds that
+**The game** (`crates/sim/tests/sim/privacy/own_guard.rs`). Two `desk` clients publish 100 KB files in turns. The guard of one holds that
 client's uplink in a rhythm, and notes where in the rhythm blocks arrive. It is told who made every other publish, which no real guard is,
 and scored on the rest: 100 of each (50 for the first row), so an AUC is good to about ±0.08 (±0.11).
 

@@ -47,7 +47,7 @@ These tests run the real code in the simulator, where a spy reads everything aft
 the full ones, which need up to 30 GB of memory. **All but the first two rows and the last date from version 0.2.**
 
 ```sh
-cargo test --release -p shelf-sim --test privacy -- --include-ignored --nocapture --test-threads 1
+cargo test --release -p shelf-sim privacy:: -- --include-ignored --nocapture --test-threads 1
 ```
 
 | Question | Result | Control |

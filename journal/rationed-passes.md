@@ -57,7 +57,7 @@ That broke a test at once: with every middle frozen, a seal could not replace a 
 
 ## The runs
 
-**Theft**, in the simulator: `cargo test -p shelf-sim --test passes thie -- --include-ignored`. The thief's allowance is 8 stripes. It spreads the stewards' signatures as far as they go, aims every
+**Theft**, in the simulator: `cargo test -p shelf-sim passes::thieves -- --include-ignored`. The thief's allowance is 8 stripes. It spreads the stewards' signatures as far as they go, aims every
 token at an accomplice who signs anything, and offers each token for three stripes. Then every holder restarts, and it tries again.
 
 | Servers, stewards | Stripes stored | After the restarts |

@@ -77,7 +77,7 @@ it, and would never learn that all three houses had trouble.
 ## What one hostile server could do
 
 A review read repair as a single admitted server with no pass would. Each of these first failed a test in
-`crates/sim/tests/repair_rogues.rs`.
+`crates/sim/tests/sim/repair/rogues.rs`.
 
 | Trick | Effect | Fix |
 |---|---|---|

@@ -60,4 +60,4 @@ Two liars in one group can still fill its other witnesses' files.
 
 ## Checks
 
-`cargo test -p shelf-sim --test passes seats -- --include-ignored`. After three waves of 4 in 40 holders, all 1,024 groups have 12 ready witnesses. An empty disk catches up on 530,000 tokens.
+`cargo test -p shelf-sim passes::seats -- --include-ignored`. After three waves of 4 in 40 holders, all 1,024 groups have 12 ready witnesses. An empty disk catches up on 530,000 tokens.

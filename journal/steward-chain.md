@@ -40,7 +40,7 @@ therefore covers it whenever it is there.
 
 ## Checks
 
-`crates/net/src/roster/tests/succession.rs` checks the rules. `crates/sim/tests/succession.rs` runs rival changes on three and five
+`crates/net/src/roster/tests/succession.rs` checks the rules. `crates/sim/tests/sim/succession.rs` runs rival changes on three and five
 stewards that are restarted and cut off. `founding::years` replaces all three stewards on real processes, and then joins a server, a
 steward and a client from the first export.
 With the rule against changing a signed vote taken out, the test of rival changes reports a split at seed 73.

@@ -12,7 +12,7 @@ and one large one could fill it.
 But timers move admitted circuits about, each move frees room for a newcomer, and the fleet creeps up to full. So guards keep the reserve for
 all houses, worked out from the roster.
 
-**What failed**, in the simulator (`cargo test -p shelf-sim --test capacity`): 30 servers whose ports differ twentyfold, filled to 80%, and then a
+**What failed**, in the simulator (`cargo test -p shelf-sim capacity::`): 30 servers whose ports differ twentyfold, filled to 80%, and then a
 tenth down. Everyone kept a circuit in each row.
 
 | | Readers with both circuits 10, 20, 30 and 40 s later, of 236 |

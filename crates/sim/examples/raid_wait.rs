@@ -11,7 +11,7 @@ use rand::{Rng, distr::weighted::WeightedIndex};
 use shelf_client::carrier::Carrier;
 use shelf_format::FileKey;
 use shelf_net::{identity::ServerId, lane::Lane};
-use shelf_sim::{Cluster, Conditions, Plan, World, world::Tap};
+use shelf_sim::{Cluster, ClusterSpec, Conditions, World, world::Tap};
 use tokio::time::{Instant, sleep, sleep_until};
 
 const FILES: usize = 40;
@@ -135,7 +135,7 @@ fn run(seed: u64, args: &Args) -> Outcome {
             ..Conditions::default()
         });
         let (grace, slots) = (Duration::from_secs(300), (FLEET_SLOTS / args.servers).max(400));
-        let plan = Plan { servers: args.servers, grace, slots, ..Plan::default() };
+        let plan = ClusterSpec { servers: args.servers, grace, slots, ..ClusterSpec::default() };
         let times_min =
             |index: usize| 20f64.powf((index / 3) as f64 / (args.servers / 3 - 1) as f64);
         let port = |index| args.port_min.map(|min| (min as f64 * times_min(index)) as u64);

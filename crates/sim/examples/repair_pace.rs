@@ -11,7 +11,7 @@ use shelf_format::{BLOCK_BYTES, COLUMNS};
 use shelf_net::{placement::COPIES, roster::House};
 use shelf_server::Limits;
 use shelf_sim::{
-    Cluster, Plan, World,
+    Cluster, ClusterSpec, World,
     cluster::{SimServer, addresses},
 };
 use tokio::time::sleep;
@@ -31,13 +31,13 @@ fn main() {
     };
     let blocks_each = seed_stripes * COLUMNS * COPIES / (servers * 2 / 3);
     let repair_rate = Some((blocks_each * BLOCK_BYTES / SECONDS_FOR_ONE_DISK) as u64);
-    let plan = Plan {
+    let plan = ClusterSpec {
         servers,
         seed_stripes,
         slots: blocks_each * 3 / 2,
         grace: Duration::from_secs(300),
         limits: Limits { repair_rate, ..Limits::default() },
-        ..Plan::default()
+        ..ClusterSpec::default()
     };
     World::run(seed as u64, async |world| {
         let cluster = Cluster::start(&world, plan);

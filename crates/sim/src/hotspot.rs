@@ -16,7 +16,7 @@ use shelf_net::roster::House;
 use tokio::time::Instant;
 
 use crate::{
-    Cluster, Plan, World,
+    Cluster, ClusterSpec, World,
     check::repaired,
     cluster::{SimClient, addresses},
 };
@@ -72,7 +72,12 @@ impl Hotspot {
         World::run(1, async |world| {
             let batch = FILES_PER_READER * self.readers;
             let slots = 2 * (batch + 2) * 3 * COLUMNS / self.servers;
-            let plan = Plan { servers: self.servers, slots, seed_stripes: 0, ..Plan::default() };
+            let plan = ClusterSpec {
+                servers: self.servers,
+                slots,
+                seed_stripes: 0,
+                ..ClusterSpec::default()
+            };
             let mut run = Run::start(Cluster::start(&world, plan), self.readers).await;
             let starts = (0..self.files).step_by(batch);
             let batches = starts.map(|first| first..self.files.min(first + batch));

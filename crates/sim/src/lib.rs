@@ -8,5 +8,5 @@ pub mod hotspot;
 pub mod scenario;
 pub mod world;
 
-pub use cluster::{Cluster, Plan};
+pub use cluster::{Cluster, ClusterSpec};
 pub use world::{Conditions, Machine, Packet, World};

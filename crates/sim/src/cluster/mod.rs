@@ -27,7 +27,7 @@ use crate::{Machine, World};
 
 /// The shape of a cluster.
 #[derive(Clone, Copy, Debug)]
-pub struct Plan {
+pub struct ClusterSpec {
     /// Server `i` is in house `i % 3`.
     pub servers: usize,
     /// Further servers, which run but are not in the roster until [`Cluster::order`] admits them.
@@ -45,7 +45,7 @@ pub struct Plan {
 
 pub struct Cluster {
     pub world: World,
-    pub plan: Plan,
+    pub plan: ClusterSpec,
     pub servers: Vec<SimServer>,
     pub stewards: Vec<SimSteward>,
     /// The network as it was founded.
@@ -54,7 +54,7 @@ pub struct Cluster {
     pub seed_stripes: Vec<StripeName>,
 }
 
-impl Default for Plan {
+impl Default for ClusterSpec {
     fn default() -> Self {
         Self {
             servers: 12,
@@ -71,14 +71,14 @@ impl Default for Plan {
 
 impl Cluster {
     /// Founds a network and starts it. No simulated time passes.
-    pub fn start(world: &World, plan: Plan) -> Self {
+    pub fn start(world: &World, plan: ClusterSpec) -> Self {
         Self::start_uneven(world, plan, |_| None)
     }
 
     /// As [`Self::start`]. Server `i` is admitted with, and limited to, `bandwidth(i)` if that is set.
     pub fn start_uneven(
         world: &World,
-        plan: Plan,
+        plan: ClusterSpec,
         bandwidth: impl Fn(usize) -> Option<u64>,
     ) -> Self {
         let mut rng = world.rng();
@@ -109,7 +109,14 @@ impl Cluster {
             |(i, ((machine, identity), member))| {
                 let limits =
                     Limits { bandwidth: bandwidth(i).or(plan.limits.bandwidth), ..plan.limits };
-                SimServer::new(world, machine, identity, member, &network, &Plan { limits, ..plan })
+                SimServer::new(
+                    world,
+                    machine,
+                    identity,
+                    member,
+                    &network,
+                    &ClusterSpec { limits, ..plan },
+                )
             },
         );
         let servers = servers.collect();

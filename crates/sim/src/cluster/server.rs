@@ -20,7 +20,7 @@ use shelf_server::{
 };
 use shelf_store::{Disk, Records, Store, StoreError, StoreKey, disk_bytes_for};
 
-use super::Plan;
+use super::ClusterSpec;
 use crate::{
     Machine, World,
     world::{Power, SimDisk, Snapshot},
@@ -101,7 +101,7 @@ impl SimServer {
         identity: Arc<Identity>,
         member: Member,
         network: &NetworkFile,
-        plan: &Plan,
+        plan: &ClusterSpec,
     ) -> Self {
         let disk = SimDisk::new(Snapshot::blank(disk_bytes_for(plan.slots)), world.rng());
         let store = format(&disk, &identity, &machine.host());

@@ -17,7 +17,7 @@ use tokio::{
 };
 
 use super::{MIB, Target};
-use crate::{Cluster, Plan, World};
+use crate::{Cluster, ClusterSpec, World};
 
 const PURPOSES: [Purpose; 3] = [Purpose::ClientLink, Purpose::RelayLink, Purpose::Calls];
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -85,13 +85,16 @@ pub const ERRAND: Target = Target {
 /// The fewest servers that have three holders, with the same keys every time.
 fn small_cluster(world: &World, seed_stripes: usize) -> Cluster {
     let slots = if seed_stripes == 0 { 4 } else { 60 };
-    Cluster::start(world, Plan { servers: 5, stewards: 1, slots, seed_stripes, ..Plan::default() })
+    Cluster::start(
+        world,
+        ClusterSpec { servers: 5, stewards: 1, slots, seed_stripes, ..ClusterSpec::default() },
+    )
 }
 
 /// The start of each kind of link, and one call of each kind, from a publish and a repair.
 async fn record_real_traffic(world: World) -> Vec<Vec<u8>> {
     let recording = world.record(|packet| packet.from_dialler);
-    let plan = Plan { servers: 6, stewards: 1, ..Plan::default() };
+    let plan = ClusterSpec { servers: 6, stewards: 1, ..ClusterSpec::default() };
     let cluster = Cluster::start(&world, plan);
     let _reader = cluster.client(Lane::Reader).await;
     cluster.publish(&"memo".into()).await.expect("nothing is wrong");

@@ -22,13 +22,13 @@ pub use self::{
     starved::one_path_max,
     stories::Story,
 };
-use crate::{Cluster, Conditions, Plan, World, check::Violation};
+use crate::{Cluster, ClusterSpec, Conditions, World, check::Violation};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Scenario {
     pub seed: u64,
     pub story: Story,
-    pub plan: Plan,
+    pub plan: ClusterSpec,
     pub weather: Conditions,
     /// A bug to plant, which its checker must catch.
     pub bug: Option<Bug>,
@@ -59,7 +59,7 @@ impl Scenario {
         let rng = &mut StdRng::seed_from_u64(!seed);
         let story = one_of(rng, &Story::MIX);
         let servers = one_of(rng, &[12, 12, 12, 12, 15, 15, 21, 21, 30, 30, 30, 60]);
-        let plan = Plan {
+        let plan = ClusterSpec {
             servers,
             newcomers: if story == Story::Turnover { rng.random_range(1..=4) } else { 0 },
             stewards: one_of(rng, &[1, 3, 3, 3, 5]),
@@ -71,7 +71,7 @@ impl Scenario {
                 repair_rate: one_of(rng, &[None, None, Some(50_000)]),
                 ..Limits::default()
             },
-            ..Plan::default()
+            ..ClusterSpec::default()
         };
         let ms = Duration::from_millis;
         let weather = Conditions {

@@ -1,0 +1,122 @@
+//! What a fast start does to a reader's waits, on the simulator's clock.
+
+use std::collections::BTreeMap;
+
+use shelf_net::fast_start::LENGTH;
+use shelf_sim::{ClusterSpec, scenario::CourierLie};
+use tokio::time::sleep;
+
+use super::*;
+
+fn start(world: &World) -> Cluster {
+    Cluster::start(world, ClusterSpec { servers: 30, ..ClusterSpec::default() })
+}
+
+#[test]
+fn a_megabyte_takes_two_seconds_and_any_frozen_hop_adds_under_three() {
+    World::run(1, async |world| {
+        let cluster = start(&world);
+        let document = Document::publish(&cluster, MIB).await;
+        go_wide(&world);
+        let client = visit(&cluster, Lane::Reader).await;
+        assert!(document.wait(&client).await < seconds(2.3));
+        for hop in [2, 1, 0] {
+            let server = cluster.server(&client.carrier().fast_circuits()[0].path()[hop]);
+            let freeze = async {
+                sleep(seconds(0.7)).await;
+                server.machine.pause();
+            };
+            let (wait, ()) = tokio::join!(document.wait(&client), freeze);
+            assert!(wait < seconds(5.0), "hop {hop}: {wait:?}");
+            assert_eq!(tier(&client), Some(Tier::High));
+        }
+    });
+}
+
+#[test]
+fn a_fetch_that_began_on_the_steady_lane_moves_over_and_outlasts_a_fast_liar() {
+    World::run(2, async |world| {
+        let cluster = start(&world);
+        let document = Document::publish(&cluster, MIB).await;
+        go_wide(&world);
+        let client = cluster.visitor(world.machine(None), Lane::Reader, None, [2; 32]);
+        assert!(document.wait(&client).await < seconds(4.0));
+        CourierLie::WrongBytes
+            .start(cluster.server(&client.carrier().fast_circuits()[0].courier()));
+        let wait = document.wait(&client).await;
+        assert!(wait < seconds(5.0), "{wait:?}");
+    });
+}
+
+#[test]
+fn a_transfer_goes_on_across_the_end_and_a_laptop_that_wakes_starts_fast_again() {
+    World::run(3, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let document = Document::publish(&cluster, 200_000).await;
+        let client = visit(&cluster, Lane::Pocket).await;
+        let left = client.carrier().fast_start().unwrap().time_left();
+        assert!(left > LENGTH - seconds(10.0));
+        sleep(left - seconds(10.0)).await;
+        // Ten seconds bring 160 KB, and the steady lane would take 49 s over all of it.
+        assert!(document.wait(&client).await < seconds(23.0));
+        assert_eq!((tier(&client), cluster.metric("fast_start_rate_bytes")), (None, 0.0));
+
+        for (graces, expected) in [(1, None), (3, Some(Tier::Low))] {
+            client.machine.pause();
+            sleep(cluster.plan.grace * graces).await;
+            client.machine.resume();
+            sleep(seconds(10.0)).await;
+            assert_eq!(tier(&client), expected, "after {graces} grace periods");
+        }
+    });
+}
+
+#[test]
+fn a_slow_line_finds_its_tier_within_seconds_and_keeps_its_guard() {
+    for (bits, expected) in [(4e6, Some(Tier::Medium)), (1e6, Some(Tier::Low)), (5e5, None)] {
+        World::run(4, async |world| {
+            let cluster = start(&world);
+            let document = Document::publish(&cluster, 300_000).await;
+            go_wide(&world);
+            let machine = world.machine(None);
+            // Each connection queues by itself for what the steady link leaves of the line.
+            let (id, rate, mut free_at) = (machine.id(), bits / 8.0 - 36e3, BTreeMap::new());
+            let _line = world.tap(move |packet| {
+                if packet.to == id && packet.bytes.len() > 5000 {
+                    let free_at: &mut Duration = free_at.entry(packet.connection).or_default();
+                    packet.delay = free_at.saturating_sub(packet.at);
+                    packet.drip = seconds(packet.bytes.len() as f64 / rate);
+                    *free_at = packet.at + packet.delay + packet.drip;
+                }
+            });
+            let client = cluster.visitor(machine, Lane::Reader, None, [4; 32]);
+            client.ready().await;
+            let guard = client.carrier().paths()[0][0];
+            let wait = document.wait(&client).await;
+            assert!(wait < seconds(300_000.0 / 32_768.0 + 1.0), "{bits}: {wait:?}");
+            sleep(seconds(3.0)).await;
+            assert_eq!(
+                (tier(&client), client.carrier().paths()[0][0]),
+                (expected, guard),
+                "{bits}"
+            );
+        });
+    }
+}
+
+#[test]
+fn a_publish_keeps_the_steady_pace() {
+    let [steady, fast] = [false, true].map(|is_fast| {
+        World::run(5, async |world| {
+            let cluster = Cluster::start(&world, ClusterSpec::default());
+            let (machine, pass) = (world.machine(None), Some(cluster.pass.clone()));
+            let client = match is_fast {
+                true => cluster.visitor(machine, Lane::Pocket, pass, [5; 32]),
+                false => cluster.start_client(machine, Lane::Pocket, pass),
+            };
+            client.publish_bytes("memo", world.random_bytes(500)).await.unwrap();
+            world.elapsed()
+        })
+    });
+    assert!(fast > steady.mul_f64(0.9), "{fast:?} against {steady:?}");
+}

@@ -1,0 +1,133 @@
+//! A guard grants fast starts at random, and looks for the effect on publishes and posts (R23).
+//!
+//! Each reporter starts a client, publishes and posts. The guard sees the first release after the
+//! key and the first edition after the post, which are as far apart as on a real network.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use rand::Rng;
+use shelf_client::feeds::Settings;
+use shelf_net::lane::Lane;
+use shelf_sim::World;
+use tokio::time::{Instant, sleep};
+
+use super::{User, for_seeds, linking::auc_of, new_feed, start};
+
+/// The milliseconds between a real network's releases, and between its editions.
+const PERIODS: [u64; 2] = [150_000, 300_000];
+/// Each trial is scored for this many places of its start between two of those.
+const PHASES: u64 = 300;
+
+/// What else a reporter does.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Habit {
+    Nothing,
+    /// Follows a feed with a long story to fetch ahead.
+    Follows,
+    /// Keeps fetching by key meanwhile.
+    Fetches,
+    /// The control: the publish waits for a fetch, which a grant does hurry.
+    ReadsFirst,
+}
+
+/// For each of `count` starts: whether it was granted, and the milliseconds to the key and the post.
+async fn trials(world: World, habit: Habit, count: usize) -> Vec<(bool, [u64; 2])> {
+    let (cluster, mut rng) = (start(&world, 12), world.rng());
+    let (author, other) = (User::reporter(&cluster, Lane::Desk).await, new_feed(&world, "Other"));
+    let long = author.publish(&world, 1_500_000).await;
+    author.post(&other, "Long", &long).await;
+    author.client.machine.kill();
+    let is_granted = Arc::new(AtomicBool::new(false));
+    let grants = is_granted.clone();
+    let _guard = world.tap(move |packet| {
+        packet.reset = packet.fast_start_asked().is_some() && !grants.load(Relaxed);
+    });
+    let mut trials = Vec::new();
+    for trial in 0..count {
+        sleep(cluster.plan.grace.mul_f64(rng.random_range(1.0..2.0))).await;
+        is_granted.store(trial % 2 == 0, Relaxed);
+        let (began, pass) = (Instant::now(), Some(cluster.pass.clone()));
+        let client = cluster.visitor(world.machine(None), Lane::Reader, pass, rng.random());
+        let reporter = User::of(client, Settings::for_lane(Lane::Reader));
+        reporter.client.ready().await;
+        assert_eq!(reporter.client.carrier().fast_start().is_some(), is_granted.load(Relaxed));
+        match habit {
+            Habit::Follows => reporter.follow(&other),
+            Habit::ReadsFirst => drop(reporter.client.fetch_bytes(&long).await.unwrap()),
+            Habit::Nothing | Habit::Fetches => {}
+        }
+        let size = rng.random_range(1000..8000);
+        let work = async {
+            let key = reporter.publish(&world, size).await;
+            let key_after = began.elapsed();
+            reporter.post(&new_feed(&world, "Feed"), "Story", &key).await;
+            [key_after, began.elapsed()].map(|it| it.as_millis() as u64)
+        };
+        let fetching = async {
+            loop {
+                reporter.client.fetch_bytes(&long).await.unwrap();
+            }
+        };
+        tokio::select! {
+            biased;
+            times = work => trials.push((is_granted.load(Relaxed), times)),
+            () = fetching, if habit == Habit::Fetches => {}
+        }
+        reporter.client.machine.kill();
+    }
+    trials
+}
+
+/// How well the times of the key and of the post tell a refusal from a grant.
+fn play(habit: Habit, seeds: u64, count: usize) -> [f64; 2] {
+    let all =
+        for_seeds(0..seeds, |seed| World::run(seed, |world| trials(world, habit, count))).concat();
+    [0, 1].map(|event| {
+        let exact = auc_of(all.iter().map(|(is_granted, times)| (times[event], !is_granted)));
+        let period = PERIODS[event];
+        let auc = auc_of((0..PHASES).map(|step| step * period / PHASES).flat_map(|phase| {
+            let seen = move |time: u64| (time + phase).next_multiple_of(period) - phase;
+            all.iter().map(move |(is_granted, times)| (seen(times[event]), !is_granted))
+        }));
+        let mean = |wanted| {
+            let times = all.iter().filter(|it| it.0 == wanted).map(|it| it.1[event]);
+            times.sum::<u64>() as f64 / 500.0 / all.len() as f64
+        };
+        let (name, granted, refused) = (["key", "post"][event], mean(true), mean(false));
+        println!(
+            "{habit:?}, {name}: AUC {auc:.3} ({exact:.3} by exact times) over {}; {granted:.1} s if granted, else {refused:.1}",
+            all.len()
+        );
+        auc.max(1.0 - auc)
+    })
+}
+
+#[test]
+fn a_grant_does_not_hurry_a_publish_unless_that_waits_for_a_fetch() {
+    let gain = |habit| {
+        let trials = World::run(1, |world| trials(world, habit, 2));
+        trials[1].1[0] as f64 / trials[0].1[0] as f64
+    };
+    let (plain, control) = (gain(Habit::Nothing), gain(Habit::ReadsFirst));
+    assert!((0.8..1.25).contains(&plain) && control > 1.5, "{plain} and {control}");
+    let fetching = gain(Habit::Fetches);
+    assert!((0.8..1.25).contains(&fetching), "{fetching}");
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn a_guard_that_grants_at_random_finds_no_publisher_or_poster() {
+    assert!(play(Habit::ReadsFirst, 3, 10).iter().all(|auc| *auc > 0.6));
+    for habit in [Habit::Nothing, Habit::Follows] {
+        assert!(play(habit, 6, 30).iter().all(|auc| *auc <= 0.55), "{habit:?}");
+    }
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn nor_one_who_fetches_meanwhile() {
+    assert!(play(Habit::Fetches, 3, 16).iter().all(|auc| *auc <= 0.55));
+}

@@ -1,0 +1,160 @@
+//! Two clients with one secret start together. One is idle, and the other as busy as can be (R7, R20).
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use futures::{StreamExt, future::join_all, stream};
+use parking_lot::Mutex;
+use shelf_client::feeds::Settings;
+use shelf_net::{
+    fast_start::LENGTH,
+    host::Purpose,
+    lane::Lane,
+    link::frame::{CircuitId, Deframer, Frame, Kind},
+};
+use shelf_sim::{Packet, World};
+use tokio::time::{sleep, timeout};
+
+use super::{SECOND, User, new_feed, start};
+
+const FEEDS: usize = 12;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Bug {
+    /// The busy client draws other paths.
+    PathsFollowFeeds,
+    /// The busy client's fast link is lost once, after a few seconds.
+    Redials,
+}
+
+/// What one client's guards see.
+#[derive(Default)]
+struct View {
+    /// Over all its links: by the second since the start, and by whether they went up.
+    bytes: BTreeMap<(u64, bool), usize>,
+    /// For each circuit of its fast links: the frames that it sent, other than cells.
+    frames: BTreeMap<CircuitId, Vec<Seen>>,
+    /// Those that it has sent on fast links.
+    batches: u32,
+    /// For each fast link: its frames, and those inside its `Bulk` frames.
+    fast_links: BTreeMap<u64, [Deframer; 2]>,
+}
+
+#[derive(Debug, PartialEq)]
+struct Seen {
+    kind: Kind,
+    bytes: usize,
+    /// The lane and the middle that a `Create` names.
+    names: Vec<u8>,
+    /// Its batch, for what the timetable sets. The rest wait for the relays' own ticks.
+    at: Option<u32>,
+}
+
+impl View {
+    fn see(&mut self, packet: &Packet, since: std::time::Duration) {
+        *self.bytes.entry((since.as_secs(), packet.from_dialler)).or_default() +=
+            packet.bytes.len();
+        if packet.fast_start_asked().is_some() {
+            self.fast_links.insert(packet.connection, [0; 2].map(|_| Deframer::new(1 << 20)));
+            return;
+        }
+        let link = self.fast_links.get_mut(&packet.connection).filter(|_| packet.from_dialler);
+        let Some([outer, inner]) = link else { return };
+        self.batches += 1;
+        let mut note = |Frame { kind, circuit, body }: Frame<'_>| {
+            let names = if kind == Kind::Create { body[..33].to_vec() } else { Vec::new() };
+            let at = (kind == Kind::Close).then_some(self.batches);
+            let frames = self.frames.entry(circuit).or_default();
+            // A `Close` goes twice if a handshake is queued, and the twins' handshakes wait for each other.
+            if kind != Kind::Close || frames.last().is_none_or(|last| last.kind != Kind::Close) {
+                frames.push(Seen { kind, bytes: body.len(), names, at });
+            }
+        };
+        outer.extend(&packet.bytes);
+        while let Some(frame) = outer.next_frame().unwrap() {
+            match frame.kind {
+                Kind::Cell => {}
+                Kind::Bulk => inner.extend(frame.body),
+                _ => note(frame),
+            }
+        }
+        while let Some(frame) = inner.next_frame().unwrap() {
+            note(frame);
+        }
+    }
+}
+
+/// Whether the twins had the same bytes in every second, and the same frames.
+async fn compare(world: World, lane: Lane, seconds: u32, bug: Option<Bug>) -> [bool; 2] {
+    let cluster = start(&world, 12);
+    let reporter = User::reporter(&cluster, Lane::Newsroom).await;
+    let feeds: Vec<_> = (0..FEEDS).map(|_| new_feed(&world, "Feed")).collect();
+    let post =
+        async |feed| reporter.post(feed, "Story", &reporter.publish(&world, 300_000).await).await;
+    stream::iter(&feeds).map(post).buffer_unordered(FEEDS).count().await;
+    let key = reporter.publish(&world, 2_000_000).await;
+    reporter.client.machine.kill();
+    sleep(2 * cluster.plan.grace).await;
+
+    let secrets = [[1; 32], [1 + u8::from(bug == Some(Bug::PathsFollowFeeds)); 32]];
+    let [idle, busy] = secrets.map(|secret| {
+        let client = cluster.visitor(world.machine(None), lane, Some(cluster.pass.clone()), secret);
+        User::of(client, Settings::for_lane(lane))
+    });
+    let (machines, began) = ([&idle, &busy].map(|it| it.client.machine.id()), world.elapsed());
+    let (views, mut lost) =
+        (Arc::new(Mutex::new([View::default(), View::default()])), BTreeSet::new());
+    let seen = views.clone();
+    let _tap = world.tap(move |packet| {
+        let twin = machines.iter().position(|id| [packet.from, packet.to].contains(id));
+        let Some(twin) = twin.filter(|_| packet.purpose == Some(Purpose::ClientLink)) else {
+            return;
+        };
+        let view = &mut seen.lock()[twin];
+        view.see(packet, packet.at - began);
+        let is_due = twin == 1 && packet.at > began + 5 * SECOND && bug == Some(Bug::Redials);
+        packet.reset =
+            is_due && view.fast_links.contains_key(&packet.connection) && lost.insert(twin);
+    });
+    feeds.iter().for_each(|feed| busy.follow(feed));
+    let fetch = async |_| loop {
+        busy.client.fetch_bytes(&key).await.unwrap();
+    };
+    let publish = async {
+        loop {
+            busy.post(&feeds[0], "More", &busy.publish(&world, 3000).await).await;
+        }
+    };
+    let work = async { tokio::join!(biased; join_all((0..3).map(fetch)), publish) };
+    let _ = timeout(seconds * SECOND, work).await;
+    assert!(!busy.ready().is_empty() || bug.is_some());
+    assert!(
+        bug.is_some() || [idle, busy].iter().all(|it| it.client.carrier().fast_start().is_none())
+    );
+    let [idle, busy] = &mut *views.lock();
+    // The last second is not whole.
+    [&mut *idle, &mut *busy]
+        .iter_mut()
+        .for_each(|it| it.bytes.retain(|at, _| at.0 < seconds.into()));
+    assert!(idle.frames.len() > seconds as usize / 3);
+    if let Some(pair) = idle.frames.iter().zip(&busy.frames).find(|(one, other)| one != other) {
+        println!("the first circuits that differ: {pair:?}");
+    }
+    [idle.bytes == busy.bytes, idle.frames == busy.frames]
+}
+
+#[test]
+fn an_idle_and_a_busy_client_look_alike_through_the_end_of_a_fast_start() {
+    for lane in [Lane::Reader, Lane::Pocket] {
+        let seconds = LENGTH.as_secs() as u32 + 10;
+        assert_eq!(World::run(1, |world| compare(world, lane, seconds, None)), [true; 2], "{lane}");
+    }
+}
+
+#[test]
+fn twins_that_differ_are_told_apart() {
+    let with = |bug| World::run(1, |world| compare(world, Lane::Pocket, 10, Some(bug)));
+    assert!(!with(Bug::Redials)[0] && !with(Bug::PathsFollowFeeds)[1]);
+}

@@ -1,0 +1,90 @@
+//! Do the errands of a publish hold anything by which couriers could match their circuits (R20)?
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::FutureExt;
+use shelf_net::{errand::Errand, identity::ServerId, roster::House, wire};
+use shelf_sim::{ClusterSpec, World};
+
+use super::*;
+
+/// So many equal bytes do not come about by chance.
+const MATCH_BYTES: usize = 8;
+
+/// Every errand of one reporter who draws tokens and publishes, with the courier that got it.
+async fn errands_of_a_reporter(cluster: &Cluster) -> Vec<(ServerId, Errand)> {
+    let seen = Arc::new(Mutex::new(Vec::new()));
+    for courier in cluster.house(House::Courier) {
+        let (seen, id) = (seen.clone(), courier.id());
+        courier.set_courier_lie(Some(Arc::new(move |honest, errand| {
+            seen.lock().push((id, errand.clone()));
+            async move { honest.answer(errand).await }.boxed()
+        })));
+    }
+    let home = Home::new(cluster, &new_pass(cluster, 24).await).await;
+    // It outlasts a short-lived circuit, and takes enough of the room to need a turn.
+    home.client.publish_bytes("", cluster.world.random_bytes(10_000_000)).await.unwrap();
+    sleep(5 * SECOND).await;
+    home.machine.kill();
+    std::mem::take(&mut seen.lock())
+}
+
+/// The bytes of an errand, less the stripe that an upload carries.
+fn fields(errand: &Errand) -> Vec<u8> {
+    let mut errand = errand.clone();
+    if let Errand::Store { used, .. } = &mut errand {
+        used.clear();
+    }
+    wire::encode(&errand)
+}
+
+fn names(errand: &Errand) -> Vec<StripeName> {
+    match errand {
+        Errand::Read { stripes, .. } => stripes.clone(),
+        Errand::Store { name, .. } | Errand::Seal { name, .. } | Errand::Check { name } => {
+            vec![*name]
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// The kinds of errand with bytes that two couriers saw, and that are no part of `public`.
+fn links(errands: &[(ServerId, Errand)], public: &[Vec<u8>]) -> BTreeSet<&'static str> {
+    let public: BTreeSet<_> = public.iter().flat_map(|it| it.windows(MATCH_BYTES)).collect();
+    let (mut first_seen, mut links) = (BTreeMap::new(), BTreeSet::new());
+    for (courier, errand) in errands {
+        let bytes = fields(errand);
+        let mut is_own = vec![true; bytes.len()];
+        for (at, _) in bytes.windows(MATCH_BYTES).enumerate().filter(|it| public.contains(it.1)) {
+            is_own[at..at + MATCH_BYTES].fill(false);
+        }
+        for (part, is_own) in bytes.windows(MATCH_BYTES).zip(is_own.windows(MATCH_BYTES)) {
+            if !is_own.contains(&false)
+                && first_seen.entry(part.to_vec()).or_insert(courier) != &courier
+            {
+                links.insert(errand.kind());
+            }
+        }
+    }
+    links
+}
+
+#[test]
+fn only_a_stripes_own_name_is_shown_to_two_couriers() {
+    World::run(3, async |world| {
+        let plan =
+            ClusterSpec { servers: 30, slots: 340, seed_stripes: 8, ..ClusterSpec::default() };
+        let cluster = Cluster::start(&world, plan);
+        let (other, own) =
+            (errands_of_a_reporter(&cluster).await, errands_of_a_reporter(&cluster).await);
+        let kinds: BTreeSet<_> = own.iter().map(|(_, errand)| errand.kind()).collect();
+        assert!(kinds.is_superset(&["measure", "pick", "read", "room", "seal", "store"].into()));
+        assert!(BTreeSet::from_iter(own.iter().map(|it| it.0)).len() > 2);
+
+        // What another reporter sends too, such as the key that signs permits, marks nobody.
+        let mut public: Vec<_> = other.iter().map(|(_, errand)| fields(errand)).collect();
+        assert!(links(&own, &public).contains("seal"), "the control: names are found");
+        public.extend(own.iter().flat_map(|(_, errand)| names(errand)).map(|it| it.0.to_vec()));
+        assert_eq!(links(&own, &public), [].into());
+    });
+}

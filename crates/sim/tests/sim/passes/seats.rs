@@ -1,0 +1,282 @@
+//! The dead give up their seats, and no change of seats lets a token pay twice.
+
+use shelf_net::{
+    roster::{House, Member},
+    seats::Group,
+    token::{Period, Token, witness::TokenId},
+    wire,
+};
+use shelf_server::{
+    steward::Order,
+    witness::{Spend, SpendRefusal},
+};
+use shelf_sim::{ClusterSpec, World, cluster::SimServer, world::Snapshot};
+use shelf_store::Records;
+
+use super::{thieves::Thief, *};
+
+const GRACE: Duration = Duration::from_secs(10);
+
+fn plan(servers: usize) -> ClusterSpec {
+    ClusterSpec { servers, grace: GRACE, slots: 32, seed_stripes: 0, ..ClusterSpec::default() }
+}
+
+/// Spends tokens from a guard's machine, which no test stops, and picks which witnesses hear.
+struct Spender<'a>(Thief<'a>);
+
+impl<'a> Spender<'a> {
+    async fn new(cluster: &'a Cluster, tokens: u32) -> Self {
+        let mut thief = Thief::at(cluster, &cluster.servers[0]);
+        thief.draw_for(&new_pass(cluster, tokens).await, tokens, &[0, 1, 2], 3, |_| true).await;
+        Self(thief)
+    }
+
+    fn witnesses(&self, key: &Pass) -> Vec<&'a SimServer> {
+        let seats = TokenId::of(&key.key()).witnesses(&self.0.roster());
+        seats.members().iter().map(|it| self.0.cluster.server(&it.id())).collect()
+    }
+
+    async fn ask(&self, (key, token): &(Pass, Token), stripe: u8, to: &Member) -> Option<Answer> {
+        let name = StripeName([stripe; 32]);
+        let seats = TokenId::of(&key.key()).witnesses(&self.0.roster()).id();
+        let spend = Spend {
+            name,
+            salt: None,
+            seats,
+            token: Token { stamp: key.stamp(&name), ..token.clone() },
+        };
+        let reply = self.0.peers.call(&to.contact, &spend, SECOND / 2).await.ok()?;
+        Some(reply.map(drop))
+    }
+
+    /// How many of `witnesses` give `answer`.
+    async fn count(
+        &self,
+        token: &(Pass, Token),
+        stripe: u8,
+        to: &[&SimServer],
+        answer: Answer,
+    ) -> usize {
+        let answers = join_all(to.iter().map(|it| self.ask(token, stripe, &it.member))).await;
+        answers.into_iter().filter(|it| *it == Some(answer)).count()
+    }
+
+    /// Spends the first token with as few witnesses as will do, and returns those.
+    async fn spend_quietly(&self) -> Vec<&'a SimServer> {
+        let token = &self.0.tokens[0];
+        let signers = self.witnesses(&token.0)[..7].to_vec();
+        assert_eq!(self.count(token, 1, &signers, Ok(())).await, 7);
+        signers
+    }
+
+    /// How many of its present witnesses give `answer` if the first token is offered for `stripe`.
+    async fn offer(&self, stripe: u8, answer: Answer) -> usize {
+        let token = &self.0.tokens[0];
+        self.count(token, stripe, &self.witnesses(&token.0), answer).await
+    }
+
+    /// The groups in which some witness is not ready. A ready one says that a false token is bad.
+    async fn unready_groups(&self) -> usize {
+        let (mut left, mut rng) =
+            (Group::all().collect::<BTreeSet<_>>(), self.0.cluster.world.rng());
+        let keys = std::iter::repeat_with(|| Pass::from_seed(rng.random()));
+        let mut keys = keys.filter(|key| left.remove(&TokenId::of(&key.key()).group()));
+        let mut unready = 0;
+        for key in keys.by_ref().take(Group::all().count()) {
+            let witnesses = self.witnesses(&key);
+            let token = (key, Token { period: Period(0), ..self.0.tokens[0].1.clone() });
+            let ready = self.count(&token, 0, &witnesses, Err(SpendRefusal::BadToken)).await;
+            unready += usize::from(ready < witnesses.len());
+        }
+        unready
+    }
+}
+
+type Answer = Result<(), SpendRefusal>;
+
+fn holders(cluster: &Cluster) -> Vec<&SimServer> {
+    let running = cluster.pick(cluster.servers.len()).into_iter();
+    running.filter(|it| it.member.house != House::Guard).collect()
+}
+
+fn restart_with_made_up_tokens(holder: &SimServer, count: u32) {
+    let period = Period::at(holder.machine.host().unix_time());
+    let record = |n: u32| {
+        let id: [u8; 16] = *blake3::hash(&n.to_le_bytes()).as_bytes().first_chunk().unwrap();
+        wire::encode(&(0u8, id, period, Some(id))).into()
+    };
+    holder.kill();
+    holder.spent_disk.restore(Snapshot::blank(64 << 20));
+    let mut records = Records::open(holder.spent_disk.clone(), &holder.store_key(), [0; 32]);
+    records.as_mut().unwrap().put((0..count).map(record).collect()).unwrap();
+    holder.restart();
+}
+
+#[test]
+fn one_witness_cannot_fill_the_others_disks_with_made_up_tokens() {
+    World::run(8, async |world| {
+        let cluster = Cluster::start(&world, plan(12));
+        let (spender, holders) = (Spender::new(&cluster, 1).await, holders(&cluster));
+        restart_with_made_up_tokens(holders[0], 6000);
+        for holder in &holders[1..] {
+            holder.restart();
+            sleep(2 * SECOND).await;
+        }
+        assert_eq!(spender.offer(1, Ok(())).await, holders.len());
+        assert!(holders[1..].iter().all(|it| it.metric("witness_spent_tokens") == 1.0));
+    });
+}
+
+#[test]
+fn a_token_stays_spent_when_only_one_who_signed_for_it_keeps_its_disk() {
+    World::run(9, async |world| {
+        let cluster = Cluster::start(&world, plan(36));
+        let spender = Spender::new(&cluster, 1).await;
+        let wiped = &spender.spend_quietly().await[1..];
+        wiped.iter().for_each(|it| it.wipe());
+        wiped.iter().for_each(|it| it.restart());
+        sleep(GRACE).await;
+        assert_eq!(spender.offer(2, Err(SpendRefusal::Spent)).await, 7);
+        assert_eq!(spender.offer(1, Ok(())).await, 7);
+    });
+}
+
+#[test]
+fn every_group_has_all_its_witnesses_after_three_waves_of_losses() {
+    World::run(1, async |world| {
+        let cluster = Cluster::start(&world, plan(60));
+        let spender = Spender::new(&cluster, 1).await;
+        for _ in 0..3 {
+            holders(&cluster)[..4].iter().for_each(|it| it.kill());
+            sleep(GRACE + 5 * SECOND).await;
+        }
+        assert_eq!(spender.0.roster().len(), 48);
+        assert_eq!(spender.unready_groups().await, 0);
+    });
+}
+
+#[test]
+fn a_token_stays_spent_when_all_who_signed_for_it_are_lost_in_two_waves() {
+    World::run(2, async |world| {
+        let cluster = Cluster::start(&world, plan(36));
+        let spender = Spender::new(&cluster, 1).await;
+        for wave in spender.spend_quietly().await.chunks(5) {
+            wave.iter().for_each(|it| it.kill());
+            sleep(GRACE + 5 * SECOND).await;
+        }
+        assert_eq!(spender.offer(2, Err(SpendRefusal::Spent)).await, 12);
+        assert_eq!(spender.offer(1, Ok(())).await, 12);
+    });
+}
+
+#[test]
+fn a_group_that_loses_all_who_signed_at_once_stops_until_they_return() {
+    World::run(3, async |world| {
+        let cluster = Cluster::start(&world, plan(36));
+        let spender = Spender::new(&cluster, 1).await;
+        let signers = spender.spend_quietly().await;
+        signers.iter().for_each(|it| it.lose_power());
+        sleep(6 * GRACE).await;
+        assert_eq!(spender.0.roster().len(), 29);
+        assert_eq!(spender.offer(2, Err(SpendRefusal::NotReady)).await, 12);
+        // Empty disks do not count towards a majority of the last seats.
+        signers[..2].iter().for_each(|it| it.wipe());
+        signers[..2].iter().for_each(|it| it.restart());
+        sleep(2 * GRACE).await;
+        assert_eq!(spender.offer(2, Err(SpendRefusal::NotReady)).await, 12);
+        signers[2..4].iter().for_each(|it| it.restart());
+        sleep(2 * GRACE).await;
+        assert_eq!(spender.offer(2, Err(SpendRefusal::Spent)).await, 12);
+    });
+}
+
+#[test]
+fn a_token_stays_spent_when_newcomers_take_most_seats_at_once() {
+    World::run(4, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { newcomers: 48, ..plan(12) });
+        let spender = Spender::new(&cluster, 1).await;
+        let token = &spender.0.tokens[0];
+        assert_eq!(spender.count(token, 1, &spender.witnesses(&token.0)[3..], Ok(())).await, 5);
+        join_all(cluster.servers[12..].iter().map(|it| cluster.order(Order::Admit(it.member))))
+            .await;
+        sleep(2 * GRACE).await;
+        assert_eq!(spender.offer(2, Err(SpendRefusal::Spent)).await, 12);
+        assert_eq!(spender.unready_groups().await, 0);
+    });
+}
+
+/// Each token is spent with a bare quorum, and offered to all for another stripe as seats change.
+#[test]
+fn no_token_pays_twice_while_witnesses_come_and_go() {
+    World::run(5, async |world| {
+        let (cluster, mut rng) = (Cluster::start(&world, plan(30)), world.rng());
+        let spender = Spender::new(&cluster, 75).await;
+        let faults = async {
+            for round in 0..6 {
+                let victims = holders(&cluster);
+                let [cut, frozen, wiped, crashed] = [0, 1, 2, 3].map(|n| victims[n]);
+                cut.machine.isolate();
+                frozen.machine.pause();
+                wiped.wipe();
+                crashed.lose_power();
+                sleep(GRACE * (1 + round % 2 * 2) / 2).await;
+                [wiped, crashed].iter().for_each(|it| it.restart());
+                frozen.machine.resume();
+                cut.machine.heal();
+                sleep(GRACE / 2).await;
+            }
+        };
+        let spending = spender.0.tokens.iter().zip(0..).map(|(token, second)| {
+            let (spender, skipped) = (&spender, rng.random_range(0..=5));
+            async move {
+                sleep(second * SECOND).await;
+                let bare = &spender.witnesses(&token.0)[skipped..][..7];
+                let is_paid = spender.count(token, 1, bare, Ok(())).await == 7;
+                sleep(3 * GRACE).await;
+                let again = spender.count(token, 2, &spender.witnesses(&token.0), Ok(())).await;
+                assert!(!is_paid || again < 7, "the token of second {second} paid twice");
+                is_paid
+            }
+        });
+        let ((), paid) = tokio::join!(faults, join_all(spending));
+        assert!(paid.iter().filter(|it| **it).count() >= 15, "{paid:?}");
+        sleep(2 * GRACE).await;
+        assert_eq!(spender.unready_groups().await, 0);
+    });
+}
+
+#[test]
+#[ignore = "takes half a minute"]
+fn a_witness_with_an_empty_disk_catches_up_on_over_half_a_million_tokens() {
+    const TOKENS: u32 = 530_000;
+    World::run(6, async |world| {
+        let cluster = Cluster::start(&world, plan(5));
+        let holders = holders(&cluster);
+        for (index, holder) in holders.iter().enumerate() {
+            restart_with_made_up_tokens(holder, if index > 0 { TOKENS } else { 0 });
+        }
+        let spender = Spender::new(&cluster, 1).await;
+        sleep(6 * GRACE).await;
+        assert_eq!(holders[0].metric("witness_spent_tokens"), f64::from(TOKENS));
+        assert_eq!(spender.offer(1, Ok(())).await, holders.len());
+    });
+}
+
+#[test]
+fn a_witness_signs_nothing_that_its_disk_does_not_take_or_before_the_switch_over() {
+    World::run(7, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { switched_over: false, ..plan(12) });
+        let old = &cluster.servers[3];
+        old.restart_answering(|_, router| router.filter(|_, kind| kind != 38));
+        let spender = Spender::new(&cluster, 1).await;
+        sleep(2 * GRACE).await;
+        assert_eq!(spender.offer(1, Err(SpendRefusal::NotReady)).await, 8);
+        old.restart();
+        sleep(4 * SECOND).await;
+        cluster.servers[1].spent_disk.set_read_only(true);
+        assert_eq!(spender.offer(1, Ok(())).await, 7);
+        assert_eq!(spender.offer(1, Ok(())).await, 7);
+        cluster.servers[1].spent_disk.set_read_only(false);
+        assert_eq!(spender.offer(1, Ok(())).await, 8);
+    });
+}

@@ -1,0 +1,319 @@
+//! Stewards that fail, cheat or are replaced cost a reporter no token and no publish.
+
+use futures::FutureExt;
+use shelf_client::{Draft, Feeds, Kind, Progress, feeds};
+use shelf_format::feed::FeedSecret;
+use shelf_net::{
+    errand::{Answer, Errand, Refusal},
+    identity::{Identity, ServerId},
+    records::Saved,
+    roster::House,
+    rpc::{Peers, Router},
+    token::{Issuer, Payment, Period},
+    wire,
+};
+use shelf_server::{mint::Mint, steward::Order};
+use shelf_sim::{
+    ClusterSpec, World,
+    cluster::{Lie, SimSteward},
+};
+use tokio::{sync::Notify, time::timeout};
+
+use super::*;
+
+const TEN_MINUTES: Duration = Duration::from_secs(600);
+
+/// Starts a steward that grants `pass` this much, and waits to be added.
+async fn candidate(cluster: &Cluster, pass: &Pass, tokens: u32) -> SimSteward {
+    let identity = Arc::new(Identity::from_seed(cluster.world.rng().random()));
+    let machine = cluster.world.machine(Some(ServerId::of(&identity)));
+    let new = SimSteward::new(machine, identity, &cluster.network);
+    grant(&new, pass, tokens).await;
+    sleep(15 * SECOND).await;
+    new
+}
+
+async fn grant(by: &SimSteward, pass: &Pass, tokens: u32) {
+    let (steward, grants) = (by.steward(), vec![(pass.key(), Grant::Tokens(tokens))]);
+    let outcome = by.machine.spawn(async move { steward.mint().set_grants(grants).await });
+    assert_eq!(outcome.await, Some(Ok(0)));
+}
+
+/// The first two vote for these three as the stewards.
+async fn change(to: [&SimSteward; 3]) {
+    let mut cards = to.map(|it| it.machine.contact()).to_vec();
+    cards.sort_by_key(|card| card.id);
+    for voter in &to[..2] {
+        let (steward, order) = (voter.steward(), Order::Stewards(cards.clone()));
+        let outcome = voter.machine.spawn(async move { steward.order(order).await });
+        assert_eq!(outcome.await, Some(Ok(())));
+    }
+}
+
+#[test]
+fn nine_publishes_give_nine_keys_at_whichever_step_a_steward_is_replaced() {
+    for (seed, step) in [(1, "pick"), (2, "store"), (3, "seal")] {
+        World::run(seed, async move |world| {
+            let cluster = Cluster::start(&world, ClusterSpec::default());
+            let [ann, bo, _] = &cluster.stewards[..] else { unreachable!() };
+            let pass = new_pass(&cluster, 30).await;
+            let (home, di) =
+                (Home::new(&cluster, &pass).await, candidate(&cluster, &pass, 30).await);
+
+            // Couriers are busy for that step until the change has reached them.
+            let (has_begun, refusals) = (Arc::new(Notify::new()), Arc::new(Mutex::new(0)));
+            for courier in cluster.house(House::Courier) {
+                let (lists, has_begun, refusals) =
+                    (courier.directory(), has_begun.clone(), refusals.clone());
+                courier.set_courier_lie(Some(Arc::new(move |honest, errand| {
+                    if errand.kind() == step && lists.network().amendments() == 0 {
+                        has_begun.notify_one();
+                        return async { Err(Refusal::Busy) }.boxed();
+                    }
+                    let refusals = refusals.clone();
+                    let count = move |answer: &Answer| {
+                        *refusals.lock() += u32::from(*answer == Err(Refusal::BadPass));
+                    };
+                    async move { honest.answer(errand).await }.inspect(count).boxed()
+                })));
+            }
+            let replace = async {
+                has_begun.notified().await;
+                sleep(10 * SECOND).await;
+                change([ann, bo, &di]).await;
+            };
+            let (keys, ()) =
+                tokio::join!(join_all((0..9).map(|_| home.file(&cluster, 2))), replace);
+            for key in keys {
+                key.unwrap();
+            }
+            assert!(step == "pick" || *refusals.lock() > 0, "no {step} met the change");
+            assert_eq!(home.drawn().await.unspent, 12);
+        });
+    }
+}
+
+#[test]
+fn a_post_pays_once_while_the_stewards_who_signed_are_replaced() {
+    use shelf_client::{Feeds, feeds};
+
+    World::run(7, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+        let pass = new_pass(&cluster, 10).await;
+        let di = candidate(&cluster, &pass, 10).await;
+        cy.machine.kill();
+        let home = Home::new(&cluster, &pass).await;
+        let key = home.memo(&cluster).await.unwrap();
+        cy.restart();
+        sleep(10 * SECOND).await;
+
+        let feeds = Feeds::start(&home.client, feeds::Settings::for_lane(Lane::Desk));
+        let feed = shelf_format::feed::FeedSecret::new([1; 32], "Lantern").unwrap();
+        let post = feeds::Post { title: "Story".into(), key, replaces: None, copies: 1 };
+        let replace = async {
+            sleep(SECOND).await;
+            change([ann, cy, &di]).await;
+            bo.machine.kill();
+        };
+        tokio::join!(feeds.post(&feed, post), replace).0.unwrap();
+        assert_eq!(home.drawn().await.unspent, 7);
+    });
+}
+
+#[test]
+fn tokens_that_a_fast_lane_drew_are_signed_again_on_a_slow_one() {
+    for lane in [Lane::Reader, Lane::Pocket] {
+        World::run(2, async move |world| {
+            let cluster = Cluster::start(&world, ClusterSpec::default());
+            let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+            let pass = new_pass(&cluster, 128).await;
+            cy.machine.kill();
+            let home = Home::new(&cluster, &pass).await;
+            home.memo(&cluster).await.unwrap();
+            let wallet = home.stop();
+
+            cy.restart();
+            let di = candidate(&cluster, &pass, 128).await;
+            change([ann, cy, &di]).await;
+            bo.machine.kill();
+            sleep(30 * SECOND).await;
+            let home = Home::launch(&cluster, &pass, lane, wallet);
+            let first = home.wallet().wait_for(|it| it.coming > 0).await;
+            assert_eq!((first.allowance, first.unspent + first.coming), (128, 127));
+            let whole = home.wallet().wait_for(|it| it.unspent == 127 && it.standing_out == 0);
+            timeout(3 * TEN_MINUTES, whole).await.unwrap();
+            home.memo(&cluster).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_draw_whose_reply_was_lost_is_counted_once_when_a_slow_lane_repeats_it() {
+    World::run(3, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let pass = new_pass(&cluster, 40).await;
+        let no_replies: Lie = Arc::new(|honest, errand| match errand {
+            Errand::Draw { ref draw, .. } if wire::encode(draw).len() > 1000 => {
+                async move { honest.answer(errand).await.and(Err(Refusal::Unreachable)) }.boxed()
+            }
+            errand => async move { honest.answer(errand).await }.boxed(),
+        });
+        let couriers = || cluster.house(House::Courier);
+        couriers().for_each(|it| it.set_courier_lie(Some(no_replies.clone())));
+        let wallet = Home::new(&cluster, &pass).await.stop();
+        couriers().for_each(|it| it.set_courier_lie(None));
+        let home = Home::launch(&cluster, &pass, Lane::Reader, wallet);
+        assert_eq!((home.drawn().await.unspent, home.warnings()), (40, String::new()));
+    });
+}
+
+#[test]
+fn tokens_stand_out_until_a_steward_that_was_down_or_refused_signs_within_ten_minutes() {
+    for is_down in [true, false] {
+        World::run(4, async move |world| {
+            let cluster = Cluster::start(&world, ClusterSpec::default());
+            let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+            new_pass(&cluster, 1).await;
+            let pass = Pass::rationed([1; 32]);
+            for steward in [ann, bo] {
+                grant(steward, &pass, 6).await;
+            }
+            if is_down {
+                grant(cy, &pass, 6).await;
+                cy.machine.kill();
+            }
+            let home = Home::new(&cluster, &pass).await;
+            // Long enough for the retries to have slowed down all that they ever will.
+            sleep(2 * TEN_MINUTES).await;
+            if is_down {
+                // Everyone draws alike, until the steward is back and refuses this pass alone.
+                assert_eq!(home.wallet().balance().caution(2), None);
+                cy.restart();
+                let refusing = refuse_draws_at(cy.machine.contact().id);
+                cluster
+                    .house(House::Courier)
+                    .for_each(|it| it.set_courier_lie(Some(refusing.clone())));
+                sleep(TEN_MINUTES).await;
+            }
+            let caution = home.wallet().balance().caution(2).unwrap();
+            assert!(caution.starts_with("1.0 MiB of what this would spend would stand out"));
+
+            if is_down {
+                cluster.house(House::Courier).for_each(|it| it.set_courier_lie(None));
+            } else {
+                grant(cy, &pass, 6).await
+            }
+            let mended = home.wallet().wait_for(|balance| balance.standing_out == 0);
+            let balance = timeout(TEN_MINUTES, mended).await.unwrap();
+            assert_eq!((balance.unspent, balance.caution(6)), (6, None));
+        });
+    }
+}
+
+fn refuse_draws_at(refusing: ServerId) -> Lie {
+    Arc::new(move |honest, errand| match errand {
+        Errand::Draw { steward, .. } if steward == refusing => {
+            async { Err(Refusal::Unreachable) }.boxed()
+        }
+        errand => async move { honest.answer(errand).await }.boxed(),
+    })
+}
+
+#[test]
+fn a_steward_that_is_down_for_everyone_stops_no_publish_even_after_a_restart() {
+    World::run(7, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let pass = new_pass(&cluster, 6).await;
+        cluster.stewards[2].machine.kill();
+        let home = Home::new(&cluster, &pass).await;
+        home.file(&cluster, 2).await.unwrap();
+        Home::open(&cluster, &pass, home.stop()).await.file(&cluster, 2).await.unwrap();
+    });
+}
+
+#[test]
+fn tokens_that_stand_out_are_spent_last_and_only_if_the_reporter_agrees() {
+    World::run(5, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let pass = new_pass(&cluster, 3).await;
+        let home = Home::new(&cluster, &pass).await;
+        for steward in &cluster.stewards[..2] {
+            grant(steward, &pass, 30).await;
+        }
+        let balance = home.refresh().await;
+        assert_eq!((balance.unspent, balance.standing_out), (30, 27));
+        assert!(balance.caution(3).is_none() && balance.caution(4).is_some());
+        home.file(&cluster, 3).await.unwrap();
+        assert_eq!((home.unspent(), home.wallet().balance().standing_out), (27, 27));
+
+        let key = home.client.standing_out(true).publish_bytes("memo", "Agreed".into()).await;
+        let post =
+            feeds::Post { title: "Story".into(), key: key.unwrap(), replaces: None, copies: 1 };
+        let feeds = Feeds::start(&home.client, feeds::Settings::for_lane(Lane::Desk));
+        let feed = FeedSecret::new([1; 32], "News").unwrap();
+        let (draft, progress) = (Draft::new("pipe", Kind::File), Progress::default());
+        let refusals = [
+            home.memo(&cluster).await.unwrap_err().to_string(),
+            home.client
+                .publish(draft, &b"Of no known size"[..], &progress)
+                .await
+                .unwrap_err()
+                .to_string(),
+            feeds.post(&feed, post.clone()).await.unwrap_err().to_string(),
+        ];
+        assert!(refusals.iter().all(|it| it.contains("--stand-out")), "{refusals:?}");
+        assert_eq!((home.unspent(), new_stripes(&cluster).len()), (26, 4));
+        feeds.post_standing_out(&feed, post, true).await.unwrap();
+    });
+}
+
+#[test]
+fn a_key_that_a_steward_shows_to_one_reporter_alone_is_noticed_and_never_shown_to_a_courier() {
+    World::run(6, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let cheat = &cluster.stewards[2];
+        let pass = new_pass(&cluster, 8).await;
+        let (contact, host) = (cheat.machine.contact(), world.machine(None).host());
+
+        // The steward runs a second mint, and only this reporter is given a list with its keys.
+        let ledger = Saved::open(Arc::new(Mutex::new(Vec::new()))).unwrap();
+        let mint = Mint::new(host.clone(), cheat.identity.clone(), cheat.directory(), ledger);
+        mint.set_grants(vec![(pass.key(), Grant::Tokens(8))]).await.unwrap();
+        let later = host.unix_time() + 3 * TEN_MINUTES;
+        let mut list = cheat.directory().list_of(&contact.id).unwrap().amend(later);
+        list.set_issuer(mint.renew_keys().await.unwrap().unwrap()).unwrap();
+        let directory = cluster.network.directory();
+        directory.adopt(list.sign(&directory.network(), &cheat.identity).unwrap()).unwrap();
+        let (mut router, peers) = (Router::new(), Peers::new(host.clone(), contact.id));
+        mint.routes(&mut router);
+        let router = Arc::new(router);
+        peers.set_local(router.clone());
+        let shown = Arc::new(Mutex::new(BTreeSet::new()));
+        let log = shown.clone();
+        let accomplice: Lie = Arc::new(move |honest, errand| {
+            if let Errand::Store { payment: Payment::SaltedToken(token, _), .. } = &errand {
+                log.lock().extend(token.signatures.iter().map(|(key, _)| *key));
+            }
+            let peers = peers.clone();
+            match errand {
+                Errand::Draw { steward, draw } if steward == contact.id => {
+                    async move { Ok(peers.call(&contact, &draw, SECOND).await.unwrap().unwrap()) }
+                        .boxed()
+                }
+                errand => async move { honest.answer(errand).await }.boxed(),
+            }
+        });
+        cluster.house(House::Courier).for_each(|it| it.set_courier_lie(Some(accomplice.clone())));
+
+        let mut home =
+            Home::launch_with(&cluster, &pass, Lane::Desk, Vec::new(), directory.clone());
+        assert_eq!((home.drawn().await.unspent, home.wallet().balance().standing_out), (8, 8));
+        assert_eq!(home.spend_all(&cluster).await, 0);
+        home.client = home.client.standing_out(true);
+        assert_eq!(home.spend_all(&cluster).await, 8);
+        let issuers = Issuer::all(&directory.current(), Period::at(host.unix_time()));
+        let honest = issuers.iter().filter(|it| it.contact.id != contact.id).map(Issuer::key_id);
+        assert_eq!(*shown.lock(), honest.collect());
+    });
+}

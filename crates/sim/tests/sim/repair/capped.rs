@@ -1,0 +1,59 @@
+//! P4 under a cap at which a holder moves its own data in two hours, as at full size.
+
+use shelf_format::BLOCK_BYTES;
+use shelf_server::Limits;
+
+use super::*;
+
+fn heals_under_the_cap(seed: u64, strike: fn(&Cluster)) {
+    let (servers, holders, seed_stripes) = (30, 20, 100);
+    let bytes_each = seed_stripes * COLUMNS * 3 * BLOCK_BYTES / holders;
+    let rate = bytes_each as u64 / 7200;
+    let limits = Limits { repair_rate: Some(rate), ..Limits::default() };
+    let grace = Duration::from_secs(300);
+    World::run(seed, async |world| {
+        let plan = ClusterSpec {
+            servers,
+            seed_stripes,
+            slots: 600,
+            grace,
+            limits,
+            ..ClusterSpec::default()
+        };
+        let cluster = settled(&world, plan).await;
+        strike(&cluster);
+        let start = world.elapsed();
+        heals_within(&cluster, P4).await;
+        let allowed = (world.elapsed() - start).as_secs() * rate / BLOCK_BYTES as u64 + 3;
+        for server in cluster.running() {
+            for name in ["repair_blocks_sent", "repair_blocks_received"] {
+                assert!(server.metric(name) as u64 <= allowed);
+            }
+        }
+    });
+}
+
+#[test]
+fn a_tenth_of_each_house_heals_under_the_cap() {
+    heals_under_the_cap(14, |cluster| cluster.servers[..3].iter().for_each(SimServer::kill));
+}
+
+#[test]
+fn a_loss_in_one_house_heals_under_the_cap() {
+    heals_under_the_cap(15, |cluster| {
+        cluster.house(House::Middle).take(3).for_each(SimServer::kill)
+    });
+}
+
+#[test]
+fn a_loss_among_holders_alone_heals_under_the_cap() {
+    heals_under_the_cap(17, |cluster| all_holders(cluster)[..3].iter().for_each(|it| it.kill()));
+}
+
+#[test]
+fn a_wiped_server_heals_under_the_cap() {
+    heals_under_the_cap(16, |cluster| {
+        cluster.servers[7].wipe();
+        cluster.servers[7].restart();
+    });
+}

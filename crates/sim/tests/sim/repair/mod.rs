@@ -1,0 +1,83 @@
+//! Repair with no reader and no key, over the real servers and stewards.
+
+mod capped;
+mod healing;
+mod refilling;
+mod retiring;
+mod rogues;
+mod upgrade;
+
+use std::time::Duration;
+
+use shelf_format::{BlockAddress, COLUMNS, StripeName};
+use shelf_net::{placement, roster::House};
+use shelf_sim::{
+    Cluster, ClusterSpec, World,
+    cluster::{SimServer, addresses},
+};
+use tokio::time::sleep;
+
+/// How long after the grace period a small network may take to heal.
+const PROMPT: Duration = Duration::from_secs(15);
+const P4: Duration = Duration::from_secs(30 * 60);
+
+/// A cluster whose servers have been up for a while, and have nothing left to do.
+async fn settled(world: &World, plan: ClusterSpec) -> Cluster {
+    let cluster = Cluster::start(world, plan);
+    sleep(Duration::from_secs(40)).await;
+    assert_eq!(written(&cluster), 0);
+    cluster
+}
+
+fn written(cluster: &Cluster) -> usize {
+    cluster.metric("holder_repaired_blocks") as usize
+}
+
+fn all_copies(cluster: &Cluster) -> usize {
+    cluster.seed_stripes.len() * COLUMNS * 3
+}
+
+fn holders<'a>(cluster: &'a Cluster, address: &BlockAddress) -> Vec<&'a SimServer> {
+    cluster.running().filter(|server| server.store().contains(address)).collect()
+}
+
+fn short_of_copies(cluster: &Cluster) -> usize {
+    blocks(cluster).filter(|address| holders(cluster, address).len() < 3).count()
+}
+
+/// Waits for three copies of every block, and then reads the disks to be sure.
+async fn heals_within(cluster: &Cluster, limit: Duration) {
+    let start = cluster.world.elapsed();
+    while short_of_copies(cluster) > 0 {
+        let taken = cluster.world.elapsed() - start;
+        assert!(taken < limit, "{} blocks are short after {taken:?}", short_of_copies(cluster));
+        sleep(limit / 100).await;
+    }
+    println!("healed in {:?}", cluster.world.elapsed() - start);
+    let census = cluster.census();
+    assert_eq!((census.blocks() * 3, census.under_replicated()), (all_copies(cluster), 0));
+}
+
+/// Each block is on exactly its rightful holders.
+fn assert_in_place(cluster: &Cluster) {
+    let roster = cluster.running().next().unwrap().directory().current();
+    for address in blocks(cluster) {
+        for holder in placement::holders(roster.ring(), address.position()) {
+            assert!(cluster.server(&holder.id()).store().contains(&address));
+        }
+    }
+    assert_eq!(cluster.census().copies(), all_copies(cluster));
+}
+
+fn blocks(cluster: &Cluster) -> impl Iterator<Item = BlockAddress> {
+    cluster.seed_stripes.iter().copied().flat_map(addresses)
+}
+
+/// The middles and couriers, by turns.
+fn all_holders(cluster: &Cluster) -> Vec<&SimServer> {
+    cluster.servers.iter().filter(|server| server.member.house != House::Guard).collect()
+}
+
+fn first_block(stripe: StripeName) -> BlockAddress {
+    BlockAddress { stripe, column: 0 }
+}

@@ -1,0 +1,146 @@
+//! Disks as version 0.2 left them, with a copy of every block on a guard.
+
+use rand::Rng;
+use shelf_format::Stripe;
+use shelf_server::{holder::REPAIR_RESERVE_PERCENT, steward::Order};
+
+use super::*;
+
+/// Puts each block on the first server of every house, and starts all servers on those disks.
+fn upgraded(world: &World, plan: ClusterSpec, stripes: usize) -> Cluster {
+    let mut cluster = Cluster::start(world, ClusterSpec { seed_stripes: 0, ..plan });
+    let (roster, mut rng) = (cluster.servers[0].directory().current(), world.rng());
+    for stripe in (0..stripes).map(|_| Stripe::padded(&[], &rng.random())) {
+        cluster.seed_stripes.push(stripe.name());
+        let stamp = cluster.pass.stamp(&stripe.name());
+        for block in (0..COLUMNS as u8).map(|column| stripe.block(column, stamp)) {
+            for house in House::ALL {
+                let first = roster.ring().candidates(block.address.position(), house).next();
+                cluster
+                    .server(&first.unwrap().id())
+                    .store()
+                    .put(std::slice::from_ref(&block))
+                    .unwrap();
+            }
+        }
+    }
+    cluster.servers.iter().for_each(SimServer::restart);
+    cluster
+}
+
+fn is_drained(cluster: &Cluster) -> bool {
+    cluster.house(House::Guard).all(|guard| guard.store().is_empty())
+}
+
+/// Counts the disks of servers that are down too.
+fn assert_three_copies(cluster: &Cluster) {
+    let stores: Vec<_> = cluster.servers.iter().map(SimServer::store).collect();
+    assert!(
+        blocks(cluster).all(|it| stores.iter().filter(|store| store.contains(&it)).count() >= 3)
+    );
+}
+
+async fn drains_within(cluster: &Cluster, limit: Duration) {
+    let start = cluster.world.elapsed();
+    while !is_drained(cluster) {
+        assert!(cluster.world.elapsed() - start < limit);
+        sleep(Duration::from_millis(50)).await;
+        assert_three_copies(cluster);
+    }
+}
+
+#[test]
+fn only_the_guards_copies_move_and_then_guards_hold_nothing() {
+    World::run(1, async |world| {
+        let cluster = upgraded(&world, ClusterSpec::default(), 20);
+        drains_within(&cluster, PROMPT).await;
+        sleep(3 * cluster.plan.grace).await;
+        assert_in_place(&cluster);
+        assert_eq!(written(&cluster), 20 * COLUMNS);
+        assert!(cluster.running().all(|it| it.status().unwrap().drain.is_none()));
+    });
+}
+
+#[test]
+fn a_block_that_only_a_guard_has_is_not_lost() {
+    World::run(2, async |world| {
+        let cluster = upgraded(&world, ClusterSpec::default(), 4);
+        // Too many columns for parity to bring back.
+        for address in addresses(cluster.seed_stripes[0]).step_by(2) {
+            all_holders(&cluster).iter().for_each(|it| it.store().remove(&address).unwrap());
+        }
+        sleep(2 * PROMPT).await;
+        assert!(is_drained(&cluster));
+        assert_in_place(&cluster);
+    });
+}
+
+#[test]
+fn power_cuts_all_through_the_upgrade_lose_nothing() {
+    for seed in 0..8 {
+        World::run(seed, async |world| {
+            let (cluster, mut rng) = (upgraded(&world, ClusterSpec::default(), 10), world.rng());
+            for _ in 0..30 {
+                let victims = cluster.pick(rng.random_range(1..=12));
+                victims.iter().for_each(|it| it.lose_power_in_sync(rng.random_range(0..3)));
+                sleep(Duration::from_millis(rng.random_range(0..700))).await;
+                victims.iter().for_each(|it| it.lose_power());
+                victims.iter().for_each(|it| it.restart());
+                assert_three_copies(&cluster);
+            }
+            drains_within(&cluster, 3 * cluster.plan.grace).await;
+            assert_eq!(cluster.census().under_replicated(), 0);
+        });
+    }
+}
+
+#[test]
+fn on_a_full_network_guards_keep_their_blocks_and_say_so_until_room_is_added() {
+    World::run(3, async |world| {
+        // The holders are 69% full, and would need 103%.
+        let (slots, stripes) = (175, 20);
+        let cluster = upgraded(
+            &world,
+            ClusterSpec { slots, newcomers: 6, ..ClusterSpec::default() },
+            stripes,
+        );
+        let guards: Vec<_> = cluster.house(House::Guard).take(4).collect();
+        let held = || Vec::from_iter(guards.iter().map(|it| it.store().len()));
+        let before = held();
+        sleep(10 * cluster.plan.grace).await;
+        assert_eq!(held(), before);
+        assert!(guards.iter().all(|it| it.status().unwrap().drain.unwrap().without_room > 0));
+        let reserve = slots * REPAIR_RESERVE_PERCENT / 100;
+        assert!(cluster.running().all(|it| it.store().room() >= reserve));
+
+        for newcomer in &cluster.servers[12..] {
+            assert_eq!(cluster.order(Order::Admit(newcomer.member)).await, 3);
+        }
+        drains_within(&cluster, 10 * cluster.plan.grace).await;
+        assert_eq!(cluster.census().under_replicated(), 0);
+    });
+}
+
+#[test]
+fn blocks_of_unfinished_stripes_do_not_hold_up_the_drain() {
+    World::run(4, async |world| {
+        let cluster = upgraded(&world, ClusterSpec::default(), 4);
+        for guard in cluster.house(House::Guard).take(3) {
+            let stripe = Stripe::padded(&[], &world.rng().random());
+            guard.store().put(&[stripe.block(0, cluster.pass.stamp(&stripe.name()))]).unwrap();
+            guard.restart();
+        }
+        drains_within(&cluster, 3 * cluster.plan.grace).await;
+        assert_in_place(&cluster);
+    });
+}
+
+#[test]
+fn a_guard_that_cannot_reach_the_holders_takes_nothing_for_unfinished() {
+    World::run(5, async |world| {
+        let cluster = upgraded(&world, ClusterSpec::default(), 4);
+        all_holders(&cluster).iter().skip(1).for_each(|it| it.kill());
+        sleep(10 * cluster.plan.grace).await;
+        assert!(cluster.house(House::Guard).all(|guard| !guard.store().is_empty()));
+    });
+}

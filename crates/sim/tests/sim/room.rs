@@ -1,0 +1,383 @@
+//! Publishing on a network that is short of room (R17).
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{FutureExt, future::join_all};
+use parking_lot::Mutex;
+use rand::Rng;
+use shelf_client::{Checkpoint, Draft, Kind, Progress, PublishError};
+use shelf_format::{COLUMNS, FileKey, STRIPE_DATA_BYTES};
+use shelf_net::{
+    errand::{Answer, Errand, Refusal, RoomRequest},
+    lane::Lane,
+    placement::Placement,
+    room::{SignedSlots, Vacancy},
+    roster::House,
+    wire,
+};
+use shelf_server::holder::calls::ReserveRoom;
+use shelf_sim::{
+    Cluster, ClusterSpec, World,
+    cluster::{Lie, SimClient},
+    scenario::HolderLie,
+};
+use tokio::{
+    io::AsyncReadExt,
+    time::{Instant, sleep, timeout},
+};
+
+const MB: usize = 1_000_000;
+const SECOND: Duration = Duration::from_secs(1);
+const REFUSAL_MAX: Duration = Duration::from_secs(10);
+const SEEDS: usize = 8;
+
+#[derive(Default)]
+struct Record(Mutex<Vec<u8>>);
+
+impl Checkpoint for Record {
+    fn load(&self) -> std::io::Result<Vec<u8>> {
+        Ok(self.0.lock().clone())
+    }
+
+    fn append(&self, bytes: &[u8]) -> std::io::Result<()> {
+        self.0.lock().extend(bytes);
+        Ok(())
+    }
+}
+
+/// A network with room for `bytes` of files beside its seeds and its repair reserve.
+fn with_room(world: &World, servers: usize, bytes: usize, grace: u32) -> Cluster {
+    let copies = (bytes.div_ceil(STRIPE_DATA_BYTES) + SEEDS) * COLUMNS * 3;
+    let slots = copies * 5 / 4 / (servers * 2 / 3);
+    let plan = ClusterSpec {
+        servers,
+        slots,
+        seed_stripes: SEEDS,
+        grace: grace * SECOND,
+        ..ClusterSpec::default()
+    };
+    Cluster::start(world, plan)
+}
+
+fn stripes_written(cluster: &Cluster) -> usize {
+    cluster.metric("holder_published_blocks") as usize / (3 * COLUMNS)
+}
+
+fn stacks(bytes: usize) -> usize {
+    (bytes + bytes / 500 + 200).div_ceil(STRIPE_DATA_BYTES)
+}
+
+/// Publishes once, with no second run. Only a quick "full" may keep it from giving a key.
+async fn try_publish(client: &SimClient, content: &[u8]) -> Option<FileKey> {
+    let (began, progress) = (Instant::now(), Progress::default());
+    match client.publish(Draft::new("file", Kind::File), content, &progress).await {
+        Ok(key) => Some(key),
+        Err(PublishError::NetworkFull) if began.elapsed() <= REFUSAL_MAX => None,
+        Err(error) => panic!("{error:?} after {:?}", began.elapsed()),
+    }
+}
+
+/// Uploads all but the end of `content`, and is then killed with its machine.
+async fn killed_publish(cluster: &Cluster, content: &[u8], record: Arc<Record>) {
+    let client = cluster.client(Lane::Newsroom).await;
+    let (_open, stuck) = tokio::io::duplex(1);
+    let (draft, progress) =
+        (Draft { checkpoint: Some(record), ..Draft::new("file", Kind::File) }, Progress::default());
+    let publish = client.publish(draft, content.chain(stuck), &progress);
+    let kill = async {
+        sleep(15 * SECOND).await;
+        client.machine.kill();
+    };
+    tokio::select! {
+        biased;
+        outcome = publish => panic!("{outcome:?}"),
+        () = kill => {}
+    }
+}
+
+/// Everyone publishes at once. Returns the share of `room` that was saved, and checks each file.
+async fn compete(cluster: &Cluster, lane: Lane, sizes: &[usize], room: usize) -> f64 {
+    let clients = join_all(sizes.iter().map(|_| cluster.client(lane))).await;
+    let publish = async |(client, size): (&SimClient, &usize)| {
+        let content = cluster.world.random_bytes(*size);
+        Some((try_publish(client, &content).await?, content))
+    };
+    let outcomes = join_all(clients.iter().zip(sizes).map(publish)).await;
+    let refused = sizes.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_none());
+    let smallest_refused = refused.map(|(size, _)| stacks(*size)).min().unwrap();
+    let saved: Vec<(FileKey, Bytes)> = outcomes.into_iter().flatten().collect();
+    clients.iter().for_each(|client| client.machine.kill());
+    let reader = cluster.client(Lane::Newsroom).await;
+    for (key, content) in &saved {
+        assert!(reader.fetch_bytes(key).await.unwrap() == content);
+    }
+    reader.machine.kill();
+    let used: usize = saved.iter().map(|(_, content)| stacks(content.len())).sum();
+    let share = used as f64 / room.div_ceil(STRIPE_DATA_BYTES) as f64;
+    println!("{} of {} saved, in {share:.3} of the room", saved.len(), sizes.len());
+    let left = room.div_ceil(STRIPE_DATA_BYTES) - used;
+    assert!(share >= 0.9 || smallest_refused > left, "{smallest_refused} stacks fitted in {left}");
+    share
+}
+
+#[test]
+fn a_file_that_cannot_fit_is_refused_before_it_uploads_and_leaves_the_room_free() {
+    World::run(1, async |world| {
+        let cluster = with_room(&world, 12, 61 * MB, 300);
+        let client = cluster.client(Lane::Newsroom).await;
+        assert!(try_publish(&client, &world.random_bytes(100 * MB)).await.is_none());
+        assert_eq!(stripes_written(&cluster), 0);
+        assert!(try_publish(&client, &world.random_bytes(10_000)).await.is_some());
+        // Its compressed size is what counts.
+        assert!(try_publish(&client, &vec![0; 100 * MB]).await.is_some());
+    });
+}
+
+#[test]
+fn a_slow_pipe_that_outgrows_the_room_gives_it_back_at_once() {
+    World::run(2, async |world| {
+        let cluster = with_room(&world, 12, 10 * MB, 300);
+        let client = cluster.client(Lane::Newsroom).await;
+        let (mut near, far) = tokio::io::duplex(MB);
+        let feed = async {
+            loop {
+                tokio::io::copy(&mut &world.random_bytes(MB)[..], &mut near).await.unwrap();
+                sleep(SECOND).await;
+            }
+        };
+        let progress = Progress::default();
+        tokio::select! {
+            biased;
+            outcome = client.publish(Draft::new("pipe", Kind::File), far, &progress) => {
+                assert!(matches!(outcome, Err(PublishError::NetworkFull)));
+            }
+            _ = feed => {}
+        }
+        assert!(stripes_written(&cluster) > 12);
+        sleep(SECOND).await;
+        assert!(try_publish(&client, &world.random_bytes(9 * MB)).await.is_some());
+    });
+}
+
+#[test]
+fn twenty_reporters_at_once_fill_nine_tenths_of_the_room() {
+    for grace in [5, 300] {
+        World::run(3, async |world| {
+            let cluster = with_room(&world, 12, 37 * MB, grace);
+            assert!(compete(&cluster, Lane::Desk, &[2 * MB; 20], 37 * MB).await >= 0.9);
+        });
+    }
+}
+
+#[test]
+fn a_mix_of_sizes_fills_nine_tenths_of_the_room_or_leaves_too_little_for_the_refused() {
+    for (seed, servers, largest) in [(4, 12, 2e7), (5, 60, 2e7), (6, 12, 3e6), (7, 60, 3e6)] {
+        World::run(seed, async |world| {
+            let (cluster, mut rng) = (with_room(&world, servers, 24 * MB, 20), world.rng());
+            let size = |_| rng.random_range(5e4f64.ln()..f64::ln(largest)).exp() as usize;
+            let sizes: Vec<_> = (0..36).map(size).collect();
+            let share = compete(&cluster, Lane::Newsroom, &sizes, 24 * MB).await;
+            // First come, first served may leave a gap that is too small for any refused file.
+            assert!(share >= 0.9 || largest > 3e6);
+        });
+    }
+}
+
+#[test]
+fn a_burst_of_publishes_hears_full_only_when_the_network_is() {
+    World::run(6, async |world| {
+        let cluster = with_room(&world, 30, 40 * MB, 300);
+        let publish_until_full = async |_| {
+            let (client, mut saved) = (cluster.client(Lane::Newsroom).await, 0);
+            while try_publish(&client, &world.random_bytes(MB)).await.is_some() {
+                saved += 1;
+            }
+            saved
+        };
+        let saved: usize = join_all((0..4).map(publish_until_full)).await.into_iter().sum();
+        println!("{saved} files of 1 MB");
+        assert!(saved * stacks(MB) * STRIPE_DATA_BYTES >= 36 * MB);
+    });
+}
+
+#[test]
+fn remains_are_kept_for_resuming_until_their_room_is_needed() {
+    for grace in [5, 20] {
+        World::run(7, async |world| {
+            let cluster = with_room(&world, 12, 12_500_000, grace);
+            let (content, record) = (world.random_bytes(11 * MB), Arc::new(Record::default()));
+            killed_publish(&cluster, &content, record.clone()).await;
+            sleep(100 * SECOND).await;
+            assert_eq!(cluster.metric("holder_reclaimed_blocks"), 0.0);
+            let (client, first_run) =
+                (cluster.client(Lane::Newsroom).await, stripes_written(&cluster));
+            let draft = Draft { checkpoint: Some(record), ..Draft::new("file", Kind::File) };
+            let key = client.publish(draft, &content[..], &Progress::default()).await.unwrap();
+            assert!(first_run >= 18 && stripes_written(&cluster) <= stacks(content.len()) + 2);
+            assert!(client.fetch_bytes(&key).await.unwrap() == content);
+        });
+    }
+}
+
+#[test]
+fn remains_give_way_within_two_grace_periods_and_a_resumed_publish_uploads_them_again() {
+    World::run(8, async |world| {
+        let cluster = with_room(&world, 12, 20 * MB, 5);
+        let (content, record) = (world.random_bytes(8 * MB), Arc::new(Record::default()));
+        killed_publish(&cluster, &content, record.clone()).await;
+        killed_publish(&cluster, &world.random_bytes(12 * MB), Arc::default()).await;
+        sleep(2 * cluster.plan.grace).await;
+        let client = cluster.client(Lane::Newsroom).await;
+        assert!(try_publish(&client, &world.random_bytes(8 * MB)).await.is_some());
+        assert!(cluster.metric("holder_reclaimed_blocks") > 0.0);
+
+        let draft = Draft { checkpoint: Some(record), ..Draft::new("file", Kind::File) };
+        let key = client.publish(draft, &content[..], &Progress::default()).await.unwrap();
+        assert!(client.fetch_bytes(&key).await.unwrap() == content);
+    });
+}
+
+#[test]
+fn a_publish_whose_uploads_gave_way_while_it_slept_uploads_them_again() {
+    World::run(9, async |world| {
+        let cluster = with_room(&world, 12, 16 * MB, 5);
+        let (sleeper, content) = (cluster.client(Lane::Desk).await, world.random_bytes(5 * MB));
+        let (publisher, copy) = (sleeper.clone(), content.clone());
+        let publish =
+            sleeper.machine.spawn(async move { publisher.publish_bytes("file", copy).await });
+        sleep(16 * SECOND).await;
+        sleeper.machine.pause();
+        sleep(10 * SECOND).await;
+        killed_publish(&cluster, &world.random_bytes(15 * MB), Arc::default()).await;
+        assert!(cluster.metric("holder_reclaimed_blocks") > 0.0);
+        sleep(10 * SECOND).await;
+        sleeper.machine.resume();
+        let key = timeout(120 * SECOND, publish).await.unwrap().unwrap().unwrap();
+        assert!(sleeper.fetch_bytes(&key).await.unwrap() == content);
+    });
+}
+
+#[test]
+fn a_keeper_of_reservations_that_refuses_all_stops_no_publish() {
+    for rank in 0..2 {
+        World::run(10, async |world| {
+            let cluster = with_room(&world, 12, 10 * MB, 20);
+            let roster = cluster.servers[0].directory().current();
+            let keeper = cluster.server(&Placement::of(roster.ring(), 0).holders()[rank].id());
+            let refused = Arc::new(Mutex::new(0));
+            keeper.restart_answering(|_, router| {
+                let refused = refused.clone();
+                router.route::<ReserveRoom>(move |_, it: ReserveRoom| {
+                    *refused.lock() += u32::from(it.request.stripes > 0);
+                    std::future::ready(Err(Refusal::Full))
+                });
+            });
+            // Enough to make the room contested, so that the keepers are asked.
+            cluster.publish(&world.random_bytes(3 * MB)).await.unwrap();
+            assert!(*refused.lock() > 0);
+        });
+    }
+}
+
+#[test]
+fn two_keepers_that_make_up_uploads_stop_no_publish() {
+    World::run(10, async |world| {
+        let cluster = with_room(&world, 30, 15 * MB, 20);
+        let roster = cluster.servers[0].directory().current();
+        for keeper in &Placement::of(roster.ring(), 0).holders()[..2] {
+            HolderLie::SignsAndDrops.start(cluster.server(&keeper.id()));
+        }
+        cluster.publish(&world.random_bytes(MB)).await.unwrap();
+    });
+}
+
+#[test]
+fn a_size_that_is_known_ahead_spares_the_upload_of_a_slow_source() {
+    World::run(11, async |world| {
+        let cluster = with_room(&world, 12, 10 * MB, 20);
+        let (client, (_open, stuck)) = (cluster.client(Lane::Desk).await, tokio::io::duplex(1));
+        let draft = Draft { stored_bytes_min: 11 * MB as u64, ..Draft::new("file", Kind::File) };
+        let (start, progress) = (world.random_bytes(3 * MB), Progress::default());
+        let outcome =
+            timeout(REFUSAL_MAX, client.publish(draft, start[..].chain(stuck), &progress));
+        assert!(matches!(outcome.await, Ok(Err(PublishError::NetworkFull))));
+        assert_eq!(stripes_written(&cluster), 0);
+    });
+}
+
+/// What someone with a pass hears who asks for the room, and for a reservation of `stripes`.
+async fn ask_for_free(cluster: &Cluster, serial: u32, stripes: u32) -> (Vacancy, Answer) {
+    let (courier, nonce) = (cluster.courier(), cluster.world.rng().random());
+    let signed = courier.answer(Errand::measure(nonce, &cluster.pass)).await.unwrap();
+    let signed: Vec<SignedSlots> = wire::decode(&signed).unwrap();
+    let vacancy = Vacancy::proved(&cluster.servers[0].directory().current(), &nonce, &signed);
+    let request = RoomRequest { ticket: [1; 16], serial, stripes };
+    (vacancy.unwrap(), courier.answer(Errand::room(request, &cluster.pass)).await)
+}
+
+#[test]
+fn asking_for_the_last_room_neither_shows_a_publish_starting_nor_stops_it() {
+    // The second publish takes most of the room, which is the control: that much does show.
+    for (bytes, shows) in [(2 * MB, false), (20 * MB, true)] {
+        World::run(12, async |world| {
+            let cluster = with_room(&world, 12, 30 * MB, 20);
+            let client = cluster.client(Lane::Desk).await;
+            let all = ask_for_free(&cluster, 1, 1).await.0.usable;
+            let (idle, mut has_shown) = (ask_for_free(&cluster, 2, all).await, false);
+            let watch = async {
+                for serial in 3.. {
+                    let heard = ask_for_free(&cluster, serial, all).await;
+                    // A seal takes room for good, and so must show.
+                    has_shown |= heard != idle && heard.0.usable == all;
+                    sleep(SECOND / 4).await;
+                }
+            };
+            let content = world.random_bytes(bytes);
+            tokio::select! {
+                biased;
+                key = try_publish(&client, &content) => assert!(key.is_some()),
+                () = watch => {}
+            }
+            assert_eq!(has_shown, shows);
+        });
+    }
+}
+
+#[test]
+fn couriers_that_all_say_full_are_not_believed_without_the_holders() {
+    let lies: [fn(&Errand) -> bool; 4] = [
+        |_| true,
+        |it| matches!(it, Errand::Store { .. }),
+        |it| matches!(it, Errand::Seal { .. }),
+        |it| matches!(it, Errand::Room { .. }),
+    ];
+    for is_refused in lies {
+        World::run(13, async |world| {
+            let cluster = with_room(&world, 12, 4 * MB, 20);
+            let until = Instant::now() + 30 * SECOND;
+            let lie: Lie = Arc::new(move |honest, errand| {
+                let is_lie = is_refused(&errand) && Instant::now() < until;
+                async move { if is_lie { Err(Refusal::Full) } else { honest.answer(errand).await } }
+                    .boxed()
+            });
+            cluster.house(House::Courier).for_each(|it| it.set_courier_lie(Some(lie.clone())));
+            cluster.publish(&world.random_bytes(MB)).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_courier_cannot_forge_or_choose_the_holders_word() {
+    World::run(14, async |world| {
+        let cluster = with_room(&world, 12, 4 * MB, 20);
+        let signed = cluster.courier().answer(Errand::measure([1; 16], &cluster.pass)).await;
+        let signed: Vec<SignedSlots> = wire::decode(&signed.unwrap()).unwrap();
+        let roster = cluster.servers[0].directory().current();
+        let proves = |nonce, signed: &[_]| Vacancy::proved(&roster, &nonce, signed).is_some();
+        let mut forged = signed.clone();
+        forged.iter_mut().for_each(|it| it.slots.usable = 0);
+        assert!(proves([1; 16], &signed) && !proves([2; 16], &signed) && !proves([1; 16], &forged));
+        assert!(!proves([1; 16], &signed[..4].repeat(2)));
+    });
+}

@@ -1,0 +1,221 @@
+//! Stewards come and go, and every server and client follows the same chain.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use rand::{Rng, seq::IndexedRandom};
+use shelf_net::{
+    identity::{Contact, Identity, ServerId},
+    lane::Lane,
+    roster::{Directory, Member, Standing},
+};
+use shelf_server::steward::{Order, OrderError};
+use shelf_sim::{Cluster, ClusterSpec, World, cluster::SimSteward};
+use tokio::time::sleep;
+
+const SECOND: Duration = Duration::from_secs(1);
+const GRACE: Duration = Duration::from_secs(20);
+
+async fn settled(world: &World, plan: ClusterSpec) -> Cluster {
+    let cluster = Cluster::start(world, ClusterSpec { grace: GRACE, ..plan });
+    sleep(2 * SECOND).await;
+    cluster
+}
+
+/// A steward that starts from the file of the founding, and waits to be added.
+fn candidate(cluster: &Cluster) -> SimSteward {
+    start_as(cluster, Arc::new(Identity::from_seed(cluster.world.rng().random())))
+}
+
+fn start_as(cluster: &Cluster, identity: Arc<Identity>) -> SimSteward {
+    let machine = cluster.world.machine(Some(ServerId::of(&identity)));
+    SimSteward::new(machine, identity, &cluster.network)
+}
+
+fn cards(stewards: &[&SimSteward]) -> Vec<Contact> {
+    let mut cards: Vec<_> = stewards.iter().map(|it| it.machine.contact()).collect();
+    cards.sort_by_key(|card| card.id);
+    cards
+}
+
+/// `None` if the steward is down.
+async fn order(steward: &SimSteward, order: Order) -> Option<Result<(), OrderError>> {
+    let running = steward.steward();
+    steward.machine.spawn(async move { running.order(order).await }).await
+}
+
+async fn change(voters: [&SimSteward; 2], to: &[&SimSteward]) {
+    for voter in voters {
+        assert_eq!(order(voter, Order::Stewards(cards(to))).await, Some(Ok(())));
+    }
+    sleep(GRACE).await;
+    assert_eq!(voters[0].directory().network().stewards, cards(to));
+}
+
+#[test]
+fn the_network_outlives_all_its_founders_and_an_old_file_still_works() {
+    World::run(1, async |world| {
+        let cluster = settled(&world, ClusterSpec { newcomers: 1, ..ClusterSpec::default() }).await;
+        let content = world.random_bytes(50_000);
+        let key = cluster.publish(&content).await.unwrap();
+        let (fleet, newcomer) = (&cluster.servers[..12], &cluster.servers[12]);
+        let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+        let [dee, eli, fay] = &[(); 3].map(|()| candidate(&cluster));
+        newcomer.kill();
+
+        cy.machine.power_off();
+        change([ann, bo], &[ann, bo, dee]).await;
+        bo.machine.power_off();
+        change([ann, dee], &[ann, dee, eli]).await;
+        ann.machine.power_off();
+        eli.machine.power_off();
+        let eli = &start_as(&cluster, eli.identity.clone());
+        sleep(2 * GRACE).await;
+        change([dee, eli], &[dee, eli, fay]).await;
+        for server in fleet {
+            let directory = server.directory();
+            assert_eq!((directory.network().amendments(), directory.current().len()), (3, 12));
+        }
+
+        // Only the newcomers' votes can drop one server and admit the other.
+        dee.machine.power_off();
+        fleet[1].kill();
+        newcomer.restart();
+        sleep(4 * GRACE).await;
+        assert_eq!(newcomer.directory().network().stewards, cards(&[dee, eli, fay]));
+        for steward in [eli, fay] {
+            assert_eq!(order(steward, Order::Approve(newcomer.member)).await, Some(Ok(())));
+            sleep(SECOND).await;
+        }
+        sleep(GRACE).await;
+        let reader = cluster.client(Lane::Reader).await;
+        assert_eq!(reader.fetch_bytes(&key).await.unwrap(), content);
+        let roster = reader.carrier().directory().current();
+        let standings = [&fleet[1], newcomer].map(|it| roster.standing(&it.id()));
+        assert_eq!(standings, [Standing::Silent, Standing::Present]);
+    });
+}
+
+#[test]
+fn former_stewards_with_their_old_disks_change_nothing() {
+    World::run(2, async |world| {
+        let cluster = settled(&world, ClusterSpec::default()).await;
+        let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+        let [dee, eli, thief] = &[(); 3].map(|()| candidate(&cluster));
+        change([ann, bo], &[cy, dee, eli]).await;
+
+        // Cut off from all who know better, the two keys sign a chain and a roster of their own.
+        let others = cluster.servers.iter().map(|it| &it.machine);
+        for other in others.chain([cy, dee, eli, thief].map(|it| &it.machine)) {
+            [ann, bo].iter().for_each(|it| world.cut(&it.machine, other));
+        }
+        for stolen in [ann, bo] {
+            stolen.machine.kill();
+            *stolen.saved.lock() = cluster.network.clone();
+        }
+        [ann, bo].iter().for_each(|stolen| stolen.restart());
+        sleep(GRACE).await;
+        change([ann, bo], &[ann, bo, thief]).await;
+        change([ann, bo], &[ann, bo]).await;
+        for stolen in [ann, bo] {
+            assert_eq!(order(stolen, Order::Revoke(cluster.servers[0].id())).await, Some(Ok(())));
+        }
+        world.heal();
+        sleep(6 * GRACE).await;
+        for server in &cluster.servers {
+            let directory = server.directory();
+            for update in ann.directory().updates_since(&Default::default()) {
+                assert_ne!(directory.apply(update), Ok(true));
+            }
+            assert_eq!(directory.network().stewards, cards(&[cy, dee, eli]));
+            assert_eq!(directory.current().len(), 12);
+        }
+    });
+}
+
+#[test]
+fn a_change_that_would_drop_a_server_is_refused() {
+    World::run(3, async |world| {
+        let cluster = settled(&world, ClusterSpec::default()).await;
+        let [ann, bo, _] = &cluster.stewards[..] else { unreachable!() };
+        let member = cluster.servers[0].member;
+        order(bo, Order::Revoke(member.id())).await;
+        sleep(SECOND).await;
+        let shrink = || order(ann, Order::Stewards(cards(&[ann, bo])));
+        assert_eq!(shrink().await, Some(Err(OrderError::WouldDrop(1))));
+        order(bo, Order::Approve(Member { salt: [0; 8], ..member })).await;
+        sleep(SECOND).await;
+        assert_eq!(shrink().await, Some(Ok(())));
+    });
+}
+
+/// Fails if two nodes ever had different stewards after the same number of amendments.
+#[derive(Default)]
+struct OneChain(BTreeMap<usize, Vec<Contact>>);
+
+impl OneChain {
+    fn check(&mut self, directory: &Directory) {
+        let network = directory.network();
+        let first = self.0.entry(network.amendments()).or_insert(network.stewards.clone());
+        assert_eq!(*first, network.stewards, "the chain has split");
+        let roster = directory.current();
+        let admitted = shelf_net::roster::House::ALL.map(|house| roster.admitted_in(house).len());
+        assert_eq!(admitted, [4; 3], "a change of stewards dropped a server");
+    }
+}
+
+/// Stewards back rival changes while they are killed and cut off. Set `SEEDS` for a longer search.
+#[test]
+fn rival_changes_under_faults_end_in_one_chain() {
+    let seeds = std::env::var("SEEDS").map_or(12, |count| count.parse().unwrap());
+    for seed in 0..seeds {
+        World::run(seed, async |world| {
+            let plan = ClusterSpec {
+                stewards: 3 + 2 * (seed as usize % 2),
+                slots: 32,
+                seed_stripes: 0,
+                ..ClusterSpec::default()
+            };
+            let (cluster, mut rng) = (settled(&world, plan).await, world.rng());
+            let candidates = [(); 2].map(|()| candidate(&cluster));
+            let rivals = candidates
+                .each_ref()
+                .map(|new| cards(&cluster.stewards[1..].iter().chain([new]).collect::<Vec<_>>()));
+            let is_open = |it: &SimSteward| it.directory().network().amendments() == 0;
+            let mut checker = OneChain::default();
+            let mut wait = async |time| {
+                sleep(time).await;
+                cluster.servers.iter().for_each(|it| checker.check(&it.directory()));
+                let stewards = cluster.stewards.iter().chain(&candidates);
+                stewards.for_each(|it| checker.check(&it.directory()));
+            };
+            for _ in 0..40 {
+                let steward = cluster.stewards.choose(&mut rng).unwrap();
+                match rng.random_range(0..8) {
+                    0 => steward.machine.isolate(),
+                    1 => steward.machine.heal(),
+                    2 => steward.restart(),
+                    _ if is_open(steward) => {
+                        order(steward, Order::Stewards(rivals.choose(&mut rng).unwrap().clone()))
+                            .await;
+                    }
+                    _ => {}
+                }
+                wait(SECOND * rng.random_range(0..1500) / 1000).await;
+            }
+            world.heal();
+            cluster.stewards[0].machine.power_off();
+            for wanted in rivals.iter().cycle().take(4) {
+                wait(GRACE).await;
+                for steward in cluster.stewards[1..].iter().filter(|it| is_open(it)) {
+                    order(steward, Order::Stewards(wanted.clone())).await;
+                }
+            }
+            wait(GRACE).await;
+            let amendments = |it: Directory| it.network().amendments();
+            assert!(
+                cluster.servers.iter().all(|it| amendments(it.directory()) == 1),
+                "seed {seed}"
+            );
+        });
+    }
+}

@@ -1,0 +1,84 @@
+//! Stewards switch a network over once its servers are upgraded, and keep older ones out after.
+
+use std::time::Duration;
+
+use shelf_net::{
+    roster::{Roster, Standing},
+    rpc::Call,
+};
+use shelf_server::version::AskVersion;
+use shelf_sim::{Cluster, ClusterSpec, World, cluster::SimServer};
+use tokio::time::sleep;
+
+const SECOND: Duration = Duration::from_secs(1);
+const GRACE: Duration = Duration::from_secs(5);
+
+/// Version 0.3 gossips like this one, and does not know the call for its version.
+fn restart_old(server: &SimServer) {
+    server.restart_answering(|_, router| router.filter(|_, kind| kind != AskVersion::KIND));
+}
+
+fn old_network(world: &World, servers: usize) -> Cluster {
+    let plan =
+        ClusterSpec { servers, grace: GRACE, slots: 32, seed_stripes: 0, ..ClusterSpec::default() };
+    let cluster = Cluster::start(world, ClusterSpec { switched_over: false, ..plan });
+    cluster.servers.iter().for_each(restart_old);
+    cluster
+}
+
+fn has_as_upgraded(roster: &Roster, server: &SimServer) -> bool {
+    roster.is_switched_over() && roster.member(&server.id()).is_some()
+}
+
+fn roster(cluster: &Cluster) -> std::sync::Arc<Roster> {
+    cluster.servers[29].directory().current()
+}
+
+#[test]
+fn a_network_switches_over_when_its_last_server_is_upgraded_and_a_late_old_one_stays_out() {
+    World::run(1, async |world| {
+        let cluster = old_network(&world, 30);
+        let (late, rest) = cluster.servers.split_first().unwrap();
+        late.kill();
+        // A steward that is down or not upgraded holds nothing up.
+        cluster.stewards[0].machine.kill();
+        for server in rest {
+            sleep(SECOND).await;
+            assert!(roster(&cluster).require_switched_over().is_err());
+            assert!(!has_as_upgraded(&roster(&cluster), &rest[0]));
+            server.restart();
+        }
+        sleep(3 * SECOND).await;
+        assert!(rest.iter().all(|it| has_as_upgraded(&it.directory().current(), &rest[0])));
+
+        restart_old(late);
+        cluster.stewards.iter().for_each(|it| it.restart());
+        for _ in 0..200 {
+            sleep(SECOND / 10).await;
+            assert_eq!(roster(&cluster).len(), 29);
+        }
+        assert!(cluster.stewards[0].directory().lists().iter().all(|it| it.is_switched_over()));
+        late.restart();
+        sleep(GRACE).await;
+        assert!(has_as_upgraded(&roster(&cluster), late));
+        restart_old(late);
+        sleep(3 * SECOND).await;
+        assert_eq!(roster(&cluster).standing(&late.id()), Standing::Silent);
+    });
+}
+
+#[test]
+fn a_tenth_that_never_upgrades_leaves_the_roster_in_the_step_that_switches_it_over() {
+    World::run(2, async |world| {
+        let cluster = old_network(&world, 30);
+        cluster.servers[4..].iter().for_each(SimServer::restart);
+        sleep(15 * GRACE).await;
+        assert!(!roster(&cluster).is_switched_over(), "two of ten guards are too many to drop");
+        cluster.servers[3].restart();
+        let (directory, start) = (cluster.servers[29].directory(), world.elapsed());
+        directory.changed(directory.generation()).await;
+        assert!(roster(&cluster).is_switched_over());
+        assert_eq!(roster(&cluster).len(), 27);
+        assert!((12 * GRACE..13 * GRACE).contains(&(world.elapsed() - start)));
+    });
+}

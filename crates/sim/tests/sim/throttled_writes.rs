@@ -1,0 +1,86 @@
+//! Publishing through couriers whose own bandwidth is the narrowest part.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use shelf_format::{COLUMNS, STRIPE_DATA_BYTES};
+use shelf_net::{lane::Lane, roster::House};
+use shelf_sim::{Cluster, ClusterSpec, World, cluster::SimClient};
+use tokio::time::{Instant, sleep};
+
+const MB: usize = 1_000_000;
+
+/// Everyone publishes `bytes` at once. All must be saved, with few surplus copies.
+fn publish_through(
+    mbit: u64,
+    lane: Lane,
+    reporters: usize,
+    bytes: usize,
+    frozen: usize,
+) -> Duration {
+    World::run(1, async |world| {
+        let stripes = reporters * bytes.div_ceil(STRIPE_DATA_BYTES);
+        let plan =
+            ClusterSpec { slots: 200 + stripes * 20, seed_stripes: 8, ..ClusterSpec::default() };
+        let is_courier = |index: usize| index % 3 == House::Courier.index();
+        let cluster =
+            Cluster::start_uneven(&world, plan, |it| is_courier(it).then_some(mbit * 125_000));
+        let mut clients = Vec::new();
+        for _ in 0..reporters {
+            clients.push(cluster.client(lane).await);
+        }
+        cluster.house(House::Middle).take(frozen).for_each(|it| it.machine.pause());
+        let began = Instant::now();
+        let publish = async |it: &SimClient| it.publish_bytes("", world.random_bytes(bytes)).await;
+        let outcomes = join_all(clients.iter().map(publish)).await;
+        let (took, failed) = (began.elapsed(), outcomes.iter().filter(|it| it.is_err()).count());
+        sleep(Duration::from_secs(2)).await;
+        let copies = cluster.metric("holder_published_blocks") / (stripes * COLUMNS) as f64;
+        println!("{failed} of {reporters} failed in {took:.1?}, with {copies:.2} copies a block");
+        assert!(failed == 0 && copies < 3.2);
+        took
+    })
+}
+
+#[test]
+fn a_crowd_is_saved_at_about_what_the_couriers_can_send() {
+    // Four couriers need 22 s to send the 64 stripes and their randomizers.
+    assert!(publish_through(50, Lane::Desk, 16, 2 * MB, 0) < Duration::from_secs(40));
+}
+
+#[test]
+fn a_lane_that_outruns_its_couriers_is_slowed() {
+    // Two couriers need 10 s.
+    assert!(publish_through(100, Lane::Newsroom, 1, 16 * MB, 0) < Duration::from_secs(20));
+}
+
+#[test]
+fn a_frozen_holder_is_still_passed_over() {
+    publish_through(50, Lane::Desk, 6, 2 * MB, 1);
+}
+
+#[test]
+fn the_narrowest_couriers_take_one_store_at_a_time() {
+    publish_through(15, Lane::Desk, 2, 2 * MB, 0);
+}
+
+#[test]
+fn uploads_pass_by_couriers_that_are_too_slow_to_store() {
+    World::run(2, async |world| {
+        let plan =
+            ClusterSpec { servers: 12, slots: 600, seed_stripes: 8, ..ClusterSpec::default() };
+        // Half the couriers. One reporter starts with both circuits on them.
+        let is_slow = |index: usize| index % 6 == House::Courier.index();
+        let bandwidth = |index| Some(if is_slow(index) { 10 } else { 200 } * 125_000);
+        let cluster = Cluster::start_uneven(&world, plan, bandwidth);
+        let publish = async |_| {
+            let (client, began) = (cluster.client(Lane::Desk).await, Instant::now());
+            client.publish_bytes("", world.random_bytes(4 * MB)).await.unwrap();
+            began.elapsed()
+        };
+        let longest = join_all((0..2).map(publish)).await.into_iter().max().unwrap();
+        assert_eq!(cluster.metric(r#"courier_errands_total{kind="store",outcome="busy"}"#), 0.0);
+        // One circuit needs 16 s, once the first randomizers have come.
+        assert!(longest < Duration::from_secs(30), "{longest:?}");
+    });
+}
