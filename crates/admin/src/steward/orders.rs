@@ -130,9 +130,13 @@ pub fn front_page_name(bytes: &[u8]) -> String {
     })
 }
 
-/// About the disk allowance that a server was admitted with.
-pub fn capacity_of(member: &Member, usual_capacity: u64) -> ByteSize {
-    ByteSize(member.capacity(usual_capacity))
+/// About the disk allowance that a server was admitted with. Every very small disk gets one point.
+pub fn capacity_of(member: &Member, usual_capacity: u64) -> String {
+    let listed = member.capacity(usual_capacity);
+    match member.points {
+        1 => format!("under {}", ByteSize(2 * listed)),
+        _ => ByteSize(listed).to_string(),
+    }
 }
 
 /// In words, how `new` differs from `old`.
@@ -142,7 +146,7 @@ pub fn differences(old: &Member, new: &Member, usual_capacity: u64) -> String {
             ("house", it.house.to_string()),
             ("operator", it.operator.to_string()),
             ("address", it.contact.address.to_string()),
-            ("capacity", capacity_of(it, usual_capacity).to_string()),
+            ("capacity", capacity_of(it, usual_capacity)),
             ("bandwidth", exact_rate(it.bandwidth)),
         ]
     };

@@ -2,14 +2,23 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
 use indicatif::ProgressBar;
-use shelf_net::lane::Lane;
+use shelf_format::{BLOCK_BYTES, COLUMNS};
+use shelf_net::{
+    lane::Lane,
+    placement::{COPIES, HOLDER_HOUSES},
+    roster::Directory,
+};
 use shelf_runtime::Threads;
-use shelf_sdk::Entrance;
+use shelf_sdk::{Entrance, PublishError};
+use shelf_server::holder::REPAIR_RESERVE_PERCENT;
 
 /// Stripes between two steps of the progress bar.
 const BATCH: u64 = 250;
+/// What one stripe takes across the fleet.
+const STORED_BYTES: u64 = (COLUMNS * COPIES * BLOCK_BYTES) as u64;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,10 +40,17 @@ pub fn run(args: &Args) -> Result<()> {
     let entrance = Entrance::read(&args.network, &args.pass)?;
     shelf_runtime::run(Threads::ONE, async |machine| {
         let client = entrance.join(&machine, args.lane).await?;
+        ensure_room(client.carrier().directory(), args.count)?;
         let bar = ProgressBar::new(args.count);
         for done in (0..args.count).step_by(BATCH as usize) {
             let batch = BATCH.min(args.count - done);
             let seeded = client.seed(batch as usize).await;
+            if matches!(seeded, Err(PublishError::NetworkFull)) {
+                bail!(
+                    "the network is full, after at least {done} stripes. Admit more servers with \
+                     disks, since nobody can publish until then"
+                );
+            }
             seeded.with_context(|| format!("stopped after at least {done} stripes"))?;
             bar.inc(batch);
         }
@@ -42,4 +58,23 @@ pub fn run(args: &Args) -> Result<()> {
         eprintln!("Stored {} seed stripes.", args.count);
         Ok(())
     })
+}
+
+/// Seed stripes stay for good, so one run may take at most half of the room. A client knows only
+/// the capacities in the roster, and not how much of them is used.
+fn ensure_room(directory: &Directory, count: u64) -> Result<()> {
+    let (usual, roster) = (directory.network().usual_capacity, directory.current());
+    let holders = HOLDER_HOUSES.iter().flat_map(|house| roster.house(*house));
+    let capacity = holders.map(|it| it.capacity(usual)).fold(0, u64::saturating_add);
+    let room = capacity / 100 * (100 - REPAIR_RESERVE_PERCENT as u64);
+    let needed = count.saturating_mul(STORED_BYTES);
+    ensure!(
+        needed <= room / 2,
+        "{count} stripes would take {} for good, which is over half of this network's room, so \
+         nothing was stored. Admit more servers with disks, or lower --count. Each stripe takes \
+         {}, and `lanternshelf steward status` shows the free room",
+        ByteSize(needed),
+        ByteSize(STORED_BYTES)
+    );
+    Ok(())
 }

@@ -59,7 +59,8 @@ impl Outsider {
     pub async fn reachability(&self) -> Vec<Finding> {
         let (address, listen) = (self.settings.public_address(), self.settings.listen);
         let inbound = if answers(&self.host, &Contact { id: self.id, address }).await {
-            pass(format!("This server answers at {address}, when tried from here"))
+            // While the server is stopped, it is this command that answers.
+            pass(format!("The port at {address} is open, when tried from here"))
         } else {
             fail(format!(
                 "This server does not answer at {address}. If this machine has a new address, put \
@@ -123,8 +124,17 @@ impl Outsider {
             None => Some(fail(format!("A {house} holds blocks, but {SETTINGS} has no capacity"))),
             Some(bytes) => differs(bytes).then(|| {
                 let ours = ByteSize(bytes);
+                // An approved shrink looks the same as a growth that nobody has applied for.
+                let advice = match listed < ours {
+                    true => format!(
+                        "If you are shrinking it, put the new capacity in {SETTINGS}, stop the \
+                         server and run `lanternshelf server resize`. If it has grown, run \
+                         `lanternshelf server apply`"
+                    ),
+                    false => APPLY.into(),
+                };
                 fail(format!(
-                    "The stewards count on a capacity of {listed}, but it is {ours}. {APPLY}"
+                    "The stewards count on a capacity of {listed}, but it is {ours}. {advice}"
                 ))
             }),
         }

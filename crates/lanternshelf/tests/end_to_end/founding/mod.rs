@@ -133,10 +133,14 @@ impl Drop for Coalition {
 #[test]
 fn stewards_found_a_network_replace_its_pass_and_revoke_a_server() {
     let mut net = Coalition::new();
-    net.found("");
+    let [ann, ..] = net.found("");
 
     let requests: Vec<_> = (0..12).map(|index| net.volunteer(&format!("s{index}"))).collect();
     for name in STEWARDS {
+        if name == "bo" {
+            let open = net.steward(name, &format!("second {}", &ann[..8])).output().stdout;
+            assert!(String::from_utf8(open).unwrap().contains("middle, under 1.0 GiB"));
+        }
         for (index, request) in requests.iter().enumerate() {
             let house = HOUSES[index % 3];
             net.steward(name, &format!("admit {request} --house {house} --operator o{index}")).ok();
@@ -157,6 +161,8 @@ fn stewards_found_a_network_replace_its_pass_and_revoke_a_server() {
     let export = || net.steward("bo", "export").flag("--output", net.path("network.toml")).ok();
     eventually("the pass is current", || net.status("bo")["passes"][0]["state"] == "current");
     export();
+    let too_many = program("steward seed").flag("--network", net.path("network.toml"));
+    too_many.flag("--pass", net.path("first.pass")).fails_with(&["nothing was stored", "--count"]);
     let seed = program("steward seed --count 4").flag("--network", net.path("network.toml"));
     seed.flag("--pass", net.path("first.pass")).ok();
 
