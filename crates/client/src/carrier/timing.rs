@@ -108,7 +108,10 @@ pub const REVIEW_INTERVAL: [Duration; 2] = [Duration::from_millis(250), REDIAL_A
 /// A new link gets this long to build its first circuits, before a quicker one may take its place.
 pub const FIRST_CIRCUITS_TIME: Duration = tenths(MEMORY, 2);
 /// An active link with so many circuits for this long gives way to a warm one with more.
-pub const STARVED_AFTER: [Duration; CIRCUITS_PER_LINK] = [DIAL_HEAD_START, tenths(LINE_PAUSE, 50)];
+/// With one it still serves, so it gets the time to build another, however thin its uplink (R7).
+pub fn starved_after(lane: Lane) -> [Duration; CIRCUITS_PER_LINK] {
+    [DIAL_HEAD_START, lane.longer_of(tenths(LINE_PAUSE, 50), 64)]
+}
 /// Within that time each of its failed paths may be tried this often.
 pub const TRIES_WHILE_STARVING: u32 = 5;
 /// A link with no circuit for this long no longer counts as one of those to keep, and a client
@@ -253,7 +256,8 @@ mod tests {
             ascending!(lane => 2 * (upload_time(lane) + STORE_TIME), long.start);
             // A link is not judged before it has had its chance.
             ascending!(lane => opening_time(lane), FIRST_CIRCUITS_TIME, NO_CIRCUIT_TIMEOUT);
-            ascending!(lane => STARVED_AFTER[0], STARVED_AFTER[1], WARM_NO_CIRCUIT_TIMEOUT);
+            let [with_none, with_one] = starved_after(lane);
+            ascending!(lane => with_none, with_one, WARM_NO_CIRCUIT_TIMEOUT);
             for mode in [Mode::Warm, Mode::Active] {
                 let mut link = Schedule::new(lane, mode, Instant::now());
                 for _ in ["opening", "steady"] {

@@ -38,10 +38,10 @@ impl Starved {
 }
 
 /// For how long a client may have a single path, and must still keep its guard. It leaves after
-/// 10 s, and needs the rest of those to try five paths on its uplink and to build on one.
+/// 10 s, or 40 on `pocket`, and needs the rest of those to try five paths and to build on one.
 pub fn one_path_max(lane: Lane) -> Duration {
     Duration::from_secs(match lane {
-        Lane::Pocket => 0,
+        Lane::Pocket => 10,
         Lane::Reader => 4,
         _ => 7,
     })

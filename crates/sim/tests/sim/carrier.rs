@@ -96,14 +96,14 @@ fn keeps_its_guard(seed: u64, lane: Lane, back_after: Duration) -> bool {
         middles[4].kill();
         sleep(back_after).await;
         middles[0].restart();
-        sleep(Duration::from_secs(10)).await;
+        sleep(Duration::from_secs(35)).await;
         client.carrier().paths().iter().all(|path| path[0] == guard)
     })
 }
 
 #[test]
 fn a_path_that_works_again_is_found_before_the_guard_is_left() {
-    for lane in [Lane::Reader, Lane::Desk] {
+    for lane in [Lane::Pocket, Lane::Reader, Lane::Desk] {
         for seed in 0..5 {
             assert!(keeps_its_guard(seed, lane, one_path_max(lane)), "{lane}, seed {seed}");
         }

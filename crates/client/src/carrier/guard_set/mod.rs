@@ -21,13 +21,14 @@ use super::{
     patience::Patience,
     timing::{
         self, BUSY_FOR, DIAL_HEAD_START, FIRST_CIRCUITS_TIME, LINE_PAUSE, NO_CIRCUIT_TIMEOUT,
-        REDIAL_AFTER, RETURN_AFTER, RETURN_AFTER_REFUSAL, SERVED_FOR, STARVED_AFTER,
-        TRIES_WHILE_STARVING, WARM_NO_CIRCUIT_TIMEOUT,
+        REDIAL_AFTER, RETURN_AFTER, RETURN_AFTER_REFUSAL, SERVED_FOR, TRIES_WHILE_STARVING,
+        WARM_NO_CIRCUIT_TIMEOUT,
     },
 };
 
 /// The client's guards, and the state of its link to each.
 pub struct GuardSet {
+    lane: Lane,
     active_wanted: usize,
     /// In the order of the guard list.
     entries: Vec<Entry>,
@@ -106,6 +107,7 @@ pub struct LinkHealth {
 impl GuardSet {
     pub fn new(lane: Lane, now: Instant) -> Self {
         Self {
+            lane,
             active_wanted: lane.links(),
             entries: Vec::new(),
             refused_at: None,
@@ -287,8 +289,9 @@ impl GuardSet {
     /// The longest that a failed path may rest, while an active link is about to be left for
     /// having too few circuits. A path that works again must be found before that (R7).
     pub fn rest_max(&mut self, guard: &Guard, now: Instant) -> Option<Duration> {
+        let limits = timing::starved_after(self.lane);
         let link = self.link_mut(guard).filter(|link| link.role == LinkRole::Active)?;
-        let limit = *STARVED_AFTER.get(link.health.circuits)?;
+        let limit = *limits.get(link.health.circuits)?;
         (now - link.since < limit).then_some(limit / TRIES_WHILE_STARVING)
     }
 
@@ -397,7 +400,7 @@ impl GuardSet {
                 let is_excused = active.health.silent && self.crowded_until > Some(now);
                 warm.health.circuits == best.health.circuits
                     && !is_excused
-                    && active.yields_to(warm, is_preferred, now)
+                    && active.yields_to(warm, is_preferred, self.lane, now)
             };
             Some((active_rank, self.best_warm(should_replace)?.0))
         })
@@ -429,12 +432,12 @@ impl Entry {
 
 impl Link {
     /// Whether this active link should give its place to `warm`.
-    fn yields_to(&self, warm: &Self, warm_is_preferred: bool, now: Instant) -> bool {
+    fn yields_to(&self, warm: &Self, warm_is_preferred: bool, lane: Lane, now: Instant) -> bool {
         if self.health.silent {
             // Otherwise it may be our own network that is down.
             return self.leave_at.is_some_and(|at| at <= now) && warm.heard > self.overdue_since;
         }
-        if let Some(limit) = STARVED_AFTER.get(self.health.circuits) {
+        if let Some(limit) = timing::starved_after(lane).get(self.health.circuits) {
             let has_had_time =
                 now - self.since >= *limit && now - self.opened_at >= FIRST_CIRCUITS_TIME;
             return has_had_time && warm.health.circuits > self.health.circuits;

@@ -66,7 +66,7 @@ fn a_silent_guard_is_left_only_once_another_is_heard() {
 
 #[test]
 fn a_starved_link_gives_way_sooner_the_fewer_circuits_it_has() {
-    for (circuits, limit) in STARVED_AFTER.into_iter().enumerate() {
+    for (circuits, limit) in timing::starved_after(Lane::Reader).into_iter().enumerate() {
         let (mut guards, start) = settled();
         let now = start + FIRST_CIRCUITS_TIME;
         guards.report(&guard(0), LinkHealth { circuits, ..SOUND }, now);
