@@ -285,6 +285,21 @@ mod tests {
     }
 
     #[test]
+    fn the_records_that_version_0_4_added_keep_their_bytes() {
+        let (pass, steward) = (Pass::rationed([1; 32]).key(), [2; 32]);
+        let view = Record::View(PERIOD, wire::decode(&steward).unwrap(), Vec::new());
+        let pinned: [(Record, &[&[u8]]); 4] = [
+            (Record::Used((3, 9), Usage::Copied), &[&[2, 3, 9, 4]]),
+            (Record::Owner(3, pass), &[&[4, 3], &pass.0.0]),
+            (view, &[&[5, 188, 5], &steward, &[0]]),
+            (Record::Salt((3, 9), [7; 16]), &[&[6, 3, 9], &[7; 16]]),
+        ];
+        for (record, bytes) in pinned {
+            assert_eq!(wire::encode(&record), bytes.concat());
+        }
+    }
+
+    #[test]
     fn a_salt_stays_with_its_token_until_that_is_erased() {
         let salts = |contents: &Contents| {
             let batches = read(contents.records()).batches.into_values();

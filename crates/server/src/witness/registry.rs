@@ -176,3 +176,22 @@ impl Record {
         wire::encode(self).into()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A record that cannot be read is skipped, so a change of layout would show nowhere else.
+    #[test]
+    fn the_records_of_version_0_4_keep_their_bytes() {
+        let spent = [&[0][..], &[7; 16], &[188, 5, 1], &[8; 16]].concat();
+        let Ok(Record::Spent(id, entry)) = wire::decode(&spent) else { panic!("not a token") };
+        assert!(id == TokenId([7; 16]) && entry.period == Period(700));
+        assert_eq!(Record::Spent(id, entry).encode(), spent);
+
+        let seats = [1, 5, 9, 1, 1, 2, 3, 4];
+        let Ok(Record::Seats(history)) = wire::decode(&seats) else { panic!("not a history") };
+        assert_eq!((history.group(), history.revision()), (Group::try_from(5).unwrap(), 9));
+        assert_eq!(Record::Seats(history).encode(), seats[..]);
+    }
+}

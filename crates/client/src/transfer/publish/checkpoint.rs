@@ -248,6 +248,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_checkpoint_of_version_2_counts_its_paid_stacks_and_all_once_saved() {
+        let record = |start: &[u8]| [start, &[9; 141][start.len()..]].concat();
+        let note = |context, of: &[u8]| record(&blake3::derive_key(context, of)[..16]);
+        let (header, paid) = (record(&[2]), note("lanternshelf 4 paid tag", &[1; 16]));
+        let mut file = [header.clone(), record(&[1; 16]), paid, record(&[3; 16])].concat();
+        assert_eq!(Earlier::in_file(&file).credit(&mut 5), 1);
+        file.extend(note("lanternshelf 4 saved tag", &header));
+        assert_eq!(Earlier::in_file(&file).credit(&mut 0), 2);
+    }
+
+    #[test]
     fn a_publish_resumed_with_another_compressor_gets_another_salt() {
         let salt_with = |compressor| salt(compressor, b"the start of a file", &[1; RECORD_BYTES]);
         assert_eq!(salt_with(COMPRESSOR), salt_with(COMPRESSOR));

@@ -11,20 +11,20 @@ use std::{
 use shelf_admin::volunteer::Folder;
 use shelf_format::BlockAddress;
 use shelf_net::{identity::ServerId, placement};
-use shelf_store::{Disk, FileDisk, SLOT_BYTES, Store, StoreKey};
+use shelf_store::{Disk, FileDisk, Records, SLOT_BYTES, Store, StoreKey};
 use shelf_testnet::{Node, Testnet};
 use zip::{ZipWriter, write::SimpleFileOptions};
 
 use super::{
-    newsroom::{FEED_NAME, PASSPHRASE, STORY, TITLES, assert_opens, ready_titles, steward},
+    kept_stories::{SERVERS, assert_opens_offline, assert_opens_online, holders, spent_counts},
+    newsroom::{FEED_NAME, PASSPHRASE, STORY, TITLES, ready_titles, steward},
     stewards_file,
 };
 use crate::support::{Home, Net, contents, eventually, program};
 
-const SERVERS: usize = 12;
 /// The holders up to this one are five of eight, which is a feed's quorum.
 const LAST_WITH_NOTICES: usize = 7;
-/// The store ends with a spare header of this size.
+/// Records lie in pages of this size, and the store ends with a spare one.
 const PAGE_BYTES: u64 = 4096;
 
 #[test]
@@ -45,12 +45,18 @@ fn a_network_is_stored_in_the_target_folder() {
     run_a_feed(&net, &reporter);
     let allowance = reporter.run("client allowance --json").ok();
     fs::write(net.dir().join("allowance.json"), allowance).unwrap();
-    reporter.run("client stop").ok();
+    follow_while_locked(&net, &reporter);
+    let visits = shelf_sdk::home::Home::at(&reporter.path).unwrap().fast_record().unwrap();
+    fs::write(net.dir().join("visits.json"), serde_json::to_string(&visits).unwrap()).unwrap();
+    let all_agree = || spent_counts(&net).as_array().unwrap().windows(2).all(|it| it[0] == it[1]);
+    eventually("every witness has every token", all_agree);
+    assert!(spent_counts(&net)[0].as_f64() > Some(0.0));
+    fs::write(net.dir().join("spent.json"), spent_counts(&net).to_string()).unwrap();
     fs::rename(&reporter.path, net.dir().join("home")).unwrap();
     let has_saved = |server| net.server(server).join("roster.toml").exists();
     eventually("the servers save the roster", || (0..SERVERS).all(has_saved));
     net.testnet("down").ok();
-    (0..SERVERS).filter(|it| Node::Server(*it).is_holder()).for_each(|it| thin(&net, it));
+    holders().for_each(|it| thin(&net, it));
 
     let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join("stored.zip");
     let mut archive = ZipWriter::new(File::create(&path).unwrap());
@@ -62,7 +68,8 @@ fn a_network_is_stored_in_the_target_folder() {
         }
     }
     archive.finish().unwrap();
-    assert_opens(&path);
+    assert_opens_offline(&path);
+    assert_opens_online(&path);
     println!("stored in {}", path.display());
 }
 
@@ -100,7 +107,16 @@ fn run_a_feed(net: &Net, reporter: &Home) {
     }
     reporter.run("follow").input(address).ok();
     eventually("the stories arrive", || ready_titles(reporter) == TITLES);
-    reporter.run("keep --size 1MiB").input(PASSPHRASE).ok();
+    reporter.run("keep --size 64KiB").input(PASSPHRASE).ok();
+}
+
+/// Leaves the client stopped, with a follow in `kept-changes`.
+fn follow_while_locked(net: &Net, reporter: &Home) {
+    let create = program("feed create --name Added").flag("--output", net.dir().join("added.feed"));
+    reporter.run("client stop").ok();
+    reporter.run("client start --offline").ok();
+    reporter.run("follow").input(create.ok()).ok();
+    reporter.run("client stop").ok();
 }
 
 /// Leaves one copy of the even data columns and the parity, and zeros in the free slots. Only a
@@ -127,7 +143,24 @@ fn thin(net: &Net, server: usize) {
     for slot in (0..slots).filter(|slot| !kept.contains(slot)) {
         disk.write_at(first_slot + slot * SLOT_BYTES as u64, &[0; SLOT_BYTES]).unwrap();
     }
+    ["notices", "spent"]
+        .iter()
+        .for_each(|name| zero_free_pages(&net.server(server).join(name), &key));
     if server > LAST_WITH_NOTICES {
         fs::remove_file(net.server(server).join("notices")).unwrap();
+    }
+}
+
+/// A page is free if the file has as many records without it.
+fn zero_free_pages(path: &Path, key: &StoreKey) {
+    let disk = Arc::new(FileDisk::open(path).unwrap());
+    let count = || Records::open(disk.clone(), key, [1; 32]).unwrap().iter().count();
+    let (all, mut page) = (count(), [0; PAGE_BYTES as usize]);
+    for offset in (0..disk.len()).step_by(page.len()) {
+        disk.read_at(offset, &mut page).unwrap();
+        disk.write_at(offset, &[0; PAGE_BYTES as usize]).unwrap();
+        if count() < all {
+            disk.write_at(offset, &page).unwrap();
+        }
     }
 }

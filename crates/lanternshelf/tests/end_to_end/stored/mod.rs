@@ -3,6 +3,7 @@
 //! Each archive here is a test network's folder, with a reporter's `home` and what else the test
 //! needs added. Never change or remove one: when a format changes, add another.
 
+mod kept_stories;
 mod making;
 mod newsroom;
 

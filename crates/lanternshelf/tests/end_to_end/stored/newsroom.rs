@@ -19,10 +19,11 @@ pub const PASSPHRASE: &str = "correct horse, café";
 
 #[test]
 fn the_network_that_version_0_3_stored_keeps_its_feed_its_pass_and_its_new_steward() {
-    assert_opens(&archive("0.3"));
+    assert_opens(&archive("0.3"), |_| {});
 }
 
-pub fn assert_opens(archive: &Path) {
+/// `check_more` gets the running network, before anything new is spent.
+pub fn assert_opens(archive: &Path, check_more: impl FnOnce(&Net)) {
     // Declared first, so that it outlasts the servers.
     let _turn;
     let net = Net::unmade();
@@ -51,6 +52,7 @@ pub fn assert_opens(archive: &Path) {
 
     reporter.run("client start").ok();
     assert_allowance_is_as_stored(&net, &reporter);
+    check_more(&net);
     assert_eq!(reporter.run("follows").json(), Value::Array(Vec::new()));
     reporter.run("keep").input(PASSPHRASE).ok();
     assert_eq!(reporter.run("stories").json()[0]["title"], TITLES[1]);
@@ -65,6 +67,10 @@ pub fn ready_titles(home: &Home) -> Vec<String> {
     let stories = home.run("stories").json();
     let ready = stories.as_array().unwrap().iter().rev().filter(|story| story["ready"] == true);
     ready.map(|story| story["title"].as_str().unwrap().into()).collect()
+}
+
+pub fn stored_json(net: &Net, name: &str) -> Value {
+    serde_json::from_slice(&fs::read(net.dir().join(name)).unwrap()).unwrap()
 }
 
 pub fn steward(net: &Net, index: usize, words: &str) -> Run {
@@ -97,8 +103,7 @@ fn assert_blocks_are_with_their_first_holders(net: &Net) {
 
 /// What was spent stays spent until the period ends. After that, the stewards' ledgers renew it.
 fn assert_allowance_is_as_stored(net: &Net, reporter: &Home) {
-    let stored: Value =
-        serde_json::from_slice(&fs::read(net.dir().join("allowance.json")).unwrap()).unwrap();
+    let stored = stored_json(net, "allowance.json");
     assert!(stored["left_bytes"].as_u64() < stored["total_bytes"].as_u64());
     let listed = format!("{}:4MiB\n", stored["pass_id"].as_str().unwrap());
     (0..3).for_each(|index| assert_eq!(steward(net, index, "pass list").ok(), listed));
