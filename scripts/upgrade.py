@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """Upgrades a loaded network of real 0.3 processes, one at a time and in a random order.
 
-    scripts/upgrade.py --old PATH_TO_0.3_PROGRAM [--servers 30] [--seed 1]
+    scripts/upgrade.py --old PATH_TO_0.3_PROGRAM [--servers 30] [--seed 1] [--no-pause]
 
 Clients of both versions read, follow, pay and post throughout. One holder is down during the
-upgrade, and comes back late with 0.3. One of the three stewards keeps 0.3 until then. The script
-fails if a promise is broken.
+upgrade, and comes back late with 0.3. One of the three stewards keeps 0.3 until then. New
+readers come with a fast start before, midway and after. Midway, some lose a guard and get one of
+the other version. The script fails if a promise is broken.
 """
 
 from __future__ import annotations
@@ -19,6 +20,7 @@ import sys
 import tempfile
 import threading
 import time
+import tomllib
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
@@ -41,6 +43,7 @@ ALLOWANCE_TOKENS = 256
 # The pass whose home is copied. Its owner spends most of it before the upgrade.
 COPIED_TOKENS, SPENT_BEFORE = 24, 18
 LATE_SERVER, LATE_STEWARD = 1, 2
+VISITORS_MAX = 60
 
 Json = dict[str, Any]
 
@@ -96,6 +99,16 @@ class Fleet:
         options = ["--servers", servers, "--grace", f"{GRACE_SECONDS}s"]
         self.testnet("0.3", "up", *options, "--capacity", "80MiB")
         cleanup.callback(self.testnet, "0.4", "down")
+        self.upgraded: set[int] = set()
+        self.index_of = {self.id_of(it): it for it in range(0, servers, 3)}
+
+    def id_of(self, server: int) -> str:
+        folder = self.dir / "servers" / str(server)
+        words = ["server", "status", "--json", "--dir", folder]
+        return str(json.loads(run(*words, program=self.programs["0.3"]))["id"])
+
+    def version_of(self, server: int) -> str:
+        return "0.4" if server in self.upgraded else "0.3"
 
     def testnet(self, version: str, command: str, *words: object) -> None:
         program = self.programs[version]
@@ -105,6 +118,8 @@ class Fleet:
         flags = ["--stewards"] * (role == "steward")
         for fault in ["kill", "restart"]:
             self.testnet(version, "fault", *flags, fault, index)
+        if role == "server" and version == "0.4":
+            self.upgraded.add(index)
 
     def status(self, version: str = "0.4", steward: int = 0) -> Json:
         """The command prints it even when it fails, as it does while a steward is down."""
@@ -117,15 +132,24 @@ class Fleet:
         servers = self.status(version, steward).get("servers", [])
         return sum(it["standing"] == "present" for it in servers)
 
+    def guards(self, client: Client) -> list[int]:
+        """The indexes of the client's guards, the active one first."""
+        saved = client.home / "saved-guards.toml"
+        wait_for("the guards are saved", saved.exists)
+        ids = tomllib.loads(saved.read_text())["direct"]
+        return [self.index_of[it] for it in ids]
+
     def new_pass(self, name: str, tokens: int) -> Path:
         path = self.folder / f"{name}.pass"
         size = tokens * STRIPE_BYTES
         self.testnet("0.3", "pass", "--allowance", f"{size}B", "--output", path)
         return path
 
-    def start(self, version: str, name: str, publish_pass: Path | None) -> Client:
+    def start(
+        self, version: str, name: str, publish_pass: Path | None, lane: str = "desk"
+    ) -> Client:
         client = Client(self.folder / name, self.programs[version])
-        options = ["--network", self.dir / "network.toml", "--lane", "desk"]
+        options = ["--network", self.dir / "network.toml", "--lane", lane]
         options += ["--pass", publish_pass] if publish_pass else []
         client.run("client", "start", *options)
         self.cleanup.callback(self.stop, client)
@@ -229,6 +253,57 @@ class Workload:
         default = (lambda: self.publish(name), 6)
         return self.outcomes[name].repeat(*commands.get(name.split()[0], default))
 
+    def visit(self, version: str = "0.4") -> str:
+        """Starts a new reader with default settings, and returns its name."""
+        name = f"visitor {version} {len(self.clients)}"
+        self.clients[name] = self.fleet.start(version, name, None, "reader")
+        return name
+
+    def fetch_and_leave(self, name: str, what: str) -> None:
+        start = time.monotonic()
+        self.fetch(name, self.documents[FILE_SIZES.index(max(FILE_SIZES))])
+        status = json.loads(self.clients[name].run("client", "status", "--json"))
+        pace = "fast" if status.get("fast_seconds_left") else "steady"
+        print(f"{what}: 1 MB in {time.monotonic() - start:.1f} s, then {pace}")
+        self.clients[name].run("client", "stop")
+
+    def change_guard(self, version: str, old: str, new: str) -> None:
+        """Kills a reader's guard in mid-fetch, where the next guard has the other version."""
+        for _ in range(VISITORS_MAX):
+            name = self.visit(version)
+            guards = self.fleet.guards(self.clients[name])[:2]
+            if [self.fleet.version_of(it) for it in guards] == [old, new]:
+                break
+            self.clients[name].run("client", "stop")
+        else:
+            raise TimeoutError(f"no reader drew a {old} guard and then a {new} one")
+        # A fast link takes a moment to come up.
+        time.sleep(3)
+        kill = threading.Timer(
+            0.3, self.fleet.testnet, [old, "fault", "kill", guards[0]]
+        )
+        kill.start()
+        self.fetch_and_leave(
+            name, f"a {version} reader, from a {old} guard to a {new} one"
+        )
+        kill.join()
+        self.fleet.restart(old, "server", guards[0])
+        wait_for("it is back", lambda: self.fleet.present() == self.fleet.servers - 1)
+
+    def try_mixed_servers(self) -> None:
+        visitors = [self.visit() for _ in range(6)]
+
+        def fetch(name: str) -> None:
+            guard = self.fleet.version_of(self.fleet.guards(self.clients[name])[0])
+            self.fetch_and_leave(
+                name, f"a new reader on mixed servers, with a {guard} guard"
+            )
+
+        in_parallel(fetch, visitors)
+        for version in self.fleet.programs:
+            self.change_guard(version, "0.3", "0.4")
+            self.change_guard(version, "0.4", "0.3")
+
     def has_written_since(self, moment: float) -> bool:
         names = ["payer 0.4", "poster 0.4"]
         return all(max(self.outcomes[it].successes, default=0) > moment for it in names)
@@ -280,30 +355,38 @@ class Workload:
         in_parallel(lambda document: self.fetch(name, document), self.documents)
 
 
-def upgrade(
-    fleet: Fleet, work: Workload, rest_seconds: float, order: random.Random
-) -> None:
+def upgrade(fleet: Fleet, work: Workload, options: argparse.Namespace) -> None:
     """Restarts all but two nodes with the new program, and waits until writes are taken again."""
     fleet.testnet("0.3", "fault", "kill", LATE_SERVER)
     wait_for("the stopped server is dropped", lambda: fleet.present() < fleet.servers)
     nodes = [("server", it) for it in range(fleet.servers) if it != LATE_SERVER]
     nodes += [("steward", it) for it in range(LATE_STEWARD)]
-    order.shuffle(nodes)
-    start = time.monotonic()
+    random.Random(options.seed).shuffle(nodes)
+    work.fetch_and_leave(work.visit(), "a new reader on 0.3 servers")
+    start, paused = time.monotonic(), 0.0
     for role, index in nodes:
-        time.sleep(rest_seconds)
+        time.sleep(options.rest)
         fleet.restart("0.4", role, index)
+        guards = fleet.index_of.values()
+        is_midway = len(fleet.upgraded.intersection(guards)) == len(guards) // 2
+        if is_midway and not paused and not options.no_pause:
+            pause = time.monotonic()
+            work.try_mixed_servers()
+            paused = time.monotonic() - pause
     restarted = time.monotonic()
     wait_for("the network switches", lambda: fleet.status().get("switched_over", False))
     switched = time.monotonic()
     wait_for("writes are taken", lambda: work.has_written_since(restarted))
     end = time.monotonic()
     print(f"{len(nodes)} restarts took {restarted - start:.0f} s")
+    print(f"{paused:.0f} s of that was a pause for new readers")
     print(f"switched over at most {switched - restarted:.0f} s after the last")
     for role in ["unlimited", "payer", "poster"]:
         both = [work.outcomes[f"{role} {it}"].successes for it in fleet.programs]
         gap = Outcomes(sorted(both[0] + both[1])).longest_gap(start, end)
         print(f"longest time in which no {role} of either version wrote: {gap:.0f} s")
+    print(f"writes were back {end - restarted:.0f} s after the last restart")
+    work.fetch_and_leave(work.visit(), "a new reader on 0.4 servers")
 
 
 def bring_back_late_server(fleet: Fleet, work: Workload) -> None:
@@ -328,12 +411,13 @@ def main() -> int:
     parser.add_argument(
         "--rest", type=float, default=3, help="seconds between restarts"
     )
+    parser.add_argument("--no-pause", action="store_true", help="no readers midway")
     options = parser.parse_args()
     with ExitStack() as cleanup:
         fleet = Fleet(options.old, options.servers, cleanup)
         work = Workload(fleet)
         with running(*map(work.job, work.clients)):
-            upgrade(fleet, work, options.rest, random.Random(options.seed))
+            upgrade(fleet, work, options)
             bring_back_late_server(fleet, work)
         work.upgrade_reporters()
         work.check_tokens()
