@@ -14,7 +14,7 @@ use shelf_format::signing::PublicKey;
 use shelf_net::{
     identity::{Contact, ServerId},
     roster::House,
-    rpc::{Call, Peers},
+    rpc::{Call, CallError, Peers},
 };
 use shelf_runtime::{Machine, Reach, files, process};
 use shelf_server::{
@@ -96,6 +96,9 @@ impl Folder {
         let log = self.log_path();
         match (peers.call(&server, call, ANSWER_TIMEOUT).await, process::running(self.path())) {
             (Ok(reply), _) => Ok(reply),
+            (Err(CallError::Malformed), _) => {
+                bail!("the running server is another version of Lanternshelf. Restart it")
+            }
             (Err(error), Some(pid)) => {
                 bail!("process {pid} is running, but {error}. See {}", log.display())
             }
