@@ -26,3 +26,16 @@ mod switch_over;
 mod throttled_writes;
 mod transfer;
 mod world;
+
+/// Runs each case on one of a few threads, and returns the results in order.
+fn in_parallel<C: Sync, T: Send>(
+    cases: impl IntoIterator<Item = C>,
+    run: impl Fn(&C) -> T + Sync,
+) -> Vec<T> {
+    let (cases, run) = (Vec::from_iter(cases), &run);
+    std::thread::scope(|scope| {
+        let shares = cases.chunks(cases.len().div_ceil(4));
+        let threads = shares.map(|it| scope.spawn(move || Vec::from_iter(it.iter().map(run))));
+        Vec::from_iter(threads).into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    })
+}

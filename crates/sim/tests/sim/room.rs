@@ -27,6 +27,8 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
+use crate::in_parallel;
+
 const MB: usize = 1_000_000;
 const SECOND: Duration = Duration::from_secs(1);
 const REFUSAL_MAX: Duration = Duration::from_secs(10);
@@ -172,7 +174,8 @@ fn twenty_reporters_at_once_fill_nine_tenths_of_the_room() {
 
 #[test]
 fn a_mix_of_sizes_fills_nine_tenths_of_the_room_or_leaves_too_little_for_the_refused() {
-    for (seed, servers, largest) in [(4, 12, 2e7), (5, 60, 2e7), (6, 12, 3e6), (7, 60, 3e6)] {
+    let cases = [(4, 12, 2e7), (5, 60, 2e7), (6, 12, 3e6), (7, 60, 3e6)];
+    in_parallel(cases, |&(seed, servers, largest)| {
         World::run(seed, async |world| {
             let (cluster, mut rng) = (with_room(&world, servers, 24 * MB, 20), world.rng());
             let size = |_| rng.random_range(5e4f64.ln()..f64::ln(largest)).exp() as usize;
@@ -181,7 +184,7 @@ fn a_mix_of_sizes_fills_nine_tenths_of_the_room_or_leaves_too_little_for_the_ref
             // First come, first served may leave a gap that is too small for any refused file.
             assert!(share >= 0.9 || largest > 3e6);
         });
-    }
+    });
 }
 
 #[test]

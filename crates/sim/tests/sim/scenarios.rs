@@ -9,21 +9,22 @@ use shelf_sim::{
     scenario::{Bug, Scenario, Story},
 };
 
+use crate::in_parallel;
+
 const QUICK_SEEDS: u64 = 12;
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
-    let (mut stories, mut fast_fetches) = (BTreeSet::new(), 0);
-    for seed in 0..QUICK_SEEDS {
+    let runs = in_parallel(0..QUICK_SEEDS, |&seed| {
         let scenario = Scenario::from_seed(seed);
         let report = scenario.run();
         assert_eq!(report.violations, [], "`cargo run -p shelf-sim -- replay {seed}` shows more");
         assert!(report.faults > 0 && report.publishes > 0 && report.fetches > 0);
-        stories.insert(scenario.story);
-        fast_fetches += report.fast_fetches;
-    }
+        (scenario.story, report.fast_fetches as u64)
+    });
+    let (stories, fast_fetches): (BTreeSet<_>, Vec<_>) = runs.into_iter().unzip();
     assert_eq!(stories, Story::MIX.into());
-    assert!(fast_fetches as u64 > QUICK_SEEDS);
+    assert!(fast_fetches.iter().sum::<u64>() > QUICK_SEEDS);
 }
 
 #[test]
@@ -41,10 +42,10 @@ fn each_checker_catches_its_planted_bug() {
         Scenario { seed: 1, story, plan, weather: Conditions::default(), bug }.run().violations
     };
     assert_eq!([calm(Story::Raids, None), calm(Story::Flood, None)], [[], []]);
-    for (bug, promise) in Bug::ALL {
+    in_parallel(Bug::ALL, |&(bug, promise)| {
         let found = calm(if bug.needs_flood() { Story::Flood } else { Story::Raids }, Some(bug));
         assert!(found.iter().any(|it| it.promise == promise), "{bug:?} gave only {found:?}");
-    }
+    });
 }
 
 #[test]

@@ -24,10 +24,11 @@ use shelf_sim::{
 use tokio::time::sleep;
 
 use super::{
-    SECOND, User, for_seeds,
+    SECOND, User,
     ledger::{Ledger, Violation},
     new_feed, post, record_errands, start, wait_for,
 };
+use crate::in_parallel;
 
 /// Hides, replays and alters notices, and drops proposals or their votes.
 fn lying_courier(world: &World) -> Lie {
@@ -136,7 +137,7 @@ async fn race_through_faults(world: World) -> (Ledger, Vec<Story>) {
 }
 
 fn sweep(seeds: std::ops::Range<u64>) {
-    for_seeds(seeds, |seed| {
+    in_parallel(seeds, |&seed| {
         eprintln!("seed {seed}");
         assert_eq!(World::run(seed, race_through_faults).0.confirmed(), 12, "seed {seed}");
     });

@@ -14,7 +14,8 @@ use shelf_net::lane::Lane;
 use shelf_sim::World;
 use tokio::time::{Instant, sleep};
 
-use super::{User, for_seeds, linking::auc_of, new_feed, start};
+use super::{User, linking::auc_of, new_feed, start};
+use crate::in_parallel;
 
 /// The milliseconds between a real network's releases, and between its editions.
 const PERIODS: [u64; 2] = [150_000, 300_000];
@@ -83,8 +84,8 @@ async fn trials(world: World, habit: Habit, count: usize) -> Vec<(bool, [u64; 2]
 
 /// How well the times of the key and of the post tell a refusal from a grant.
 fn play(habit: Habit, seeds: u64, count: usize) -> [f64; 2] {
-    let all =
-        for_seeds(0..seeds, |seed| World::run(seed, |world| trials(world, habit, count))).concat();
+    let all = in_parallel(0..seeds, |&seed| World::run(seed, |world| trials(world, habit, count)))
+        .concat();
     [0, 1].map(|event| {
         let exact = auc_of(all.iter().map(|(is_granted, times)| (times[event], !is_granted)));
         let period = PERIODS[event];

@@ -15,7 +15,7 @@ mod posting;
 mod twins;
 mod visits;
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -42,7 +42,9 @@ struct User {
 type Errands = Arc<Mutex<Vec<(Instant, ServerId, Errand)>>>;
 
 fn start(world: &World, servers: usize) -> Cluster {
-    Cluster::start(world, ClusterSpec { servers, slots: 2000, ..ClusterSpec::default() })
+    // Disks are full of noise from the start, so each slot costs 32 KiB of memory.
+    let slots = if servers > 30 { 500 } else { 2000 };
+    Cluster::start(world, ClusterSpec { servers, slots, ..ClusterSpec::default() })
 }
 
 fn new_feed(world: &World, name: &str) -> FeedSecret {
@@ -63,19 +65,6 @@ fn record_errands(cluster: &Cluster) -> Errands {
         })));
     }
     errands
-}
-
-/// Runs one world for each seed, on a few threads.
-fn for_seeds<T: Send>(seeds: Range<u64>, run: impl Fn(u64) -> T + Sync) -> Vec<T> {
-    let (seeds, run) = (Vec::from_iter(seeds), &run);
-    std::thread::scope(|scope| {
-        let share = |seeds: &[u64]| {
-            let seeds = seeds.to_vec();
-            scope.spawn(move || Vec::from_iter(seeds.into_iter().map(run)))
-        };
-        let threads: Vec<_> = seeds.chunks(seeds.len().div_ceil(3)).map(share).collect();
-        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
-    })
 }
 
 /// Waits until `holds`, and says how long that took.

@@ -19,7 +19,8 @@ use shelf_server::notices::Propose;
 use shelf_sim::{Cluster, ClusterSpec, World};
 use tokio::time::sleep;
 
-use super::{SECOND, User, for_seeds, new_feed, record_errands};
+use super::{SECOND, User, new_feed, record_errands};
+use crate::in_parallel;
 
 const POSTS: usize = 20;
 const DECOYS: u64 = 1000;
@@ -124,7 +125,7 @@ async fn trial(world: World, spy: Spy, period: Duration) -> (f64, bool) {
 /// The mean of the trials' shares: 0.5 is chance.
 fn play(spy: Spy, period: Duration, seeds: std::ops::Range<u64>) -> f64 {
     let trials =
-        for_seeds(seeds, |seed| World::run(seed, async |world| trial(world, spy, period).await));
+        in_parallel(seeds, |&seed| World::run(seed, async |world| trial(world, spy, period).await));
     let auc = trials.iter().map(|trial| trial.0).sum::<f64>() / trials.len() as f64;
     println!("{spy:?}, editions {period:?} apart: AUC {auc:.3} over {} trials", trials.len());
     assert!(trials.iter().all(|(_, stayed)| *stayed), "the stalls drove the poster away");

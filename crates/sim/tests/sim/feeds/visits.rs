@@ -22,7 +22,8 @@ use shelf_net::{
 use shelf_sim::{Cluster, ClusterSpec, World, world::Conditions};
 use tokio::time::{Instant, sleep};
 
-use super::{SECOND, User, for_seeds, new_feed, post, record_errands, start, wait_for};
+use super::{SECOND, User, new_feed, post, record_errands, start, wait_for};
+use crate::in_parallel;
 
 /// Feeds on the network that the reader does not follow.
 const OTHER_FEEDS: usize = 20_000;
@@ -358,5 +359,5 @@ fn a_long_story_takes_several_circuits_at_once_and_is_right_though_a_courier_lie
             assert!(reader.client.fetch_bytes(&key).await.unwrap() == content);
         }
     };
-    for_seeds(6..8, |seed| World::run(seed, run));
+    in_parallel(6..8, |&seed| World::run(seed, run));
 }

@@ -24,7 +24,10 @@ use shelf_sim::{
 use tokio::time::{Instant, sleep};
 
 use super::{MS, SECOND};
-use crate::stats::{Auc, Sample, cross_validate, standardize};
+use crate::{
+    in_parallel,
+    stats::{Auc, Sample, cross_validate, standardize},
+};
 
 const COURIER: usize = 2;
 const POLLS: usize = 4;
@@ -235,11 +238,7 @@ fn trials(setting: &Setting, seed: u64, count: usize, plain_cache: bool) -> Vec<
 
 /// One AUC for each of [`SCORES`]. Each seed is a network of its own, which the spy knows well.
 fn measure(setting: &Setting, seeds: Range<u64>, count: usize, plain_cache: bool) -> Vec<Auc> {
-    let runs: Vec<_> = std::thread::scope(|threads| {
-        let run = |seed| threads.spawn(move || trials(setting, seed, count, plain_cache));
-        let runs: Vec<_> = seeds.map(run).collect();
-        runs.into_iter().map(|run| standardize(run.join().unwrap())).collect()
-    });
+    let runs = in_parallel(seeds, |&seed| standardize(trials(setting, seed, count, plain_cache)));
     let alone = (0..SCORES.len() - 1).map(|at| Auc::by(runs.iter().flatten(), |it| it[at]));
     alone.chain([cross_validate(&runs)]).collect()
 }
