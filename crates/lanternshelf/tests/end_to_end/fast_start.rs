@@ -5,6 +5,7 @@ use std::{thread::sleep, time::Duration};
 use crate::support::{Net, eventually};
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn a_home_starts_fast_at_first_and_after_an_absence_unless_it_is_steady() {
     let net = Net::up("--servers 12 --grace 10s");
     let file = net.file(50_000);

@@ -21,6 +21,7 @@ fn steward(net: &Net, index: usize, words: &str) -> Run {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn a_pass_publishes_its_allowance_with_the_stewards_down_and_its_copies_get_no_more() {
     let (net, size) = (Net::up("--servers 12 --capacity 32MiB"), 400_000);
     let pass = net.fresh_path();
@@ -90,6 +91,7 @@ fn a_publish_whose_key_was_lost_at_the_very_end_does_not_pay_again() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn stewards_issue_raise_and_stop_and_what_a_retired_pass_stored_is_still_repaired() {
     let net = Net::up("--servers 12 --capacity 32MiB --grace 5s");
     let (old, file) = (net.publisher("--lane newsroom"), net.file(MIB));

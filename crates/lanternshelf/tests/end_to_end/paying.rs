@@ -5,6 +5,7 @@ use std::fs;
 use crate::support::Net;
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn the_cost_is_said_first_and_a_post_that_cannot_be_afforded_spends_nothing() {
     let net = Net::up("--servers 12 --capacity 32MiB");
     let (pass, home) = (net.fresh_path(), net.newcomer("home"));

@@ -173,6 +173,7 @@ fn twenty_reporters_at_once_fill_nine_tenths_of_the_room() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn a_mix_of_sizes_fills_nine_tenths_of_the_room_or_leaves_too_little_for_the_refused() {
     let cases = [(4, 12, 2e7), (5, 60, 2e7), (6, 12, 3e6), (7, 60, 3e6)];
     in_parallel(cases, |&(seed, servers, largest)| {

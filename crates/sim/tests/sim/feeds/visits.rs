@@ -203,6 +203,7 @@ async fn come_back<const N: usize>(
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn a_returning_reader_gets_the_news_of_a_hundred_feeds_and_looks_up_no_quiet_one() {
     let lanes = [Lane::Reader, Lane::Desk, Lane::Pocket];
     let titles = World::run(2, async |world| come_back(world, [100, 30], lanes).await);

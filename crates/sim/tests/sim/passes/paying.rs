@@ -134,6 +134,7 @@ fn the_cost_that_is_given_is_the_cost_that_is_paid() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn a_publish_that_loses_most_holders_as_it_seals_is_paid_for_once() {
     World::run(3, async |world| {
         let cluster = patient(&world, 30);

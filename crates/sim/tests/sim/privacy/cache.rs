@@ -250,6 +250,7 @@ fn report(setting: &Setting, aucs: &[Auc]) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn reply_times_do_not_show_what_was_just_read() {
     for setting in &settings()[..4] {
         let aucs = measure(setting, 1..3, 20, false);

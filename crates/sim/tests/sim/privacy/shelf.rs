@@ -182,6 +182,7 @@ fn popular_control(files: usize) -> (f64, usize) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn stripes_are_shared_evenly_and_nothing_says_which_was_new() {
     World::run(1, async |world| {
         let (cluster, history) = fill(&world, QUICK_FILES, 2e4, false).await;
