@@ -280,7 +280,7 @@ of the publishes are killed and repeated. Three machines post to two feeds, whic
 prints a verdict for each promise, and takes 4 to 9 minutes. Cuts need root and nftables.
 
 ```sh
-cargo build --release --bins --example witness
+cargo build --release --bins --example evidence
 scripts/check_history.py raids 300.jsonl  --servers 300
 scripts/check_history.py raids 1000.jsonl --servers 1000 --capacity 8MiB
 scripts/check_history.py raids full.jsonl --servers 60 --capacity 12MiB
@@ -329,7 +329,7 @@ at a time were cut off, cut off one way and then the other, slowed, and left wit
 ```sh
 # In 0.4, the first fault must wait until 195 s after the record's `twins` lines, about 7 minutes in.
 # On each machine. Leave out --place and `start` on the clients' machine.
-target/release/examples/witness found net IP0 ... IP19 --place N --seed WORD --servers-each 50 --capacity 24MiB
+target/release/examples/evidence found net IP0 ... IP19 --place N --seed WORD --servers-each 50 --capacity 24MiB
 scripts/check_history.py start net
 # On the clients' machine. It needs three minutes before the first fault. END and FIRST are Unix times.
 scripts/check_history.py load load.jsonl net --servers 1000 --until END &
@@ -369,7 +369,7 @@ Repair has the figures at a full fleet's pace.
 ## Repair
 
 `scripts/repair.py CASE` runs one case on real processes, and prints each figure against its limit. It needs
-`cargo build --release --bins --example witness` and Python 3.11.
+`cargo build --release --bins --example evidence` and Python 3.11.
 
 | Case | What happens |
 |---|---|

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Records a real network under faults, and judges the record. docs/how-it-works/reliability.md explains it.
 
-Needs `cargo build --release --bins --example witness`. LANTERNSHELF and WITNESS name other
+Needs `cargo build --release --bins --example evidence`. LANTERNSHELF and EVIDENCE name other
 builds. Networks and clients live under TMPDIR. Exits with 1 if a promise is broken.
 """
 
@@ -47,7 +47,7 @@ def parse() -> argparse.Namespace:
     it.add_argument("more", nargs="*", type=Path)
 
     it = commands.add_parser("start", help="start this machine's servers and stewards")
-    it.add_argument("network", type=Path, help="a folder made by `witness found`")
+    it.add_argument("network", type=Path, help="a folder made by `evidence found`")
     it = command("load", "seed a network on other machines, and load it")
     it.add_argument("network", type=Path)
     it.add_argument("--servers", type=int, required=True)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures publishing on real processes: room, crowds of reporters, reuse and memory.
 
-Needs `cargo build --release --bins --example witness`. Networks live under TMPDIR.
+Needs `cargo build --release --bins --example evidence`. Networks live under TMPDIR.
 """
 
 from __future__ import annotations

@@ -2,7 +2,7 @@
 """Damages a network of real processes, and measures its repair. docs/reference/testing.md lists the cases.
 
 Prints each figure with "ok" or "MISS", and exits with 1 after any miss. The network lives under
-TMPDIR. Needs `cargo build --release --bins --example witness`. LANTERNSHELF and WITNESS name
+TMPDIR. Needs `cargo build --release --bins --example evidence`. LANTERNSHELF and EVIDENCE name
 other builds.
 """
 

@@ -1,4 +1,4 @@
-"""Reads servers' disks, logs and memory from outside, with the `witness` example."""
+"""Reads servers' disks, logs and memory from outside, with the `evidence` example."""
 
 from __future__ import annotations
 
@@ -15,7 +15,7 @@ from testnet import PROGRAM, Document, in_parallel
 
 from history.record import MARKER, Event, Recorder
 
-WITNESS = os.environ.get("WITNESS", str(Path(PROGRAM).parent / "examples/witness"))
+EVIDENCE = os.environ.get("EVIDENCE", str(Path(PROGRAM).parent / "examples/evidence"))
 SEARCHED_MAX = 100
 FOLDERS_AT_ONCE = 16
 # A guard states no capacity. It needs room for the roster and a log.
@@ -24,8 +24,8 @@ GUARD_BYTES_MAX = 1 << 20
 Disks = dict[str, dict[str, int]]
 
 
-def witness(*arguments: object, stdin: str = "") -> list[Any]:
-    command = [WITNESS, *map(str, arguments)]
+def run_example(*arguments: object, stdin: str = "") -> list[Any]:
+    command = [EVIDENCE, *map(str, arguments)]
     output = subprocess.check_output(command, input=stdin, text=True)
     return [json.loads(line) for line in output.splitlines()]
 
@@ -33,7 +33,7 @@ def witness(*arguments: object, stdin: str = "") -> list[Any]:
 def of_each(folders: list[Path], *arguments: object) -> dict[str, Any]:
     starts = range(0, len(folders), FOLDERS_AT_ONCE)
     parts = [folders[at : at + FOLDERS_AT_ONCE] for at in starts]
-    answers = in_parallel(lambda part: witness(*arguments, *part), parts)
+    answers = in_parallel(lambda part: run_example(*arguments, *part), parts)
     flat = [answer for part in answers for answer in part]
     return {it.name: answer for it, answer in zip(folders, flat, strict=True)}
 
@@ -54,7 +54,7 @@ def read_disks(record: Recorder, network: Path, name: str) -> Event:
 
 def stripes(network: Path, documents: list[Document]) -> list[list[str] | None]:
     files = network / "network.toml", network / "publish.pass"
-    return witness("stripes", *files, stdin="\n".join(it.key for it in documents))
+    return run_example("stripes", *files, stdin="\n".join(it.key for it in documents))
 
 
 def note_stripes(record: Recorder, network: Path, documents: list[Document]) -> None:

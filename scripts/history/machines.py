@@ -89,7 +89,7 @@ def strike(
 
 
 def twins_guards(record: Recorder) -> list[int]:
-    """The servers that the twins have links to, by the ports that `witness found` gives."""
+    """The servers that the twins have links to, by the ports that `evidence found` gives."""
     run = Timeline(read([record.path]))
     looks = (look for it in run.events["twins"] for look in run.looks[it["idle"]])
     ports = {int(link.rpartition(":")[2]) for it in looks for link in it["links"]}
