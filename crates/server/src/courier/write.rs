@@ -14,7 +14,7 @@ use shelf_format::{
     StripeName,
 };
 use shelf_net::{
-    errand::Refusal,
+    errand::{ANSWER_WITHIN, Refusal},
     identity::ServerId,
     permit::Permit,
     placement::{COPIES, Placement},
@@ -52,6 +52,10 @@ const BUSY_RETRY: Duration = Duration::from_millis(250);
 /// For this long after a holder said "full", it is sent no block.
 const FULL_FOR: Duration = Duration::from_secs(1);
 const FULL_MAX: usize = 4096;
+/// Asking distant holders one by one can outlast the errand. A search that many of them have
+/// turned away says "full" after this long, or the client would not learn why it failed.
+const SEARCH_MAX: Duration = ANSWER_WITHIN.saturating_sub(Duration::from_secs(1));
+const MANY_FULL: usize = 2 * COPIES;
 /// A holder that misses an abandonment frees the room a little later anyway.
 const ABANDON_CALL_MAX: Duration = Duration::from_secs(1);
 
@@ -180,15 +184,18 @@ impl StripeWrite<'_> {
         let mut attempts = FuturesUnordered::new();
         let mut asked: BTreeMap<ServerId, Arc<OwedSince>> = BTreeMap::new();
         let (mut signed, mut failed) = (BTreeMap::new(), BTreeSet::new());
-        let (mut refusal, mut met_full) = (Refusal::Unreachable, false);
+        let (mut refusal, mut full, began) = (Refusal::Unreachable, 0, Instant::now());
         loop {
             let signers = placement.choose(|it| signed.contains_key(&it.id()));
             if signers.len() == COPIES {
                 return Ok(Signed {
                     receipts: signers.iter().map(|it| signed[&it.id()]).collect(),
                     rightful: signers.iter().filter(|it| placement.holders().contains(it)).count(),
-                    met_full,
+                    met_full: full > 0,
                 });
+            }
+            if full >= MANY_FULL && began.elapsed() >= SEARCH_MAX {
+                return Err(Refusal::Full);
             }
             // A holder that is merely slow keeps its turn: another copy would only add to the load.
             let is_sound = |id: &ServerId| {
@@ -233,7 +240,7 @@ impl StripeWrite<'_> {
                 Ok(Some((id, Ok(receipt)))) => drop(signed.insert(id, receipt)),
                 Ok(Some((id, Err(Failure::Theirs(theirs))))) => {
                     failed.insert(id);
-                    met_full |= theirs == Refusal::Full;
+                    full += usize::from(theirs == Refusal::Full);
                     if theirs != Refusal::Unreachable {
                         refusal = theirs;
                     }
