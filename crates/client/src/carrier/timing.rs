@@ -108,9 +108,9 @@ pub const REVIEW_INTERVAL: [Duration; 2] = [Duration::from_millis(250), REDIAL_A
 /// A new link gets this long to build its first circuits, before a quicker one may take its place.
 pub const FIRST_CIRCUITS_TIME: Duration = tenths(MEMORY, 2);
 /// An active link with so many circuits for this long gives way to a warm one with more.
-/// With one it still serves, so it gets the time to build another, however thin its uplink (R7).
+/// It gets the time to build one, however thin its uplink (R7).
 pub fn starved_after(lane: Lane) -> [Duration; CIRCUITS_PER_LINK] {
-    [DIAL_HEAD_START, lane.longer_of(tenths(LINE_PAUSE, 50), 64)]
+    [lane.longer_of(DIAL_HEAD_START, 15), lane.longer_of(tenths(LINE_PAUSE, 50), 64)]
 }
 /// Within that time each of its failed paths may be tried this often.
 pub const TRIES_WHILE_STARVING: u32 = 5;

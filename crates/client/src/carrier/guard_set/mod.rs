@@ -141,7 +141,13 @@ impl GuardSet {
         let wanted = self.active_wanted + WARM_LINKS;
         let working = self.links(LinkRole::Active).filter(|(_, link)| link.is_sound()).count();
         let is_in_need = working < self.active_wanted;
-        let timeout = if is_in_need { NO_CIRCUIT_TIMEOUT } else { WARM_NO_CIRCUIT_TIMEOUT };
+        let serving = self.links(LinkRole::Active).filter(|(_, link)| link.is_serving()).count();
+        let timeout = match is_in_need {
+            false => WARM_NO_CIRCUIT_TIMEOUT,
+            true if serving < self.active_wanted => NO_CIRCUIT_TIMEOUT,
+            // A link with one circuit gets its time to build another, before any is opened.
+            true => NO_CIRCUIT_TIMEOUT.max(timing::starved_after(self.lane)[1]),
+        };
         // Silence may be a pause of our own line, from which the links recover one by one.
         let is_recovering = self.links(LinkRole::Active).any(|(_, link)| link.leave_at > Some(now));
         let silence_max = if is_in_need && !is_recovering { LINE_PAUSE } else { 2 * LINE_PAUSE };
@@ -444,6 +450,10 @@ impl Link {
         }
         let calm = now - self.calm_since.max(warm.calm_since);
         warm_is_preferred && warm.is_sound() && calm >= RETURN_AFTER
+    }
+
+    fn is_serving(&self) -> bool {
+        !self.health.silent && self.health.circuits > 0
     }
 
     fn is_sound(&self) -> bool {
