@@ -191,6 +191,8 @@ class Workload:
         names = [*self.passes, *readers]
         self.clients = dict(zip(names, in_parallel(self.start, names), strict=True))
         self.documents = in_parallel(self.clients["unlimited 0.3"].publish, FILE_SIZES)
+        # No server is upgraded yet, and a pass with no limit must work all the same.
+        self.publish("unlimited 0.4")
 
         self.secret = fleet.folder / "news.feed"
         words = ["feed", "create", "--output", self.secret, "--name", "News"]

@@ -255,6 +255,10 @@ impl Room {
 
     /// The room that the holders have signed for. `None` if it is ample, or too few of them have.
     async fn measure(&self, route: Route) -> Result<Option<Vacancy>, Trouble> {
+        // A courier of version 0.3 would never answer.
+        if !self.session.carrier.directory().current().is_switched_over() {
+            return Ok(None);
+        }
         self.payer.permitted(|key| self.measure_with(key, route.clone())).await
     }
 
