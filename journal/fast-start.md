@@ -72,3 +72,16 @@ so a file over 512 KiB idles for most of a round trip. With 384 KiB, in the simu
 It would also change the last loads of a file, so that a checkpoint from 0.3 would pay for them again (R24). It stays at 128 KiB.
 
 **Replacing key circuits on a timer.** The steady circuits already go round the six couriers, and a read that both fast couriers withhold falls back to them.
+
+## The final figures
+
+`scripts/first_minutes.py --servers 30` behind `wide_area`, alternately on a quiet 32-core machine. Medians of five readers in each of three runs, in seconds.
+
+| | `7c3ef2f` | `beb33dd` |
+|---|---|---|
+| 1 MiB by key | 32.86, 32.83, 32.87 | 2.40, 2.46, 2.36 |
+| Titles of 10 feeds | 144.1, 148.1, 145.6 | 4.80, 4.80, 4.77 |
+| Their stories | 150.1, 152.4, 150.5 | 10.8, 13.9, 12.6 |
+
+So a megabyte is 14 times faster, and not the 20 that we aimed at. It takes 1.2 s on the wire, and two round trips of about 0.6 s in a sparse fleet, where connections to holders are cold.
+In [a busy fleet](rush.md), 1,000,000 bytes take 1.8 s. The three runs of `bench --mode visits` in the docs are from `a2bdc02`. Their worst 1 MiB waits were 7.2, 5.3 and 5.1 s.
