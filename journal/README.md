@@ -79,6 +79,7 @@ Each file records one decision: the problem, the options with their numbers, and
 
 - [simulator](simulator.md): Run the real code in a scheduler of our own.
 - [testnet](testnet.md): Run real processes on one machine.
+- [test-time](test-time.md): Build the simulator's tests as one program, and leave the nine longest to CI.
 - [history-checker](history-checker.md): Judge the promises from a record.
 - [news-benchmark](news-benchmark.md): Measure feeds on real processes.
 - [thousand-servers](thousand-servers.md): What a raid costs 1,000 servers.

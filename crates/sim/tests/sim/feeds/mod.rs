@@ -43,7 +43,7 @@ type Errands = Arc<Mutex<Vec<(Instant, ServerId, Errand)>>>;
 
 fn start(world: &World, servers: usize) -> Cluster {
     // Disks are full of noise from the start, so each slot costs 32 KiB of memory.
-    let slots = if servers > 30 { 500 } else { 2000 };
+    let slots = (24_000 / servers).clamp(500, 2000);
     Cluster::start(world, ClusterSpec { servers, slots, ..ClusterSpec::default() })
 }
 

@@ -1,0 +1,18 @@
+# Build the simulator's tests as one program, and leave the nine longest to CI
+
+**Problem.** `cargo test --workspace` took 13 minutes from a fresh clone on 16 cores in 0.3, and the aim is 6. Cargo runs test programs one after another,
+so each of the simulator's 24 waited for its slowest test.
+
+| Option | Result |
+|---|---|
+| One program | Chosen. All 346 tests took 223 s on 8 threads, for 1,530 s of processor time. |
+| Threads for the tests that run several worlds | Chosen for the three that ended the run alone, which took 77, 38 and 32 s. |
+| Speed up a hot spot | None was found. Ed25519 is the largest part, at 15%. |
+| Leave the longest to CI | Chosen for nine, of 31 to 77 s each. They need the feature `slow-tests`. CI turns on all features, so it has no list to forget. |
+
+**Result.** From a fresh clone with 8 jobs and 8 threads, on 32 cores with a load average of 26 to 69: 303 s to build, 118 s end to end, 202 s in the simulator,
+and 645 s in all, for 3,610 s of processor time. It was not timed on 16 quiet cores, so 6 minutes is not shown. Half that time would be 5.4 minutes, but the build
+has a long chain: AWS-LC, the server, and then the simulator's tests. On 2 cores that much processor time is about half an hour, so CI misses its 10 minutes.
+
+**A surprise.** The one program first peaked at 37 GB on 8 threads. Disks are full of noise from the start, so feed tests on 75 servers held 5 GB each,
+and the allocator keeps each thread's peak. Under 1 GB in all was still in use at the end, so it is not a leak. Large feed clusters now have smaller disks.
