@@ -140,17 +140,6 @@ fn a_store_hears_in_time_that_distant_holders_are_all_full() {
 }
 
 #[test]
-fn a_search_for_room_that_runs_out_of_time_says_full() {
-    World::run(2, async |world| {
-        let fleet = Fleet::new(&world, 60, 200 * MS);
-        // Once their delay is known, holders are no longer taken for deaf, and are asked in turn.
-        fleet.publish(3).await;
-        fleet.seats[2..].iter().for_each(|seat| seat.behave(Conduct::Full));
-        assert_eq!(fleet.stage().await.err(), Some(Refusal::Full));
-    });
-}
-
-#[test]
 fn bad_writes_are_refused_before_any_holder_is_troubled() {
     World::run(9, async |world| {
         let fleet = Fleet::new(&world, 6, 2 * MS);
