@@ -156,7 +156,7 @@ Each checker has a bug that it must catch, planted in a disk wrapper, a tap or a
 
 Publishes must also succeed under P3's limit, although no promise says so. Every story but Flood has a visitor that fetches during its fast start, mostly on `pocket`. P3 covers that lane's files up to 27 KB.
 
-The checkers excuse four things.
+The checkers excuse these four things, and one more that the next section adds.
 
 - A server that was wiped, rolled back, rotten or dropping blocks during a publish counts for P1 as
   holding the blocks for which it signed a sealed receipt.
@@ -170,3 +170,34 @@ The checkers excuse four things.
 - The time for which both of a client's couriers lie does not count towards the 60 s, and a transfer
   may fail, though never with wrong bytes, if that was most of its time. A client leaves a courier
   early only when another proves it wrong. Runs count these cases as `surrounded`.
+
+## 10,000 seeds on 0.4
+
+**At `34f14c1`, 5 of the seeds 4,000,000 to 4,009,999 fail.** Each ran once, and none had run before. No seed gave a wrong byte or lost a block.
+
+| Seeds | Broken | Cause | State |
+|---|---|---|---|
+| 4002114, 4002997, 4005847, 4006179 | P6: a `pocket` client opens another link | Restarts of relays took all the circuits of a warm link. At 80 bytes in 5 s it builds none within its 60 s, so the next guard is dialled | Open. It follows from relays' faults, not from demand, but R7 allows only a guard's |
+| 4003358 | P3: a fetch on `pocket` takes 62.9 s | Six couriers lied, among them that of the visitor's only fast circuit and one of its two steady ones. The other was honest throughout | Open. We do not know why it did not serve the fetch |
+
+Seed 3040961, from the search below, also still fails P6. A `reader` link lost its last circuit, and was left 1.5 s later.
+
+### What was fixed first
+
+Two of 1,000 seeds failed at `b01be3b`. About 15,000 more, from 3,000,000, ran on the builds in between.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 888 | Two holders claimed endless room, all taken by uploads. That showed 44 of 66 stripes as rivals' uploads, and the publish was refused its turn | No holder is believed to have over twice the uploads of the upper quartile |
+| 680 | Five paths were down, and one came back after 5.5 s. It was resting for 10 s, which is as long as a link may have one circuit | A starving link rests a path for a fifth of its time at most |
+| 3001251, 3015353, 3021026, 3020689 | `pocket` needs up to 10 s to build a second circuit. It changed guard after 10 s, or dialled another after 15 | Both wait 40 s |
+| 3030356, 3040081 | With no circuit it had 1.5 s, and needs 6 | It gets 9.4 s. So a guard that refuses all its paths now costs `pocket` that long |
+| 3016493, 3021434, 3021511, 3026086, 3036438 | On a nearly full fleet of 60, every try of a seal ran out of its 8 s, and the publish ended with too few receipts | After 7 s, a search that six full holders have turned away says "full" |
+
+The last fix has no test of its own. We wrote one on the courier's test fleet, found that it also passed without the fix, and removed it.
+Seeds 1002966 and 1006988, which failed on 0.3, pass, though their courses have changed since.
+
+P6's checker was also wrong. A tenth of 60 servers can take five or six of a client's paths, and the client must then leave a sound guard.
+That client alone is now excused, while all six paths are down, or once five have been down for 7 s (4 s on `reader`, 10 s on `pocket`), and for 120 s after.
+Our first guess was 7 s for `reader` too, but its uplink takes 0.8 s over each try. A test has a path return at each of those limits, and the client must keep its guard.
+That test, which fails without the shorter rests, is the evidence for 680's fix, since the seed itself takes another course on newer code.
