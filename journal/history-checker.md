@@ -206,3 +206,29 @@ Killed publishes had rarely paid by then (0 to 2 files in a run), so the kill no
 - **P1 and P7 on seven machines.** Three blocks had two copies in one reading. Each lacked the copy of a server that had returned 2 to 4 s before its machine was read, and had it in the next reading.
   Other machines were read up to 15 s later, so I take it that the stand-in's copy had gone by then. The record cannot prove that. Disks are now read twice after a raid.
 - Its rollbacks were not flushed, so a later power cut damaged 26 saved rosters. The servers fetched them again.
+
+### The last runs
+
+All on `b68d959`, once each. `ambush`, the full network, `crowd` and `returns` kept every promise, on a loaded 32-core machine. Neither run of 1,000 servers passed, and neither was repeated.
+
+- **P1 in both, and P3 on nine machines: a publish ended with neither a key nor a reason.** The check killed the busy `reader` twin's publish of 100 KB at 300 s, and on nine machines its second try too.
+  Three earlier runs took 134 to 143 s, while fetches still used the fast link during a publish. With no faults, on 30 servers, it takes 136 s idle and 254 s beside three fetches.
+  Idle on the nine machines it took 139 s. The twin changed guard twice in its first try and several times in its second, which loses an upload of about 100 s. So it looks slow, not stuck. Its progress showed 0 B after 109 s.
+- **R7 on nine machines.** Both `reader` twins left a guard that no fault had touched, around the second raid, the idle one 10 s before the busy one, and each went back 60 s later. Their totals differed by 0.24%.
+  The guard's machine may have stalled, or its paths were down. The record does not say, and so does not rule out demand. The `pocket` and `desk` twins' totals agreed within 0.03%.
+  On seven machines with an older build and no fault during the fast start, all three pairs agreed in every second.
+- **R7 on one 32-core machine.** No pair showed a whole, busy fast start, which counts as broken. The record was not kept. Looks at the counters may have been too slow to count.
+
+The steady added wait with servers down has a longer tail than 0.3's: p99 8.2 s against 4.5 on one machine, and 16.8 against 4.5 on several. The load is larger, and the several machines had 54 cores against 120, so the runs do not compare directly.
+A new network of 1,000 servers keeps 8 cores busy for 45 s after `testnet up` returns, probably taking seats, and its stewards may not answer meanwhile.
+
+```sh
+# On each machine, with a machine listed once for each 20 servers. Leave out --place and `start` on the clients' machine.
+target/release/examples/evidence found net IP... --place N --seed WORD --servers-each 20 --capacity 24MiB
+scripts/check_history.py start net
+# On the clients' machine. `spared` prints the twins' guards after about two minutes.
+scripts/check_history.py load load.jsonl net --servers 1000 --until END &
+scripts/check_history.py spared load.jsonl
+# On the others. Then `note` each fault of a whole machine, and `read`, `recall` and `judge`.
+scripts/check_history.py strike part-N.jsonl net --servers 1000 --at FIRST --spare GUARD...
+```
