@@ -16,3 +16,7 @@ has a long chain: AWS-LC, the server, and then the simulator's tests. On 2 cores
 
 **A surprise.** The one program first peaked at 37 GB on 8 threads. Disks are full of noise from the start, so feed tests on 75 servers held 5 GB each,
 and the allocator keeps each thread's peak. Under 1 GB in all was still in use at the end, so it is not a leak. Large feed clusters now have smaller disks.
+
+## On a quiet machine
+
+A fresh clone of `ac81aa2` took 424 s on 16 cores, of which the build took 217 s. So the goal of 6 minutes is missed by one, and the build is now the larger half.
