@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use shelf_client::carrier::{self, Carrier, Outage};
+use shelf_client::carrier::{self, Carrier, GuardChanges, Outage};
 use shelf_net::{lane::Lane, roster::PassState};
 use shelf_runtime::congestion;
 
@@ -52,6 +52,9 @@ pub struct Status {
     pub steady: bool,
     /// Why the client lacks its lane, or part of it.
     pub outage: Option<Outage>,
+    /// How often the client has left a guard since it started, by reason.
+    #[serde(default)]
+    pub guard_changes: GuardChanges,
     pub servers: usize,
     pub socks5: Option<String>,
     pub has_pass: bool,
@@ -96,6 +99,7 @@ impl Status {
                 .map_or(0, |it| it.time_left().as_secs_f64().ceil() as u64),
             steady: settings.steady,
             outage: link.outage,
+            guard_changes: carrier.guard_changes(),
             servers: roster.len(),
             socks5: settings.socks5.clone(),
             has_pass: pass.is_some(),

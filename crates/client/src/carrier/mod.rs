@@ -46,6 +46,7 @@ use self::{
 pub use self::{
     fast::{FastRecord, FastStart},
     flow::{CircuitHandle, Delivered, Failure, Flow, Route},
+    guard_set::GuardChanges,
     pipe::SteadyPace,
     status::{Outage, State, Status},
 };
@@ -188,6 +189,11 @@ impl Carrier {
     /// The client's guards, best first, to be kept for its next start. Never log them (R15).
     pub fn guards(&self) -> Vec<ServerId> {
         self.shared.guards.lock().ids()
+    }
+
+    /// Why it has left guards so far.
+    pub fn guard_changes(&self) -> GuardChanges {
+        self.shared.guards.lock().changes
     }
 
     /// Whether it was started [offline](Settings::offline).

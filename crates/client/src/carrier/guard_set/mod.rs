@@ -2,6 +2,7 @@
 //!
 //! Its inputs are the links' health and the clock. Nothing here knows about demand (R7).
 
+mod changes;
 #[cfg(test)]
 mod tests;
 
@@ -15,6 +16,8 @@ use shelf_net::{
 };
 use tokio::time::Instant;
 
+pub use self::changes::GuardChanges;
+use self::changes::Reason;
 use super::{
     Outage,
     paths::Guard,
@@ -43,6 +46,7 @@ pub struct GuardSet {
     pub link_patience: Patience,
     /// For the cells of running circuits.
     pub circuit_patience: Patience,
+    pub changes: GuardChanges,
 }
 
 struct Entry {
@@ -116,6 +120,7 @@ impl GuardSet {
             round_trip: round_trip_max(lane),
             link_patience: Patience::new(lane, now),
             circuit_patience: Patience::new(lane, now),
+            changes: GuardChanges::default(),
         }
     }
 
@@ -133,6 +138,9 @@ impl GuardSet {
                 },
             }
         }));
+        for _ in old.iter().filter_map(Entry::link).filter(|link| link.role == LinkRole::Active) {
+            self.changes.count(Reason::Closed);
+        }
     }
 
     /// The guards to dial now: those that would be among the best few that work.
@@ -201,6 +209,9 @@ impl GuardSet {
     pub fn lost(&mut self, guard: &Guard, loss: Loss, spread: f64, now: Instant) {
         if loss == Loss::Full {
             self.refused(now);
+        }
+        if self.role(guard) == LinkRole::Active {
+            self.changes.count(if loss == Loss::Full { Reason::Full } else { Reason::Closed });
         }
         if let Some(entry) = self.entry(guard) {
             let delay = (REDIAL_AFTER * (1 << entry.failures.min(3))).mul_f64(1.0 + spread);
@@ -374,6 +385,11 @@ impl GuardSet {
         }
         while let Some((active, warm)) = self.next_to_swap(now) {
             let is_failover = !self.entries[active].link().is_some_and(Link::is_sound);
+            self.changes.count(match self.entries[active].link() {
+                Some(link) if link.health.silent => Reason::Silent,
+                _ if is_failover => Reason::NoPaths,
+                _ => Reason::Returned,
+            });
             self.set_role(active, LinkRole::Warm, is_failover, now);
             self.set_role(warm, LinkRole::Active, is_failover, now);
         }

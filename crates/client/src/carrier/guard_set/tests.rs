@@ -62,6 +62,7 @@ fn a_silent_guard_is_left_only_once_another_is_heard() {
     assert_eq!(active(&mut guards), [0]);
     guards.overdue(&guard(0), leave_at);
     assert_eq!(active(&mut guards), [2]);
+    assert_eq!(guards.changes, GuardChanges { silent: 1, ..GuardChanges::default() });
 }
 
 #[test]
@@ -74,6 +75,7 @@ fn a_starved_link_gives_way_sooner_the_fewer_circuits_it_has() {
         assert_eq!(active(&mut guards), [0]);
         guards.dial(now + limit);
         assert_eq!(active(&mut guards), [1]);
+        assert_eq!(guards.changes, GuardChanges { no_paths: 1, ..GuardChanges::default() });
     }
 }
 
@@ -91,6 +93,7 @@ fn a_better_guard_returns_after_a_sound_minute_and_its_replacement_is_dropped() 
     assert_eq!((active(&mut guards), guards.role(&guard(3))), (vec![1], LinkRole::Unneeded));
     guards.dial(back + RETURN_AFTER);
     assert_eq!(active(&mut guards), [0]);
+    assert_eq!(guards.changes, GuardChanges { closed: 1, returned: 1, ..GuardChanges::default() });
 }
 
 #[test]
