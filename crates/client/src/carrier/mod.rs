@@ -62,9 +62,10 @@ pub struct Settings {
     /// Whether to tell guards only roughly how old our roster is. The exact age could match this
     /// client to the one that last left from the same home under another secret.
     pub hides_last_visit: bool,
-    /// What [`Carrier::fast_record`] last gave. Without one the client is steady: it asks for no
-    /// fast start.
+    /// What [`Carrier::fast_record`] last gave. Without one the client asks for no fast start.
     pub fast_record: Option<FastRecord>,
+    /// Whether to ask for none even so. The record still notes its links, for a later start (R23).
+    pub steady: bool,
     /// Whether to open no connection at all.
     pub offline: bool,
 }
@@ -79,6 +80,7 @@ impl Settings {
             guards: Vec::new(),
             hides_last_visit: false,
             fast_record: None,
+            steady: false,
             offline: false,
         }
     }
@@ -128,8 +130,8 @@ impl Shared {
 impl Carrier {
     /// Starts to dial its guards, and does not wait for them.
     pub fn start(host: Host, settings: Settings) -> Self {
-        let Settings { lane, directory, secret, guards, hides_last_visit, fast_record, offline } =
-            settings;
+        let Settings { lane, directory, secret, guards, hides_last_visit, .. } = settings;
+        let Settings { fast_record, steady, offline, .. } = settings;
         let (mailbox, inbox) = Mailbox::new();
         let shared = Arc::new(Shared {
             host: host.clone(),
@@ -143,7 +145,7 @@ impl Carrier {
             pipes: Pipes::new(),
             wakefulness: Mutex::new(Wakefulness::new(Instant::now())),
             fast_pipes: Pipes::new(),
-            fast: Mutex::new(FastState::new(fast_record)),
+            fast: Mutex::new(FastState::new(fast_record, steady)),
         });
         let generation = shared.directory.generation();
         guards::renew(&shared, &guards);

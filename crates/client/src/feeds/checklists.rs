@@ -177,7 +177,7 @@ fn circuits(carrier: &Carrier, online_for: Duration) -> Vec<CircuitHandle> {
             carrier.fast_circuits()
         }
         Some(_) => [carrier.fast_circuits(), carrier.feed_circuits()].concat(),
-        None if carrier.fast_record().is_some() && online_for < GRANT_WITHIN => Vec::new(),
+        None if !carrier.is_steady() && online_for < GRANT_WITHIN => Vec::new(),
         None => carrier.short_lived(),
     }
 }

@@ -37,4 +37,11 @@ fn a_home_starts_fast_at_first_and_after_an_absence_unless_it_is_steady() {
     sleep(Duration::from_secs(23));
     start("");
     eventually("it is fast again", || rate_and_fast() == fast);
+
+    // Time on the steady lane is no absence.
+    start("--steady");
+    sleep(Duration::from_secs(23));
+    start("--no-steady");
+    sleep(Duration::from_secs(2));
+    assert_eq!(rate_and_fast(), steady);
 }

@@ -22,6 +22,7 @@ use tokio::time::Instant;
 use super::{
     FastStart,
     line::LineMonitor,
+    outcomes::FeedOutcomes,
     timetable::{self, FeedPaths},
 };
 use crate::carrier::{
@@ -37,9 +38,6 @@ use crate::carrier::{
 const PATHS_PER_KEY_CIRCUIT: usize = 3;
 /// So many running feed circuits share one spare.
 const TURNS_PER_SPARE: usize = 4;
-/// Feeds get no circuit while more than half of this many have failed. Otherwise a guard could end
-/// all but those that reach its friends, and so steer every feed to them (R9).
-const OUTCOMES_KEPT: usize = 20;
 
 pub struct FastLink<'a> {
     shared: Arc<Shared>,
@@ -49,7 +47,7 @@ pub struct FastLink<'a> {
     outbox: Outbox,
     line: LineMonitor,
     patience: Patience,
-    circuits: BTreeMap<CircuitId, (Circuit, Purpose)>,
+    circuits: BTreeMap<CircuitId, (Circuit, Duty)>,
     last_id: CircuitId,
     key_slots: Vec<KeySlot>,
     feed_paths: &'a mut FeedPaths,
@@ -57,8 +55,7 @@ pub struct FastLink<'a> {
     turns: VecDeque<Range<Instant>>,
     next_turn: u32,
     feeds_built: u32,
-    /// For the latest feed circuits: whether each failed before its time was up.
-    feed_failures: VecDeque<bool>,
+    outcomes: &'a mut FeedOutcomes,
     batches: u32,
     /// What has come of the guard's batches since the circuits were last judged.
     unjudged_bytes: usize,
@@ -66,7 +63,7 @@ pub struct FastLink<'a> {
 
 /// What a circuit is built for.
 #[derive(Clone, PartialEq)]
-enum Purpose {
+enum Duty {
     Keys,
     FeedSpare { built_by: Instant },
     Feed { until: Instant },
@@ -84,6 +81,7 @@ impl<'a> FastLink<'a> {
         guard: Guard,
         grant: FastStart,
         feed_paths: &'a mut FeedPaths,
+        outcomes: &'a mut FeedOutcomes,
     ) -> Self {
         let now = Instant::now();
         let slot = |path: &Path| KeySlot { path: *path, retry_at: now, failures: 0 };
@@ -102,7 +100,7 @@ impl<'a> FastLink<'a> {
             turns: VecDeque::new(),
             next_turn: 0,
             feeds_built: 0,
-            feed_failures: VecDeque::new(),
+            outcomes,
             batches: 0,
             unjudged_bytes: 0,
         }
@@ -114,15 +112,15 @@ impl<'a> FastLink<'a> {
     }
 
     fn key_circuits(&self) -> impl Iterator<Item = (CircuitId, &Circuit)> {
-        let keys = self.circuits.iter().filter(|(_, (_, purpose))| *purpose == Purpose::Keys);
+        let keys = self.circuits.iter().filter(|(_, (_, duty))| *duty == Duty::Keys);
         keys.map(|(id, (circuit, _))| (*id, circuit))
     }
 
-    fn build(&mut self, path: Path, lane: Lane, purpose: Purpose) {
+    fn build(&mut self, path: Path, lane: Lane, duty: Duty) {
         // A fast start ends long before the numbers do.
         self.last_id += 1;
         let circuit = Circuit::create(path, lane, self.last_id, &[lane as u8], &mut self.outbox);
-        self.circuits.insert(self.last_id, (circuit, purpose));
+        self.circuits.insert(self.last_id, (circuit, duty));
     }
 
     fn build_key_circuits(&mut self, now: Instant) {
@@ -131,7 +129,7 @@ impl<'a> FastLink<'a> {
             let is_free = |path| self.key_circuits().all(|(_, circuit)| circuit.path != path);
             let due = self.key_slots.iter().find(|it| it.retry_at <= now && is_free(it.path));
             let Some(slot) = due else { return };
-            self.build(slot.path, tier.key_lane(), Purpose::Keys);
+            self.build(slot.path, tier.key_lane(), Duty::Keys);
         }
     }
 
@@ -150,18 +148,17 @@ impl<'a> FastLink<'a> {
         }
         let extra = tier.feed_circuits().div_ceil(TURNS_PER_SPARE);
         // The link has room for half as many handshakes again as its turns need.
-        while self.count(|purpose| matches!(purpose, Purpose::FeedSpare { .. }))
-            < self.turns.len() + extra
+        while self.count(|duty| matches!(duty, Duty::FeedSpare { .. })) < self.turns.len() + extra
             && self.feeds_built < self.next_turn * 3 / 2
             && let Some(path) = self.feed_paths.next()
         {
             self.feeds_built += 1;
-            self.build(path, FEED_LANE, Purpose::FeedSpare { built_by: now + BUILD_AHEAD });
+            self.build(path, FEED_LANE, Duty::FeedSpare { built_by: now + BUILD_AHEAD });
         }
     }
 
-    fn count(&self, test: impl Fn(&Purpose) -> bool) -> usize {
-        self.circuits.values().filter(|(_, purpose)| test(purpose)).count()
+    fn count(&self, test: impl Fn(&Duty) -> bool) -> usize {
+        self.circuits.values().filter(|(_, duty)| test(duty)).count()
     }
 
     /// Ends the feed circuits whose time is up, and runs whatever is built and due.
@@ -169,16 +166,15 @@ impl<'a> FastLink<'a> {
         self.close_where(
             now,
             false,
-            |_, purpose| matches!(purpose, Purpose::Feed { until } if *until <= now),
+            |_, duty| matches!(duty, Duty::Feed { until } if *until <= now),
         );
         // Turns that no circuit was ready for are not made up.
         self.turns.retain(|turn| now + timing::round_trip(FEED_LANE) < turn.end);
         let (guard, ends_at) = (self.guard.contact.id, self.grant.ends_at);
-        let failures = self.feed_failures.iter().filter(|failed| **failed).count();
         let role =
-            if 2 * failures > OUTCOMES_KEPT { CircuitRole::Unused } else { CircuitRole::Feed };
-        for (id, (circuit, purpose)) in &mut self.circuits {
-            let Purpose::FeedSpare { built_by } = *purpose else { continue };
+            if self.outcomes.look_steered() { CircuitRole::Unused } else { CircuitRole::Feed };
+        for (id, (circuit, duty)) in &mut self.circuits {
+            let Duty::FeedSpare { built_by } = *duty else { continue };
             // In the order of their paths, so that only a fault changes which turn each gets.
             if !circuit.is_spare() && now < built_by {
                 break;
@@ -186,7 +182,7 @@ impl<'a> FastLink<'a> {
             if circuit.is_spare()
                 && let Some(turn) = self.turns.pop_front_if(|turn| turn.start <= now)
             {
-                *purpose = Purpose::Feed { until: turn.end.min(ends_at) };
+                *duty = Duty::Feed { until: turn.end.min(ends_at) };
                 circuit.run(&self.shared, guard, role, Some(turn.end.min(ends_at)), now);
                 self.outbox.push(Kind::Run, *id, &[]);
             }
@@ -223,33 +219,27 @@ impl<'a> FastLink<'a> {
         let round_trips = self.circuits.values().filter_map(|(circuit, _)| circuit.round_trip());
         let patience = self.patience.limit(round_trips.min().unwrap_or(round_trip_max(lane)));
         let has_spare = self.key_circuits().any(|(_, circuit)| circuit.is_spare());
-        self.close_where(now, true, |circuit, purpose| match purpose {
-            Purpose::Keys => circuit.has_failed(round_trip_max(lane), patience, has_spare),
+        self.close_where(now, true, |circuit, duty| match duty {
+            Duty::Keys => circuit.has_failed(round_trip_max(lane), patience, has_spare),
             // Nothing takes its place, so there is less hurry.
-            Purpose::FeedSpare { .. } | Purpose::Feed { .. } => {
+            Duty::FeedSpare { .. } | Duty::Feed { .. } => {
                 circuit.has_failed(round_trip_max(lane), 2 * patience, true)
             }
         });
     }
 
-    fn close_where(
-        &mut self,
-        now: Instant,
-        failed: bool,
-        test: impl Fn(&Circuit, &Purpose) -> bool,
-    ) {
-        let chosen = self.circuits.iter().filter(|(_, (circuit, purpose))| test(circuit, purpose));
+    fn close_where(&mut self, now: Instant, failed: bool, test: impl Fn(&Circuit, &Duty) -> bool) {
+        let chosen = self.circuits.iter().filter(|(_, (circuit, duty))| test(circuit, duty));
         for id in Vec::from_iter(chosen.map(|(id, _)| *id)) {
             self.close(id, now, failed);
         }
     }
 
     fn close(&mut self, id: CircuitId, now: Instant, failed: bool) {
-        let Some((circuit, purpose)) = self.circuits.remove(&id) else { return };
+        let Some((circuit, duty)) = self.circuits.remove(&id) else { return };
         self.outbox.push_by_kind(Kind::Close, id, &[&[0]]);
-        if purpose != Purpose::Keys {
-            self.feed_failures.push_front(failed || !circuit.has_served());
-            return self.feed_failures.truncate(OUTCOMES_KEPT);
+        if duty != Duty::Keys {
+            return self.outcomes.note(failed || !circuit.has_served());
         }
         for slot in self.key_slots.iter_mut().filter(|slot| slot.path == circuit.path) {
             slot.failures = if circuit.has_served() { 1 } else { slot.failures + 1 };

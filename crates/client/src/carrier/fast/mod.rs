@@ -5,6 +5,7 @@
 
 mod line;
 mod link;
+mod outcomes;
 mod record;
 mod timetable;
 
@@ -21,7 +22,7 @@ use shelf_net::{
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 pub use self::record::FastRecord;
-use self::{link::FastLink, timetable::FeedPaths};
+use self::{link::FastLink, outcomes::FeedOutcomes, timetable::FeedPaths};
 use super::{
     Carrier, Shared,
     paths::{self, Guard},
@@ -40,10 +41,10 @@ pub struct FastStart {
 }
 
 /// What the rest of the carrier can see of this task.
-#[derive(Default)]
 pub struct FastState {
-    /// `None` for a steady client.
-    pub record: Option<FastRecord>,
+    /// `None` for a client that has always been steady.
+    record: Option<FastRecord>,
+    may_ask: bool,
     running: Option<FastStart>,
 }
 
@@ -53,6 +54,7 @@ struct Attempt<'a> {
     /// It only ever steps down, and is `None` once the line is too slow for any.
     tier: Option<Tier>,
     ends_at: Instant,
+    outcomes: FeedOutcomes,
 }
 
 /// Clears [`FastState::running`] when a link ends, however it does.
@@ -64,9 +66,14 @@ impl Carrier {
         self.shared.fast.lock().running
     }
 
-    /// What the next start needs in order to know whether it may be fast. `None` if steady.
+    /// What the next start needs in order to know whether it may be fast.
     pub fn fast_record(&self) -> Option<FastRecord> {
         self.shared.fast.lock().record
+    }
+
+    /// Whether it never asks for a fast start.
+    pub fn is_steady(&self) -> bool {
+        !self.shared.fast.lock().may_ask
     }
 
     /// File bytes a second that a fetch can get now.
@@ -77,7 +84,7 @@ impl Carrier {
 
     /// The most that [`Self::down_rate`] can be.
     pub fn peak_rate(&self) -> u64 {
-        self.rate_with(self.fast_record().map(|_| Tier::first(self.lane())))
+        self.rate_with((!self.is_steady()).then(|| Tier::first(self.lane())))
     }
 
     /// Fetches use the fastest circuits, and leave slower ones to other work.
@@ -91,17 +98,17 @@ impl Carrier {
 
 /// Notes when the client has a link, and runs a fast start whenever it comes back from an absence.
 pub async fn supervise(shared: Arc<Shared>) {
-    let mut attempt = None;
-    let mut heard = None;
+    let (mut attempt, mut heard, began) = (None, None, Instant::now());
     loop {
         let latest = shared.guards.lock().active().and_then(|(_, heard)| heard);
         let is_linked = latest.is_some() && std::mem::replace(&mut heard, latest) != latest;
         let (now, grace) = (shared.host.unix_time(), shared.directory.network().grace);
-        if is_linked && shared.fast.lock().record.as_mut().is_some_and(|it| it.linked(now, grace)) {
+        if is_linked && shared.fast.lock().linked(now, grace) {
             attempt = Some(Box::pin(Attempt::new(&shared).run()));
         }
         let pause = match heard {
-            None => 2 * READY_POLL,
+            // A first link usually comes within a second. A client that is offline looks less often.
+            None => (began.elapsed() / 50).clamp(2 * READY_POLL, REVIEW_INTERVAL[1]),
             Some(_) => REVIEW_INTERVAL[usize::from(is_linked)],
         };
         match &mut attempt {
@@ -113,7 +120,8 @@ pub async fn supervise(shared: Arc<Shared>) {
 
 impl<'a> Attempt<'a> {
     fn new(shared: &'a Arc<Shared>) -> Self {
-        Self { shared, tier: Some(Tier::first(shared.lane)), ends_at: Instant::now() + LENGTH }
+        let (tier, ends_at) = (Some(Tier::first(shared.lane)), Instant::now() + LENGTH);
+        Self { shared, tier, ends_at, outcomes: FeedOutcomes::default() }
     }
 
     /// Asks each guard that becomes active for what is left.
@@ -170,7 +178,7 @@ impl<'a> Attempt<'a> {
         stream.expect_rate(tier.beat(Direction::Down).rate());
         let grant = FastStart { tier, ends_at: self.ends_at };
         let _running = Running::new(self.shared, grant);
-        let mut end = FastLink::new(self.shared.clone(), guard, grant, paths);
+        let mut end = FastLink::new(self.shared.clone(), guard, grant, paths, &mut self.outcomes);
         let error = shelf_net::link::run(stream, &mut end, &AtomicWaker::new()).await;
         self.tier = end.tier_that_fits();
         Err(error)
@@ -196,8 +204,13 @@ impl FastStart {
 }
 
 impl FastState {
-    pub fn new(record: Option<FastRecord>) -> Self {
-        Self { record, running: None }
+    pub fn new(record: Option<FastRecord>, steady: bool) -> Self {
+        Self { record, may_ask: record.is_some() && !steady, running: None }
+    }
+
+    /// Notes a link at `now`, and says whether a fast start begins with it.
+    fn linked(&mut self, now: Duration, grace: Duration) -> bool {
+        self.record.as_mut().is_some_and(|record| record.linked(now, grace, self.may_ask))
     }
 }
 

@@ -22,14 +22,14 @@ pub struct FastRecord {
 
 impl FastRecord {
     /// Notes that the client has a link at `now`, and says whether a fast start begins with it.
-    pub fn linked(&mut self, now: Duration, grace: Duration) -> bool {
+    pub fn linked(&mut self, now: Duration, grace: Duration, may_ask: bool) -> bool {
         // A clock that was put back counts as an absence too, or it would bar fast starts for long.
         let was_away = now.as_secs().abs_diff(self.linked_at) >= (grace * ABSENCE_GRACES).as_secs();
         let rounded = now.as_secs().next_multiple_of((grace / STEPS_PER_GRACE).as_secs().max(1));
         if rounded / DAY != self.linked_at / DAY {
             self.starts = 0;
         }
-        let begins = was_away && self.starts < STARTS_A_DAY;
+        let begins = may_ask && was_away && self.starts < STARTS_A_DAY;
         *self = Self { linked_at: rounded, starts: self.starts + u8::from(begins) };
         begins
     }
@@ -43,7 +43,11 @@ mod tests {
     fn a_fast_start_needs_an_absence_and_comes_eight_times_a_day() {
         let mut record = FastRecord::default();
         let mut visit = |minute: u64| {
-            record.linked(Duration::from_secs(20_000 * DAY + minute * 60), Duration::from_secs(300))
+            record.linked(
+                Duration::from_secs(20_000 * DAY + minute * 60),
+                Duration::from_secs(300),
+                true,
+            )
         };
         assert_eq!([0, 9, 18, 28].map(&mut visit), [true, false, false, true]);
         assert_eq!((1..24).filter(|hour| visit(hour * 60)).count(), 6);

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use futures::future::join_all;
-use shelf_net::host::Purpose;
+use shelf_net::{host::Purpose, lane::Direction};
 use shelf_server::Limits;
 use shelf_sim::ClusterSpec;
 use tokio::time::sleep;
@@ -89,5 +89,21 @@ fn feeds_get_no_circuit_from_a_guard_that_lets_only_a_few_live() {
             assert!(tier(&client).is_some() && client.carrier().feed_circuits().is_empty());
             sleep(seconds(1.0)).await;
         }
+
+        // Breaking the link does not wipe the slate.
+        let (reader, mut is_due) = (client.machine.id(), true);
+        let batch = Tier::FeedsOnly.beat(Direction::Down).bytes;
+        let _break = world.tap(move |packet| {
+            if packet.to == reader && packet.bytes.len() == batch {
+                packet.reset = std::mem::take(&mut is_due);
+            }
+        });
+        let mut was_broken = false;
+        for _ in 0..200 {
+            was_broken |= tier(&client).is_none();
+            assert!(client.carrier().feed_circuits().is_empty());
+            sleep(seconds(0.05)).await;
+        }
+        assert!(was_broken && tier(&client).is_some());
     });
 }
