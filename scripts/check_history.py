@@ -12,7 +12,7 @@ import signal
 import sys
 from pathlib import Path
 
-from history import cases, evidence, machines, record
+from history import cases, evidence, machines, record, stalls
 from history.judge import judge
 from history.nemesis import VERBS, names
 from history.nodes import Nodes
@@ -48,6 +48,7 @@ def parse() -> argparse.Namespace:
 
     it = commands.add_parser("start", help="start this machine's servers and stewards")
     it.add_argument("network", type=Path, help="a folder made by `evidence found`")
+    command("watch", "note how busy this machine is, until it is killed")
     it = command("load", "seed a network on other machines, and load it")
     it.add_argument("network", type=Path)
     it.add_argument("--servers", type=int, required=True)
@@ -102,6 +103,8 @@ def main() -> None:
             cases.crowd(recorder, args.clients_max)
         case "returns":
             cases.returns(recorder)
+        case "watch":
+            stalls.watch(args.record)
         case "load":
             machines.load(recorder, args.network, args.servers, args.until, args.lanes)
         case "strike":
@@ -115,7 +118,9 @@ def main() -> None:
             kind = "mend" if args.what == "mend" else "fault"
             recorder.note(kind, what=args.what, **names("servers", args.servers))
         case "read":
-            evidence.read_disks(recorder, args.network, args.round)
+            evidence.read_disks(
+                recorder, args.network, args.round, machines.SKEW_SECONDS
+            )
             if args.seize:
                 evidence.seize(recorder, args.network)
     if args.command in (*CASES, "judge"):

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from testnet import Network, in_parallel, network, run
 
-from history import evidence
+from history import evidence, stalls
 from history.ambush import AMBUSHES, Ambusher
 from history.judge import HEALING_SECONDS_MAX, PROMISES, repaired
 from history.load import PASSES, Load, pass_path, running
@@ -41,7 +41,10 @@ def stage(
     *options: object,
     grace: int = GRACE_SECONDS,
 ) -> Iterator[tuple[Network, Load]]:
-    with network(servers, *options, "--grace", f"{grace}s") as net:
+    with (
+        stalls.watched(record),
+        network(servers, *options, "--grace", f"{grace}s") as net,
+    ):
         shape = {"servers": servers, "slots": net.metrics([1])[0]["holder_slots"]}
         record.note(
             "plan", **shape, grace=grace, promises=promises, load=os.getloadavg()
@@ -139,7 +142,7 @@ def ambush(record: Recorder, servers: int, lanes: list[str]) -> None:
 
 def crowd(record: Recorder, clients_max: int) -> None:
     """Ten times more clients than the guards admit arrive, while some are reading."""
-    promises = ["P1", "P2", "P3", "P5", "P6", "P7", "R10", "R21"]
+    promises = ["P1", "P2", "P3", "P5", "P6", "P7", "R8", "R10", "R15", "R21"]
     room, options = CROWD_GUARDS * clients_max, ["--clients-max", clients_max]
     with stage(record, promises, CROWD_SERVERS, *options) as (net, load):
         author = load.join_unlimited()
@@ -170,7 +173,7 @@ def crowd(record: Recorder, clients_max: int) -> None:
 
 def returns(record: Recorder) -> None:
     """Homes come back more often than they may have a fast start. Half are killed, not stopped."""
-    promises, grace = ["P2", "P3", "R21", "R23"], RETURNS_GRACE_SECONDS
+    promises, grace = ["P2", "P3", "R8", "R21", "R23"], RETURNS_GRACE_SECONDS
     with stage(record, promises, CROWD_SERVERS, grace=grace) as (_, load):
         load.publish(load.join_unlimited(), 10_000)
         load.dismiss()

@@ -8,12 +8,14 @@ import random
 import re
 import subprocess
 import time
+import tomllib
 from pathlib import Path
 from typing import Any
 
-from testnet import PROGRAM, Document, in_parallel
+from testnet import PROGRAM, CommandError, Document, in_parallel, run
 
 from history.record import MARKER, Event, Recorder
+from history.stalls import MACHINE
 
 EVIDENCE = os.environ.get("EVIDENCE", str(Path(PROGRAM).parent / "examples/evidence"))
 SEARCHED_MAX = 100
@@ -42,10 +44,14 @@ def server_folders(network: Path) -> list[Path]:
     return sorted(network.glob("servers/*"))
 
 
-def read_disks(record: Recorder, network: Path, name: str) -> Event:
-    """Two passes, since one can miss a copy that is moving between two servers."""
+def read_disks(record: Recorder, network: Path, name: str, pause: float = 0) -> Event:
+    """Two passes, since one can miss a copy that is moving between two servers.
+
+    Two cannot, if every machine has ended the first before any begins the second.
+    """
     start, folders = time.time(), server_folders(network)
     disks: Disks = of_each(folders, "blocks")
+    time.sleep(pause)
     for server, masks in of_each(folders, "blocks").items():
         for stripe, mask in masks.items():
             disks[server][stripe] = disks[server].get(stripe, 0) | mask
@@ -63,20 +69,33 @@ def note_stripes(record: Recorder, network: Path, documents: list[Document]) -> 
 
 
 def seize(record: Recorder, network: Path) -> None:
-    """Takes every server's log and list of files, and searches a sample of the stores."""
+    """Takes every log, status and list of files, and searches a sample of the stores."""
     folders = server_folders(network)
     sample = random.sample(folders, min(len(folders), SEARCHED_MAX))
     stores = of_each(sample, "search", MARKER)
-    for folder in folders:
+    for folder in network.glob("stewards/*"):
+        text = (folder / "steward.log").read_text(errors="replace")
+        record.note("steward", steward=folder.name, log=text)
+    for folder, status in zip(folders, in_parallel(status_of, folders), strict=True):
         log = folder / "server.log"
         record.note(
             "seizure",
             server=folder.name,
+            address=tomllib.loads((folder / "server.toml").read_text())["listen"],
+            machine=MACHINE,
+            status=status,
             files=file_sizes(folder),
             capacity=capacity(folder),
             log=log.read_text(errors="replace") if log.exists() else "",
             store=stores.get(folder.name),
         )
+
+
+def status_of(folder: Path) -> str | None:
+    try:
+        return run("server", "status", "--dir", folder, "--json")
+    except CommandError:
+        return None
 
 
 def file_sizes(folder: Path) -> dict[str, int]:

@@ -7,7 +7,7 @@ import re
 from collections.abc import Callable, Iterable
 from itertools import pairwise
 
-from history import judge_fast, judge_feeds, judge_links, judge_passes
+from history import judge_fast, judge_feeds, judge_guards, judge_links, judge_passes
 from history.record import MARKER, Event
 from history.timeline import (
     COLUMNS,
@@ -41,6 +41,8 @@ LOG_LINES_MAX = 100
 FULL_RATE, LONG_FETCH_SECONDS = 0.9, 10
 REFUSAL_SECONDS_MAX = 20
 MEMORY_BYTES_MAX = 64 << 20
+# A machine with less of its processors idle is full.
+IDLE_SHARE_MIN = 0.05
 
 
 def saved(run: Timeline) -> Verdict:
@@ -122,6 +124,10 @@ def timely(run: Timeline) -> Verdict:
     for name, fetches in groups.items():
         if waits := list(map(run.added_wait, fetches)):
             verdict.figures.append(f"{len(waits)} {name} (added s: {spread(waits)})")
+    if seconds := run.events["machine"]:
+        busy = sum(it["idle"] < IDLE_SHARE_MIN for it in seconds) / len(seconds)
+        late = spread([it["late"] for it in seconds])
+        verdict.figures.append(f"machines full {busy:.1%} of the time (late s: {late})")
     if full := [it for it in run.writes if FULL_MESSAGE in (it["error"] or "")]:
         verdict.figures.append(f"{len(full)} writes were told that the network is full")
     return verdict
@@ -163,13 +169,17 @@ def bare(run: Timeline) -> Verdict:
     return verdict
 
 
-def noise(run: Timeline) -> Verdict:
-    """P5: stores are noise, and logs name no key, file, stripe or client."""
-    verdict, seizures = Verdict(), run.events["seizure"]
+def secrets_of(run: Timeline) -> set[str]:
+    """What would name a key, file, stripe or client, in lower case."""
     secrets = {MARKER, *(key[-16:].lower() for key in run.saved)}
     secrets |= {name for stripes in run.stripes.values() for name in stripes or []}
     links = {link for it in run.events["links"] for link in it["links"]}
-    secrets |= {link.split()[0].rsplit(":", 1)[0] + ":" for link in links}
+    return secrets | {link.split()[0].rsplit(":", 1)[0] + ":" for link in links}
+
+
+def noise(run: Timeline) -> Verdict:
+    """P5: stores are noise, and logs name no key, file, stripe or client."""
+    verdict, seizures, secrets = Verdict(), run.events["seizure"], secrets_of(run)
     for seizure in seizures:
         server, log = f"server {seizure['server']}", seizure["log"].lower()
         drafts = {name for name in seizure["files"] if name.startswith(".tmp")}
@@ -189,6 +199,22 @@ def noise(run: Timeline) -> Verdict:
         f"{len(seizures)} logs of at most {longest} lines",
         f"{len(stores)} stores with {pages} pages and {blocks} blocks",
     ]
+    return verdict
+
+
+def discreet(run: Timeline) -> Verdict:
+    """R15: nor do a steward's log, a server's status or a command's error."""
+    verdict, secrets = Verdict(), secrets_of(run)
+    places = {"steward": "log", "seizure": "status"}
+    places |= dict.fromkeys(["join", "publish", "post", "fetch", "open"], "error")
+    for kind, name in places.items():
+        for text in {it[name].lower() for it in run.events[kind] if it[name]}:
+            if kind in ("publish", "post"):
+                # Before its error, it tells the reporter what it is about to store.
+                text = text.split("\nerror: ", 1)[-1]
+            leaks = [secret for secret in secrets if secret in text]
+            verdict.require(not leaks, f"a {kind}'s {name} holds {leaks[:3]}")
+    verdict.figures.append(f"{verdict.checked} texts searched")
     return verdict
 
 
@@ -233,6 +259,9 @@ def kept(run: Timeline) -> Verdict:
     for seizure in run.events["seizure"]:
         fits = sum(seizure["files"].values()) <= seizure["capacity"]
         verdict.require(fits, f"server {seizure['server']} passed its capacity")
+        is_alive = seizure["status"] or seizure["server"] in run.lost
+        has_failed = not is_alive or "panicked" in seizure["log"]
+        verdict.require(not has_failed, f"server {seizure['server']} failed by itself")
     refused = [it for it in run.events["join"] if it["error"] is not None]
     for join in refused:
         is_fair = not join["has_room"] and "busy" in join["error"]
@@ -272,7 +301,9 @@ PROMISES: dict[str, Callable[[Timeline], Verdict]] = {
     "P6": judge_links.steady,
     "P7": kept,
     "R7": judge_fast.alike,
+    "R8": judge_guards.guarded,
     "R10": bare,
+    "R15": discreet,
     "R18": judge_feeds.faithful,
     "R19": judge_feeds.delivered,
     "R21": forgetful,

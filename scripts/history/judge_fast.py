@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import pairwise
 
@@ -17,6 +18,8 @@ SECOND_TOLERANCE, TOTAL_TOLERANCE = 0.2, 0.01
 # A warm link's batch may also fall on either side of a look.
 WARM_BYTES = 250
 BUSY_SHARE_MIN = 0.9
+# A guard is left within this time of falling silent, and that is noted a second later.
+CAUSE_SECONDS = 4
 # A link that receives this much in two seconds in a row is a fast one. An opening brings under half.
 FAST_BYTES = {"reader": 100_000, "pocket": 40_000}
 # Between the first link and the first look, and between the last tick and the next look.
@@ -24,8 +27,8 @@ EDGE_SECONDS = 2
 STARTS_A_DAY, ABSENCE_GRACES, DAY_SECONDS = 8, 2, 24 * 3600
 # The last link is remembered to a fifth of a grace period.
 SURE_ABSENCE_GRACES = 2.2
-# What readers are told that a fast start adds, both ways, and a hundredth for TLS.
-COST_BYTES = {"reader": 1.01 * 201e6, "pocket": 1.01 * 11e6}
+# What readers are told that a fast start adds, both ways.
+COST_BYTES = {"reader": 202e6, "pocket": 11e6}
 # All the payload of the steady lane's cells.
 UP_RATES = {"reader": 2240, "desk": 525_040}
 
@@ -74,8 +77,14 @@ def alike(run: Timeline) -> Verdict:
             seconds_of([look for look in run.looks[it] if look["start"] in times])
             for it in names
         )
-        if not is_whole(idle) or busy_share(run, twins) < BUSY_SHARE_MIN:
-            verdict.require(False, f"the {lane} twins show no whole, busy fast start")
+        for side in ["idle", "busy"]:
+            verdict.figures += changes_of_guard(run, twins, side)
+        share = busy_share(run, twins)
+        if not is_whole(idle) or share < BUSY_SHARE_MIN:
+            seen = f"{len(times)} quick looks, busy in {share:.0%}"
+            verdict.require(
+                False, f"the {lane} twins show no whole, busy fast start: {seen}"
+            )
             continue
         for one, other in [(idle, busy), (busy, idle)]:
             for place, second in list(enumerate(one))[1:-1]:
@@ -88,6 +97,37 @@ def alike(run: Timeline) -> Verdict:
             verdict.require(gap <= TOTAL_TOLERANCE, f"{lane} twins moved {totals} B")
             verdict.figures.append(f"{lane} {gap:.2%} {name}")
     return verdict
+
+
+def changes_of_guard(run: Timeline, twins: Event, side: str) -> Iterator[str]:
+    """Each with the twin's own reason, and what the machines and its line did just before."""
+    known = Counter[str]()
+    for it in run.events["changes"]:
+        if it["client"] != twins[side] or it["start"] > twins["until"]:
+            continue
+        now = Counter[str](it["counts"])
+        reasons, known = now - known, now
+        if not reasons:
+            continue
+        since, until = it["start"] - CAUSE_SECONDS, it["end"]
+        looks = [x for x in run.looks[twins[side]] if since <= x["start"] <= until]
+        late = max(
+            (
+                x["late"]
+                for x in run.events["machine"]
+                if since <= x["end"] and x["start"] <= until
+            ),
+            default=0,
+        )
+        packets = sum(
+            counts[2] - old["links"].get(link, counts)[2]
+            for old, new in pairwise(looks)
+            for link, counts in new["links"].items()
+        )
+        yield (
+            f"the {side} {twins['lane']} twin left a guard at {until:.1f} ({', '.join(reasons)}:"
+            f" {packets} late packets, a machine {late:.2f} s late)"
+        )
 
 
 def is_whole(seconds: list[Second]) -> bool:
@@ -123,6 +163,24 @@ def fast_seconds(run: Timeline, join: Event) -> list[Second]:
         it for it in pairs if all(s.largest[1] > limit * (s.end - s.start) for s in it)
     )
     return list(dict.fromkeys(second for pair in fast for second in pair))
+
+
+def fast_bytes(run: Timeline, join: Event) -> int:
+    """All that each link ever carried, if it was fast for two seconds in a row."""
+    looks, limit = run.looks[join["client"]], FAST_BYTES[join["lane"]]
+    last = {link: counts for it in looks for link, counts in it["links"].items()}
+
+    def is_fast(link: str) -> bool:
+        counts = [
+            (it["start"], it["links"][link][1]) for it in looks if link in it["links"]
+        ]
+        fast = [
+            now - old > limit * (end - start)
+            for (start, old), (end, now) in pairwise(counts)
+        ]
+        return any(map(all, pairwise(fast)))
+
+    return sum(sum(last[link][:2]) for link in filter(is_fast, last))
 
 
 def rare(run: Timeline) -> Verdict:
@@ -177,7 +235,7 @@ def judge_home(run: Timeline, joins: list[Event], verdict: Verdict) -> int:
             any(at < it.end and it.start < at + FAST_SECONDS for it in fast)
             for at in begins
         )
-        cost = sum(sum(it.largest) for it in fast)
+        cost = fast_bytes(run, join)
         is_cheap = cost <= COST_BYTES[join["lane"]] * max(1, len(begins))
         verdict.require(is_cheap, f"a fast start took {cost} B: {describe(join)}")
         is_sure = is_due and least >= SURE_ABSENCE_GRACES * grace + EDGE_SECONDS

@@ -151,4 +151,6 @@ def judge_tries(run: Timeline, tries: list[Event], verdict: Verdict) -> Loss:
     charged = sum(it["charged"] for it in tries)
     breach = f"paid {charged} for {price} in {len(tries)} tries: {describe(first)}"
     verdict.require(charged <= price + slack, breach)
+    if first["kind"] == "publish" and tries[-1]["key"]:
+        verdict.require(charged >= price, breach)
     return Loss(min(price, charged), max(0, charged - price), is_wide)

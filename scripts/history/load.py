@@ -23,6 +23,7 @@ from typing import Literal
 
 from testnet import PROGRAM, Document, in_parallel, run
 
+from history import counters
 from history.record import LANE_RATES, MARKER, STRIPE_BYTES, Event, Recorder
 
 SIZE_MIN = 10_000
@@ -125,6 +126,9 @@ class Client:
     # Held by a write, so that a change in the allowance is that write's.
     writing: threading.Lock = field(default_factory=threading.Lock)
 
+    def status(self) -> Event:
+        return dict(json.loads(run("client", "status", "--home", self.home, "--json")))
+
     def allowance(self) -> Event | None:
         allowance: Event | None = json.loads(
             run("client", "allowance", "--home", self.home, "--json")
@@ -133,8 +137,7 @@ class Client:
 
     def stripes_left(self) -> int:
         """Zero with no pass, or one with no limit."""
-        status = json.loads(run("client", "status", "--home", self.home, "--json"))
-        allowance = status["has_pass"] and self.allowance()
+        allowance = self.status()["has_pass"] and self.allowance()
         return int(allowance["left_bytes"] // STRIPE_BYTES) if allowance else 0
 
     def pid(self) -> int:
@@ -150,8 +153,8 @@ class Client:
         return found
 
     def connections(self) -> int:
-        table = subprocess.check_output(["ss", "-HtuneO"], text=True)
-        return len(set(re.findall(r"ino:(\d+)", table)) & set(self.inodes()))
+        sockets = counters.sockets_of(self.home)
+        return len(sockets.links) + len(sockets.dials)
 
     def kill(self) -> None:
         """Returns once it has ended. Its control socket has just shown that the id is its own."""
@@ -238,8 +241,16 @@ class Load:
             "draw", start, client=client.home.name, is_thief=is_thief, **fields
         )
 
+    def note_changes(self, client: Client, known: Event) -> Event:
+        """How often it has left a guard, for each reason, unless that is known."""
+        start, counts = time.time(), client.status()["guard_changes"]
+        if counts != known:
+            self.record.note("changes", start, client=client.home.name, counts=counts)
+        return dict(counts)
+
     def leave(self, client: Client, *, is_crash: bool = False) -> None:
         start, left = time.time(), client.stripes_left()
+        self.note_changes(client, {})
         self.clients.remove(client)
         if is_crash:
             client.kill()

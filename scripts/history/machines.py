@@ -19,9 +19,10 @@ from history.nemesis import RAIDS, VERBS, Nemesis
 from history.record import GRACE_SECONDS, STRIPE_BYTES, Recorder, read
 from history.timeline import SEED_STRIPES, Timeline
 
-# After a raid, the disks are read at both these times. Machines never read at the same moment,
-# so one round could miss a copy that moves between two of them.
+# After a raid, the disks are read at both these times.
 READING_SECONDS, REST_SECONDS = (8, 20), 24
+# Machines begin a reading within this time of each other.
+SKEW_SECONDS = 3
 FIRST_SERVER_PORT = 7403
 
 
@@ -84,7 +85,8 @@ def strike(
         at += RAIDS[raid % len(RAIDS)][2]
         for seconds in READING_SECONDS:
             time.sleep(max(0, at + seconds - time.time()))
-            evidence.read_disks(record, here.dir, f"raid {raid}")
+            name = f"{seconds} s after raid {raid}"
+            evidence.read_disks(record, here.dir, name, SKEW_SECONDS)
         at += REST_SECONDS
 
 

@@ -13,14 +13,17 @@ open      like fetch, of a story that was listed as ready
 offline   client, entries, sockets: what its home showed afterwards with --offline, and its count of connections
 leave     client, left: its allowance, leaks: the files of its home that hold a text, name, key or address
 fetch     client, lane, key, error, sha256: of the output, or null if there is none
-links     client, lane, links: bytes sent and received on each of its connections
+links     client, lane, links: bytes sent, bytes received and late packets on each connection, dials: other sockets' peers
+changes   client, counts: how often it says that it has left a guard, for each reason
+machine   name, idle: the share of its processors, late: the longest that a sleeper overslept
 fault     what, servers, stewards: they are at fault from `start`
 mend      servers, stewards: they are sound from `end`
 ambush    name, key: a fault aimed at this file's holders is in force from `end`
 erased    disks: what servers held just before a wipe or a rollback
 reading   round, disks: each server's mask of columns for each stripe
 stripes   key, stripes
-seizure   server, files: their sizes, capacity, log, store: what a search of it found
+seizure   server, address, machine, files: their sizes, capacity, log, status: null if it is down, store: what a search found
+steward   steward, log
 memory    servers: each one's process id and peak resident bytes
 """
 
@@ -68,5 +71,6 @@ class Recorder:
 
 
 def read(paths: Iterable[Path]) -> list[Event]:
-    lines = (line for path in paths for line in path.read_text().splitlines())
+    """Leaves out a line that is still being written."""
+    lines = (line for path in paths for line in path.read_text().split("\n")[:-1])
     return [json.loads(line) for line in lines]

@@ -2,12 +2,12 @@
 
 from __future__ import annotations
 
-import re
-import subprocess
+import multiprocessing
 import threading
-import time
 from collections import defaultdict
+from concurrent.futures import ProcessPoolExecutor
 
+from history import counters
 from history.load import Client, Load
 
 TAP_SECONDS = 1
@@ -22,32 +22,22 @@ class Tap:
         self.peers: dict[Client, set[str]] = defaultdict(set)
 
     def watch(self, stop: threading.Event) -> None:
-        while not stop.wait(TAP_SECONDS):
-            start, sockets = time.time(), socket_counters()
-            end = time.time()
-            for client in list(self.load.clients):
-                links = dict(sockets[it] for it in client.inodes() if it in sockets)
-                fields = {"client": client.home.name, "lane": client.lane, "end": end}
-                self.load.record.note("links", start, links=links, **fields)
-                self.peers[client] |= {name.split()[1] for name in links}
-                if links:
-                    busiest = max(links, key=lambda name: links[name][1])
-                    self.guards[client] = busiest.split()[1]
+        """Looks from a process of its own, where the load's threads cannot hold a look up."""
+        with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as apart:
+            while not stop.wait(TAP_SECONDS):
+                clients = list(self.load.clients)
+                homes = [it.home for it in clients]
+                start, end, found = apart.submit(counters.look, homes).result()
+                for client, sockets in zip(clients, found, strict=True):
+                    self.note(client, sockets, start, end)
 
-
-def socket_counters() -> dict[str, tuple[str, tuple[int, int]]]:
-    """For each socket's inode: its two ends, and the kernel's count of bytes each way."""
-    # A test network's servers dial from other loopback addresses, and have many sockets.
-    wanted = "( src 127.0.0.1 or not src 127.0.0.0/8 )"
-    command = ["ss", "-HtineO", "state", "established", wanted]
-    table = subprocess.run(command, capture_output=True, text=True, check=True)
-    sockets = {}
-    for line in table.stdout.splitlines():
-        field = dict(re.findall(r"(\w+):(\d+)", line))
-        sent, again, waiting, received = (
-            int(field.get(name, 0))
-            for name in ["bytes_sent", "bytes_retrans", "notsent", "bytes_received"]
-        )
-        ends = " ".join(line.split()[2:4])
-        sockets[field["ino"]] = (ends, (sent - again + waiting, received))
-    return sockets
+    def note(
+        self, client: Client, sockets: counters.Sockets, start: float, end: float
+    ) -> None:
+        links = sockets.links
+        fields = {"client": client.home.name, "lane": client.lane, "end": end}
+        self.load.record.note("links", start, **fields, **vars(sockets))
+        self.peers[client] |= {name.split()[1] for name in links}
+        if links:
+            busiest = max(links, key=lambda name: links[name][1])
+            self.guards[client] = busiest.split()[1]

@@ -12,6 +12,7 @@ from history.timeline import stacks
 
 KEY, STRIPE, ALL = "shelf1qqqqqqqqqqqqqqqqqqqzk", "00aa11bb22cc33dd", (1 << 24) - 1
 LINK = "192.0.2.1:50000 198.51.100.1:7400"
+GUARD = LINK.split()[1]
 FAST_LINK, FAST_RATE = "192.0.2.1:50002 198.51.100.1:7400", 1_000_000
 NO_ALLOWANCE = "the pass has 0 MiB of its allowance left"
 
@@ -33,7 +34,7 @@ def fetch(start: float, end: float, **fields: Any) -> Event:
 
 
 def look(client: str, at: int, counts: dict[str, list[int]]) -> Event:
-    return event("links", at, at, client=client, lane="reader", links=counts)
+    return event("links", at, at, client=client, lane="reader", links=counts, dials=[])
 
 
 def links(rates: Callable[[int], tuple[int, int]]) -> Record:
@@ -126,7 +127,7 @@ def visit(
     }
     received = 0
     for at in range(seconds):
-        counts = {LINK: [at * 3000, at * 35000]}
+        counts = {LINK: [at * 3400, at * 35000]}
         if fast(at):
             received += fast(at)
             counts[FAST_LINK] = [at * 10_000, received]
@@ -154,6 +155,7 @@ def sound() -> Record:
     """A publish, a fetch, an outage that fails a fetch, a crowd, and a loss that is repaired."""
     store = {"pages": 9, "plain_pages": 0, "blocks": 9, "plain_blocks": 0, "names": 0}
     disk = {"server": "0", "files": {"blocks": 90}, "capacity": 100, "store": store}
+    disk |= {"address": GUARD, "machine": "m", "status": "{}"}
     refusal = {
         "client": "r",
         "has_room": False,
@@ -161,7 +163,7 @@ def sound() -> Record:
         "is_fast": False,
     }
     return (
-        links(lambda _: (3000, 35000))
+        links(lambda _: (3400, 35000))
         | feed()
         | passes()
         | twins(fast_for(180))
@@ -182,6 +184,12 @@ def sound() -> Record:
             "healed": reading("healed", 300, "1245"),
             "stripes": event("stripes", 400, 400, key=KEY, stripes=[STRIPE]),
             "seizure": event("seizure", 400, 400, log="INFO started\n", **disk),
+            "steward": event("steward", 400, 400, steward="0", log="INFO started\n"),
+        }
+        | {
+            f"seizure {n}": event("seizure", 400, 400, log="", **disk)
+            | {"server": str(3 * n), "address": f"198.51.100.{n}:7400"}
+            for n in range(2, 10)
         }
     )
 
@@ -298,9 +306,9 @@ def extra_link(is_open: Callable[[int], bool], *, faults: bool = False) -> Recor
         for start in range(500 + turn, 600, 20):
             record[f"fetch {start}"] = fetch(start, start + 6, client=client)
         for at in range(480, 601):
-            counts = {LINK: [at * 3000, at * 35000]}
+            counts = {LINK: [at * 3400, at * 35000]}
             if at >= 500 + turn and is_open((at - turn) % 20):
-                counts["192.0.2.1:50001 198.51.100.2:7400"] = [at * 3000, at * 35000]
+                counts["192.0.2.1:50001 198.51.100.2:7400"] = [at * 3400, at * 35000]
             record[f"links {client} {at}"] = look(client, at, counts)
     if faults:
         record["raid"] = event("fault", 550, 550, servers=[])
@@ -314,10 +322,27 @@ def one_client_with_extra_link(*seconds: range) -> Record:
         for start in [505, 525]:
             record[f"fetch {client} {start}"] = fetch(start, start + 6, client=client)
         for at in range(500, 541):
-            counts = {LINK: [at * 3000, at * 35000]}
+            counts = {LINK: [at * 3400, at * 35000]}
             if client == "d" and any(at in it for it in seconds):
                 counts["192.0.2.1:50001 198.51.100.2:7400"] = [at, at]
             record[f"links {client} {at}"] = look(client, at, counts)
+    return record
+
+
+def dialling(guards: int) -> Record:
+    """One home's two visits reach this many guards between them."""
+    record = returning(50, True, True)
+    addresses = [f"198.51.100.{n + 1}:7400" for n in range(guards)]
+    record["watch v0 1"]["dials"] = addresses[:4]
+    record["watch v1 1"]["dials"] = addresses[4:]
+    return record
+
+
+def two_fast_links() -> Record:
+    record = sound()
+    for at in range(30):
+        counts = record[f"watch i {at}"]["links"]
+        counts["192.0.2.1:50003 198.51.100.1:7400"] = counts[FAST_LINK]
     return record
 
 
@@ -368,10 +393,10 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "a line for each request": changed("seizure", log="read\n" * 500),
     },
     "P6": {
-        "it sends more": sound() | links(lambda at: (3000 + 300 * (at >= 20), 35000)),
-        "it gets less": sound() | links(lambda at: (3000, 35000 - 3500 * (at >= 20))),
+        "it sends more": sound() | links(lambda at: (3400 + 340 * (at >= 20), 35000)),
+        "it gets less": sound() | links(lambda at: (3400, 35000 - 3500 * (at >= 20))),
         "it is silent when idle": sound()
-        | links(lambda at: (3000 * (at >= 20), 35000 * (at >= 20))),
+        | links(lambda at: (3400 * (at >= 20), 35000 * (at >= 20))),
         "it opens a link": one_more_link_when_busy(),
         "it opens one late": extra_link(lambda at: 3 <= at < 10),
         "it opens one briefly": extra_link(lambda at: at == 1),
@@ -389,6 +414,8 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "no recovery": changed("refusal", has_room=True),
         "an admitted client is slowed": changed("fetch", end=45),
         "memory grows": changed("memory after", servers={"0": [7, 99 << 20]}),
+        "a server has ended": changed("seizure", status=None),
+        "a server has panicked": changed("seizure", log="thread panicked at"),
         "a server restarts": changed("memory after", servers={"0": [8, 20 << 20]}),
     },
     "R7": {
@@ -405,7 +432,24 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "neither is busy": without("work"),
         "there are no twins": without("twins"),
     },
+    "R8": {
+        "a link to a holder": changed("seizure", server="1"),
+        "a dial to a stranger": changed("links 3", dials=["203.0.113.1:53"]),
+        "a ninth guard": dialling(9),
+        "a faster lane": sound() | links(lambda _: (3400, 39000)),
+        "a slower lane": sound() | links(lambda _: (3000, 35000)),
+        "missed ticks are made up": sound()
+        | links(lambda at: ({9: 23800}.get(at, 3400 * (not 2 < at < 9)), 35000)),
+    },
     "R10": {"a guard has a copy": sound() | {"first": reading("first", 3, "0124")}},
+    "R15": {
+        "a key in a steward's log": changed("steward", log=KEY),
+        "a title in a post's error": changed(
+            "post 2", error=f"To post\nerror: {MARKER}"
+        ),
+        "a stripe in a status": changed("seizure", status=STRIPE),
+        "a file's name in an error": changed("failed fetch", error=f"no {MARKER}-1"),
+    },
     "R18": {
         "a forged entry": listing(entry(3), entry(2), entry(1)),
         "another story under a true title": listing(entry(2, key="other"), entry(1)),
@@ -463,7 +507,8 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "one is due and does not come": returning(50, True, False),
         "a steady client has one": changed("join i", is_fast=False),
         "one lasts too long": with_twins(fast_for(184), fast_for(184)),
-        "one costs too much": with_twins(*[fast_for(180, 1_130_000)] * 2),
+        "one costs too much": with_twins(*[fast_for(180, 1_113_000)] * 2),
+        "one has two links": two_fast_links(),
         "a publish is faster": fast_publish(9),
         "none was seen": without("watch"),
     },
@@ -476,6 +521,7 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "small faults take many tokens": losing_tokens(2),
         "too low a cost is told": changed("publish", quoted=1, charged=1),
         "too high a cost is told": changed("publish", quoted=3),
+        "it pays less than it was told": changed("publish", charged=1),
         "it pays before it finds too little left": sound()
         | {"short": publish(5, name="big", error=NO_ALLOWANCE, charged=1)},
         "a token goes between writes": leaving_with(0),
@@ -534,6 +580,20 @@ class JudgeTest(unittest.TestCase):
     def test_small_faults_may_take_one_token(self) -> None:
         self.assertEqual(broken(losing_tokens(1)), [])
         self.assertEqual(broken(leaving_with(1)), [])
+
+    def test_a_home_may_reach_eight_guards(self) -> None:
+        self.assertEqual(broken(dialling(8)), [])
+
+    def test_a_change_of_guard_is_told_with_its_cause(self) -> None:
+        record = sound() | {
+            "change": event("changes", 1050, 1050, client="b", counts={"silent": 1}),
+            "stall": event("machine", 1047, 1049, name="m", idle=0, late=1.5),
+        }
+        for at in range(45, 51):
+            for counts in record[f"watch b {at}"]["links"].values():
+                counts.append(at // 49)
+        told = "(silent: 2 late packets, a machine 1.50 s late)"
+        self.assertIn(told, judge(record.values())["R7"].figures[0])
 
     def test_twins_may_be_a_moment_apart(self) -> None:
         self.assertEqual(broken(with_twins(fast_for(181))), [])

@@ -66,6 +66,7 @@ class Timeline:
         self.draws = {it["client"]: it for it in self.events["draw"]}
         self.fast = {it["client"] for it in self.events["join"] if it["is_fast"]}
         self.stripes = {it["key"]: it["stripes"] for it in self.events["stripes"]}
+        self.addresses = {it["address"]: it["server"] for it in self.events["seizure"]}
 
     @cached_property
     def looks(self) -> dict[str, list[Event]]:

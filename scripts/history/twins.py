@@ -14,7 +14,7 @@ from history.record import FAST_SECONDS, Event
 
 LANES = ["reader", "pocket", "desk"]
 WATCHED_SECONDS = FAST_SECONDS + 15
-FETCHES_AT_ONCE = 3
+FETCHES_AT_ONCE, WATCH_SECONDS = 3, 1
 # The steady `reader` lane takes 45 s to send it.
 PUBLISH_BYTES = 100_000
 
@@ -45,9 +45,18 @@ class Twins:
         time.sleep(max(0, self.ends_at - time.time()))
 
     def job(self, _: threading.Event) -> None:
-        with running(*(job for _, busy in self.pairs for job in self.work(busy))):
+        work = (job for _, busy in self.pairs for job in self.work(busy))
+        with running(*work, *map(self.watcher, self.clients)):
             self.await_end()
         in_parallel(self.load.leave, self.clients)
+
+    def watcher(self, client: Client) -> Job:
+        def job(stop: threading.Event) -> None:
+            known: Event = {}
+            while not stop.wait(WATCH_SECONDS):
+                known = self.load.note_changes(client, known)
+
+        return job
 
     def work(self, client: Client) -> list[Job]:
         def repeated(action: Callable[[], object]) -> Job:
