@@ -16,6 +16,16 @@ use crate::{
 pub const PUZZLE_BITS_MAX: u8 = 22;
 /// The guard's first byte when it has no room. Any other is a puzzle's bits, and 0 is no puzzle.
 const FULL: u8 = u8::MAX;
+/// Set in a fast link's first byte when it asks for a remainder.
+const REMAINDER: u8 = 0x10;
+
+/// What a client asks of its guard for a fast link.
+#[derive(Clone, Copy)]
+pub struct FastRequest {
+    pub tier: Tier,
+    /// Whether this guard has ended a faster link of the same fast start. New fast starts go first.
+    pub is_remainder: bool,
+}
 
 /// Asks for a number whose hash under `challenge` starts with `bits` zero bits.
 #[derive(Clone, Copy)]
@@ -44,10 +54,10 @@ pub async fn enter(host: &Host, stream: &mut dyn Stream, lane: Lane) -> Result<(
 
 /// The client's side of a fast link. It returns the tier that the guard grants: `asked`, or a lower
 /// one. A guard from before fast starts hangs up, which counts as a refusal.
-pub async fn enter_fast(stream: &mut dyn Stream, asked: Tier) -> Result<Tier, LinkError> {
-    send(stream, &[asked.byte()]).await?;
+pub async fn enter_fast(stream: &mut dyn Stream, asked: FastRequest) -> Result<Tier, LinkError> {
+    send(stream, &[asked.tier.byte() | (REMAINDER * u8::from(asked.is_remainder))]).await?;
     let answer = stream.read_u8().await.ok();
-    asked.and_below().find(|tier| Some(tier.byte()) == answer).ok_or(LinkError::Refused)
+    asked.tier.and_below().find(|tier| Some(tier.byte()) == answer).ok_or(LinkError::Refused)
 }
 
 /// The guard's only word before a fast link starts.
@@ -71,6 +81,14 @@ pub async fn decide(stream: &mut dyn Stream, is_admitted: bool) -> io::Result<()
 async fn send(stream: &mut dyn Stream, bytes: &[u8]) -> io::Result<()> {
     stream.write_all(bytes).await?;
     stream.flush().await
+}
+
+impl FastRequest {
+    /// Reads a link's first byte. `None` if that names no tier.
+    pub fn from_byte(byte: u8) -> Option<Self> {
+        let tier = Tier::from_byte(byte & !REMAINDER)?;
+        Some(Self { tier, is_remainder: byte & REMAINDER != 0 })
+    }
 }
 
 impl Puzzle {

@@ -20,14 +20,13 @@ use crate::Node;
 const LINKS_PER_CLIENT: u64 = 5;
 /// Running and spare circuits over all of a client's links, with the same room to spare.
 const CIRCUITS_PER_CLIENT: u64 = 30;
-/// So few links of fast starts cannot use up the circuits that are there to spare.
-const CLIENTS_PER_FAST_LINK: u64 = 8;
 /// One for each lane, and as many again that are dead but not yet noticed.
 const LINKS_PER_NEIGHBOUR: u64 = 2 * (Lane::ALL.len() + Lane::SPARE.len()) as u64;
 
 /// A server's quotas for links, circuits and bandwidth.
 pub struct Admission {
     pub client_links: Quota,
+    /// Only counts them. Each has a loan, and `bandwidth` limits those.
     pub fast_links: Quota,
     pub circuits: Quota,
     pub bandwidth: Bandwidth,
@@ -63,10 +62,9 @@ impl Admission {
         };
         let (links, circuits) = (clients * LINKS_PER_CLIENT, clients * CIRCUITS_PER_CLIENT);
         let (clients_reserved, active) = (clients.div_ceil(3), "Client links that are active");
-        let fast_links = clients.div_ceil(CLIENTS_PER_FAST_LINK);
         let admission = Self {
             client_links: quota("client_links", "Client links", links, Gauge::default()),
-            fast_links: quota("fast_links", "Fast starts", fast_links, Gauge::default()),
+            fast_links: quota("fast_links", "Fast starts", u64::MAX, Gauge::default()),
             clients: quota("clients", active, clients + clients_reserved, Gauge::default()),
             clients_reserved,
             circuits: quota(

@@ -17,10 +17,9 @@ use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use shelf_net::{
     lane::Lane,
     roster::{House, Roster},
-    source::Source,
 };
 
-use super::spare::{Loan, Spare};
+use super::spare::{Borrower, Ceiling, Loan, Spare};
 use crate::{Limits, Node};
 
 /// The share of a house that newcomers leave free: a tenth, and some for uneven luck.
@@ -31,9 +30,11 @@ const SMALL_HOUSE_MIN: usize = 4;
 const FAST_SHARE: f64 = 0.75;
 /// Guards lend until the narrowest house is this full. Luck is uneven, so more would only have
 /// middles and couriers refuse what guards have lent.
-const LENT_SHARE: f64 = 0.93;
+const LENT_SHARE: f64 = 0.97;
 /// What a middle or courier does not lend, so that not every new circuit has to take some back.
 const UNLENT_SHARE: f64 = 0.02;
+/// So few links of fast starts cannot use up the circuits that are there to spare.
+const CLIENTS_PER_FAST_LINK: u64 = 8;
 
 /// Who asks for bandwidth.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,10 +96,14 @@ impl Bandwidth {
         self.grant_within(self.limits(node), lane.is_fast(), rate, priority)
     }
 
-    /// Lends `rate` to a fast start, which a guard knows the `source` of.
-    pub fn lend(&self, node: &Node, rate: u64, source: Option<Source>) -> Option<Loan> {
-        let room = self.limits(node).lendable.saturating_sub(self.allotted.get() as u64);
-        self.spare.lend(room, rate, source)
+    /// Lends `rate` to a fast start. A guard names the `borrower`.
+    pub fn lend(&self, node: &Node, rate: u64, borrower: Option<Borrower>) -> Option<Loan> {
+        let links = (node.limits.clients_max as u64).div_ceil(CLIENTS_PER_FAST_LINK);
+        let ceiling = Ceiling {
+            rate: self.limits(node).lendable.saturating_sub(self.allotted.get() as u64),
+            loans: if borrower.is_some() { links } else { u64::MAX },
+        };
+        self.spare.lend(ceiling, rate, borrower)
     }
 
     /// Whether an admitted client of `lane` would be granted `rate` now.

@@ -24,7 +24,7 @@ use super::{
     admission::Share,
     bandwidth::{Grant, Priority},
     hop::Hop,
-    meter::Meter,
+    meter::{Intake, Meter},
     port::Port,
     roster_feed::RosterFeed,
     sources::Place,
@@ -34,9 +34,7 @@ const DEAD_AFTER: Duration = Duration::from_secs(10);
 const CIRCUITS_MAX: usize = 8;
 const BACKLOG_MAX: Duration = Duration::from_secs(8);
 const BULK_BACKLOG_BYTES_MAX: usize = 2 * BULK_PART_BYTES_MAX;
-/// How far a client may get ahead of twice its lane's rate. Padding takes time to read too.
-const BYTES_BURST: Duration = DEAD_AFTER;
-/// Frames other than cells cost the fleet more than their size, so they have a rate of their own.
+/// The rate of frames other than cells, and how far a client may get ahead of it.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 const REQUEST_BURST: Duration = Duration::from_secs(6);
 /// Each answer to a ping is a batch beyond the link's rate, so only this many are given at once.
@@ -59,8 +57,7 @@ pub struct ClientLink {
     /// Ticks left before a refused link is dropped, which lets the refusal out.
     refused: Option<u8>,
     new_phase: Option<Duration>,
-    bytes: Meter,
-    requests: Meter,
+    intake: Intake,
     pings: Meter,
     /// `None` until the client has said which lists it has.
     roster: Option<RosterFeed>,
@@ -70,6 +67,7 @@ impl ClientLink {
     pub fn new(relay: Arc<Relay>, port: Arc<Port>, place: Place) -> Self {
         let (lane, now) = (port.lane, Instant::now());
         let warm_rate = Beat::steady(lane, Mode::Warm, Direction::Down).rate();
+        let up_rate = Beat::opening(lane, Mode::Active, Direction::Up).rate();
         let priority = priority_of(&place, Priority::Admitted);
         let mut link = Self {
             // A warm link costs as little as a reader's, whatever its lane.
@@ -84,8 +82,7 @@ impl ClientLink {
             relief_until: now,
             refused: None,
             new_phase: None,
-            bytes: Meter::new(now),
-            requests: Meter::new(now),
+            intake: Intake::new(up_rate, REQUEST_INTERVAL, REQUEST_BURST),
             pings: Meter::new(now),
             roster: None,
         };
@@ -241,15 +238,11 @@ impl Endpoint for ClientLink {
     }
 
     fn handle_bytes(&mut self, now: Instant, count: usize) -> Result<(), LinkError> {
-        let rate = 2 * Beat::opening(self.port.lane, Mode::Active, Direction::Up).rate();
-        let lead = self.bytes.charge(now, Duration::from_secs_f64(count as f64 / rate as f64));
-        if lead > BYTES_BURST { Err(LinkError::Violation) } else { Ok(()) }
+        self.intake.count_bytes(now, count)
     }
 
     fn handle_frame(&mut self, now: Instant, frame: Frame<'_>) -> Result<(), LinkError> {
-        if frame.kind != Kind::Cell && self.requests.charge(now, REQUEST_INTERVAL) > REQUEST_BURST {
-            return Err(LinkError::Violation);
-        }
+        self.intake.count_frame(now, frame.kind)?;
         match frame.kind {
             _ if self.refused.is_some() => {}
             Kind::Mode => match &*frame.body {

@@ -6,8 +6,7 @@ use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
 use shelf_net::{
-    entry::{self, PUZZLE_BITS_MAX},
-    fast_start::Tier,
+    entry::{self, FastRequest, PUZZLE_BITS_MAX},
     host::{Pool, Stream},
     lane::{Direction, Lane},
     link::{
@@ -28,6 +27,7 @@ use super::{
     port::Port,
     read_first_byte,
     sources::{Sources, WHOLE},
+    spare::Borrower,
 };
 
 /// About 20 ms of one core.
@@ -86,8 +86,8 @@ impl Relay {
             return Ok(());
         }
         let byte = read_first_byte(&mut stream).await?;
-        if let Some(tier) = Tier::from_byte(byte) {
-            return self.accept_fast(stream, source, tier).await;
+        if let Some(request) = FastRequest::from_byte(byte) {
+            return self.accept_fast(stream, Borrower { source, request }).await;
         }
         let lane = Lane::from_byte(byte).filter(|lane| !lane.is_spare());
         let lane = lane.ok_or(io::ErrorKind::InvalidData)?;

@@ -5,7 +5,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use futures::task::AtomicWaker;
 use shelf_net::{
-    entry,
+    entry::{self, FastRequest},
     fast_start::{LENGTH, Tier},
     host::{FAST_BATCH_BYTES, Pool, Stream},
     lane::{Direction, Lane},
@@ -13,28 +13,34 @@ use shelf_net::{
         self, Endpoint, LinkError,
         frame::{Frame, Kind, NO_CIRCUIT},
     },
-    source::Source,
 };
 use tokio::time::{Instant, sleep};
 
 use super::{
     Relay,
     hop::Hop,
-    meter::Meter,
+    meter::Intake,
     port::Port,
-    spare::{KEPT_FOR, Loan},
+    spare::{Borrower, Loan},
 };
 
 /// Sooner than on a steady link, since others may be waiting for the room.
 const DEAD_AFTER: Duration = Duration::from_secs(6);
 const BACKLOG_MAX: Duration = Duration::from_secs(4);
-const ROOM_CHECK: Duration = Duration::from_millis(200);
+const ROOM_CHECK: Duration = Duration::from_millis(50);
+/// What a megabyte takes longer on the medium tier than on the high one.
+const WAIT_FOR_HIGH: Duration = Duration::from_secs(3);
+/// It leaves a second or two of the time that a server allows for a greeting.
+const WAIT_MAX: Duration = Duration::from_secs(8);
+/// The `Close` that ends a link may be behind a few batches of cells. A client that missed it
+/// would take the end for a broken connection, and ask for a whole fast start again.
+const ENDING_TICKS: u8 = 5;
 /// Running circuits, their successors, and spares for the key circuits.
 const CIRCUITS_MAX: usize = 32;
 /// The rate of frames other than cells: above the most that the fastest tier needs.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(40);
-/// How far a client may get ahead of that, or of twice the link's rate in bytes.
-const BURST: Duration = Duration::from_secs(10);
+/// How far a client may get ahead of that.
+const REQUEST_BURST: Duration = Duration::from_secs(10);
 
 struct FastLink {
     relay: Arc<Relay>,
@@ -42,56 +48,65 @@ struct FastLink {
     tier: Tier,
     loan: Loan,
     ends_at: Instant,
-    /// Set once the client has been told that the link ends.
-    is_ending: bool,
-    bytes: Meter,
-    requests: Meter,
+    /// Ticks left, once the client has been told that the link ends.
+    ending: Option<u8>,
+    intake: Intake,
 }
 
 impl Relay {
-    /// Grants a fast start at `asked` or below, if there is room to spare.
+    /// Grants a fast start at the tier that is asked for or below, if there is room to spare.
     pub(super) async fn accept_fast(
         self: &Arc<Self>,
         mut stream: Box<dyn Stream>,
-        source: Source,
-        asked: Tier,
+        borrower: Borrower,
     ) -> io::Result<()> {
-        let lend = |tier: Tier| {
-            let rate = tier.beat(Direction::Down).rate() + tier.beat(Direction::Up).rate();
-            Some((tier, self.admission.bandwidth.lend(&self.node, rate, Some(source))?))
-        };
-        let place = self.admission.fast_links.take(1);
-        // Arrivals bunch. A short wait, until an earlier fast start may be ended, beats a refusal.
-        let deadline = Instant::now() + KEPT_FOR;
-        let granted = loop {
-            let may_wait = Instant::now() < deadline && self.admission.bandwidth.spare.lent() > 0;
-            match place.as_ref().map(|_| lend(asked)) {
-                Some(None) if may_wait => sleep(ROOM_CHECK).await,
-                Some(None) => break asked.and_below().skip(1).find_map(lend),
-                granted => break granted.flatten(),
-            }
-        };
+        let granted = self.wait_for_loan(borrower).await;
         entry::decide_fast(&mut *stream, granted.as_ref().map(|(tier, _)| *tier)).await?;
         let Some((tier, loan)) = granted else { return Ok(()) };
-        let relay = self.clone();
+        let (relay, place) = (self.clone(), self.admission.fast_links.take(1));
         self.node.host.spawn(Pool::Paced, async move {
             let (_place, Ok(())) = (place, stream.adopt()) else { return };
             stream.hold_batches(FAST_BATCH_BYTES);
             let (port, now) = (Port::for_fast_link(tier, &relay.admission.backlog), Instant::now());
+            let up_rate = tier.beat(Direction::Up).rate();
             let mut end = FastLink {
                 relay,
                 port: port.clone(),
                 tier,
                 loan,
                 ends_at: now + LENGTH,
-                is_ending: false,
-                bytes: Meter::new(now),
-                requests: Meter::new(now),
+                ending: None,
+                intake: Intake::new(up_rate, REQUEST_INTERVAL, REQUEST_BURST),
             };
             link::run(stream, &mut end, &AtomicWaker::new()).await;
             port.close();
         });
         Ok(())
+    }
+
+    /// Arrivals bunch, and a short wait beats a refusal. Whoever has waited long gets a lower
+    /// tier even if the higher is free, which lets a long line move faster.
+    async fn wait_for_loan(&self, borrower: Borrower) -> Option<(Tier, Loan)> {
+        let bandwidth = &self.admission.bandwidth;
+        let lend = |tier: Tier| {
+            let rate = tier.beat(Direction::Down).rate() + tier.beat(Direction::Up).rate();
+            let borrower =
+                Borrower { request: FastRequest { tier, ..borrower.request }, ..borrower };
+            Some((tier, bandwidth.lend(&self.node, rate, Some(borrower))?))
+        };
+        let (ticket, began) = (bandwidth.spare.line_up(borrower), Instant::now());
+        let asked = borrower.request.tier;
+        // With nothing lent there is nothing to wait for.
+        while began.elapsed() < WAIT_MAX && bandwidth.spare.lent() > 0 {
+            let is_late = asked == Tier::High && began.elapsed() >= WAIT_FOR_HIGH;
+            if ticket.is_first()
+                && let Some(granted) = lend(if is_late { Tier::Medium } else { asked })
+            {
+                return Some(granted);
+            }
+            sleep(ROOM_CHECK).await;
+        }
+        ticket.is_first().then(|| asked.and_below().find_map(lend))?
     }
 }
 
@@ -127,13 +142,12 @@ impl Endpoint for FastLink {
     }
 
     fn handle_tick(&mut self, now: Instant, silence: Duration) -> Result<(), LinkError> {
-        if self.is_ending {
-            return Err(LinkError::Refused);
-        }
         let mut queue = self.port.queue.lock();
         queue.handle_tick()?;
-        if self.loan.is_revoked() || now >= self.ends_at {
-            self.is_ending = true;
+        if let Some(ticks) = &mut self.ending {
+            *ticks = ticks.checked_sub(1).ok_or(LinkError::Refused)?;
+        } else if self.loan.is_revoked() || now >= self.ends_at {
+            self.ending = Some(ENDING_TICKS);
             queue.push(Kind::Close, NO_CIRCUIT, &[&[1]]);
         }
         let backlog_max = self.tier.beat(Direction::Down).rate() * BACKLOG_MAX.as_secs();
@@ -148,15 +162,11 @@ impl Endpoint for FastLink {
     }
 
     fn handle_bytes(&mut self, now: Instant, count: usize) -> Result<(), LinkError> {
-        let rate = 2 * self.tier.beat(Direction::Up).rate();
-        let lead = self.bytes.charge(now, Duration::from_secs_f64(count as f64 / rate as f64));
-        if lead > BURST { Err(LinkError::Violation) } else { Ok(()) }
+        self.intake.count_bytes(now, count)
     }
 
     fn handle_frame(&mut self, now: Instant, frame: Frame<'_>) -> Result<(), LinkError> {
-        if frame.kind != Kind::Cell && self.requests.charge(now, REQUEST_INTERVAL) > BURST {
-            return Err(LinkError::Violation);
-        }
+        self.intake.count_frame(now, frame.kind)?;
         match (frame.kind, self.port.hop(frame.circuit)) {
             (Kind::Create, _) => self.create(frame)?,
             (Kind::Run, Some(hop)) if !self.may_run(hop.lane) => return Err(LinkError::Violation),

@@ -1,9 +1,10 @@
 //! Lends a server's spare bandwidth to fast starts, and takes it back for any lane (R23).
 //!
-//! The first seconds of a fast start are worth the most. So a full guard ends the fast starts that
-//! have had the most, before it refuses a new one.
+//! The first seconds of a fast start are worth the most. So a full guard ends older fast links
+//! before it refuses a new one. Their clients then ask for the remainder at a lower tier.
 
 use std::{
+    cmp::Reverse,
     collections::BTreeMap,
     sync::{
         Arc,
@@ -17,14 +18,18 @@ use prometheus_client::{
     metrics::{counter::Counter, gauge::Gauge},
     registry::Registry,
 };
-use shelf_net::source::Source;
+use shelf_net::{entry::FastRequest, fast_start::Tier, source::Source};
 use tokio::time::Instant;
 
 /// No other fast start ends a younger one: it takes about this long to start and fetch a document.
-pub const KEPT_FOR: Duration = Duration::from_secs(6);
+const KEPT_FOR: Duration = Duration::from_secs(7);
+/// The same on the highest tier.
+const HIGH_KEPT_FOR: Duration = Duration::from_secs(5);
+/// After this long the highest tier gives way to anyone, since three of the next fit in its room.
+const STEPS_DOWN_AFTER: Duration = Duration::from_secs(15);
 /// A source that holds more than this part of the room, in at least so many loans, gives way first.
 /// A small guard has room for about ten, of which a few often share an address by chance.
-const GREEDY_SHARE: u64 = 4;
+const GREEDY_SHARE: f64 = 0.25;
 const GREEDY_LOANS: usize = 4;
 
 /// One server's loans. Rates are bytes sent each second.
@@ -35,17 +40,54 @@ pub struct Spare {
     books: Arc<Mutex<Books>>,
 }
 
+/// What all loans together may come to.
+#[derive(Clone, Copy)]
+pub struct Ceiling {
+    pub rate: u64,
+    pub loans: u64,
+}
+
+/// A client's fast link, as its guard sees it.
+#[derive(Clone, Copy)]
+pub struct Borrower {
+    pub source: Source,
+    pub request: FastRequest,
+}
+
 #[derive(Default)]
 struct Books {
     loans: BTreeMap<u64, Entry>,
+    /// Those who wait for a loan, in the order in which they get one.
+    line: BTreeMap<Rank, Source>,
     serials: u64,
 }
 
+/// Whether it is for a remainder, how much its source had when it came, and a serial.
+type Rank = (bool, usize, u64);
+
 struct Entry {
     rate: u64,
-    source: Option<Source>,
+    /// `None` for a circuit at a middle or a courier.
+    borrower: Option<Borrower>,
     since: Instant,
     is_revoked: Arc<AtomicBool>,
+}
+
+/// What ending a loan costs its client, least first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Harm {
+    StepDown,
+    EndOfRemainder,
+    CutShort,
+    NothingFetched,
+}
+
+#[derive(Default)]
+struct Greed {
+    /// The thousandths that a source holds of the rate, or of the loans.
+    share: u64,
+    /// So many of its loans give way at once. It keeps the few that any source may have.
+    excess: usize,
 }
 
 /// A lent rate, given back on drop.
@@ -53,6 +95,12 @@ pub struct Loan {
     spare: Spare,
     serial: u64,
     is_revoked: Arc<AtomicBool>,
+}
+
+/// A place in the line for a loan, left on drop.
+pub struct Ticket {
+    spare: Spare,
+    rank: Rank,
 }
 
 impl Spare {
@@ -67,29 +115,41 @@ impl Spare {
         self.lent.get() as u64
     }
 
-    /// Lends `rate`, if all loans then fit in `room`. Only a guard, which names the `source`, ends
-    /// others for it. A circuit that a middle ended would move, and end another in turn.
-    pub fn lend(&self, room: u64, rate: u64, source: Option<Source>) -> Option<Loan> {
-        let (books, now) = (&mut *self.books.lock(), Instant::now());
-        let lacking = self.lent().saturating_add(rate).saturating_sub(room);
-        if lacking > 0 {
-            let ended = books.to_end(lacking, room, Some(source?), now)?;
+    /// Joins the line: behind new fast starts if it asks for a remainder, and behind other
+    /// sources if its own has many loans or places already.
+    pub fn line_up(&self, borrower: Borrower) -> Ticket {
+        let books = &mut *self.books.lock();
+        let sources = books.loans.values().filter_map(Entry::source);
+        let sources = sources.chain(books.line.values().copied());
+        let own = sources.filter(|source| *source == borrower.source).count();
+        books.serials += 1;
+        let rank = (borrower.request.is_remainder, own / GREEDY_LOANS, books.serials);
+        books.line.insert(rank, borrower.source);
+        Ticket { spare: self.clone(), rank }
+    }
+
+    /// Lends `rate`, if all loans then fit under `ceiling`. Only a guard, which names the
+    /// `borrower`, ends others for it. A circuit that a middle ended would move, and end another.
+    pub fn lend(&self, ceiling: Ceiling, rate: u64, borrower: Option<Borrower>) -> Option<Loan> {
+        let (books, since) = (&mut *self.books.lock(), Instant::now());
+        let lacking = self.lent().saturating_add(rate).saturating_sub(ceiling.rate);
+        if lacking > 0 || books.loans.len() as u64 >= ceiling.loans {
+            let ended = books.to_end(lacking, ceiling, Some(borrower?), since)?;
             self.revoke(books, ended);
         }
         books.serials += 1;
         let (serial, is_revoked) = (books.serials, Arc::<AtomicBool>::default());
-        books
-            .loans
-            .insert(serial, Entry { rate, source, since: now, is_revoked: is_revoked.clone() });
+        books.loans.insert(serial, Entry { rate, borrower, since, is_revoked: is_revoked.clone() });
         self.lent.inc_by(rate as i64);
         Some(Loan { spare: self.clone(), serial, is_revoked })
     }
 
-    /// Ends loans until the rest fit in `room`.
-    pub fn take_back(&self, room: u64) {
+    /// Ends loans until the rest come to `rate` or less.
+    pub fn take_back(&self, rate: u64) {
         let books = &mut *self.books.lock();
-        if let Some(lacking @ 1..) = self.lent().checked_sub(room) {
-            let ended = books.to_end(lacking, room, None, Instant::now());
+        if let Some(lacking @ 1..) = self.lent().checked_sub(rate) {
+            let ceiling = Ceiling { rate, loans: u64::MAX };
+            let ended = books.to_end(lacking, ceiling, None, Instant::now());
             self.revoke(books, ended.expect("ending every loan would be enough"));
         }
     }
@@ -104,36 +164,36 @@ impl Spare {
 }
 
 impl Books {
-    /// The loans to end so as to free `lacking`, for a fast start from `newcomer` or else for a lane.
+    /// The loans to end, at least one, so as to free `lacking` for `newcomer` or else for a lane.
     fn to_end(
         &self,
         lacking: u64,
-        room: u64,
-        newcomer: Option<Source>,
+        ceiling: Ceiling,
+        newcomer: Option<Borrower>,
         now: Instant,
     ) -> Option<Vec<u64>> {
-        let mut held = BTreeMap::<_, (u64, usize)>::new();
-        for entry in self.loans.values() {
-            let (rate, count) = held.entry(entry.source).or_default();
-            (*rate, *count) = (*rate + entry.rate, *count + 1);
-        }
-        let greed = |source: Option<Source>| match held.get(&source) {
-            Some(&(rate, GREEDY_LOANS..)) if rate > room / GREEDY_SHARE => rate,
-            _ => 0,
-        };
-        let gives_way = |entry: &Entry| {
-            let (theirs, ours) = (greed(entry.source), greed(newcomer));
-            newcomer.is_none()
-                || theirs > ours.saturating_mul(2)
-                || theirs >= ours && now - entry.since >= KEPT_FOR
-        };
-        let mut order: Vec<_> = self.loans.iter().filter(|(_, entry)| gives_way(entry)).collect();
+        let mut greeds = self.greeds(ceiling);
+        let ours = greeds.get(&newcomer.map(|it| it.source)).map_or(0, |greed| greed.share);
+        let mut order = Vec::from_iter(&self.loans);
         order.sort_by_cached_key(|(_, entry)| {
             let bytes_had = u128::from(entry.rate) * (now - entry.since).as_millis();
-            std::cmp::Reverse((greed(entry.source), bytes_had))
+            (entry.harm(now), Reverse(bytes_had))
         });
-        let (mut freed, mut ended) = (0, Vec::new());
+        let mut ranked = Vec::new();
         for (serial, entry) in order {
+            let mut modest = Greed::default();
+            let Greed { share, excess } = greeds.get_mut(&entry.source()).unwrap_or(&mut modest);
+            let urgency = if *excess > 0 { *share } else { 0 };
+            *excess = excess.saturating_sub(1);
+            let gives_way = newcomer.is_none_or(|Borrower { request, .. }| {
+                let harm_max = if request.is_remainder { Harm::StepDown } else { Harm::CutShort };
+                urgency > ours.saturating_mul(2) || *share >= ours && entry.harm(now) <= harm_max
+            });
+            ranked.extend(gives_way.then_some((urgency, serial, entry)));
+        }
+        ranked.sort_by_key(|(urgency, ..)| Reverse(*urgency));
+        let (mut freed, mut ended) = (0, Vec::new());
+        for (_, serial, entry) in ranked {
             ended.push(*serial);
             freed += entry.rate;
             if freed >= lacking {
@@ -141,6 +201,43 @@ impl Books {
             }
         }
         None
+    }
+
+    /// The sources that are greedy.
+    fn greeds(&self, ceiling: Ceiling) -> BTreeMap<Option<Source>, Greed> {
+        let mut held = BTreeMap::<_, (u64, usize)>::new();
+        for entry in self.loans.values() {
+            let (rate, count) = held.entry(entry.source()).or_default();
+            (*rate, *count) = (*rate + entry.rate, *count + 1);
+        }
+        let greed = |(source, (rate, count))| {
+            let share = rate as f64 / ceiling.rate as f64;
+            let share = share.max(count as f64 / ceiling.loans as f64);
+            let excess = usize::saturating_sub(count, GREEDY_LOANS - 1);
+            let greed = Greed { share: (share * 1e3) as u64, excess };
+            (excess > 0 && share > GREEDY_SHARE).then_some((source, greed))
+        };
+        held.into_iter().filter_map(greed).collect()
+    }
+}
+
+impl Entry {
+    fn source(&self) -> Option<Source> {
+        self.borrower.map(|it| it.source)
+    }
+
+    fn harm(&self, now: Instant) -> Harm {
+        let Some(Borrower { request, .. }) = self.borrower else { return Harm::CutShort };
+        let (age, is_high) = (now - self.since, request.tier == Tier::High);
+        if request.is_remainder {
+            Harm::EndOfRemainder
+        } else if is_high && age >= STEPS_DOWN_AFTER {
+            Harm::StepDown
+        } else if age >= if is_high { HIGH_KEPT_FOR } else { KEPT_FOR } {
+            Harm::CutShort
+        } else {
+            Harm::NothingFetched
+        }
     }
 }
 
@@ -159,6 +256,19 @@ impl Drop for Loan {
     }
 }
 
+impl Ticket {
+    /// Whether nobody is ahead of it.
+    pub fn is_first(&self) -> bool {
+        self.spare.books.lock().line.keys().next() == Some(&self.rank)
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        self.spare.books.lock().line.remove(&self.rank);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::net::IpAddr;
@@ -167,8 +277,18 @@ mod tests {
 
     use super::*;
 
-    fn source(number: u8) -> Option<Source> {
-        Some(IpAddr::from([192, 0, 2, number]).into())
+    fn visitor(number: u8) -> Option<Borrower> {
+        let request = FastRequest { tier: Tier::High, is_remainder: false };
+        Some(Borrower { source: IpAddr::from([192, 0, 2, number]).into(), request })
+    }
+
+    fn remainder(number: u8) -> Option<Borrower> {
+        let request = FastRequest { tier: Tier::Medium, is_remainder: true };
+        visitor(number).map(|it| Borrower { request, ..it })
+    }
+
+    fn up_to(rate: u64) -> Ceiling {
+        Ceiling { rate, loans: u64::MAX }
     }
 
     fn revoked(loans: &[Loan]) -> Vec<usize> {
@@ -177,16 +297,17 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_full_guard_ends_the_fast_start_that_has_had_most_but_none_that_has_just_begun() {
-        let (spare, mut loans) = (Spare::default(), Vec::new());
+        let (spare, ceiling, mut loans) = (Spare::default(), up_to(21), Vec::new());
         for (number, rate) in [(1, 1), (2, 10), (3, 10)] {
-            loans.push(spare.lend(21, rate, source(number)).unwrap());
-            sleep(KEPT_FOR / 6).await;
+            loans.push(spare.lend(ceiling, rate, visitor(number)).unwrap());
+            sleep(HIGH_KEPT_FOR / 6).await;
         }
-        assert!(spare.lend(21, 10, source(4)).is_none());
-        sleep(KEPT_FOR).await;
-        assert!(spare.lend(21, 10, None).is_none() && spare.lend(21, 22, source(4)).is_none());
+        assert!(spare.lend(ceiling, 10, visitor(4)).is_none());
+        sleep(HIGH_KEPT_FOR).await;
+        assert!(spare.lend(ceiling, 10, None).is_none());
+        assert!(spare.lend(ceiling, 22, visitor(4)).is_none());
         assert_eq!(revoked(&loans), []);
-        loans.push(spare.lend(21, 10, source(4)).unwrap());
+        loans.push(spare.lend(ceiling, 10, visitor(4)).unwrap());
         assert_eq!(revoked(&loans), [1]);
 
         spare.take_back(1);
@@ -197,12 +318,51 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn an_address_with_many_fast_starts_gives_way_at_once_and_ends_only_its_own() {
+        for ceiling in [up_to(100), Ceiling { rate: u64::MAX, loans: 10 }] {
+            let spare = Spare::default();
+            let mut loans = vec![spare.lend(ceiling, 10, visitor(1)).unwrap()];
+            sleep(10 * KEPT_FOR).await;
+            loans.extend((0..9).map(|_| spare.lend(ceiling, 10, visitor(2)).unwrap()));
+            assert!(spare.lend(ceiling, 10, visitor(2)).is_none());
+            loans.push(spare.lend(ceiling, 10, visitor(3)).unwrap());
+            assert_eq!(revoked(&loans), [1]);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_remainder_only_has_old_fast_starts_step_down_and_gives_way_before_young_ones() {
+        let (spare, ceiling) = (Spare::default(), up_to(20));
+        let mut loans = Vec::from([1, 2].map(|it| spare.lend(ceiling, 10, visitor(it)).unwrap()));
+        sleep(KEPT_FOR).await;
+        assert!(spare.lend(ceiling, 10, remainder(3)).is_none());
+        loans.push(spare.lend(ceiling, 10, visitor(4)).unwrap());
+        sleep(STEPS_DOWN_AFTER - KEPT_FOR).await;
+        loans.push(spare.lend(ceiling, 10, remainder(3)).unwrap());
+        assert!(spare.lend(ceiling, 10, remainder(2)).is_none());
+        loans.push(spare.lend(ceiling, 10, visitor(5)).unwrap());
+        assert_eq!(revoked(&loans), [0, 1, 3]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn small_loans_at_an_address_do_not_cost_its_newest_visitor_the_first_seconds() {
+        let (spare, ceiling) = (Spare::default(), up_to(13));
+        let mut loans = Vec::from([(); 3].map(|()| spare.lend(ceiling, 1, remainder(1)).unwrap()));
+        loans.push(spare.lend(ceiling, 10, visitor(1)).unwrap());
+        assert!(spare.lend(ceiling, 10, visitor(2)).is_none());
+        assert_eq!(revoked(&loans), []);
+    }
+
+    #[tokio::test]
+    async fn remainders_and_an_address_that_asks_often_wait_behind_others() {
         let spare = Spare::default();
-        let mut loans = vec![spare.lend(100, 10, source(1)).unwrap()];
-        sleep(10 * KEPT_FOR).await;
-        loans.extend((0..9).map(|_| spare.lend(100, 10, source(2)).unwrap()));
-        assert!(spare.lend(100, 10, source(2)).is_none());
-        loans.push(spare.lend(100, 10, source(3)).unwrap());
-        assert_eq!(revoked(&loans), [1]);
+        let line_up = |borrower: Option<Borrower>| spare.line_up(borrower.unwrap());
+        let last = line_up(remainder(1));
+        let mut flood: Vec<_> = (0..20).map(|_| line_up(visitor(2))).collect();
+        let modest = line_up(visitor(3));
+        assert!(flood[0].is_first());
+        flood.drain(..GREEDY_LOANS);
+        assert!(modest.is_first() && !last.is_first());
+        drop((modest, flood));
+        assert!(last.is_first());
     }
 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use shelf_net::{fast_start::Tier, host::Purpose, rpc::Call, wire};
+use shelf_net::{entry::FastRequest, fast_start::Tier, host::Purpose, rpc::Call, wire};
 
 use super::{MachineId, World};
 
@@ -60,7 +60,7 @@ impl Packet {
     pub fn fast_start_asked(&self) -> Option<Tier> {
         let is_up = self.purpose == Some(Purpose::ClientLink) && self.from_dialler;
         let &[byte] = &self.bytes[..] else { return None };
-        Tier::from_byte(byte).filter(|_| is_up)
+        FastRequest::from_byte(byte).filter(|_| is_up).map(|it| it.tier)
     }
 
     /// Its whole calls of one kind.

@@ -13,7 +13,7 @@ use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 use futures::task::AtomicWaker;
 use shelf_net::{
-    entry,
+    entry::{self, FastRequest},
     fast_start::{LENGTH, Tier},
     host::Purpose,
     lane::Direction,
@@ -147,13 +147,18 @@ impl<'a> Attempt<'a> {
         let Shared { secret, directory, host, .. } = &**self.shared;
         let day = paths::day(secret, host.unix_time());
         let mut paths = FeedPaths::new(secret, &directory.current(), &guard, day);
-        let mut breaks = 0;
-        while let Some(asked) = self.tier.filter(|_| breaks < BREAKS_MAX) {
-            match self.link(guard, asked, &mut paths).await {
+        let (mut breaks, mut is_remainder) = (0, false);
+        while let Some(tier) = self.tier.filter(|_| breaks < BREAKS_MAX) {
+            match self.link(guard, FastRequest { tier, is_remainder }, &mut paths).await {
                 Err(LinkError::Refused) => return,
+                // The guard needs the room. A lower tier may still fit.
+                Ok(LinkError::Refused) => {
+                    self.tier = self.tier.and_then(|tier| tier.and_below().nth(1));
+                    is_remainder = true;
+                }
                 // The line is too slow for the tier.
-                Err(LinkError::Unused) => {}
-                Err(_) => {
+                Ok(LinkError::Unused) => {}
+                Ok(_) | Err(_) => {
                     breaks += 1;
                     sleep(REDIAL_AFTER).await;
                 }
@@ -161,13 +166,14 @@ impl<'a> Attempt<'a> {
         }
     }
 
-    /// A step down makes a new link, which also drops what the old one had queued on the line.
+    /// Runs one link and says what ended it, or fails if none is granted. A step down makes a new
+    /// link, which also drops what the old one had queued on the line.
     async fn link(
         &mut self,
         guard: Guard,
-        asked: Tier,
+        asked: FastRequest,
         paths: &mut FeedPaths,
-    ) -> Result<Infallible, LinkError> {
+    ) -> Result<LinkError, LinkError> {
         let dial = async {
             let mut stream = self.shared.host.dial(&guard.contact, Purpose::ClientLink).await?;
             entry::enter_fast(&mut *stream, asked).await.map(|tier| (stream, tier))
@@ -181,7 +187,7 @@ impl<'a> Attempt<'a> {
         let mut end = FastLink::new(self.shared.clone(), guard, grant, paths, &mut self.outcomes);
         let error = shelf_net::link::run(stream, &mut end, &AtomicWaker::new()).await;
         self.tier = end.tier_that_fits();
-        Err(error)
+        Ok(error)
     }
 }
 

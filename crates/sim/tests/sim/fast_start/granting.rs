@@ -3,7 +3,11 @@
 use std::sync::{Arc, Mutex};
 
 use futures::future::join_all;
-use shelf_net::{host::Purpose, lane::Direction};
+use shelf_client::{
+    Client,
+    carrier::{FastRecord, Settings},
+};
+use shelf_net::{host::Purpose, lane::Direction, roster::House};
 use shelf_server::Limits;
 use shelf_sim::ClusterSpec;
 use tokio::time::sleep;
@@ -18,7 +22,7 @@ fn narrow(world: &World) -> Cluster {
 }
 
 #[test]
-fn a_rush_shortens_the_oldest_and_steady_newcomers_take_all_the_room_back() {
+fn a_rush_shortens_the_oldest_and_steady_newcomers_take_the_room_back() {
     World::run(1, async |world| {
         let cluster = narrow(&world);
         let mut visitors = Vec::new();
@@ -32,7 +36,12 @@ fn a_rush_shortens_the_oldest_and_steady_newcomers_take_all_the_room_back() {
 
         let crowd: Vec<_> = (0..48).map(|_| cluster.reader()).collect();
         join_all(crowd.iter().map(|it| it.ready())).await;
-        assert_eq!(tiers(), [None; 3]);
+        assert!(crowd.iter().all(|it| it.carrier().status().ready));
+        assert!(!tiers().contains(&Some(Tier::High)));
+        // What is still lent is room that the middle has left over.
+        let guard = cluster.house(House::Guard).next().unwrap();
+        let taken = guard.metric("lane_rate_bytes") + guard.metric("fast_start_rate_bytes");
+        assert!(taken <= guard.limits.lock().lane_budget(House::Middle).unwrap() as f64);
     });
 }
 
@@ -79,7 +88,7 @@ fn feeds_get_no_circuit_from_a_guard_that_lets_only_a_few_live() {
         assert_eq!(client.carrier().feed_circuits().len(), Tier::FeedsOnly.feed_circuits());
         let guard = cluster.server(&client.carrier().guards()[0]);
         let kept: Vec<_> = client.carrier().paths().iter().map(|path| path[1]).collect();
-        for middle in cluster.house(shelf_net::roster::House::Middle) {
+        for middle in cluster.house(House::Middle) {
             if !kept.contains(&middle.id()) {
                 world.cut(&guard.machine, &middle.machine);
             }
@@ -105,5 +114,41 @@ fn feeds_get_no_circuit_from_a_guard_that_lets_only_a_few_live() {
             sleep(seconds(0.05)).await;
         }
         assert!(was_broken && tier(&client).is_some());
+    });
+}
+
+#[test]
+fn an_address_that_holds_every_fast_link_gives_one_up_to_a_visitor() {
+    World::run(5, async |world| {
+        // Places for four fast links, and no limit on bandwidth.
+        let limits = Limits { clients_max: 32, ..Limits::default() };
+        let plan = ClusterSpec { servers: 3, seed_stripes: 0, limits, ..ClusterSpec::default() };
+        let cluster = Cluster::start(&world, plan);
+        let stranger = world.machine(None).host();
+        let flood = [(); 6].map(|()| {
+            let steady =
+                Settings::new(Lane::Pocket, cluster.network.directory(), stranger.random());
+            let settings = Settings { fast_record: Some(FastRecord::default()), ..steady };
+            Client::start(stranger.clone(), settings, None)
+        });
+        sleep(seconds(2.0)).await;
+        assert_eq!(flood.iter().filter(|it| it.carrier().fast_start().is_some()).count(), 4);
+        assert_eq!(tier(&visit(&cluster, Lane::Reader).await), Some(Tier::High));
+        sleep(seconds(1.0)).await;
+        assert_eq!(cluster.metric("fast_links"), 4.0);
+    });
+}
+
+#[test]
+fn a_fast_start_that_gives_way_goes_on_at_the_next_rate() {
+    World::run(6, async |world| {
+        let cluster = narrow(&world);
+        let mut visitors = Vec::new();
+        for _ in 0..3 {
+            visitors.push(visit(&cluster, Lane::Reader).await);
+            sleep(seconds(16.0)).await;
+        }
+        let tiers = Vec::from_iter(visitors.iter().map(tier));
+        assert_eq!(tiers, [Tier::Medium, Tier::Medium, Tier::High].map(Some));
     });
 }
