@@ -50,7 +50,7 @@ impl Carrier {
         let outage = self.shared.guards.lock().outage(now);
         let state = match circuits {
             1.. => State::Online,
-            0 if outage == Outage::Full => State::Busy,
+            0 if self.shared.guards.lock().is_shut_out(now) => State::Busy,
             0 if now - changed_at < NO_CIRCUIT_TIMEOUT && !self.stays_offline() => {
                 State::Connecting
             }

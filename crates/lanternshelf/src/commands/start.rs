@@ -23,8 +23,8 @@ use crate::{
 };
 
 const START_PATIENCE: Duration = Duration::from_secs(60);
-/// Long enough after a first refusal for every other guard to be asked.
-const BUSY_PATIENCE: Duration = Duration::from_secs(10);
+/// A client is busy only some seconds after a first refusal. With this, every guard has been asked.
+const BUSY_PATIENCE: Duration = Duration::from_secs(4);
 const DYING_FOR: Duration = Duration::from_secs(1);
 const OPTIONS: &str = "--lane sets the lane, and --socks5 a proxy";
 const POLL: Duration = Duration::from_millis(25);

@@ -81,6 +81,24 @@ fn an_uneven_fleet_refuses_nobody_up_to_four_fifths_and_keeps_them_with_a_tenth_
 }
 
 #[test]
+fn a_reader_who_meets_a_full_guard_is_not_told_busy_while_the_next_takes_it_in() {
+    World::run(5, async |world| {
+        let cluster = fleet(&world, 12, 1_000_000, 1.0);
+        let mut readers = Vec::new();
+        while readers.len() < usable(&cluster, Lane::Reader) * 7 / 10 {
+            readers.push(cluster.reader());
+            for _ in 0..10 {
+                sleep(SECOND / 50).await;
+                assert!(readers.iter().all(|it| it.carrier().status().state != State::Busy));
+            }
+        }
+        sleep(5 * SECOND).await;
+        assert!(cluster.metric("relay_refusals") > 0.0);
+        assert_eq!(with_circuits(&readers, 1), readers.len());
+    });
+}
+
+#[test]
 fn when_one_of_four_full_guards_fails_its_readers_get_in_ahead_of_newcomers() {
     World::run(2, async |world| {
         let cluster = fleet(&world, 12, 2_000_000, 1.0);

@@ -36,6 +36,8 @@ pub struct GuardSet {
     /// In the order of the guard list.
     entries: Vec<Entry>,
     refused_at: Option<Instant>,
+    /// The first refusal since a cell last came.
+    first_refused_at: Option<Instant>,
     /// Until then a fast link may be crowding our own line, so no guard is left for its silence.
     pub crowded_until: Option<Instant>,
     /// When a cell last came.
@@ -115,6 +117,7 @@ impl GuardSet {
             active_wanted: lane.links(),
             entries: Vec::new(),
             refused_at: None,
+            first_refused_at: None,
             crowded_until: None,
             served_at: None,
             round_trip: round_trip_max(lane),
@@ -315,6 +318,7 @@ impl GuardSet {
     /// Notes that a circuit is bringing cells.
     pub fn served(&mut self, now: Instant) {
         self.served_at = Some(now);
+        self.first_refused_at = None;
     }
 
     /// The list of guards, best first.
@@ -347,6 +351,14 @@ impl GuardSet {
     /// Notes that a server had no room for a link or a circuit.
     pub fn refused(&mut self, now: Instant) {
         self.refused_at = Some(now);
+        self.first_refused_at.get_or_insert(now);
+    }
+
+    /// Whether the other guards and paths have had their chance since a refusal, and none took us.
+    /// A few servers fill up by luck long before the network does.
+    pub fn is_shut_out(&self, now: Instant) -> bool {
+        self.refused_lately(now)
+            && self.first_refused_at.is_some_and(|at| now - at >= FIRST_CIRCUITS_TIME)
     }
 
     /// Whether one had none in the last half minute.
