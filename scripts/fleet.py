@@ -21,7 +21,7 @@ import time
 import urllib.request
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from testnet import PROGRAM, CommandError, in_parallel, run
@@ -83,6 +83,11 @@ class Machine:
     def servers(self) -> list[Server]:
         return [it for it in self.fleet if it.place == self.place]
 
+    def forerunners(self, every: int) -> list[Server]:
+        """Servers that `up --replace` has in the place of some of this machine's at first."""
+        late = [it for it in self.servers() if is_late(it, every)]
+        return [replace(it, number=it.number + len(self.fleet)) for it in late]
+
     def home(self, server: Server) -> Path:
         return self.folder / "servers" / str(server.number)
 
@@ -125,6 +130,10 @@ class Swap(http.server.ThreadingHTTPServer):
 class Files(http.server.SimpleHTTPRequestHandler):
     def log_message(self, format: str, *args: object) -> None:
         pass
+
+
+def is_late(server: Server, every: int) -> bool:
+    return every > 0 and server.number % every == 0
 
 
 def start(role: str, folder: Path) -> None:
@@ -185,10 +194,50 @@ def create(machine: Machine, args: argparse.Namespace, server: Server) -> str:
     return " ".join([card, "--operator", card, "--house", server.house, *terms])
 
 
-def admit(machine: Machine, place: int) -> None:
-    for terms in machine.take(place, f"cards{place}").read_text().splitlines():
-        for it in machine.stewards():
-            run("steward", "admit", "--dir", it, *terms.split())
+def admit(machine: Machine, kind: str) -> list[str]:
+    """Admits the servers of one kind from every machine, and returns their cards."""
+
+    def admit_from(place: int) -> list[str]:
+        lines = machine.take(place, f"{kind}{place}").read_text().splitlines()
+        for terms in lines:
+            for it in machine.stewards():
+                run("steward", "admit", "--dir", it, *terms.split())
+        return [terms.split()[0] for terms in lines]
+
+    places = {it.place for it in machine.fleet}
+    return [card for cards in in_parallel(admit_from, places) for card in cards]
+
+
+def enlist(machine: Machine) -> None:
+    """Saves the network file as old.toml, and then replaces the forerunners."""
+    admit(machine, "early")
+    former = admit(machine, "former")
+    # The stewards swap their lists meanwhile.
+    time.sleep(5)
+    old = machine.folder / "earlier.toml"
+    run("steward", "export", "--dir", machine.stewards()[0], "--output", old)
+    admit(machine, "late")
+    for it in machine.stewards() if former else ():
+        run("steward", "revoke", "--dir", it, *former)
+    machine.offer("old.toml", old.read_text())
+
+
+def volunteer(machine: Machine, args: argparse.Namespace) -> None:
+    """Starts this machine's servers. Once the forerunners are revoked, half are killed and half
+    frozen, so that some of their addresses refuse connections and others say nothing."""
+    machine.take(0, "first.toml")
+    kinds = {
+        "early": [it for it in machine.servers() if not is_late(it, args.replace)],
+        "former": machine.forerunners(args.replace),
+        "late": [it for it in machine.servers() if is_late(it, args.replace)],
+    }
+    for kind, servers in kinds.items():
+        cards = in_parallel(functools.partial(create, machine, args), servers)
+        machine.offer(f"{kind}{machine.place}", "\n".join(cards))
+    machine.take(0, "old.toml")
+    for it in kinds["former"]:
+        is_frozen = it.number // args.replace % 2 == 1
+        send(machine.home(it), signal.SIGSTOP if is_frozen else signal.SIGKILL)
 
 
 def open_network(machine: Machine, seeds: int) -> None:
@@ -220,21 +269,17 @@ def open_network(machine: Machine, seeds: int) -> None:
 
 
 def up(machine: Machine, args: argparse.Namespace) -> None:
-    """Ends with network.toml and publish.pass in every machine's folder."""
+    """Ends with network.toml, old.toml and publish.pass in every machine's folder."""
     for it in ("servers", "stewards"):
         (machine.folder / it).mkdir(parents=True)
     with machine.swapping():
         if machine.place == 0:
             found(machine, args.grace, args.capacity)
-            places = {it.place for it in machine.fleet}
-            in_parallel(functools.partial(admit, machine), places)
+            enlist(machine)
             open_network(machine, args.seeds)
         elif machine.servers():
-            machine.take(0, "first.toml")
-            make = functools.partial(create, machine, args)
-            cards = in_parallel(make, machine.servers())
-            machine.offer(f"cards{machine.place}", "\n".join(cards))
-        for name in ("network.toml", "publish.pass"):
+            volunteer(machine, args)
+        for name in ("old.toml", "network.toml", "publish.pass"):
             machine.take(0, name)
         if machine.place == 0:
             time.sleep(10)
@@ -273,7 +318,8 @@ def raid(machine: Machine, args: argparse.Namespace) -> None:
 
 
 def down(machine: Machine, _: argparse.Namespace) -> None:
-    for it in [*map(machine.home, machine.servers()), *machine.stewards()]:
+    servers = [*machine.servers(), *machine.forerunners(1)]
+    for it in [*map(machine.home, servers), *machine.stewards()]:
         send(it, signal.SIGKILL)
 
 
@@ -299,6 +345,13 @@ def main() -> None:
     options[up].add_argument("--grace", default="5m")
     options[up].add_argument("--seeds", type=int, default=16)
     options[up].add_argument("--threads", type=int, help="in each of a server's pools")
+    options[up].add_argument(
+        "--replace",
+        type=int,
+        default=0,
+        metavar="N",
+        help="every Nth server takes another's place after old.toml is saved",
+    )
     options[raid].add_argument("at", type=int, nargs="+", help="Unix times")
     options[raid].add_argument("--seconds", type=float, required=True)
     args = parser.parse_args()

@@ -31,6 +31,7 @@ METER_SECONDS = 10
 LEAD_SECONDS = 10
 # File bytes a second. Stories that are fetched ahead get half.
 RATES = {"pocket": 4 << 10, "reader": 32 << 10, "desk": 512 << 10}
+VISITORS = ("visit", "rush", "whole", "old-rush", "old-whole")
 
 Json = dict[str, Any]
 
@@ -52,8 +53,8 @@ def agree(machine: Machine, args: argparse.Namespace) -> Schedule:
     name = f"{args.name}.catalog"
     if machine.place == 0:
         draft = machine.folder / "catalog"
-        options = ["--headline-size", args.headline, "--output", draft]
-        run("bench", "catalog", *entrance(machine), *options)
+        options = ["--files", args.files, "--headline-size", args.headline]
+        run("bench", "catalog", *entrance(machine), *options, "--output", draft)
         machine.offer(name, draft.read_text())
         join = int(time.time()) + LEAD_SECONDS
         rush = join + args.join + args.calm
@@ -94,7 +95,8 @@ def commands(
         return [
             [*readers, "--fetch", times.calm, times.rush_end, *rush]
         ] * args.processes
-    visitors = ["visitors", *network, "--end", times.end]
+    old = ["--old-network", machine.folder / "old.toml"]
+    visitors = ["visitors", *network, *old, "--end", times.end]
     machines = len(machine.hosts) - 1 - machine.fleet[-1].place
     for start, end, rate, *rest in waves(args, times):
         share = rate / machines / args.processes
@@ -198,7 +200,7 @@ def wait_of(line: Json) -> tuple[int, int, int]:
     """The second in which it began, its whole seconds, and its added wait in hundredths.
     A visitor's rate changes, so all of its wait counts."""
     rate = RATES[line["lane"]] / (2 if line["activity"] == "story" else 1)
-    rate = math.inf if line["activity"] in ("visit", "rush") else rate
+    rate = math.inf if line["activity"] in VISITORS else rate
     plain = line["end"] - line["start"]
     return int(line["start"]), int(plain), round((plain - line["size"] / rate) * 100)
 
@@ -212,6 +214,7 @@ def main() -> None:
     parser.add_argument("--clients", default="pocket=900,reader=100", help="in each")
     parser.add_argument("--follows", type=int, default=10)
     parser.add_argument("--reporters", type=int, default=20)
+    parser.add_argument("--files", type=int, default=100)
     parser.add_argument("--headline", default="1MB")
     parser.add_argument(
         "--wave",

@@ -16,6 +16,8 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
+from scale import VISITORS
+
 COPIES, COLUMNS, DATA_COLUMNS = 3, 24, 16
 # A wait counts for the raid if it overlaps this long after it.
 RAID_SECONDS = 30
@@ -92,7 +94,7 @@ def show_waves(machines: list[Json]) -> None:
     spans += [("raid", times["raid"] - 2, times["raid"] + RAID_SECONDS)]
     print(f"{'wait, s':32}    count  failed     p50     p90     p99   worst")
     for name, start, end in spans:
-        for kind in ("fetch reader", "arrival reader", "visit reader", "rush reader"):
+        for kind in (f"{it} reader" for it in ("fetch", "arrival", *VISITORS)):
             rows = [it for each in machines for it in each["waits"].get(kind, [])]
             waits = sorted(wait / 100 for at, _, wait in rows if start <= at < end)
             rows = [it for each in machines for it in each["failures"].get(kind, [])]

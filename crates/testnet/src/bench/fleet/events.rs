@@ -8,7 +8,7 @@ use shelf_net::lane::Lane;
 
 /// What a client waited for.
 #[derive(Clone, Copy, Serialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 pub enum Activity {
     /// From its start until its lane runs.
     Join,
@@ -24,6 +24,11 @@ pub enum Activity {
     Visit,
     /// The megabyte that all of a wave of visitors ask for at once.
     Rush,
+    /// The same megabyte, counted from the visitor's start.
+    Whole,
+    /// These repeat the last two for visitors who came with an old network file.
+    OldRush,
+    OldWhole,
     Publish,
     Post,
 }

@@ -29,8 +29,8 @@ const LANE: Lane = Lane::Reader;
 const FOLLOWS: usize = 10;
 /// An ordinary visitor asks at a random moment up to this many seconds after its start.
 const ASKS_WITHIN: f64 = 170.0;
-/// These have a copy of the network file to themselves, and must bring it up to date. The rest
-/// share one, as the steady readers do.
+/// These have a copy of the old network file to themselves, and must bring it up to date. The rest
+/// share one roster, as the steady readers do.
 const OLD_FILE_SHARE: f64 = 0.1;
 
 /// The flags of `bench visitors`.
@@ -38,6 +38,9 @@ const OLD_FILE_SHARE: f64 = 0.1;
 pub struct Args {
     #[arg(long, value_name = "FILE")]
     network: PathBuf,
+    /// An earlier copy of it, which a tenth of the visitors come with
+    #[arg(long, value_name = "FILE")]
+    old_network: Option<PathBuf>,
     /// From `bench catalog`
     #[arg(long, value_name = "FILE")]
     catalog: PathBuf,
@@ -61,7 +64,7 @@ struct Wave {
 
 struct Town {
     host: Host,
-    file: NetworkFile,
+    old_file: NetworkFile,
     directory: Directory,
     catalog: Catalog,
     addresses: Vec<Address>,
@@ -76,7 +79,7 @@ pub async fn run(machine: Machine, args: Args) -> Result<()> {
         directory: file.directory(),
         addresses: catalog.feeds()?.iter().map(|secret| secret.address()).collect(),
         end: args.end,
-        file,
+        old_file: files::read_network(args.old_network.as_ref().unwrap_or(&args.network))?,
         catalog,
     });
     let (mut visitors, mut rng) = (JoinSet::new(), StdRng::from_seed(shelf_runtime::random()));
@@ -98,7 +101,8 @@ impl Town {
         sleep_until(start).await;
         let mut rng = StdRng::from_seed(shelf_runtime::random());
         let has_old_file = rng.random_bool(OLD_FILE_SHARE);
-        let directory = if has_old_file { self.file.directory() } else { self.directory.clone() };
+        let directory =
+            if has_old_file { self.old_file.directory() } else { self.directory.clone() };
         let steady = carrier::Settings::new(LANE, directory, shelf_runtime::random());
         let settings = carrier::Settings { fast_record: Some(FastRecord::default()), ..steady };
         let client = Client::start(self.host.clone(), settings, None);
@@ -121,8 +125,17 @@ impl Town {
         };
         let asked = now();
         let failure = document.fetch(&client).await?.err().map(|error| error.to_string());
-        let activity = if wave.headline.is_some() { Activity::Rush } else { Activity::Visit };
-        record(activity, LANE, document.size(), asked, failure);
+        let note = |activity, from| record(activity, LANE, document.size(), from, failure.clone());
+        if wave.headline.is_none() {
+            note(Activity::Visit, asked);
+        } else {
+            note(Activity::Rush, asked);
+            note(Activity::Whole, start);
+            if has_old_file {
+                note(Activity::OldRush, asked);
+                note(Activity::OldWhole, start);
+            }
+        }
         sleep_until(self.end.min(start + wave.stay)).await;
         Ok(())
     }
