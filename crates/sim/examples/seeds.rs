@@ -4,7 +4,7 @@ use std::{
     env, fs,
     path::{Path, PathBuf},
     process::{Command, ExitCode},
-    sync::atomic::{AtomicU64, Ordering},
+    sync::atomic::{AtomicUsize, Ordering},
     thread,
 };
 
@@ -23,6 +23,12 @@ enum Arguments {
         /// How many run at once.
         #[arg(long, default_value_t = 2)]
         jobs: usize,
+        /// Skip the seeds with fewer servers. Only a large fleet has many faults at once.
+        #[arg(long, default_value_t = 0)]
+        servers_min: usize,
+        /// Skip the seeds that tell another story, such as `Churn`.
+        #[arg(long)]
+        story: Vec<String>,
     },
     /// Runs one seed, and prints all that happened.
     Replay {
@@ -46,7 +52,14 @@ enum Arguments {
 
 fn main() -> Result<ExitCode> {
     let passed = match Arguments::parse() {
-        Arguments::Run { count, first, jobs } => run(first, count, jobs)?,
+        Arguments::Run { count, first, jobs, servers_min, story } => {
+            let is_wanted = |seed: &u64| {
+                let scenario = Scenario::from_seed(*seed);
+                let is_told = story.is_empty() || story.contains(&format!("{:?}", scenario.story));
+                is_told && scenario.plan.servers >= servers_min
+            };
+            run(&Vec::from_iter((first..first + count).filter(is_wanted)), jobs)?
+        }
         Arguments::Replay { seed, brief } => replay(seed, brief),
         Arguments::Hotspot { files, servers, readers } => {
             let outcome = Hotspot { files, servers, readers }.run();
@@ -59,12 +72,11 @@ fn main() -> Result<ExitCode> {
 }
 
 /// Each seed has a process of its own, so that a panic ends only that seed.
-fn run(first: u64, count: u64, jobs: usize) -> Result<bool> {
-    let (program, next) = (env::current_exe()?, AtomicU64::new(first));
+fn run(seeds: &[u64], jobs: usize) -> Result<bool> {
+    let (program, next) = (env::current_exe()?, AtomicUsize::new(0));
     let work = || -> Result<usize> {
         let mut failed = 0;
-        let seeds = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
-        for seed in seeds.take_while(|seed| seed - first < count) {
+        while let Some(seed) = seeds.get(next.fetch_add(1, Ordering::Relaxed)) {
             let replay = ["replay", "--brief", &seed.to_string()];
             let output = Command::new(&program).args(replay).output().context("starting a seed")?;
             failed += usize::from(!output.status.success());
@@ -80,7 +92,7 @@ fn run(first: u64, count: u64, jobs: usize) -> Result<bool> {
         let results = workers.into_iter().map(|it| it.join().expect("workers do not panic"));
         results.sum::<Result<usize>>()
     })?;
-    eprintln!("{failed} of {count} seeds failed");
+    eprintln!("{failed} of {} seeds failed", seeds.len());
     Ok(failed == 0)
 }
 

@@ -35,6 +35,8 @@ pub struct Circuit {
     /// The middle's, then the courier's.
     layers: Vec<Layer>,
     handshake: Option<Handshake>,
+    /// Whether all of that handshake is known to have left the client.
+    is_sent: bool,
     running: Option<Running>,
     /// Time without an answer or a cell, counted while the link itself works.
     silence: Duration,
@@ -74,6 +76,7 @@ impl Circuit {
             lane,
             layers: Vec::new(),
             handshake: Some(handshake),
+            is_sent: false,
             running: None,
             silence: Duration::ZERO,
             stalled: false,
@@ -84,6 +87,11 @@ impl Circuit {
     pub fn is_being_built(&self, link: &Schedule) -> bool {
         let slow_after = timing::handshake_slow_after(link);
         self.handshake.is_some() && !self.stalled && self.silence < slow_after
+    }
+
+    /// Whether a hop is silent now: a relay says so, or a handshake is overdue on an empty link.
+    pub fn is_stuck(&self) -> bool {
+        self.stalled || self.handshake.is_some() && self.silence > round_trip_max(self.lane)
     }
 
     pub fn is_spare(&self) -> bool {
@@ -114,6 +122,11 @@ impl Circuit {
 
     pub fn has_served(&self) -> bool {
         self.running.as_ref().is_some_and(|running| running.has_served)
+    }
+
+    /// Whether it runs and brings cells.
+    pub fn is_serving(&self) -> bool {
+        self.is_running() && self.has_served()
     }
 
     /// The shortest round trip that it has had while running.
@@ -162,7 +175,8 @@ impl Circuit {
     /// Counts `time` of the guard's batches. Returns the silence that a cell in them ended, if any.
     pub fn age(&mut self, time: Duration, uplink_free: bool) -> Duration {
         let Some(running) = &mut self.running else {
-            self.silence += time * u32::from(self.handshake.is_some() && uplink_free);
+            self.is_sent |= uplink_free;
+            self.silence += time * u32::from(self.handshake.is_some() && self.is_sent);
             return Duration::ZERO;
         };
         let cells = std::mem::take(&mut running.new_cells);
@@ -256,7 +270,7 @@ impl Circuit {
                 let handshake = self.handshake.take().ok_or(Altered)?;
                 let layer = handshake.finish(unwrap(&mut self.layers, frame.body)?)?;
                 self.layers.push(layer);
-                self.silence = Duration::ZERO;
+                (self.silence, self.is_sent) = (Duration::ZERO, false);
                 if self.layers.len() == 1 {
                     let next =
                         self.handshake.insert(Handshake::start(self.path.courier, self.lane));

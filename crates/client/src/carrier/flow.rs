@@ -42,7 +42,7 @@ pub enum Route {
     /// Whichever has room.
     #[default]
     Any,
-    /// Any other courier, if there is one.
+    /// Any other courier, if there is one. Failing that, the earliest of these.
     Avoid(Vec<ServerId>),
     /// Only this courier.
     Via(ServerId),

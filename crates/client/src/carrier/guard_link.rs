@@ -25,6 +25,7 @@ use super::{
     liveness::Liveness,
     paths::{self, Guard, PATHS_PER_GUARD, Path},
     pipe,
+    shortage::Shortage,
     timing::{self, DEAD_AFTER, DISTRUST_FOR, FIRST_TICK, FULL_FOR, REBUILD_WITH_ENOUGH},
 };
 
@@ -42,6 +43,8 @@ const VERSION_STEP: u64 = 64;
 pub struct GuardLink {
     shared: Arc<Shared>,
     guard: Guard,
+    /// How long the guard took to let the link in.
+    round_trip: Duration,
     outbox: Outbox,
     schedule: Schedule,
     /// Since when the link waits for its guard to begin this mode's opening.
@@ -49,6 +52,7 @@ pub struct GuardLink {
     /// Whether the next tick is to be brought forward for that opening.
     should_hurry: bool,
     liveness: Liveness,
+    shortage: Shortage,
     circuits: BTreeMap<CircuitId, Circuit>,
     last_id: CircuitId,
     slots: Vec<Slot>,
@@ -66,6 +70,8 @@ struct Slot {
     path: Path,
     retry_at: Instant,
     failures: u32,
+    /// Its latest failure, unless a circuit on it has brought cells since.
+    failed_at: Option<Instant>,
     /// Until then the path is built or run only when no other is free.
     distrusted_until: Instant,
     /// A hop had no room. Until then the path is run only in place of one that has failed.
@@ -73,16 +79,18 @@ struct Slot {
 }
 
 impl GuardLink {
-    pub fn new(shared: Arc<Shared>, guard: Guard) -> Self {
+    pub fn new(shared: Arc<Shared>, guard: Guard, round_trip: Duration) -> Self {
         let (lane, now) = (shared.lane, Instant::now());
         let mut link = Self {
             shared,
             guard,
+            round_trip,
             outbox: Outbox::default(),
             schedule: Schedule::new(lane, Mode::Warm, now),
             awaits_opening: Some(now),
             should_hurry: false,
             liveness: Liveness::new(lane, now),
+            shortage: Shortage::new(lane),
             circuits: BTreeMap::new(),
             last_id: NO_CIRCUIT,
             slots: Vec::new(),
@@ -108,6 +116,7 @@ impl GuardLink {
         self.schedule.end_opening();
         self.awaits_opening = Some(now);
         self.liveness.set_mode(mode, now);
+        self.shortage = Shortage::new(self.shared.lane);
         self.close_where(now, false, |it| it.is_sending() || it.is_draining());
         self.circuits.values_mut().for_each(Circuit::restart_clock);
         let body = match mode {
@@ -189,9 +198,14 @@ impl GuardLink {
             return;
         };
         if circuit.has_served() {
-            slot.failures = 0;
+            (slot.failures, slot.failed_at) = (0, None);
         }
-        slot.failures += u32::from(blame && !circuit.is_draining());
+        if blame && !circuit.is_draining() {
+            slot.failures += 1;
+            // The path works. Another guard's relays would have no more room to run it.
+            let lacked_room = circuit.is_sending() && slot.full_until > now;
+            slot.failed_at = (!lacked_room).then_some(now);
+        }
         slot.retry_at = now + timing::rebuild_after(slot.failures);
         self.remember_distrust(circuit.liar(), now);
     }
@@ -328,8 +342,14 @@ impl GuardLink {
         let roster = directory.current();
         let old = std::mem::take(&mut self.slots);
         for path in paths::paths(secret, &roster, &self.guard, draw.1) {
-            let fresh =
-                Slot { path, retry_at: now, failures: 0, distrusted_until: now, full_until: now };
+            let fresh = Slot {
+                path,
+                retry_at: now,
+                failures: 0,
+                failed_at: None,
+                distrusted_until: now,
+                full_until: now,
+            };
             self.slots.push(old.iter().find(|slot| slot.path == path).copied().unwrap_or(fresh));
         }
         let revoked =
@@ -339,16 +359,17 @@ impl GuardLink {
 
     /// Starts a circuit on a path that lacks one, if it is time to.
     fn build_one(&mut self, now: Instant) -> Option<()> {
-        let building = self.count(|circuit| circuit.is_being_built(&self.schedule));
+        let is_short = self.is_active() && self.shortage.is_short();
+        let building =
+            self.count(|it| it.is_being_built(&self.schedule) && !(is_short && it.is_stuck()));
         let is_busy = self.outbox.bulk_bytes() > 0 || building >= BUILDING_MAX;
         if is_busy && !self.schedule.is_opening() {
             return None;
         }
         let has_enough = self.count(Circuit::is_usable) + building >= CIRCUITS_ENOUGH;
-        let rest_max = self.shared.guards.lock().rest_max(&self.guard, now);
-        let retry_at = |slot: &Slot| match rest_max.filter(|_| slot.full_until <= now) {
-            Some(max) => slot.retry_at - timing::rebuild_after(slot.failures).saturating_sub(max),
-            None => slot.retry_at,
+        let retry_at = |slot: &Slot| {
+            let sooner = self.shortage.retry_at(slot.failed_at).filter(|_| slot.full_until <= now);
+            sooner.map_or(slot.retry_at, |at| at.min(slot.retry_at))
         };
         let is_due = |slot: &&Slot| {
             retry_at(slot) + REBUILD_WITH_ENOUGH * u32::from(has_enough && slot.failures > 0) <= now
@@ -365,6 +386,28 @@ impl GuardLink {
             self.circuits
                 .insert(id, Circuit::create(path, self.shared.lane, id, &[], &mut self.outbox));
         })
+    }
+
+    fn judge_paths(&mut self, now: Instant) {
+        let serving = self.count(Circuit::is_serving);
+        let failures = self.slots.iter().filter_map(|slot| {
+            match self.circuits.values().find(|circuit| circuit.path == slot.path) {
+                Some(circuit) if circuit.is_serving() => None,
+                Some(circuit) if circuit.is_stuck() => Some(Some(now)),
+                _ => Some(slot.failed_at),
+            }
+        });
+        self.shortage.observe(serving, failures, now);
+    }
+
+    /// What [`LinkHealth`] counts for `role`, which the link may not have taken up yet.
+    fn circuits_as(&self, role: LinkRole) -> usize {
+        match role {
+            LinkRole::Active => self.shortage.circuits(),
+            // It may have been left because its spares fail when they run.
+            _ if self.is_active() => 0,
+            _ => self.count(Circuit::is_spare).min(CIRCUITS_PER_LINK),
+        }
     }
 
     /// A bad update ends the link, and the next link tells the guard afresh what we have.
@@ -501,12 +544,15 @@ impl Endpoint for GuardLink {
     /// one is known to work by the end of it.
     fn check_deadlines(&mut self, now: Instant) -> Option<Instant> {
         self.judge_circuits(now);
-        let circuits = self.count(Circuit::is_usable).min(CIRCUITS_PER_LINK);
+        if self.is_active() {
+            self.judge_paths(now);
+        }
         let mut guards = self.shared.guards.lock();
-        let (due_at, patience) =
-            (self.liveness.due_at(), guards.link_patience.limit(guards.round_trip));
+        let round_trip = timing::round_trip_through(self.shared.lane, self.round_trip);
+        let (due_at, patience) = (self.liveness.due_at(), guards.link_patience.limit(round_trip));
         let (overdue_at, silent_at) = (due_at + patience / 2, due_at + patience);
         let leave_at = if now >= overdue_at { guards.overdue(&self.guard, now) } else { None };
+        let circuits = self.circuits_as(guards.role(&self.guard));
         guards.report(&self.guard, LinkHealth { silent: now >= silent_at, circuits }, now);
         [overdue_at, silent_at].into_iter().chain(leave_at).filter(|at| *at > now).min()
     }

@@ -75,11 +75,13 @@ async fn dial_and_run(
 ) -> Result<std::convert::Infallible, LinkError> {
     let dial = async {
         let mut stream = shared.host.dial(&guard.contact, Purpose::ClientLink).await?;
-        entry::enter(&shared.host, &mut *stream, shared.lane).await.map(|()| stream)
+        let asked_at = Instant::now();
+        entry::enter(&shared.host, &mut *stream, shared.lane).await?;
+        Ok::<_, LinkError>((stream, asked_at.elapsed()))
     };
-    let mut stream = timeout(DIAL_TIMEOUT, dial).await.map_err(io::Error::from)??;
+    let (mut stream, round_trip) = timeout(DIAL_TIMEOUT, dial).await.map_err(io::Error::from)??;
     let waker = Arc::new(AtomicWaker::new());
     shared.guards.lock().linked(&guard, waker.clone(), Instant::now());
     stream.hold_batches(0);
-    Err(link::run(stream, &mut GuardLink::new(shared.clone(), guard), &waker).await)
+    Err(link::run(stream, &mut GuardLink::new(shared.clone(), guard, round_trip), &waker).await)
 }

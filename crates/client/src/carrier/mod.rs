@@ -15,6 +15,7 @@ mod liveness;
 pub mod paths;
 mod patience;
 mod pipe;
+mod shortage;
 mod status;
 pub(crate) mod timing;
 mod wakefulness;

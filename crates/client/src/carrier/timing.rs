@@ -67,6 +67,12 @@ fn build_time(lane: Lane) -> Duration {
 /// How late a lost packet can be on a long link.
 pub const LOSS_DELAY_MAX: Duration = tenths(LINK_ROUND_TRIP, 24);
 
+/// Stands for a circuit's round trip when a guard is judged, since the circuits that run can
+/// depend on distrust, and so on demand (R7). `link` is the round trip to that guard.
+pub fn round_trip_through(lane: Lane, link: Duration) -> Duration {
+    3 * link + lane.tick().max(LINK_ROUND_TRIP)
+}
+
 /// The limits of the time for which a batch or a cell may be late.
 pub fn patience(lane: Lane) -> Range<Duration> {
     // A needless change would lose the uploads that are under way.
@@ -107,19 +113,14 @@ pub const REDIAL_AFTER: Duration = tenths(LINE_PAUSE, 5);
 pub const REVIEW_INTERVAL: [Duration; 2] = [Duration::from_millis(250), REDIAL_AFTER];
 /// A new link gets this long to build its first circuits, before a quicker one may take its place.
 pub const FIRST_CIRCUITS_TIME: Duration = tenths(MEMORY, 2);
-/// An active link with so many circuits for this long gives way to a warm one with more.
-/// It gets the time to build one, however thin its uplink (R7).
-pub fn starved_after(lane: Lane) -> [Duration; CIRCUITS_PER_LINK] {
-    [lane.longer_of(DIAL_HEAD_START, 15), lane.longer_of(tenths(LINE_PAUSE, 50), 64)]
+/// When an active link has so many circuits and all its other paths have failed, they get this long
+/// to come back (R7). A relay's word of a failure can be a few seconds old.
+pub fn shortage_grace(lane: Lane) -> [Duration; CIRCUITS_PER_LINK] {
+    [LINE_PAUSE, lane.longer_of(LINE_PAUSE * 5, 24)]
 }
-/// Within that time each of its failed paths may be tried this often.
-pub const TRIES_WHILE_STARVING: u32 = 5;
-/// A link with no circuit for this long no longer counts as one of those to keep, and a client
-/// with none calls itself offline.
+/// While the client lacks a working link, one with no circuit for this long no longer counts as one
+/// of those to keep. And a client with none calls itself offline.
 pub const NO_CIRCUIT_TIMEOUT: Duration = DIAL_TIMEOUT;
-/// While the active links are sound, a warm one gets time to try all its paths.
-/// Otherwise one middle's crash could open a link (R7).
-pub const WARM_NO_CIRCUIT_TIMEOUT: Duration = tenths(MEMORY, 20);
 /// A better guard gets its place back once it has answered for this long. The faults of middles
 /// and couriers do not start the count again (R7).
 pub const RETURN_AFTER: Duration = tenths(MEMORY, 20);
@@ -256,8 +257,8 @@ mod tests {
             ascending!(lane => 2 * (upload_time(lane) + STORE_TIME), long.start);
             // A link is not judged before it has had its chance.
             ascending!(lane => opening_time(lane), FIRST_CIRCUITS_TIME, NO_CIRCUIT_TIMEOUT);
-            let [with_none, with_one] = starved_after(lane);
-            ascending!(lane => with_none, with_one, WARM_NO_CIRCUIT_TIMEOUT);
+            let [with_none, with_one] = shortage_grace(lane);
+            ascending!(lane => trip, with_none, with_one, RETURN_AFTER);
             for mode in [Mode::Warm, Mode::Active] {
                 let mut link = Schedule::new(lane, mode, Instant::now());
                 for _ in ["opening", "steady"] {

@@ -79,6 +79,8 @@ pub(super) struct Tries<'a> {
     instant_refusals: &'static [Refusal],
     /// The couriers of the latest failure.
     avoid: Vec<ServerId>,
+    /// Every courier that has failed, the latest last.
+    failed_by: Vec<ServerId>,
 }
 
 impl Session {
@@ -171,6 +173,7 @@ impl Session {
             final_refusals: &[],
             instant_refusals: &[],
             avoid: Vec::new(),
+            failed_by: Vec::new(),
         }
     }
 
@@ -240,9 +243,9 @@ impl Tries<'_> {
         &self.avoid
     }
 
-    /// Away from whoever failed last.
+    /// Away from all who have failed, or two that refuse could keep a third from being asked.
     pub(super) fn route(&self) -> Route {
-        if self.avoid.is_empty() { Route::Any } else { Route::Avoid(self.avoid.clone()) }
+        if self.avoid.is_empty() { Route::Any } else { Route::Avoid(self.failed_by.clone()) }
     }
 
     /// Waits before the next try, or returns `trouble` when it is time to give up.
@@ -253,6 +256,8 @@ impl Tries<'_> {
     ) -> Result<(), Trouble> {
         self.failures += 1;
         let is_another = couriers != self.avoid;
+        self.failed_by.retain(|earlier| !couriers.contains(earlier));
+        self.failed_by.extend(&couriers);
         self.avoid = couriers;
         let since = self.started.max(*self.session.last_success.lock());
         let hopeless =

@@ -8,7 +8,7 @@ use shelf_net::{
     lane::{Direction, Lane},
 };
 
-use super::steady::Break;
+use super::steady::{Break, Excuse};
 use crate::{Packet, world::MachineId};
 
 /// A client counts its fast start from before it dials, and a guard from when it grants.
@@ -50,19 +50,19 @@ impl Watch {
             (None, Some(tier)) => Some(self.open(packet, lane, tier)),
             (None, None) => return false,
         };
-        breaks
-            .extend(fault.map(|(excusable, what)| described(client, packet.at, excusable, &what)));
+        breaks.extend(fault.map(|(needs, what)| described(client, packet.at, needs, &what)));
         true
     }
 
-    fn open(&mut self, packet: &Packet, lane: Lane, tier: Tier) -> (bool, String) {
+    fn open(&mut self, packet: &Packet, lane: Lane, tier: Tier) -> (Option<Excuse>, String) {
         let (client, asked_at) = (packet.from, packet.at);
         let earlier = self.links.values().rfind(|link| link.client == client);
         let began_at = earlier.map(|link| link.began_at).filter(|at| asked_at < *at + LENGTH);
         let (began_at, has_answer, batches) = (began_at.unwrap_or(asked_at), false, [None; 2]);
         let link = Link { client, tier, asked_at, began_at, has_answer, batches };
         self.links.insert(packet.connection, link);
-        (Tier::first(lane).and_below().any(|it| it == tier), format!("opened as {tier:?}"))
+        let is_allowed = Tier::first(lane).and_below().any(|it| it == tier);
+        (is_allowed.then_some(Excuse::GuardChange), format!("opened as {tier:?}"))
     }
 
     /// The links that ended before their fast start, while their client ran on.
@@ -70,8 +70,9 @@ impl Watch {
         let early = self.links.values().filter_map(|link| {
             let at = link.batches[0].map_or(link.asked_at, |(_, last)| last);
             let due = (link.began_at + LENGTH).min(self.alive_at[&link.client]);
-            (at + DIAL_TIME < due)
-                .then(|| described(link.client, at + link.tick(), true, "ended early"))
+            (at + DIAL_TIME < due).then(|| {
+                described(link.client, at + link.tick(), Some(Excuse::GuardChange), "ended early")
+            })
         });
         early.collect()
     }
@@ -82,14 +83,15 @@ impl Link {
         self.tier.key_lane().tick()
     }
 
-    /// What is wrong with a write, and whether a guard's fault could explain it.
-    fn see(&mut self, packet: &Packet) -> Option<(bool, String)> {
+    /// What is wrong with a write, and the least that could explain it.
+    fn see(&mut self, packet: &Packet) -> Option<(Option<Excuse>, String)> {
         let (at, size) = (packet.at + packet.delay, packet.bytes.len());
         let direction = if packet.from_dialler { Direction::Up } else { Direction::Down };
         if direction == Direction::Down && !std::mem::replace(&mut self.has_answer, true) {
             let granted = packet.bytes.first().copied().and_then(Tier::from_byte);
             let asked = std::mem::replace(&mut self.tier, granted.unwrap_or(Tier::Low));
-            return (granted != Some(asked)).then(|| (true, format!("was granted {granted:?}")));
+            return (granted != Some(asked))
+                .then(|| (Some(Excuse::GuardChange), format!("was granted {granted:?}")));
         }
         let batches = &mut self.batches[usize::from(direction == Direction::Down)];
         let (first, last) = (batches.map_or(at, |it| it.0), batches.map(|it| it.1));
@@ -99,21 +101,22 @@ impl Link {
         let is_steady = size == self.tier.beat(direction).bytes;
         // The link begins up to a tick before its first batch.
         let may_be_steady = direction == Direction::Down || age + tick >= OPENING;
-        let (excusable, what) = match last {
-            _ if is_opening && age >= OPENING => (false, "kept its opening beat".to_owned()),
+        let fault = Some(Excuse::Fault);
+        let (needs, what) = match last {
+            _ if is_opening && age >= OPENING => (None, "kept its opening beat".to_owned()),
             _ if !(is_opening || is_steady && may_be_steady) => {
-                (true, format!("wrote {size} bytes"))
+                (fault, format!("wrote {size} bytes"))
             }
-            _ if age > LENGTH + DIAL_TIME => (true, "outlasted a fast start".to_owned()),
+            _ if age > LENGTH + DIAL_TIME => (fault, "outlasted a fast start".to_owned()),
             Some(last) if at != last + tick => {
-                (true, format!("waited {:?}", at.saturating_sub(last)))
+                (fault, format!("waited {:?}", at.saturating_sub(last)))
             }
             _ => return None,
         };
-        Some((excusable, format!("{direction:?}, {what}")))
+        Some((needs, format!("{direction:?}, {what}")))
     }
 }
 
-fn described(client: MachineId, at: Duration, excusable: bool, what: &str) -> Break {
-    Break { client, at, excusable, what: format!("a fast link of machine {}, {what}", client.0) }
+fn described(client: MachineId, at: Duration, needs: Option<Excuse>, what: &str) -> Break {
+    Break { client, at, needs, what: format!("a fast link of machine {}, {what}", client.0) }
 }

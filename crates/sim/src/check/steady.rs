@@ -23,7 +23,16 @@ pub struct Watch {
     fast: fast::Watch,
     breaks: Vec<Break>,
     /// When the links of one client, or of all, may change.
-    excuses: Vec<(Option<MachineId>, Range<Duration>)>,
+    excuses: Vec<(Option<MachineId>, Excuse, Range<Duration>)>,
+}
+
+/// What can explain a break. Each also explains all that the earlier ones do.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Excuse {
+    /// The client has to leave a sound guard, so links open, end and change mode.
+    GuardChange,
+    /// A guard, the line or the client itself falters, so ticks may be missed too.
+    Fault,
 }
 
 #[derive(Clone, Copy)]
@@ -37,8 +46,8 @@ struct Write {
 pub(super) struct Break {
     pub client: MachineId,
     pub at: Duration,
-    /// Whether a guard's fault could explain it.
-    pub excusable: bool,
+    /// The least that could explain it, if anything could.
+    pub needs: Option<Excuse>,
     pub what: String,
 }
 
@@ -47,8 +56,8 @@ impl Watch {
         self.lanes.insert(client, lane);
     }
 
-    pub fn excuse(&mut self, client: Option<MachineId>, time: Range<Duration>) {
-        self.excuses.push((client, time));
+    pub fn excuse(&mut self, client: Option<MachineId>, excuse: Excuse, time: Range<Duration>) {
+        self.excuses.push((client, excuse, time));
     }
 
     pub fn see(&mut self, packet: &Packet) {
@@ -79,25 +88,32 @@ impl Watch {
         let is_overlong = |(opening, steady): &(Beat, Beat)| {
             opening != steady && opening.bytes == size && at - since > opening_time(lane)
         };
-        let (excusable, what) = match (last, beat) {
-            _ if packet.purpose != Some(Purpose::ClientLink) => (false, "made a call".to_owned()),
-            (None, _) => (true, "opened".to_owned()),
+        let [change, fault] = [Excuse::GuardChange, Excuse::Fault].map(Some);
+        let (needs, what) = match (last, beat) {
+            _ if packet.purpose != Some(Purpose::ClientLink) => (None, "made a call".to_owned()),
+            (None, _) => (change, "opened".to_owned()),
             (Some(last), _) if last.size != size && ends_opening(last) => return,
-            (Some(last), _) if last.size != size => (true, format!("went to {size} bytes")),
-            (_, None) => (false, format!("wrote {size} bytes twice")),
-            _ if beats.iter().any(is_overlong) => (true, "kept its opening beat".to_owned()),
+            (Some(last), _) if last.size != size => (change, format!("went to {size} bytes")),
+            (_, None) => (None, format!("wrote {size} bytes twice")),
+            _ if beats.iter().any(is_overlong) => (fault, "kept its opening beat".to_owned()),
             (Some(last), Some(beat)) if at == last.at + beat.tick => return,
-            (Some(last), _) => (true, format!("waited {:?}", at.saturating_sub(last.at))),
+            (Some(last), _) => {
+                // A link sets its tick anew as it takes up a mode.
+                let needs = if at - since <= opening_time(lane) { change } else { fault };
+                (needs, format!("waited {:?}", at.saturating_sub(last.at)))
+            }
         };
         let what = format!("a {lane} link of machine {}, {direction:?}, {what}", client.0);
-        self.breaks.push(Break { client, at: packet.at, excusable, what });
+        self.breaks.push(Break { client, at: packet.at, needs, what });
     }
 
     pub fn check(&self) -> Verdict {
         let is_excused = |it: &Break| {
             let mut own =
-                self.excuses.iter().filter(|(who, _)| who.is_none_or(|id| id == it.client));
-            it.excusable && own.any(|(_, time)| time.contains(&it.at))
+                self.excuses.iter().filter(|(who, ..)| who.is_none_or(|id| id == it.client));
+            it.needs.is_some_and(|needs| {
+                own.any(|(_, excuse, time)| *excuse >= needs && time.contains(&it.at))
+            })
         };
         let early_ends = self.fast.early_ends();
         match self.breaks.iter().chain(&early_ends).find(|it| !is_excused(it)) {

@@ -25,7 +25,9 @@ use super::{
 use crate::{
     Cluster, Conditions,
     check::{
-        Promise, Verdict, Violation, exact, kept, noise, reclaimed, repaired, saved, steady, timely,
+        Promise, Verdict, Violation, exact, kept, noise, reclaimed, repaired, saved,
+        steady::{self, Excuse},
+        timely,
     },
     cluster::{SimClient, SimServer},
     world::MachineId,
@@ -118,7 +120,7 @@ impl Stage {
         }
         self.look_at_copies();
         for (client, time) in self.guard_faults.lock().excuses() {
-            self.links.lock().excuse(Some(client), time);
+            self.links.lock().excuse(Some(client), Excuse::Fault, time);
         }
         let steadiness = self.links.lock().check();
         self.judge(Promise::P6, steadiness);
@@ -187,7 +189,11 @@ impl Stage {
 
     /// The links of one client, or of all, may change for `lasting` from now.
     pub fn note_unsettled(&self, client: Option<MachineId>, lasting: Duration) {
-        self.links.lock().excuse(client, self.now()..self.now().saturating_add(lasting));
+        self.links.lock().excuse(
+            client,
+            Excuse::Fault,
+            self.now()..self.now().saturating_add(lasting),
+        );
     }
 
     /// The links of `guard`'s own clients may change for `lasting` from now.
@@ -202,7 +208,8 @@ impl Stage {
         let is_down = |id: &ServerId| ill.get(id).is_some_and(|fault| fault.touches_links());
         for (id, (client, _)) in clients {
             if starved.look(&self.cluster, client, is_down) {
-                self.note_unsettled(Some(*id), RETURN_TO_GUARD);
+                let time = self.now()..self.now() + RETURN_TO_GUARD;
+                self.links.lock().excuse(Some(*id), Excuse::GuardChange, time);
             }
         }
     }
@@ -228,7 +235,11 @@ impl Stage {
             .insert(client.machine.id(), (client.clone(), Duration::ZERO));
         let ready = timeout(timely::DEADLINE, client.carrier().ready()).await;
         self.judge(Promise::Service, ready.map_err(|_| format!("a {lane} client never got ready")));
-        self.links.lock().excuse(Some(client.machine.id()), began..self.now() + STARTING);
+        self.links.lock().excuse(
+            Some(client.machine.id()),
+            Excuse::Fault,
+            began..self.now() + STARTING,
+        );
         self.say(format!("a {lane} client is ready, as machine {}", client.machine.id().0));
         client
     }

@@ -6,9 +6,17 @@ use shelf_net::{identity::ServerId, lane::Lane};
 
 use crate::{Cluster, cluster::SimClient, world::MachineId};
 
-/// For each guard that a client has run circuits through, since when it has lacked a second path.
+/// The guards whose paths matter to each client.
 #[derive(Default)]
-pub struct Starved(BTreeMap<MachineId, BTreeMap<ServerId, Option<Duration>>>);
+pub struct Starved(BTreeMap<MachineId, Guards>);
+
+#[derive(Default)]
+struct Guards {
+    /// The one that it last ran circuits through.
+    active: Option<ServerId>,
+    /// Those that came to lack a second path while they were active, and since when.
+    short: BTreeMap<ServerId, Duration>,
+}
 
 impl Starved {
     /// Whether `client` has no whole path through one of those guards, or has long had only one.
@@ -18,31 +26,55 @@ impl Starved {
         client: &SimClient,
         is_down: impl Fn(&ServerId) -> bool,
     ) -> bool {
-        let (guards, now) =
-            (self.0.entry(client.machine.id()).or_default(), cluster.world.elapsed());
-        for [guard, ..] in client.carrier().paths() {
-            guards.entry(guard).or_default();
+        let Guards { active, short } = self.0.entry(client.machine.id()).or_default();
+        let now = cluster.world.elapsed();
+        *active = client.carrier().paths().first().map(|[guard, ..]| *guard).or(*active);
+        if let Some(guard) = *active {
+            short.entry(guard).or_insert(now);
         }
         let mut is_starved = false;
-        for (guard, since) in guards {
+        short.retain(|guard, since| {
             let paths = client.paths_through(cluster.server(guard));
             let whole =
                 paths.iter().filter(|it| !is_down(&it.middle) && !is_down(&it.courier)).count();
-            *since = (whole < paths.len().min(2)).then(|| since.unwrap_or(now));
-            is_starved |= since.is_some_and(|since| {
-                whole == 0 || now - since >= one_path_max(client.carrier().lane())
-            });
-        }
+            let is_short = whole < paths.len().min(2);
+            is_starved |=
+                is_short && (whole == 0 || now - *since >= one_path_max(client.carrier().lane()));
+            is_short
+        });
         is_starved
     }
 }
 
-/// For how long a client may have a single path, and must still keep its guard. It leaves after
-/// 10 s, or 40 on `pocket`, and needs the rest of those to try five paths and to build on one.
+/// For how long a client may have a single path, and must still keep its guard. Its paths get 10 s
+/// to come back, or 15 on `pocket`, and a relay may go on failing one for 3 s after it has.
 pub fn one_path_max(lane: Lane) -> Duration {
-    Duration::from_secs(match lane {
-        Lane::Pocket => 10,
-        Lane::Reader => 4,
-        _ => 7,
-    })
+    Duration::from_secs(if lane == Lane::Pocket { 10 } else { 7 })
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::{ClusterSpec, World};
+
+    #[test]
+    fn a_guard_that_loses_its_paths_after_it_was_left_is_no_excuse() {
+        World::run(1, async |world| {
+            let plan = ClusterSpec { servers: 60, seed_stripes: 0, ..ClusterSpec::default() };
+            let cluster = Cluster::start(&world, plan);
+            let client = cluster.client(Lane::Reader).await;
+            let first = cluster.server(&client.carrier().paths()[0][0]);
+            let paths = client.paths_through(first);
+            let is_down = |id: &ServerId| paths.iter().any(|path| path.middle == *id);
+            let (mut while_active, mut later) = (Starved::default(), Starved::default());
+            assert!(while_active.look(&cluster, &client, is_down));
+            assert!(!later.look(&cluster, &client, |_| false));
+            first.kill();
+            sleep(Duration::from_secs(2)).await;
+            assert!(while_active.look(&cluster, &client, is_down));
+            assert!(!later.look(&cluster, &client, is_down));
+        });
+    }
 }

@@ -8,6 +8,7 @@ mod courier;
 mod fast_start;
 mod feeds;
 mod fuzz;
+mod guard_changes;
 mod guards;
 mod holder;
 mod interruptions;
@@ -25,6 +26,7 @@ mod succession;
 mod switch_over;
 mod throttled_writes;
 mod transfer;
+mod two_liars;
 mod world;
 
 /// Runs each case on one of a few threads, and returns the results in order.

@@ -168,12 +168,15 @@ fn eligible<'a, F: Fn(&Load) -> bool + 'a>(
     let slow = part.slow;
     let objections = move |load: &Load| {
         let courier = load.pipe.courier();
-        let unwanted = match route {
-            Route::Any => false,
-            Route::Avoid(couriers) => couriers.contains(&courier),
-            Route::Via(wanted) => *wanted != courier,
+        let (unwanted, failed) = match route {
+            Route::Any => (false, None),
+            Route::Avoid(couriers) => {
+                (couriers.last() == Some(&courier), couriers.iter().position(|it| *it == courier))
+            }
+            Route::Via(wanted) => (*wanted != courier, None),
         };
-        (unwanted, slow == Some(courier), load.is_avoided(), Reverse(load.rate()), wastes(load))
+        let is_slow = slow == Some(courier);
+        (unwanted, is_slow, load.is_avoided(), wastes(load), failed, Reverse(load.rate()))
     };
     let fewest = circuits.values().filter(|load| load.serves(flow)).map(&objections).min();
     circuits.values_mut().filter(move |load| load.serves(flow) && Some(objections(load)) == fewest)

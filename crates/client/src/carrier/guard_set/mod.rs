@@ -24,14 +24,12 @@ use super::{
     patience::Patience,
     timing::{
         self, BUSY_FOR, DIAL_HEAD_START, FIRST_CIRCUITS_TIME, LINE_PAUSE, NO_CIRCUIT_TIMEOUT,
-        REDIAL_AFTER, RETURN_AFTER, RETURN_AFTER_REFUSAL, SERVED_FOR, TRIES_WHILE_STARVING,
-        WARM_NO_CIRCUIT_TIMEOUT,
+        REDIAL_AFTER, RETURN_AFTER, RETURN_AFTER_REFUSAL, SERVED_FOR,
     },
 };
 
 /// The client's guards, and the state of its link to each.
 pub struct GuardSet {
-    lane: Lane,
     active_wanted: usize,
     /// In the order of the guard list.
     entries: Vec<Entry>,
@@ -84,6 +82,8 @@ struct Link {
     since: Instant,
     /// When the link was last silent, or last took part in a failover.
     calm_since: Instant,
+    /// Whether it has had its circuits since it got its role.
+    has_been_sound: bool,
     opened_at: Instant,
     heard: Option<Instant>,
     /// Since when its next batch has been overdue.
@@ -106,14 +106,18 @@ pub enum LinkRole {
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct LinkHealth {
     pub silent: bool,
-    /// Circuits that run or could, up to as many as a link runs.
+    /// A warm link's spare circuits, up to as many as a link runs. An active link counts as having
+    /// them all, until its [`Shortage`](super::shortage::Shortage) shows that it cannot get them.
     pub circuits: usize,
+}
+
+impl LinkHealth {
+    const SOUND: Self = Self { silent: false, circuits: CIRCUITS_PER_LINK };
 }
 
 impl GuardSet {
     pub fn new(lane: Lane, now: Instant) -> Self {
         Self {
-            lane,
             active_wanted: lane.links(),
             entries: Vec::new(),
             refused_at: None,
@@ -150,17 +154,13 @@ impl GuardSet {
     pub fn dial(&mut self, now: Instant) -> Vec<Guard> {
         let (mut hopeful, mut sound, mut dials) = (0, 0, Vec::new());
         let wanted = self.active_wanted + WARM_LINKS;
-        let working = self.links(LinkRole::Active).filter(|(_, link)| link.is_sound()).count();
-        let is_in_need = working < self.active_wanted;
-        let serving = self.links(LinkRole::Active).filter(|(_, link)| link.is_serving()).count();
-        let timeout = match is_in_need {
-            false => WARM_NO_CIRCUIT_TIMEOUT,
-            true if serving < self.active_wanted => NO_CIRCUIT_TIMEOUT,
-            // A link with one circuit gets its time to build another, before any is opened.
-            true => NO_CIRCUIT_TIMEOUT.max(timing::starved_after(self.lane)[1]),
-        };
+        let actives = || self.links(LinkRole::Active).map(|(_, link)| link);
+        let is_in_need = actives().filter(|link| link.is_sound()).count() < self.active_wanted;
+        // A warm link can take minutes over a circuit, and builds them all in seconds once it is
+        // active. So only the lack of an active one is a reason to look further (R7).
+        let is_short = actives().filter(|link| !link.is_starved()).count() < self.active_wanted;
         // Silence may be a pause of our own line, from which the links recover one by one.
-        let is_recovering = self.links(LinkRole::Active).any(|(_, link)| link.leave_at > Some(now));
+        let is_recovering = actives().any(|link| link.leave_at > Some(now));
         let silence_max = if is_in_need && !is_recovering { LINE_PAUSE } else { 2 * LINE_PAUSE };
         for entry in &mut self.entries {
             match &mut entry.state {
@@ -175,7 +175,9 @@ impl GuardSet {
                     link.set_role(LinkRole::Unneeded, now);
                 }
                 Connection::Linked(link) => {
-                    let is_useless = link.health.circuits == 0 && now - link.since >= timeout;
+                    let is_useless = is_short
+                        && link.health.circuits == 0
+                        && now - link.since >= NO_CIRCUIT_TIMEOUT;
                     let is_lost = link.health.silent && now - link.since >= silence_max;
                     hopeful += usize::from(!is_lost && !is_useless);
                     sound += usize::from(link.is_sound());
@@ -196,6 +198,7 @@ impl GuardSet {
                 health,
                 since: now,
                 calm_since: now,
+                has_been_sound: false,
                 opened_at: now,
                 heard: None,
                 overdue_since: None,
@@ -272,6 +275,7 @@ impl GuardSet {
             if link.health.silent {
                 link.calm_since = now;
             }
+            link.has_been_sound |= health == LinkHealth::SOUND;
             if link.health != health {
                 (link.health, link.since) = (health, now);
                 self.assign_roles(now);
@@ -304,15 +308,6 @@ impl GuardSet {
     pub fn is_failover(&mut self, guard: &Guard, now: Instant) -> bool {
         self.served_at.is_some_and(|at| now - at < SERVED_FOR)
             && self.link_mut(guard).is_some_and(|link| link.is_failover)
-    }
-
-    /// The longest that a failed path may rest, while an active link is about to be left for
-    /// having too few circuits. A path that works again must be found before that (R7).
-    pub fn rest_max(&mut self, guard: &Guard, now: Instant) -> Option<Duration> {
-        let limits = timing::starved_after(self.lane);
-        let link = self.link_mut(guard).filter(|link| link.role == LinkRole::Active)?;
-        let limit = *limits.get(link.health.circuits)?;
-        (now - link.since < limit).then_some(limit / TRIES_WHILE_STARVING)
     }
 
     /// Notes that a circuit is bringing cells.
@@ -432,9 +427,14 @@ impl GuardSet {
             let should_replace = |rank: usize, warm: &Link| {
                 let is_preferred = rank < active_rank && !self.entries[rank].was_full_lately(now);
                 let is_excused = active.health.silent && self.crowded_until > Some(now);
-                warm.health.circuits == best.health.circuits
-                    && !is_excused
-                    && active.yields_to(warm, is_preferred, self.lane, now)
+                match active.is_sound() {
+                    true => is_preferred && active.gives_back_to(warm, now),
+                    false => {
+                        warm.health.circuits == best.health.circuits
+                            && !is_excused
+                            && active.fails_over_to(warm, now)
+                    }
+                }
             };
             Some((active_rank, self.best_warm(should_replace)?.0))
         })
@@ -465,31 +465,35 @@ impl Entry {
 }
 
 impl Link {
-    /// Whether this active link should give its place to `warm`.
-    fn yields_to(&self, warm: &Self, warm_is_preferred: bool, lane: Lane, now: Instant) -> bool {
+    /// Whether this silent or starved active link should give its place to `warm`.
+    fn fails_over_to(&self, warm: &Self, now: Instant) -> bool {
         if self.health.silent {
             // Otherwise it may be our own network that is down.
             return self.leave_at.is_some_and(|at| at <= now) && warm.heard > self.overdue_since;
         }
-        if let Some(limit) = timing::starved_after(lane).get(self.health.circuits) {
-            let has_had_time =
-                now - self.since >= *limit && now - self.opened_at >= FIRST_CIRCUITS_TIME;
-            return has_had_time && warm.health.circuits > self.health.circuits;
-        }
-        let calm = now - self.calm_since.max(warm.calm_since);
-        warm_is_preferred && warm.is_sound() && calm >= RETURN_AFTER
+        now - self.opened_at >= FIRST_CIRCUITS_TIME && warm.health.circuits > self.health.circuits
     }
 
-    fn is_serving(&self) -> bool {
-        !self.health.silent && self.health.circuits > 0
+    /// Whether this sound active link should give its place to `better`. The spares that `better`
+    /// has lost meanwhile do not put that off, since its own rate decides when it has new ones.
+    fn gives_back_to(&self, better: &Self, now: Instant) -> bool {
+        better.has_been_sound && now - self.calm_since.max(better.calm_since) >= RETURN_AFTER
+    }
+
+    fn is_starved(&self) -> bool {
+        self.health.circuits < CIRCUITS_PER_LINK
     }
 
     fn is_sound(&self) -> bool {
-        self.health == LinkHealth { silent: false, circuits: CIRCUITS_PER_LINK }
+        self.health == LinkHealth::SOUND
     }
 
     fn set_role(&mut self, role: LinkRole, now: Instant) {
         (self.role, self.since, self.overdue_since, self.leave_at) = (role, now, None, None);
+        self.has_been_sound = false;
+        if role == LinkRole::Active {
+            self.health.circuits = CIRCUITS_PER_LINK;
+        }
         self.waker.wake();
     }
 }

@@ -66,15 +66,16 @@ fn a_silent_guard_is_left_only_once_another_is_heard() {
 }
 
 #[test]
-fn a_starved_link_gives_way_sooner_the_fewer_circuits_it_has() {
-    for (circuits, limit) in timing::starved_after(Lane::Reader).into_iter().enumerate() {
+fn a_starved_link_gives_way_only_to_one_with_more_circuits() {
+    for circuits in 0..CIRCUITS_PER_LINK {
         let (mut guards, start) = settled();
         let now = start + FIRST_CIRCUITS_TIME;
-        guards.report(&guard(0), LinkHealth { circuits, ..SOUND }, now);
-        guards.dial(now + limit * 9 / 10);
+        for rank in (0..3).rev() {
+            guards.report(&guard(rank), LinkHealth { circuits, ..SOUND }, now);
+        }
         assert_eq!(active(&mut guards), [0]);
-        guards.dial(now + limit);
-        assert_eq!(active(&mut guards), [1]);
+        guards.report(&guard(2), SOUND, now);
+        assert_eq!(active(&mut guards), [2]);
         assert_eq!(guards.changes, GuardChanges { no_paths: 1, ..GuardChanges::default() });
     }
 }
@@ -134,8 +135,8 @@ fn a_guard_that_fell_silent_or_starved_waits_its_minute_again() {
         let now = start + RETURN_AFTER;
         guards.overdue(&guard(0), now - SECOND);
         guards.heard(&guard(1), now - SECOND * 9 / 10);
-        guards.report(&guard(0), trouble, now);
         let back = now + 2 * SECOND;
+        guards.report(&guard(0), trouble, back);
         guards.dial(back);
         guards.report(&guard(0), SOUND, back);
         guards.dial(back + RETURN_AFTER - SECOND);
@@ -146,15 +147,13 @@ fn a_guard_that_fell_silent_or_starved_waits_its_minute_again() {
 }
 
 #[test]
-fn a_warm_link_without_circuits_is_replaced_early_only_in_need() {
-    for (circuits, limit) in [(CIRCUITS_PER_LINK, WARM_NO_CIRCUIT_TIMEOUT), (1, NO_CIRCUIT_TIMEOUT)]
-    {
-        let (mut guards, now) = settled();
-        guards.report(&guard(0), LinkHealth { circuits, ..SOUND }, now);
-        (1..3).for_each(|rank| guards.report(&guard(rank), LinkHealth::default(), now));
-        assert!(guards.dial(now + limit - SECOND).is_empty());
-        assert_eq!(guards.dial(now + limit), [3, 4].map(guard));
-    }
+fn a_warm_link_without_circuits_is_replaced_only_once_the_active_one_is_starved() {
+    let (mut guards, start) = settled();
+    (1..3).for_each(|rank| guards.report(&guard(rank), LinkHealth::default(), start));
+    let now = start + 3600 * SECOND;
+    assert!(guards.dial(now).is_empty());
+    guards.report(&guard(0), LinkHealth { circuits: 1, ..SOUND }, now);
+    assert_eq!(guards.dial(now), [3, 4].map(guard));
 }
 
 #[test]

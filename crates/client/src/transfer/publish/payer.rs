@@ -79,7 +79,8 @@ impl Payer {
                 }
             }
         };
-        let cost_a_token = self.permitted(|_| self.pay_once(session, name, alias, &send)).await?;
+        let cost_a_token =
+            self.permitted(session, |_| self.pay_once(session, name, alias, &send)).await?;
         Ok((paid.into_inner().expect("a payment ends only with a voucher"), cost_a_token))
     }
 
@@ -99,7 +100,7 @@ impl Payer {
         send: impl Fn(Payment, Tries<'a>) -> F,
     ) -> Result<bool, PublishError> {
         // The same token is offered again, with the signatures of the stewards who are known then.
-        self.permitted(|_| self.pay_once(session, name, name, &send)).await
+        self.permitted(session, |_| self.pay_once(session, name, name, &send)).await
     }
 
     async fn pay_once<'a, F: Future<Output = Result<(), Trouble>>>(

@@ -90,7 +90,7 @@ pub(super) async fn seal_all(
     names.shuffle(&mut session.host().rng());
     let checking = &Mutex::new(());
     let seal = |name| {
-        payer.permitted(move |key| {
+        payer.permitted(session, move |key| {
             let seal = move |nonce| Errand::seal(name, nonce, &key);
             collect(session, session.tries_to_seal(), checking, name, Stage::Sealed, seal, || {
                 ready(Ok(()))

@@ -259,7 +259,7 @@ impl Room {
         if !self.session.carrier.directory().current().is_switched_over() {
             return Ok(None);
         }
-        self.payer.permitted(|key| self.measure_with(key, route.clone())).await
+        self.payer.permitted(&self.session, |key| self.measure_with(key, route.clone())).await
     }
 
     async fn measure_with(

@@ -1,0 +1,139 @@
+//! A client leaves a guard that gives it no paths (R9), and none for its relays' faults (R7).
+
+use std::{collections::BTreeSet, time::Duration};
+
+use shelf_client::carrier::GuardChanges;
+use shelf_net::{
+    host::Purpose,
+    identity::ServerId,
+    lane::Lane,
+    link::frame::{HEADER_BYTES, Kind},
+    roster::House,
+};
+use shelf_sim::{Cluster, ClusterSpec, World, cluster::SimClient};
+use tokio::time::{Instant, sleep};
+
+const SECOND: Duration = Duration::from_secs(1);
+const LANES: [Lane; 3] = [Lane::Pocket, Lane::Reader, Lane::Desk];
+
+/// A settled client, and its active guard.
+async fn start(world: &World, lane: Lane) -> (Cluster, SimClient, ServerId) {
+    let plan =
+        ClusterSpec { servers: 30, grace: 900 * SECOND, seed_stripes: 0, ..ClusterSpec::default() };
+    let cluster = Cluster::start(world, plan);
+    let client = cluster.start_client(world.machine(None), lane, None);
+    sleep(15 * SECOND).await;
+    let guard = client.carrier().paths()[0][0];
+    (cluster, client, guard)
+}
+
+/// Ends every circuit, though never more than one middle is down.
+async fn restart_middles(cluster: &Cluster) {
+    for middle in cluster.house(House::Middle) {
+        middle.kill();
+        middle.restart();
+        sleep(SECOND / 2).await;
+    }
+}
+
+#[test]
+fn links_that_lose_their_circuits_faster_than_they_build_them_stay_as_they_are() {
+    for lane in LANES {
+        World::run(1, async |world| {
+            let (cluster, client, _) = start(&world, lane).await;
+            let me = client.machine.id();
+            let sent = world.record(move |packet| packet.from == me);
+            for _ in 0..4 {
+                restart_middles(&cluster).await;
+            }
+            sleep(70 * SECOND).await;
+            let links = BTreeSet::from_iter(sent.take().iter().map(|it| it.connection));
+            assert_eq!(links.len(), 3, "{lane}");
+            assert_eq!(client.carrier().guard_changes(), GuardChanges::default(), "{lane}");
+        });
+    }
+}
+
+#[test]
+fn a_link_that_loses_its_last_circuit_first_tries_every_other_path() {
+    for (lane, back) in LANES.into_iter().flat_map(|lane| (0..5).map(move |back| (lane, back))) {
+        World::run(back as u64, async |world| {
+            let (cluster, client, guard) = start(&world, lane).await;
+            let paths = client.paths_through(cluster.server(&guard));
+            let couriers: Vec<_> = paths.iter().map(|path| cluster.server(&path.courier)).collect();
+            couriers[..5].iter().for_each(|courier| courier.kill());
+            sleep(6 * SECOND).await;
+            couriers[back].restart();
+            couriers[5].kill();
+            sleep(SECOND * 3).await;
+            couriers[(back + 1) % 5].restart();
+            sleep(45 * SECOND).await;
+            assert_eq!(client.carrier().guard_changes(), GuardChanges::default(), "{lane} {back}");
+        });
+    }
+}
+
+#[test]
+fn a_better_guard_gets_its_place_back_on_time_though_it_has_lost_its_spares() {
+    World::run(1, async |world| {
+        let (cluster, client, guard) = start(&world, Lane::Pocket).await;
+        cluster.server(&guard).kill();
+        cluster.server(&guard).restart();
+        sleep(20 * SECOND).await;
+        restart_middles(&cluster).await;
+        sleep(45 * SECOND).await;
+        assert_eq!(client.carrier().paths()[0][0], guard);
+    });
+}
+
+/// How a guard that keeps its link to the client denies it paths.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Denial {
+    /// It cannot reach any middle.
+    CutOff,
+    /// Its links to middles are reset.
+    Refuses,
+    /// It builds circuits, and never runs one.
+    RunsNone,
+}
+
+#[test]
+fn a_guard_that_denies_every_path_is_left() {
+    for (lane, limit) in LANES.into_iter().zip([45, 15, 10]) {
+        for denial in [Denial::CutOff, Denial::Refuses, Denial::RunsNone] {
+            World::run(1, async |world| {
+                let (cluster, client, id) = start(&world, lane).await;
+                let (guard, began) = (&cluster.server(&id).machine, Instant::now());
+                let from = guard.id();
+                let _tap = world.tap(move |packet| {
+                    if packet.from != from || packet.purpose != Some(Purpose::RelayLink) {
+                        return;
+                    }
+                    packet.reset = denial == Denial::Refuses;
+                    let is_run = |it: &[u8]| it[0] == Kind::Run as u8 && it[2..] == [0; 4];
+                    while denial == Denial::RunsNone
+                        && let Some(at) = packet.bytes.windows(HEADER_BYTES).position(is_run)
+                    {
+                        packet.bytes[at + 2] = 0xff;
+                    }
+                });
+                for middle in cluster.house(House::Middle) {
+                    match denial {
+                        Denial::CutOff => world.cut(guard, &middle.machine),
+                        Denial::Refuses => {}
+                        Denial::RunsNone => {
+                            if client.carrier().paths().iter().any(|it| it[1] == middle.id()) {
+                                middle.restart();
+                            }
+                        }
+                    }
+                }
+                while client.carrier().guard_changes().no_paths == 0 {
+                    assert!(began.elapsed() < limit * SECOND, "{lane}, {denial:?}");
+                    sleep(SECOND / 10).await;
+                }
+                println!("{lane}, {denial:?}: {:?}", began.elapsed());
+            });
+        }
+    }
+}
