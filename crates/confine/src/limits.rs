@@ -3,11 +3,13 @@
 const MEMORY_BYTES_MAX: u64 = 1 << 30;
 
 /// Caps memory, gives way to the client for CPU, and leaves no system call that could open a
-/// file, make a connection or start a program.
+/// file, make a connection or start a program. The process ends with the thread that started it,
+/// since only its parent limits its time.
 #[cfg(target_os = "linux")]
 pub fn this_process() -> Option<()> {
     use rustix::process::{
-        DumpableBehavior, Resource, Rlimit, getrlimit, nice, set_dumpable_behavior, setrlimit,
+        DumpableBehavior, Resource, Rlimit, Signal, getrlimit, nice, set_dumpable_behavior,
+        set_parent_process_death_signal, setrlimit,
     };
     use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 
@@ -30,6 +32,7 @@ pub fn this_process() -> Option<()> {
         libc::SYS_exit_group,
     ];
 
+    set_parent_process_death_signal(Some(Signal::KILL)).ok()?;
     let memory = Some(getrlimit(Resource::Data).maximum.unwrap_or(u64::MAX).min(MEMORY_BYTES_MAX));
     setrlimit(Resource::Data, Rlimit { current: memory, maximum: memory }).ok()?;
     // A core dump would put the document on the disk.
@@ -44,13 +47,20 @@ pub fn this_process() -> Option<()> {
     seccompiler::apply_filter_all_threads(&BpfProgram::try_from(filter.ok()?).ok()?).ok()
 }
 
-/// Watches memory from a thread. The parsers have no code for scripts, files or connections.
+/// Watches memory and the parent from a thread. The parsers have no code for scripts, files or
+/// connections.
 #[cfg(not(target_os = "linux"))]
 pub fn this_process() -> Option<()> {
     let used = || memory_stats::memory_stats().map(|stats| stats.physical_mem as u64);
     used()?;
+    #[cfg(unix)]
+    let parent = std::os::unix::process::parent_id;
+    // Windows gives an orphan no new parent.
+    #[cfg(not(unix))]
+    let parent = || 0;
+    let first_parent = parent();
     let watch = move || {
-        while used().is_some_and(|bytes| bytes < MEMORY_BYTES_MAX) {
+        while parent() == first_parent && used().is_some_and(|bytes| bytes < MEMORY_BYTES_MAX) {
             std::thread::sleep(std::time::Duration::from_millis(10));
         }
         std::process::exit(1)
@@ -60,7 +70,13 @@ pub fn this_process() -> Option<()> {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
-    use std::{fs::File, io::ErrorKind, net::UdpSocket, process::Command};
+    use std::{
+        fs::File,
+        io::{self, BufRead, BufReader, ErrorKind, Write},
+        net::UdpSocket,
+        process::{Command, Stdio},
+        time::{Duration, Instant},
+    };
 
     const NAME: &str = "limits::tests::a_confined_process_opens_nothing_and_has_bounded_memory";
 
@@ -82,5 +98,32 @@ mod tests {
         let is_bounded = Vec::<u8>::new().try_reserve(2 << 30).is_err();
         let holds = is_bounded && refused == [Some(ErrorKind::PermissionDenied); 3];
         std::process::exit(if holds { 42 } else { 1 });
+    }
+
+    /// Runs itself again as the parent, which runs it as the worker. Both write to one pipe.
+    #[test]
+    fn a_busy_worker_ends_when_its_parent_is_killed() {
+        let again = |role: &str| {
+            let mut command = Command::new(std::env::current_exe().unwrap());
+            command.arg("a_busy_worker_ends_when_its_parent_is_killed").env("ROLE", role);
+            command
+        };
+        match std::env::var("ROLE").as_deref() {
+            Ok("parent") => drop(again("worker").status()),
+            Ok("worker") => {
+                super::this_process().unwrap();
+                io::stdout().write_all(b"\nconfined\n").unwrap();
+                let start = Instant::now();
+                while start.elapsed() < Duration::from_secs(20) {}
+                io::stdout().write_all(b"\nstill running\n").unwrap();
+            }
+            _ => {
+                let mut parent = again("parent").stdout(Stdio::piped()).spawn().unwrap();
+                let mut lines = BufReader::new(parent.stdout.take().unwrap()).lines();
+                assert!(lines.any(|line| line.unwrap() == "confined"));
+                parent.kill().and_then(|()| parent.wait()).unwrap();
+                assert!(lines.all(|line| line.unwrap() != "still running"));
+            }
+        }
     }
 }
