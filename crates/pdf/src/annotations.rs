@@ -1,11 +1,12 @@
 //! Comments, marks and form entries. The renderer draws only those that carry their own picture.
 
-use encoding_rs::WINDOWS_1252;
 use hayro::hayro_syntax::{
     object::{Array, Dict, Name, Object},
     page::Page,
 };
 use serde::{Deserialize, Serialize};
+
+use crate::decode_string;
 
 const NOTES_MAX: usize = 500;
 const NOTE_CHARS_MAX: usize = 5000;
@@ -82,16 +83,11 @@ fn entry(widget: &Dict<'_>, is_drawn: bool) -> Option<Note> {
 
 fn text_of(value: Object<'_>) -> Option<String> {
     let text = match value {
-        Object::String(text) => decode(&text),
-        Object::Stream(text) => decode(&text.decoded_data().ok()?),
+        Object::String(text) => decode_string(&text),
+        Object::Stream(text) => decode_string(&text.decoded_data().ok()?),
         _ => return None,
     };
     Some(text.replace("\r\n", "\n").replace('\r', "\n").chars().take(NOTE_CHARS_MAX).collect())
-}
-
-/// A text string is Unicode after a byte order mark. PDF's own encoding has Windows' letters.
-pub fn decode(bytes: &[u8]) -> String {
-    WINDOWS_1252.decode(bytes).0.into_owned()
 }
 
 fn without_spaces(text: &str) -> String {

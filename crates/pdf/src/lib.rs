@@ -11,6 +11,7 @@ mod objects;
 mod page_tree;
 mod render;
 mod sparse;
+mod strings;
 mod text;
 mod worker;
 mod xref;
@@ -25,6 +26,7 @@ pub use self::{
     annotations::Note,
     arrived::{Texts, read_arrived},
     render::{WIDTH_MAX, draw},
+    strings::decode_string,
     text::{Text, Transcriber, Word},
     worker::{Worker, serve},
 };

@@ -209,6 +209,8 @@ fn entries_and_comments_without_a_picture_are_listed() {
         ("/Subtype/Widget/Parent 31 0 R", "Salary: 90 000", true),
         ("/Subtype/Widget/T(Guilty)/V/Yes", "Guilty: ☑ Yes", true),
         ("/Subtype/FreeText/T(Ann)/Contents<feff674e>", "Ann: 李", true),
+        (r"/Subtype/Widget/T(\225ukasz)/V(\200 \212\24090)", "Łukasz: • −€90", true),
+        ("/Subtype/FreeText/Contents<efbbbfe282ac>", ": €", true),
         ("/Subtype/Highlight", "", true),
         (&format!("/Subtype/Text/Contents(Untrue){drawn}"), ": Untrue", false),
         (&format!("/Subtype/Widget/V(a form){drawn}"), "", false),

@@ -95,6 +95,7 @@ pub fn samples() -> Vec<(Vec<u8>, Vec<&'static str>)> {
         (pdf(pdf_stream("/Type/Metadata", XMP.as_bytes())), vec![AUTHOR]),
         (pdf(attached), vec![POSITION]),
         (pdf("1 0 obj <</Author(Ann)/Author(Bo)>> endobj"), vec!["author: Ann", "author: Bo"]),
+        (pdf(r"1 0 obj <</Author(\225ukasz \227imek)>> endobj"), vec!["author: Łukasz Šimek"]),
         (
             pdf(pdf_stream("/Filter/RunLengthDecode", &join![[14], ADDRESS, [128]])),
             vec!["mail address: ann@example.org"],

@@ -18,7 +18,7 @@ use hayro::{
 use unicode_normalization::UnicodeNormalization;
 
 use super::{Text, lines};
-use crate::annotations::decode;
+use crate::decode_string;
 
 const LETTERS_MAX: usize = 200_000;
 const LETTER_CHARS_MAX: usize = 64;
@@ -193,7 +193,7 @@ impl<'a> Device<'a> for Letters<'_> {
 
     fn begin_marked_content(&mut self, _: &[u8], properties: Option<&Dict<'_>>) {
         let claimed = properties.and_then(|it| it.get::<object::String<'_>>("ActualText"));
-        self.marks.push((self.letters.len(), claimed.map(|text| plain(&decode(&text)))));
+        self.marks.push((self.letters.len(), claimed.map(|text| plain(&decode_string(&text)))));
     }
 
     fn end_marked_content(&mut self) {

@@ -5,9 +5,13 @@ mod pages;
 mod stream;
 mod tokens;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use pages::Pages;
+use shelf_pdf::decode_string;
 use shelf_pdf::syntax::{
     Pdf,
     object::{
@@ -203,7 +207,7 @@ impl Document {
 
     fn object(&mut self, object: u64, value: &Object, scan: &mut Scan) -> Result {
         if let Object::String(text) = value {
-            let text: String = decode(text).chars().take(200).collect();
+            let text: String = string(text).chars().take(200).collect();
             self.note(text.len())?;
             self.strings.insert((object, text));
         }
@@ -214,7 +218,7 @@ impl Document {
         scan.spend(VALUE_COST)?;
         match value {
             _ if depth > DEPTH_MAX => return Err(TooDeep),
-            NotRef(Object::String(text)) => sweep::text(decode(text).as_bytes(), scan),
+            NotRef(Object::String(text)) => sweep::text(string(text).as_bytes(), scan),
             NotRef(Object::Array(values)) => {
                 scan.spend(values.data().len() as u64)?;
                 values.raw_iter().try_for_each(|value| self.value(&value, depth + 1, scan))?;
@@ -274,7 +278,7 @@ impl Document {
                 is_info || matches!(&key[..], b"V" | b"UF" | b"Reason" | b"PTEX.FileName");
             match value {
                 NotRef(Object::String(text)) if kind.is_some() || is_shown => {
-                    report(kind, &decode(key), &decode(text), scan);
+                    report(kind, &decode(key), &string(text), scan);
                 }
                 NotRef(Object::Name(text)) if kind.is_some() => {
                     report(kind, "", &decode(text), scan)
@@ -282,7 +286,7 @@ impl Document {
                 NotRef(Object::Array(values)) if kind.is_some() || is_info => {
                     for text in values.raw_iter().filter_map(direct).filter_map(Object::into_string)
                     {
-                        report(kind, &decode(key), &decode(&text), scan);
+                        report(kind, &decode(key), &string(&text), scan);
                     }
                 }
                 Ref(object) if kind.is_some() || is_shown => {
@@ -336,6 +340,11 @@ impl Document {
             }
         }
     }
+}
+
+/// Many programs write UTF-8 with no byte order mark, though the standard asks for one.
+fn string(bytes: &[u8]) -> Cow<'_, str> {
+    if str::from_utf8(bytes).is_ok() { decode(bytes) } else { decode_string(bytes).into() }
 }
 
 fn report(kind: Option<Kind>, name: &str, value: &str, scan: &mut Scan) {
