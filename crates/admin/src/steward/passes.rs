@@ -94,7 +94,10 @@ pub fn run(remote: &Remote, command: PassCommand) -> Result<()> {
         PassCommand::Raise { id: PassId::Reporter(key, _), allowance } => {
             require_known(remote, key)?;
             set_grants(remote, vec![(key, Grant::of_bytes(allowance.0)?)])?;
-            eprintln!("Changed here. {} runs this same command.", each_of_a_majority(remote)?);
+            eprintln!(
+                "Changed here. Every steward should run this same command. {}",
+                why_all(remote)?
+            );
             Ok(())
         }
         PassCommand::Raise { .. } => bail!("that pass has no limit, and so no allowance to change"),
@@ -176,10 +179,10 @@ fn accept(remote: &Remote, ids: &[PassId], replace: bool) -> Result<()> {
         let count = grants.len();
         let stopped = set_grants(remote, grants)?;
         eprintln!(
-            "Accepted {} here{}. {} runs `steward pass accept` with the same ids.",
+            "Accepted {} here{}. Every steward should run `steward pass accept` with the same ids. {}",
             count - stopped,
             if stopped > 0 { format!(", and {stopped} stay stopped") } else { String::new() },
-            each_of_a_majority(remote)?,
+            why_all(remote)?,
         );
     }
     for &key in &unlimited {
@@ -205,10 +208,13 @@ fn set_grants(remote: &Remote, grants: Vec<(PassKey, Grant)>) -> Result<usize> {
     Ok(stopped)
 }
 
-/// The start of a sentence that says what the other stewards must do.
-fn each_of_a_majority(remote: &Remote) -> Result<String> {
+/// Why a majority of the stewards is not enough for a grant.
+fn why_all(remote: &Remote) -> Result<String> {
     let network = remote.directory()?.network();
-    Ok(format!("It takes {} of the {} stewards; each", network.majority(), network.stewards.len()))
+    let (needed, all) = (network.majority(), network.stewards.len());
+    Ok(format!(
+        "It works once {needed} of the {all} have, but its tokens stand out until all have."
+    ))
 }
 
 fn retire(remote: &Remote, key: PassKey) -> Result<()> {

@@ -58,7 +58,10 @@ impl NetworkFile {
     /// Reads either format version, and checks every signature.
     pub fn parse(text: &str) -> Result<Self, BadNetwork> {
         let syntax = |error: toml::de::Error| {
-            BadNetwork::Syntax(error.message().chars().take(120).flat_map(printable).collect())
+            let message: String = error.message().chars().take(120).flat_map(printable).collect();
+            let before = error.span().and_then(|span| text.get(..span.start));
+            let line = before.map(|it| format!("line {}: ", it.split('\n').count()));
+            BadNetwork::Syntax(line.unwrap_or_default() + &message)
         };
         let Versioned { version } = toml::from_str(text).map_err(syntax)?;
         if !(1..=FILE_VERSION).contains(&version) {
