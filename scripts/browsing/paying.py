@@ -87,6 +87,48 @@ def a_post_is_priced_first_and_keeps_its_draft_if_it_fails(desk: Desk) -> None:
     assert tab.value(f"{query('#post-key')}.value") == key
 
 
+def tokens_that_stand_out_are_spent_only_after_a_question(desk: Desk) -> None:
+    tab, stewards = desk.tab, desk.net.dir / "stewards"
+    rationed, feed = desk.folder / "marked.pass", desk.folder / "dock.feed"
+    # The third steward signs for other reporters, and never accepts this pass.
+    other = ["--allowance", "1MiB", "--output", desk.folder / "other.pass"]
+    run("testnet", "pass", "--dir", desk.net.dir, *other)
+    grant = ["--allowance", "2MiB", "--output", rationed]
+    pass_id = run("steward", "pass", "issue", "--dir", stewards / "0", *grant).strip()
+    run("steward", "pass", "accept", "--dir", stewards / "1", pass_id)
+    desk.reopen("desk", "--pass", rationed)
+    tab.shows("#warnings", "would stand out")
+
+    def answer(button: str) -> None:
+        tab.shows("#question-title", "would stand out")
+        assert "has one publisher" in tab.text("#question-text")
+        tab.click(button)
+
+    desk.review(desk.write("note.txt", b"twelve bytes"))
+    tab.click("#confirm")
+    answer("#question-no")
+    assert tab.sees("#confirm") and desk.call("state")["transfers"] == []
+    tab.click("#confirm")
+    answer("#question-yes")
+    tab.shows(f"{NEWEST} code")
+    desk.keys.append(tab.text(f"{NEWEST} code"))
+
+    run("feed", "create", "--output", feed, "--name", "Dock News")
+    tab.click("#post-tab")
+    desk.pick("#choose-feed", feed)
+    tab.fill("#post-title", "A note")
+    tab.fill("#post-key", desk.keys[-1])
+    for button in ("#question-no", "#question-yes"):
+        assert len(desk.call("state")["transfers"]) == 1
+        tab.click("#send-post")
+        tab.shows("#question", "safer to post later")
+        tab.click("#question-yes")
+        answer(button)
+    tab.shows("#question", "Post this?")
+    tab.click("#question-yes")
+    tab.shows("#post .allowance", "0.5 MiB of 2.0 MiB is left")
+
+
 SUITES = [
     Suite(
         "desk",
@@ -94,5 +136,6 @@ SUITES = [
             a_stopped_publish_is_listed_and_is_not_paid_for_twice,
             a_post_is_priced_first_and_keeps_its_draft_if_it_fails,
         ],
-    )
+    ),
+    Suite("desk", [tokens_that_stand_out_are_spent_only_after_a_question]),
 ]

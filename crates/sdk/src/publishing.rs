@@ -48,11 +48,16 @@ impl Service {
         source: Arc<Source>,
         progress: &Progress,
     ) -> Result<FileKey, Error> {
-        self.publish_standing_out(source, false, progress).await
+        let key = self.publish_source_keeping_checkpoint(source.clone(), false, progress).await?;
+        if let Some(ticket) = source.ticket() {
+            self.remove_checkpoint(&ticket).await;
+        }
+        Ok(key)
     }
 
-    /// As [`Self::publish_source`]. See [`shelf_client::Client::standing_out`] for `has_agreed`.
-    pub async fn publish_standing_out(
+    /// As [`Self::publish_source`], but the checkpoint stays until [`Self::remove_checkpoint`] is
+    /// given the source's ticket. See [`shelf_client::Client::standing_out`] for `has_agreed`.
+    pub async fn publish_source_keeping_checkpoint(
         &self,
         source: Arc<Source>,
         has_agreed: bool,
@@ -73,7 +78,6 @@ impl Service {
             error => error.into(),
         })?;
         self.host().blocking(move || source.ensure_unchanged()).await?;
-        work.finish().await;
         Ok(key)
     }
 

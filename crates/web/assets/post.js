@@ -1,5 +1,6 @@
 // Posting a key to a feed, and making a feed.
 
+import { acceptsCaution } from "/allowance.js";
 import { call } from "/api.js";
 import { bytes, counted, moment } from "/format.js";
 import { arrowKeys } from "/input.js";
@@ -123,8 +124,8 @@ async function post() {
   // The review asks the feed's servers, so this comes first.
   if (!(await acceptsRisks(key))) return;
   const reviewed = await review(draft);
-  if (!(await confirmed(draft, reviewed))) return;
-  sent = { id: await call("post", { ...draft, standsOut: reviewed.standsOut }), values };
+  if (!(await acceptsCaution(reviewed.caution)) || !(await confirmed(draft, reviewed))) return;
+  sent = { id: await call("post", { ...draft, standsOut: Boolean(reviewed.caution) }), values };
   byId("transfers-card").hidden = false;
   byId("transfers-title").focus();
   refresh();

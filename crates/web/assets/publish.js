@@ -1,5 +1,6 @@
 // Publishing a file or folder: choose, read the summary, confirm.
 
+import { acceptsCaution } from "/allowance.js";
 import { call } from "/api.js";
 import { showArticle } from "/article.js";
 import { sentence } from "/format.js";
@@ -88,10 +89,11 @@ function forget() {
 }
 
 async function publish() {
-  const { id } = reviewed;
+  const { id, caution } = reviewed;
+  if (!(await acceptsCaution(caution))) return;
   forget();
   setText(byId("reviewing"), "Checking that nothing has changed…");
-  const { changed } = await call("publish", { id }).finally(() => setText(byId("reviewing"), ""));
+  const { changed } = await call("publish", { id, standsOut: Boolean(caution) }).finally(() => setText(byId("reviewing"), ""));
   if (changed) return review(selection, `Nothing was sent, because ${changed} changed after the summary was made. Here is a new summary.`);
   byId("transfers-card").hidden = false;
   byId("transfers-title").focus();

@@ -22,6 +22,7 @@ pub struct Stopping {
 }
 
 pub async fn state(site: Shared) -> Json<Value> {
+    let transfers = site.transfers.show(&site.service).await;
     let status = site.service.status();
     let lane = |lane: Lane| json!({ "name": lane, "rate": lane.down_rate(), "monthlyBytes": monthly_bytes(lane) });
     let feeds = site.service.feeds();
@@ -53,7 +54,7 @@ pub async fn state(site: Shared) -> Json<Value> {
         "saveFolder": names::familiar(&site.save_folder.lock()),
         "browserDownloads": Arc::strong_count(&site.browser_downloads) - 1,
         "drawing": site.drawing.progress(),
-        "transfers": site.transfers.views(),
+        "transfers": transfers,
     }))
 }
 

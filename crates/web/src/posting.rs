@@ -35,7 +35,7 @@ pub struct Draft {
     key: Zeroizing<String>,
     replaces: Option<u64>,
     copies: usize,
-    /// Whether the last question warned of tokens that stand out.
+    /// Whether the user has agreed to spend tokens that stand out.
     #[serde(default, rename = "standsOut")]
     stand_out: bool,
 }
@@ -86,7 +86,7 @@ pub async fn review(site: Shared, Json(draft): Json<Draft>) -> Answer {
         anyhow::Ok(json!({
             "feed": printable(feed.name()), "fingerprint": feed.address().fingerprint(),
             "story": printable(&story.name), "size": story.size,
-            "standsOut": cost.as_ref().is_some_and(|cost| cost.caution.is_some()),
+            "caution": cost.as_ref().and_then(|cost| cost.caution.as_ref()),
             "corrects": corrects.map(printable),
             "cost": cost.map(|cost| json!({ "fits": cost.fits(), "text": cost.to_string() })),
         }))

@@ -29,8 +29,6 @@ pub struct Reviewed {
     id: String,
     source: Arc<Source>,
     hidden: bool,
-    /// Whether the summary warned of tokens that stand out.
-    stand_out: bool,
 }
 
 #[derive(Deserialize)]
@@ -46,11 +44,16 @@ pub struct Review {
     paths: Option<Vec<String>>,
     /// What `publish --json` prints.
     summary: Box<RawValue>,
+    /// The warning of tokens that stand out, which the user must agree to by itself.
+    caution: Option<String>,
 }
 
 #[derive(Deserialize)]
 pub struct Named {
     id: String,
+    /// Whether the user has agreed to spend tokens that stand out.
+    #[serde(default, rename = "standsOut")]
+    stand_out: bool,
 }
 
 pub async fn review(site: Shared, Json(selection): Json<Selection>) -> Answer<Review> {
@@ -63,25 +66,24 @@ pub async fn review(site: Shared, Json(selection): Json<Selection>) -> Answer<Re
     };
     let source = site.service.host().blocking(survey).await.map_err(|error| site.refusal(error))?;
     let cost = site.service.cost_of(&source).await.map_err(|error| site.refusal(error))?;
-    let stand_out = cost.as_ref().is_some_and(|cost| cost.caution.is_some());
     let surveyed = source.clone();
     let summarise = move || -> Result<_> {
         let mut summary = Vec::new();
         shelf_summary::write_json(&surveyed, status.lane, cost.as_ref(), &mut summary)?;
         let summary = RawValue::from_string(String::from_utf8(summary)?)?;
         let paths = surveyed.folder().map(|survey| paths_in(&survey.manifest));
-        Ok(Review { id: random_id(), paths, summary })
+        Ok(Review { id: random_id(), paths, summary, caution: cost.and_then(|cost| cost.caution) })
     };
     let review = site.service.host().blocking(summarise).await;
     let review = review.map_err(|error| site.refusal(error))?;
-    *site.reviewed.lock() = Some(Reviewed { id: review.id.clone(), source, hidden, stand_out });
+    *site.reviewed.lock() = Some(Reviewed { id: review.id.clone(), source, hidden });
     Ok(Json(review))
 }
 
 /// Starts the publish, or names a file that has changed since the summary.
 pub async fn publish(site: Shared, Json(named): Json<Named>) -> Answer {
     let reviewed = site.reviewed.lock().take_if(|reviewed| reviewed.id == named.id);
-    let Reviewed { source, hidden, stand_out, .. } = reviewed.ok_or(Refusal::new(OUTDATED))?;
+    let Reviewed { source, hidden, .. } = reviewed.ok_or(Refusal::new(OUTDATED))?;
     let surveyed = source.clone();
     match site.service.host().blocking(move || surveyed.ensure_unchanged()).await {
         Err(SourceError::Changed(path) | SourceError::Removed(path)) => {
@@ -90,7 +92,7 @@ pub async fn publish(site: Shared, Json(named): Json<Named>) -> Answer {
         result => result.map_err(|error| site.refusal(error))?,
     }
     let size = source.size().unwrap_or_default();
-    site.transfers.add(&site, Job::Publish { source, hidden, stand_out }, size)?;
+    site.transfers.add(&site, Job::Publish { source, hidden, stand_out: named.stand_out }, size)?;
     Ok(Json(json!({})))
 }
 

@@ -111,6 +111,35 @@ fn the_page_lets_in_only_its_own_tab_and_serves_files_as_inert_ranges() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
+fn a_publish_whose_key_no_tab_has_seen_is_not_paid_for_again_after_a_stop() {
+    let (net, open) = (Net::up("--servers 12 --capacity 32MiB"), "open --no-browser");
+    let (pass, home) = (net.fresh_path(), net.newcomer("home"));
+    net.testnet("pass --allowance 1MiB").flag("--output", &pass).ok();
+    home.start("--lane newsroom").flag("--pass", &pass).ok();
+    home.write("memo", "text");
+    let publish = || {
+        let mut site = Site::at(&home.run(open).flag("--downloads", home.at("")).ok());
+        site.enter();
+        let place = home.at("memo").into_os_string().into_encoded_bytes();
+        let review = site.call("review", json!({ "place": place, "hidden": false }));
+        site.call("publish", json!({ "id": review["id"] }));
+        (site, review["summary"]["cost"]["bytes"].clone())
+    };
+    assert_eq!(publish().1, 1 << 19);
+    // With the tab closed, nothing asks for the state.
+    let balance = || home.status()["allowance"]["balance"].clone();
+    eventually("it is saved", || balance()["unspent"] == 1 && balance()["resumable"] == 0);
+    home.run("client stop").ok();
+
+    let (site, cost) = publish();
+    assert_eq!(cost, 0);
+    eventually("it has a key", || site.call("state", json!({}))["transfers"][0]["key"].is_string());
+    assert_eq!(balance()["unspent"], 1);
+    assert!(!home.path.join("saved-progress").exists());
+}
+
+#[test]
 fn a_pdf_that_unpacks_without_end_costs_the_client_nothing() {
     let net = Net::shared();
     let home = net.publisher("--lane newsroom");

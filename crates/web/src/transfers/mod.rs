@@ -45,8 +45,19 @@ enum Action {
 }
 
 impl Transfers {
-    pub fn views(&self) -> Vec<Value> {
-        self.0.lock().iter().map(Transfer::view).collect()
+    /// The list for a tab. Once that has a publish's key, its checkpoint is no longer needed.
+    pub async fn show(&self, service: &Service) -> Vec<Value> {
+        let (mut views, mut checkpoints) = (Vec::new(), Vec::new());
+        for transfer in self.0.lock().iter_mut() {
+            views.push(transfer.view());
+            if let Phase::Published { checkpoint, .. } = &mut transfer.phase {
+                checkpoints.extend(checkpoint.take());
+            }
+        }
+        for ticket in checkpoints {
+            service.remove_checkpoint(&ticket).await;
+        }
+        views
     }
 
     /// Lists and starts a job, and returns its id.
@@ -67,7 +78,10 @@ impl Transfers {
     /// Pauses everything, unless a publish has a key that is not among those `seen`.
     pub fn halt(&self, seen: &[String]) -> bool {
         let mut list = self.0.lock();
-        if list.iter().any(|it| matches!(it.phase, Phase::Published(_)) && !seen.contains(&it.id)) {
+        if list
+            .iter()
+            .any(|it| matches!(it.phase, Phase::Published { .. }) && !seen.contains(&it.id))
+        {
             return false;
         }
         list.iter_mut().for_each(Transfer::pause);

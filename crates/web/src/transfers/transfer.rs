@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc, time::SystemTime};
 
 use serde_json::{Value, json};
 use shelf_client::{
-    Progress,
+    Progress, Ticket,
     feeds::{Post, Posted},
 };
 use shelf_format::{
@@ -74,7 +74,11 @@ pub enum Phase {
         /// A line for each name that the disk could not take.
         renamed: Vec<String>,
     },
-    Published(FileKey),
+    Published {
+        key: FileKey,
+        /// Until a tab has had the key, the checkpoint lets a repeat give it again at no cost.
+        checkpoint: Option<Ticket>,
+    },
     Posted(Posted),
 }
 
@@ -87,7 +91,7 @@ impl Transfer {
     }
 
     pub fn is_finished(&self) -> bool {
-        matches!(self.phase, Phase::Saved { .. } | Phase::Published(_) | Phase::Posted(_))
+        matches!(self.phase, Phase::Saved { .. } | Phase::Published { .. } | Phase::Posted(_))
     }
 
     pub fn unfinished_save(&self) -> Option<&Save> {
@@ -164,7 +168,7 @@ impl Transfer {
                 view["posted"] = json!({ "number": number, "edition": edition });
                 "done"
             }
-            Phase::Published(key) => {
+            Phase::Published { key, .. } => {
                 view["key"] = json!(key.expose_text());
                 "done"
             }
@@ -193,8 +197,10 @@ impl Job {
                 Ok(Phase::Saved { renamed: lines.chain(more).collect() })
             }
             Self::Publish { source, stand_out, .. } => {
-                let key = site.service.publish_standing_out(source, stand_out, progress).await?;
-                Ok(Phase::Published(key))
+                let checkpoint = source.ticket();
+                let key =
+                    site.service.publish_source_keeping_checkpoint(source, stand_out, progress);
+                Ok(Phase::Published { key: key.await?, checkpoint })
             }
             Self::Post { feed, post, stand_out } => Ok(Phase::Posted(
                 site.service.feeds().post_standing_out(&feed, *post, stand_out).await?,
