@@ -49,6 +49,7 @@ Each file records one decision: the problem, the options with their numbers, and
 ## Publishing and paying
 
 - [publishing](publishing.md): Make a publish fast.
+- [slow-uploads](slow-uploads.md): Send a slow lane's uploads in parcels, through both circuits.
 - [resume](resume.md): Resume transfers without leaving a record.
 - [what-gets-published](what-gets-published.md): Give no key if the source changed.
 - [throttled-writes](throttled-writes.md): A courier starts only the writes that its bandwidth can finish.

@@ -9,6 +9,7 @@ use shelf_format::{Pass, StripeName};
 use crate::{
     identity::ServerId,
     notices::FeedErrand,
+    parcel::{Parcel, Recipe},
     permit::{Action, Permit},
     receipt::Nonce,
     token::{Payment, draw::Draw, witness::TokenId},
@@ -61,6 +62,10 @@ pub enum Errand {
     LookUp { tokens: Vec<TokenId>, permit: Permit },
     /// Asks holders for their room. Answer: a `Vec<SignedSlots>` for `nonce`, empty if room is ample.
     Measure { nonce: Nonce, permit: Permit },
+    /// Leaves a parcel with its depots. Answer: a `Vec<Receipt>` of theirs.
+    Deposit { parcel: Parcel, permit: Permit },
+    /// As [`Self::Store`], with the used bytes that `recipe` gives. Answer: an `Assembled`.
+    Assemble { name: StripeName, payment: Payment, filler: [u8; 32], nonce: Nonce, recipe: Recipe },
 }
 
 /// The room that one publish needs.
@@ -135,11 +140,17 @@ impl Errand {
         Self::Measure { nonce, permit: Permit::new(pass, Action::Measure(&nonce)) }
     }
 
+    /// A [`Self::Deposit`] with its permit.
+    pub fn deposit(parcel: Parcel, pass: &Pass) -> Self {
+        Self::Deposit { permit: Permit::new(pass, Action::Deposit(&parcel.id)), parcel }
+    }
+
     /// The permit that the errand carries, and what it must be for.
     pub fn permit(&self) -> Option<(&Permit, Action<'_>)> {
         match self {
             Self::Read { .. } | Self::Store { .. } | Self::Check { .. } | Self::Feed(_) => None,
-            Self::Pay { .. } | Self::Draw { .. } => None,
+            Self::Pay { .. } | Self::Draw { .. } | Self::Assemble { .. } => None,
+            Self::Deposit { parcel, permit } => Some((permit, Action::Deposit(&parcel.id))),
             Self::LookUp { permit, .. } => Some((permit, Action::LookUp)),
             Self::Pick { permit, .. } => Some((permit, Action::Pick)),
             Self::Seal { name, nonce, permit } => Some((permit, Action::Seal(name, nonce))),
@@ -161,6 +172,8 @@ impl Errand {
             Self::Abandon { .. } => "abandon",
             Self::Room { .. } => "room",
             Self::Measure { .. } => "measure",
+            Self::Deposit { .. } => "deposit",
+            Self::Assemble { .. } => "assemble",
             Self::Pay { .. } => "pay",
             Self::Draw { .. } => "draw",
             Self::LookUp { .. } => "look_up",

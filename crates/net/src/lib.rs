@@ -11,6 +11,7 @@ pub mod identity;
 pub mod lane;
 pub mod link;
 pub mod notices;
+pub mod parcel;
 pub mod permit;
 pub mod placement;
 pub mod proposals;

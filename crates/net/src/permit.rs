@@ -7,6 +7,7 @@ use shelf_format::{Pass, PassKey, Stamp, StripeName};
 
 use crate::{
     errand::{Refusal, RoomRequest},
+    parcel::ParcelId,
     receipt::Nonce,
     roster::{PassState, Roster},
     token, wire,
@@ -27,6 +28,8 @@ pub enum Action<'a> {
     LookUp,
     /// Asking how much room there is.
     Measure(&'a Nonce),
+    /// Leaving a parcel with its depots.
+    Deposit(&'a ParcelId),
 }
 
 /// A pass's signature on one [`Action`]. Couriers and holders both check it.

@@ -3,6 +3,7 @@
 pub mod bucket;
 pub mod control;
 pub mod courier;
+pub mod depot;
 mod door;
 mod expiring;
 pub mod gossip;

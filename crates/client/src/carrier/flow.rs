@@ -94,7 +94,18 @@ pub enum Question {
     /// May be cut into slices for several couriers.
     Read { stripes: Vec<StripeName>, column: u8, range: Range<u32> },
     /// An encoded errand with its flow tag.
-    Whole { message: Bytes, is_upload: bool },
+    Whole { message: Bytes, nature: Nature },
+}
+
+/// What the choice of an errand's circuit depends on.
+#[derive(Clone, Copy, Default)]
+pub struct Nature {
+    /// It is long, or stands for something that is.
+    pub is_upload: bool,
+    /// Its courier must have the bandwidth to store a stripe.
+    pub stores: bool,
+    /// It names a stripe that is being published.
+    pub names_own_stripe: bool,
 }
 
 impl CircuitHandle {
@@ -188,10 +199,10 @@ impl Flow {
 
     /// Has one courier run `errand`.
     pub async fn call(&self, errand: Errand, route: Route) -> Result<Delivered, Failure> {
-        let is_upload = matches!(errand, Errand::Store { .. });
-        let message = self.state.encode(&errand, is_upload);
+        let nature = Nature::of(&errand);
+        let message = self.state.encode(&errand, nature.is_upload);
         drop(errand);
-        self.ask(Question::Whole { message, is_upload }, route).await
+        self.ask(Question::Whole { message, nature }, route).await
     }
 
     async fn ask(&self, question: Question, route: Route) -> Result<Delivered, Failure> {
@@ -200,6 +211,18 @@ impl Flow {
         let job = Request { flow: self.state.clone(), question, route, reply };
         self.carrier.shared.mailbox.send(Event::Ask(job));
         answer.await.unwrap_or(Err(Failure::CourierGone))
+    }
+}
+
+impl Nature {
+    fn of(errand: &Errand) -> Self {
+        let stores = matches!(errand, Errand::Store { .. } | Errand::Assemble { .. });
+        Self {
+            is_upload: stores || matches!(errand, Errand::Deposit { .. }),
+            stores,
+            names_own_stripe: stores
+                || matches!(errand, Errand::Seal { .. } | Errand::Abandon { .. }),
+        }
     }
 }
 

@@ -16,6 +16,26 @@ struct Counts {
     reused: u64,
 }
 
+/// The part of a count that one stack stands for.
+pub(super) struct Credit {
+    progress: Progress,
+    whole: u64,
+    shown: u64,
+}
+
+impl Credit {
+    /// Counts up to `part` in `of` of it as done.
+    pub(super) fn show(&mut self, part: usize, of: usize) {
+        let shown = (u128::from(self.whole) * part as u128 / of as u128) as u64;
+        self.progress.advance(shown.saturating_sub(self.shown));
+        self.shown = self.shown.max(shown);
+    }
+
+    pub(super) fn show_all(&mut self) {
+        self.show(1, 1);
+    }
+}
+
 impl Progress {
     /// Bytes of content that are verified and written, or uploaded and receipted.
     pub fn done(&self) -> u64 {
@@ -47,6 +67,10 @@ impl Progress {
         let mut counts = self.0.lock();
         counts.done += bytes;
         counts.reused += bytes;
+    }
+
+    pub(super) fn credit(&self, bytes: u64) -> Credit {
+        Credit { progress: self.clone(), whole: bytes, shown: 0 }
     }
 
     pub(super) fn advance(&self, bytes: u64) {

@@ -83,6 +83,16 @@ pub(super) struct Tries<'a> {
     failed_by: Vec<ServerId>,
 }
 
+impl Trouble {
+    /// For a step of which no byte has moved for [`PATIENCE`].
+    pub(super) fn of_silence(carrier: &Carrier) -> Self {
+        match carrier.status().state {
+            State::Busy | State::Online => Self::Stalled,
+            _ => Self::Offline,
+        }
+    }
+}
+
 impl Session {
     pub(super) fn new(carrier: &Carrier) -> Self {
         let last_success = Arc::new(Mutex::new(Instant::now()));
@@ -212,10 +222,7 @@ impl Session {
         tokio::select! {
             biased;
             answer = request => Ok(answer),
-            () = self.stalled() => Err(match self.carrier.status().state {
-                State::Busy | State::Online => Trouble::Stalled,
-                _ => Trouble::Offline,
-            }),
+            () = self.stalled() => Err(Trouble::of_silence(&self.carrier)),
         }
     }
 

@@ -6,6 +6,7 @@ mod cache;
 mod gather;
 mod hedge;
 mod metrics;
+mod parcels;
 mod read;
 mod room;
 mod search;
@@ -56,6 +57,7 @@ pub struct Courier {
     stores: Queue,
     /// These hold a stripe only when they must rebuild one.
     seals: Queue,
+    deposits: Queue,
     /// Errands that move no blocks.
     questions: Queue,
     /// These wait on stewards, and so must hold up nothing else (R4).
@@ -84,6 +86,7 @@ impl Courier {
             reads: Semaphore::new(4096),
             stores: Queue::of_stores(node.throttle.time_for(write::STORE_BYTES)),
             seals: Queue::new(32, 512),
+            deposits: Queue::new(128, 512),
             draws: Semaphore::new(64),
             forwarder: notices::Forwarder::new(node),
             questions: Queue::new(48, 512),
@@ -113,6 +116,13 @@ impl Courier {
             }
             Errand::Store { name, payment, filler, nonce, used } => {
                 self.stores.run(writer.store(name, payment, filler, nonce, used)).await
+            }
+            Errand::Deposit { parcel, permit } => {
+                self.deposits.run(parcels::deposit(gatherer, parcel, permit)).await
+            }
+            Errand::Assemble { name, payment, filler, nonce, recipe } => {
+                let used = parcels::assemble(gatherer, &self.reader, &recipe);
+                self.stores.run(writer.store_later(name, payment, filler, nonce, used)).await
             }
             Errand::Seal { name, nonce, permit } => {
                 self.seals.run(writer.seal(name, nonce, permit)).await

@@ -16,6 +16,7 @@ use shelf_format::{
 use shelf_net::{
     errand::{ANSWER_WITHIN, Refusal},
     identity::ServerId,
+    parcel::Assembled,
     permit::Permit,
     placement::{COPIES, Placement},
     receipt::{Nonce, Receipt, StripeReceipts},
@@ -30,6 +31,7 @@ use tokio::{
 
 use super::{
     gather::{Gatherer, Rebuilt, Shortage},
+    parcels::Gaps,
     search::Search,
 };
 use crate::{
@@ -109,10 +111,35 @@ impl Writer {
         nonce: Nonce,
         used: Bytes,
     ) -> Result<StripeReceipts, Refusal> {
-        let stripe = (used.len() <= STRIPE_DATA_BYTES).then(|| Stripe::padded(&used, &filler));
-        let stripe = stripe.filter(|stripe| stripe.name() == name).ok_or(Refusal::Malformed)?;
-        drop(used);
+        let stripe = encode(name, used, &filler)?;
         let voucher = witness::redeem(&self.gatherer.node, &name, payment).await?;
+        self.stage(stripe, voucher, nonce).await
+    }
+
+    /// The same for bytes that take many calls to get, which are made only for a paid stripe.
+    pub async fn store_later(
+        &self,
+        name: StripeName,
+        payment: Payment,
+        filler: [u8; 32],
+        nonce: Nonce,
+        used: impl Future<Output = Result<Result<Vec<u8>, Gaps>, Refusal>>,
+    ) -> Result<Assembled, Refusal> {
+        let voucher = witness::redeem(&self.gatherer.node, &name, payment).await?;
+        let stripe = match used.await? {
+            Ok(used) => encode(name, used.into(), &filler)?,
+            Err(gaps) => return Ok(Assembled::Lacks(gaps)),
+        };
+        self.stage(stripe, voucher, nonce).await.map(Assembled::Stored)
+    }
+
+    async fn stage(
+        &self,
+        stripe: Stripe,
+        voucher: Voucher,
+        nonce: Nonce,
+    ) -> Result<StripeReceipts, Refusal> {
+        let name = stripe.name();
         let is_token = matches!(voucher, Voucher::Witnessed(..));
         let whole = OnceCell::from(Ok(Rebuilt::new(stripe)));
         match (StripeWrite { whole, ..self.begin(name, nonce, Reason::Upload(voucher)) })
@@ -153,6 +180,12 @@ impl Writer {
         let (whole, blocks) = Default::default();
         StripeWrite { writer: self, name, nonce, reason, whole, blocks }
     }
+}
+
+/// The stripe that starts with `used`, if it has this name.
+fn encode(name: StripeName, used: Bytes, filler: &[u8; 32]) -> Result<Stripe, Refusal> {
+    let stripe = (used.len() <= STRIPE_DATA_BYTES).then(|| Stripe::padded(&used, filler));
+    stripe.filter(|stripe| stripe.name() == name).ok_or(Refusal::Malformed)
 }
 
 impl StripeWrite<'_> {

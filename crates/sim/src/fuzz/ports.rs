@@ -7,6 +7,7 @@ use shelf_net::{
     errand::{Errand, RoomRequest},
     host::Purpose,
     lane::Lane,
+    parcel::{Recipe, Shipment},
     token::Payment,
     wire,
 };
@@ -57,7 +58,12 @@ pub const ERRAND: Target = Target {
             let new = Stripe::padded(b"memo", &filler).name();
             let (payment, used) = (Payment::Unlimited(cluster.pass.stamp(&new)), "memo".into());
             let len = BLOCK_BYTES as u32 / 2;
+            let mut shipment = Shipment::new(filler, 4);
+            let parcel = shipment.pack(0, b"memo").expect("it is the first");
+            let recipe = Recipe { shipment, randomizers: [name; 2] };
             let errands = [
+                Errand::deposit(parcel, &cluster.pass),
+                Errand::Assemble { name: new, payment: payment.clone(), filler, nonce, recipe },
                 Errand::Read { stripes: vec![name; 3], column: 23, offset: len, len },
                 Errand::pick(2, &cluster.pass),
                 Errand::Store { name: new, payment, filler, nonce, used },

@@ -13,7 +13,7 @@ use super::{Dispatcher, Part, Pending, Queue, load::Load};
 use crate::carrier::{
     Failure, Route,
     flow::{FlowState, Question},
-    pipe::Serial,
+    pipe::{CircuitRole, Serial},
     timing,
 };
 
@@ -50,12 +50,20 @@ impl Dispatcher {
                 queue.calls.remove(index);
                 continue;
             };
-            let Question::Whole { message, is_upload } = &pending.job.question else { return };
-            let route = &pending.job.route;
-            let wastes = |load: &Load| {
-                *is_upload && !(load.pipe.can_store && load.outlasts(message.len(), now))
+            let Question::Whole { message, nature } = &pending.job.question else { return };
+            // Avoiding the long-lived circuit would have one circuit after another cut it short.
+            let is_long = timing::transfer_time(self.lane, Direction::Up, 2 * message.len())
+                > timing::lifetime(self.lane, false).start;
+            let route = if nature.stores && is_long { &Route::Any } else { &pending.job.route };
+            // Short-lived circuits serve feeds, which must not be tied to a publish (R20). A fast
+            // lane needs both circuits for its stores, so there the seals would hide nothing.
+            let shuns_feeds = nature.names_own_stripe && !self.lane.is_fast();
+            let drawbacks = |load: &Load| {
+                let can_store = load.pipe.can_store && load.outlasts(message.len(), now);
+                let serves_feeds = load.pipe.role != CircuitRole::LongLived;
+                (nature.stores && !can_store, shuns_feeds && serves_feeds)
             };
-            let best = eligible(&mut self.circuits, &queue.flow, route, part, wastes)
+            let best = eligible(&mut self.circuits, &queue.flow, route, part, drawbacks)
                 .filter(|load| load.has_room_for_call(message.len()))
                 .min_by_key(|load| load.message_bytes());
             match best {
@@ -104,7 +112,7 @@ impl Dispatcher {
                 let slice_min = if level == window { part.range.len().min(window / 3) } else { 1 };
                 load.has_room_for_read() && load.reading(flow) + slice_min <= level
             };
-            let best = eligible(&mut self.circuits, flow, route, part, |_| false)
+            let best = eligible(&mut self.circuits, flow, route, part, |_| ())
                 .filter(|load| has_room(load))
                 .min_by_key(|load| load.reading(flow));
             let Some(load) = best else {
@@ -156,15 +164,15 @@ fn live<'a>(
     jobs.get(&part.job)
 }
 
-/// The circuits that suit `part` best, whether or not they have room. A circuit `wastes` an upload
-/// that it would cut short, or that its courier is too slow for.
-fn eligible<'a, F: Fn(&Load) -> bool + 'a>(
+/// The circuits that suit `part` best, whether or not they have room. A circuit's `drawbacks` for
+/// this kind of errand count last.
+fn eligible<'a, D: Ord + 'a, F: Fn(&Load) -> D + 'a>(
     circuits: &'a mut BTreeMap<Serial, Load>,
     flow: &'a FlowState,
     route: &'a Route,
     part: &Part,
-    wastes: F,
-) -> impl Iterator<Item = &'a mut Load> + use<'a, F> {
+    drawbacks: F,
+) -> impl Iterator<Item = &'a mut Load> + use<'a, D, F> {
     let slow = part.slow;
     let objections = move |load: &Load| {
         let courier = load.pipe.courier();
@@ -176,7 +184,7 @@ fn eligible<'a, F: Fn(&Load) -> bool + 'a>(
             Route::Via(wanted) => (*wanted != courier, None),
         };
         let is_slow = slow == Some(courier);
-        (unwanted, is_slow, load.is_avoided(), wastes(load), failed, Reverse(load.rate()))
+        (unwanted, is_slow, load.is_avoided(), drawbacks(load), failed, Reverse(load.rate()))
     };
     let fewest = circuits.values().filter(|load| load.serves(flow)).map(&objections).min();
     circuits.values_mut().filter(move |load| load.serves(flow) && Some(objections(load)) == fewest)

@@ -219,8 +219,9 @@ impl Dispatcher {
         }
         if load.is_uploading() {
             let waiting = self.jobs.values().map(|pending| &pending.job);
-            let uploads = waiting
-                .filter(|job| matches!(job.question, Question::Whole { is_upload: true, .. }));
+            let uploads = waiting.filter(
+                |job| matches!(job.question, Question::Whole { nature, .. } if nature.is_upload),
+            );
             uploads.for_each(|job| job.flow.progressed(now));
         }
         match cell_bytes / 2 {

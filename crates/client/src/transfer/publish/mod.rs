@@ -13,6 +13,7 @@ mod receipts;
 mod reservation;
 mod resume;
 mod room;
+mod shipping;
 mod source;
 mod staging;
 mod stock;

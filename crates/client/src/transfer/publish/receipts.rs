@@ -1,18 +1,24 @@
 //! Storing and sealing stripes, and checking the receipts that prove it (P1, R3).
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future::ready, stream};
+use futures::{StreamExt, TryStreamExt, future::ready, stream};
 use rand::seq::SliceRandom;
 use shelf_format::{Stripe, StripeName};
 use shelf_net::{
     errand::{Errand, Refusal},
+    identity::ServerId,
+    parcel::{Assembled, PART_BYTES_MAX, Recipe},
     receipt::{Nonce, Stage, StripeReceipts},
     token::Payment,
 };
 use tokio::{sync::Mutex, task::yield_now};
 
-use super::{PublishError, payer::Payer};
-use crate::carrier::{Failure, Route};
+use super::{
+    PublishError,
+    payer::Payer,
+    shipping::{Shipped, Shipper},
+};
+use crate::carrier::{Delivered, Failure, Route};
 use crate::transfer::{
     check::Copies,
     session::{Session, Tries, Trouble},
@@ -20,6 +26,9 @@ use crate::transfer::{
 
 const SEALS_AT_ONCE: usize = 256;
 const CHECKS_AT_ONCE: usize = 128;
+/// Answers that a stripe cannot be put together, after which it is uploaded whole.
+const MISSES_MAX: u32 = 12;
+const LACK_BELIEVED_BYTES: u64 = 2 * PART_BYTES_MAX as u64;
 
 /// A new stripe, as the client sends it.
 pub(super) struct Upload {
@@ -28,12 +37,75 @@ pub(super) struct Upload {
     pub(super) used: Bytes,
 }
 
+/// The same stripe as parcels at their depots, which a courier stacks on the randomizers itself.
+pub(super) struct Parcels<'a> {
+    shipper: &'a Shipper<'a>,
+    /// `None` once they are given up for a whole upload.
+    shipped: Mutex<Option<Shipped>>,
+    randomizers: [StripeName; 2],
+}
+
+impl<'a> Parcels<'a> {
+    pub(super) fn new(
+        shipper: &'a Shipper,
+        shipped: Shipped,
+        randomizers: [StripeName; 2],
+    ) -> Self {
+        Self { shipper, shipped: Mutex::new(Some(shipped)), randomizers }
+    }
+
+    /// Has a courier assemble and store the stripe. False if it must be uploaded whole.
+    async fn store<F: Future<Output = Result<(), Trouble>>>(
+        &self,
+        collector: &mut Collector<'_>,
+        errand: impl Fn(Nonce, Recipe) -> Errand,
+        after_full: impl Fn() -> F,
+    ) -> Result<bool, Trouble> {
+        let (mut shipped, mut misses, mut has_doubted) = (self.shipped.lock().await, 0, false);
+        while let Some(parcels) = &mut *shipped
+            && misses < MISSES_MAX
+        {
+            let recipe = Recipe { shipment: parcels.shipment, randomizers: self.randomizers };
+            let (nonce, outcome) =
+                collector.ask(|nonce| errand(nonce, recipe), &after_full).await?;
+            if let Err(Failure::Refused {
+                refusal: Refusal::Malformed | Refusal::NotFound, ..
+            }) = outcome
+            {
+                misses += 1;
+            }
+            let Some((answer, couriers)) = collector.tries.decode(outcome).await? else { continue };
+            let gaps = match answer {
+                Assembled::Stored(receipts) => {
+                    match collector.accept(receipts, nonce, couriers).await? {
+                        true => return Ok(true),
+                        false => continue,
+                    }
+                }
+                Assembled::Lacks(gaps) => gaps,
+            };
+            misses += 1;
+            // Asking another courier is quicker than sending much again on one courier's word.
+            let lacking: u64 = gaps.iter().map(|gap| gap.len() as u64).sum();
+            has_doubted = !has_doubted && lacking > LACK_BELIEVED_BYTES;
+            if !has_doubted && !self.shipper.fill(parcels, &gaps).await? {
+                break;
+            }
+            collector.session.succeeded();
+            collector.tries.failed(Trouble::Refused(Refusal::Unreachable), couriers).await?;
+        }
+        *shipped = None;
+        Ok(false)
+    }
+}
+
 impl Upload {
     /// Says whether it cost a token.
     pub(super) async fn stage<F: Future<Output = ()>>(
         &self,
         session: &Session,
         payer: &Payer,
+        parcels: Option<&Parcels<'_>>,
         stored: impl Fn() -> F,
     ) -> Result<bool, PublishError> {
         let (name, filler, checking) = (self.name, self.filler, &Mutex::new(()));
@@ -42,13 +114,26 @@ impl Upload {
             let abandon = Errand::abandon(name, &*payer.permit_key().await);
             session.call(&abandon, &Route::Any).await.map(drop)
         };
-        let send = |payment: Payment, tries| {
-            let store = move |nonce| {
+        let stored = &stored;
+        let send = |payment: Payment, tries| async move {
+            let mut collector = Collector { session, tries, checking, name, stage: Stage::Staged };
+            let assemble = |nonce, recipe| Errand::Assemble {
+                name,
+                payment: payment.clone(),
+                filler,
+                nonce,
+                recipe,
+            };
+            let store = |nonce| {
                 let (payment, used) = (payment.clone(), self.used.clone());
                 Errand::Store { name, payment, filler, nonce, used }
             };
-            collect(session, tries, checking, name, Stage::Staged, store, make_way)
-                .and_then(|()| stored().map(Ok))
+            match parcels {
+                Some(parcels) if parcels.store(&mut collector, assemble, make_way).await? => {}
+                _ => collector.collect(store, make_way).await?,
+            }
+            stored().await;
+            Ok(())
         };
         payer.pay(session, name, send).await
     }
@@ -61,7 +146,7 @@ pub(super) async fn stage_noise(
 ) -> Result<StripeName, PublishError> {
     let filler = session.host().random();
     let name = session.host().blocking(move || Stripe::padded(&[], &filler).name()).await;
-    Upload { name, filler, used: Bytes::new() }.stage(session, payer, || async {}).await?;
+    Upload { name, filler, used: Bytes::new() }.stage(session, payer, None, || async {}).await?;
     Ok(name)
 }
 
@@ -92,39 +177,68 @@ pub(super) async fn seal_all(
     let seal = |name| {
         payer.permitted(session, move |key| {
             let seal = move |nonce| Errand::seal(name, nonce, &key);
-            collect(session, session.tries_to_seal(), checking, name, Stage::Sealed, seal, || {
-                ready(Ok(()))
-            })
+            let tries = session.tries_to_seal();
+            Collector { session, tries, checking, name, stage: Stage::Sealed }
+                .collect(seal, || ready(Ok(())))
         })
     };
     stream::iter(names).map(seal).buffer_unordered(SEALS_AT_ONCE).try_collect().await
 }
 
-/// Repeats an errand until it brings back enough good receipts for a nonce of our choice.
-async fn collect<F: Future<Output = Result<(), Trouble>>>(
-    session: &Session,
-    mut tries: Tries<'_>,
-    checking: &Mutex<()>,
+/// The tries at getting one stripe's receipts.
+struct Collector<'a> {
+    session: &'a Session,
+    tries: Tries<'a>,
+    checking: &'a Mutex<()>,
     name: StripeName,
     stage: Stage,
-    errand: impl Fn(Nonce) -> Errand,
-    after_full: impl Fn() -> F,
-) -> Result<(), Trouble> {
-    loop {
-        let (nonce, route) = (session.host().random(), tries.route());
-        let outcome = session.call(&errand(nonce), &route).await?;
+}
+
+impl Collector<'_> {
+    /// Repeats an errand until it brings back enough good receipts for a nonce of our choice.
+    async fn collect<F: Future<Output = Result<(), Trouble>>>(
+        mut self,
+        errand: impl Fn(Nonce) -> Errand,
+        after_full: impl Fn() -> F,
+    ) -> Result<(), Trouble> {
+        loop {
+            let (nonce, outcome) = self.ask(&errand, &after_full).await?;
+            if let Some((receipts, couriers)) = self.tries.decode(outcome).await?
+                && self.accept(receipts, nonce, couriers).await?
+            {
+                return Ok(());
+            }
+        }
+    }
+
+    /// One try, with a new nonce.
+    async fn ask<F: Future<Output = Result<(), Trouble>>>(
+        &self,
+        errand: impl Fn(Nonce) -> Errand,
+        after_full: impl Fn() -> F,
+    ) -> Result<(Nonce, Result<Delivered, Failure>), Trouble> {
+        let nonce = self.session.host().random();
+        let outcome = self.session.call(&errand(nonce), &self.tries.route()).await?;
         if matches!(outcome, Err(Failure::Refused { refusal: Refusal::Full, .. })) {
             after_full().await?;
         }
-        let Some((receipts, couriers)) = tries.decode::<StripeReceipts>(outcome).await? else {
-            continue;
-        };
-        let roster = session.carrier.directory().current();
-        if in_turn(checking, || receipts.check(&name, &nonce, &roster, stage)).await.is_ok() {
-            session.succeeded();
-            return Ok(());
+        Ok((nonce, outcome))
+    }
+
+    /// Whether `receipts` are enough. If not, that counts as a failure of `couriers`.
+    async fn accept(
+        &mut self,
+        receipts: StripeReceipts,
+        nonce: Nonce,
+        couriers: Vec<ServerId>,
+    ) -> Result<bool, Trouble> {
+        let (name, stage, roster) =
+            (self.name, self.stage, self.session.carrier.directory().current());
+        if in_turn(self.checking, || receipts.check(&name, &nonce, &roster, stage)).await.is_ok() {
+            self.session.succeeded();
+            return Ok(true);
         }
-        tries.failed(Trouble::Wrong, couriers).await?;
+        self.tries.failed(Trouble::Wrong, couriers).await.map(|()| false)
     }
 }
 

@@ -3,7 +3,8 @@
 //! A stack's names are known as soon as its randomizers are, so the index and the root never
 //! wait for an upload. Downloads and uploads overlap, and both directions of the lane stay full.
 
-use futures::{FutureExt, SinkExt, StreamExt, TryStreamExt, channel::mpsc, stream};
+use bytes::Bytes;
+use futures::{FutureExt, SinkExt, StreamExt, TryFutureExt, TryStreamExt, channel::mpsc, stream};
 use shelf_format::{FileKey, STRIPE_DATA_BYTES, Stack, Stripe, StripeName, xor_into};
 use std::collections::BTreeSet;
 use tokio::sync::OwnedSemaphorePermit;
@@ -12,13 +13,18 @@ use super::{
     Payer, PublishError, Publisher,
     checkpoint::{Log, Mark, TAG_BYTES},
     randomizers::{Pair, Picker},
-    receipts::Upload,
+    receipts::{Parcels, Upload},
     resume::{self, Resume},
     room::Room,
+    shipping::{Shipped, Shipper},
     source::{Source, StackLoad},
     work::Bill,
 };
-use crate::transfer::{memory::acquire, progress::Progress, session::Session};
+use crate::transfer::{
+    memory::acquire,
+    progress::{Credit, Progress},
+    session::Session,
+};
 
 /// How far ahead of the lane each direction is fed.
 const WINDOW_SECONDS: u64 = 2;
@@ -28,6 +34,7 @@ pub(super) struct Staging<'a> {
     publisher: &'a Publisher,
     payer: &'a Payer,
     picker: Picker,
+    shipper: Shipper<'a>,
     log: &'a Log,
     room: &'a Room,
     /// Only with a rationed pass.
@@ -41,7 +48,8 @@ struct Made {
     upload: Upload,
     /// Of its record in the checkpoint.
     tag: [u8; TAG_BYTES],
-    credit: u64,
+    credit: Credit,
+    shipped: Option<(Shipped, [StripeName; 2])>,
     _place: OwnedSemaphorePermit,
 }
 
@@ -53,9 +61,11 @@ enum Stacked {
 
 enum Prepared {
     Load(Stacked),
-    /// The root's randomizers, which are fetched before the root can be made.
-    ForRoot(Pair, OwnedSemaphorePermit),
+    ForRoot(ForRoot),
 }
+
+/// The root's place, and its randomizers if they are fetched before the root can be made.
+type ForRoot = (Option<Pair>, OwnedSemaphorePermit);
 
 type Uploads = mpsc::Sender<Box<Made>>;
 
@@ -71,7 +81,8 @@ impl<'a> Staging<'a> {
     ) -> Self {
         let picker = Picker::new(Session::new(&publisher.carrier), publisher.stock.clone());
         picker.avoid(avoid);
-        Self { publisher, payer, picker, log, room, bill, progress }
+        let shipper = Shipper::new(&publisher.carrier, payer);
+        Self { publisher, payer, picker, shipper, log, room, bill, progress }
     }
 
     /// Returns the key, which is not safe to give out yet, and the stripes of all stacks.
@@ -101,9 +112,9 @@ impl<'a> Staging<'a> {
             let stacks = self.make_level(source, &mut uploads, &mut for_root).await?;
             stripes.extend(stacks.iter().flat_map(Stack::stripes));
             if let Some((root, credit)) = source.climb(stacks).await {
-                let (pair, place) = for_root.expect("the first level ends with the root's pair");
+                let (pair, place) = for_root.expect("the first level ends with the root's place");
                 let load = StackLoad { bytes: root.load.clone(), credit };
-                let stack = match self.resume_or_make(load, Some(pair), place).await? {
+                let stack = match self.resume_or_make(load, pair, place).await? {
                     Stacked::Made(made) => send(&mut uploads, made).await,
                     Stacked::Resumed(stack) => stack,
                 };
@@ -118,7 +129,7 @@ impl<'a> Staging<'a> {
         &self,
         source: &mut Source<'_>,
         uploads: &mut Uploads,
-        for_root: &mut Option<(Pair, OwnedSemaphorePermit)>,
+        for_root: &mut Option<ForRoot>,
     ) -> Result<Vec<Stack>, PublishError> {
         // Places are taken in order, so the oldest stack can always finish and free its own.
         let loads =
@@ -133,7 +144,10 @@ impl<'a> Staging<'a> {
                 }
                 let (root_due, place) =
                     (root_due && load.is_some(), acquire(&self.publisher.stacks, 1).await);
-                Ok::<_, PublishError>(Some((self.prepare(load, place), (source, root_due))))
+                Ok::<_, PublishError>(Some((
+                    self.prepare(load, place, source.stacks_min()),
+                    (source, root_due),
+                )))
             });
         let mut prepared =
             loads.try_buffered(window(self.publisher.carrier.lane().down_rate())).boxed();
@@ -142,7 +156,7 @@ impl<'a> Staging<'a> {
             match next {
                 Prepared::Load(Stacked::Made(made)) => stacks.push(send(uploads, made).await),
                 Prepared::Load(Stacked::Resumed(stack)) => stacks.push(stack),
-                Prepared::ForRoot(pair, place) => *for_root = Some((pair, place)),
+                Prepared::ForRoot(kept) => *for_root = Some(kept),
             }
         }
         Ok(stacks)
@@ -152,9 +166,13 @@ impl<'a> Staging<'a> {
         &self,
         load: Option<StackLoad>,
         place: OwnedSemaphorePermit,
+        stacks: usize,
     ) -> Result<Prepared, PublishError> {
         let Some(load) = load else {
-            return Ok(Prepared::ForRoot(self.picker.pair().await?, place));
+            // A lone root can be made at once, and shipped while its randomizers come.
+            let is_lone = stacks == 1 && self.shipper.is_in_use();
+            let pair = if is_lone { None } else { Some(self.picker.pair().await?) };
+            return Ok(Prepared::ForRoot((pair, place)));
         };
         Ok(Prepared::Load(self.resume_or_make(load, None, place).await?))
     }
@@ -179,24 +197,32 @@ impl<'a> Staging<'a> {
                 Resume::Upload(on) => pair = Some(on),
             }
         }
-        let pair = match pair {
-            Some(pair) => pair,
-            None => self.picker.pair().await?,
+        let pair = async {
+            match pair {
+                Some(pair) => Ok(pair),
+                None => self.picker.pair().await,
+            }
         };
-        Ok(Stacked::Made(self.make(load, pair, mark, place).await?))
+        let mut credit = self.progress.credit(load.credit);
+        let shipped =
+            self.shipper.ship(load.bytes.clone(), &mut credit).map_err(PublishError::from);
+        let (pair, shipped) = futures::try_join!(pair, shipped)?;
+        let (tag, randomizers) = (mark.tag, [pair[0].name, pair[1].name]);
+        let (stack, upload) = self.make(load.bytes, pair, mark).await?;
+        let shipped = shipped.map(|it| (it, randomizers));
+        Ok(Stacked::Made(Box::new(Made { stack, upload, tag, credit, shipped, _place: place })))
     }
 
     async fn make(
         &self,
-        load: StackLoad,
+        load: Bytes,
         [first, second]: Pair,
         mark: Mark,
-        place: OwnedSemaphorePermit,
-    ) -> Result<Box<Made>, PublishError> {
+    ) -> Result<(Stack, Upload), PublishError> {
         let host = self.publisher.carrier.host();
-        let (filler, tag) = (mark.filler, mark.tag);
+        let filler = mark.filler;
         let upload = host.blocking(move || {
-            let mut used = Vec::from(load.bytes);
+            let mut used = Vec::from(load);
             for randomizer in [first.data, second.data] {
                 let mask = &randomizer[..used.len()];
                 xor_into(&mut used, mask);
@@ -210,10 +236,11 @@ impl<'a> Staging<'a> {
             .ok_or(PublishError::NoRandomizers)?;
         self.picker.note(upload.name, stack.stripes());
         self.log.note(mark, stack, upload.name).await?;
-        Ok(Box::new(Made { stack, upload, tag, credit: load.credit, _place: place }))
+        Ok((stack, upload))
     }
 
-    async fn upload(&self, session: &Session, made: Box<Made>) -> Result<(), PublishError> {
+    async fn upload(&self, session: &Session, mut made: Box<Made>) -> Result<(), PublishError> {
+        let parcels = made.shipped.take().map(|(it, on)| Parcels::new(&self.shipper, it, on));
         self.room.ensure().await?;
         self.room.note_upload(made.upload.name);
         // Noted before the wallet counts it, so that no crash makes a paid stack look unpaid.
@@ -224,11 +251,15 @@ impl<'a> Staging<'a> {
                 log::warn!("{error}");
             }
         };
-        if self.room.insist(|| made.upload.stage(session, self.payer, stored)).await? {
+        if self
+            .room
+            .insist(|| made.upload.stage(session, self.payer, parcels.as_ref(), stored))
+            .await?
+        {
             self.bill.into_iter().for_each(Bill::spend);
         }
         self.room.note_stored();
-        self.progress.advance(made.credit);
+        made.credit.show_all();
         Ok(())
     }
 }

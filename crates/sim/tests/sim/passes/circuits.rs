@@ -12,7 +12,11 @@ use super::*;
 const MATCH_BYTES: usize = 8;
 
 /// Every errand of one reporter who draws tokens and publishes, with the courier that got it.
-async fn errands_of_a_reporter(cluster: &Cluster) -> Vec<(ServerId, Errand)> {
+async fn errands_of_a_reporter(
+    cluster: &Cluster,
+    lane: Lane,
+    bytes: usize,
+) -> Vec<(ServerId, Errand)> {
     let seen = Arc::new(Mutex::new(Vec::new()));
     for courier in cluster.house(House::Courier) {
         let (seen, id) = (seen.clone(), courier.id());
@@ -21,9 +25,10 @@ async fn errands_of_a_reporter(cluster: &Cluster) -> Vec<(ServerId, Errand)> {
             async move { honest.answer(errand).await }.boxed()
         })));
     }
-    let home = Home::new(cluster, &new_pass(cluster, 24).await).await;
-    // It outlasts a short-lived circuit, and takes enough of the room to need a turn.
-    home.client.publish_bytes("", cluster.world.random_bytes(10_000_000)).await.unwrap();
+    let home = Home::launch(cluster, &new_pass(cluster, 24).await, lane, Vec::new());
+    home.client.ready().await;
+    home.drawn().await;
+    home.client.publish_bytes("", cluster.world.random_bytes(bytes)).await.unwrap();
     sleep(5 * SECOND).await;
     home.machine.kill();
     std::mem::take(&mut seen.lock())
@@ -75,8 +80,9 @@ fn only_a_stripes_own_name_is_shown_to_two_couriers() {
         let plan =
             ClusterSpec { servers: 30, slots: 340, seed_stripes: 8, ..ClusterSpec::default() };
         let cluster = Cluster::start(&world, plan);
-        let (other, own) =
-            (errands_of_a_reporter(&cluster).await, errands_of_a_reporter(&cluster).await);
+        // It outlasts a short-lived circuit, and takes enough of the room to need a turn.
+        let reporter = || errands_of_a_reporter(&cluster, Lane::Desk, 10_000_000);
+        let (other, own) = (reporter().await, reporter().await);
         let kinds: BTreeSet<_> = own.iter().map(|(_, errand)| errand.kind()).collect();
         assert!(kinds.is_superset(&["measure", "pick", "read", "room", "seal", "store"].into()));
         assert!(BTreeSet::from_iter(own.iter().map(|it| it.0)).len() > 2);
@@ -86,5 +92,26 @@ fn only_a_stripes_own_name_is_shown_to_two_couriers() {
         assert!(links(&own, &public).contains("seal"), "the control: names are found");
         public.extend(own.iter().flat_map(|(_, errand)| names(errand)).map(|it| it.0.to_vec()));
         assert_eq!(links(&own, &public), [].into());
+    });
+}
+
+#[test]
+fn on_a_slow_lane_one_courier_sees_the_new_stripe_and_no_parcel_links_two() {
+    World::run(3, async |world| {
+        let plan = ClusterSpec { servers: 30, seed_stripes: 16, ..ClusterSpec::default() };
+        let cluster = Cluster::start(&world, plan);
+        let reporter = || errands_of_a_reporter(&cluster, Lane::Reader, 100_000);
+        let (other, own) = (reporter().await, reporter().await);
+        let couriers = |kinds: &[&str]| {
+            let errands = own.iter().filter(|(_, errand)| kinds.contains(&errand.kind()));
+            BTreeSet::from_iter(errands.map(|it| it.0)).len()
+        };
+        assert!(couriers(&["deposit"]) > 2);
+        assert_eq!(couriers(&["store", "assemble", "seal"]), 1);
+
+        let mut public: Vec<_> = other.iter().map(|(_, errand)| fields(errand)).collect();
+        let reads = own.iter().filter(|(_, errand)| errand.kind() == "read");
+        public.extend(reads.flat_map(|(_, errand)| names(errand)).map(|it| it.0.to_vec()));
+        assert_eq!(links(&own, &public), [].into(), "beside the names of randomizers");
     });
 }

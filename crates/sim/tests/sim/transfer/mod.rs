@@ -3,3 +3,4 @@
 mod fetch;
 mod publish;
 mod rig;
+mod slow_lanes;

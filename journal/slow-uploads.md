@@ -1,0 +1,48 @@
+# Uploading on a slow lane
+
+The history check killed a publish of 100 KB on `reader` at 300 s. The lane's uplink needs 49 s for it.
+
+## Where the time went
+
+In the simulator a client that had just started took 134 s: 33 s for two randomizers, 96 s for one `Store` on one circuit, and 5 s for the seals.
+Beside three fetches the download had a quarter of the downlink, and their requests took a third of the uplink. Losing the circuit began the `Store` again,
+so with a fault each minute it never ended. One refusal did the same: the retry avoided that courier, and every short-lived circuit cut it short.
+
+## Options
+
+| Design | 100 KB, by calculation | What a fault costs | Why not |
+|---|---|---|---|
+| Smaller stacks | 134 s and more | One stack | Each takes a token and 1 MiB of randomizers |
+| Two stripes at once, one on each circuit | 134 s | The same | A short-lived circuit lasts about 15 s |
+| Resume at the same courier | 134 s | Everything, as a rule | Another guard has other couriers |
+| Any courier passes parts to one chosen courier | 87 s | Everything, if that one dies: up to 4 minutes, or 27 on `pocket` | Its name also links the circuits |
+| Each courier keeps the parts that it was sent | 87 s | Half, with the long-lived one | The last courier learns all the others, and they learn of it |
+| **Parcels at depots** | 54 s | The parcels on their way | Chosen. It is a new use of memory, and shows middles a little |
+
+Only the last was built, since the others miss P3 by calculation.
+
+A parcel's id and key follow from a secret that only the storing courier gets, so the courier that brings one cannot match it to the stripe. Depots are middles, so that courier never sees it collected.
+Depots sign, so progress is verified, and a courier that drops parcels is found at once. They take parcels only with a permit, and keep 17 MB at most.
+Someone with a pass can flush that, and the client then uploads whole, as before.
+
+Parcels hold the ciphertext and not the stripe, so they need not wait for the randomizers, and the courier does the XOR. That saves the 33 s, or 4 minutes on `pocket`.
+The courier thereby learns the stack. Anyone with the key knows that, and for a small file the seals showed it. The client still downloads both randomizers, and names the stripe itself (R3).
+
+## Results
+
+Seconds in the simulator, from a client's start, and in brackets the longest that progress stood still. "Killed" is a hop of the long-lived circuit, each minute, for 30 s. A dash did not end in 900 s for the first size, 2,000 s for the next two, or 8,000 s.
+
+| | | Idle | Three fetches | Guard killed | Middle killed | Courier killed |
+|---|---|---|---|---|---|---|
+| `reader`, 100 KB | Before | 134 (133) | 291 (287) | – | – | – |
+| | After | 56 (4) | 136 (37) | 60 (7) | 60 (4) | 59 (4) |
+| `reader`, 1 MB | Before | 1,073 (591) | 1,874 (1,155) | – | – | – |
+| | After | 544 (4) | 896 (7) | 557 (7) | 601 (8) | 561 (4) |
+| `pocket`, 100 KB | Before | 890 (884) | – | – | – | – |
+| | After | 356 (13) | 1,089 (126) | 403 (19) | 483 (71) | 417 (14) |
+| `pocket`, 1 MB | Before | 6,792 (3,796) | – | – | – | – |
+| | After | 3,447 (15) | – | 3,938 (20) | – | 3,986 (17) |
+
+These had 18 servers. With only six middles, each was killed five times during one of `pocket`'s loads, so the depots forgot faster than it could send.
+
+Beside fetches, 100 KB now takes as long as its quarter of the downlink. A larger share would come out of the fetches, and was not tried.
