@@ -17,16 +17,15 @@ from pathlib import Path
 
 # From Linux's headers. Python has no names for them.
 PIDFD_GETFD, SO_PEERNAME, TCP_ESTABLISHED = 438, 28, 1
-# Of `struct tcp_info`: state, total_retrans, bytes_received, notsent_bytes, bytes_sent,
-# bytes_retrans and rcv_ooopack.
-TCP_INFO = struct.Struct("=B99xI24xQ8xI52xQQ8xI")
+# Of `struct tcp_info`: state, bytes_received, notsent_bytes, bytes_sent, bytes_retrans, rcv_ooopack.
+TCP_INFO = struct.Struct("=B127xQ8xI52xQQ8xI")
 IPV4_ADDRESS = struct.Struct("!2xH4s8x")
 LIBC = ctypes.CDLL(None)
 
 
 @dataclass
 class Sockets:
-    # By its two ends: the bytes sent and received, and the packets resent or out of order.
+    # By its two ends: the bytes sent and received, and the packets that overtook a lost one.
     links: dict[str, tuple[int, int, int]] = field(default_factory=dict)
     # The far ends of all other IP sockets, such as those that are still dialling.
     dials: list[str] = field(default_factory=list)
@@ -85,9 +84,9 @@ def count(it: socket.socket, found: Sockets) -> None:
     port, host = IPV4_ADDRESS.unpack(name)
     peer = f"{socket.inet_ntoa(host)}:{port}"
     info = it.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size)
-    state, resent, received, waiting, sent, again, unordered = TCP_INFO.unpack(info)
+    state, received, waiting, sent, again, unordered = TCP_INFO.unpack(info)
     if state == TCP_ESTABLISHED:
         ends = "{}:{} {}".format(*it.getsockname(), peer)
-        found.links[ends] = sent - again + waiting, received, resent + unordered
+        found.links[ends] = sent - again + waiting, received, unordered
     else:
         found.dials.append(peer)

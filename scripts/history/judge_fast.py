@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from itertools import pairwise
 
@@ -44,20 +44,21 @@ class Second:
     moved: tuple[int, int]
     # Up and down, on the link that received most.
     largest: tuple[int, int]
+    # Packets that came while the line had lost an earlier one, and so had to wait for it.
+    unordered: int
 
 
 def seconds_of(looks: list[Event]) -> list[Second]:
     seconds = []
     for old, new in pairwise(looks):
         counts = [
-            [now[way] - old["links"].get(link, (0, 0))[way] for way in (0, 1)]
+            [now[at] - old["links"].get(link, (0, 0, 0))[at] for at in range(3)]
             for link, now in new["links"].items()
         ]
-        moved = sum(it[0] for it in counts), sum(it[1] for it in counts)
-        up, down = max(counts, key=lambda it: it[1], default=(0, 0))
-        seconds.append(
-            Second(old["start"], new["start"], len(counts), moved, (up, down))
-        )
+        up, down, unordered = (sum(it[at] for it in counts) for at in range(3))
+        most = max(counts, key=lambda it: it[1], default=(0, 0))
+        span, largest = (old["start"], new["start"]), (most[0], most[1])
+        seconds.append(Second(*span, len(counts), (up, down), largest, unordered))
     return seconds
 
 
@@ -90,7 +91,12 @@ def alike(run: Timeline) -> Verdict:
             for place, second in list(enumerate(one))[1:-1]:
                 where = f"{lane} twins differ at {second.start:.1f}"
                 near = other[place - 1 : place + 2]
-                verdict.require(is_among(second, near), f"{where}: {second}, {near[1]}")
+                is_fine = is_among(second, near) or any(
+                    is_evened_out(one[at : at + 2], other[at : at + 2])
+                    and is_among(second, near, ways=[0])
+                    for at in (place - 1, place)
+                )
+                verdict.require(is_fine, f"{where}: {second}, {near[1]}")
         for way, name in enumerate(["up", "down"]):
             totals = [sum(it.moved[way] for it in side) for side in (idle, busy)]
             gap = abs(totals[0] - totals[1]) / max(totals)
@@ -119,14 +125,10 @@ def changes_of_guard(run: Timeline, twins: Event, side: str) -> Iterator[str]:
             ),
             default=0,
         )
-        packets = sum(
-            counts[2] - old["links"].get(link, counts)[2]
-            for old, new in pairwise(looks)
-            for link, counts in new["links"].items()
-        )
+        packets = sum(x.unordered for x in seconds_of(looks))
         yield (
             f"the {side} {twins['lane']} twin left a guard at {until:.1f} ({', '.join(reasons)}:"
-            f" {packets} late packets, a machine {late:.2f} s late)"
+            f" {packets} packets out of order, a machine {late:.2f} s late)"
         )
 
 
@@ -144,15 +146,24 @@ def busy_share(run: Timeline, twins: Event) -> float:
     return sum(busy) / len(times)
 
 
-def is_among(second: Second, near: list[Second]) -> bool:
+def is_among(second: Second, near: list[Second], ways: Iterable[int] = (0, 1)) -> bool:
     """Twins start a moment apart, so one's second may be like the other's last or next."""
     links = [it.links for it in near]
     is_fine = min(links) <= second.links <= max(links)
-    for way in (0, 1):
+    for way in ways:
         rate, *rates = (it.moved[way] / (it.end - it.start) for it in [second, *near])
         slack = SECOND_TOLERANCE * max(rates) + WARM_BYTES
         is_fine &= min(rates) - slack <= rate <= max(rates) + slack
     return is_fine
+
+
+def is_evened_out(two: list[Second], others: list[Second]) -> bool:
+    """Whether a lost packet only moved bytes from the first of two seconds into the next."""
+    received, usual = (sum(it.moved[1] for it in side) for side in (two, others))
+    # No more than one second is allowed.
+    slack = SECOND_TOLERANCE * usual / 2 + WARM_BYTES
+    is_held = two[0].unordered and two[0].moved[1] < two[1].moved[1]
+    return bool(is_held and abs(received - usual) <= slack)
 
 
 def fast_seconds(run: Timeline, join: Event) -> list[Second]:

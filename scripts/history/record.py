@@ -13,7 +13,7 @@ open      like fetch, of a story that was listed as ready
 offline   client, entries, sockets: what its home showed afterwards with --offline, and its count of connections
 leave     client, left: its allowance, leaks: the files of its home that hold a text, name, key or address
 fetch     client, lane, key, error, sha256: of the output, or null if there is none
-links     client, lane, links: bytes sent, bytes received and late packets on each connection, dials: other sockets' peers
+links     client, lane, links: bytes sent, bytes received and packets out of order on each connection, dials: other sockets' peers
 changes   client, counts: how often it says that it has left a guard, for each reason
 machine   name, idle: the share of its processors, late: the longest that a sleeper overslept
 fault     what, servers, stewards: they are at fault from `start`

@@ -34,6 +34,7 @@ def fetch(start: float, end: float, **fields: Any) -> Event:
 
 
 def look(client: str, at: int, counts: dict[str, list[int]]) -> Event:
+    counts = {link: [*it, 0] for link, it in counts.items()}
     return event("links", at, at, client=client, lane="reader", links=counts, dials=[])
 
 
@@ -259,6 +260,16 @@ def with_twins(
     return sound() | twins(busy, idle)
 
 
+def held_up(first: int, second: int, *, is_lost: bool = True) -> Record:
+    """The busy twin gets this much more in two seconds. Its line loses a packet in the first."""
+    record = with_twins(
+        lambda at: fast_for(180)(at) + {90: first, 91: second}.get(at, 0)
+    )
+    for at in range(90, 180):
+        record[f"watch b {at}"]["links"][FAST_LINK][2] = 2 * is_lost
+    return record
+
+
 def returning(away: int, *are_fast: bool) -> Record:
     """One home's visits of 10 s, with this long between them."""
     record = sound()
@@ -295,7 +306,11 @@ def leaving_with(left: int) -> Record:
 def one_more_link_when_busy() -> Record:
     record = sound()
     for at in range(20, 41):
-        record[f"links {at}"]["links"]["192.0.2.1:50001 198.51.100.2:7400"] = [at, at]
+        record[f"links {at}"]["links"]["192.0.2.1:50001 198.51.100.2:7400"] = [
+            at,
+            at,
+            0,
+        ]
     return record
 
 
@@ -425,6 +440,10 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "one second has less": with_twins(
             lambda at: fast_for(180)(at) - 300_000 * (at == 90)
         ),
+        "bytes come late with no loss": held_up(-300_000, 300_000, is_lost=False),
+        "bytes come early": held_up(300_000, -300_000),
+        "a loss hides more bytes": held_up(-50_000, 300_000),
+        "a loss hides fewer bytes": held_up(-300_000, 50_000),
         "every second has a little more": with_twins(fast_for(180, 1_015_000)),
         "the busy one's ends later": with_twins(fast_for(182), fast_for(180)),
         "the idle one has none": with_twins(fast_for(180), fast_for(0)),
@@ -589,11 +608,12 @@ class JudgeTest(unittest.TestCase):
             "change": event("changes", 1050, 1050, client="b", counts={"silent": 1}),
             "stall": event("machine", 1047, 1049, name="m", idle=0, late=1.5),
         }
-        for at in range(45, 51):
-            for counts in record[f"watch b {at}"]["links"].values():
-                counts.append(at // 49)
-        told = "(silent: 2 late packets, a machine 1.50 s late)"
+        record["watch b 50"]["links"][LINK][2] = 2
+        told = "(silent: 2 packets out of order, a machine 1.50 s late)"
         self.assertIn(told, judge(record.values())["R7"].figures[0])
+
+    def test_a_lost_packet_may_hold_bytes_up_until_the_next_second(self) -> None:
+        self.assertEqual(broken(held_up(-300_000, 300_000)), [])
 
     def test_twins_may_be_a_moment_apart(self) -> None:
         self.assertEqual(broken(with_twins(fast_for(181))), [])
