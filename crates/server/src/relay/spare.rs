@@ -128,13 +128,17 @@ impl Spare {
         Ticket { spare: self.clone(), rank }
     }
 
-    /// Lends `rate`, if all loans then fit under `ceiling`. Only a guard, which names the
-    /// `borrower`, ends others for it. A circuit that a middle ended would move, and end another.
+    /// Lends `rate`, if all loans then fit under `ceiling`. A guard names the `borrower`.
+    ///
+    /// Some middles and couriers are full long before the rest. They end older circuits for a new
+    /// one, and those move to other paths while their clients are in less of a hurry.
     pub fn lend(&self, ceiling: Ceiling, rate: u64, borrower: Option<Borrower>) -> Option<Loan> {
         let (books, since) = (&mut *self.books.lock(), Instant::now());
         let lacking = self.lent().saturating_add(rate).saturating_sub(ceiling.rate);
         if lacking > 0 || books.loans.len() as u64 >= ceiling.loans {
-            let ended = books.to_end(lacking, ceiling, Some(borrower?), since)?;
+            let is_remainder = borrower.is_some_and(|it| it.request.is_remainder);
+            let harm_max = if is_remainder { Harm::StepDown } else { Harm::CutShort };
+            let ended = books.to_end(lacking, ceiling, borrower.map(|it| it.source), harm_max)?;
             self.revoke(books, ended);
         }
         books.serials += 1;
@@ -149,7 +153,7 @@ impl Spare {
         let books = &mut *self.books.lock();
         if let Some(lacking @ 1..) = self.lent().checked_sub(rate) {
             let ceiling = Ceiling { rate, loans: u64::MAX };
-            let ended = books.to_end(lacking, ceiling, None, Instant::now());
+            let ended = books.to_end(lacking, ceiling, None, Harm::NothingFetched);
             self.revoke(books, ended.expect("ending every loan would be enough"));
         }
     }
@@ -164,16 +168,17 @@ impl Spare {
 }
 
 impl Books {
-    /// The loans to end, at least one, so as to free `lacking` for `newcomer` or else for a lane.
+    /// The loans to end, at least one, so as to free `lacking` for `source`. Only a far greedier
+    /// source is done more than `harm_max`.
     fn to_end(
         &self,
         lacking: u64,
         ceiling: Ceiling,
-        newcomer: Option<Borrower>,
-        now: Instant,
+        source: Option<Source>,
+        harm_max: Harm,
     ) -> Option<Vec<u64>> {
-        let mut greeds = self.greeds(ceiling);
-        let ours = greeds.get(&newcomer.map(|it| it.source)).map_or(0, |greed| greed.share);
+        let (mut greeds, now) = (self.greeds(ceiling), Instant::now());
+        let ours = greeds.get(&source).map_or(0, |greed| greed.share);
         let mut order = Vec::from_iter(&self.loans);
         order.sort_by_cached_key(|(_, entry)| {
             let bytes_had = u128::from(entry.rate) * (now - entry.since).as_millis();
@@ -185,10 +190,8 @@ impl Books {
             let Greed { share, excess } = greeds.get_mut(&entry.source()).unwrap_or(&mut modest);
             let urgency = if *excess > 0 { *share } else { 0 };
             *excess = excess.saturating_sub(1);
-            let gives_way = newcomer.is_none_or(|Borrower { request, .. }| {
-                let harm_max = if request.is_remainder { Harm::StepDown } else { Harm::CutShort };
-                urgency > ours.saturating_mul(2) || *share >= ours && entry.harm(now) <= harm_max
-            });
+            let gives_way =
+                urgency > ours.saturating_mul(2) || *share >= ours && entry.harm(now) <= harm_max;
             ranked.extend(gives_way.then_some((urgency, serial, entry)));
         }
         ranked.sort_by_key(|(urgency, ..)| Reverse(*urgency));
@@ -227,9 +230,10 @@ impl Entry {
     }
 
     fn harm(&self, now: Instant) -> Harm {
-        let Some(Borrower { request, .. }) = self.borrower else { return Harm::CutShort };
-        let (age, is_high) = (now - self.since, request.tier == Tier::High);
-        if request.is_remainder {
+        let (age, request) = (now - self.since, self.borrower.map(|it| it.request));
+        // A circuit's tier is not kept, and it begins a moment after its link.
+        let is_high = request.is_none_or(|it| it.tier == Tier::High);
+        if request.is_some_and(|it| it.is_remainder) {
             Harm::EndOfRemainder
         } else if is_high && age >= STEPS_DOWN_AFTER {
             Harm::StepDown
@@ -304,7 +308,6 @@ mod tests {
         }
         assert!(spare.lend(ceiling, 10, visitor(4)).is_none());
         sleep(HIGH_KEPT_FOR).await;
-        assert!(spare.lend(ceiling, 10, None).is_none());
         assert!(spare.lend(ceiling, 22, visitor(4)).is_none());
         assert_eq!(revoked(&loans), []);
         loans.push(spare.lend(ceiling, 10, visitor(4)).unwrap());
@@ -350,6 +353,19 @@ mod tests {
         loans.push(spare.lend(ceiling, 10, visitor(1)).unwrap());
         assert!(spare.lend(ceiling, 10, visitor(2)).is_none());
         assert_eq!(revoked(&loans), []);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_full_middle_ends_its_oldest_circuit_for_a_new_one_but_none_that_has_just_begun() {
+        let (spare, ceiling, mut loans) = (Spare::default(), up_to(50), Vec::new());
+        for _ in 0..5 {
+            loans.push(spare.lend(ceiling, 10, None).unwrap());
+            sleep(HIGH_KEPT_FOR / 6).await;
+        }
+        assert!(spare.lend(ceiling, 10, None).is_none());
+        sleep(HIGH_KEPT_FOR).await;
+        loans.push(spare.lend(ceiling, 10, None).unwrap());
+        assert_eq!(revoked(&loans), [0]);
     }
 
     #[tokio::test]
