@@ -7,11 +7,11 @@ import random
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from itertools import product
 from pathlib import Path
 
-from testnet import Network, in_parallel, network, run
+from testnet import CommandError, Network, in_parallel, network, run
 
 from history import evidence, stalls
 from history.ambush import AMBUSHES, Ambusher
@@ -26,7 +26,7 @@ from history.timeline import Timeline
 from history.visits import Visitor
 
 CALM_SECONDS = 6
-SETTLING_SECONDS_MAX, RUNNABLE_MAX = 90, 100
+SETTLING_SECONDS_MAX, QUIET_SECONDS, RUNNABLE_MAX = 240, 6, 100
 CROWD_SERVERS, CROWD_GUARDS, CROWD_FACTOR = 12, 4, 10
 RETURNS_GRACE_SECONDS, RETURNS_STAY_SECONDS = 6, 4
 # Before each visit. Ten have an absence that would do for a fast start, and three do not.
@@ -59,19 +59,17 @@ def stage(
 
 
 def await_idle_processors() -> None:
-    """New holders take their seats all at once, and a steward may not answer until they have."""
-    time.sleep(CALM_SECONDS)
+    quiet = 0
     for _ in range(SETTLING_SECONDS_MAX):
         time.sleep(1)
         runnable = Path("/proc/loadavg").read_text().split()[3].partition("/")[0]
-        if int(runnable) < RUNNABLE_MAX:
+        quiet = quiet + 1 if int(runnable) < RUNNABLE_MAX else 0
+        if quiet == QUIET_SECONDS:
             return
 
 
 def issue_passes(net: Network) -> None:
-    (net.dir / "passes").mkdir()
-    await_idle_processors()
-    for name, stripes in PASSES.items():
+    def issue(name: str, stripes: int) -> None:
         terms = [
             "--allowance",
             stripes * STRIPE_BYTES,
@@ -79,6 +77,15 @@ def issue_passes(net: Network) -> None:
             pass_path(net.dir, name),
         ]
         run("testnet", "pass", "--dir", net.dir, *terms)
+
+    (net.dir / "passes").mkdir()
+    # At a network's first pass all holders take their seats. If that fills the machine,
+    # the last steward does not answer in time.
+    with suppress(CommandError):
+        issue("unused", 1)
+    await_idle_processors()
+    for name, stripes in PASSES.items():
+        issue(name, stripes)
 
 
 def raids(
