@@ -25,6 +25,9 @@ A parcel's id and key follow from a secret that only the storing courier gets, s
 Depots sign, so progress is verified, and a courier that drops parcels is found at once. They take parcels only with a permit, and keep 17 MB at most.
 Someone with a pass can flush that, and the client then uploads whole, as before.
 
+At first each new parcel pushed the oldest out. A spy that had filled the depots could then count everyone's uploads live, by asking which of its own parcels were lacking:
+648 for 40 s, then 654, 661, 668, 679 and 690 at 10 s intervals while one reader published. Now the oldest go in lumps, at a random count or time.
+
 Parcels hold the ciphertext and not the stripe, so they need not wait for the randomizers, and the courier does the XOR. That saves the 33 s, or 4 minutes on `pocket`.
 The courier thereby learns the stack. Anyone with the key knows that, and for a small file the seals showed it. The client still downloads both randomizers, and names the stripe itself (R3).
 

@@ -34,6 +34,18 @@ impl<K: Hash + Eq, V> Expiring<K, V> {
         self.live().pop(key).map(|(_, value)| value)
     }
 
+    /// How many entries have not ended.
+    pub fn count(&mut self) -> usize {
+        self.live().len()
+    }
+
+    /// Drops all but the newest `len`.
+    pub fn truncate(&mut self, len: usize) {
+        while self.entries.len() > len {
+            self.entries.pop_lru();
+        }
+    }
+
     pub fn oldest_first(&mut self) -> impl Iterator<Item = (&K, &mut V)> {
         self.live().iter_mut().rev().map(|(key, (_, value))| (key, value))
     }
