@@ -42,7 +42,8 @@ pub fn monthly_bytes(lane: Lane) -> u64 {
     lane.monthly_bytes()
 }
 
-/// What a fast start on `lane` sends and receives, before TCP and IP add their headers.
+/// What a fast start on `lane` adds to a metered line's count.
 pub fn fast_start_bytes(lane: Lane) -> u64 {
-    shelf_net::fast_start::Tier::first(lane).bytes()
+    // For the headers of TCP and IP, and for acknowledgements.
+    shelf_net::fast_start::Tier::first(lane).bytes() * 108 / 100
 }

@@ -28,7 +28,7 @@ fn a_home_starts_fast_at_first_and_after_an_absence_unless_it_is_steady() {
     assert!(!start("").contains("fast start") && rate_and_fast() == steady);
     assert!(!home.path.join("saved-visits.toml").exists());
 
-    assert!(start("--no-steady").contains("A fast start uses up to 10."));
+    assert!(start("--no-steady").contains("A fast start uses up to 11."));
     eventually("it is fast", || rate_and_fast() == fast);
     home.assert_fetches(&key, &file);
     assert!(!start("").contains("fast start") && rate_and_fast() == steady);
