@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use shelf_net::{
-    fast_start::Tier,
+    fast_start::{OPENING, Tier},
     identity::ServerId,
     roster::{House, Member, Roster},
 };
@@ -19,10 +19,11 @@ use crate::carrier::{
 const PATH_USE: u32 = 4;
 
 /// When turn `number` of the feed circuits runs, counted from the link's start. The first turns
-/// begin together and end one by one, so that fresh circuits come at an even pace.
+/// begin together and end one by one, so that fresh circuits come at an even pace. They are built
+/// during the link's opening, so that does not count towards their lives.
 pub fn span(tier: Tier, number: u32) -> Range<Duration> {
     let (slots, life) = (tier.feed_circuits() as u32, tier.feed_life());
-    let end = |number: u32| life / 2 + life * number / slots;
+    let end = |number: u32| OPENING + life / 2 + life * number / slots;
     number.checked_sub(slots).map_or(Duration::ZERO, end)..end(number)
 }
 
