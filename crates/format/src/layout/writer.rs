@@ -1,7 +1,7 @@
 //! Lays a stream of unknown length into stacks.
 //!
-//! The root stack is written last, and holds the end of the content too. A reader asks for all of
-//! it at once, so its lane stays busy while it learns from the head what to ask for next.
+//! The root stack is written last, and is filled with the end of the content. A reader asks for all
+//! of it at once, so its lane stays busy while it learns from the head what to ask for next.
 
 use std::{collections::VecDeque, mem};
 
@@ -17,9 +17,8 @@ use super::{
 };
 use crate::{hashing::Hash, key::FileKey, stack::Stack, stripe::STRIPE_DATA_BYTES};
 
-/// The root is given this much where it fits: 4 s of a reader's lane. It takes more only to save
-/// a stack, because a publish ends with the root's upload and nothing overlaps that.
-const ROOT_BYTES_WANTED: usize = 4 * PIECE_BYTES;
+/// A short root takes more than this only to save a stack.
+const SHORT_ROOT_BYTES: usize = 4 * PIECE_BYTES;
 
 /// Turns content into *loads*: the ciphertext for one stack each.
 ///
@@ -40,6 +39,7 @@ pub struct Writer {
     in_root: Vec<Entry>,
     /// The end of the root stack, which grows towards the head.
     root: Vec<u8>,
+    root_bytes_wanted: usize,
 }
 
 /// The last load, and the secret that will be in the key.
@@ -64,7 +64,13 @@ impl Writer {
             loads: Vec::new(),
             in_root: Vec::new(),
             root: Vec::new(),
+            root_bytes_wanted: STRIPE_DATA_BYTES,
         }
+    }
+
+    /// Cuts the last loads as version 0.3 did, for a publish that has already paid for those.
+    pub fn with_short_root(self) -> Self {
+        Self { root_bytes_wanted: SHORT_ROOT_BYTES, ..self }
     }
 
     /// Takes more content, and returns the loads that it completes.
@@ -90,7 +96,7 @@ impl Writer {
     /// Returns the last loads of this level. What is in none of them goes in the root.
     pub fn end_level(&mut self) -> Vec<Bytes> {
         let room = STRIPE_DATA_BYTES.saturating_sub(self.root.len() + self.bytes_above_max());
-        let spared = room.min(ROOT_BYTES_WANTED);
+        let spared = room.min(self.root_bytes_wanted);
         let loads =
             std::iter::from_fn(|| (self.waiting_bytes > room).then(|| self.cut_load(spared)));
         let loads = loads.collect();

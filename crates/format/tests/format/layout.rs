@@ -35,12 +35,13 @@ fn the_root_never_overflows_however_closely_the_tail_fits() {
 }
 
 #[test]
-fn documents_take_the_fewest_stacks_and_leave_some_content_in_the_root() {
-    for (size, stacks) in [(0, 1), (10_000, 1), (520_000, 1), (530_000, 2), (1_000_000, 2)] {
+fn documents_take_the_fewest_stacks_and_fill_the_root() {
+    let small = [(0, 1), (10_000, 1), (520_000, 1), (530_000, 2), (1_000_000, 2)];
+    for (size, stacks) in small.into_iter().chain([(2 * STACK, 3), (NODE + 1, 33)]) {
         let mut shelf = Shelf::default();
         let key = shelf.publish(1, "memo", &noise("c", size));
         assert_eq!(shelf.loads.len(), stacks, "size {size}");
-        assert!(key.root_span().bytes.len() >= size.min(3 * PIECE));
+        assert!(key.root_span().bytes.len() >= size.min(STACK - 2 * PIECE));
     }
 }
 

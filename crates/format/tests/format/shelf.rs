@@ -37,7 +37,14 @@ impl Shelf {
         name: &str,
         chunks: impl Iterator<Item = &'a [u8]>,
     ) -> FileKey {
-        let mut writer = Writer::new([salt; 32], name.to_owned(), Kind::File);
+        self.write(Writer::new([salt; 32], name.to_owned(), Kind::File), chunks)
+    }
+
+    pub fn write<'a>(
+        &mut self,
+        mut writer: Writer,
+        chunks: impl Iterator<Item = &'a [u8]>,
+    ) -> FileKey {
         let mut stacks: Vec<Stack> =
             chunks.flat_map(|chunk| writer.push(chunk)).map(|load| self.place(load)).collect();
         loop {

@@ -42,8 +42,10 @@ fn the_pinned_vectors_still_hold() {
     let stack = Stack::new([first.name(), second.name(), new.name()]).unwrap();
     line("memo.key", &root.into_key(stack).expose_text());
 
-    let key = Shelf::default().publish(6, "large", &noise("large", 20_000_000));
-    line("large.key", &key.expose_text());
+    let large = noise("large", 20_000_000);
+    let writer = Writer::new([6; 32], "large".into(), Kind::File).with_short_root();
+    line("large.key", &Shelf::default().write(writer, [&large[..]].into_iter()).expose_text());
+    line("large.full_root_key", &Shelf::default().publish(6, "large", &large).expose_text());
 
     assert!(found == include_str!("../vectors.txt"), "the vectors are now:\n{found}");
 }

@@ -17,7 +17,9 @@ use shelf_net::host::Host;
 
 use super::PublishError;
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
+/// Up to this version, a publish had a short root.
+const VERSION_WITH_SHORT_ROOT: u8 = 2;
 /// Version 0.3's files do not say which stacks are paid for.
 const VERSION_WITHOUT_PAYMENTS: u8 = 1;
 pub(super) const VOUCHER_ASKED: [u8; 1] = [1];
@@ -96,6 +98,10 @@ impl Log {
             header: header.try_into().expect("the header is one record"),
         };
         Ok((log, salt(COMPRESSOR, first_chunk, header)))
+    }
+
+    pub(super) fn has_short_root(&self) -> bool {
+        self.header[0] <= VERSION_WITH_SHORT_ROOT
     }
 
     pub(super) fn earlier(&self) -> Earlier {
@@ -219,7 +225,7 @@ fn tag(context: &str, of: &[u8]) -> [u8; TAG_BYTES] {
 
 /// The header of another version, or one that a crash zeroed, must not become a salt.
 fn is_sound(header: &[u8]) -> bool {
-    matches!(header[0], VERSION | VERSION_WITHOUT_PAYMENTS) && !header.ends_with(&[0; 16])
+    (VERSION_WITHOUT_PAYMENTS..=VERSION).contains(&header[0]) && !header.ends_with(&[0; 16])
 }
 
 /// A piece's key stream follows from the salt and its content, but encrypts its compressed form.
@@ -248,14 +254,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_checkpoint_of_version_2_counts_its_paid_stacks_and_all_once_saved() {
+    fn a_checkpoint_of_version_2_or_3_counts_its_paid_stacks_and_all_once_saved() {
         let record = |start: &[u8]| [start, &[9; 141][start.len()..]].concat();
         let note = |context, of: &[u8]| record(&blake3::derive_key(context, of)[..16]);
-        let (header, paid) = (record(&[2]), note("lanternshelf 4 paid tag", &[1; 16]));
-        let mut file = [header.clone(), record(&[1; 16]), paid, record(&[3; 16])].concat();
-        assert_eq!(Earlier::in_file(&file).credit(&mut 5), 1);
-        file.extend(note("lanternshelf 4 saved tag", &header));
-        assert_eq!(Earlier::in_file(&file).credit(&mut 0), 2);
+        for version in [2, 3] {
+            let (header, paid) = (record(&[version]), note("lanternshelf 4 paid tag", &[1; 16]));
+            let mut file = [header.clone(), record(&[1; 16]), paid, record(&[3; 16])].concat();
+            assert_eq!(Earlier::in_file(&file).credit(&mut 5), 1);
+            file.extend(note("lanternshelf 4 saved tag", &header));
+            assert_eq!(Earlier::in_file(&file).credit(&mut 0), 2);
+        }
     }
 
     #[test]

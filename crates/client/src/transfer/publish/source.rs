@@ -77,10 +77,11 @@ impl<'a> Source<'a> {
         let stacks_expected = draft.stripes_min() as usize;
         let first = input.read_chunk().await?;
         let (log, salt) = Log::open(host, draft.checkpoint, &first).await?;
+        let writer = Writer::new(salt, draft.name, draft.kind);
         let mut source = Self {
             host: host.clone(),
             input,
-            writer: Some(Writer::new(salt, draft.name, draft.kind)),
+            writer: Some(if log.has_short_root() { writer.with_short_root() } else { writer }),
             ready: VecDeque::new(),
             level_ended: false,
             chunks: acquire(&publisher.chunks, 0).await,

@@ -250,6 +250,22 @@ fn a_resumed_publish_skips_what_is_staged_and_its_record_tells_nothing() {
 }
 
 #[test]
+fn a_publish_that_an_older_version_began_is_cut_as_it_was_then() {
+    World::run(8, async |world| {
+        let rig = Rig::new(&world, 8, 400);
+        let publisher = rig.publisher(Lane::Newsroom).await;
+        let content = world.random_bytes(2 * STRIPE_DATA_BYTES);
+        for (version, root_kib) in [(1, 129), (2, 129), (3, 481)] {
+            let file = Arc::new(File::default());
+            file.0.lock().extend([version; 141]);
+            let key = publish(&publisher, &file, &content[..]).await.unwrap();
+            assert_eq!(key.root_span().bytes.len() / 1024, root_kib);
+            assert!(publisher.fetch_bytes(&key).await.unwrap() == content);
+        }
+    });
+}
+
+#[test]
 fn a_source_that_fails_at_its_last_read_gives_no_key() {
     struct Changed;
     impl AsyncRead for Changed {
