@@ -1,9 +1,7 @@
-//! Two clients with one secret start together. One is idle, and the other as busy as can be (R7, R20).
+//! One client starts in two copies of a world. In one it is idle, and in the other as busy as can
+//! be (R7, R20). Two clients in one world would differ by their distances from the guards.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, future::pending, sync::Arc, thread};
 
 use futures::{StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
@@ -22,10 +20,12 @@ use super::{SECOND, User, new_feed, start};
 const FEEDS: usize = 12;
 
 #[derive(Clone, Copy, PartialEq)]
-enum Bug {
-    /// The busy client draws other paths.
+enum Twin {
+    Idle,
+    Busy,
+    /// A planted bug: it is busy, and draws other paths.
     PathsFollowFeeds,
-    /// The busy client's fast link is lost once, after a few seconds.
+    /// A planted bug: it is busy, and its fast link is lost once, after a few seconds.
     Redials,
 }
 
@@ -67,7 +67,7 @@ impl View {
             let names = if kind == Kind::Create { body[..33].to_vec() } else { Vec::new() };
             let at = (kind == Kind::Close).then_some(self.batches);
             let frames = self.frames.entry(circuit).or_default();
-            // A `Close` goes twice if a handshake is queued, and the twins' handshakes wait for each other.
+            // A `Close` goes twice if a handshake is queued, which the relays' own ticks decide.
             if kind != Kind::Close || frames.last().is_none_or(|last| last.kind != Kind::Close) {
                 frames.push(Seen { kind, bytes: body.len(), names, at });
             }
@@ -86,8 +86,8 @@ impl View {
     }
 }
 
-/// Whether the twins had the same bytes in every second, and the same frames.
-async fn compare(world: World, lane: Lane, seconds: u32, bug: Option<Bug>) -> [bool; 2] {
+/// What its guards see of a client's first seconds.
+async fn watch(world: World, lane: Lane, seconds: u32, twin: Twin) -> View {
     let cluster = start(&world, 12);
     let reporter = User::reporter(&cluster, Lane::Newsroom).await;
     let feeds: Vec<_> = (0..FEEDS).map(|_| new_feed(&world, "Feed")).collect();
@@ -98,47 +98,55 @@ async fn compare(world: World, lane: Lane, seconds: u32, bug: Option<Bug>) -> [b
     reporter.client.machine.kill();
     sleep(2 * cluster.plan.grace).await;
 
-    let secrets = [[1; 32], [1 + u8::from(bug == Some(Bug::PathsFollowFeeds)); 32]];
-    let [idle, busy] = secrets.map(|secret| {
-        let client = cluster.visitor(world.machine(None), lane, Some(cluster.pass.clone()), secret);
-        User::of(client, Settings::for_lane(lane))
-    });
-    let (machines, began) = ([&idle, &busy].map(|it| it.client.machine.id()), world.elapsed());
-    let (views, mut lost) =
-        (Arc::new(Mutex::new([View::default(), View::default()])), BTreeSet::new());
-    let seen = views.clone();
+    let secret = [1 + u8::from(twin == Twin::PathsFollowFeeds); 32];
+    let client = cluster.visitor(world.machine(None), lane, Some(cluster.pass.clone()), secret);
+    let user = User::of(client, Settings::for_lane(lane));
+    let (machine, began) = (user.client.machine.id(), world.elapsed());
+    let (view, mut redials) = (Arc::new(Mutex::new(View::default())), twin == Twin::Redials);
+    let seen = view.clone();
     let _tap = world.tap(move |packet| {
-        let twin = machines.iter().position(|id| [packet.from, packet.to].contains(id));
-        let Some(twin) = twin.filter(|_| packet.purpose == Some(Purpose::ClientLink)) else {
-            return;
-        };
-        let view = &mut seen.lock()[twin];
-        view.see(packet, packet.at - began);
-        let is_due = twin == 1 && packet.at > began + 5 * SECOND && bug == Some(Bug::Redials);
-        packet.reset =
-            is_due && view.fast_links.contains_key(&packet.connection) && lost.insert(twin);
+        let is_own = [packet.from, packet.to].contains(&machine);
+        if is_own && packet.purpose == Some(Purpose::ClientLink) {
+            let view = &mut seen.lock();
+            view.see(packet, packet.at - began);
+            packet.reset = packet.at > began + 5 * SECOND
+                && view.fast_links.contains_key(&packet.connection)
+                && std::mem::take(&mut redials);
+        }
     });
-    feeds.iter().for_each(|feed| busy.follow(feed));
     let fetch = async |_| loop {
-        busy.client.fetch_bytes(&key).await.unwrap();
+        user.client.fetch_bytes(&key).await.unwrap();
     };
     let publish = async {
         loop {
-            busy.post(&feeds[0], "More", &busy.publish(&world, 3000).await).await;
+            user.post(&feeds[0], "More", &user.publish(&world, 3000).await).await;
         }
     };
-    let work = async { tokio::join!(biased; join_all((0..3).map(fetch)), publish) };
+    let work = async {
+        if twin == Twin::Idle {
+            pending::<()>().await;
+        }
+        feeds.iter().for_each(|feed| user.follow(feed));
+        tokio::join!(biased; join_all((0..3).map(fetch)), publish)
+    };
     let _ = timeout(seconds * SECOND, work).await;
-    assert!(!busy.ready().is_empty() || bug.is_some());
-    assert!(
-        bug.is_some() || [idle, busy].iter().all(|it| it.client.carrier().fast_start().is_none())
-    );
-    let [idle, busy] = &mut *views.lock();
+    assert!(twin != Twin::Busy || !user.ready().is_empty());
+    assert_eq!(user.client.carrier().fast_start().is_none(), seconds * SECOND > LENGTH);
+    let mut view = std::mem::take(&mut *view.lock());
     // The last second is not whole.
-    [&mut *idle, &mut *busy]
-        .iter_mut()
-        .for_each(|it| it.bytes.retain(|at, _| at.0 < seconds.into()));
-    assert!(idle.frames.len() > seconds as usize / 3);
+    view.bytes.retain(|at, _| at.0 < seconds.into());
+    assert!(view.frames.len() > seconds as usize / 3);
+    view
+}
+
+/// Whether `twin` and an idle client had the same bytes in every second, and the same frames.
+fn compare(seed: u64, lane: Lane, seconds: u32, twin: Twin) -> [bool; 2] {
+    let run = |twin| World::run(seed, |world| watch(world, lane, seconds, twin));
+    let (idle, busy) = thread::scope(|scope| {
+        let idle = scope.spawn(|| run(Twin::Idle));
+        let busy = run(twin);
+        (idle.join().unwrap(), busy)
+    });
     if let Some(pair) = idle.frames.iter().zip(&busy.frames).find(|(one, other)| one != other) {
         println!("the first circuits that differ: {pair:?}");
     }
@@ -149,12 +157,12 @@ async fn compare(world: World, lane: Lane, seconds: u32, bug: Option<Bug>) -> [b
 fn an_idle_and_a_busy_client_look_alike_through_the_end_of_a_fast_start() {
     for lane in [Lane::Reader, Lane::Pocket] {
         let seconds = LENGTH.as_secs() as u32 + 10;
-        assert_eq!(World::run(1, |world| compare(world, lane, seconds, None)), [true; 2], "{lane}");
+        assert_eq!(compare(1, lane, seconds, Twin::Busy), [true; 2], "{lane}");
     }
 }
 
 #[test]
 fn twins_that_differ_are_told_apart() {
-    let with = |bug| World::run(1, |world| compare(world, Lane::Pocket, 10, Some(bug)));
-    assert!(!with(Bug::Redials)[0] && !with(Bug::PathsFollowFeeds)[1]);
+    let with = |bug| compare(1, Lane::Pocket, 10, bug);
+    assert!(!with(Twin::Redials)[0] && !with(Twin::PathsFollowFeeds)[1]);
 }
