@@ -23,6 +23,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [circuits](circuits.md): The handshake, and how paths are chosen.
 - [congestion](congestion.md): Use BBR on every socket.
 - [fast-start](fast-start.md): Start on a second, faster link, with two fat circuits and ten thin ones.
+- [full-root](full-root.md): Fill the root stack, and let the first feed circuits live longer.
 - [two-guards](two-guards.md): One active guard, not two.
 - [silent-hop](silent-hop.md): Notice a silent hop quickly, and keep spare circuits.
 - [interruptions](interruptions.md): A pause or a suspicion costs only its own time.

@@ -69,6 +69,10 @@ What remains is the control: a reporter who waits for a fetch and only then publ
 Two clients with one secret start together. One follows 12 feeds, and keeps fetching, publishing and posting. On `reader` and `pocket`, their bytes are equal in each of 190 seconds,
 and their fast links carry the same frames to the same middles, and close them in the same batches. The one difference is a `Close` that goes twice while a handshake is queued.
 
+That held on only three of eight other seeds, and for two idle twins too: the simulator puts each machine at its own distance. The test now starts one client in two copies of a world.
+On seeds 2 to 9 and both lanes, the bytes then agree in all 16 pairs and the frames in 15. In the last, another key circuit was built first and so was run. We take it that
+a courier's draws for a read moved the same simulated machine's later draws for its ticks, but did not trace that.
+
 P6 now covers fast links, with the excuses that it had. A visitor in every story but Flood made 100 seeds take 12% more processor time.
 
 ## Links

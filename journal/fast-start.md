@@ -69,7 +69,7 @@ so a file over 512 KiB idles for most of a round trip. With 384 KiB, in the simu
 | Fetch 1,000,000 bytes | 1.59, 1.68 s | 1.59, 1.69 s |
 | Publish 1 MiB on `desk` | 5.4, 5.5 s | 7.2, 7.3 s |
 
-It would also change the last loads of a file, so that a checkpoint from 0.3 would pay for them again (R24). It stays at 128 KiB.
+It would also change the last loads of a file, so that a checkpoint from 0.3 would pay for them again (R24). We left it at first, and [took it up later](full-root.md).
 
 **Replacing key circuits on a timer.** The steady circuits already go round the six couriers, and a read that both fast couriers withhold falls back to them.
 
