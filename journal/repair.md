@@ -167,7 +167,10 @@ its repair reserve, and neither has a missing copy to handle.
 A server removes its copy only when three servers ahead of it have each read the block and returned a hash of it under a fresh nonce (R6). It
 marks the block as leaving before it asks, and proves nothing that it has marked, so two servers cannot remove copies on each other's word.
 
-A retiring server does not wait for unsaved copies, or for stripes that have under 16 saved columns or only unsaved ones in the other house. A silent holder counts as having its blocks.
+A retiring server does not wait for unsaved copies, or for stripes that have under 16 saved columns or only unsaved ones in the other house. A silent holder counts as having its blocks,
+even once it is off the roster. At first it did not: with seven of eight holders dropped, the last was told to switch off with its saved blocks, and guards erased theirs.
+Counting every silent fallback would hold up every retirement in a large fleet, so they count only where three could have all of a block's copies.
+And silence is ignored when more operators have unsaved copies of the stripe than are silent, or one dead server would hold up a small network for a month.
 
 ### Blocks with no copy left
 

@@ -60,6 +60,11 @@ impl Ring {
         }))
     }
 
+    /// The ring as it would be if no server were silent.
+    pub fn of_admitted(&self) -> Self {
+        Self::new(self.0.each_ref().map(|circle| circle.admitted.clone()), |_| true)
+    }
+
     pub(crate) fn admitted(&self, house: House) -> &Arc<Admitted> {
         &self.0[house.index()].admitted
     }

@@ -78,6 +78,17 @@ fn all_holders(cluster: &Cluster) -> Vec<&SimServer> {
     cluster.servers.iter().filter(|server| server.member.house != House::Guard).collect()
 }
 
+/// Kills holders a few at a time, so that the stewards drop them. No disk takes a copy meanwhile.
+async fn drop_from_roster(cluster: &Cluster, victims: &[&SimServer]) {
+    all_holders(cluster).iter().for_each(|it| it.disk.set_read_only(true));
+    for wave in victims.chunks(3) {
+        wave.iter().for_each(|it| it.kill());
+        sleep(cluster.plan.grace + PROMPT).await;
+    }
+    let roster = cluster.servers[0].directory().current();
+    assert!(victims.iter().all(|it| roster.member(&it.id()).is_none()));
+}
+
 fn first_block(stripe: StripeName) -> BlockAddress {
     BlockAddress { stripe, column: 0 }
 }

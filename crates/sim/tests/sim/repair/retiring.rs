@@ -3,6 +3,7 @@
 use rand::Rng;
 use shelf_format::Stripe;
 use shelf_net::{errand::Errand, token::Payment};
+use shelf_server::steward::Order;
 
 use super::*;
 
@@ -52,4 +53,45 @@ fn saved_blocks_that_cannot_be_handed_over_are_not_taken_for_remains() {
         sleep(6 * PROMPT).await;
         assert_eq!(waiting(retiring), saved);
     });
+}
+
+#[test]
+fn saved_blocks_are_not_taken_for_remains_while_their_holders_are_off_the_roster() {
+    // Newcomers push the missing holders down among the fallbacks.
+    for newcomers in [0, 30] {
+        World::run(3, async |world| {
+            let plan = ClusterSpec { newcomers, slots: 64, ..ClusterSpec::default() };
+            let cluster = settled(&world, ClusterSpec { seed_stripes: 1, ..plan }).await;
+            let (retiring, missing) = (&cluster.servers[1], &all_holders(&cluster)[1..8]);
+            drop_from_roster(&cluster, missing).await;
+            for newcomer in &cluster.servers[12..] {
+                assert_eq!(cluster.order(Order::Admit(newcomer.member)).await, 3);
+            }
+            retiring.with(|server| server.retire());
+            sleep(3 * PROMPT).await;
+            assert_eq!(waiting(retiring), retiring.store().len(), "with {newcomers} newcomers");
+
+            all_holders(&cluster).iter().for_each(|it| it.disk.set_read_only(false));
+            missing.iter().for_each(|it| it.restart());
+            sleep(6 * PROMPT).await;
+            assert!(retiring.store().is_empty());
+        });
+    }
+}
+
+#[test]
+fn a_dead_holder_does_not_make_unfinished_uploads_hold_up_a_retirement() {
+    for restarted in [&[1][..], &[1, 4, 7, 10], &[1, 2]] {
+        World::run(4, async |world| {
+            let cluster = settled(&world, ClusterSpec::default()).await;
+            for _ in 0..3 {
+                upload(&cluster).await;
+            }
+            restarted.iter().for_each(|index| cluster.servers[*index].restart());
+            cluster.servers[11].kill();
+            cluster.servers[1].with(|server| server.retire());
+            sleep(cluster.plan.grace + 3 * PROMPT).await;
+            assert_eq!(waiting(&cluster.servers[1]), 0, "after restarting {restarted:?}");
+        });
+    }
 }

@@ -144,3 +144,13 @@ fn a_guard_that_cannot_reach_the_holders_takes_nothing_for_unfinished() {
         assert!(cluster.house(House::Guard).all(|guard| !guard.store().is_empty()));
     });
 }
+
+#[test]
+fn a_guard_takes_nothing_for_unfinished_while_the_holders_are_off_the_roster() {
+    World::run(6, async |world| {
+        let cluster = upgraded(&world, ClusterSpec::default(), 1);
+        drop_from_roster(&cluster, &all_holders(&cluster)[1..]).await;
+        sleep(5 * cluster.plan.grace).await;
+        assert!(cluster.house(House::Guard).all(|guard| !guard.store().is_empty()));
+    });
+}
