@@ -77,7 +77,8 @@ pub(crate) fn routes(
     });
 }
 
-/// Answers anyone's [`Ask`] with what `updates` picks.
+/// Answers anyone's [`Ask`] with what `updates` picks. Anyone may ask for the version too: a steward
+/// that we have not heard of yet would take a refusal for the answer of version 0.3.
 pub(crate) fn visitor_route(
     directory: &Directory,
     router: &mut Router,
@@ -87,6 +88,7 @@ pub(crate) fn visitor_route(
     router.route::<Ask>(move |_, Ask(theirs)| {
         std::future::ready((directory.versions(), updates(&directory, &theirs)))
     });
+    crate::version::route(router);
 }
 
 /// A server tells outsiders only the chain, so that an old network file leads to today's stewards.

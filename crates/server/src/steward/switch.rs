@@ -58,12 +58,15 @@ impl Shared {
         own: &SignedList,
         verdicts: &mut BTreeMap<ServerId, Standing>,
     ) {
-        let probes = self.probes.lock();
+        let (roster, probes) = (self.directory.current(), self.probes.lock());
+        let was_found_upgraded = |id: &ServerId| {
+            own.is_switched_over() || roster.is_switched_over() && roster.member(id).is_some()
+        };
         for (member, standing) in own.members() {
             let is_out = match probes.version(&member.id()) {
                 Some(version) => version == Version::Old,
-                // After a restart we know no version, but our list says whom we found upgraded.
-                None => !own.is_switched_over() || standing != Standing::Present,
+                // After a restart we know no version, but the lists say who was found upgraded.
+                None => standing != Standing::Present || !was_found_upgraded(&member.id()),
             };
             match standing {
                 _ if !is_out => None,

@@ -219,3 +219,27 @@ fn rival_changes_under_faults_end_in_one_chain() {
         });
     }
 }
+
+#[test]
+fn a_new_steward_keeps_a_server_that_has_not_heard_of_it_yet() {
+    World::run(7, async |world| {
+        let cluster = settled(&world, ClusterSpec::default()).await;
+        let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+        let (dee, behind) = (&candidate(&cluster), &cluster.servers[4]);
+        let others = cluster.servers.iter().map(|it| &it.machine);
+        for other in others.chain([ann, bo, cy].map(|it| &it.machine)) {
+            world.cut(&behind.machine, other);
+        }
+        let watch = async {
+            for _ in 0..200 {
+                sleep(GRACE / 200).await;
+                let own = dee.directory().list_of(&dee.machine.contact().id);
+                let mut standings = own.iter().flat_map(|it| it.members());
+                assert!(standings.all(|(_, standing)| standing == Standing::Present));
+            }
+        };
+        let stewards = [ann, bo, dee];
+        tokio::join!(change([ann, bo], &stewards), watch);
+        assert!(dee.directory().list_of(&dee.machine.contact().id).is_some());
+    });
+}

@@ -1,14 +1,16 @@
 //! Stewards switch a network over once its servers are upgraded, and keep older ones out after.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use shelf_net::{
-    roster::{Roster, Standing},
+    errand::Errand,
+    roster::{House, Roster, Standing},
     rpc::Call,
 };
 use shelf_server::version::AskVersion;
 use shelf_sim::{Cluster, ClusterSpec, World, cluster::SimServer};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 const SECOND: Duration = Duration::from_secs(1);
 const GRACE: Duration = Duration::from_secs(5);
@@ -30,7 +32,7 @@ fn has_as_upgraded(roster: &Roster, server: &SimServer) -> bool {
     roster.is_switched_over() && roster.member(&server.id()).is_some()
 }
 
-fn roster(cluster: &Cluster) -> std::sync::Arc<Roster> {
+fn roster(cluster: &Cluster) -> Arc<Roster> {
     cluster.servers[29].directory().current()
 }
 
@@ -80,5 +82,40 @@ fn a_tenth_that_never_upgrades_leaves_the_roster_in_the_step_that_switches_it_ov
         assert!(roster(&cluster).is_switched_over());
         assert_eq!(roster(&cluster).len(), 27);
         assert!((12 * GRACE..13 * GRACE).contains(&(world.elapsed() - start)));
+    });
+}
+
+#[test]
+fn a_steward_that_votes_late_gives_a_server_that_is_down_its_grace_period() {
+    World::run(3, async |world| {
+        let cluster = old_network(&world, 30);
+        let (late, down) = (&cluster.stewards[0], &cluster.servers[0]);
+        late.machine.kill();
+        cluster.servers.iter().for_each(SimServer::restart);
+        sleep(3 * SECOND).await;
+        down.kill();
+        late.restart();
+        sleep(GRACE / 2).await;
+        let own = late.directory().list_of(&late.machine.contact().id).unwrap();
+        assert!(own.is_switched_over());
+        assert!(own.members().all(|(_, standing)| standing == Standing::Present));
+    });
+}
+
+#[test]
+fn a_pass_with_no_limit_publishes_through_couriers_of_version_0_3() {
+    World::run(4, async |world| {
+        let plan = ClusterSpec { switched_over: false, ..ClusterSpec::default() };
+        let cluster = Cluster::start(&world, plan);
+        cluster.stewards.iter().for_each(|it| it.machine.kill());
+        for courier in cluster.house(House::Courier) {
+            courier.set_courier_lie(Some(Arc::new(|honest, errand| match errand {
+                Errand::Measure { .. } | Errand::LookUp { .. } => std::future::pending().boxed(),
+                _ => async move { honest.answer(errand).await }.boxed(),
+            })));
+        }
+        let content = world.random_bytes(10_000);
+        let key = timeout(60 * SECOND, cluster.publish(&content)).await.unwrap().unwrap();
+        assert_eq!(cluster.fetch(&key).await.unwrap(), content);
     });
 }
