@@ -58,5 +58,13 @@ On real processes, on a loaded machine, the first row held too, and `pocket` too
 - The old game, with its 20 s editions, scored 0.36 over 48 trials. That is as good to a spy as 0.64: moments are 5 s apart there, and a stall of 2 s moves a step to the next. The test now bounds both sides, at a real network's 300 s.
 - Spreading at once let a feed's owner send every holder a flood of ever stricter closings. An acceptor now takes one at each moment.
 
+**Catching up.** Tokens and feeds choose their seats in one way, and now catch up by one rule: an empty disk is no source, and a server starts afresh only after a wide search.
+Before, a feed's acceptor voted once it had compared with any three holders. When 72 holders joined 8 at once, 46 of them had compared only with each other, and
+the acceptors let a day-old feed begin again at number 1. Now a holder that started empty gives no summary until it has caught up, and up to 48 are asked.
+
+The code stays apart. A token is known to 12 servers, so their heirs must stop until they have heard a majority. A notice is on most holders, so any three will do, and
+that stop would only let the loss of 8 servers silence a feed. The handover also costs a connection between every two seats at each change ([seats.md](seats.md)).
+
 **A feed keeps the room of its newest notice for good.** Room is counted in bytes, so the rest does come back: a notice that shrinks frees the difference, and a feed that never got an entry goes with its promise, within two hours. Dropping old notices would evict saved entries (P7, R18), and let a thief reopen a closed feed. Leaving them with their acceptors
 would let a tenth hide them (R19). Leaving them with a quarter of the holders breaks no rule, but only moves the limit from 50,000 feeds to about 200,000, and makes every lookup that misses call other servers. It was not built.
+Nor can a small marker stand in for an idle or closed feed's notice: the notice holds the only key to its pages. The case above shows what a forgotten notice costs, which is a number used twice.

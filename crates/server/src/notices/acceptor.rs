@@ -35,14 +35,14 @@ pub struct Propose(pub Proposal);
 /// Asks a holder whether a proposal's notice has reached it. It does not take the notice from here,
 /// so the answers of a few show that most holders have it.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Confirm(pub Proposal);
+pub struct Attest(pub Proposal);
 
 impl Call for Propose {
     const KIND: u8 = 64;
     type Reply = Result<Vote, Refusal>;
 }
 
-impl Call for Confirm {
+impl Call for Attest {
     const KIND: u8 = 65;
     type Reply = Result<Vote, Refusal>;
 }
@@ -51,7 +51,7 @@ pub(super) fn routes(notices: &Arc<Notices>, router: &mut Router) {
     let this = notices.clone();
     router.route::<Propose>(move |_, Propose(proposal)| this.clone().vote(proposal));
     let this = notices.clone();
-    router.route::<Confirm>(move |_, Confirm(proposal)| this.clone().confirm(proposal));
+    router.route::<Attest>(move |_, Attest(proposal)| this.clone().attest(proposal));
 }
 
 /// Refuses a proposal that lacks the feed's signature, or a publisher's stamp that it needs.
@@ -153,7 +153,7 @@ impl Notices {
         agrees.then(|| Record::Notice(known.unwrap_or_else(new)))
     }
 
-    async fn confirm(self: Arc<Self>, proposal: Proposal) -> Result<Vote, Refusal> {
+    async fn attest(self: Arc<Self>, proposal: Proposal) -> Result<Vote, Refusal> {
         let notice = proposal.step.notice().ok_or(Refusal::Malformed)?;
         let has_reached =
             |it: &&Stamped| it.notice.rank() >= notice.rank() && !it.notice.contradicts(notice);

@@ -23,7 +23,7 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-use super::{Confirm, Propose, acceptor::check};
+use super::{Attest, Propose, acceptor::check};
 use crate::Node;
 
 const VOTE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -188,7 +188,7 @@ async fn gather(
                 node.peers.call(&contact, &Propose(proposal.clone()), VOTE_TIMEOUT).await
             }
             VoterRole::Sample => {
-                node.peers.call(&contact, &Confirm(proposal.clone()), VOTE_TIMEOUT).await
+                node.peers.call(&contact, &Attest(proposal.clone()), VOTE_TIMEOUT).await
             }
         };
         (contact.id, reply)

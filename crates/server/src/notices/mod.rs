@@ -33,7 +33,7 @@ use shelf_store::{RECORD_BYTES_MAX, Records, StoreError};
 use tokio::sync::Notify;
 
 pub use self::{
-    acceptor::{Confirm, Propose},
+    acceptor::{Attest, Propose},
     board::Stamped,
     spread::{Pull, Summary, Tell},
 };

@@ -1,9 +1,17 @@
 //! Brings every notice to every holder: pushed once an acceptor has it, and compared now and then.
 
-use std::{collections::BTreeSet, future::ready, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::ready,
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{StreamExt, future::join_all, stream};
-use rand::{Rng, seq::IndexedRandom};
+use rand::{
+    Rng,
+    seq::{IndexedRandom, SliceRandom},
+};
 use serde::{Deserialize, Serialize};
 use shelf_net::{
     host::Pool,
@@ -30,8 +38,10 @@ const PUSHES_MAX: usize = 256;
 /// The wall clock can jump, so it is read at least this often while something is due.
 const CLOCK_CHECK: Duration = Duration::from_secs(5);
 const COMPARE_INTERVAL_MAX: Duration = Duration::from_secs(60);
-/// A server that has just started compares with this many before it answers.
+/// A server that has just started compares with this many before it votes.
 const CATCH_UP_PEERS: usize = 3;
+/// If so many have no summary to give, the network is new. Fewer could all be newcomers.
+const SEARCH_PEERS: usize = 48;
 const CATCH_UP_RETRY: Duration = Duration::from_millis(500);
 const PULLS_AT_ONCE: usize = 4;
 /// In one call. A bucket of the fullest board has about 220.
@@ -41,7 +51,7 @@ const NOTICES_MAX: usize = 512;
 #[derive(Serialize, Deserialize)]
 pub struct Tell(pub Vec<Stamped>);
 
-/// Asks for a digest of each bucket.
+/// Asks for a digest of each bucket. A server that started empty gives none until it has caught up.
 #[derive(Serialize, Deserialize)]
 pub struct Summary;
 
@@ -74,8 +84,11 @@ pub(super) fn routes(notices: &Arc<Notices>, router: &mut Router) {
         offered.truncate(NOTICES_MAX);
         async move { this.take_in(offered, peer, true).await }
     });
-    let node = notices.node.clone();
-    router.route::<Summary>(move |_, Summary| ready(node.board.lock().summary()));
+    let (node, had_notices) = (notices.node.clone(), notices.node.board.lock().feeds() > 0);
+    router.route::<Summary>(move |_, Summary| {
+        let mut board = node.board.lock();
+        ready(if board.is_caught_up || had_notices { board.summary() } else { Vec::new() })
+    });
     let node = notices.node.clone();
     router.route::<Pull>(move |_, Pull { bucket, known }| {
         let board = node.board.lock();
@@ -123,37 +136,42 @@ impl Notices {
         }
     }
 
+    /// As with the seats of tokens, an empty disk does not show that there is nothing to know (R5).
     async fn catch_up(self: &Arc<Self>) {
-        let (mut rng, mut heard) = (self.node.host.rng(), BTreeSet::<ServerId>::new());
+        let (mut rng, mut heard) = (self.node.host.rng(), BTreeMap::<ServerId, bool>::new());
         loop {
             let generation = self.node.directory.generation();
             let mut others = self.others();
-            let needed = CATCH_UP_PEERS.min(others.len());
             if others.is_empty() {
                 self.node.directory.changed(generation).await;
                 continue;
-            } else if heard.len() >= needed {
+            }
+            let needed = CATCH_UP_PEERS.min(others.len());
+            others.shuffle(&mut rng);
+            others.truncate(SEARCH_PEERS);
+            others.retain(|peer| heard.get(&peer.id) != Some(&true));
+            let pull = |peer: Contact| async move { (peer.id, self.pull_from(&peer).await) };
+            // A few more than needed, so that one silent server does not hold up the start.
+            let mut pulls = stream::iter(others).map(pull).buffer_unordered(2 * needed);
+            while heard.values().filter(|has_compared| **has_compared).count() < needed
+                && let Some((peer, outcome)) = pulls.next().await
+            {
+                heard.extend(outcome.map(|has_compared| (peer, has_compared)));
+            }
+            if heard.len() >= needed {
                 return;
             }
-            others.retain(|peer| !heard.contains(&peer.id));
-            // A few more than needed, so that one silent server does not hold up the start.
-            let chosen: Vec<_> = others.choose_multiple(&mut rng, 2 * needed).copied().collect();
-            let pull = |peer: Contact| async move { self.pull_from(&peer).await.map(|()| peer.id) };
-            let mut pulls = stream::iter(chosen).map(pull).buffer_unordered(2 * needed);
-            while heard.len() < needed
-                && let Some(outcome) = pulls.next().await
-            {
-                heard.extend(outcome);
-            }
-            if heard.len() < needed {
-                sleep(CATCH_UP_RETRY).await;
-            }
+            sleep(CATCH_UP_RETRY).await;
         }
     }
 
-    async fn pull_from(self: &Arc<Self>, peer: &Contact) -> Result<(), CallError> {
+    /// Says whether `peer` had a summary to compare with.
+    async fn pull_from(self: &Arc<Self>, peer: &Contact) -> Result<bool, CallError> {
         let (peers, board) = (&self.node.peers, &self.node.board);
         let theirs = peers.call(peer, &Summary, CALL_TIMEOUT).await?;
+        if theirs.is_empty() {
+            return Ok(false);
+        }
         if theirs.len() != BUCKETS {
             return Err(CallError::Malformed);
         }
@@ -173,7 +191,7 @@ impl Notices {
             let is_news = board.lock().is_caught_up;
             self.take_in(found, peer.id, is_news).await;
         }
-        Ok(())
+        Ok(true)
     }
 
     /// The holders 1, 2, 4 and so on places further in the roster. So a notice reaches all in few

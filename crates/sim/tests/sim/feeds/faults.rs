@@ -6,7 +6,7 @@ use futures::{FutureExt, future::join_all};
 use parking_lot::Mutex;
 use rand::{Rng, seq::IndexedRandom};
 use shelf_client::feeds::{PostError, Posted, Story};
-use shelf_format::feed::{FeedSecret, Notice};
+use shelf_format::feed::{FeedSecret, Notice, Pointer};
 use shelf_net::{
     errand::{Errand, Refusal},
     lane::Lane,
@@ -16,7 +16,10 @@ use shelf_net::{
     rpc::Call,
     wire,
 };
-use shelf_server::notices::{Confirm, Propose, Pull, Summary, Tell};
+use shelf_server::{
+    notices::{Attest, Propose, Pull, Summary, Tell},
+    steward::Order,
+};
 use shelf_sim::{
     Cluster, ClusterSpec, World,
     cluster::{Lie, SimServer},
@@ -25,6 +28,7 @@ use tokio::time::sleep;
 
 use super::{
     SECOND, User,
+    by_hand::{ByHand, claim},
     ledger::{Ledger, Violation},
     new_feed, post, record_errands, start, wait_for,
 };
@@ -71,9 +75,9 @@ fn make_lying_holder(server: &SimServer) {
             let verdict = Verdict::plain(Outcome::Agreed);
             std::future::ready(Ok(Vote::sign(&node.identity, role, &proposal, verdict)))
         };
-        let confirm = agree.clone();
+        let attest = agree.clone();
         router.route::<Propose>(move |_, Propose(proposal)| agree(VoterRole::Acceptor, proposal));
-        router.route::<Confirm>(move |_, Confirm(proposal)| confirm(VoterRole::Sample, proposal));
+        router.route::<Attest>(move |_, Attest(proposal)| attest(VoterRole::Sample, proposal));
         router.route::<Tell>(async |_, _| ());
         router.route::<Summary>(async |_, _| vec![[0; 8]; 256]);
         router.route::<Pull>(async |_, _| Vec::new());
@@ -270,7 +274,7 @@ fn a_post_that_only_its_acceptors_have_is_not_confirmed() {
         let feed_key = wire::encode(&feed.author(b""))[..32].to_vec();
         let _tap = world.tap(move |packet| {
             let named = packet.bytes.windows(32).filter(|it| **it == feed_key).count();
-            let allowed = if packet.call_kind() == Some(Confirm::KIND) { 2 } else { 0 };
+            let allowed = if packet.call_kind() == Some(Attest::KIND) { 2 } else { 0 };
             if named > allowed && !acceptors.contains(&packet.to) {
                 (packet.reset, packet.bytes) = (true, Vec::new());
             }
@@ -315,5 +319,27 @@ fn two_posters_that_both_think_it_is_their_turn_lose_nothing() {
         assert_eq!((first, late.unwrap().number), (1, 2));
         fast.follow(&feed);
         wait_for("both", 90 * SECOND, || fast.titles() == titles).await;
+    });
+}
+
+#[test]
+fn newcomers_that_take_most_of_a_feeds_seats_do_not_vote_before_they_know_it() {
+    World::run(1, async |world| {
+        let plan = ClusterSpec { newcomers: 108, slots: 32, seed_stripes: 0, ..Default::default() };
+        let (cluster, feed) = (Cluster::start(&world, plan), new_feed(&world, "Lantern"));
+        let by_hand = ByHand::new(&cluster, &feed);
+        by_hand.overwrite(&Pointer::default()).await;
+        // A recent notice is news, which every holder passes on.
+        cluster.servers.iter().for_each(|it| it.machine.jump_clock(24 * 3600));
+        let newcomers = &cluster.servers[12..];
+        newcomers.iter().for_each(SimServer::kill);
+        join_all(newcomers.iter().map(|it| cluster.order(Order::Admit(it.member)))).await;
+        newcomers.iter().for_each(SimServer::restart);
+        sleep(2 * SECOND).await;
+        // Whoever did not know the notice would let a post begin the feed again.
+        assert_eq!(by_hand.put(|_| claim(1)).await, Ok(Outcome::Refused));
+        let holders = cluster.servers.iter().filter(|it| it.member.house != House::Guard);
+
+        assert!(holders.filter(|it| it.metric("feeds") == 0.0).count() <= 4);
     });
 }
