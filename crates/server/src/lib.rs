@@ -16,6 +16,7 @@ pub mod relay;
 pub mod repair;
 pub mod seats;
 mod server;
+mod stagger;
 pub mod steward;
 mod throttle;
 pub mod usage;

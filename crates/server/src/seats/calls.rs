@@ -65,6 +65,11 @@ impl<T: Table> Handover<T> {
 
     fn progress(&self, peer: &ServerId, group: Group, seats: SeatsId) -> Option<Progress> {
         let (last, stage, has_seat) = self.with_group(group, |it| {
+            // No vote is asked of a server that has lost its seat, yet it must learn of its heirs.
+            if it.seats.id() == seats && it.seats.include(peer) && !it.seats.include(&self.node.id)
+            {
+                self.begin(it);
+            }
             let last = it.history.as_ref().map(|history| history.seats().clone());
             (last, (it.seats.id() == seats).then_some(it.stage), it.seats.include(peer))
         })?;

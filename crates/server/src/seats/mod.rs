@@ -9,6 +9,9 @@
 //!
 //! So a group that loses half of its seats at once stops, and does not forget. It goes on when they
 //! return, even with empty disks, or are revoked.
+//!
+//! In a large fleet nearly every call of a handover needs a new connection. So the groups take
+//! turns, and one begins early only when its vote is asked for.
 
 mod calls;
 mod history;
@@ -32,14 +35,23 @@ use shelf_net::{
     rpc::Router,
     seats::{Group, Seats},
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, sleep_until},
+};
 
 pub use self::history::History;
-use crate::Node;
+use crate::{Node, stagger};
 
 /// The pause between two rounds grows from this, so that a change of seats takes well under a second.
 const PAUSE_MIN: Duration = Duration::from_millis(100);
 const PAUSE_MAX: Duration = Duration::from_secs(5);
+/// Groups begin in batches, which share their calls: one for each second of [`stagger::window`].
+const BATCH_GAP: Duration = Duration::from_secs(2);
+/// In a fleet with batches, this lets the slowest seat finish a round before it is asked again.
+const BATCH_PAUSE: Duration = Duration::from_secs(1);
+/// A vote waits for a handover that began less than this long ago.
+const VOTE_WAIT: Duration = Duration::from_secs(2);
 
 /// What the seats of each group must not forget.
 pub trait Table: Send + Sync + 'static {
@@ -86,6 +98,7 @@ pub struct Handover<T> {
     /// This server was a present holder before anyone could vote. A seat of its own cannot have
     /// come from strangers, so it does not search the fleet for them.
     is_founder: AtomicBool,
+    hurried: Notify,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -102,6 +115,10 @@ struct GroupState {
     checked: u64,
     changed: u64,
     stage: Stage,
+    /// When the handover begins.
+    due: Instant,
+    /// Whether it is in a batch, and no vote waits for it.
+    can_wait: bool,
     /// `None` until this disk has been informed once.
     history: Option<History>,
     /// What the last round showed of the last seats, which the next one asks too.
@@ -122,6 +139,7 @@ impl<T: Table> Handover<T> {
             table,
             groups: Mutex::default(),
             is_founder: AtomicBool::new(false),
+            hurried: Notify::new(),
         });
         saved.sort_by_key(History::revision);
         for history in saved {
@@ -145,12 +163,34 @@ impl<T: Table> Handover<T> {
         (is_switched_over && seats.include(&self.node.id)).then_some(seats)
     }
 
+    /// Begins the group's handover if it still waits for its turn, and gives it a moment to end.
+    pub async fn hurry(&self, group: Group) {
+        let is_under_way = |it: &mut GroupState| {
+            self.begin(it);
+            it.stage < Stage::Ready && it.due.elapsed() < VOTE_WAIT
+        };
+        while self.with_group(group, is_under_way) == Some(true) {
+            sleep(PAUSE_MIN / 4).await;
+        }
+    }
+
+    fn begin(&self, state: &mut GroupState) {
+        if state.stage < Stage::Ready && std::mem::take(&mut state.can_wait) {
+            state.due = Instant::now();
+            self.hurried.notify_one();
+        }
+    }
+
     /// Every look at a group goes through here, so none sees a stage that belongs to older seats.
     fn with_group<R>(&self, group: Group, look: impl FnOnce(&mut GroupState) -> R) -> Option<R> {
         let mut groups = self.groups.lock();
         let state = groups.get_mut(&group)?;
         if state.checked != self.node.directory.generation() {
-            let now = self.behind(group);
+            let mut now = self.behind(group);
+            // Or a roster that keeps changing would put the last groups off for ever.
+            if state.stage < Stage::Ready {
+                now.due = now.due.min(state.due.max(Instant::now()));
+            }
             *state = match now.seats.id() == state.seats.id() {
                 true => GroupState { seats: now.seats, checked: now.checked, ..state.clone() },
                 false => GroupState { history: state.history.take(), ..now },
@@ -160,12 +200,17 @@ impl<T: Table> Handover<T> {
     }
 
     fn behind(&self, group: Group) -> GroupState {
-        let generation = self.node.directory.generation();
+        let (generation, roster) =
+            (self.node.directory.generation(), self.node.directory.current());
+        let batches = stagger::window(&roster).as_secs().max(1) as u32;
+        let batch = u32::from(group.hashes().start()[0]) * batches / 256;
         GroupState {
-            seats: Arc::new(Seats::of(&self.node.directory.current(), group, T::SEATS)),
+            seats: Arc::new(Seats::of(&roster, group, T::SEATS)),
             checked: generation,
             changed: generation,
             stage: Stage::Behind,
+            due: Instant::now() + BATCH_GAP * batch,
+            can_wait: batches > 1,
             history: None,
             lead: round::Lead::default(),
         }
@@ -186,21 +231,35 @@ impl<T: Table> Handover<T> {
                 self.take_seats();
             }
             while is_active && directory.generation() == generation {
-                let unready = self.unready(&roster);
-                if unready.is_empty() {
-                    break;
+                let Some(next) = self.step(&roster, since).await else { break };
+                tokio::select! {
+                    biased;
+                    _ = directory.changed(generation) => {}
+                    () = self.hurried.notified() => {}
+                    () = sleep_until(next) => {}
                 }
-                self.round(unready, &roster, since.elapsed()).await;
-                let pause = match roster.is_switched_over() {
-                    true => (since.elapsed() / 4).clamp(PAUSE_MIN, PAUSE_MAX),
-                    false => directory.network().grace,
-                };
-                let _ = timeout(pause, directory.changed(generation)).await;
             }
             directory.changed(generation).await;
             // A raid changes the roster many times, and ranking every group takes milliseconds.
             sleep(PAUSE_MIN).await;
         }
+    }
+
+    /// Runs a round for the groups that are due, and says when the next is. `None` if all are ready.
+    async fn step(&self, roster: &Roster, changed_at: Instant) -> Option<Instant> {
+        let (due, later): (Vec<_>, Vec<_>) =
+            self.unready(roster).into_iter().partition(|(_, it)| it.due <= Instant::now());
+        let next_batch = later.iter().map(|(_, it)| it.due).min();
+        let Some(began) = due.iter().map(|(_, it)| it.due.max(changed_at)).max() else {
+            return next_batch;
+        };
+        let least = if due.iter().all(|(_, it)| it.can_wait) { BATCH_PAUSE } else { PAUSE_MIN };
+        self.round(due, roster, began.elapsed()).await;
+        let pause = match roster.is_switched_over() {
+            true => (began.elapsed() / 4).clamp(least, PAUSE_MAX),
+            false => self.node.directory.network().grace,
+        };
+        next_batch.into_iter().chain([Instant::now() + pause]).min()
     }
 
     /// Starts to follow the groups in which this server has a new seat.

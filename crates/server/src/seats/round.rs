@@ -58,7 +58,7 @@ struct Outcome {
 }
 
 impl<T: Table> Handover<T> {
-    /// `waited` is the time since the roster changed.
+    /// `waited` is the time since the last of them began.
     pub(super) async fn round(
         &self,
         groups: Vec<(Group, GroupState)>,
@@ -157,7 +157,9 @@ impl<T: Table> Handover<T> {
                 None => {
                     let first = Seats::of_admitted(roster, group, T::SEATS);
                     let heard = sources.iter().filter(|it| first.include(&it.member.id())).count();
-                    lead == Lead::Search && !answers.is_hasty && 2 * heard > first.members().len()
+                    // A founder's search would ask nobody else.
+                    let has_searched = lead == Lead::Search || self.is_founder.load(Relaxed);
+                    has_searched && !answers.is_hasty && 2 * heard > first.members().len()
                 }
             };
             stage = stage.max(if is_informed { Stage::Informed } else { Stage::Behind });

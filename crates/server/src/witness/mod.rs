@@ -88,6 +88,7 @@ impl Witness {
             let own = self.handover.seats(spending.token.group());
             own.filter(|own| own.id() == *seats).ok_or(SpendRefusal::NotReady)
         };
+        self.handover.hurry(spending.token.group()).await;
         require_seat()?;
         if !token.period.is_spendable_at(host.unix_time())
             || !token.is_genuine(&directory.current(), &subject)

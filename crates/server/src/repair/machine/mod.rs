@@ -44,6 +44,7 @@ use self::{
     timers::{Duty, Timers},
 };
 use super::calls::{LIST_MAX, Need};
+use crate::stagger;
 
 /// P4: how long after a loss its copies must be back.
 pub const REPAIR_DEADLINE: Duration = Duration::from_secs(30 * 60);
@@ -58,10 +59,6 @@ const WRITE_TIME: Duration = Duration::from_secs(3);
 /// A rightful holder surveys the segment of one in this many new copies. Blocks that a courier left
 /// short then get their copies while there is room, and not later from the reserve.
 const SAVES_PER_CHECK: u32 = 16;
-/// Every server hears of a raid within a second. Each waits a random time of up to this much for
-/// every server past the first 100, which spreads their work and makes many changes one.
-const SPREAD_PER_SERVER: Duration = Duration::from_millis(30);
-const SPREAD_MAX: Duration = Duration::from_secs(30);
 /// The wait before asking again when no guard has answered.
 const GUARDS_RETRY: Duration = Duration::from_secs(5);
 /// How long a server that failed its proofs counts as holding nothing.
@@ -318,7 +315,8 @@ impl Machine {
         let was_active =
             std::mem::replace(&mut self.is_active, is_listed_holder(&roster, &self.me));
         self.roster = roster.clone();
-        let spread = (SPREAD_PER_SERVER * roster.len().saturating_sub(100) as u32).min(SPREAD_MAX);
+        // A random wait also makes many changes one.
+        let spread = stagger::window(&roster);
         if self.is_active && !was_active {
             self.sweep = Sweep::first(self.me, roster);
             self.check([0..=u64::MAX], now);

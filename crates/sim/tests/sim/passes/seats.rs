@@ -1,9 +1,10 @@
 //! The dead give up their seats, and no change of seats lets a token pay twice.
 
 use shelf_net::{
+    errand::{Errand, Refusal},
     roster::{House, Member},
     seats::Group,
-    token::{Period, Token, witness::TokenId},
+    token::{Payment, Period, Token, witness::TokenId},
     wire,
 };
 use shelf_server::{
@@ -16,6 +17,7 @@ use shelf_store::Records;
 use super::{thieves::Thief, *};
 
 const GRACE: Duration = Duration::from_secs(10);
+const ASK_PROGRESS: u8 = 46;
 
 fn plan(servers: usize) -> ClusterSpec {
     ClusterSpec { servers, grace: GRACE, slots: 32, seed_stripes: 0, ..ClusterSpec::default() }
@@ -152,6 +154,40 @@ fn every_group_has_all_its_witnesses_after_three_waves_of_losses() {
         }
         assert_eq!(spender.0.roster().len(), 48);
         assert_eq!(spender.unready_groups().await, 0);
+    });
+}
+
+#[test]
+#[ignore = "takes half a minute"]
+fn a_large_fleet_spreads_its_handovers_and_a_token_does_not_wait_for_them() {
+    World::run(10, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { slots: 8, ..plan(204) });
+        let spender = Spender::new(&cluster, 8).await;
+        let (directory, courier) = (cluster.servers[0].directory(), cluster.courier());
+        let pay = |(key, token): &(Pass, Token), stripe| {
+            let name = StripeName([stripe; 32]);
+            let payment = Payment::Token(Token { stamp: key.stamp(&name), ..token.clone() });
+            courier.answer(Errand::Pay { name, payment })
+        };
+        let (spent, fresh) = spender.0.tokens.split_first().unwrap();
+        pay(spent, 1).await.unwrap();
+        cluster.house(House::Middle).take(3).for_each(SimServer::kill);
+        sleep(GRACE / 2).await;
+
+        let recording = world.record(|it| it.call_kind() == Some(ASK_PROGRESS));
+        let bytes = || recording.take().iter().map(|it| it.bytes.len()).sum::<usize>();
+        while directory.current().len() > 201 {
+            directory.changed(directory.generation()).await;
+        }
+        sleep(SECOND).await;
+        let early = bytes();
+        assert_eq!(pay(spent, 2).await, Err(Refusal::Spent));
+        assert!(join_all(fresh.iter().map(|it| pay(it, 1))).await.iter().all(Result::is_ok));
+        sleep(GRACE).await;
+        let late = bytes();
+        assert!(early < late, "{early} bytes were asked at once, and {late} later");
+        sleep(GRACE / 2).await;
+        assert_eq!(bytes(), 0);
     });
 }
 
