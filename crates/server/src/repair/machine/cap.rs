@@ -47,6 +47,11 @@ impl Cap {
         self.0.ready_at(now, blocks * BLOCK_BYTES)
     }
 
+    /// How many blocks have been booked ahead of the rate.
+    pub fn owed(&self, now: Instant) -> usize {
+        self.blocks_in(self.ready_at(now, 0).saturating_duration_since(now))
+    }
+
     /// Books blocks, and says when they may go.
     pub fn take(&mut self, now: Instant, blocks: usize) -> Instant {
         self.0.take(now, blocks * BLOCK_BYTES)

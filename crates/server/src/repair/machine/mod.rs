@@ -49,7 +49,7 @@ use crate::stagger;
 /// P4: how long after a loss its copies must be back.
 pub const REPAIR_DEADLINE: Duration = Duration::from_secs(30 * 60);
 /// The part of the deadline that is left for noticing a loss, and for slow senders.
-const DEADLINE_SLACK: Duration = Duration::from_secs(180);
+const DEADLINE_SLACK: Duration = Duration::from_secs(270);
 /// Lets causes that arrive together share a job.
 const GATHER: Duration = Duration::from_millis(100);
 /// Blocks arrive no faster than this, so a large survey is not worth repeating sooner.

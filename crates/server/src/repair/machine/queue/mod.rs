@@ -5,7 +5,7 @@
 
 mod offers;
 
-use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use arrayvec::ArrayVec;
 use shelf_format::{BLOCK_BYTES, BlockAddress, DATA_COLUMNS};
@@ -28,6 +28,8 @@ const BATCH_TIME: Duration = Duration::from_millis(50);
 const FAILURES_MAX: u32 = 4;
 /// The share of such a source until it delivers, and the least share of any other.
 const SHARE_MIN: usize = 8;
+/// A fetch chooses among this many of its source's blocks.
+const CHOICE_MAX: usize = 4 * BLOCKS_MAX;
 /// Bounds the search for third copies to give up.
 const SEARCH_MAX: usize = 8192;
 /// A block that was not admitted counts as a move for this long, when its source offers it again.
@@ -141,9 +143,11 @@ impl FetchQueue {
         let Some(source) = self.offers.source_number(now, from) else {
             return vec![false; offers.len()];
         };
-        let (limit, before) = (self.limit, self.offers.load.missing());
+        // A decode leaves the queue at once, and takes its time afterwards.
+        let limit = self.limit.saturating_sub(self.cap.owed(now));
+        let before = self.offers.load.missing();
         if before >= limit {
-            self.cut_to_share(capacity.share_of(limit));
+            self.cut_to_share(capacity.share_of(self.limit));
         }
         let accept = |&(position, need): &(u64, Need)| {
             let is_demoted = need != Need::FirstCopy
@@ -153,7 +157,7 @@ impl FetchQueue {
                 .offers
                 .need(position)
                 .is_some_and(|known| known != Need::Move || need == Need::Move);
-            let is_accepted = is_known || self.fits(source, need, capacity);
+            let is_accepted = is_known || self.fits(source, need, limit, capacity);
             if is_accepted && !self.offers.has(source, position, need) {
                 self.offers.edit(position, |offers| {
                     match offers.iter_mut().find(|it| it.0 == source) {
@@ -209,13 +213,18 @@ impl FetchQueue {
         let free = self
             .sources_with_work(now)
             .filter(|(it, _)| self.offers.sources[*it].free_at <= Some(now));
-        let (number, need) =
-            free.min_by_key(|(it, need)| (self.offers.sources[*it].served.max(self.round), *need))?;
+        // Others may supply a block first, so a source with few must not be left without work.
+        let (number, need) = free.min_by_key(|(number, need)| {
+            let source = &self.offers.sources[*number];
+            (source.served.max(self.round), *need, source.offers.len())
+        })?;
         let source = &self.offers.sources[number];
         let most =
             if need == Need::FirstCopy { 1 } else { self.cap.available(now).min(BLOCKS_MAX) };
-        let alike = self.offers.waiting(source).take_while(|offer| offer.0 == need).take(most);
-        let positions: Vec<u64> = alike.map(|(_, position)| position).collect();
+        let alike = self.offers.waiting(source).take_while(|offer| offer.0 == need);
+        let mut positions: Vec<u64> = alike.map(|it| it.1).take(CHOICE_MAX).collect();
+        positions.sort_by_cached_key(|it| Reverse(self.offers.least_other_work(number, *it)));
+        positions.truncate(most);
         let seconder = |position| {
             let others = self.offers.blocks[position]
                 .offers
@@ -234,7 +243,8 @@ impl FetchQueue {
                 .copied()
                 .filter(|_| need == Need::FirstCopy),
             is_overdue: need == Need::Move && self.are_moves_overdue(now),
-            patience: (Duration::from_secs(1) + 3 * self.block_time) * (1 << source.failures),
+            // Waiting in a busy source's line would leave an idle one unused.
+            patience: (Duration::from_secs(1) + self.block_time / 2) * (1 << source.failures),
             positions,
         };
         self.cap.take(now, fetch.cost());
@@ -316,12 +326,11 @@ impl FetchQueue {
         }
     }
 
-    fn fits(&self, source: u16, need: Need, capacity: &Capacity) -> bool {
-        let limit = self.limit;
+    fn fits(&self, source: u16, need: Need, limit: usize, capacity: &Capacity) -> bool {
         let source = &self.offers.sources[usize::from(source)];
         let share = match source.failures {
             FAILURES_MAX => SHARE_MIN,
-            _ => capacity.share_of(limit),
+            _ => capacity.share_of(self.limit),
         };
         let (slots, moves) = (capacity.slots[need as usize], self.offers.load.of(Need::Move));
         if need == Need::Move {

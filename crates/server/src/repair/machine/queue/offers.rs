@@ -60,6 +60,17 @@ impl Offers {
         self.blocks.get(&position)?.need()
     }
 
+    /// The blocks, sent and offered, of the least busy source that has a block apart from `source`.
+    pub fn least_other_work(&self, source: usize, position: u64) -> u64 {
+        let others = self.blocks[&position].offers.iter().map(|it| usize::from(it.0));
+        let work = |other: &Source| other.served + other.offers.len() as u64;
+        others
+            .filter(|it| *it != source)
+            .map(|it| work(&self.sources[it]))
+            .min()
+            .unwrap_or(u64::MAX)
+    }
+
     /// Whether this very offer is there already.
     pub fn has(&self, source: u16, position: u64, need: Need) -> bool {
         self.blocks.get(&position).is_some_and(|entry| entry.offers.contains(&(source, need)))
