@@ -40,6 +40,8 @@ FILE_SIZES = [10_000, 100_000, 400_000, 1_000_000] * 3
 # Every write stores one stripe.
 MEMO_BYTES = 10_000
 ALLOWANCE_TOKENS = 256
+# The 0.3 payer spends all of these in the end. A balance still counts tokens that 0.3 has spoiled.
+OLD_PAYER_TOKENS = 48
 # The pass whose home is copied. Its owner spends most of it before the upgrade.
 COPIED_TOKENS, SPENT_BEFORE = 24, 18
 LATE_SERVER, LATE_STEWARD = 1, 2
@@ -181,10 +183,10 @@ class Workload:
         versions = list(fleet.programs)
         unlimited = fleet.dir / "publish.pass"
         self.passes = {
-            f"{role} {version}": fleet.new_pass(role + version, ALLOWANCE_TOKENS)
-            for role in ["payer", "poster"]
-            for version in versions
+            name: fleet.new_pass(name.replace(" ", ""), ALLOWANCE_TOKENS)
+            for name in ["payer 0.4", "poster 0.3", "poster 0.4"]
         }
+        self.passes["payer 0.3"] = fleet.new_pass("payer0.3", OLD_PAYER_TOKENS)
         self.passes["owner 0.3"] = fleet.new_pass("copied", COPIED_TOKENS)
         self.passes |= {f"unlimited {it}": unlimited for it in versions}
         readers = [f"{it} {v}" for it in ["reader", "follower"] for v in versions]
@@ -319,11 +321,11 @@ class Workload:
             if not self.outcomes[name].attempt(partial(write, name)):
                 self.breaches.append(f"{name} cannot write after its own upgrade")
         self.clients["thief 0.4"] = self.start("thief 0.4")
-        for name in ["thief 0.4", "owner 0.3"]:
+        for name in ["thief 0.4", "owner 0.3", "payer 0.3"]:
             self.spend_all(name)
 
     def spend_all(self, name: str) -> None:
-        for _ in range(COPIED_TOKENS):
+        for _ in range(max(COPIED_TOKENS, OLD_PAYER_TOKENS)):
             if not self.outcomes[name].attempt(lambda: self.publish(name)):
                 return
 
@@ -333,7 +335,9 @@ class Workload:
         print(f"three copies of a home with {COPIED_TOKENS} tokens stored {stored}")
         if not SPENT_BEFORE <= stored <= COPIED_TOKENS:
             self.breaches.append(f"{COPIED_TOKENS} tokens paid for {stored} stripes")
-        for name in ["payer 0.3", "payer 0.4", "poster 0.3", "poster 0.4"]:
+        stored = len(self.outcomes["payer 0.3"].successes)
+        print(f"payer 0.3 stored {stored} stripes with all {OLD_PAYER_TOKENS} tokens")
+        for name in ["payer 0.4", "poster 0.3", "poster 0.4"]:
             left = allowance(self.clients[name])["left_bytes"] // STRIPE_BYTES
             stored = len(self.outcomes[name].successes)
             print(f"{name} paid {ALLOWANCE_TOKENS - left} tokens for {stored} writes")
