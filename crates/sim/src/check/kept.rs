@@ -38,6 +38,16 @@ impl Watch {
         self.asked.extend(addresses.map(|it| (it.position(), packet.from, packet.to)));
     }
 
+    /// The holders that `asker` has lately asked to prove a block, and when.
+    pub fn provers(
+        &self,
+        position: u64,
+        asker: MachineId,
+    ) -> impl Iterator<Item = (MachineId, Duration)> {
+        let questions = (position, asker, MachineId(0))..=(position, asker, MachineId(usize::MAX));
+        self.proofs.range(questions).map(|((.., keeper), at)| (*keeper, *at))
+    }
+
     /// A server whose disk was `harmed` may lose blocks unasked. Its lost copy still counts for a
     /// server that it had just given a proof, which is all that R6 asks.
     /// Servers that are down count: nobody may lean on their copies, but they are not evicted.

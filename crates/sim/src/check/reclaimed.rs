@@ -16,7 +16,7 @@ use shelf_net::{
 use shelf_store::Store;
 use tokio::time::Instant;
 
-use super::Verdict;
+use super::{Verdict, kept};
 use crate::{Cluster, cluster::addresses};
 
 /// A full network's last slots lie with too few holders to be used.
@@ -29,6 +29,8 @@ const PROOF_TIME: Duration = Duration::from_secs(2);
 pub struct Watch {
     /// Who has ever signed for each block.
     signers: BTreeMap<BlockAddress, BTreeSet<ServerId>>,
+    /// The servers on whose proofs a signer has dropped each block, and when they gave them.
+    heirs: BTreeMap<BlockAddress, BTreeMap<ServerId, Duration>>,
     /// The signers who still had the block at the last look, and everyone who had it then.
     watched: BTreeMap<BlockAddress, (BTreeSet<ServerId>, BTreeSet<ServerId>)>,
     /// When a harmed server was first seen without a block that it had.
@@ -43,8 +45,21 @@ impl Watch {
         self.signers.get(address).into_iter().flatten().copied()
     }
 
+    /// The servers on whose proofs a signer has dropped this block, and when they gave them.
+    pub fn heirs(
+        &self,
+        address: &BlockAddress,
+    ) -> impl Iterator<Item = (&ServerId, &Duration)> + use<'_> {
+        self.heirs.get(address).into_iter().flatten()
+    }
+
     /// A signer may lose its copy only if its own disk was `harmed`, or three others have one.
-    pub fn look(&mut self, cluster: &Cluster, harmed: &BTreeSet<ServerId>) -> Verdict {
+    pub fn look(
+        &mut self,
+        cluster: &Cluster,
+        harmed: &BTreeSet<ServerId>,
+        copies: &kept::Watch,
+    ) -> Verdict {
         self.note_seals(cluster);
         let stores: Vec<_> = cluster.servers.iter().map(|it| (it.id(), it.store())).collect();
         let mut verdict = Ok(());
@@ -60,6 +75,11 @@ impl Watch {
                 others.extend(self.harmed_copies.contains_key(&(*address, *id)).then_some(id));
             }
             for gone in signers.extract_if(.., |signer| !has.contains(signer)) {
+                let asker = cluster.server(&gone).machine.id();
+                for (prover, at) in copies.provers(address.position(), asker) {
+                    let heirs = cluster.servers.iter().filter(|it| it.machine.id() == prover);
+                    self.heirs.entry(*address).or_default().extend(heirs.map(|it| (it.id(), at)));
+                }
                 if !harmed.contains(&gone)
                     && others.iter().filter(|it| **it != gone).count() < COPIES
                 {

@@ -1,7 +1,10 @@
 //! P1: at the instant that a key is returned, every block of the file would survive a power cut
 //! on three servers.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use shelf_format::{
     BlockAddress, FileKey, StripeName,
@@ -16,11 +19,12 @@ use super::reclaimed;
 use crate::{Cluster, cluster::addresses, world::SimDisk};
 
 /// Returns the file's stripes. A server that was `harmed` meanwhile, or that lied, is credited with
-/// a block that it lacks only if it signed a sealed receipt for that very block.
+/// a block that it lacks only if it signed a sealed receipt for that very block, or if a signer
+/// dropped the block on its proof (R6) and the harm, whose end is given, came after that proof.
 pub fn check(
     cluster: &Cluster,
     key: &FileKey,
-    harmed: &BTreeSet<ServerId>,
+    harmed: &BTreeMap<ServerId, Duration>,
     receipts: &reclaimed::Watch,
 ) -> Result<BTreeSet<StripeName>, String> {
     let stores = cluster.servers.iter().map(|server| {
@@ -32,7 +36,9 @@ pub fn check(
     for address in stripes.iter().copied().flat_map(addresses) {
         let holds = |store: &Store| matches!(store.get(&address), Ok(Some(_)));
         let holders = stores.iter().filter(|(_, store)| holds(store)).map(|(id, _)| *id);
-        let excused = receipts.signers(&address).filter(|id| harmed.contains(id));
+        let signers = receipts.signers(&address).filter(|id| harmed.contains_key(id));
+        let heirs = receipts.heirs(&address).filter(|(id, at)| harmed.get(id) >= Some(at));
+        let excused = signers.chain(heirs.map(|(id, _)| *id));
         let copies = holders.chain(excused).collect::<BTreeSet<_>>().len();
         if copies < 3 {
             return Err(format!("a key came while column {} had {copies} copies", address.column));

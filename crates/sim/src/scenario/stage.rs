@@ -342,7 +342,8 @@ impl Stage {
     }
 
     fn note_key(&self, file: File, began: Duration) {
-        let harmed = self.harmed_since(began);
+        let mut harmed = self.notes.borrow().harmed.clone();
+        harmed.retain(|_, until| *until >= began);
         self.look_at_copies();
         let checked =
             saved::check(&self.cluster, &file.key, &harmed, &self.notes.borrow().receipts);
@@ -366,16 +367,12 @@ impl Stage {
         self.look_at_copies();
     }
 
-    fn harmed_since(&self, time: Duration) -> BTreeSet<ServerId> {
-        let harmed = &self.notes.borrow().harmed;
-        harmed.iter().filter(|(_, until)| **until >= time).map(|(id, _)| *id).collect()
-    }
-
     fn look_at_copies(&self) {
-        let harmed = self.harmed_since(Duration::ZERO);
+        let harmed = self.notes.borrow().harmed.keys().copied().collect();
         let verdict = self.copies.lock().look(&self.cluster, &harmed);
         self.judge(Promise::P7, verdict);
-        let verdict = self.notes.borrow_mut().receipts.look(&self.cluster, &harmed);
+        let verdict =
+            self.notes.borrow_mut().receipts.look(&self.cluster, &harmed, &self.copies.lock());
         self.judge(Promise::R17, verdict);
     }
 

@@ -1,13 +1,18 @@
 //! A quick fixed set of seeds, and a planted bug for each checker.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use shelf_server::Server;
 
 use shelf_sim::{
     Cluster, ClusterSpec, Conditions, World,
-    check::{reclaimed, saved},
-    cluster::addresses,
+    check::{kept, reclaimed, saved},
+    cluster::{SimServer, addresses},
     scenario::{Bug, Scenario, Story},
 };
+
+use tokio::time::sleep;
 
 use crate::in_parallel;
 
@@ -54,14 +59,57 @@ fn harmed_servers_excuse_only_the_copies_that_they_signed_for() {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let key = cluster.publish(&"memo".into()).await.unwrap();
         let mut receipts = reclaimed::Watch::default();
-        receipts.look(&cluster, &BTreeSet::new()).unwrap();
+        receipts.look(&cluster, &BTreeSet::new(), &kept::Watch::default()).unwrap();
         let block = addresses(key.root_span().stack.stripes()[0]).last().unwrap();
         let (holders, others): (Vec<_>, Vec<_>) =
             cluster.servers.iter().partition(|it| it.store().contains(&block));
         holders[0].store().remove(&block).unwrap();
-        let others = others.iter().map(|it| it.id()).collect();
+        let others = others.iter().map(|it| (it.id(), Duration::MAX)).collect();
         assert!(saved::check(&cluster, &key, &others, &receipts).is_err());
-        assert!(saved::check(&cluster, &key, &[holders[0].id()].into(), &receipts).is_ok());
+        assert!(
+            saved::check(&cluster, &key, &[(holders[0].id(), Duration::MAX)].into(), &receipts)
+                .is_ok()
+        );
+    });
+}
+
+#[test]
+fn a_copy_that_a_signer_handed_on_is_excused_only_by_later_harm_to_its_new_holder() {
+    World::run(1, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let key = cluster.publish(&"memo".into()).await.unwrap();
+        let (mut receipts, copies) =
+            (reclaimed::Watch::default(), Arc::new(Mutex::new(kept::Watch::default())));
+        let seen = copies.clone();
+        let _tap = world.tap(move |packet| seen.lock().see(packet));
+        let mut look = || {
+            copies.lock().look(&cluster, &BTreeSet::new()).unwrap();
+            receipts.look(&cluster, &BTreeSet::new(), &copies.lock()).unwrap();
+        };
+        look();
+        let is_signed = |stripe: &&_| !cluster.seed_stripes.contains(stripe);
+        let stripe = *key.root_span().stack.stripes().iter().find(is_signed).unwrap();
+        let block = addresses(stripe).last().unwrap();
+        let holds = |it: &&SimServer| it.store().contains(&block);
+        let signers: Vec<_> = cluster.servers.iter().filter(holds).collect();
+        let before_proof = world.elapsed();
+        signers[0].with(Server::retire);
+        while holds(&signers[0]) {
+            sleep(Duration::from_secs(1)).await;
+            look();
+        }
+        let is_new = |it: &&SimServer| signers.iter().all(|signer| signer.id() != it.id());
+        let heir = cluster.servers.iter().filter(is_new).find(holds).unwrap();
+        let other = cluster.servers.iter().filter(is_new).find(|it| !holds(it)).unwrap();
+        heir.store().remove(&block).unwrap();
+        let check = |harmed: &SimServer, until| {
+            saved::check(&cluster, &key, &[(harmed.id(), until)].into(), &receipts).is_ok()
+        };
+        let now = world.elapsed();
+        assert_eq!(
+            [check(heir, now), check(heir, before_proof), check(other, now)],
+            [true, false, false]
+        );
     });
 }
 
