@@ -7,6 +7,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use shelf_format::CheckedBlock;
@@ -14,6 +15,7 @@ use shelf_net::{
     identity::ServerId,
     placement::{self, COPIES},
 };
+use tokio::time::Instant;
 
 use crate::repair::{
     Repair,
@@ -21,6 +23,9 @@ use crate::repair::{
     each,
     machine::{Event, Ranges, Surplus},
 };
+
+/// If a round of proofs takes longer, the keepers that answered early are asked again.
+const PROOFS_FRESH_FOR: Duration = Duration::from_secs(1);
 
 impl Repair {
     /// Returns the segments in which copies went.
@@ -44,11 +49,20 @@ impl Repair {
                 (keeper, self.audit(keeper, &blocks).await, blocks)
             };
             let (mut proofs, mut useless) = (BTreeMap::<_, usize>::new(), BTreeSet::new());
+            let (asked_at, mut kept) = (Instant::now(), Vec::new());
             for (keeper, proven, blocks) in each(by_keeper, audit).await {
-                useless.extend((!proven.contains(&true)).then_some(keeper));
-                for (block, is_proven) in blocks.iter().zip(proven) {
-                    *proofs.entry(block.address).or_default() += usize::from(is_proven);
-                }
+                let proven = blocks.into_iter().zip(proven).filter(|it| it.1).map(|it| it.0);
+                kept.push((keeper, Vec::from_iter(proven)));
+            }
+            // One keeper's timeout is long enough for another to lose its disk.
+            if asked_at.elapsed() > PROOFS_FRESH_FOR {
+                let confirm =
+                    |(keeper, blocks)| async move { (keeper, self.listed(keeper, blocks).await) };
+                kept = each(kept, confirm).await;
+            }
+            for (keeper, blocks) in kept {
+                useless.extend(blocks.is_empty().then_some(keeper));
+                blocks.iter().for_each(|block| *proofs.entry(block.address).or_default() += 1);
             }
             let gone: Vec<_> =
                 proofs.into_iter().filter(|it| it.1 == COPIES).map(|it| it.0).collect();

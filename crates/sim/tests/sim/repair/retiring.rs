@@ -3,9 +3,12 @@
 use rand::Rng;
 use shelf_format::Stripe;
 use shelf_net::{errand::Errand, token::Payment};
-use shelf_server::steward::Order;
+use shelf_server::{repair::calls::Prove, steward::Order};
+use shelf_sim::Packet;
 
 use super::*;
+
+const SECOND: Duration = Duration::from_secs(1);
 
 /// Uploads a stripe, and never seals it.
 async fn upload(cluster: &Cluster) {
@@ -94,4 +97,29 @@ fn a_dead_holder_does_not_make_unfinished_uploads_hold_up_a_retirement() {
             assert_eq!(waiting(&cluster.servers[1]), 0, "after restarting {restarted:?}");
         });
     }
+}
+
+#[test]
+fn a_copy_does_not_go_on_a_proof_that_grew_old_while_another_was_awaited() {
+    World::run(1, async |world| {
+        let cluster = settled(&world, ClusterSpec::default()).await;
+        let (retiring, slow) = (&cluster.servers[1], &cluster.servers[2]);
+        let route = (retiring.machine.id(), slow.machine.id());
+        let is_question =
+            move |it: &Packet| (it.from, it.to) == route && it.calls::<Prove>().count() > 0;
+        let _tap = world.tap(move |it| it.delay = 3 * SECOND * u32::from(is_question(it)));
+        let questions = world.record(is_question);
+        retiring.with(|server| server.retire());
+        let block = loop {
+            sleep(SECOND / 10).await;
+            if let Some(packet) = questions.take().first() {
+                break packet.calls::<Prove>().next().unwrap().addresses[0];
+            }
+        };
+        sleep(SECOND).await;
+        let is_quick = |it: &&SimServer| ![retiring.id(), slow.id()].contains(&it.id());
+        holders(&cluster, &block).into_iter().find(is_quick).unwrap().wipe();
+        sleep(3 * SECOND).await;
+        assert!(retiring.store().contains(&block));
+    });
 }
