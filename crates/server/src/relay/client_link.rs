@@ -52,6 +52,9 @@ pub struct ClientLink {
     opening_rate: Option<Share>,
     /// Whether the link is warm, and still waits for room to open.
     awaits_opening: bool,
+    /// Whether the link is to go warm once its queued cells have left. At a warm link's rate they
+    /// could hold up every later frame for minutes.
+    is_going_warm: bool,
     /// Until then the link may run one more circuit.
     relief_until: Instant,
     /// Ticks left before a refused link is dropped, which lets the refusal out.
@@ -79,6 +82,7 @@ impl ClientLink {
             active: None,
             opening_rate: None,
             awaits_opening: false,
+            is_going_warm: false,
             relief_until: now,
             refused: None,
             new_phase: None,
@@ -115,6 +119,20 @@ impl ClientLink {
             self.new_phase = Some(lane.tick() * 8 / 10);
         }
         self.open(mode, now);
+    }
+
+    /// Makes the change that the client has asked for, if it has.
+    fn go_warm(&mut self, now: Instant) {
+        if std::mem::take(&mut self.is_going_warm) {
+            self.set_mode(Mode::Warm, Priority::Admitted, now);
+        }
+    }
+
+    fn go_active(&mut self, priority: Priority, now: Instant) {
+        self.go_warm(now);
+        if self.refused.is_none() {
+            self.set_mode(Mode::Active, priority, now);
+        }
     }
 
     /// Starts `mode` on its opening beat and says so, or on the steady one if there is no room.
@@ -209,6 +227,9 @@ impl Endpoint for ClientLink {
         if self.port.running() > self.running_max(now) {
             return Err(LinkError::Violation);
         }
+        if self.refused.is_none() && self.port.queue.lock().outbox.queued_bytes() == 0 {
+            self.go_warm(now);
+        }
         self.schedule.advance(now);
         self.opening_rate.take_if(|_| !self.schedule.is_opening());
         if self.awaits_opening && self.refused.is_none() {
@@ -247,11 +268,9 @@ impl Endpoint for ClientLink {
             _ if self.refused.is_some() => {}
             Kind::Mode => match &*frame.body {
                 // Running circuits would go on without the rate that was set aside for them.
-                MODE_WARM if self.port.running() == 0 => {
-                    self.set_mode(Mode::Warm, Priority::Admitted, now)
-                }
-                MODE_ACTIVE => self.set_mode(Mode::Active, Priority::Newcomer, now),
-                MODE_FAILOVER => self.set_mode(Mode::Active, Priority::Admitted, now),
+                MODE_WARM if self.port.running() == 0 => self.is_going_warm = true,
+                MODE_ACTIVE => self.go_active(Priority::Newcomer, now),
+                MODE_FAILOVER => self.go_active(Priority::Admitted, now),
                 _ => return Err(LinkError::Violation),
             },
             Kind::Ping => self.answer_ping(now),
@@ -262,7 +281,11 @@ impl Endpoint for ClientLink {
             Kind::Create if self.port.circuits() < CIRCUITS_MAX => {
                 Hop::create_at_guard(&self.relay, &self.port, self.port.lane, frame);
             }
-            Kind::Run if self.active.is_none() || self.port.running() >= self.running_max(now) => {
+            Kind::Run
+                if self.active.is_none()
+                    || self.is_going_warm
+                    || self.port.running() >= self.running_max(now) =>
+            {
                 return Err(LinkError::Violation);
             }
             Kind::Cell | Kind::Extend | Kind::Probe | Kind::Run | Kind::Close => {
