@@ -251,9 +251,9 @@ impl Circuit {
         outbox.push(Kind::Close, id, &[DRAIN]);
     }
 
-    pub fn queue_cell(&mut self, id: CircuitId, outbox: &mut Outbox) {
+    pub fn queue_cell(&mut self, id: CircuitId, outbox: &mut Outbox, now: Instant) {
         let Some(Running { window, pipe, cell, .. }) = &mut self.running else { return };
-        let Some(ack) = window.send() else { return };
+        let Some(ack) = window.send(now) else { return };
         let size = self.lane.payload_bytes(Direction::Up);
         cell.clear();
         cell.extend(ack);
@@ -263,7 +263,12 @@ impl Circuit {
         outbox.push(Kind::Cell, id, &[cell]);
     }
 
-    pub fn handle_frame(&mut self, frame: Frame<'_>, outbox: &mut Outbox) -> Result<(), Altered> {
+    pub fn handle_frame(
+        &mut self,
+        frame: Frame<'_>,
+        outbox: &mut Outbox,
+        now: Instant,
+    ) -> Result<(), Altered> {
         match frame.kind {
             Kind::Stalled => self.stalled = frame.flag(),
             Kind::Created => {
@@ -282,7 +287,7 @@ impl Circuit {
             Kind::Cell => {
                 let running = self.running.as_mut().ok_or(Altered)?;
                 let payload = unwrap(&mut self.layers, frame.body)?;
-                running.pipe.deliver(running.window.receive(payload).map_err(|_| Altered)?);
+                running.pipe.deliver(running.window.receive(payload, now).map_err(|_| Altered)?);
                 running.draining = running.draining.map(|cells| cells.saturating_sub(1));
                 running.new_cells += 1;
             }

@@ -473,7 +473,7 @@ impl Endpoint for GuardLink {
         Ok(())
     }
 
-    fn fill(&mut self, _now: Instant, batch: &mut Vec<u8>) {
+    fn fill(&mut self, now: Instant, batch: &mut Vec<u8>) {
         let size = self.schedule.beat(Direction::Up).bytes;
         let slack = self.schedule.spare_bytes(Direction::Up);
         // A new circuit's first cells carry the errands that its forerunner took with it.
@@ -488,7 +488,7 @@ impl Endpoint for GuardLink {
         let running = self.circuits.iter_mut().filter(|(_, circuit)| circuit.is_sending());
         for (index, (id, circuit)) in running.enumerate() {
             if resting != Some(index) {
-                circuit.queue_cell(*id, &mut self.outbox);
+                circuit.queue_cell(*id, &mut self.outbox, now);
             }
         }
         self.outbox.fill(batch, size);
@@ -513,7 +513,7 @@ impl Endpoint for GuardLink {
             }
             (Kind::Roster, _) => self.take_roster_piece(frame.body)?,
             (kind, Some(circuit)) => {
-                if circuit.handle_frame(frame, &mut self.outbox).is_err() {
+                if circuit.handle_frame(frame, &mut self.outbox, now).is_err() {
                     self.close(id, now, true);
                 }
                 if kind != Kind::Cell {

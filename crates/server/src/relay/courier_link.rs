@@ -103,7 +103,7 @@ impl CourierLink {
                     return Err(End::NoRoom);
                 }
                 let payload = layer.up.open(frame.body).map_err(|_| End::Broken)?;
-                let fragments = running.window.receive(payload).map_err(|_| End::Broken)?;
+                let fragments = running.window.receive(payload, now).map_err(|_| End::Broken)?;
                 running.errands.receive(relay, fragments)?;
             }
             // The answering `Close` follows the last cell down.
@@ -127,13 +127,13 @@ impl CourierLink {
         }
     }
 
-    fn queue_cell(&mut self, circuit: CircuitId) {
+    fn queue_cell(&mut self, circuit: CircuitId, now: Instant) {
         let Some(CircuitEnd { layer, running: Some(running), .. }) =
             self.circuits.get_mut(&circuit)
         else {
             return;
         };
-        let Some(ack) = running.window.send() else { return };
+        let Some(ack) = running.window.send(now) else { return };
         let size = self.lane.payload_bytes(Direction::Down);
         self.cell.clear();
         self.cell.extend(ack);
@@ -171,7 +171,7 @@ impl Endpoint for CourierLink {
             let Some((due, circuit)) = self.due_order.pop_front_if(|(due, _)| *due <= now) else {
                 break;
             };
-            self.queue_cell(circuit);
+            self.queue_cell(circuit, now);
             // A circuit that fell behind may catch up by two cells, out of the link's slack.
             self.schedule(circuit, (due + tick).max(now - tick));
         }

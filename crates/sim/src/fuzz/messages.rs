@@ -48,10 +48,10 @@ pub const CELLS: Target = Target {
         vec![cell]
     },
     run: |input| {
-        let mut window = Window::new(Lane::Reader);
-        window.send();
-        let Ok(mut rest) = window.receive(input) else { return false };
-        window.send();
+        let (mut window, now) = (Window::new(Lane::Reader), tokio::time::Instant::now());
+        window.send(now);
+        let Ok(mut rest) = window.receive(input, now) else { return false };
+        window.send(now);
         let mut found = 0;
         loop {
             match mux::next_fragment(&mut rest) {

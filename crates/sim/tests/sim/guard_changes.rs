@@ -6,11 +6,14 @@ use shelf_client::carrier::GuardChanges;
 use shelf_net::{
     host::Purpose,
     identity::ServerId,
-    lane::Lane,
-    link::frame::{HEADER_BYTES, Kind},
+    lane::{Direction, Lane},
+    link::{
+        frame::{HEADER_BYTES, Kind},
+        schedule::{Beat, Mode},
+    },
     roster::House,
 };
-use shelf_sim::{Cluster, ClusterSpec, World, cluster::SimClient};
+use shelf_sim::{Cluster, ClusterSpec, Conditions, World, cluster::SimClient};
 use tokio::time::{Instant, sleep};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -83,6 +86,48 @@ fn a_better_guard_gets_its_place_back_on_time_though_it_has_lost_its_spares() {
         restart_middles(&cluster).await;
         sleep(45 * SECOND).await;
         assert_eq!(client.carrier().paths()[0][0], guard);
+    });
+}
+
+/// Holds the next batch from `guard` to `client` for `delay`, and with it those that follow.
+async fn hold_a_batch(cluster: &Cluster, guard: &ServerId, client: &SimClient, delay: Duration) {
+    let (route, mut delay) = ((cluster.server(guard).machine.id(), client.machine.id()), delay);
+    let _tap = cluster.world.tap(move |packet| {
+        if (packet.from, packet.to) == route {
+            packet.delay = std::mem::take(&mut delay);
+        }
+    });
+    sleep(SECOND).await;
+}
+
+#[test]
+fn a_stall_of_the_client_does_not_make_a_lost_packet_look_like_a_frozen_guard() {
+    World::run(1, async |world| {
+        let ms = Duration::from_millis;
+        world.set_conditions(Conditions { delay: ms(40), ..Conditions::default() });
+        let (cluster, client, guard) = start(&world, Lane::Reader).await;
+        client.machine.pause();
+        sleep(SECOND).await;
+        client.machine.resume();
+        sleep(5 * SECOND).await;
+        hold_a_batch(&cluster, &guard, &client, ms(300)).await;
+        assert_eq!(client.carrier().guard_changes(), GuardChanges::default());
+    });
+}
+
+#[test]
+fn a_link_that_goes_warm_with_cells_queued_soon_opens_again() {
+    World::run(1, async |world| {
+        let (cluster, client, guard) = start(&world, Lane::Desk).await;
+        let (me, guard) = (client.machine.id(), cluster.server(&guard));
+        let from_guard = (guard.machine.id(), me);
+        guard.machine.pause();
+        sleep(SECOND).await;
+        let sent = world.record(move |packet| (packet.to, packet.from) == from_guard);
+        guard.machine.resume();
+        sleep(5 * SECOND).await;
+        let opening = Beat::opening(Lane::Desk, Mode::Warm, Direction::Up).bytes;
+        assert!(sent.take().iter().any(|packet| packet.bytes.len() == opening));
     });
 }
 

@@ -283,7 +283,7 @@ impl Endpoint for FastLink<'_> {
             // Circuits with a longer tick than the link's take turns.
             let every = tier.key_lane().ticks_in(circuit.lane.tick());
             if (self.batches + u32::from(*id)).is_multiple_of(every) {
-                circuit.queue_cell(*id, &mut self.outbox);
+                circuit.queue_cell(*id, &mut self.outbox, now);
             }
         }
         let is_opening = now - self.opened_at < OPENING;
@@ -298,7 +298,7 @@ impl Endpoint for FastLink<'_> {
         }
         // A frame for an unknown circuit crossed a `Close` on the way.
         if let Some((circuit, _)) = self.circuits.get_mut(&id)
-            && circuit.handle_frame(frame, &mut self.outbox).is_err()
+            && circuit.handle_frame(frame, &mut self.outbox, now).is_err()
         {
             self.close(id, now, true);
         }
