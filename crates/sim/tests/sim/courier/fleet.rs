@@ -37,7 +37,7 @@ use shelf_sim::{
     world::{SimDisk, Snapshot},
 };
 use shelf_store::{Store, StoreKey, disk_bytes_for};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 pub const MS: Duration = Duration::from_millis(1);
 pub const NONCE: [u8; 16] = [7; 16];
@@ -53,6 +53,8 @@ pub enum Conduct {
     /// Offers fresh stripes that do not exist.
     Invents,
     Full,
+    /// Takes 2 s over each answer, as a distant holder behind a narrow link does.
+    SlowlyFull,
 }
 
 pub struct Seat {
@@ -265,7 +267,7 @@ impl Seat {
                     &[0; 16],
                     put.reason.stage(),
                 ))),
-                Conduct::Full => Some(Err(Refusal::Full)),
+                Conduct::Full | Conduct::SlowlyFull => Some(Err(Refusal::Full)),
                 Conduct::Honest | Conduct::Restamps | Conduct::Invents => None,
             }
         };
@@ -290,6 +292,9 @@ impl Seat {
                     None => node.peers.call(&me, &call, Duration::from_secs(3600)).await.unwrap(),
                 };
                 alter(conduct, &mut reply);
+                if conduct == Conduct::SlowlyFull {
+                    sleep(2000 * MS).await;
+                }
                 reply
             }
         });

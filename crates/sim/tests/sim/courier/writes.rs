@@ -202,3 +202,14 @@ fn picks_are_distinct_real_sealed_stripes_and_neither_picks_nor_checks_ask_guard
         assert_eq!(fleet.guard_calls(), 0);
     });
 }
+
+#[test]
+fn a_search_that_full_holders_drag_out_says_full_before_its_time_is_up() {
+    World::run(14, async |world| {
+        let fleet = Fleet::new(&world, 60, 2 * MS);
+        fleet.seats.iter().for_each(|seat| seat.behave(Conduct::SlowlyFull));
+        let began = Instant::now();
+        assert_eq!(fleet.stage().await.err(), Some(Refusal::Full));
+        assert!(began.elapsed() >= Duration::from_secs(7), "it ran out of holders, not of time");
+    });
+}
