@@ -66,12 +66,8 @@ pub(super) async fn listen(shared: Arc<Shared>) {
 
 /// Hears all that a courier has since `since`, and returns the cursor for the next time.
 async fn poll(shared: &Shared, circuit: &CircuitHandle, mut since: Since) -> Option<u64> {
-    let carrier = shared.client.carrier();
-    // A long fetch leaves no padding here, while a fast start's feed circuits wait for news.
-    let flow = match carrier.fast_start() {
-        Some(_) => carrier.prompt_flow_on(circuit),
-        None => carrier.flow_on(circuit),
-    };
+    // A long fetch leaves no padding to wait for (R19).
+    let flow = shared.client.carrier().prompt_flow_on(circuit);
     loop {
         let News { notices, next, more } = ask(&flow, FeedErrand::News(since)).await?;
         if shared.library.lock().announced(&notices) {

@@ -45,6 +45,8 @@ const STALL_ROUND_TRIPS: u32 = 12;
 struct Worker {
     handle: CircuitHandle,
     circuit: Circuit,
+    /// For lookups and pages, which are small and do not wait for padding (R19).
+    prompt_flow: Flow,
     flow: Flow,
     lane: Lane,
     is_shared: bool,
@@ -196,6 +198,7 @@ impl Worker {
         let now = Instant::now();
         let mut this = Self {
             circuit: Circuit { serial: handle.serial(), courier: handle.courier() },
+            prompt_flow: carrier.prompt_flow_on(&handle),
             flow: carrier.flow_on(&handle),
             lane: handle.lane(),
             handle,
@@ -248,7 +251,9 @@ impl Worker {
     fn send(&mut self, address: Address, request: Request) -> BoxFuture<'static, Done> {
         self.feed = (!self.is_shared).then(|| address.clone());
         self.asked_bytes += weight(&request);
-        let (circuit, flow) = (self.circuit, self.flow.clone());
+        let is_story = matches!(request, Request::Story(..));
+        let (circuit, flow) =
+            (self.circuit, if is_story { &self.flow } else { &self.prompt_flow }.clone());
         let patience = self.round_trip() * STALL_ROUND_TRIPS;
         async move {
             let reply = timeout(patience, perform(&flow, &address, &request)).await.ok();

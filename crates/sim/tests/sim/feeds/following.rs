@@ -1,5 +1,6 @@
 //! Following: what arrives, in which order, and what it costs the reader.
 
+use futures::future::join_all;
 use shelf_client::{FetchError, feeds::Settings};
 use shelf_format::feed::{FeedSecret, PAGE_ENTRIES_MAX};
 use shelf_net::{errand::Errand, lane::Lane, notices::FeedErrand};
@@ -271,4 +272,30 @@ fn a_pocket_client_posts_and_gets_a_story_that_takes_several_circuits() {
         let took = wait_for("the story", 480 * SECOND, || reader.ready().len() == 1).await;
         println!("{took:?}");
     });
+}
+
+#[test]
+fn a_reader_whose_fetches_fill_the_lane_still_lists_new_entries() {
+    for lane in [Lane::Reader, Lane::Pocket] {
+        World::run(12, async |world| {
+            let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+            let reporter = User::reporter(&cluster, Lane::Desk).await;
+            let long = reporter.publish(&world, 4_000_000).await;
+            let client = cluster.start_client(world.machine(None), lane, None);
+            let reader = User::of(client, Settings::for_lane(lane));
+            reader.follow(&feed);
+            let fetches = join_all([(); 3].map(|()| reader.client.fetch_bytes(&long)));
+            let listed = async {
+                sleep(30 * SECOND).await;
+                reporter.wait_for_edition(reporter.post(&feed, "First", &long).await).await;
+                let limit = if lane == Lane::Reader { 40 } else { 120 } * SECOND;
+                wait_for("the title", limit, || reader.titles() == ["First"]).await
+            };
+            tokio::select! {
+                biased;
+                _ = fetches => panic!("the lane was not full for long enough"),
+                waited = listed => println!("{lane}: {waited:?}"),
+            }
+        });
+    }
 }
