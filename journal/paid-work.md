@@ -39,7 +39,7 @@ beforehand by the same writer, which is exact. A pass with no limit keeps the sa
 
 - A poster that loses its turn through a fault pays for a second page. A page names its entries' numbers, for 0.3's followers, so the first cannot be used.
 - A publish that is refused as full midway has paid for the stripes that went up. Its checkpoint keeps them for a repeat of the same file. Tokens cannot be moved to another file, since their witnesses have signed.
-- A draw holds the short-lived circuit until its time is up, and a pair of randomizers needs two couriers. So a publish that outruns the stock waits up to 35 s. Ending that circuit early would show the draw to the guard, and sharing it would tie the publish to the pass.
+- A draw holds the short-lived circuit until its time is up, and a pair of randomizers needs two couriers. So a publish that outruns the stock waits up to 35 s. Ending that circuit early would show the draw to the guard, and sharing it would tie the publish to the pass. The remaining courier now passes the second pick on: see [slow-uploads](slow-uploads.md#a-publish-during-a-draw).
 
 ## The detailed rules in 0.4
 

@@ -4,15 +4,16 @@ use std::{fmt, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shelf_format::{Pass, StripeName};
+use shelf_format::{Pass, StripeName, signing::Signature};
 
 use crate::{
-    identity::ServerId,
+    identity::{Identity, ServerId},
     notices::FeedErrand,
     parcel::{Parcel, Recipe},
     permit::{Action, Permit},
     receipt::Nonce,
     token::{Payment, draw::Draw, witness::TokenId},
+    wire,
 };
 
 /// The most stripes that one [`Errand::Read`] combines: a stack.
@@ -66,6 +67,30 @@ pub enum Errand {
     Deposit { parcel: Parcel, permit: Permit },
     /// As [`Self::Store`], with the used bytes that `recipe` gives. Answer: an `Assembled`.
     Assemble { name: StripeName, payment: Payment, filler: [u8; 32], nonce: Nonce, recipe: Recipe },
+    /// Has another courier run a [`Self::Pick`]. Answer: its [`SignedPick`] for `nonce`.
+    PickVia { courier: ServerId, count: u8, nonce: Nonce, permit: Permit },
+}
+
+/// A courier's pick, which the courier that passes it on cannot alter.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SignedPick {
+    names: Vec<StripeName>,
+    signature: Signature,
+}
+
+impl SignedPick {
+    const LABEL: &str = "lanternshelf 4 pick";
+
+    /// Signs `names` as the answer to `nonce`.
+    pub fn new(identity: &Identity, nonce: &Nonce, names: Vec<StripeName>) -> Self {
+        Self { signature: identity.sign(Self::LABEL, &wire::encode(&(nonce, &names))), names }
+    }
+
+    /// The names, if `courier` picked them for `nonce`.
+    pub fn names(self, courier: &ServerId, nonce: &Nonce) -> Option<Vec<StripeName>> {
+        let statement = wire::encode(&(nonce, &self.names));
+        courier.signed(Self::LABEL, &statement, &self.signature).then_some(self.names)
+    }
 }
 
 /// The room that one publish needs.
@@ -152,7 +177,9 @@ impl Errand {
             Self::Pay { .. } | Self::Draw { .. } | Self::Assemble { .. } => None,
             Self::Deposit { parcel, permit } => Some((permit, Action::Deposit(&parcel.id))),
             Self::LookUp { permit, .. } => Some((permit, Action::LookUp)),
-            Self::Pick { permit, .. } => Some((permit, Action::Pick)),
+            Self::Pick { permit, .. } | Self::PickVia { permit, .. } => {
+                Some((permit, Action::Pick))
+            }
             Self::Seal { name, nonce, permit } => Some((permit, Action::Seal(name, nonce))),
             Self::Abandon { name, permit } => Some((permit, Action::Abandon(name))),
             Self::Room { request, permit } => Some((permit, Action::Room(request))),
@@ -165,6 +192,7 @@ impl Errand {
         match self {
             Self::Read { .. } => "read",
             Self::Pick { .. } => "pick",
+            Self::PickVia { .. } => "pick_via",
             Self::Store { .. } => "store",
             Self::Seal { .. } => "seal",
             Self::Check { .. } => "check",

@@ -25,8 +25,8 @@ const GREETINGS_MAX: usize = 1024;
 const CALL_CONNECTIONS_MAX: usize = 8192;
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
-/// The kinds of the holder's calls, of repair's, and of those about notices and parcels.
-const BLOCK_CALLS: [RangeInclusive<u8>; 4] = [10..=19, 50..=59, 60..=69, 70..=71];
+/// The kinds of the holder's calls, of repair's, and of those about notices, parcels and picks.
+const BLOCK_CALLS: [RangeInclusive<u8>; 4] = [10..=19, 50..=59, 60..=69, 70..=79];
 /// A guard hands in the blocks that it kept for version 0.2, and says whether it has any left.
 const DRAIN: u8 = 57;
 const DRAINING: u8 = 58;

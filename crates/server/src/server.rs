@@ -81,7 +81,7 @@ impl Server {
         let measure = move || Usage::of(&parts.0, &parts.1, parts.2.lane_rate());
         usage::route(node.clone(), &mut router, measure);
         crate::witness::start(&node, spent, &mut router, &mut registry);
-        courier.forwarder.routes(&mut router);
+        courier.routes(&mut router);
         let (gatekeeper, calls) = (node.clone(), Counter::<u64>::default());
         registry.register("calls", "Calls of all kinds that came in", calls.clone());
         router.filter(move |peer, kind| {

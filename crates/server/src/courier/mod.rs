@@ -10,6 +10,7 @@ mod parcels;
 mod read;
 mod room;
 mod search;
+mod second_pick;
 mod survey;
 mod write;
 
@@ -22,6 +23,7 @@ pub use shelf_net::errand::ANSWER_WITHIN;
 use shelf_net::{
     errand::{Answer, Errand, Refusal},
     notices::FeedErrand,
+    rpc::Router,
     wire,
 };
 use tokio::{
@@ -62,7 +64,7 @@ pub struct Courier {
     questions: Queue,
     /// These wait on stewards, and so must hold up nothing else (R4).
     draws: Semaphore,
-    pub(crate) forwarder: Arc<notices::Forwarder>,
+    forwarder: Arc<notices::Forwarder>,
 }
 
 /// Errands of one kind: some run, more wait, and the rest are refused.
@@ -91,6 +93,12 @@ impl Courier {
             forwarder: notices::Forwarder::new(node),
             questions: Queue::new(48, 512),
         })
+    }
+
+    /// Answers the calls that other couriers make.
+    pub(crate) fn routes(&self, router: &mut Router) {
+        self.forwarder.routes(router);
+        second_pick::route(self.gatherer.clone(), router);
     }
 
     /// Runs one errand. Dropping the future abandons it.
@@ -129,6 +137,10 @@ impl Courier {
             }
             Errand::Pick { count, permit } => {
                 questions.run(survey::pick(gatherer, count, permit)).await
+            }
+            Errand::PickVia { courier, count, nonce, permit } => {
+                let call = second_pick::PickFor { count, nonce, permit };
+                questions.run(second_pick::ask(gatherer, courier, call)).await
             }
             Errand::Feed(FeedErrand::Propose(errand)) => self.forwarder.answer(errand).await,
             Errand::Feed(errand) => notices::answer(node, errand).await,

@@ -8,6 +8,7 @@ use shelf_net::{
     host::Purpose,
     lane::Lane,
     parcel::{Recipe, Shipment},
+    permit::{Action, Permit},
     token::Payment,
     wire,
 };
@@ -66,6 +67,12 @@ pub const ERRAND: Target = Target {
                 Errand::Assemble { name: new, payment: payment.clone(), filler, nonce, recipe },
                 Errand::Read { stripes: vec![name; 3], column: 23, offset: len, len },
                 Errand::pick(2, &cluster.pass),
+                Errand::PickVia {
+                    courier: cluster.servers[2].id(),
+                    count: 2,
+                    nonce,
+                    permit: Permit::new(&cluster.pass, Action::Pick),
+                },
                 Errand::Store { name: new, payment, filler, nonce, used },
                 Errand::abandon(name, &cluster.pass),
                 Errand::room(RoomRequest { ticket: nonce, serial: 1, stripes: 0 }, &cluster.pass),

@@ -10,8 +10,9 @@ use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use shelf_format::{STRIPE_DATA_BYTES, Stripe, StripeName, looks_random};
 use shelf_net::{
-    errand::{Errand, PICK_COUNT_MAX, Refusal},
+    errand::{Errand, PICK_COUNT_MAX, Refusal, SignedPick},
     identity::ServerId,
+    permit::{Action, Permit},
 };
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -181,6 +182,9 @@ impl Picker {
 
     async fn choose_two(&self) -> Result<(Choice, Choice), Trouble> {
         let couriers = self.session.carrier.couriers();
+        if couriers.len() < 2 {
+            return self.partnered(self.choose(Route::Any, None).await?).await;
+        }
         let mut routes =
             couriers.choose_multiple(&mut self.session.host().rng(), 2).copied().map(Route::Via);
         let mut choose = || self.choose(routes.next().unwrap_or_default(), None);
@@ -188,6 +192,10 @@ impl Picker {
         if second.goes_with(Some(first)) {
             return Ok((first, second));
         }
+        self.partnered(first).await
+    }
+
+    async fn partnered(&self, first: Choice) -> Result<(Choice, Choice), Trouble> {
         Ok((first, self.choose(Route::Avoid(vec![first.by]), Some(first)).await?))
     }
 
@@ -200,9 +208,11 @@ impl Picker {
                 Some(other) => self.judge(&tries, other),
                 None => route = tries.route(),
             }
-            let Some((names, couriers)) = self.pick(count, &route, &mut tries).await? else {
-                continue;
+            let picked = match other.and_then(|other| self.stock.second_courier(other.by)) {
+                Some(second) => self.pick_via(second, count, &mut tries).await?,
+                None => self.pick(count, &route, &mut tries).await?,
             };
+            let Some((names, couriers)) = picked else { continue };
             let Some(by) = couriers.first().filter(|by| other.is_none_or(|other| other.by != **by))
             else {
                 tries.failed(Trouble::Refused(Refusal::Busy), couriers).await?;
@@ -237,6 +247,25 @@ impl Picker {
                 Ok(Some((Vec::new(), vec![courier])))
             }
             outcome => tries.decode(outcome).await,
+        }
+    }
+
+    /// One try at a pick by `courier`, through whichever circuit there is.
+    async fn pick_via(
+        &self,
+        courier: ServerId,
+        count: u8,
+        tries: &mut Tries<'_>,
+    ) -> Result<Option<(Vec<StripeName>, Vec<ServerId>)>, Trouble> {
+        let permit = Permit::new(&*self.stock.payer.permit_key().await, Action::Pick);
+        let nonce = self.session.host().random();
+        let errand = Errand::PickVia { courier, count, nonce, permit };
+        let Some((pick, senders)) = tries.ask::<SignedPick>(errand, Route::Any).await? else {
+            return Ok(None);
+        };
+        match pick.names(&courier, &nonce) {
+            Some(names) => Ok(Some((names, vec![courier]))),
+            None => tries.failed(Trouble::Wrong, senders).await.map(|()| None),
         }
     }
 

@@ -6,7 +6,11 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use shelf_format::StripeName;
-use shelf_net::host::{Pool, Task};
+use shelf_net::{
+    host::{Pool, Task},
+    identity::ServerId,
+    roster::{House, Member},
+};
 use tokio::{
     sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot},
     time::sleep,
@@ -40,6 +44,8 @@ pub(super) struct Stock {
     /// The download under way, unless a publish has adopted it.
     download: Mutex<Option<(Session, oneshot::Receiver<Download>)>>,
     kept: Arc<Semaphore>,
+    /// Ranks the couriers for [`Self::second_courier`].
+    ranking: [u8; 32],
 }
 
 impl Stock {
@@ -52,6 +58,7 @@ impl Stock {
             chosen: Mutex::default(),
             download: Mutex::default(),
             kept: Arc::new(Semaphore::new(KEPT_MAX)),
+            ranking: carrier.host().random(),
         }
     }
 
@@ -89,11 +96,29 @@ impl Stock {
         self.pairs.lock().pop_front().inspect(|_| self.taken.notify_one())
     }
 
+    /// Hurries the download under way, if there is one.
+    pub(super) fn hurry(&self, waiter: &Session) {
+        self.download.lock().iter().for_each(|(session, _)| session.hurry(waiter));
+    }
+
     /// Hurries the download under way, and makes its outcome the adopter's own.
     pub(super) async fn adopt_download(&self, adopter: &Session) -> Option<Download> {
         let (session, adopted) = self.download.lock().take()?;
         session.hurry(adopter);
         adopted.await.ok()
+    }
+
+    /// Whom to ask for a pick through `first`, if no circuit to another courier is free. It is
+    /// always the same one, or `first` could refuse until its partner came up (R9). It is not the
+    /// courier of a draw, which could tie the publish to the pass.
+    pub(super) fn second_courier(&self, first: ServerId) -> Option<ServerId> {
+        let (roster, paths) = (self.carrier.directory().current(), self.carrier.paths());
+        if self.carrier.couriers() != [first] || !roster.is_switched_over() {
+            return None;
+        }
+        let couriers = roster.house(House::Courier).iter().map(Member::id);
+        let others = couriers.filter(|id| paths.iter().all(|path| !path.contains(id)));
+        others.min_by_key(|id| *blake3::keyed_hash(&self.ranking, id.as_bytes()).as_bytes())
     }
 
     /// False if `name` was chosen lately.

@@ -115,3 +115,37 @@ fn on_a_slow_lane_one_courier_sees_the_new_stripe_and_no_parcel_links_two() {
         assert_eq!(links(&own, &public), [].into(), "beside the names of randomizers");
     });
 }
+
+/// The time of a publish that outruns the stock while a draw holds the short-lived circuit. With
+/// `forges`, the courier that is left answers picks for the second one itself.
+fn publish_during_a_draw(forges: bool) -> Duration {
+    World::run(4, async |world| {
+        let plan = ClusterSpec { servers: 18, seed_stripes: 24, ..ClusterSpec::default() };
+        let cluster = Cluster::start(&world, plan);
+        let home = Home::new(&cluster, &new_pass(&cluster, 24).await).await;
+        for courier in cluster.house(House::Courier).filter(|_| forges) {
+            let id = courier.id();
+            courier.set_courier_lie(Some(Arc::new(move |honest, mut errand| {
+                if let Errand::PickVia { courier, .. } = &mut errand {
+                    *courier = id;
+                }
+                async move { honest.answer(errand).await }.boxed()
+            })));
+        }
+        sleep(10 * SECOND).await;
+        home.wallet().refresh();
+        while home.client.carrier().couriers().len() > 1 {
+            sleep(SECOND / 10).await;
+        }
+        let began = tokio::time::Instant::now();
+        home.file(&cluster, 5).await.unwrap();
+        began.elapsed()
+    })
+}
+
+#[test]
+fn a_publish_goes_on_during_a_draw_but_one_courier_cannot_pick_both_randomizers() {
+    let [honest, forged] = [false, true].map(publish_during_a_draw);
+    // One circuit takes 8 s over the upload, and the draw keeps the other for at least 24 s.
+    assert!(honest < 16 * SECOND && forged > 24 * SECOND, "{honest:?} and {forged:?}");
+}

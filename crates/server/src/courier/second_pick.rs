@@ -1,0 +1,73 @@
+//! Picks for a client that has no circuit to a second courier, as during a draw.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use shelf_net::{
+    errand::{Refusal, SignedPick},
+    identity::ServerId,
+    permit::{Action, Permit},
+    receipt::Nonce,
+    roster::House,
+    rpc::{Call, Router},
+};
+use tokio::sync::OnceCell;
+
+use super::{gather::Gatherer, survey};
+use crate::expiring::Expiring;
+
+const CALL_MAX: Duration = Duration::from_secs(6);
+const REMEMBERED_MAX: usize = 4096;
+/// Far longer than a client waits for its answer.
+const REMEMBERED_FOR: Duration = Duration::from_secs(300);
+
+type Reply = Result<SignedPick, Refusal>;
+
+/// A pick that another courier passes on.
+#[derive(Serialize, Deserialize)]
+pub struct PickFor {
+    pub count: u8,
+    pub nonce: Nonce,
+    pub permit: Permit,
+}
+
+impl Call for PickFor {
+    const KIND: u8 = 72;
+    type Reply = Reply;
+}
+
+/// Passes `call` on to `courier`.
+pub async fn ask(gatherer: &Gatherer, courier: ServerId, call: PickFor) -> Reply {
+    let roster = gatherer.node.directory.current();
+    let to = roster.admitted(&courier).filter(|it| it.house == House::Courier);
+    let reply =
+        gatherer.peers.call(&to.ok_or(Refusal::Unreachable)?.contact, &call, CALL_MAX).await;
+    reply.map_err(|_| Refusal::Unreachable)?
+}
+
+/// A nonce gets one answer. The caller could otherwise ask until it liked the names.
+pub fn route(gatherer: Gatherer, router: &mut Router) {
+    let replies =
+        Mutex::new(Expiring::<_, Arc<OnceCell<Reply>>>::new(REMEMBERED_MAX, REMEMBERED_FOR));
+    let shared = Arc::new((gatherer, replies));
+    router.route::<PickFor>(move |_, PickFor { count, nonce, permit }| {
+        let shared = shared.clone();
+        async move {
+            let (gatherer, replies) = &*shared;
+            let node = &gatherer.node;
+            permit.check(&node.directory.current(), node.host.unix_time(), Action::Pick)?;
+            let reply = {
+                let mut replies = replies.lock();
+                let reply = replies.remove(&nonce).unwrap_or_default();
+                replies.insert(nonce, reply.clone());
+                reply
+            };
+            let pick = async || {
+                let names = survey::pick(gatherer, count, permit).await?;
+                Ok(SignedPick::new(&node.identity, &nonce, names))
+            };
+            reply.get_or_init(pick).await.clone()
+        }
+    });
+}
