@@ -47,5 +47,26 @@ Seconds in the simulator, from a client's start, and in brackets the longest tha
 | | After | 3,447 (15) | – | 3,938 (20) | – | 3,986 (17) |
 
 These had 18 servers. With only six middles, each was killed five times during one of `pocket`'s loads, so the depots forgot faster than it could send.
+On 60 servers, 1 MB took 546 to 565 s on `reader` and 3,452 to 4,132 s on `pocket`, whichever hop was killed, and progress never stood still for over 50 s.
 
 Beside fetches, 100 KB now takes as long as its quarter of the downlink. A larger share would come out of the fetches, and was not tried.
+
+## A post from `pocket`
+
+It sends under 3 KB. From a client's start it takes 292 s in the simulator, at a grace period of 20 s, and 256 s of that are the page's two randomizers.
+R3 has the client download those whole, so only a change of that rule could shorten it. Once the stock has a pair, a post takes 35 s.
+
+The post waited for those randomizers at idle priority, beside stories that were being fetched ahead. A fast start takes the stories off the lane, so a grant moved the post:
+83.1 s against 91.9 s on `reader`. It now asks for them at full priority, which gives 79.9 s against 78.6 s in 8 trials. The stock still fills sooner with a grant before a publish is asked for.
+
+## A publish during a draw
+
+A draw keeps the short-lived circuit for its whole life, and a pair of randomizers must come from two couriers. So a publish that outran its stock stood still for up to 35 s.
+Letting one courier pick both would let it choose stripes that it knows. The remaining courier now passes the second pick to another, which signs it.
+That one is fixed for the client's run and answers a nonce once, so the first can neither choose it nor ask until it likes the answer.
+The request tells the first courier that the client probably draws. Its repeated picks used to show the same.
+
+## News beside fetches
+
+Notices, lookups and pages waited for padding, so a client whose fetches filled its lane listed nothing. They now get a fair share, and stories still wait.
+Beside three fetches, a title is listed 0.7 s after its edition on `reader`, and 12 s after it on `pocket`. Checklists stay idle, since they would delay everyone's first fetch, and lookups stand in when they do not come.

@@ -92,7 +92,7 @@ pub struct Mailbox {
     steady_paces: Arc<()>,
 }
 
-/// Keeps fetches off a fast start's key circuits until it is dropped.
+/// Keeps fetches to the steady lane's two circuits until it is dropped.
 pub struct SteadyPace {
     _count: Arc<()>,
 }

@@ -158,11 +158,7 @@ impl Feeds {
             host.spawn_owned(Pool::Work, news::listen(shared.clone())),
             host.spawn_owned(Pool::Work, worker::supervise(shared.clone())),
         ];
-        Self {
-            shared,
-            poster: Arc::new(Poster::new(client.at_steady_pace())),
-            _tasks: Arc::new(tasks),
-        }
+        Self { shared, poster: Arc::new(Poster::new(client.clone())), _tasks: Arc::new(tasks) }
     }
 
     /// Follows a feed until [`Self::unfollow`]. Following it again changes nothing.

@@ -59,8 +59,6 @@ pub struct Client {
     memory: Arc<MemoryPool>,
     prefetched: Arc<PrefetchIndex>,
     publisher: Option<(Arc<Publisher>, Arc<Vec<Task>>)>,
-    /// Whether this handle's fetches keep off a fast start's circuits.
-    is_steady: bool,
     may_stand_out: bool,
 }
 
@@ -94,7 +92,6 @@ impl Client {
             memory: Arc::new(MemoryPool::new()),
             prefetched: Arc::default(),
             publisher,
-            is_steady: false,
             may_stand_out: false,
         }
     }
@@ -119,12 +116,6 @@ impl Client {
 
     pub fn carrier(&self) -> &Carrier {
         &self.carrier
-    }
-
-    /// The same client, with fetches that no fast start hurries. A post reads through this, or a
-    /// guard could move the post in time by granting one (R23).
-    pub(crate) fn at_steady_pace(&self) -> Self {
-        Self { is_steady: true, ..self.clone() }
     }
 
     /// The same client, for work whose reporter `has_agreed` to a [`Cost::caution`]. Other work
@@ -235,11 +226,14 @@ impl Client {
     }
 
     /// Waits for the randomizers of one stripe, for no longer than an idle lane takes to bring them.
+    /// They go before stories, which a fast start would take off the lane (R23).
     pub(crate) async fn await_randomizers(&self) {
         let Ok(publisher) = self.publisher() else { return };
         let pair_bytes = 2 * shelf_format::STRIPE_DATA_BYTES as u64;
+        let session = session::Session::new(&self.carrier);
         let stocked = async {
             while !publisher.is_stocked() {
+                publisher.hurry_stock(&session);
                 sleep(READY_POLL).await;
             }
         };
@@ -285,25 +279,13 @@ impl Client {
     /// For a fetch that the reader waits for.
     fn origin(&self, key: &FileKey) -> Origin {
         let (carrier, memory) = (self.carrier.clone(), self.memory.clone());
-        Origin {
-            carrier,
-            memory,
-            prefetched: self.prefetched.find(key),
-            background: None,
-            is_steady: self.is_steady,
-        }
+        Origin { carrier, memory, prefetched: self.prefetched.find(key), background: None }
     }
 
     /// For a fetch that serves one feed, and so must not use what another has brought.
     fn origin_on(&self, flow: Flow) -> Origin {
         let (carrier, memory) = (self.carrier.clone(), self.memory.clone());
-        Origin {
-            carrier,
-            memory,
-            prefetched: None,
-            background: Some(flow),
-            is_steady: self.is_steady,
-        }
+        Origin { carrier, memory, prefetched: None, background: Some(flow) }
     }
 
     fn publisher(&self) -> Result<&Arc<Publisher>, PublishError> {

@@ -135,9 +135,8 @@ impl Load {
     pub fn serves(&self, flow: &FlowState) -> bool {
         let is_in_reach = match (flow.reach, self.pipe.role) {
             (Reach::Only(circuit), _) => circuit == self.pipe.serial,
-            (_, CircuitRole::LongLived | CircuitRole::ShortLived)
-            | (Reach::Fastest, CircuitRole::Relief) => true,
-            (Reach::Fastest, CircuitRole::Keys) => !self.is_pace_steady,
+            (_, CircuitRole::LongLived | CircuitRole::ShortLived) => true,
+            (Reach::Fastest, CircuitRole::Keys | CircuitRole::Relief) => !self.is_pace_steady,
             _ => false,
         };
         is_in_reach && self.pipe.owner.get().is_none_or(|owner| *owner == flow.serial)

@@ -166,6 +166,8 @@ impl Poster {
         secret: &FeedSecret,
         post: &Post,
     ) -> Result<Preview, PostError> {
+        // The post that follows would come sooner if its preview did (R23).
+        let _pace = self.client.carrier().steady_pace();
         let posts = std::slice::from_ref(post);
         let (attempts, newest) = Attempts::begin(&self.client, secret, posts).await?;
         let mut preview = attempts.order(newest.as_ref()).await?.preview();

@@ -72,8 +72,6 @@ pub(super) struct Origin {
     pub(super) prefetched: Option<Arc<Prefetched>>,
     /// Set if nobody waits for the file: the only flow to use. Such a fetch gives up early.
     pub(super) background: Option<Flow>,
-    /// Whether it keeps off a fast start's circuits.
-    pub(super) is_steady: bool,
 }
 
 struct Opened {
@@ -183,11 +181,7 @@ impl Publication {
 impl Origin {
     fn session(&self) -> Session {
         let mut session = Session::new(&self.carrier);
-        match &self.background {
-            Some(flow) => session.flow = flow.clone(),
-            None if self.is_steady => {}
-            None => session.flow = self.carrier.fast_flow(),
-        }
+        session.flow = self.background.clone().unwrap_or_else(|| self.carrier.fast_flow());
         session
     }
 

@@ -189,6 +189,11 @@ impl Publisher {
         !self.stock.is_empty()
     }
 
+    /// Has the stock's download go on in line with the errands of `session`.
+    pub(super) fn hurry_stock(&self, session: &Session) {
+        self.stock.hurry(session);
+    }
+
     pub(super) fn keep_stocked(&self) -> Task {
         self.stock.clone().keep_full()
     }

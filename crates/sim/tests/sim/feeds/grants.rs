@@ -102,6 +102,8 @@ fn play(habit: Habit, seeds: u64, count: usize) -> [f64; 2] {
             "{habit:?}, {name}: AUC {auc:.3} ({exact:.3} by exact times) over {}; {granted:.1} s if granted, else {refused:.1}",
             all.len()
         );
+        let is_level = (granted / refused - 1.0).abs() < 0.05;
+        assert!(is_level || habit == Habit::ReadsFirst, "{habit:?}, {name}");
         auc.max(1.0 - auc)
     })
 }
@@ -116,6 +118,11 @@ fn a_grant_does_not_hurry_a_publish_unless_that_waits_for_a_fetch() {
     assert!((0.8..1.25).contains(&plain) && control > 1.5, "{plain} and {control}");
     let fetching = gain(Habit::Fetches);
     assert!((0.8..1.25).contains(&fetching), "{fetching}");
+}
+
+#[test]
+fn nor_a_post_by_a_reporter_whose_stories_it_takes_off_the_lane() {
+    play(Habit::Follows, 1, 8);
 }
 
 #[test]
