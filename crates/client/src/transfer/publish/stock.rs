@@ -5,6 +5,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
 use shelf_format::StripeName;
 use shelf_net::{
     host::{Pool, Task},
@@ -44,8 +45,8 @@ pub(super) struct Stock {
     /// The download under way, unless a publish has adopted it.
     download: Mutex<Option<(Session, oneshot::Receiver<Download>)>>,
     kept: Arc<Semaphore>,
-    /// Ranks the couriers for [`Self::second_courier`].
-    ranking: [u8; 32],
+    /// The last [`Self::second_courier`], and the circuit that it was drawn for.
+    second: Mutex<Option<(u64, ServerId)>>,
 }
 
 impl Stock {
@@ -58,7 +59,7 @@ impl Stock {
             chosen: Mutex::default(),
             download: Mutex::default(),
             kept: Arc::new(Semaphore::new(KEPT_MAX)),
-            ranking: carrier.host().random(),
+            second: Mutex::default(),
         }
     }
 
@@ -108,17 +109,23 @@ impl Stock {
         adopted.await.ok()
     }
 
-    /// Whom to ask for a pick through `first`, if no circuit to another courier is free. It is
-    /// always the same one, or `first` could refuse until its partner came up (R9). It is not the
-    /// courier of a draw, which could tie the publish to the pass.
+    /// Whom to ask for a pick through `first`, if no circuit to another courier is free.
+    ///
+    /// It stays for the circuit's life, or `first` could refuse until its partner came up (R9), and
+    /// no longer, or it would link two circuits (R20). It is never the courier of a draw.
     pub(super) fn second_courier(&self, first: ServerId) -> Option<ServerId> {
         let (roster, paths) = (self.carrier.directory().current(), self.carrier.paths());
         if self.carrier.couriers() != [first] || !roster.is_switched_over() {
             return None;
         }
-        let couriers = roster.house(House::Courier).iter().map(Member::id);
-        let others = couriers.filter(|id| paths.iter().all(|path| !path.contains(id)));
-        others.min_by_key(|id| *blake3::keyed_hash(&self.ranking, id.as_bytes()).as_bytes())
+        let (circuit, mut second) =
+            (self.carrier.long_lived().first()?.serial(), self.second.lock());
+        if second.is_none_or(|(drawn_for, _)| drawn_for != circuit) {
+            let couriers = roster.house(House::Courier).iter().map(Member::id);
+            let others = couriers.filter(|id| paths.iter().all(|path| !path.contains(id)));
+            *second = Some((circuit, others.choose(&mut self.carrier.host().rng())?));
+        }
+        second.map(|(_, courier)| courier)
     }
 
     /// False if `name` was chosen lately.
