@@ -49,6 +49,8 @@ Seconds in the simulator, from a client's start, and in brackets the longest tha
 These had 18 servers. With only six middles, each was killed five times during one of `pocket`'s loads, so the depots forgot faster than it could send.
 On 60 servers, 1 MB took 546 to 565 s on `reader` and 3,452 to 4,132 s on `pocket`, whichever hop was killed, and progress never stood still for over 50 s.
 
+On 24 real servers on one loaded machine, 100 KB on `reader` took 59 s idle, 134 s beside three fetches, and 63 s while half of the guards and a quarter of the couriers were killed three times, which changed its guard twice.
+
 Beside fetches, 100 KB now takes as long as its quarter of the downlink. A larger share would come out of the fetches, and was not tried.
 
 ## A post from `pocket`
