@@ -28,7 +28,7 @@ use super::{
 use crate::carrier::{
     Shared,
     circuit::Circuit,
-    paths::{Guard, Path},
+    paths::{self, Guard, Path},
     patience::Patience,
     pipe::CircuitRole,
     timing::{self, BUILD_AHEAD, DEAD_AFTER, LINE_PAUSE},
@@ -50,6 +50,8 @@ pub struct FastLink<'a> {
     circuits: BTreeMap<CircuitId, (Circuit, Duty)>,
     last_id: CircuitId,
     key_slots: Vec<KeySlot>,
+    /// The generation of the roster that the paths are from.
+    drawn_for: Option<u64>,
     feed_paths: &'a mut FeedPaths,
     /// The timetable's turns that have begun or soon will, and that have no circuit yet.
     turns: VecDeque<Range<Instant>>,
@@ -69,6 +71,7 @@ enum Duty {
     Feed { until: Instant },
 }
 
+#[derive(Clone, Copy)]
 struct KeySlot {
     path: Path,
     retry_at: Instant,
@@ -84,7 +87,6 @@ impl<'a> FastLink<'a> {
         outcomes: &'a mut FeedOutcomes,
     ) -> Self {
         let now = Instant::now();
-        let slot = |path: &Path| KeySlot { path: *path, retry_at: now, failures: 0 };
         Self {
             shared,
             guard,
@@ -95,7 +97,8 @@ impl<'a> FastLink<'a> {
             patience: Patience::new(grant.tier.key_lane(), now),
             circuits: BTreeMap::new(),
             last_id: NO_CIRCUIT,
-            key_slots: feed_paths.key_paths.iter().map(slot).collect(),
+            key_slots: Vec::new(),
+            drawn_for: None,
             feed_paths,
             turns: VecDeque::new(),
             next_turn: 0,
@@ -109,6 +112,22 @@ impl<'a> FastLink<'a> {
     /// The tier for the next link.
     pub fn tier_that_fits(&self) -> Option<Tier> {
         self.line.tier_that_fits()
+    }
+
+    /// A client that has been away gets the roster only after this link has begun.
+    fn draw_paths(&mut self, now: Instant) {
+        let Shared { secret, directory, host, .. } = &*self.shared;
+        let generation = Some(directory.generation());
+        if std::mem::replace(&mut self.drawn_for, generation) == generation {
+            return;
+        }
+        let day = paths::day(secret, host.unix_time());
+        self.feed_paths.draw(secret, &directory.current(), &self.guard, day);
+        let slot = |path: &Path| {
+            let old = self.key_slots.iter().find(|slot| slot.path == *path);
+            old.copied().unwrap_or(KeySlot { path: *path, retry_at: now, failures: 0 })
+        };
+        self.key_slots = self.feed_paths.key_paths.iter().map(slot).collect();
     }
 
     fn key_circuits(&self) -> impl Iterator<Item = (CircuitId, &Circuit)> {
@@ -269,6 +288,7 @@ impl Endpoint for FastLink<'_> {
         if silence >= DEAD_AFTER {
             return Err(LinkError::Silent);
         }
+        self.draw_paths(now);
         self.run_circuits(now);
         self.build_key_circuits(now);
         self.build_feed_circuits(now);

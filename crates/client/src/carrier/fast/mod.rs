@@ -25,7 +25,7 @@ pub use self::record::FastRecord;
 use self::{link::FastLink, outcomes::FeedOutcomes, timetable::FeedPaths};
 use super::{
     Carrier, Shared,
-    paths::{self, Guard},
+    paths::Guard,
     timing::{DIAL_TIMEOUT, READY_POLL, REDIAL_AFTER, REVIEW_INTERVAL},
 };
 
@@ -144,9 +144,7 @@ impl<'a> Attempt<'a> {
 
     /// Keeps a fast link to `guard`, until it refuses or the line is too slow.
     async fn run_with(&mut self, guard: Guard) {
-        let Shared { secret, directory, host, .. } = &**self.shared;
-        let day = paths::day(secret, host.unix_time());
-        let mut paths = FeedPaths::new(secret, &directory.current(), &guard, day);
+        let mut paths = FeedPaths::default();
         let (mut breaks, mut is_remainder) = (0, false);
         while let Some(tier) = self.tier.filter(|_| breaks < BREAKS_MAX) {
             match self.link(guard, FastRequest { tier, is_remainder }, &mut paths).await {

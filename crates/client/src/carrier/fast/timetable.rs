@@ -29,6 +29,7 @@ pub fn span(tier: Tier, number: u32) -> Range<Duration> {
 
 /// The paths of one guard's feed circuits, in order. It goes round the servers in proportion to
 /// their weights, so a courier comes again only after the others of its size.
+#[derive(Default)]
 pub struct FeedPaths {
     /// The six paths of the steady link, which key circuits keep to.
     pub key_paths: Vec<Path>,
@@ -45,7 +46,8 @@ struct Candidate {
 }
 
 impl FeedPaths {
-    pub fn new(secret: &[u8; 32], roster: &Roster, guard: &Guard, day: u64) -> Self {
+    /// Takes the paths of `roster`. Servers keep the uses that they have had.
+    pub fn draw(&mut self, secret: &[u8; 32], roster: &Roster, guard: &Guard, day: u64) {
         let draw = [b"feed path", &guard.contact.id.as_bytes()[..], &day.to_le_bytes()].concat();
         let [middles, couriers] =
             [House::Middle, House::Courier].map(|house| Weights::of(roster.admitted_in(house)));
@@ -61,13 +63,12 @@ impl FeedPaths {
             let couriers = neighbours(&middle.id, &couriers);
             (middle, couriers)
         });
-        let key_paths = paths::paths(secret, roster, guard, day);
-        Self {
-            middles: middles.collect(),
-            // Their couriers see what the reader asks for, so they come last.
-            uses: key_paths.iter().map(|path| (path.courier, 1)).collect(),
-            path_uses: key_paths.iter().map(|path| (*path, 1)).collect(),
-            key_paths,
+        self.middles = middles.collect();
+        self.key_paths = paths::paths(secret, roster, guard, day);
+        // Their couriers see what the reader asks for, so they come last.
+        for path in &self.key_paths {
+            self.uses.entry(path.courier).or_insert(1);
+            self.path_uses.entry(*path).or_insert(1);
         }
     }
 }
@@ -115,7 +116,11 @@ mod tests {
     fn the_first_feeds_get_couriers_of_their_own_and_no_path_comes_again_soon() {
         let (roster, secret) = (paths::tests::roster(240, |_| false), [9; 32]);
         let guard = paths::guards(&secret, &roster, Lane::Reader)[0];
-        let draw = |day| FeedPaths::new(&secret, &roster, &guard, day);
+        let draw = |day| {
+            let mut paths = FeedPaths::default();
+            paths.draw(&secret, &roster, &guard, day);
+            paths
+        };
         let (usual, today) = (draw(7).key_paths, Vec::from_iter(draw(7).take(150)));
         let couriers = usual.iter().chain(&today[..40]).map(|path| path.courier);
         assert_eq!(couriers.collect::<BTreeSet<_>>().len(), usual.len() + 40);

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use shelf_net::fast_start::LENGTH;
+use shelf_net::{fast_start::LENGTH, roster::House};
+use shelf_server::steward::Order;
 use shelf_sim::{ClusterSpec, scenario::CourierLie};
 use tokio::time::sleep;
 
@@ -102,6 +103,28 @@ fn a_slow_line_finds_its_tier_within_seconds_and_keeps_its_guard() {
             );
         });
     }
+}
+
+#[test]
+fn key_circuits_move_to_the_paths_of_a_newer_roster() {
+    World::run(6, async |world| {
+        let plan = ClusterSpec { servers: 12, newcomers: 12, ..ClusterSpec::default() };
+        let cluster = Cluster::start(&world, plan);
+        let (founders, newcomers) = cluster.servers.split_at(12);
+        // Time for the newcomers to apply.
+        sleep(cluster.plan.grace).await;
+        for newcomer in newcomers {
+            assert_eq!(cluster.order(Order::Admit(newcomer.member)).await, 3);
+        }
+        let client = visit(&cluster, Lane::Reader).await;
+        for middle in founders.iter().filter(|it| it.member.house == House::Middle) {
+            assert_eq!(cluster.order(Order::Revoke(middle.id())).await, 3);
+        }
+        sleep(cluster.plan.grace).await;
+        let circuits = client.carrier().fast_circuits();
+        let is_new = |id| newcomers.iter().any(|it| it.id() == id);
+        assert!(circuits.len() == 2 && circuits.iter().all(|it| is_new(it.path()[1])));
+    });
 }
 
 #[test]
