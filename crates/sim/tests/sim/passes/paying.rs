@@ -370,3 +370,39 @@ fn one_unfinished_publish_is_not_credited_with_what_another_has_paid() {
         assert_eq!(reporter.due(&draft(&first).plan()).await, 4);
     });
 }
+
+#[test]
+fn a_slow_lane_pays_once_though_it_is_killed_while_shipping_and_while_storing() {
+    World::run(21, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let (mut reporter, content) =
+            (Reporter::new(&cluster, 4).await, world.random_bytes(20_000));
+        for last_errand in ["deposit", "assemble", "none"] {
+            reporter.home =
+                Home::launch(&cluster, &reporter.pass, Lane::Reader, reporter.home.stop());
+            reporter.home.client.keep_checkpoints_in(reporter.checkpoints.clone());
+            reporter.home.client.ready().await;
+            let done = Arc::new(tokio::sync::Notify::new());
+            let noted = done.clone();
+            let lie: Lie = Arc::new(move |honest, errand| {
+                let (noted, is_last) = (noted.clone(), errand.kind() == last_errand);
+                async move {
+                    let answer = honest.answer(errand).await;
+                    if is_last {
+                        noted.notify_one();
+                    }
+                    answer
+                }
+                .boxed()
+            });
+            set_lie(&cluster, Some(lie));
+            let key = tokio::select! {
+                biased;
+                () = done.notified() => None,
+                key = reporter.publish(&content) => Some(key.unwrap()),
+            };
+            assert_eq!(key.is_some(), last_errand == "none");
+        }
+        assert_eq!((reporter.home.unspent(), new_stripes(&cluster).len()), (3, 1));
+    });
+}
