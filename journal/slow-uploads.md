@@ -59,7 +59,7 @@ It sends under 3 KB. From a client's start it takes 292 s in the simulator, at a
 R3 has the client download those whole, so only a change of that rule could shorten it. Once the stock has a pair, a post takes 35 s.
 
 The post waited for those randomizers at idle priority, beside stories that were being fetched ahead. A fast start takes the stories off the lane, so a grant moved the post:
-83.1 s against 91.9 s on `reader`. It now asks for them at full priority, which gives 79.9 s against 78.6 s in 8 trials. The stock still fills sooner with a grant before a publish is asked for.
+83.1 s against 91.9 s on `reader`. It now asks for them at full priority, which gives 81.6 s against 79.5 s in 180 trials. A reporter who follows nothing shows the same 3%, whose cause is not known. The stock still fills sooner with a grant before a publish is asked for.
 
 ## A publish during a draw
 
