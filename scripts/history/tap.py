@@ -23,7 +23,8 @@ class Tap:
 
     def watch(self, stop: threading.Event) -> None:
         """Looks from a process of its own, where the load's threads cannot hold a look up."""
-        with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as apart:
+        context = multiprocessing.get_context("spawn")
+        with ProcessPoolExecutor(1, context, counters.take_priority) as apart:
             while not stop.wait(TAP_SECONDS):
                 clients = list(self.load.clients)
                 homes = [it.home for it in clients]
