@@ -233,4 +233,21 @@ Some small cases took 1,810 to 1,930 s against P4's 1,800, and I suspected the l
 | 60, 400 | 6 | 1,680 to 1,810; 1 | 1,690 to 1,840; 1 |
 
 It did not. One seed misses only on 0.4, and two only on 0.3. Both miss where a holder has 144 to 720 blocks, so that one block takes 10 to 50 s of its cap and one
-decode 16 times that. The misses at the two larger sizes had 5 and 26 decodes; the first was 43 of 1,106 copies short at 1,680 s, and needed 250 s for those. I left repair alone.
+decode 16 times that. The misses at the two larger sizes had 5 and 26 decodes; the first was 43 of 1,106 copies short at 1,680 s, and needed 250 s for those. I left repair alone at first.
+
+## Leaving slack under the cap
+
+That was wrong: P4 is a promise. Counting each holder's blocks sent and received showed two causes. A pull waited up to three blocks' time in a busy sender's line, while
+other senders were idle; one sent 33 blocks and another 17. And a decode left the queue at once, so its server promised 16 more blocks than it had time for.
+
+| Change, each on top of the last | Ten hard cases: mean, worst |
+|---|---|
+| None | 1,820, 1,930 s |
+| A decode counts until the cap has paid for it, and a pull waits half a block's time | 1,712, 1,770 |
+| A source with few offers goes first, and is asked for what the busiest others have | 1,696, 1,750 |
+| A server promises 90 s less | 1,679, 1,760 |
+
+With no wait at all it took up to 2,240 s, since a source that refuses four times loses its offers. Shorter rests after a refusal gained nothing.
+
+All 30 runs of the table above now take 1,570 to 1,760 s. Little more can be had: 15% of the holders are lost there, and what must be moved takes about 1,680 s in the worst case, grace period included,
+even if no cap is ever idle. A larger burst, or decodes outside the cap, would have sent more than `repair_rate` allows.

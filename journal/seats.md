@@ -53,6 +53,26 @@ A server that caught up took up to 1,024 more entries a group from one seat than
 filled the other seven's files, and 1 of 8 witnesses signed. Dropping what only one names would let a token pay twice when its other signers are away. So such
 an entry counts, but stays in bounded memory and is not passed on until a second operator names it. Now 8 of 8 sign.
 
+## A large fleet
+
+At 1,000 servers, each drop or return of a tenth filled the machines for 15 to 25 s. With 667 holders, two seats seldom share a second group, so nearly every call of a handover needs a
+new TLS connection. On 300 real servers a raid cost 70 s of CPU once a pass had been granted, and 22 s before.
+
+Groups now begin in batches, two seconds apart, and a token's own group begins when its `Spend` arrives. In the simulator, at 1,000 servers:
+
+| | Pairs that talk | Most new pairs in a second | Calls |
+|---|---|---|---|
+| The first grant, all at once | 116,740 | 116,740 | 328,355 |
+| In batches | 116,740 | 5,232 | 268,460 |
+| A tenth lost, all at once | 87,066 | 74,286 | 213,027 |
+| In batches | 87,066 | 4,326 | 200,576 |
+
+So the work is spread, and hardly smaller. At 300 servers it grew, to 100 s of CPU on a busier machine, since batches share fewer calls. A first try woke a group whenever a seat asked
+about it, and kept the pause of 100 ms; a first grant then cost 75 s against 28.
+
+Asking only eight seats would save a third of the pairs, but leave fewer honest signers among the sources. Starting a group only at its first token would save nothing in a network that is in use,
+and a group that had lost half of its first seats by then could never start.
+
 ## What is not proved
 
 The rule for the last seats is a vote, and not consensus. It relies on rosters that differ only briefly. Whatever it picks, a server also copies from every seat that answers.

@@ -12,6 +12,7 @@ the other version. The script fails if a promise is broken.
 from __future__ import annotations
 
 import argparse
+import hashlib
 import json
 import random
 import shutil
@@ -221,7 +222,14 @@ class Workload:
         self.clients["thief 0.3"] = self.start("thief 0.3")
 
     def publish(self, name: str) -> None:
-        self.documents.append(self.clients[name].publish(MEMO_BYTES))
+        """A file that failed is tried again, so that its token can still pay for it."""
+        path = self.fleet.folder / f"{name}.memo"
+        if not path.exists():
+            path.write_bytes(random.randbytes(MEMO_BYTES))
+        key = self.clients[name].run("publish", "--yes", path).strip()
+        digest = hashlib.sha256(path.read_bytes()).hexdigest()
+        self.documents.append(Document(key, MEMO_BYTES, digest))
+        path.unlink()
 
     def post(self, name: str) -> None:
         title = f"Story {next(self.post_numbers)}"

@@ -8,7 +8,7 @@ use shelf_net::rpc::Peers;
 use shelf_runtime::Machine;
 use shelf_server::steward::{Application, NOTE_BYTES_MAX, OPERATOR_BYTES_MAX, Progress};
 
-use super::{Folder, amounts::parse_size, check::Outsider};
+use super::{Folder, amounts::parse_size, check::Outsider, resize};
 
 /// A steward dials the server back before it answers.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -40,8 +40,12 @@ pub async fn run(folder: &Folder, machine: &Machine, args: Args) -> Result<()> {
     let mut outsider = Outsider::connect(folder, machine).await?;
     let settings = &mut outsider.settings;
     settings.address = args.address.or(settings.address);
+    let shrinks = args.capacity.is_some() && args.capacity < settings.capacity;
     settings.capacity = args.capacity.or(settings.capacity);
     settings.check()?;
+    if shrinks {
+        resize::plan(folder, settings)?;
+    }
     send(&outsider, args.introduction).await
 }
 
@@ -77,9 +81,13 @@ pub async fn send(outsider: &Outsider, introduction: Introduction) -> Result<()>
     if approved >= needed {
         eprintln!("The stewards have approved it.");
     } else {
+        // `check` knows nothing of a change that was asked for ahead.
+        let next = match directory.current().admitted(id) {
+            Some(_) => "Run this command again to see whether they have",
+            None => "`lanternshelf server check` says when they have",
+        };
         eprintln!(
-            "Applied. {approved} of {all} stewards have approved it, and it takes {needed}. \
-             `lanternshelf server check` says when they have."
+            "Applied. {approved} of {all} stewards have approved it, and it takes {needed}. {next}."
         );
     }
     Ok(())

@@ -39,6 +39,7 @@ pub struct Outsider {
     /// As new as the stewards that answered have it.
     pub directory: Directory,
     stewards_heard: usize,
+    is_running: bool,
 }
 
 impl Outsider {
@@ -46,21 +47,26 @@ impl Outsider {
         let (settings, identity) = (folder.settings()?, folder.identity()?);
         let (id, directory) = (ServerId::of(&identity), folder.directory(&settings)?);
         let reach = Reach { private: directory.network().private, socks5: None };
-        let host = match process::running(folder.path()) {
-            Some(_) => machine.dialling_host(&identity, reach),
-            None => machine.server_host(&identity, settings.listen, reach)?,
+        let is_running = process::running(folder.path()).is_some();
+        let host = match is_running {
+            true => machine.dialling_host(&identity, reach),
+            false => machine.server_host(&identity, settings.listen, reach)?,
         };
         let peers = Peers::new(host.clone(), id);
         let stewards_heard = gossip::catch_up(&directory, &peers, &mut host.rng()).await.len();
-        Ok(Self { settings, id, host, directory, stewards_heard })
+        Ok(Self { settings, id, host, directory, stewards_heard, is_running })
     }
 
     /// Tries the connections that a server needs, in both directions.
     pub async fn reachability(&self) -> Vec<Finding> {
         let (address, listen) = (self.settings.public_address(), self.settings.listen);
         let inbound = if answers(&self.host, &Contact { id: self.id, address }).await {
-            // While the server is stopped, it is this command that answers.
-            pass(format!("The port at {address} is open, when tried from here"))
+            let by = if self.is_running {
+                ""
+            } else {
+                ". The server is stopped, so this command answered"
+            };
+            pass(format!("The port at {address} is open, when tried from here{by}"))
         } else {
             fail(format!(
                 "This server does not answer at {address}. If this machine has a new address, put \

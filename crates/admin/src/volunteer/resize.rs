@@ -9,19 +9,14 @@ use shelf_store::{
     FileDisk, StoreError, StoreKey, disk_bytes_for, resized_slots, slots_in, slots_on,
 };
 
-use super::{Folder, folder};
+use super::{Folder, Settings, folder};
 
 /// The slow part of growing is done beside the running server, so it is down only for a moment.
 pub fn run(folder: &Folder) -> Result<()> {
     let (settings, key) = (folder.settings()?, StoreKey::derive(&folder.identity()?));
     let path = folder.file(&settings.blocks);
     let explain = |error| folder::explain(&path, error);
-    let inspect = || slots_on(&FileDisk::inspect(&path)?, &key);
-    let old = inspect().map_err(explain)?;
-    let slots = resized_slots(old, slots_in(settings.store_bytes())).context(
-        "the store shrinks in steps of 170 MB, and cannot get that small. Raise the capacity, or \
-         use `lanternshelf server retire` and then `server reset`",
-    )?;
+    let (old, slots) = plan(folder, &settings)?;
     let (old_size, size) = (disk_bytes_for(old), disk_bytes_for(slots));
     let failed = || format!("cannot resize {}", path.display());
     let is_running = process::running(folder.path()).is_some();
@@ -47,6 +42,18 @@ pub fn run(folder: &Folder) -> Result<()> {
     set_length(&path, size).with_context(failed)?;
     println!("The store now has {}, and all its blocks.", ByteSize(size));
     Ok(())
+}
+
+/// The slots that the store has, and those that it would have with `settings`.
+pub(super) fn plan(folder: &Folder, settings: &Settings) -> Result<(usize, usize)> {
+    let (path, key) = (folder.file(&settings.blocks), StoreKey::derive(&folder.identity()?));
+    let inspect = || slots_on(&FileDisk::inspect(&path)?, &key);
+    let old = inspect().map_err(|error| folder::explain(&path, error))?;
+    let slots = resized_slots(old, slots_in(settings.store_bytes())).context(
+        "the store shrinks in steps of 170 MB, and cannot get that small. Raise the capacity, or \
+         use `lanternshelf server retire` and then `server reset`",
+    )?;
+    Ok((old, slots))
 }
 
 /// Cuts the file, or extends it with noise. An interrupted extension goes on where it stopped.

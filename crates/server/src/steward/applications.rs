@@ -164,7 +164,11 @@ impl Queue {
     }
 
     /// A server that is `listed` has at most one application, so no limit applies to it.
-    fn add(&mut self, new: Queued, listed: bool, private: bool) -> Result<(), ApplyError> {
+    fn add(&mut self, mut new: Queued, listed: bool, private: bool) -> Result<(), ApplyError> {
+        let earlier = self.waiting.iter().find(|old| old.id == new.id);
+        if let Some(old) = earlier.filter(|_| new.application.note.is_empty()) {
+            new.application.note.clone_from(&old.application.note);
+        }
         if self.waiting.iter().any(|old| old.id == new.id && old.application == new.application) {
             return Ok(());
         }
@@ -235,6 +239,15 @@ mod tests {
         let address = address.parse().unwrap();
         let application = Application { address, capacity: None, bandwidth: 9, operator, note };
         Queued { number: 0, id: ServerId(PublicKey([server; 32])), received: 0, application }
+    }
+
+    #[test]
+    fn an_application_that_is_sent_again_without_its_note_keeps_it() {
+        let (mut queue, mut first) = (Queue::default(), queued(1, "[2a00::1]:7"));
+        first.application.note = "Ann knows me".into();
+        queue.add(first, false, false).unwrap();
+        queue.add(queued(1, "[2a00::1]:8"), false, false).unwrap();
+        assert_eq!(queue.waiting[0].application.note, "Ann knows me");
     }
 
     #[test]

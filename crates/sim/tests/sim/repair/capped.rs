@@ -6,7 +6,11 @@ use shelf_server::Limits;
 use super::*;
 
 fn heals_under_the_cap(seed: u64, strike: fn(&Cluster)) {
-    let (servers, holders, seed_stripes) = (30, 20, 100);
+    heals_with(100, seed, strike);
+}
+
+fn heals_with(seed_stripes: usize, seed: u64, strike: fn(&Cluster)) {
+    let (servers, holders) = (30, 20);
     let bytes_each = seed_stripes * COLUMNS * 3 * BLOCK_BYTES / holders;
     let rate = bytes_each as u64 / 7200;
     let limits = Limits { repair_rate: Some(rate), ..Limits::default() };
@@ -55,5 +59,14 @@ fn a_wiped_server_heals_under_the_cap() {
     heals_under_the_cap(16, |cluster| {
         cluster.servers[7].wipe();
         cluster.servers[7].restart();
+    });
+}
+
+/// One block takes 50 s of a holder's cap here, so no sender may idle while others have a line.
+#[test]
+fn a_loss_among_holders_with_few_blocks_heals_under_the_cap() {
+    heals_with(40, 1, |cluster| {
+        let middles = cluster.pick(30).into_iter().filter(|it| it.member.house == House::Middle);
+        middles.take(3).for_each(SimServer::kill);
     });
 }

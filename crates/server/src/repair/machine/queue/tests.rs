@@ -141,3 +141,11 @@ fn blocks_that_were_rejected_give_way_to_their_sources_others_for_a_time() {
     rig.1 += DEMOTED_FOR;
     assert_eq!(rig.offer(1, 0..4, SecondCopy, &full), 4);
 }
+
+#[test]
+fn a_decode_that_is_not_paid_for_yet_still_counts_against_the_limit() {
+    let (mut rig, lost) = (Rig::new(), BlockAddress { stripe: StripeName([1; 32]), column: 0 });
+    rig.0.offer_rebuilds(rig.1, source(1), &[lost], &ROOMY);
+    rig.deliver().unwrap();
+    assert_eq!(rig.offer(2, 0..2000, ThirdCopy, &ROOMY), 1000 - (DATA_COLUMNS - 1));
+}
