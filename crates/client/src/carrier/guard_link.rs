@@ -3,7 +3,6 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use shelf_net::{
-    identity::ServerId,
     lane::{CIRCUITS_PER_LINK, Direction},
     link::{
         Endpoint, LinkError, Outbox,
@@ -26,7 +25,8 @@ use super::{
     paths::{self, Guard, PATHS_PER_GUARD, Path},
     pipe,
     shortage::Shortage,
-    timing::{self, DEAD_AFTER, DISTRUST_FOR, FIRST_TICK, FULL_FOR, REBUILD_WITH_ENOUGH},
+    slots::{Slot, Slots},
+    timing::{self, DEAD_AFTER, FIRST_TICK, REBUILD_WITH_ENOUGH},
 };
 
 /// Every path has a circuit, so that no working one is found out only when it is needed. With
@@ -55,7 +55,7 @@ pub struct GuardLink {
     shortage: Shortage,
     circuits: BTreeMap<CircuitId, Circuit>,
     last_id: CircuitId,
-    slots: Vec<Slot>,
+    slots: Slots,
     /// The roster's generation and the day that `slots` were drawn for.
     drawn_for: Option<(u64, u64)>,
     batches: usize,
@@ -63,19 +63,6 @@ pub struct GuardLink {
     unjudged_bytes: usize,
     /// The pieces so far of a roster update.
     update: Vec<u8>,
-}
-
-#[derive(Clone, Copy)]
-struct Slot {
-    path: Path,
-    retry_at: Instant,
-    failures: u32,
-    /// Its latest failure, unless a circuit on it has brought cells since.
-    failed_at: Option<Instant>,
-    /// Until then the path is built or run only when no other is free.
-    distrusted_until: Instant,
-    /// A hop had no room. Until then the path is run only in place of one that has failed.
-    full_until: Instant,
 }
 
 impl GuardLink {
@@ -93,7 +80,7 @@ impl GuardLink {
             shortage: Shortage::new(lane),
             circuits: BTreeMap::new(),
             last_id: NO_CIRCUIT,
-            slots: Vec::new(),
+            slots: Slots::default(),
             drawn_for: None,
             batches: 0,
             unjudged_bytes: 0,
@@ -194,26 +181,7 @@ impl GuardLink {
     fn close(&mut self, id: CircuitId, now: Instant, blame: bool) {
         let Some(circuit) = self.circuits.remove(&id) else { return };
         self.outbox.push_by_kind(Kind::Close, id, &[&[0]]);
-        let Some(slot) = self.slots.iter_mut().find(|slot| slot.path == circuit.path) else {
-            return;
-        };
-        if circuit.has_served() {
-            (slot.failures, slot.failed_at) = (0, None);
-        }
-        if blame && !circuit.is_draining() {
-            slot.failures += 1;
-            // The path works. Another guard's relays would have no more room to run it.
-            let lacked_room = circuit.is_sending() && slot.full_until > now;
-            slot.failed_at = (!lacked_room).then_some(now);
-        }
-        slot.retry_at = now + timing::rebuild_after(slot.failures);
-        self.remember_distrust(circuit.liar(), now);
-    }
-
-    fn remember_distrust(&mut self, liar: Option<ServerId>, now: Instant) {
-        for slot in self.slots.iter_mut().filter(|slot| Some(slot.path.courier) == liar) {
-            slot.distrusted_until = now + DISTRUST_FOR;
-        }
+        self.slots.closed(&circuit, blame, now);
     }
 
     /// Swaps a working circuit for a spare whose hops have room. Never without one: distrust follows
@@ -230,7 +198,7 @@ impl GuardLink {
             (it.should_retire(now) || are_twins).then_some((*id, it.path.courier))
         });
         let swap = Vec::from_iter(due).into_iter().find_map(|(id, courier)| {
-            let fits = |path: &Path| path.courier != courier && !self.was_full(path, now);
+            let fits = |path: &Path| path.courier != courier && !self.slots.was_full(path, now);
             Some((id, self.best_spare(fits, now)?))
         });
         let Some((old, new)) = swap.or_else(|| self.swap_for_uploads(now)) else {
@@ -245,8 +213,7 @@ impl GuardLink {
         }
         let circuit = self.circuits.get_mut(&old).expect("it was just found");
         circuit.drain(old, &mut self.outbox);
-        let liar = circuit.liar();
-        self.remember_distrust(liar, now);
+        self.slots.distrust(circuit.liar(), now);
         self.run(new, now);
     }
 
@@ -258,9 +225,9 @@ impl GuardLink {
             self.circuits.iter().find(|(_, it)| it.is_long_lived() && !can_store(&it.path))?;
         let fits = |path: &Path| {
             can_store(path)
-                && !self.was_full(path, now)
+                && !self.slots.was_full(path, now)
                 && !self.is_twin(path)
-                && !self.is_distrusted(path, now)
+                && !self.slots.is_distrusted(path, now)
         };
         Some((*old, self.best_spare(fits, now)?))
     }
@@ -316,20 +283,12 @@ impl GuardLink {
 
     /// What speaks against running `path`, weightiest first.
     fn objections(&self, path: &Path, now: Instant) -> impl Ord + use<> {
-        let (is_twin, is_distrusted) = (self.is_twin(path), self.is_distrusted(path, now));
-        (self.was_full(path, now), is_twin, is_distrusted, self.shared.pipes.sharing(path))
+        let (is_twin, is_distrusted) = (self.is_twin(path), self.slots.is_distrusted(path, now));
+        (self.slots.was_full(path, now), is_twin, is_distrusted, self.shared.pipes.sharing(path))
     }
 
     fn is_twin(&self, path: &Path) -> bool {
         self.count(|it| it.is_running() && it.path.courier == path.courier) > 0
-    }
-
-    fn is_distrusted(&self, path: &Path, now: Instant) -> bool {
-        self.slots.iter().any(|slot| slot.path == *path && slot.distrusted_until > now)
-    }
-
-    fn was_full(&self, path: &Path, now: Instant) -> bool {
-        self.slots.iter().any(|slot| slot.path == *path && slot.full_until > now)
     }
 
     fn draw_paths(&mut self, now: Instant) {
@@ -340,18 +299,7 @@ impl GuardLink {
         }
         self.drawn_for = Some(draw);
         let roster = directory.current();
-        let old = std::mem::take(&mut self.slots);
-        for path in paths::paths(secret, &roster, &self.guard, draw.1) {
-            let fresh = Slot {
-                path,
-                retry_at: now,
-                failures: 0,
-                failed_at: None,
-                distrusted_until: now,
-                full_until: now,
-            };
-            self.slots.push(old.iter().find(|slot| slot.path == path).copied().unwrap_or(fresh));
-        }
+        self.slots.set_paths(paths::paths(secret, &roster, &self.guard, draw.1), now);
         let revoked =
             |path: Path| [path.middle, path.courier].iter().any(|id| roster.admitted(id).is_none());
         self.close_where(now, false, |circuit| revoked(circuit.path));
@@ -498,9 +446,8 @@ impl Endpoint for GuardLink {
         let id = frame.circuit;
         if frame.kind == Kind::Close && frame.flag() {
             self.shared.guards.lock().refused(now);
-            let path = self.circuits.get(&id).map(|circuit| circuit.path);
-            for slot in self.slots.iter_mut().filter(|slot| Some(slot.path) == path) {
-                slot.full_until = now + FULL_FOR;
+            if let Some(circuit) = self.circuits.get(&id) {
+                self.slots.refused(&circuit.path, now);
             }
         }
         match (frame.kind, self.circuits.get_mut(&id)) {

@@ -16,6 +16,7 @@ pub mod paths;
 mod patience;
 mod pipe;
 mod shortage;
+mod slots;
 mod status;
 pub(crate) mod timing;
 mod wakefulness;
