@@ -26,6 +26,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [full-root](full-root.md): Fill the root stack, and let the first feed circuits live longer.
 - [two-guards](two-guards.md): One active guard, not two.
 - [silent-hop](silent-hop.md): Notice a silent hop quickly, and keep spare circuits.
+- [leaving-guards](leaving-guards.md): Judge a guard by its failed paths, not by a clock.
 - [interruptions](interruptions.md): A pause or a suspicion costs only its own time.
 - [tail](tail.md): What the slowest 1% of fetches wait for.
 - [hedging](hedging.md): When a courier gives up on a holder.

@@ -201,3 +201,30 @@ P6's checker was also wrong. A tenth of 60 servers can take five or six of a cli
 That client alone is now excused, while all six paths are down, or once five have been down for 7 s (4 s on `reader`, 10 s on `pocket`), and for 120 s after.
 Our first guess was 7 s for `reader` too, but its uplink takes 0.8 s over each try. A test has a path return at each of those limits, and the client must keep its guard.
 That test, which fails without the shorter rests, is the evidence for 680's fix, since the seed itself takes another course on newer code.
+
+## The search before the second check of 0.4
+
+Every seed below was fresh, and ran once. The large fleets are the seeds of that range with 60 servers and a Churn or Turnover story, which alone have six faults at once.
+
+| Build | Seeds | Failed |
+|---|---|---|
+| `db34344` | 15,000 from 5,000,000 | 8 |
+| The changes of `60e1913`, on `2a9c1d4` | 4,200 from 5,020,000 | 2 |
+| The same | 1,831 large fleets among 42,000 from 5,100,000 | 0 |
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 4002114, 4002997, 4005847, 4006179, 5005422, 5006764, 5007771, 5008180, 5008770, 5010751, 3040961 | P6: a link could not rebuild its circuits within a timer | [Guards are judged by failed paths](leaving-guards.md) |
+| 4003358 | P3: a read avoided only the courier that had failed last, so it went to and fro between two that refused, and never to the third | It avoids all that have failed, the latest most |
+| 5012057 | Two couriers said that the pass was bad, and the publish believed them | They are not believed against the client's own roster |
+| 5020522 | R17: a paused keeper held up a round of proofs for 9 s. Another keeper was wiped meanwhile, and the surplus copy went, leaving two | After a round of over a second, the keepers are asked again whether they hold the block |
+| 5022402 | P6: a `desk` link went warm with cells queued. At 200 bytes a second they held up the guard's next frame, and so the client's opening, for a minute | The guard sends them before it slows down |
+| 5004542 | P1: three servers had signed. One handed its copy to a newcomer on good proofs, and the newcomer was rolled back 1.3 s before the key | The checker was wrong. See below |
+
+Each fix has a test that fails on `2a9c1d4`, because seeds take another course once the code changes.
+
+**One excuse is wider.** P1 credited a harmed server with a block that it had signed for. It now also does so if a signer dropped that very block on its proof, and the harm came after the proof.
+No system can prevent that loss, and P1 asks for three acknowledgements, which there were. Keeping fresh surplus copies for some minutes would have hidden the case, and blinded P7 in Turnover.
+
+**One is narrower, in three ways.** A lack of paths excuses a client only at the guard that was active when it began. It excuses links that open or change mode, and no missed tick.
+And `reader` must keep its guard through 7 s with one path, where it was 4.
