@@ -190,8 +190,9 @@ impl Books {
             let Greed { share, excess } = greeds.get_mut(&entry.source()).unwrap_or(&mut modest);
             let urgency = if *excess > 0 { *share } else { 0 };
             *excess = excess.saturating_sub(1);
-            let gives_way =
-                urgency > ours.saturating_mul(2) || *share >= ours && entry.harm(now) <= harm_max;
+            let gives_way = harm_max == Harm::NothingFetched
+                || urgency > ours.saturating_mul(2)
+                || *share >= ours && entry.harm(now) <= harm_max;
             ranked.extend(gives_way.then_some((urgency, serial, entry)));
         }
         ranked.sort_by_key(|(urgency, ..)| Reverse(*urgency));
@@ -366,6 +367,15 @@ mod tests {
         sleep(HIGH_KEPT_FOR).await;
         loans.push(spare.lend(ceiling, 10, None).unwrap());
         assert_eq!(revoked(&loans), [0]);
+    }
+
+    #[tokio::test]
+    async fn a_lane_takes_back_links_and_circuits_alike_from_a_guard_that_has_changed_house() {
+        let spare = Spare::default();
+        let borrowers = [visitor(1), None, None, None, None];
+        let _loans = borrowers.map(|borrower| spare.lend(up_to(50), 10, borrower).unwrap());
+        spare.take_back(5);
+        assert_eq!(spare.lent(), 0);
     }
 
     #[tokio::test]

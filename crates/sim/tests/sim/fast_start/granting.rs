@@ -46,6 +46,28 @@ fn a_rush_shortens_the_oldest_and_steady_newcomers_take_the_room_back() {
 }
 
 #[test]
+fn fast_starts_cost_a_full_network_not_one_steady_reader() {
+    let admitted = |are_fast: bool| {
+        World::run(7, async |world| {
+            let (cluster, mut clients) = (narrow(&world), Vec::new());
+            for index in 0..70 {
+                let is_visitor = are_fast && index < 3;
+                clients.push(match is_visitor {
+                    true => visit(&cluster, Lane::Reader).await,
+                    false => cluster.reader(),
+                });
+                sleep(seconds(0.1)).await;
+            }
+            sleep(seconds(10.0)).await;
+            assert_eq!(cluster.metric("fast_starts_shortened") > 0.0, are_fast);
+            clients.iter().filter(|it| it.carrier().status().ready).count()
+        })
+    };
+    let steady = admitted(false);
+    assert!(steady < 70 && admitted(true) >= steady, "{steady}");
+}
+
+#[test]
 fn a_bunch_of_visitors_take_turns_and_none_is_refused() {
     World::run(4, async |world| {
         let cluster = narrow(&world);
