@@ -27,7 +27,7 @@ EDGE_SECONDS = 2
 STARTS_A_DAY, ABSENCE_GRACES, DAY_SECONDS = 8, 2, 24 * 3600
 # The last link is remembered to a fifth of a grace period.
 SURE_ABSENCE_GRACES = 2.2
-# What readers are told that a fast start adds, both ways.
+# What readers are told that a fast start adds, both ways, less the packets' headers.
 COST_BYTES = {"reader": 202e6, "pocket": 11e6}
 # All the payload of the steady lane's cells.
 UP_RATES = {"reader": 2240, "desk": 525_040}

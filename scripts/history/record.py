@@ -15,7 +15,7 @@ leave     client, left: its allowance, leaks: the files of its home that hold a 
 fetch     client, lane, key, error, sha256: of the output, or null if there is none
 links     client, lane, links: bytes sent, bytes received and packets out of order on each connection, dials: other sockets' peers
 changes   client, counts: how often it says that it has left a guard, for each reason
-machine   name, idle: the share of its processors, late: the longest that a sleeper overslept
+machine   name, idle: the share of its processors, late: the longest that a sleeper overslept, dropped: packets
 fault     what, servers, stewards: they are at fault from `start`
 mend      servers, stewards: they are sound from `end`
 ambush    name, key: a fault aimed at this file's holders is in force from `end`
