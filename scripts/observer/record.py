@@ -328,8 +328,12 @@ class Run:
         ]
         with open(capture, "wb") as file:
             pipes: Any = {"stdout": file, "stderr": subprocess.PIPE}
-            tcpdump = self.spawn(["tcpdump", *options, "ip and tcp"], **pipes)
+            # Some builds switch to a user of their own, who may not exist.
+            command = ["tcpdump", "-Z", "root", *options, "ip and tcp"]
+            tcpdump = self.spawn(command, **pipes)
         clients = self.set_up()
+        if tcpdump.poll() is not None:
+            sys.exit(f"tcpdump has stopped: {tcpdump.communicate()[1].decode()}")
         for client in clients:
             self.join(self.net, client)
         self.end = time.time() + self.args.seconds

@@ -1,14 +1,15 @@
 #!/usr/bin/env python3
 """Trains classifiers on the windows of record.py to tell idle from busy, and scores each run with
 models that never saw it. Fails if a link scores over 0.55, if the whole interval of a part of its
-windows is over 0.55, if the control scores 0.9 or under, or if the faint control would pass."""
+windows is over 0.55, if the control scores 0.9 or under, or if the faint control would pass.
+The idle control shows what the scoring finds where there is nothing to find."""
 
 import argparse
 import json
 import sys
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
@@ -136,9 +137,18 @@ def judge(windows: Windows, names: list[str]) -> tuple[Score, str]:
     return score, " | ".join(map(str, row))
 
 
+def idle_against_idle(windows: Windows, seed: int = 0) -> Windows:
+    """Only the idle windows, with about half of their spells called busy."""
+    idle = windows.where(~windows.busy)
+    spells, spell_of = np.unique(idle.spell, return_inverse=True)
+    labels = np.random.default_rng(seed).choice(["idle", "sham"], len(spells))
+    return replace(idle, activity=labels[spell_of])
+
+
 def cases(view: str, windows: Windows, detail: bool) -> Iterator[tuple[str, Windows]]:
     product = windows.where(~np.isin(windows.setting, ["leaky", "faint", "freeze"]))
     yield "all", product
+    yield "idle control", idle_against_idle(product)
     yield "control", windows.where(windows.setting == "leaky")
     yield "faint control", windows.where(windows.setting == "faint")
     # A relay's neighbours do see it freeze. Only the client's link must hide that.
