@@ -48,10 +48,12 @@ impl World {
             .start_paused(true)
             .build()
             .expect("a runtime with only timers needs nothing from the system");
-        runtime.block_on(tokio::task::unconstrained(async {
+        let output = runtime.block_on(tokio::task::unconstrained(async {
             let Ending(world) = &Ending(Self::new(seed));
             world.0.scheduler.drive(world.rng(), main(world.clone())).await
-        }))
+        }));
+        return_freed_memory();
+        output
     }
 
     fn new(seed: u64) -> Self {
@@ -130,5 +132,15 @@ impl Drop for Ending {
         let parts = &self.0.0;
         parts.scheduler.shut_down();
         parts.network.lock().shut_down();
+    }
+}
+
+/// A world's disks can take gigabytes, and glibc would keep each thread's heap at its largest.
+#[allow(unsafe_code, reason = "no crate that we use wraps this call")]
+fn return_freed_memory() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: it takes no pointers, and touches only memory that is free.
+    unsafe {
+        libc::malloc_trim(0);
     }
 }
