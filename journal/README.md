@@ -43,6 +43,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [fast-start-privacy](fast-start-privacy.md): What a fast start gives away, and one feed to a courier.
 - [link-timing](link-timing.md): Equal batches on a fixed tick were not enough.
 - [random-moments](random-moments.md): Send and acknowledge every packet at a random moment.
+- [link-scores](link-scores.md): Two link scores over the limit were most likely chance.
 - [cache-timing](cache-timing.md): Keep a courier's cache from showing in its reply times.
 - [own-guard](own-guard.md): Hide a publish from the publisher's own guard.
 - [bait-keys](bait-keys.md): Keep a made-up key from drawing reads to a guard.

@@ -89,3 +89,4 @@ Each lane had 12 runs and two of each control, with one client in each. The 4 ms
 Two miss the limit, and with blurred timestamps so does `pocket` from middle to courier (0.557). No interval is wholly over it, but eight of the nine scores are 0.5 or more, so a faint sign is likely.
 Fetching ahead from guard to middle was high in 0.3 too (0.58). Its top feature is the quickest acknowledgement, it falls to 0.534 when blurred, and whole runs were told 11 times in 12.
 In a fast start, fetching ahead scored 0.568 from middle to courier on key circuits, which carry none of it. That points at servers that share a core. No cause was confirmed, and nothing was changed.
+Neither miss came back in [a larger recording](link-scores.md).

@@ -21,7 +21,7 @@ All ran on otherwise idle AMD EPYC virtual machines. The first three columns dat
 
 [The journal](random-moments.md#the-runs-behind-the-threat-model) splits the older runs by activity. What remains:
 
-- **Two scores are over the limit,** though not by their margin. The cause is not known.
+- **Two scores are over the limit,** though not by their margin. Neither came back in [a larger recording](link-scores.md).
 - **Frozen couriers probably leave a sign on `desk`'s client link:** 0.55 (0.53 to 0.57). A courier that can also watch that link could use it.
 - **A patient watcher may do better.** Given a whole run, the model found that sign in 26 of 32 runs, and a client's busy time beside a busy program in 22 of 28. Chance is half.
 - **Before Linux 6.12, work cannot give way to the links.** A build that never gives way scored 0.57 on `newsroom` from middle to courier, and 0.63 for publishing.
