@@ -207,7 +207,7 @@ Killed publishes had rarely paid by then (0 to 2 files in a run), so the kill no
   Other machines were read up to 15 s later, so I take it that the stand-in's copy had gone by then. The record cannot prove that. Disks are now read twice after a raid.
 - Its rollbacks were not flushed, so a later power cut damaged 26 saved rosters. The servers fetched them again.
 
-### The last runs
+### The first check of 0.4
 
 All on `b68d959`, once each. `ambush`, the full network, `crowd` and `returns` kept every promise, on a loaded 32-core machine. Neither run of 1,000 servers passed, and neither was repeated.
 
@@ -222,9 +222,32 @@ All on `b68d959`, once each. `ambush`, the full network, `crowd` and `returns` k
 The steady added wait with servers down has a longer tail than 0.3's: p99 8.2 s against 4.5 on one machine, and 16.8 against 4.5 on several. The load is larger, and the several machines had 54 cores against 120, so the runs do not compare directly.
 A new network of 1,000 servers keeps 8 cores busy for 45 s after `testnet up` returns, probably taking seats, and its stewards may not answer meanwhile.
 
+### Making the record sound at 1,000 servers
+
+- **Why one machine gave no twins.** `ss` walks every socket of the machine. With the 277,000 of 1,000 servers it took 0.19 s on an idle machine, and the judge drops a look of over 0.2 s.
+  The tap now copies each client's own sockets with `pidfd_getfd` and asks for their `TCP_INFO`, from a process of its own that goes first. A look takes about 17 ms.
+- **Why stewards did not answer.** I had blamed the founding. It is a network's first rationed pass that makes all holders take their seats: 540 processor-seconds at 1,000 servers. The check now issues a spare pass first, and waits.
+- **Causes.** The record now has each client's own count of why it left a guard, the packets that reached each link out of order, and each machine's idle share, timer lateness and dropped packets.
+- **New checks.** R8, R15 outside the servers' logs, and that no server ends by itself. R15's first version failed a sound run, on the summary that a post prints before its error.
+
+Changes that had followed failures were reviewed:
+
+| Change | Verdict |
+|---|---|
+| A fast start's cost counts only its link | Loose: it added 1%, and missed a second fast link. Now every fast link's whole life counts, with no margin |
+| A quoted cost may be any that the size allows | Loose by a stripe, for a size near a boundary. A saved file must now pay no less than its quote |
+| Disks are read twice | Loose: two rounds 12 s apart were merged, so repair could hide a shortage. Each is now judged alone, with 3 s between its two passes |
+| The simulator's excuse for a starved client | Loose: any guard that it had ever used counted, and so did a missed tick. Narrowed in `60e1913` |
+| The grants game, scored by release | Loose: a shift of 15 s passed. It hid a post that took 83 s with a grant and 92 s without, for a reporter who follows a feed. Fixed and tightened in `fd94b83` |
+| Smaller simulated disks; nine slow tests left to CI | Sound. No assertion changed, and CI turns on all features |
+
+One build had five planted bugs, and one server was killed unnoted. All six were caught: 60 more bytes in a fast batch after a publish (R7), 200 more in every one (R23, on `pocket`),
+a connection to a middle (R8, R21), missed ticks made up after a pause (R8), a file's name in an error (R15), and the server (P7). A ninth guard, a wrong lane and an underpaid file were planted only in records.
+
 ```sh
 # On each machine, with a machine listed once for each 20 servers. Leave out --place and `start` on the clients' machine.
 target/release/examples/evidence found net IP... --place N --seed WORD --servers-each 20 --capacity 24MiB
+scripts/check_history.py watch part-N.jsonl &
 scripts/check_history.py start net
 # On the clients' machine. `spared` prints the twins' guards after about two minutes.
 scripts/check_history.py load load.jsonl net --servers 1000 --until END &
