@@ -265,6 +265,30 @@ fn a_publish_that_an_older_version_began_is_cut_as_it_was_then() {
     });
 }
 
+/// A tag follows from the salt and the cut. If one changes, an unfinished publish pays again.
+#[test]
+fn each_version_of_a_checkpoint_finds_a_stack_by_a_pinned_tag() {
+    World::run(8, async |world| {
+        let rig = Rig::new(&world, 8, 400);
+        let publisher = rig.publisher(Lane::Newsroom).await;
+        let mut content = vec![0; STRIPE_DATA_BYTES + 100_000];
+        blake3::Hasher::new().finalize_xof().fill(&mut content);
+        for (version, pinned) in [
+            (1, "8d9e6a9aa7a713266620a6df43250800"),
+            (2, "6ddbcc0d3ea46edc91913143e1d86076"),
+            (3, "b3771c58efb5cbd760ae34899f9f42e7"),
+        ] {
+            let file = Arc::new(File::default());
+            file.0.lock().extend([version; 141]);
+            publish(&publisher, &file, &content[..]).await.unwrap();
+            let saved = file.0.lock().clone();
+            let tags: Vec<_> =
+                saved.chunks(141).map(|it| data_encoding::HEXLOWER.encode(&it[..16])).collect();
+            assert!(tags.iter().any(|tag| tag == pinned), "version {version}: {tags:?}");
+        }
+    });
+}
+
 #[test]
 fn a_source_that_fails_at_its_last_read_gives_no_key() {
     struct Changed;
