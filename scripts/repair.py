@@ -1,9 +1,23 @@
 #!/usr/bin/env python3
-"""Damages a network of real processes, and measures its repair. docs/reference/testing.md lists the cases.
+"""Damages a network of real processes, and measures its repair.
 
 Prints each figure with "ok" or "MISS", and exits with 1 after any miss. The network lives under
 TMPDIR. Needs `cargo build --release --bins --example evidence`. LANTERNSHELF and EVIDENCE name
-other builds.
+other builds. It needs Python 3.11.
+
+  capped-even, capped-holders, capped-house, capped-wipe
+        6 of 60 servers are lost at random, among holders or in one house, or one is wiped. A holder
+        may move its own data in 2 hours. Each takes half an hour and 4 GB in TMPDIR.
+  storm, thrice
+        A tenth is lost while 1,000 readers fetch, or three times in a row.
+  disks, refill
+        Empty, old, rotted and read-only disks; one wiped server with no cap.
+  full
+        Three times the capacity is offered, and then a tenth is lost.
+  outage
+        30% and 50% are down, and return.
+  scale-100, scale-300, scale-1000
+        One server's calls at rest and after a loss.
 """
 
 from __future__ import annotations
@@ -402,7 +416,9 @@ CASES: dict[str, Callable[[], None]] = {
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("case", choices=CASES)
     # Leaving by an exception takes the network down.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
