@@ -36,4 +36,14 @@ In the first run above, the 0.3 poster paid one token more than its posts needed
 
 A later run on 21 servers fits the third: two copies of a 0.3 home each had one publish refused, and 24 tokens stored 22 stripes.
 
+A balance hides the third way, because it counts an offered token as unspent. So the script's 0.3 payer now tries a failed file again, and spends all its 48 tokens in the end.
+With orders 3 and 4 it stored 44 and 45 stripes, and the poster paid 2 and 1 more than it needed. 0.3 tries up to five tokens for a stripe whose witnesses do not sign, so each failed stripe can cost four.
+
+| Way to save them | Fault |
+|---|---|
+| 0.4's servers answer 0.3 differently | They already answer `Busy`, which costs nothing. The harm is done between a 0.3 courier and 0.3 witnesses |
+| 0.4's client takes them back | The home still has them, but the witnesses have tied them to a stripe. Nothing can prove that the stripe was never stored (R5) |
+| Stop inheriting once a group has under five old witnesses | If two restart together, neither copies the last grace period's tokens, which then pay twice |
+| Upgraded stewards hide their token keys from 0.3 | Stewards would have to go first, and 0.3's wallets would show no tokens (R24) |
+
 Only taking 0.3's writes beside the new ones would prevent these, and two sets of rules must never be live. A reporter who upgrades or pauses first loses nothing, since 0.4 refuses before it offers a token.
