@@ -75,14 +75,15 @@ impl Watch {
                 others.extend(self.harmed_copies.contains_key(&(*address, *id)).then_some(id));
             }
             for gone in signers.extract_if(.., |signer| !has.contains(signer)) {
+                if harmed.contains(&gone) {
+                    continue;
+                }
                 let asker = cluster.server(&gone).machine.id();
                 for (prover, at) in copies.provers(address.position(), asker) {
                     let heirs = cluster.servers.iter().filter(|it| it.machine.id() == prover);
                     self.heirs.entry(*address).or_default().extend(heirs.map(|it| (it.id(), at)));
                 }
-                if !harmed.contains(&gone)
-                    && others.iter().filter(|it| **it != gone).count() < COPIES
-                {
+                if others.iter().filter(|it| **it != gone).count() < COPIES {
                     let index = cluster.server(&gone).machine.id().0;
                     verdict = Err(format!("server {index} reclaimed a copy that it had sealed"));
                 }
