@@ -20,9 +20,14 @@ Three smaller rules follow from the same idea.
 
 | The guard | `pocket` | `reader` | `desk` |
 |---|---|---|---|
-| is cut off from all middles | 28.1 | 13.1 | 9.3 |
-| has its links to middles reset | 21.9 | 5.2 | 2.7 |
+| is cut off from all middles | 28.1 | 10.7 | 8.8 |
+| has its links to middles reset | 21.9 | 5.2 | 2.6 |
 | builds circuits and runs none | 41.2 | 9.2 | 3.0 |
+| has five of its six couriers killed | 63.1 | 18.1 | 11.0 |
+
+The last row was 40 s, 10 s and 10 s by the timers, and the lane runs at half its rate meanwhile. So a long fetch on `pocket` can lose about 30 s where it lost 20.
+By calculation that befalls about one client in 800 when a tenth of the relays fail. Five pairs of handshakes take that long on its uplink, and we found no cheaper proof.
+At first only two paths were tried at a time, and `reader` took so long that the roster dropped the dead couriers first. A test of R9 caught that.
 
 A guard that builds circuits and then says "no room" to each run is still not left, since in a real rush every guard would say so. The client calls itself busy.
 

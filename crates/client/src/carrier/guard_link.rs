@@ -310,7 +310,9 @@ impl GuardLink {
         let is_short = self.is_active() && self.shortage.is_short();
         let building =
             self.count(|it| it.is_being_built(&self.schedule) && !(is_short && it.is_stuck()));
-        let is_busy = self.outbox.bulk_bytes() > 0 || building >= BUILDING_MAX;
+        // Once every path has failed, none is likelier than another to be worth waiting for.
+        let has_many = building >= BUILDING_MAX && !self.shortage.have_all_failed();
+        let is_busy = self.outbox.bulk_bytes() > 0 || has_many;
         if is_busy && !self.schedule.is_opening() {
             return None;
         }
@@ -325,7 +327,9 @@ impl GuardLink {
         let free = self.slots.iter().filter(|slot| self.count(|used| used.path == slot.path) == 0);
         let best = free.filter(is_due).min_by_key(|slot| {
             let sharing = self.shared.pipes.sharing(&slot.path);
-            (slot.distrusted_until.max(now), retry_at(slot), sharing)
+            // Distrust follows from demand, so it must not put off a verdict on the guard (R7).
+            let distrust = (!is_short).then_some(slot.distrusted_until.max(now));
+            (distrust, retry_at(slot), sharing)
         });
         let path = best?.path;
         let id = self.last_id.checked_add(1).unwrap_or(1);

@@ -46,6 +46,11 @@ impl Shortage {
         self.serving < CIRCUITS_PER_LINK
     }
 
+    /// Whether every path that could help has failed at least once.
+    pub fn have_all_failed(&self) -> bool {
+        self.grace_end.is_some()
+    }
+
     /// When a path that last failed at `failed_at` is due for its second try, however long it
     /// would otherwise rest.
     pub fn retry_at(&self, failed_at: Option<Instant>) -> Option<Instant> {

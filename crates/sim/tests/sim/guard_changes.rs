@@ -77,6 +77,26 @@ fn a_link_that_loses_its_last_circuit_first_tries_every_other_path() {
 }
 
 #[test]
+fn a_guard_with_one_path_is_left_even_if_a_dead_one_is_distrusted() {
+    for (lane, limit) in LANES.into_iter().zip([70, 22, 12]) {
+        World::run(1, async |world| {
+            let (cluster, client, guard) = start(&world, lane).await;
+            let liar = client.carrier().couriers()[0];
+            client.carrier().distrust(liar);
+            let mut paths = client.paths_through(cluster.server(&guard));
+            paths.sort_by_key(|path| path.courier != liar);
+            paths[..5].iter().for_each(|path| cluster.server(&path.courier).kill());
+            let began = Instant::now();
+            while client.carrier().guard_changes().no_paths == 0 {
+                assert!(began.elapsed() < limit * SECOND, "{lane}");
+                sleep(SECOND / 10).await;
+            }
+            println!("{lane}: {:?}", began.elapsed());
+        });
+    }
+}
+
+#[test]
 fn a_better_guard_gets_its_place_back_on_time_though_it_has_lost_its_spares() {
     World::run(1, async |world| {
         let (cluster, client, guard) = start(&world, Lane::Pocket).await;
