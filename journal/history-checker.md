@@ -244,6 +244,28 @@ Changes that had followed failures were reviewed:
 One build had five planted bugs, and one server was killed unnoted. All six were caught: 60 more bytes in a fast batch after a publish (R7), 200 more in every one (R23, on `pocket`),
 a connection to a middle (R8, R21), missed ticks made up after a pause (R8), a file's name in an error (R15), and the server (P7). A ninth guard, a wrong lane and an underpaid file were planted only in records.
 
+### The early runs
+
+The several machines were virtual, in three sites 80, 100 and 150 ms apart with 0.2% loss. Clients had a site and a machine of their own. Waits are steady ones with servers down, in seconds.
+
+| Run | Commit | p99 | Worst | Result |
+|---|---|---|---|---|
+| Full network | `2a9c1d4` | 3.4 | 28.8 | Kept, but for R15's first version. The machine was at a load of 50 |
+| 1,000 on ten machines of 8 cores | `2a9c1d4` | 7.2 | 11.1 | **P1, P3:** the busy `reader` twin's publish passed 300 s twice, before parcels. **R7:** one second on `pocket` |
+| The same | `c5e64c8` | 4.8 | 7.9 | **R7:** the idle `reader` twin changed guard. The busy one's publish took 123 s |
+| 1,000 on one machine of 8 cores | `2a9c1d4` twice; `c5e64c8` | | 90 | Two ended at the first pass. I stopped the third in its raids: timers were up to 2.7 s late, and 37 of 83 looks were too slow |
+| `ambush`; `crowd` and `returns` | `c5e64c8`; `79e2008` | 2.9 | 4.9 | Kept |
+
+In both runs on ten machines the raids began about 70 s after the twins, not 40.
+
+- **One second on `pocket`.** The idle twin received 8 batches and then 13, with two packets out of order in the first second. The kernel counts bytes only once they are in order, so the test was wrong for a line that loses packets.
+  Such a second now passes if the kernel saw the loss and the two seconds add up (`85141b3`).
+- **Why twins change guard.** When the stewards' drop of a raid's victims reached the fleet, all ten machines went from 15% to 80% or more busy within a second, and about half of all clients lost packets at once.
+  No timer was over 40 ms late. One machine's outgoing queue had dropped 3% of its packets by the last raid. Three twins called their guard silent and left, and the busy `reader` twin stayed. So the cause was the line, not demand.
+  The failure on nine machines came at the same raid.
+- **The long tail** came at the same moments. After one drop each holder made about 1,100 calls and 290 new connections in 45 s, for a second of processor time. That is the product's work, but it only hurts
+  where 100 servers share 8 cores and one queue. `ea227fd` spreads it over a minute.
+
 ```sh
 # On each machine, with a machine listed once for each 20 servers. Leave out --place and `start` on the clients' machine.
 target/release/examples/evidence found net IP... --place N --seed WORD --servers-each 20 --capacity 24MiB
