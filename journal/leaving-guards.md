@@ -55,7 +55,11 @@ Then we added stalls, about one a minute on each machine of a kind. Guards left 
 
 **Cause.** A circuit took its round trip from the cells in flight. After a stall few are, so its shortest round trip read far too short for the rest of its life, up to 45 minutes.
 The guard's patience followed that figure down to 0.2 s, and each ordinary lost packet then looked like a frozen guard. A busy process stalls more, so this was a way for demand to reach the link.
-It fits the real run, but that record cannot prove it. The same figure also shrank the circuit's window.
+It fits the busy twin's many changes, but that record cannot prove it. The same figure also shrank the circuit's window.
 
 **Fix.** Round trips are timed. And a guard's patience now follows that link's own round trip, since distrust of a courier can change which circuits run.
 The last row is as it should be: a guard that stalls for longer than the patience cannot be told from a frozen one.
+
+**It was not the only cause.** A later run on eleven machines had the new patience, and twins left a guard again, as silent, the idle one among them. All lines lost packets for a second
+when every server acted on a new roster at once ([history-checker](history-checker.md)). One link then waits for a retransmission while another answers its ping, just as with a frozen guard.
+Waiting for both warm guards' answers would spare some of those changes, and delay every client whose raid took two guards. We did not build it.

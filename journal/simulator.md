@@ -211,6 +211,7 @@ Every seed below was fresh, and ran once. The large fleets are the seeds of that
 | `db34344` | 15,000 from 5,000,000 | 8 |
 | The changes of `60e1913`, on `2a9c1d4` | 4,200 from 5,020,000 | 2 |
 | The same | 1,831 large fleets among 42,000 from 5,100,000 | 0 |
+| `1d3c984` | 22,931, in eight runs from 5,200,000, stopped at a set time | 0 |
 
 | Seeds | Cause | Fix |
 |---|---|---|
