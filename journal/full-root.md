@@ -25,7 +25,21 @@ The machine was busy, but these waits are bound by delay and rate. Each cell has
 The separate head gained less than the runs differ, and makes a second courier load three more blocks, so it was not kept.
 A size of exactly 1 MiB was the old cut's worst case, so other sizes gain only half as much. Files that were published before gain nothing.
 
-The root is uploaded last and alone, so a publish on `desk` can take up to 1.5 s longer. A file is read far more often than it is published.
+The root is uploaded last, so a publish takes longer. A file is read far more often than it is published.
+A root that was filled to the last byte made a cold publish of 1,000,000 bytes miss its test's 7 s by 0.14 s, for a gain of 0.04 s in a fetch. So the root now takes 480 KiB.
+
+On a quiet 32-core machine at 80 ms, `db34344` and `b0e9b31` ran alternately, three times each. Each figure is the range of the runs' medians of three new files, in seconds.
+
+| Bytes | Fetch in a fast start: before | After | Publish on `desk`: before | After |
+|---|---|---|---|---|
+| 20,000 | 0.69 to 0.85 | 0.64 to 0.70 | 4.8 to 5.7 | 5.1 to 5.6 |
+| 700,000 | 1.85 to 1.99 | 1.48 to 1.61 | 8.5 to 10.0 | 9.2 to 9.8 |
+| 1 MiB | 2.29 to 2.40 | 1.94 to 2.00 | 10.1 to 10.8 | 11.4 to 11.8 |
+| 1,850,000 | 3.00 to 3.06 | 2.75 to 3.03 | 12.1 to 15.5 | 13.4 to 14.6 |
+| 5 MiB | 7.16 to 7.34 | 6.70 to 6.78 | 27.3 to 28.2 | 28.3 to 28.9 |
+
+In the same runs, [parcels](slow-uploads.md) took a publish of 100 KB on `reader` from 137 to 138 s down to 60 to 61 s.
+
 Checkpoints of versions 1 and 2 keep the old cut, or their last loads would be paid for again. The old pinned key shows that this cut has not moved.
 
 What is left is one round trip and 1.2 s on the wire. The aim of 1.7 s needs a higher rate than 220 MB for three minutes allows, or shorter ticks at every hop.

@@ -17,7 +17,10 @@ use super::{
 };
 use crate::{hashing::Hash, key::FileKey, stack::Stack, stripe::STRIPE_DATA_BYTES};
 
-/// A short root takes more than this only to save a stack.
+/// The root is given this much where it fits: about a round trip of a fast start. It takes more
+/// only to save a stack, because a publish ends with the root's upload.
+const ROOT_BYTES: usize = 15 * PIECE_BYTES;
+/// The same for [`Writer::with_short_root`].
 const SHORT_ROOT_BYTES: usize = 4 * PIECE_BYTES;
 
 /// Turns content into *loads*: the ciphertext for one stack each.
@@ -64,7 +67,7 @@ impl Writer {
             loads: Vec::new(),
             in_root: Vec::new(),
             root: Vec::new(),
-            root_bytes_wanted: STRIPE_DATA_BYTES,
+            root_bytes_wanted: ROOT_BYTES,
         }
     }
 
