@@ -36,6 +36,7 @@ use shelf_net::{
 use tokio::time::{Instant, sleep};
 use zeroize::Zeroizing;
 
+pub(crate) use self::weights::Weights;
 use self::{
     dispatch::Dispatcher,
     fast::FastState,

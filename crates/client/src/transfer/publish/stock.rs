@@ -5,7 +5,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use rand::seq::IteratorRandom;
+use rand::seq::IndexedRandom;
 use shelf_format::StripeName;
 use shelf_net::{
     host::{Pool, Task},
@@ -22,7 +22,7 @@ use super::{
     randomizers::{Pair, Picker},
 };
 use crate::{
-    carrier::Carrier,
+    carrier::{Carrier, Weights},
     transfer::session::{Session, Trouble},
 };
 
@@ -121,9 +121,17 @@ impl Stock {
         let (circuit, mut second) =
             (self.carrier.long_lived().first()?.serial(), self.second.lock());
         if second.is_none_or(|(drawn_for, _)| drawn_for != circuit) {
-            let couriers = roster.house(House::Courier).iter().map(Member::id);
-            let others = couriers.filter(|id| paths.iter().all(|path| !path.contains(id)));
-            *second = Some((circuit, others.choose(&mut self.carrier.host().rng())?));
+            let (operator, weights) = (
+                roster.admitted(&first)?.operator,
+                Weights::of(roster.admitted_in(House::Courier)),
+            );
+            let is_other = |it: &&Member| {
+                it.operator != operator && paths.iter().all(|path| !path.contains(&it.id()))
+            };
+            let others = Vec::from_iter(roster.house(House::Courier).iter().filter(is_other));
+            let drawn =
+                others.choose_weighted(&mut self.carrier.host().rng(), |it| weights.weight(it));
+            *second = Some((circuit, drawn.ok()?.id()));
         }
         second.map(|(_, courier)| courier)
     }
