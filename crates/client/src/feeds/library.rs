@@ -102,8 +102,10 @@ impl Library {
 
     /// Takes a courier's news of any feeds. Says whether a followed feed had some.
     pub(super) fn announced(&mut self, notices: &[Notice]) -> bool {
-        let mut heard = false;
-        for notice in notices {
+        let (mut heard, mut seen) = (false, BTreeSet::new());
+        // Only followed feeds' notices are verified. Hundreds of forged ones for a single feed
+        // would take long enough to show the courier that follow (R20).
+        for notice in notices.iter().rev().filter(|notice| seen.insert(notice.feed())) {
             self.checklists.outdate(notice.feed());
             for (_, feed) in self.feeds.range_mut(addresses(notice.feed())) {
                 if feed.hear(notice, Some(Instant::now())) {

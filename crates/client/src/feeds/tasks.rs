@@ -75,6 +75,11 @@ pub(super) enum Age {
 }
 
 impl Urgency {
+    /// Whether it gets a share of the lane beside fetches. Old pages could take that for ever.
+    pub(super) fn is_prompt(self) -> bool {
+        !matches!(self, Self::Story(_) | Self::OldPage(_))
+    }
+
     pub(super) fn can_wait(self) -> bool {
         matches!(self, Self::Lookup(_) | Self::OldPage(_))
     }

@@ -19,7 +19,7 @@ use super::{
     copies::Reply,
     couriers::{Choice, Couriers},
     library::Library,
-    tasks::{Circuit, Request, Task},
+    tasks::{Circuit, Request, Task, Urgency},
 };
 use crate::{
     Client,
@@ -45,7 +45,7 @@ const STALL_ROUND_TRIPS: u32 = 12;
 struct Worker {
     handle: CircuitHandle,
     circuit: Circuit,
-    /// For lookups and pages, which are small and do not wait for padding (R19).
+    /// For lookups and recent pages, which are small and do not wait for padding (R19).
     prompt_flow: Flow,
     flow: Flow,
     lane: Lane,
@@ -126,12 +126,13 @@ fn assign(
     });
     for at in 0..workers.len() {
         while let Some(bytes_max) = workers[at].room(now)
-            && let Some((address, task)) = choose(&workers[at], workers, couriers, library, now)
+            && let Some((address, urgency, task)) =
+                choose(&workers[at], workers, couriers, library, now)
         {
             let worker = &mut workers[at];
             couriers.note(&worker.handle, &address);
             match library.begin(&address, task, worker.circuit, bytes_max) {
-                Some(request) => requests.push(worker.send(address, request)),
+                Some(request) => requests.push(worker.send(address, request, urgency.is_prompt())),
                 None => has_changed = true,
             }
         }
@@ -146,12 +147,12 @@ fn choose(
     couriers: &Couriers,
     library: &Library,
     now: Instant,
-) -> Option<(Address, Task)> {
+) -> Option<(Address, Urgency, Task)> {
     let own =
         if worker.is_shared { Some(library.front_page.as_ref()?) } else { worker.feed.as_ref() };
     if let Some(address) = own {
-        let (_, task) = library.feeds.get(address)?.next_task(worker.circuit, now)?;
-        return Some((address.clone(), task));
+        let (urgency, task) = library.feeds.get(address)?.next_task(worker.circuit, now)?;
+        return Some((address.clone(), urgency, task));
     }
     if worker.is_ending(now) {
         return None;
@@ -177,8 +178,8 @@ fn choose(
         let is_due = !can_wait || now >= worker.last_call;
         (is_due && !is_served).then_some(((can_wait, urgency), feed, task))
     });
-    let (_, feed, task) = tasks.min_by_key(|(urgency, ..)| *urgency)?;
-    Some((feed.address.clone(), task))
+    let ((_, urgency), feed, task) = tasks.min_by_key(|(urgency, ..)| *urgency)?;
+    Some((feed.address.clone(), urgency, task))
 }
 
 fn finish(shared: &Shared, workers: &mut [Worker], done: Done) {
@@ -248,12 +249,16 @@ impl Worker {
         if now < self.rests_until { 0 } else { bytes.saturating_sub(self.asked_bytes) as u64 }
     }
 
-    fn send(&mut self, address: Address, request: Request) -> BoxFuture<'static, Done> {
+    fn send(
+        &mut self,
+        address: Address,
+        request: Request,
+        is_prompt: bool,
+    ) -> BoxFuture<'static, Done> {
         self.feed = (!self.is_shared).then(|| address.clone());
         self.asked_bytes += weight(&request);
-        let is_story = matches!(request, Request::Story(..));
         let (circuit, flow) =
-            (self.circuit, if is_story { &self.flow } else { &self.prompt_flow }.clone());
+            (self.circuit, if is_prompt { &self.prompt_flow } else { &self.flow }.clone());
         let patience = self.round_trip() * STALL_ROUND_TRIPS;
         async move {
             let reply = timeout(patience, perform(&flow, &address, &request)).await.ok();
