@@ -98,10 +98,11 @@ impl<'a> Reading<'a> {
 
     /// The bytes, unchecked. A further call says that they were wrong, and asks someone else.
     pub(super) async fn next(&mut self) -> Result<Bytes, Trouble> {
-        let via = if self.latest.is_empty() { None } else { self.reject().await? };
+        let route = if self.latest.is_empty() { Route::Any } else { self.reject().await? };
         let reads = stack::columns(self.bytes.clone());
         self.latest =
-            try_join_all(reads.map(|(column, range)| self.column(column, range, via))).await?;
+            try_join_all(reads.map(|(column, range)| self.column(column, range, route.clone())))
+                .await?;
         Ok(match &self.latest[..] {
             [only] => only.bytes.clone(),
             parts => parts.iter().map(|part| &part.bytes[..]).collect::<Vec<_>>().concat().into(),
@@ -120,8 +121,9 @@ impl<'a> Reading<'a> {
     }
 
     /// Chooses one courier for the next try, each in turn: a read that is split over several
-    /// could include the liar every time.
-    async fn reject(&mut self) -> Result<Option<ServerId>, Trouble> {
+    /// could include the liar every time. It is named by avoiding the others, so that the read can
+    /// still leave it for a new one if it is slow.
+    async fn reject(&mut self) -> Result<Route, Trouble> {
         self.ahead = None;
         let turn =
             self.turn.map_or_else(|| self.session.host().random::<1>()[0].into(), |turn| turn + 1);
@@ -132,23 +134,26 @@ impl<'a> Reading<'a> {
         self.rejected.truncate(REJECTED_MAX);
         self.tries.failed(Trouble::Wrong, Vec::new()).await?;
         let suspected = |id: &ServerId| self.latest.iter().any(|part| part.couriers.contains(id));
+        let (fast, steady) = (self.session.flow.fast_couriers(), self.session.carrier.couriers());
         // One fast liar can spoil more than the steady lane would bring in a long time.
-        let fast = self.session.flow.fast_couriers();
-        if fast.len() > 1 && self.tries.failures() as usize <= fast.len() {
-            return Ok(fast.into_iter().min_by_key(suspected));
-        }
-        let mut couriers = self.session.carrier.couriers();
-        if !couriers.iter().all(suspected) {
-            couriers.retain(|id| !suspected(id));
-        }
-        Ok(turn.checked_rem(couriers.len()).map(|index| couriers[index]))
+        let chosen = if fast.len() > 1 && self.tries.failures() as usize <= fast.len() {
+            fast.iter().copied().min_by_key(suspected)
+        } else {
+            let is_any_clear = !steady.iter().all(suspected);
+            let fit = Vec::from_iter(steady.iter().filter(|id| !(is_any_clear && suspected(id))));
+            turn.checked_rem(fit.len()).map(|index| *fit[index])
+        };
+        let mut others = [fast, steady].concat();
+        others.retain(|id| Some(*id) != chosen);
+        others.sort_by_key(suspected);
+        Ok(Route::Avoid(others))
     }
 
     async fn column(
         &self,
         column: u8,
         range: Range<u32>,
-        via: Option<ServerId>,
+        mut route: Route,
     ) -> Result<Delivered, Trouble> {
         let session = self.session;
         let mut tries = session.tries_up_to(self.failures_max);
@@ -157,7 +162,6 @@ impl<'a> Reading<'a> {
         {
             return Ok(part);
         }
-        let mut route = via.map_or(Route::Any, Route::Via);
         loop {
             let read =
                 session.send(|flow| flow.read(self.stripes, column, range.clone(), route.clone()));

@@ -1,9 +1,14 @@
-//! Two couriers that refuse everything cost time, and no more than they must.
+//! Two lying couriers cost time, and no more than they must.
 
 use std::{future::ready, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use futures::FutureExt;
-use shelf_net::{errand::Refusal, identity::ServerId, lane::Lane};
+use shelf_net::{
+    errand::{Errand, Refusal},
+    identity::ServerId,
+    lane::Lane,
+};
 use shelf_sim::{Cluster, ClusterSpec, World};
 use tokio::time::{sleep, timeout};
 
@@ -31,6 +36,28 @@ fn a_read_reaches_the_third_courier_whichever_it_is() {
             assert_eq!(fetched.unwrap().unwrap(), "memo");
         });
     }
+}
+
+#[test]
+fn a_read_that_is_asked_again_is_not_tied_to_a_courier_that_dawdles() {
+    World::run(1, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { servers: 30, ..ClusterSpec::default() });
+        let content = world.random_bytes(200_000);
+        let key = cluster.publish(&content).await.unwrap();
+        let client = cluster.client(Lane::Reader).await;
+        let (long, short) = (client.carrier().long_lived(), client.carrier().short_lived());
+        cluster.server(&long[0].courier()).set_courier_lie(Some(Arc::new(|honest, errand| {
+            sleep(12 * SECOND).then(async move |()| honest.answer(errand).await).boxed()
+        })));
+        cluster.server(&short[0].courier()).set_courier_lie(Some(Arc::new(|honest, errand| {
+            // The head, in the first column, is left alone.
+            let spoils = matches!(errand, Errand::Read { column: 1.., .. });
+            let spoil = move |bytes: Bytes| bytes.iter().map(|it| it ^ u8::from(spoils)).collect();
+            async move { honest.answer(errand).await.map(spoil) }.boxed()
+        })));
+        let fetched = timeout(40 * SECOND, client.fetch_bytes(&key)).await;
+        assert!(fetched.unwrap().unwrap() == content);
+    });
 }
 
 #[test]
