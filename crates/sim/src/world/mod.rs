@@ -48,11 +48,15 @@ impl World {
             .start_paused(true)
             .build()
             .expect("a runtime with only timers needs nothing from the system");
+        let began = std::time::Instant::now();
         let output = runtime.block_on(tokio::task::unconstrained(async {
             let Ending(world) = &Ending(Self::new(seed));
             world.0.scheduler.drive(world.rng(), main(world.clone())).await
         }));
-        return_freed_memory();
+        // That stops every thread for a moment, and fuzzing runs thousands of small worlds.
+        if began.elapsed() >= Duration::from_secs(1) {
+            return_freed_memory();
+        }
         output
     }
 
