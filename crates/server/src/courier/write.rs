@@ -162,14 +162,15 @@ impl Writer {
         self.begin(name, nonce, Reason::Seal(permit)).run().await
     }
 
-    /// Tells a stripe's rightful holders that its unsaved copies may go.
+    /// Tells a stripe's holders that its unsaved copies may go. Fallbacks are told too, since that
+    /// is where copies lie when room is short.
     pub async fn abandon(&self, stripe: StripeName, permit: Permit) -> Result<(), Refusal> {
         let Gatherer { node, peers, .. } = &self.gatherer;
         let (roster, mut holders) = (node.directory.current(), BTreeMap::new());
         for column in 0..COLUMNS as u8 {
             let placement =
                 Placement::of(roster.ring(), BlockAddress { stripe, column }.position());
-            holders.extend(placement.holders().iter().map(|it| (it.id(), it.contact)));
+            holders.extend(placement.candidates().iter().map(|it| (it.id(), it.contact)));
         }
         let call = Abandon { stripe, permit };
         join_all(holders.values().map(|to| peers.call(to, &call, ABANDON_CALL_MAX))).await;
