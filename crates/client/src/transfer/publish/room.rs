@@ -3,9 +3,9 @@
 //! A courier's "full" is believed only with the holders' signatures. Nothing that is sent from
 //! here is repeated on another circuit (R20).
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
 use shelf_format::{Pass, StripeName};
 use shelf_net::{
@@ -37,12 +37,13 @@ const RIVALS_SHOW_AFTER: Duration = Duration::from_secs(1);
 /// that until it is this old, and at least for the second time.
 const TAKEN_UNTIL: Duration = Duration::from_millis(4500);
 const TAKEN_WAIT_MIN: Duration = Duration::from_millis(1500);
-const TAKEN_RETRY: Duration = Duration::from_millis(200);
 /// Those who lose their turn take this long to learn it, and to abandon their uploads.
 const GIVE_WAY_TIME: Duration = Duration::from_millis(3500);
 /// A courier's count of the room may be this old when it asks for a reservation. One that missed
 /// our seals must still find our reservation, or that room would be reserved twice.
 const SAMPLE_AGE_MAX: Duration = Duration::from_secs(1);
+/// A courier goes on with a store that the publish no longer waits for, usually for less than this.
+const STORE_TIME: Duration = Duration::from_secs(1);
 const ABANDONS_AT_ONCE: usize = 32;
 const GIVE_BACK_MAX: Duration = Duration::from_secs(60);
 
@@ -75,6 +76,8 @@ struct State {
     uploads: Vec<StripeName>,
     /// How many of them have arrived.
     stored: u32,
+    /// Those that have not.
+    storing: BTreeSet<StripeName>,
 }
 
 impl Room {
@@ -175,12 +178,16 @@ impl Room {
 
     /// Notes a stripe that takes room, and is to be abandoned if the publish fails.
     pub(super) fn note_upload(&self, name: StripeName) {
-        self.state.lock().uploads.push(name);
+        let mut state = self.state.lock();
+        state.uploads.push(name);
+        state.storing.insert(name);
     }
 
     /// Notes that one of those stripes is with its holders.
-    pub(super) fn note_stored(&self) {
-        self.state.lock().stored += 1;
+    pub(super) fn note_stored(&self, name: StripeName) {
+        let mut state = self.state.lock();
+        state.stored += 1;
+        state.storing.remove(&name);
     }
 
     /// The stripes noted so far.
@@ -229,15 +236,15 @@ impl Room {
                 if needed > vacancy.usable.saturating_add(hidden).max(reservation.reserved()) {
                     return Err(Trouble::Refused(Refusal::Full));
                 }
+                let asked_at = Instant::now();
                 let is_behind = (vacancy.is_contested() || reservation.reserved() > 0)
                     && !reservation.take(carrier, &*self.payer.permit_key().await, needed).await;
                 if is_behind && self.has_rivals(&vacancy) {
-                    let waited = carrier.awake_since(*taken_since.get_or_insert_with(Instant::now));
+                    let waited = carrier.awake_since(*taken_since.get_or_insert(asked_at));
                     if waited >= TAKEN_WAIT_MIN && self.began.elapsed() >= TAKEN_UNTIL {
                         return Err(Trouble::Refused(Refusal::Full));
                     }
                     self.state.lock().hold_back();
-                    sleep(TAKEN_RETRY).await;
                     continue;
                 }
             }
@@ -330,6 +337,7 @@ impl Drop for Room {
         let (flow, payer) = (self.session.flow.clone(), self.payer.clone());
         let (uploads, reservation) =
             (std::mem::take(&mut state.uploads), std::mem::take(self.reservation.get_mut()));
+        let storing = std::mem::take(&mut state.storing);
         let delay = if state.is_sealed { SAMPLE_AGE_MAX } else { Duration::ZERO };
         let give_back = async move {
             let pass = payer.permit_key().await;
@@ -340,7 +348,12 @@ impl Drop for Room {
                 sleep(delay).await;
                 reservation.give_back(&pass).await;
             };
-            futures::join!(returned, abandoned);
+            // An abandonment misses the copies that arrive after it.
+            let abandoned_late = async {
+                sleep(STORE_TIME).await;
+                join_all(storing.into_iter().map(abandon)).await;
+            };
+            futures::join!(returned, abandoned, abandoned_late);
         };
         self.session.host().spawn(Pool::Work, async move {
             let _ = timeout(GIVE_BACK_MAX, give_back).await;

@@ -190,7 +190,7 @@ impl<'a> Staging<'a> {
                 Resume::Keep => {
                     self.picker.note(new, stack.stripes());
                     self.room.note_upload(new);
-                    self.room.note_stored();
+                    self.room.note_stored(new);
                     self.progress.reuse(load.credit);
                     return Ok(Stacked::Resumed(stack));
                 }
@@ -258,7 +258,7 @@ impl<'a> Staging<'a> {
         {
             self.bill.into_iter().for_each(Bill::spend);
         }
-        self.room.note_stored();
+        self.room.note_stored(made.upload.name);
         made.credit.show_all();
         Ok(())
     }
