@@ -28,6 +28,24 @@ Ten simulated crowds of 36 `newsroom` reporters shared 24 MB. Each had to fill n
 
 The tenth gave up just before another's surplus was abandoned, so a young publish now waits for that.
 
+## Refused with a reservation
+
+The crowd tests passed only by their seeds. In the traces, a publish with a reservation found the holders full and gave up, after smaller ones had been refused for its sake.
+The losers' copies had outlived their `Abandon`, which skipped the fallbacks and overtook stores on their way. It now goes to the fallbacks too, and is repeated
+once for those stores. On `desk`, refusals came just after the 10 s limit, so a waiting publish no longer pauses, and counts from its first request.
+
+| Test | Failures in 13 seeds before | After |
+|---|---|---|
+| Four crowds of mixed sizes | 9 | 5 |
+| Twenty reporters | 4 | 1 |
+| Asking for the last room | 0 | 1, not traced |
+
+Of the five, three refuse a file that would have taken the room to 98% or more, one is a refusal after 10.7 s, and one refuses 1 stack with 7 free.
+The twenty's failure is a refusal after 14.5 s. Waiting 1.4 s longer for losers, and abandoning after every contested seal, did not help in five seeds.
+
+The first guess, that waiters gave up while sealed room was counted twice, was wrong. One trace showed 17 stripes reserved of 16. The likely cause is
+that the second keeper grants what the first has refused, while the first grants the same room to another. That is not fixed.
+
 ## What is left
 
 A stripe's name links the circuits that pick, read, store and seal it, as a fetch's reads do. A seal shows in the room where under 32 GiB is free.
