@@ -31,6 +31,7 @@ use crate::carrier::{
     paths::{self, Guard, Path},
     patience::Patience,
     pipe::CircuitRole,
+    slots::Slots,
     timing::{self, BUILD_AHEAD, DEAD_AFTER, LINE_PAUSE},
 };
 
@@ -49,7 +50,7 @@ pub struct FastLink<'a> {
     patience: Patience,
     circuits: BTreeMap<CircuitId, (Circuit, Duty)>,
     last_id: CircuitId,
-    key_slots: Vec<KeySlot>,
+    key_slots: Slots,
     /// The generation of the roster that the paths are from.
     drawn_for: Option<u64>,
     feed_paths: &'a mut FeedPaths,
@@ -71,13 +72,6 @@ enum Duty {
     Feed { until: Instant },
 }
 
-#[derive(Clone, Copy)]
-struct KeySlot {
-    path: Path,
-    retry_at: Instant,
-    failures: u32,
-}
-
 impl<'a> FastLink<'a> {
     pub fn new(
         shared: Arc<Shared>,
@@ -97,7 +91,7 @@ impl<'a> FastLink<'a> {
             patience: Patience::new(grant.tier.key_lane(), now),
             circuits: BTreeMap::new(),
             last_id: NO_CIRCUIT,
-            key_slots: Vec::new(),
+            key_slots: Slots::default(),
             drawn_for: None,
             feed_paths,
             turns: VecDeque::new(),
@@ -123,11 +117,7 @@ impl<'a> FastLink<'a> {
         }
         let day = paths::day(secret, host.unix_time());
         self.feed_paths.draw(secret, &directory.current(), &self.guard, day);
-        let slot = |path: &Path| {
-            let old = self.key_slots.iter().find(|slot| slot.path == *path);
-            old.copied().unwrap_or(KeySlot { path: *path, retry_at: now, failures: 0 })
-        };
-        self.key_slots = self.feed_paths.key_paths.iter().map(slot).collect();
+        self.key_slots.set_paths(self.feed_paths.key_paths.clone(), now);
     }
 
     fn key_circuits(&self) -> impl Iterator<Item = (CircuitId, &Circuit)> {
@@ -260,10 +250,7 @@ impl<'a> FastLink<'a> {
         if duty != Duty::Keys {
             return self.outcomes.note(failed || !circuit.has_served());
         }
-        for slot in self.key_slots.iter_mut().filter(|slot| slot.path == circuit.path) {
-            slot.failures = if circuit.has_served() { 1 } else { slot.failures + 1 };
-            slot.retry_at = now + timing::rebuild_after(slot.failures);
-        }
+        self.key_slots.closed(&circuit, failed, now);
     }
 }
 
