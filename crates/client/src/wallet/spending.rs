@@ -86,6 +86,17 @@ impl Wallet {
         }
     }
 
+    /// Notes that `name` was found stored. Says whether that shows a token to have paid, which an
+    /// earlier run had offered and never heard of again.
+    pub(crate) async fn found_stored(&self, name: &StripeName) -> Result<bool, WalletError> {
+        let (tag, mut saved) = (Tag::of(name), self.saved.lock().await);
+        let holdings = self.holdings(saved.state(), self.period());
+        let own = Vec::from_iter(holdings.spendable().filter(|it| it.1.tag() == Some(tag)));
+        let [(place, Usage::Offered(_))] = own[..] else { return Ok(false) };
+        self.record(&mut saved, vec![Record::Used(place, Usage::Paid(tag))]).await?;
+        Ok(true)
+    }
+
     /// Erases the tokens that paid for a publish that has ended well.
     pub(crate) async fn settle(&self, stripes: &[StripeName]) {
         let tags: BTreeSet<_> = stripes.iter().map(Tag::of).collect();

@@ -161,6 +161,11 @@ impl Log {
         self.note_tag(paid_tag(stack)).await
     }
 
+    /// Whether an earlier run noted that, or was of a version that noted no payments.
+    pub(super) fn is_paid(&self, stack: &[u8; TAG_BYTES]) -> bool {
+        self.header[0] == VERSION_WITHOUT_PAYMENTS || self.records.contains_key(&paid_tag(stack))
+    }
+
     async fn note_tag(&self, tag: [u8; TAG_BYTES]) -> Result<(), PublishError> {
         let mut record = self.host.random::<RECORD_BYTES>();
         record[..TAG_BYTES].copy_from_slice(&tag);

@@ -188,6 +188,7 @@ impl<'a> Staging<'a> {
         if let Some((stack, new)) = self.log.find(&mark) {
             match resume::judge(&self.picker, stack, new).await? {
                 Resume::Keep => {
+                    self.count_payment(&mark.tag, new).await?;
                     self.picker.note(new, stack.stripes());
                     self.room.note_upload(new);
                     self.room.note_stored(new);
@@ -211,6 +212,31 @@ impl<'a> Staging<'a> {
         let (stack, upload) = self.make(load.bytes, pair, mark).await?;
         let shipped = shipped.map(|it| (it, randomizers));
         Ok(Stacked::Made(Box::new(Made { stack, upload, tag, credit, shipped, _place: place })))
+    }
+
+    /// A run that was killed before a store's answer came has paid, and not noted it.
+    async fn count_payment(
+        &self,
+        tag: &[u8; TAG_BYTES],
+        new: StripeName,
+    ) -> Result<(), PublishError> {
+        let Some((wallet, bill)) = self.payer.wallet().zip(self.bill) else { return Ok(()) };
+        if !self.log.is_paid(tag) {
+            self.note_paid(tag).await;
+        }
+        if wallet.found_stored(&new).await? {
+            bill.spend();
+        }
+        Ok(())
+    }
+
+    /// Call it before the wallet counts the token, so that no crash makes a paid stack look unpaid.
+    async fn note_paid(&self, tag: &[u8; TAG_BYTES]) {
+        if self.bill.is_some()
+            && let Err(error) = self.log.note_paid(tag).await
+        {
+            log::warn!("{error}");
+        }
     }
 
     async fn make(
@@ -243,14 +269,7 @@ impl<'a> Staging<'a> {
         let parcels = made.shipped.take().map(|(it, on)| Parcels::new(&self.shipper, it, on));
         self.room.ensure().await?;
         self.room.note_upload(made.upload.name);
-        // Noted before the wallet counts it, so that no crash makes a paid stack look unpaid.
-        let stored = || async {
-            if self.bill.is_some()
-                && let Err(error) = self.log.note_paid(&made.tag).await
-            {
-                log::warn!("{error}");
-            }
-        };
+        let stored = || self.note_paid(&made.tag);
         if self
             .room
             .insist(|| made.upload.stage(session, self.payer, parcels.as_ref(), stored))
