@@ -255,6 +255,7 @@ The several machines were virtual, in three sites 80, 100 and 150 ms apart with 
 | The same | `c5e64c8` | 4.8 | 7.9 | **R7:** the idle `reader` twin changed guard. The busy one's publish took 123 s |
 | 1,000 on one machine of 8 cores | `2a9c1d4` twice; `c5e64c8` | | 90 | Two ended at the first pass. I stopped the third in its raids: timers were up to 2.7 s late, and 37 of 83 looks were too slow |
 | `ambush`; `crowd` and `returns` | `c5e64c8`; `79e2008` | 2.9 | 4.9 | Kept |
+| Full network | `40939ca` | 1.4 | 19.5 | Kept |
 
 In both runs on ten machines the raids began about 70 s after the twins, not 40.
 
@@ -265,6 +266,21 @@ In both runs on ten machines the raids began about 70 s after the twins, not 40.
   The failure on nine machines came at the same raid.
 - **The long tail** came at the same moments. After one drop each holder made about 1,100 calls and 290 new connections in 45 s, for a second of processor time. That is the product's work, but it only hurts
   where 100 servers share 8 cores and one queue. `ea227fd` spreads it over a minute.
+- **An excuse that was refused.** I wrote one for a twin that leaves its guard while a third of the other clients lose packets. It made that run pass. A review showed that it would also excuse
+  a busy twin that leaves alone, which is the leak itself, so it was dropped. The product was changed instead, and the later runs have twenty machines with the same cores in all.
+
+### The last runs
+
+Once each, under the same judge. Every run kept every promise that it tests. The raids on twenty machines began 41 s after the twins.
+
+| Run | Commit | p99 | Worst | Note |
+|---|---|---|---|---|
+| `ambush`; full network | `8e0f6f9` | 4.1; 1.7 | 4.9; 11.4 | 6 cores each. `crowd` and `returns` shared 6 more |
+| 1,000 on one machine of 32 cores | `8e0f6f9` | 5.1 | 24.5 | Beside builds. It was full 15% of the time, with timers up to 1.2 s late |
+| 1,000 on twenty machines of 4 cores | `8e0f6f9` | 4.1 | 4.4 | All their queues together dropped 161 packets. The busy `reader` twin's publish took 115 s |
+
+The tail is 0.3's again. The spreading and the smaller machines came together, so the runs do not say how much each gave.
+After a power cut the servers' earlier logs are gone, so on several machines only the later ones were searched.
 
 ```sh
 # On each machine, with a machine listed once for each 20 servers. Leave out --place and `start` on the clients' machine.
