@@ -77,6 +77,20 @@ struct Choice {
     by: ServerId,
 }
 
+/// Which of the offered stripes will do.
+#[derive(Clone, Copy)]
+enum Wanted {
+    Unused,
+    /// Downloads keep failing. On a small store, the only unused names may be made up.
+    Any,
+}
+
+impl Wanted {
+    fn after(downloads: &Tries) -> Self {
+        if downloads.failures() < STRIKES { Self::Unused } else { Self::Any }
+    }
+}
+
 impl Picker {
     pub(super) fn new(session: Session, stock: Arc<Stock>) -> Self {
         let picking = session.beside();
@@ -142,7 +156,8 @@ impl Picker {
     pub(super) async fn download_pair(&self) -> Result<Pair, Trouble> {
         let mut tries = self.picking.tries();
         loop {
-            let (turn, choices) = futures::join!(self.turns.lock(), self.choose_two());
+            let (turn, choices) =
+                futures::join!(self.turns.lock(), self.choose_two(Wanted::after(&tries)));
             drop(turn);
             let (first, second) = choices?;
             match futures::try_join!(self.download(first), self.download(second))? {
@@ -161,7 +176,7 @@ impl Picker {
             let repeat = self.repeat(&[], Some(other)).filter(|_| tries.failures() >= STRIKES);
             let choice = match repeat {
                 Some(choice) => choice,
-                None => self.choose(Route::Avoid(vec![other.by]), Some(other)).await?,
+                None => self.partnered(other, Wanted::after(&tries)).await?.1,
             };
             if let Some(partner) = self.download(choice).await? {
                 return Ok([good, partner]);
@@ -180,27 +195,32 @@ impl Picker {
         }
     }
 
-    async fn choose_two(&self) -> Result<(Choice, Choice), Trouble> {
+    async fn choose_two(&self, wanted: Wanted) -> Result<(Choice, Choice), Trouble> {
         let couriers = self.session.carrier.couriers();
         if couriers.len() < 2 {
-            return self.partnered(self.choose(Route::Any, None).await?).await;
+            return self.partnered(self.choose(Route::Any, None, wanted).await?, wanted).await;
         }
         let mut routes =
             couriers.choose_multiple(&mut self.session.host().rng(), 2).copied().map(Route::Via);
-        let mut choose = || self.choose(routes.next().unwrap_or_default(), None);
+        let mut choose = || self.choose(routes.next().unwrap_or_default(), None, wanted);
         let (first, second) = futures::future::try_join(choose(), choose()).await?;
         if second.goes_with(Some(first)) {
             return Ok((first, second));
         }
-        self.partnered(first).await
+        self.partnered(first, wanted).await
     }
 
-    async fn partnered(&self, first: Choice) -> Result<(Choice, Choice), Trouble> {
-        Ok((first, self.choose(Route::Avoid(vec![first.by]), Some(first)).await?))
+    async fn partnered(&self, first: Choice, wanted: Wanted) -> Result<(Choice, Choice), Trouble> {
+        Ok((first, self.choose(Route::Avoid(vec![first.by]), Some(first), wanted).await?))
     }
 
     /// A stripe that differs from `other`, from a courier that did not choose `other`.
-    async fn choose(&self, mut route: Route, other: Option<Choice>) -> Result<Choice, Trouble> {
+    async fn choose(
+        &self,
+        mut route: Route,
+        other: Option<Choice>,
+        wanted: Wanted,
+    ) -> Result<Choice, Trouble> {
         let (mut tries, mut count) = (self.picking.tries(), 1);
         loop {
             match other {
@@ -220,7 +240,11 @@ impl Picker {
             };
             let offer = names.iter().take(count.into()).map(|name| Choice { name: *name, by: *by });
             let offer: Vec<Choice> = offer.filter(|choice| choice.goes_with(other)).collect();
-            if let Some(choice) = self.claim_unused(&offer, count > 1) {
+            let choice = match wanted {
+                Wanted::Unused => self.claim_unused(&offer, count > 1),
+                Wanted::Any => self.claim_any(&offer),
+            };
+            if let Some(choice) = choice {
                 return Ok(choice);
             }
             if let Some(wider) = self.drawn.lock().wider_than(count) {
@@ -275,6 +299,14 @@ impl Picker {
         let unused = || offer.iter().filter(|choice| drawn.is_unused(&choice.name));
         let novel = unused().find(|choice| self.stock.note_choice(choice.name));
         let choice = *novel.or_else(|| unused().find(|_| last_chance))?;
+        drawn.used.insert(choice.name);
+        Some(choice)
+    }
+
+    fn claim_any(&self, offer: &[Choice]) -> Option<Choice> {
+        let mut drawn = self.drawn.lock();
+        let foreign = offer.iter().filter(|choice| !drawn.own.contains(&choice.name));
+        let choice = *foreign.choose(&mut self.session.host().rng())?;
         drawn.used.insert(choice.name);
         Some(choice)
     }

@@ -139,6 +139,24 @@ fn a_courier_that_refuses_or_invents_every_pick_is_replaced() {
 }
 
 #[test]
+fn made_up_names_do_not_keep_a_publish_from_reusing_the_few_real_stripes() {
+    World::run(1, async |world| {
+        let rig = Rig::new(&world, 2, 400);
+        let names = world.clone();
+        rig.meddle(move |_, errand, answer| {
+            let Errand::Pick { count: 2.., .. } = errand else { return answer };
+            let mut offer: Vec<StripeName> = wire::decode(&answer?).unwrap();
+            offer.insert(0, StripeName(rand::Rng::random(&mut names.rng())));
+            Ok(wire::encode(&offer).into())
+        });
+        let content = world.random_bytes(1_200_000);
+        let publisher = rig.publisher(Lane::Desk).await;
+        let key = publisher.publish_bytes("file", content.clone()).await.unwrap();
+        assert!(publisher.fetch_bytes(&key).await.unwrap() == content);
+    });
+}
+
+#[test]
 fn replayed_receipts_give_no_key() {
     World::run(4, async |world| {
         let rig = Rig::new(&world, 4, 400);
