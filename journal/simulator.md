@@ -212,6 +212,9 @@ Every seed below was fresh, and ran once. The large fleets are the seeds of that
 | The changes of `60e1913`, on `2a9c1d4` | 4,200 from 5,020,000 | 2 |
 | The same | 1,831 large fleets among 42,000 from 5,100,000 | 0 |
 | `1d3c984` | 22,931, in eight runs from 5,200,000, stopped at a set time | 0 |
+| `cab2b9a` | 15,676, likewise from 5,300,000 | 1 |
+| The change of `8e0f6f9`, a few commits earlier | 10,208 Churn and Turnover seeds, likewise from 5,400,000 | 0 |
+| **`8e0f6f9`, the first candidate** | **9,000,000 to 9,009,999** | **1** |
 
 | Seeds | Cause | Fix |
 |---|---|---|
@@ -220,9 +223,11 @@ Every seed below was fresh, and ran once. The large fleets are the seeds of that
 | 5012057 | Two couriers said that the pass was bad, and the publish believed them | They are not believed against the client's own roster |
 | 5020522 | R17: a paused keeper held up a round of proofs for 9 s. Another keeper was wiped meanwhile, and the surplus copy went, leaving two | After a round of over a second, the keepers are asked again whether they hold the block |
 | 5022402 | P6: a `desk` link went warm with cells queued. At 200 bytes a second they held up the guard's next frame, and so the client's opening, for a minute | The guard sends them before it slows down |
+| 5316248 | P3: after a wrong answer, a read was tied to one courier, which dawdled for 92 s and never quite long enough to be distrusted | The read avoids the others instead, so it can move to a new courier |
+| 9001433 | A publish had used all five real stripes. Lying holders supplied every unused name, and it tried those until it gave up | After three failed downloads, a used stripe will do |
 | 5004542 | P1: three servers had signed. One handed its copy to a newcomer on good proofs, and the newcomer was rolled back 1.3 s before the key | The checker was wrong. See below |
 
-Each fix has a test that fails on `2a9c1d4`, because seeds take another course once the code changes.
+Each fix has a test that fails without it, because seeds take another course once the code changes.
 
 **One excuse is wider.** P1 credited a harmed server with a block that it had signed for. It now also does so if a signer dropped that very block on its proof, and the harm came after the proof.
 No system can prevent that loss, and P1 asks for three acknowledgements, which there were. Keeping fresh surplus copies for some minutes would have hidden the case, and blinded P7 in Turnover.
