@@ -173,6 +173,8 @@ The checkers excuse these four things, and one more that the next section adds.
 
 ## 10,000 seeds on 0.4
 
+The faults that this section leaves open are mended in the next.
+
 **At `34f14c1`, 5 of the seeds 4,000,000 to 4,009,999 fail.** Each ran once, and none had run before. No seed gave a wrong byte or lost a block.
 
 | Seeds | Broken | Cause | State |
@@ -202,7 +204,7 @@ That client alone is now excused, while all six paths are down, or once five hav
 Our first guess was 7 s for `reader` too, but its uplink takes 0.8 s over each try. A test has a path return at each of those limits, and the client must keep its guard.
 That test, which fails without the shorter rests, is the evidence for 680's fix, since the seed itself takes another course on newer code.
 
-## The search before the second check of 0.4
+## The second check of 0.4, and the search before it
 
 Every seed below was fresh, and ran once. The large fleets are the seeds of that range with 60 servers and a Churn or Turnover story, which alone have six faults at once.
 
@@ -215,6 +217,13 @@ Every seed below was fresh, and ran once. The large fleets are the seeds of that
 | `cab2b9a` | 15,676, likewise from 5,300,000 | 1 |
 | The change of `8e0f6f9`, a few commits earlier | 10,208 Churn and Turnover seeds, likewise from 5,400,000 | 0 |
 | **`8e0f6f9`, the first candidate** | **9,000,000 to 9,009,999** | **1** |
+| `c41742b` | 287 Churn seeds with 30 servers or more, from 5,500,000, stopped at a set time | 0 |
+| **`c41742b`, the second candidate** | **9,100,000 to 9,109,999** | **0** |
+
+The last run had 74,636 faults, 47,418 saved publishes and 226,315 fetches. One transfer was excused because both couriers lied. The slowest fetch that P3 covers took 49.5 s, and the slowest repair 329 s.
+The 42 seeds that this file names for a failure or a slow repair also pass at `c41742b`, though most now take another course.
+
+It does not show that no seed fails. From `1d3c984` on, 2 of about 69,000 did, each for a new reason, so more such faults probably remain at about that rate.
 
 | Seeds | Cause | Fix |
 |---|---|---|
