@@ -48,5 +48,27 @@ The 2.08 s came while another network was being set up on the machine, and the c
    asked first for a third of the reads of those. Writers passed it over too: 2,002 receipts came from fallbacks, against none in the even fleet. Its price is that a holder with much bandwidth sees up to three times as many requests for its blocks.
 3. Short requests passed queued blocks in a server's throttle (`815125e`). Once slow holders had no queue it gained nothing, so it is gone.
 
-**Still missed.** Readers who met a full guard were in the state "busy" for a moment, in the even fleet too, and in some uneven runs from 50% on. All were served within 5.3 s of their start.
-The first who never got in came at 83 to 87%. A block whose three holders are all slow should stay slow; no run looked for one.
+A block whose three holders are all slow should stay slow; no run looked for one.
+
+## "Busy" below 80%
+
+In those runs up to 8 readers at once were in the state "busy", in the even fleet too, though all were served within 5.3 s of their start. Clients draw their guards, so some guards
+are full long before the fleet is. One refusal was enough for that state, while the next guard was already taking the reader in. A client now says "busy" only when nothing has served it for 6 s after
+a first refusal. That changes the word, and not the wait: the slowest reader still needs 4 to 5.5 s to join, where most need 2.3.
+
+Each row is one run of `wide_area -- scripts/uneven.py` on an 8-core machine, at 50% / 80% full. No reader was "busy" in any, no fetch failed, and every byte was right.
+
+| Fleet, commit | Added wait p99, s | Slowest 2 MB publish, s | First reader who never got in | Stories not ready at the end |
+|---|---|---|---|---|
+| Even, `8bd321c` | 1.01 / 1.03 | 16 / 13 | 85% | 0 |
+| Uneven, `8bd321c` | 1.36 / 1.10 | 15 / 19 | 88% | 0 |
+| Uneven, `e541eaf` | 1.32 / 1.13 | 15 / **failed** | 90% | 1 |
+| The same | 1.48 / 1.20 | 16 / 48 | 90% | 1 |
+| Uneven, `ea227fd` | 1.20 / 1.08 | 19 / 13 | 87% | 1 |
+| The same | 1.09 / 1.25 | 13 / 12 | 86% | 0 |
+| The same | 1.19 / 1.08 | 17 / **failed** | 90% | 0 |
+| The same | 1.15 / 1.20 | 14 / 16 | 86% | 0 |
+
+**Still missed.** The script fails in four of the seven uneven runs. In two, a publish on `desk` was told after 60 s that the network was busy. The one that we timed began well before the fleet was filled past 80%.
+The likely cause is that a full middle or courier gives a `desk` circuit's room to readers, which happened 9 to 15 times in each of the last four runs, and that few of a client's six paths then have room for one.
+It was not traced. A middle also cannot tell a fast start's feed circuits from readers' circuits, so those can displace a `desk` circuit too.
