@@ -87,7 +87,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [history-checker](history-checker.md): Judge the promises from a record.
 - [news-benchmark](news-benchmark.md): Measure feeds on real processes.
 - [thousand-servers](thousand-servers.md): What a raid costs 1,000 servers.
-- [rush](rush.md): Send waves of visitors at a fleet, and let a newcomer wait briefly for a fast start.
+- [rush](rush.md): Send waves of visitors at a fleet, and step older fast starts down to make room for new ones.
 - [large-run](large-run.md): Run 252,000 clients on many machines.
 - [baseline](baseline.md): The first measurements.
 - [measurements-0.2](measurements-0.2.md): The figures of 0.2.

@@ -78,3 +78,26 @@ Three alternating runs of each, twice, on an otherwise idle 32-core AMD EPYC vir
 
 Bold figures are losses. Readers gain, from [the work on the tail](tail.md). The fast lanes pay, probably for sending each batch in timed pieces; that was not profiled.
 An earlier set, of `4018970`, had one worse p99: 1.10, 0.83 and 0.90 s against 1.03, 1.01 and 0.97. In setup B, one run each gave 2.67 s for `8220ccf` and 2.12 s for that commit.
+
+## Version 0.4 against 0.3 and the baseline
+
+The three took turns, three times, on an otherwise idle 32-core AMD EPYC virtual machine, with no warm-up. Each ran its own `bench --servers 60 --clients 400 --fetches 1500`. No fetch failed.
+
+| Each run | `8d6a7f9` | `7c3ef2f` | `8e0f6f9` |
+|---|---|---|---|
+| Added wait p99, s | 0.99, 1.01, 1.11 | 0.84, 0.86, 0.82 | 0.78, 0.77, 0.76 |
+| p50, s | 0.28, 0.28, 0.28 | 0.28, 0.27, 0.28 | 0.27, 0.26, 0.27 |
+| Worst, s | 3.7, 3.4, 3.5 | 4.0, 1.7, 1.2 | 1.8, 3.2, 1.9 |
+| CPU, ms per reader-second | 9.2, 9.8, 9.2 | 4.6, 5.0, 4.8 | 4.7, 4.5, 4.6 |
+| Sent, KB per reader-second | 155, 152, 152 | 135, 135, 135 | 134, 136, 135 |
+
+The p99 is 8% below 0.3's and 24% below the baseline's, and outside both ranges. It is back within the 0.73 to 0.81 s of `b34bd3e` ([what had been lost](tail.md#winning-the-time-back)), and far from the aim of 0.5 s.
+
+After each of its turns, `8e0f6f9` also ran the other two rows of `scripts/raids.sh`.
+
+| Added wait, s | p99 | Worst | Must | Aim |
+|---|---|---|---|---|
+| `far` | 1.91, 1.92, 1.85 | 3.2, 4.2, 2.6 | p99 2 | p99 1.2 |
+| `pocket` | 1.72, 1.72, 1.40 | 6.0, 2.2, 6.5 | 4 and 10 | 2 and 5 |
+
+The worst on `pocket` was 2.5 to 2.7 s in three earlier runs, and the two long waits were not traced. A trial of the script on an 8-core machine, at `ea227fd`, gave a p99 of 2.3 s and a worst of 10.9 s.
