@@ -107,6 +107,9 @@ def raids(
                 time.sleep(CALM_SECONDS)
                 guards = random.sample(mix.guards(), 3)
                 spared = set(map(nodes.index_at, mix.spared()))
+                # To be starved by its neighbours would be a fault of the twins' guard too.
+                for index in spared:
+                    nodes.favour(index)
                 nemesis.raid(raid, kinds, list(map(nodes.index_at, guards)), spared)
                 evidence.read_disks(record, net.dir, f"raid {raid}")
             mix.await_twins()

@@ -44,6 +44,13 @@ class Nodes:
             raise RuntimeError(f"{folder} is not running")
         return pid
 
+    def favour(self, index: int) -> None:
+        """Lets a server go first on a full machine. Linux shares processors between sessions."""
+        pid = self.pid("servers", index)
+        if os.getsid(pid) != pid:
+            raise RuntimeError(f"server {index} has no session of its own")
+        Path(f"/proc/{pid}/autogroup").write_text("-20")
+
     def stutter(self, pids: list[int], seconds: float) -> None:
         until = time.monotonic() + seconds
         while time.monotonic() < until:
