@@ -26,6 +26,8 @@ LOOK_SECONDS_MAX = 0.2
 OPENING_SECONDS = 2
 # One look's time holds under two of this lane's batches.
 POCKET_LOOKS = 5
+# The faults that hold up a guard's batches and leave its links open.
+HINDERING = {"slow", "freeze", "cut", "cut-in", "cut-out", "cut-one-way"}
 
 
 @dataclass(frozen=True)
@@ -37,6 +39,9 @@ class Window:
     # Bytes a second, up and down.
     rates: tuple[float, float]
     is_opening: bool
+    span: tuple[float, float]
+    # The address that sent the most.
+    guard: str
 
 
 def steady(run: Timeline) -> Verdict:
@@ -66,7 +71,7 @@ def steady(run: Timeline) -> Verdict:
         if is_calm or is_beyond_chance(steps):
             all_steps[client] = steps
         usual = mode(it.links for it in watched)
-        settled = [it for it in watched if not it.is_opening]
+        settled = [it for it in watched if not (it.is_opening or is_hindered(run, it))]
         sides = [
             [it for it in settled if (it.links, it.is_busy) == (usual, is_busy)]
             for is_busy in [True, False]
@@ -89,6 +94,18 @@ def steady(run: Timeline) -> Verdict:
         ]
     judge_openings(run, samples, transfers, verdict)
     return verdict
+
+
+def is_hindered(run: Timeline, window: Window) -> bool:
+    """Whether the test had slowed, frozen or cut off this client's active guard just then."""
+    guard, (start, end) = run.addresses.get(window.guard), window.span
+    return any(
+        guard in it["servers"]
+        and it["start"] < end
+        and start < run.mended(guard, it["start"])
+        for it in run.events["fault"]
+        if guard and it.get("what") in HINDERING
+    )
 
 
 def is_quick(look: Event) -> bool:
@@ -121,8 +138,10 @@ def windows(samples: list[Event], transfers: list[Event]) -> Iterator[Window]:
         share = sum(max(0, it) for it in overlaps) / (end - start)
         if share == 0 or share > 0.5:
             rates = up / (end - start), down / (end - start)
+            is_opening = first["start"] < opened + OPENING_SECONDS
+            _, link = max((new[it][1] - old[it][1], it) for it in old)
             yield Window(
-                share > 0, len(old), rates, first["start"] < opened + OPENING_SECONDS
+                share > 0, len(old), rates, is_opening, (start, end), link.split()[1]
             )
 
 

@@ -361,6 +361,21 @@ def two_fast_links() -> Record:
     return record
 
 
+def hindered(server: str = "0", what: str = "slow", until: float = 28) -> Record:
+    """For the first 8 s of a fetch it receives half. Server 0 is its guard, and 6 a warm one."""
+    record = sound() | links(lambda at: (3400, 17500 if 20 <= at < 28 else 35000))
+    for at in range(41):
+        record[f"links {at}"]["links"]["192.0.2.1:50001 198.51.100.2:7400"] = [
+            at,
+            at,
+            0,
+        ]
+    return record | {
+        "hinder": event("fault", 20, 20, what=what, servers=[server]),
+        "ease": event("mend", until, until, servers=[server]),
+    }
+
+
 def with_store(**fields: int) -> Record:
     return changed("seizure", store=sound()["seizure"]["store"] | fields)
 
@@ -420,6 +435,9 @@ DOCTORED: dict[str, dict[str, Record]] = {
             range(505, 512), range(525, 532)
         ),
         "it was not watched": without("links"),
+        "it gets less while a warm guard is slowed": hindered(server="6"),
+        "it gets less while its guard's disk is slow": hindered(what="slow-disk"),
+        "it gets less after its guard is mended": hindered(until=22),
     },
     "P7": {
         "an eviction": sound() | {"healed": reading("healed", 300, "12")},
@@ -614,6 +632,9 @@ class JudgeTest(unittest.TestCase):
 
     def test_a_lost_packet_may_hold_bytes_up_until_the_next_second(self) -> None:
         self.assertEqual(broken(held_up(-300_000, 300_000)), [])
+
+    def test_a_slowed_guard_may_send_less(self) -> None:
+        self.assertNotIn("P6", broken(hindered()))
 
     def test_twins_may_be_a_moment_apart(self) -> None:
         self.assertEqual(broken(with_twins(fast_for(181))), [])
