@@ -271,15 +271,25 @@ In both runs on ten machines the raids began about 70 s after the twins, not 40.
 
 ### The last runs
 
-Once each, under the same judge. Every run kept every promise that it tests. The raids on twenty machines began 41 s after the twins.
+Each ran once on each commit, but for the last row. All but one kept every promise that they test. The raids on twenty machines began 41 s after the twins.
 
 | Run | Commit | p99 | Worst | Note |
 |---|---|---|---|---|
 | `ambush`; full network | `8e0f6f9` | 4.1; 1.7 | 4.9; 11.4 | 6 cores each. `crowd` and `returns` shared 6 more |
 | 1,000 on one machine of 32 cores | `8e0f6f9` | 5.1 | 24.5 | Beside builds. It was full 15% of the time, with timers up to 1.2 s late |
 | 1,000 on twenty machines of 4 cores | `8e0f6f9` | 4.1 | 4.4 | All their queues together dropped 161 packets. The busy `reader` twin's publish took 115 s |
+| `ambush`; full network | `c41742b` | 1.5; 1.6 | 2.6; 2.3 | With `crowd` and `returns`, as above |
+| 1,000 on twenty machines | `c41742b` | 3.6 | 4.8 | That publish took 111 s |
+| 1,000 on one machine | `c41742b` | 8.1 | 9.4 | **P6 and R7 failed.** Full 14% of the time, with timers up to 1.2 s late |
+| The same, with priority for the twins' guards | `c41742b` | 7.3 | 11.8 | Kept, with and without the change to P6. Full 19% of the time, with timers up to 0.7 s late |
 
-The tail is 0.3's again. The spreading and the smaller machines came together, so the runs do not say how much each gave.
+- **P6.** A steady `pocket` client received 7.6% less when busy. Five of its 13 busy windows fell in the 36 s for which the test had slowed its guard, which R7 allows. The judge now leaves out such windows on both sides (`70612b7`).
+  The same record then keeps P6 for 14 clients, within 0.4%. That client has too few windows left for its rate to be judged.
+- **R7.** After the fourth raid the machine was full. Both `reader` twins received 77 to 79% of their fast rate while they sent 96% or more of theirs, so it was the guard that missed ticks. The limit for stepping down is 85%.
+  The busy twin stepped down and the idle one did not, and their totals differed by 14%. The comparison needs a guard with no fault, so the twins' guards now go first on one machine. The twins themselves do not.
+  One event cannot show whether being busy tipped it. That needs many pairs of twins behind a guard that is held near the limit, and was not run.
+
+On twenty machines the tail is 0.3's again. On one it is still 5 to 8 s, against 4.5, with the processors full for a seventh of the time or more. The spreading and the smaller machines came together, so the runs do not say how much each gave.
 After a power cut the servers' earlier logs are gone, so on several machines only the later ones were searched.
 
 ```sh
