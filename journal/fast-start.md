@@ -73,7 +73,7 @@ It would also change the last loads of a file, so that a checkpoint from 0.3 wou
 
 **Replacing key circuits on a timer.** The steady circuits already go round the six couriers, and a read that both fast couriers withhold falls back to them.
 
-## The final figures
+## The first figures
 
 `scripts/first_minutes.py --servers 30` behind `wide_area`, alternately on a quiet 32-core machine. Medians of five readers in each of three runs, in seconds.
 
@@ -83,5 +83,5 @@ It would also change the last loads of a file, so that a checkpoint from 0.3 wou
 | Titles of 10 feeds | 144.1, 148.1, 145.6 | 4.80, 4.80, 4.77 |
 | Their stories | 150.1, 152.4, 150.5 | 10.8, 13.9, 12.6 |
 
-So a megabyte is 14 times faster, and not the 20 that we aimed at. It takes 1.2 s on the wire, and two round trips of about 0.6 s in a sparse fleet, where connections to holders are cold.
+So a megabyte is 14 times faster, and not the 20 that we aimed at. It takes 1.2 s on the wire, and two round trips of about 0.6 s in a sparse fleet. [A later look](full-root.md) saved most of the second.
 In [a busy fleet](rush.md), 1,000,000 bytes take 1.8 s. The three runs of `bench --mode visits` in the docs are from `a2bdc02`. Their worst 1 MiB waits were 7.2, 5.3 and 5.1 s.

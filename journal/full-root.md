@@ -59,3 +59,15 @@ What is left is one round trip and 1.2 s on the wire. The aim of 1.7 s needs a h
 We expected the slices to matter, since requests died with their circuits. They did not, and were not kept. A circuit serves one feed, so a feed's last 4 KB use up a whole turn.
 Ten feeds take about 23 circuits, and 2.5 come each second. Only more circuits, or two feeds on one, would reach 8 s. The first costs handshakes, and R20 forbids the second.
 A shift of 2 s would cost a returning reader with many feeds 0.8 s, by calculation, so we took 1.5.
+
+## Against 0.3
+
+`scripts/first_minutes.py --servers 30` behind `wide_area`, alternately on a quiet 32-core machine. Medians of five readers in each of three runs, and the worst of all, in seconds.
+
+| | `7c3ef2f` | `c41742b` |
+|---|---|---|
+| 1 MiB by key | 32.76, 32.75, 32.75 (33.1) | 1.99, 2.10, 2.00 (2.48) |
+| Titles of 10 feeds | 142.4, 144.4, 147.3 (150.6) | 3.95, 3.96, 3.99 (4.24) |
+| Their stories | 148.2, 147.9, 150.9 (154.3) | 11.6, 10.2, 11.7 (12.4) |
+
+So a megabyte is 16 times faster, titles 36 times and stories 13 times.

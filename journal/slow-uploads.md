@@ -66,7 +66,7 @@ The post waited for those randomizers at idle priority, beside stories that were
 A draw keeps the short-lived circuit for its whole life, and a pair of randomizers must come from two couriers. So a publish that outran its stock stood still for up to 35 s.
 Letting one courier pick both would let it choose stripes that it knows. The remaining courier now passes the second pick to another, which signs it.
 That one is fixed for the circuit's life and answers a nonce once, so the first can neither choose it nor ask until it likes the answer.
-The request tells the first courier that the client probably draws. Its repeated picks used to show the same.
+The request tells the first courier that the client probably draws. Its repeated picks used to show the same, and so does a first pick that comes just after a draw. So taking the relay out again, which we began, would close nothing.
 
 ## News beside fetches
 
