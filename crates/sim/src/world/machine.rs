@@ -144,6 +144,11 @@ impl Machine {
         self.0.world.0.network.lock().isolate(self.id());
     }
 
+    /// Silences the connections that this machine dials, old and new. Others still reach it.
+    pub fn cut_dials(&self) {
+        self.0.world.0.network.lock().cut_dials(self.id());
+    }
+
     /// Ends this machine's isolation, and every cut that involves it.
     pub fn heal(&self) {
         self.0.world.0.network.lock().heal(|machine| machine == self.id());

@@ -66,6 +66,8 @@ struct Station {
     life: Life,
     power: Power,
     isolated: bool,
+    /// The connections that it dials carry nothing, either way.
+    cannot_dial: bool,
     /// From 0 to 0.5: its part of [`Conditions::spread`].
     remoteness: f64,
     backlog: VecDeque<(End, Option<ServerId>)>,
@@ -129,6 +131,7 @@ impl Network {
             life: self.scheduler.begin_life(),
             power: Power::Running,
             isolated: false,
+            cannot_dial: false,
             remoteness: self.rng.random_range(0.0..0.5),
             backlog: VecDeque::new(),
             acceptor: None,
@@ -168,15 +171,20 @@ impl Network {
         self.stations[machine.0].isolated = true;
     }
 
+    pub fn cut_dials(&mut self, machine: MachineId) {
+        self.stations[machine.0].cannot_dial = true;
+    }
+
     pub fn heal(&mut self, chosen: impl Fn(MachineId) -> bool) {
-        let stalled = self.ends(|from, to| self.is_cut(from, to));
+        let mut stalled = self.ends(|_, _| true);
+        stalled.retain(|end| self.is_stalled(*end));
         self.cuts.retain(|&(from, to)| !chosen(from) && !chosen(to));
         for (index, station) in self.stations.iter_mut().enumerate() {
             station.isolated &= !chosen(MachineId(index));
+            station.cannot_dial &= !chosen(MachineId(index));
         }
         for end in stalled {
-            let (from, to) = self.route(end);
-            if !self.is_cut(from, to) {
+            if !self.is_stalled(end) {
                 let when = Instant::now() + RETRANSMISSION * self.rng.random_range(1..=8);
                 let connection = self.connections.get_mut(&end.connection).expect("just listed");
                 connection.pipes[end.side()].release(&self.scheduler, when);
@@ -195,7 +203,11 @@ impl Network {
         if !self.is_alive(from, life) {
             return Dialled::Failed(ErrorKind::NetworkDown);
         }
-        if to.0 >= self.stations.len() || self.is_cut(from, to) || self.is_cut(to, from) {
+        if to.0 >= self.stations.len()
+            || self.stations[from.0].cannot_dial
+            || self.is_cut(from, to)
+            || self.is_cut(to, from)
+        {
             return Dialled::Silence;
         }
         let peer = self.stations[from.0].identity;
@@ -272,8 +284,7 @@ impl Network {
         if open(&mut self.connections, end).is_none() {
             return broken();
         }
-        let (from, to) = self.route(end);
-        let acknowledged = !self.is_cut(from, to);
+        let acknowledged = !self.is_stalled(end);
         let connection = open(&mut self.connections, end).expect("just checked");
         let pipe = &mut connection.pipes[end.other().side()];
         let read = pipe.poll_read(&self.scheduler, context, buffer);
@@ -324,7 +335,7 @@ impl Network {
 
     fn push(&mut self, end: End, held: Duration, segment: Segment) {
         let (from, to) = self.route(end);
-        let arrives = (!self.is_cut(from, to))
+        let arrives = (!self.is_stalled(end))
             .then(|| Instant::now() + held + self.delay(from, to) + self.mishaps());
         let is_reset = matches!(segment, Segment::Reset);
         let connection = self.connections.get_mut(&end.connection).expect("routed above");
@@ -364,6 +375,13 @@ impl Network {
             wanted(from, to)
         };
         self.connections.keys().flat_map(both).filter(is_wanted).collect()
+    }
+
+    /// Whether what `end` sends is held back.
+    fn is_stalled(&self, end: End) -> bool {
+        let ((from, to), [_, dialler]) =
+            (self.route(end), self.connections[&end.connection].machines);
+        self.is_cut(from, to) || self.stations[dialler.0].cannot_dial
     }
 
     fn is_cut(&self, from: MachineId, to: MachineId) -> bool {
