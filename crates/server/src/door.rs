@@ -1,29 +1,25 @@
 //! Takes incoming connections, and hands each to the part that it is for.
 
-use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc};
 
-use futures::FutureExt;
 use shelf_net::{
     host::{Accepted, Pool, Purpose, Stream},
     identity::ServerId,
     roster::House,
     rpc::Router,
-    source::Waiting,
 };
-use tokio::{
-    sync::Semaphore,
-    time::{sleep, timeout},
+use tokio::{sync::Semaphore, time::timeout};
+
+use crate::{
+    Node, gossip,
+    greetings::{GREETING_TIMEOUT, greet_all},
+    relay::Relay,
+    throttle::Throttle,
+    visitors::Visitors,
 };
 
-use crate::{Node, gossip, relay::Relay, throttle::Throttle, visitors::Visitors};
-
-/// How long a caller may take to say what it wants, and a client to solve a puzzle.
-const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
-/// Past this the address with most silent callers loses its oldest.
-const GREETINGS_MAX: usize = 1024;
 /// Both connections of each server in the target fleet, with room to spare.
 const CALL_CONNECTIONS_MAX: usize = 8192;
-const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// The kinds of the holder's calls, of repair's, and of those about notices, parcels and picks.
 const BLOCK_CALLS: [RangeInclusive<u8>; 4] = [10..=19, 50..=59, 60..=69, 70..=79];
@@ -78,19 +74,7 @@ impl Door {
     }
 
     pub async fn run(self: Arc<Self>) {
-        let host = &self.node.host;
-        let mut greetings = Waiting::new(GREETINGS_MAX);
-        loop {
-            let Ok(accepted) = host.accept().await else {
-                sleep(ACCEPT_RETRY).await;
-                continue;
-            };
-            // The task holds a clone of `running` until it ends.
-            let (source, running) = (accepted.source, Arc::new(()));
-            let (greeting, held) = (self.clone().greet(accepted), running.clone());
-            let task = host.spawn_owned(Pool::Work, greeting.map(move |()| drop(held)));
-            greetings.push(source, (task, running), |(_, running)| Arc::strong_count(running) == 1);
-        }
+        greet_all(&self.node.host, |accepted| self.clone().greet(accepted)).await;
     }
 
     async fn greet(self: Arc<Self>, mut accepted: Accepted) {

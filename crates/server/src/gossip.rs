@@ -86,7 +86,9 @@ pub(crate) fn visitor_route(
 ) {
     let directory = directory.clone();
     router.route::<Ask>(move |_, Ask(theirs)| {
-        std::future::ready((directory.versions(), updates(&directory, &theirs)))
+        // Made only when its turn comes, so that no reply exists before it is counted.
+        let directory = directory.clone();
+        async move { (directory.versions(), updates(&directory, &theirs)) }
     });
     crate::version::route(router);
 }

@@ -7,6 +7,7 @@ pub mod depot;
 mod door;
 mod expiring;
 pub mod gossip;
+mod greetings;
 pub mod holder;
 mod known;
 pub mod mint;

@@ -27,7 +27,7 @@ impl Visitors {
     /// All visitors together are sent at most `bytes_per_second`.
     pub fn new(router: Router, bytes_per_second: u64) -> Self {
         let throttle = Throttle::new(Some(bytes_per_second));
-        Self { router: Arc::new(router), throttle, visits: Mutex::default() }
+        Self { router: Arc::new(router.for_strangers()), throttle, visits: Mutex::default() }
     }
 
     /// Starts to answer one connection.

@@ -46,12 +46,28 @@ impl Frame {
     }
 
     pub async fn read(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
+        Self::read_within(from, BODY_BYTES_MAX).await
+    }
+
+    /// Skips a body of over `bytes_max`, which leaves a frame that [is cut](Self::is_cut).
+    pub async fn read_within(
+        from: &mut (impl AsyncRead + Unpin),
+        bytes_max: usize,
+    ) -> io::Result<Self> {
         let mut header = [0; HEADER_BYTES];
         from.read_exact(&mut header).await?;
         let [a, b, c, d, ..] = header;
         let mut left = u32::from_le_bytes([a, b, c, d]) as usize;
         if left > BODY_BYTES_MAX {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "oversized frame"));
+        }
+        if left > bytes_max {
+            let skipped =
+                tokio::io::copy(&mut from.take(left as u64), &mut tokio::io::sink()).await?;
+            let is_whole = skipped == left as u64;
+            return is_whole
+                .then(|| Self(header.into()))
+                .ok_or(io::ErrorKind::UnexpectedEof.into());
         }
         let mut bytes = Vec::with_capacity(HEADER_BYTES + left.min(READ_STEP_BYTES));
         bytes.extend_from_slice(&header);
@@ -63,6 +79,10 @@ impl Frame {
             }
         }
         Ok(Self(bytes))
+    }
+
+    pub fn is_cut(&self) -> bool {
+        self.body().is_empty() && self.0[..4] != [0; 4]
     }
 
     pub fn numbered(mut self, number: u32) -> Self {
@@ -154,6 +174,18 @@ mod tests {
         assert_eq!(Frame::read(&mut wire).await.unwrap().0, long.0);
         assert_eq!(Frame::read(&mut wire).await.unwrap().tag(), 2);
         assert!(Frame::read(&mut &long.0[..100_000]).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_body_past_the_readers_limit_is_not_kept() {
+        let long = Frame::new(1, &bytes::Bytes::from(vec![9; 200_000])).unwrap().numbered(5);
+        let wire = [long.0.clone(), Frame::empty(2).0].concat();
+        let mut wire = &wire[..];
+        let cut = Frame::read_within(&mut wire, 100).await.unwrap();
+        assert!(cut.is_cut() && cut.0.capacity() < 100 && cut.number() == 5);
+        let next = Frame::read_within(&mut wire, 100).await.unwrap();
+        assert!(!next.is_cut() && next.tag() == 2);
+        assert!(Frame::read_within(&mut &long.0[..100_000], 100).await.is_err());
     }
 
     #[tokio::test]

@@ -4,10 +4,14 @@ use std::{collections::BTreeMap, future::Future, io, sync::Arc};
 
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
-use tokio::{io::AsyncRead, time::timeout};
+use tokio::{
+    io::AsyncRead,
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::timeout,
+};
 
 use super::{
-    CALLS_PER_CONNECTION_MAX, Call, IDLE_MAX,
+    BODY_BYTES_MAX, CALLS_PER_CONNECTION_MAX, Call, IDLE_MAX,
     frame::{self, Frame, Outbox},
 };
 use crate::{
@@ -16,8 +20,6 @@ use crate::{
     wire,
 };
 
-/// Load is counted in calls, and a large request or reply counts once for each of these.
-const LOAD_UNIT_BYTES: usize = 64 << 10;
 const LOAD_MAX: usize = 8192;
 /// Both of a peer's connections, full.
 const PEER_LOAD_MAX: usize = 2 * CALLS_PER_CONNECTION_MAX;
@@ -25,8 +27,39 @@ const PEER_LOAD_MAX: usize = 2 * CALLS_PER_CONNECTION_MAX;
 const MODEST_PEER_LOAD: usize = 8;
 /// Leaves room for connections that a restarted peer left behind.
 const PEER_CONNECTIONS_MAX: usize = 16;
-/// Pings and refusals carry no load. A peer that leaves this much unread is cut off.
-const UNREAD_BYTES_MAX: usize = PEER_LOAD_MAX * LOAD_UNIT_BYTES;
+
+/// What a router's callers may make it hold.
+#[derive(Clone, Copy)]
+struct Bounds {
+    /// Load is counted in calls, and a large request or reply counts once for each of these.
+    load_unit_bytes: usize,
+    request_bytes: usize,
+    /// Requests on one connection whose replies are not yet written, pings and refusals included.
+    /// The next is not read until one is.
+    open_requests: usize,
+}
+
+/// A member's ping is read even when its load is full.
+const MEMBERS: Bounds = Bounds {
+    load_unit_bytes: 64 << 10,
+    request_bytes: BODY_BYTES_MAX,
+    open_requests: 2 * PEER_LOAD_MAX,
+};
+/// [`LOAD_MAX`] comes to 32 MiB.
+const STRANGERS: Bounds =
+    Bounds { load_unit_bytes: 4 << 10, request_bytes: 2 << 10, open_requests: MODEST_PEER_LOAD };
+
+impl Default for Bounds {
+    fn default() -> Self {
+        MEMBERS
+    }
+}
+
+impl Bounds {
+    fn weight(self, frame: &Frame) -> usize {
+        1 + frame.body().len() / self.load_unit_bytes
+    }
+}
 
 /// Any `|peer, call| async move { reply }`.
 pub trait Handler<C: Call>:
@@ -52,6 +85,7 @@ type Filter = Box<dyn Fn(&ServerId, u8) -> bool + Send + Sync>;
 pub struct Router {
     routes: BTreeMap<u8, Route>,
     filter: Option<Filter>,
+    bounds: Bounds,
     load: Arc<Tally>,
     connections: Arc<Tally>,
 }
@@ -59,6 +93,11 @@ pub struct Router {
 impl Router {
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// The same calls within bounds that suit callers who can make up any number of identities.
+    pub fn for_strangers(self) -> Self {
+        Self { bounds: STRANGERS, ..self }
     }
 
     pub fn route<C: Call>(&mut self, handler: impl Handler<C>) -> &mut Self {
@@ -98,14 +137,16 @@ impl Router {
         host: &Host,
         mut requests: impl AsyncRead + Unpin,
         peer: ServerId,
-        outbox: &Arc<Outbox<Option<Share>>>,
+        outbox: &Arc<Outbox<(OwnedSemaphorePermit, Option<Share>)>>,
     ) -> io::Result<()> {
-        while outbox.bytes() < UNREAD_BYTES_MAX {
-            let request = timeout(3 * IDLE_MAX, Frame::read(&mut requests)).await??;
+        let places = Arc::new(Semaphore::new(self.bounds.open_requests));
+        while let Ok(place) = places.clone().acquire_owned().await {
+            let request = Frame::read_within(&mut requests, self.bounds.request_bytes);
+            let request = timeout(3 * IDLE_MAX, request).await??;
             let number = request.number();
             let outbox = outbox.clone();
             self.dispatch(host, peer, &request, move |reply, share| {
-                outbox.push(reply.numbered(number), share);
+                outbox.push(reply.numbered(number), (place, share));
             });
         }
         Ok(())
@@ -122,11 +163,15 @@ impl Router {
         if request.tag() == frame::PING {
             return deliver(Frame::empty(frame::DONE), None);
         }
+        if request.is_cut() {
+            return deliver(Frame::empty(frame::UNSUPPORTED), None);
+        }
+        let bounds = self.bounds;
         let admit = |own, all| match all {
             _ if all < LOAD_MAX / 2 => own < PEER_LOAD_MAX,
             _ => all < LOAD_MAX && own < MODEST_PEER_LOAD,
         };
-        let Some(share) = self.load.add(peer, weight(request), admit) else {
+        let Some(share) = self.load.add(peer, bounds.weight(request), admit) else {
             return deliver(Frame::empty(frame::BUSY), None);
         };
         let is_allowed = self.filter.as_ref().is_none_or(|allows| allows(&peer, request.tag()));
@@ -137,19 +182,15 @@ impl Router {
         host.spawn(Pool::Work, async move {
             let reply = reply.await;
             // A small request can have a large reply, which waits in memory until the peer reads.
-            if weight(&reply) <= share.amount {
+            if bounds.weight(&reply) <= share.amount {
                 return deliver(reply, Some(share));
             }
-            match share.tally.add(peer, weight(&reply), admit) {
+            match share.tally.add(peer, bounds.weight(&reply), admit) {
                 Some(larger) => deliver(reply, Some(larger)),
                 None => deliver(Frame::empty(frame::BUSY), None),
             }
         });
     }
-}
-
-fn weight(frame: &Frame) -> usize {
-    1 + frame.body().len() / LOAD_UNIT_BYTES
 }
 
 /// How much of something each peer holds, and all of them together.

@@ -1,18 +1,21 @@
 //! Takes a steward's incoming connections, and answers the calls on them.
 
-use std::{future::ready, sync::Arc, time::Duration};
+use std::{future::ready, sync::Arc};
 
 use shelf_net::{
     host::{Accepted, Pool, Purpose},
     identity::ServerId,
     rpc::Router,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
-use super::{Application, Inquiry, ListQueue, OrderError, Orders, Reject, Shared, detector::TICK};
-use crate::{gossip, visitors::Visitors};
+use super::{Application, Inquiry, ListQueue, OrderError, Orders, Reject, Shared};
+use crate::{
+    gossip,
+    greetings::{GREETING_TIMEOUT, greet_all},
+    visitors::Visitors,
+};
 
-const HELLO_PATIENCE: Duration = Duration::from_secs(10);
 /// What a steward sends to all outsiders together: volunteers who apply, and stewards to be.
 const VISITOR_RATE: u64 = 2 << 20;
 
@@ -22,14 +25,8 @@ impl Shared {
         gossip::visitor_route(&self.directory, &mut public, gossip::updates_for);
         let visitors = Arc::new(Visitors::new(public, VISITOR_RATE));
         let router = Arc::new(self.router());
-        loop {
-            let Ok(accepted) = self.host.accept().await else {
-                sleep(TICK).await;
-                continue;
-            };
-            let serving = self.clone().serve(accepted, router.clone(), visitors.clone());
-            self.host.spawn(Pool::Work, serving);
-        }
+        let greet = |accepted| self.clone().serve(accepted, router.clone(), visitors.clone());
+        greet_all(&self.host, greet).await;
     }
 
     async fn serve(
@@ -39,11 +36,11 @@ impl Shared {
         visitors: Arc<Visitors>,
     ) {
         let Some(peer) = accepted.peer else { return };
-        let Ok(Ok(Purpose::Calls)) = timeout(HELLO_PATIENCE, accepted.purpose()).await else {
+        let Ok(Ok(Purpose::Calls)) = timeout(GREETING_TIMEOUT, accepted.purpose()).await else {
             return;
         };
         if peer == self.id || self.directory.knows(&peer) {
-            router.serve(self.host.clone(), accepted.stream, peer).await;
+            self.host.spawn(Pool::Work, router.serve(self.host.clone(), accepted.stream, peer));
         } else {
             visitors.serve(&self.host, accepted.stream, peer);
         }

@@ -22,6 +22,7 @@ mod scenarios;
 mod stats;
 mod stewards;
 mod store;
+mod strangers;
 mod succession;
 mod switch_over;
 mod throttled_writes;

@@ -46,7 +46,10 @@ fn caller(world: &World) -> Peers {
 }
 
 fn serve(machine: &Machine) {
-    let mut router = Router::new();
+    serve_with(machine, Router::new());
+}
+
+fn serve_with(machine: &Machine, mut router: Router) {
     router.route::<Zeros>(async |_, Zeros(delay, len)| {
         sleep(delay).await;
         vec![0; len].into()
@@ -180,6 +183,25 @@ fn peers_that_flood_and_never_read_starve_nobody() {
         let mut refusal = [0; 9];
         floods[0].read_exact(&mut refusal).await.unwrap();
         assert_eq!(refusal, [0, 0, 0, 0, 0, 0, 0, 0, 1]);
+    });
+}
+
+#[test]
+fn strangers_together_are_owed_only_so_many_bytes() {
+    World::run(8, async |world| {
+        let server = machine(&world);
+        serve_with(&server, Router::new().for_strangers());
+        let body = shelf_net::wire::encode(&Zeros(Duration::ZERO, 2 << 20));
+        let frame = [&[body.len() as u8, 0, 0, 0, 0, 0, 0, 0, Zeros::KIND][..], &body].concat();
+        let (mut streams, mut owed) = (Vec::new(), 0);
+        for _ in 0..40 {
+            let host = machine(&world).host();
+            let mut stream = host.dial(&server.contact(), Purpose::Calls).await.unwrap();
+            stream.write_all(&frame).await.unwrap();
+            owed += stream.read_u32_le().await.unwrap();
+            streams.push(stream);
+        }
+        assert!((16 << 20..35 << 20).contains(&owed), "{owed}");
     });
 }
 
