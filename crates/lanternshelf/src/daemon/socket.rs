@@ -158,7 +158,7 @@ async fn fetch(
     progress: &Progress,
 ) -> Result<Reply> {
     let kept = service.partial_path(key, &to)?;
-    let mut reason = match service.save(key, to, progress).await {
+    let mut reason = match service.save_typed(key, to, progress).await {
         Ok(renamed) => {
             return Ok(Reply::Fetched(renamed.iter().map(ToString::to_string).collect()));
         }
@@ -170,7 +170,7 @@ async fn fetch(
         }
         Err(error) => service.explain(&error),
     };
-    if kept.exists() {
+    if let Some(kept) = service.host().blocking(move || kept.exists().then_some(kept)).await {
         let kept = printable_path(&kept);
         reason +=
             &format!("\nWhat arrived is in {kept}. Repeat the command to resume, or delete that");

@@ -2,8 +2,9 @@
 
 use std::{fs, os::unix::fs::FileExt, process::Child, thread::sleep, time::Duration};
 
-use crate::support::{Net, contents, eventually, noise};
-use shelf_format::{COLUMNS, STRIPE_DATA_BYTES};
+use crate::support::{Net, contents, embedded, eventually, noise};
+use shelf_format::{COLUMNS, STRIPE_DATA_BYTES, layout::PIECE_BYTES};
+use shelf_sdk::{FileKey, Progress, saving::Destination};
 
 /// A record of a publish's notes, with the length, nonce and tag that the home adds.
 const NOTE_BYTES: usize = 141 + 32;
@@ -41,7 +42,7 @@ fn a_killed_fetch_mends_its_file_after_the_client_restarts() {
 }
 
 #[test]
-fn a_killed_folder_fetch_writes_only_what_is_missing_or_damaged() {
+fn a_killed_folder_fetch_asks_only_for_what_is_missing_or_damaged() {
     let net = Net::shared();
     let (writer, reader) = (net.publisher("--lane newsroom"), net.publisher("--lane desk"));
     for number in 0..9 {
@@ -59,13 +60,16 @@ fn a_killed_folder_fetch_writes_only_what_is_missing_or_damaged() {
     kill(fetch);
     assert!(!reader.at("files").exists());
 
-    let written = part("1").unwrap().metadata().unwrap().modified().unwrap();
     fs::write(part("3").unwrap(), "damaged").unwrap();
     reader.run("client stop").ok();
+    // Only an app can see how much was reused. The pieces that lie wholly in 0, 1 and 2 must be.
+    let (to, progress) = (Destination::new(reader.at("files")), Progress::default());
     reader.start("--lane newsroom").ok();
-    reader.fetch(&key, "files").ok();
+    embedded(reader.hand_over(), async |service| {
+        service.save(&FileKey::find(&key).unwrap(), to, &progress).await.unwrap();
+    });
     assert!(contents(&reader.at("files")) == contents(&writer.at("files")));
-    assert_eq!(reader.at("files/1").metadata().unwrap().modified().unwrap(), written);
+    assert!(progress.reused() >= (1_500_000 - PIECE_BYTES) as u64, "{}", progress.reused());
 }
 
 #[test]

@@ -26,6 +26,41 @@ fn the_output_has_the_callers_umask_and_is_never_wider_than_what_it_replaces() {
     assert!(!client.at("-").exists());
 }
 
+/// An access list as Linux stores it, which lets one more user read.
+fn access_list(group: u16) -> Vec<u8> {
+    let entries =
+        [(1_u16, 6_u16, -1_i32), (2, 4, 61_001), (4, group, -1), (16, 4, -1), (32, 0, -1)];
+    let entries = entries.iter().flat_map(|(tag, rights, id)| {
+        [&tag.to_le_bytes()[..], &rights.to_le_bytes(), &id.to_le_bytes()].concat()
+    });
+    2_u32.to_le_bytes().into_iter().chain(entries).collect()
+}
+
+#[test]
+fn replacing_a_file_lets_in_nobody_whom_access_lists_kept_out() {
+    const OWN: &str = "system.posix_acl_access";
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    client.write("memo", "new");
+    client.write("key", client.publish("memo"));
+    let set = |name, list, bytes: Vec<u8>| {
+        rustix::fs::setxattr(client.at(name), list, &bytes, rustix::fs::XattrFlags::empty())
+    };
+    let mode = |name: &str| client.at(name).metadata().unwrap().permissions().mode() & 0o777;
+
+    client.write("listed", "old");
+    set("listed", OWN, access_list(0)).unwrap();
+    client.shell("umask 022; shelf fetch --force -o listed <key").ok();
+    assert_eq!(mode("listed"), 0o600);
+
+    client.write("shared/unlisted", "old");
+    fs::set_permissions(client.at("shared/unlisted"), fs::Permissions::from_mode(0o640)).unwrap();
+    set("shared", "system.posix_acl_default", access_list(4)).unwrap();
+    client.shell("umask 022; shelf fetch --force -o shared/unlisted <key").ok();
+    assert_eq!(mode("shared/unlisted"), 0o640);
+    assert!(rustix::fs::getxattr(client.at("shared/unlisted"), OWN, &mut [0; 256]).is_err());
+}
+
 #[test]
 fn only_takes_a_subfolder() {
     let net = Net::shared();

@@ -74,6 +74,12 @@ impl Home<'_> {
         self.run("client status").json()
     }
 
+    /// Stops the client, so that [`embedded`](super::embedded) can run in its home.
+    pub fn hand_over(&self) -> shelf_sdk::home::Home {
+        self.run("client stop").ok();
+        shelf_sdk::home::Home::at(&self.path).unwrap()
+    }
+
     pub fn pid(&self) -> u32 {
         self.status()["pid"].as_u64().unwrap() as u32
     }

@@ -1,5 +1,6 @@
 //! Drives the real program as a script would. Everything that it starts is stopped on drop.
 
+pub mod failing_disk;
 mod home;
 pub mod proxy;
 
@@ -181,6 +182,17 @@ impl Drop for Net {
     fn drop(&mut self) {
         self.testnet("down").output();
     }
+}
+
+/// Runs the client of `home` in this process, as an app would, until `work` ends.
+pub fn embedded(home: shelf_sdk::home::Home, work: impl AsyncFnOnce(Arc<shelf_sdk::Service>)) {
+    let run = async |machine| {
+        let service = shelf_sdk::Service::start(&machine, home)?;
+        service.ready().await;
+        work(service).await;
+        Ok(())
+    };
+    shelf_runtime::run(shelf_runtime::Threads::ONE, run).unwrap();
 }
 
 pub fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {

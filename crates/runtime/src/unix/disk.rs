@@ -2,7 +2,7 @@
 
 use std::{
     ffi::OsString,
-    fs::{self, DirBuilder, File, Metadata, OpenOptions, Permissions, TryLockError},
+    fs::{self, DirBuilder, File, Metadata, OpenOptions, Permissions},
     io,
     os::unix::{
         ffi::OsStringExt,
@@ -12,12 +12,12 @@ use std::{
 };
 
 use rustix::{
-    fs::{CWD, Mode, OFlags, RenameFlags, renameat_with},
+    fs::{Mode, OFlags},
     io::Errno,
     process::geteuid,
 };
 
-pub use super::marks::{is_marked_hidden, mark_downloaded};
+pub use super::{folder::FolderLock, marks::is_marked_hidden};
 use crate::files::FreeSpace;
 
 /// Creates one folder that only this user can enter.
@@ -70,18 +70,6 @@ pub fn umask() -> u32 {
     u64::from(mask.bits()) as u32
 }
 
-/// Gives a finished file or folder all permissions but `umask`, and none that `replaced` lacks.
-/// Disks without permissions refuse, which is no failure.
-pub fn set_output_mode(path: &Path, is_folder: bool, umask: u32, replaced: Option<Metadata>) {
-    let mut mode = if is_folder { 0o777 } else { 0o666 } & !umask;
-    if let Some(old) = replaced {
-        // The same bits would let in other people if the group differed.
-        let is_same_group = std::os::unix::fs::chown(path, None, Some(old.gid())).is_ok();
-        mode &= old.mode() & if is_same_group { 0o777 } else { 0o700 };
-    }
-    let _ = fs::set_permissions(path, Permissions::from_mode(mode));
-}
-
 /// Opens a file to read. It neither follows a link nor waits on a pipe that has taken its place.
 pub fn open_regular(path: &Path) -> io::Result<File> {
     let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits().cast_signed();
@@ -98,35 +86,27 @@ pub fn write_at(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
     file.write_all_at(bytes, offset)
 }
 
-/// Renames, and fails with `AlreadyExists` rather than replace anything.
-pub fn rename_new(from: &Path, to: &Path) -> io::Result<()> {
-    match renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE) {
-        // Some network and removable disks cannot check and rename in one step.
-        Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => match to.symlink_metadata() {
-            Ok(_) => Err(io::ErrorKind::AlreadyExists.into()),
-            Err(_) => fs::rename(from, to),
-        },
-        result => Ok(result?),
-    }
+/// Closes a file that was written to. Network disks may report a failed write only here.
+pub fn close(file: File) -> io::Result<()> {
+    Ok(nix::unistd::close(file)?)
 }
 
-/// Makes a folder's names durable.
+/// Makes a folder's names durable, where the disk and this user's rights allow that.
 pub fn flush_folder(folder: &Path) -> io::Result<()> {
-    File::open(folder)?.sync_all()
+    match File::open(folder) {
+        // A drop box can be written to, and not opened.
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+        folder => flush_open_folder(&folder?),
+    }
 }
 
-/// Whether [`flush_disk`] works here.
-pub const CAN_FLUSH_DISK: bool = true;
-
-/// Makes all that was written to the disk of `folder` durable.
-pub fn flush_disk(folder: &Path) -> io::Result<()> {
-    cfg_select! {
-        target_os = "linux" => Ok(rustix::fs::syncfs(File::open(folder)?)?),
-        _ => {
-            rustix::fs::sync();
-            flush_folder(folder)
-        }
-    }
+pub(super) fn flush_open_folder(folder: &File) -> io::Result<()> {
+    const UNSUPPORTED: [Errno; 5] =
+        [Errno::INVAL, Errno::NOSYS, Errno::NOTSUP, Errno::NOTTY, Errno::BADF];
+    folder.sync_all().or_else(|error| match Errno::from_io_error(&error) {
+        Some(code) if UNSUPPORTED.contains(&code) => Ok(()),
+        _ => Err(error),
+    })
 }
 
 /// What is free on the disk of `folder`, if it says.
@@ -157,32 +137,6 @@ pub fn name_from_bytes(bytes: &[u8]) -> OsString {
 /// Whether a user with this id may act for us: this user, or root.
 pub fn is_trusted_user(id: u32) -> bool {
     [0, geteuid().as_raw()].contains(&id)
-}
-
-/// An exclusive lock on a folder, until it is dropped.
-pub struct FolderLock {
-    _folder: File,
-}
-
-impl FolderLock {
-    /// The name of the entry that a lock adds to its folder, if any.
-    pub const ENTRY: Option<&str> = None;
-
-    /// `None` if the folder is gone, or while somebody else has it.
-    pub fn try_new(path: &Path) -> io::Result<Option<Self>> {
-        let folder = match File::open(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            folder => folder?,
-        };
-        // A disk without locks is still good for one user at a time.
-        if matches!(folder.try_lock(), Err(TryLockError::WouldBlock)) {
-            return Ok(None);
-        }
-        // The last holder may have removed the folder that we opened.
-        let opened = folder.metadata()?;
-        let is_there = path.metadata().is_ok_and(|named| named.ino() == opened.ino());
-        Ok(is_there.then_some(Self { _folder: folder }))
-    }
 }
 
 /// Whether another user may have made `path`: it is a link, or theirs in a folder like `/tmp`.

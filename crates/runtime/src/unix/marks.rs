@@ -1,6 +1,11 @@
-//! What a disk notes beside a file: that it is hidden, or that it was downloaded.
+//! What a disk notes beside a file: that it is hidden or downloaded, and who else may open it.
 
-use std::path::Path;
+use std::{fs::File, path::Path};
+
+use rustix::io::Errno;
+
+/// Where Linux keeps the users and groups that a file lets in or keeps out, beyond its mode.
+const ACCESS_LIST: &str = "system.posix_acl_access";
 
 /// Whether the Finder hides the entry.
 #[cfg(target_os = "macos")]
@@ -38,9 +43,27 @@ fn fat_attributes(path: &Path) -> Option<u32> {
 
 /// Puts a file in macOS's quarantine, naming no time, program or address. Linux has no such mark.
 /// A disk that cannot keep it refuses, which is no failure.
-pub fn mark_downloaded(path: &Path) {
+pub fn mark_downloaded(file: &File) {
     if cfg!(target_os = "macos") {
         let flags = rustix::fs::XattrFlags::empty();
-        let _ = rustix::fs::setxattr(path, "com.apple.quarantine", b"0081;00000000;;", flags);
+        let _ = rustix::fs::fsetxattr(file, "com.apple.quarantine", b"0081;00000000;;", flags);
     }
+}
+
+/// Whether the file has an access list, or may have one.
+pub fn has_access_list(path: &Path) -> bool {
+    !rustix::fs::getxattr(path, ACCESS_LIST, &mut [0_u8; 0]).is_err_and(means_none)
+}
+
+/// Drops the list that a file inherited from its folder, and says whether it now has none.
+pub fn remove_access_list(file: &File) -> bool {
+    rustix::fs::fremovexattr(file, ACCESS_LIST).err().is_none_or(means_none)
+}
+
+fn means_none(error: Errno) -> bool {
+    let absent = cfg_select! {
+        target_os = "macos" => Errno::NOATTR,
+        _ => Errno::NODATA,
+    };
+    [absent, Errno::NOTSUP].contains(&error)
 }

@@ -1,7 +1,9 @@
 //! What Linux, macOS and Android do differently from Windows. `windows/` has the same items.
 
 pub mod disk;
+mod folder;
 pub mod local;
 mod marks;
+mod naming;
 pub(crate) mod process;
 pub mod terminal;

@@ -5,7 +5,7 @@ use std::{
     fs::{File, Metadata, OpenOptions},
     io,
     os::windows::{
-        fs::{FileExt, MetadataExt, OpenOptionsExt},
+        fs::{FileExt, MetadataExt},
         io::AsRawHandle,
     },
     path::Path,
@@ -15,12 +15,13 @@ use std::{
 use windows_sys::Win32::{
     Foundation::{ERROR_INVALID_FUNCTION, ERROR_NOT_SUPPORTED, ERROR_SHARING_VIOLATION},
     Storage::FileSystem::{
-        CreateDirectoryW, FILE_ATTRIBUTE_HIDDEN, FILE_FLAG_DELETE_ON_CLOSE, FILE_SHARE_DELETE,
-        GetDiskFreeSpaceExW, GetVolumeInformationByHandleW, MOVEFILE_WRITE_THROUGH, MoveFileExW,
+        CreateDirectoryW, FILE_ATTRIBUTE_HIDDEN, GetDiskFreeSpaceExW,
+        GetVolumeInformationByHandleW, MOVEFILE_WRITE_THROUGH, MoveFileExW,
     },
     System::SystemServices::FILE_NAMED_STREAMS,
 };
 
+pub use super::folder::FolderLock;
 use super::{access::Private, check, wide};
 use crate::files::FreeSpace;
 
@@ -66,16 +67,13 @@ pub fn umask() -> u32 {
     0o077
 }
 
-/// An output keeps the private access list that it inherited while it was fetched.
-pub fn set_output_mode(_: &Path, _: bool, _: u32, _: Option<Metadata>) {}
-
 pub fn is_marked_hidden(path: &Path) -> bool {
     path.symlink_metadata().is_ok_and(|found| found.file_attributes() & FILE_ATTRIBUTE_HIDDEN != 0)
 }
 
 /// Says that a file came from the internet, and not from where, so that Office opens it in
 /// Protected View. A disk that cannot keep the mark, such as FAT, gets none.
-pub fn mark_downloaded(path: &Path) {
+pub(super) fn mark_downloaded(path: &Path) {
     // Some of those would take the stream's name for that of a further file.
     if File::open(path).is_ok_and(|file| has_streams(&file)) {
         let mut stream = path.as_os_str().to_owned();
@@ -121,7 +119,7 @@ pub fn write_at(file: &File, mut bytes: &[u8], mut offset: u64) -> io::Result<()
     Ok(())
 }
 
-pub fn rename_new(from: &Path, to: &Path) -> io::Result<()> {
+pub(super) fn rename_new(from: &Path, to: &Path) -> io::Result<()> {
     let (from, to) = (long(from)?, long(to)?);
     // SAFETY: both paths end in a zero.
     check(unsafe { MoveFileExW(from.as_ptr(), to.as_ptr(), MOVEFILE_WRITE_THROUGH) })
@@ -132,11 +130,9 @@ pub fn flush_folder(_: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Only an administrator may flush a whole disk.
-pub const CAN_FLUSH_DISK: bool = false;
-
-pub fn flush_disk(_: &Path) -> io::Result<()> {
-    Err(io::ErrorKind::Unsupported.into())
+/// Every file is flushed first here, which reports what closing could.
+pub fn close(_: File) -> io::Result<()> {
+    Ok(())
 }
 
 pub fn room(folder: &Path) -> Option<FreeSpace> {
@@ -159,26 +155,6 @@ pub fn identity(file: &Metadata) -> u64 {
 /// Windows' names are text, so bytes that are not UTF-8 name nothing.
 pub fn name_from_bytes(bytes: &[u8]) -> OsString {
     String::from_utf8_lossy(bytes).into_owned().into()
-}
-
-/// A folder cannot be locked, so a file in it is, which goes when it is closed.
-pub struct FolderLock {
-    _file: File,
-}
-
-impl FolderLock {
-    pub const ENTRY: Option<&str> = Some(".lock");
-
-    pub fn try_new(path: &Path) -> io::Result<Option<Self>> {
-        let mut options = File::options();
-        options.create(true).truncate(false).write(true).share_mode(FILE_SHARE_DELETE);
-        options.custom_flags(FILE_FLAG_DELETE_ON_CLOSE);
-        match options.open(path.join(Self::ENTRY.unwrap_or_default())) {
-            Ok(_file) => Ok(Some(Self { _file })),
-            Err(error) if error.kind() == io::ErrorKind::NotFound || is_in_use(&error) => Ok(None),
-            Err(error) => Err(error),
-        }
-    }
 }
 
 /// Other users cannot write in a user's own folders, so only a link is suspect.

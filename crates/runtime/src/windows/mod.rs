@@ -4,6 +4,7 @@
 
 mod access;
 pub mod disk;
+mod folder;
 pub mod local;
 pub(crate) mod process;
 pub mod terminal;

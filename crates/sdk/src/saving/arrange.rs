@@ -41,11 +41,15 @@ pub(super) fn arrange(
             io::Result::Ok(path)
         };
         // Exact names go first, so that no substitute takes one of them.
-        let mut refused = children.remove(&parent).unwrap_or_default();
-        refused.retain(|&index| {
-            let exact = rules.exact(manifest.name(&entries[index]));
-            exact.is_none_or(|name| try_name(index, &name).is_err())
-        });
+        let mut refused = Vec::new();
+        for index in children.remove(&parent).unwrap_or_default() {
+            let name = manifest.name(&entries[index]);
+            match rules.exact(name).map(|exact| try_name(index, &exact)) {
+                Some(Ok(_)) => {}
+                Some(Err(error)) if !may_be_about(name, &error) => return Err(error),
+                _ => refused.push(index),
+            }
+        }
         // Many names can share one substitute, and each must not count up from 1 again.
         let mut numbers = HashMap::new();
         for index in refused {
@@ -69,6 +73,12 @@ pub(super) fn arrange(
     }
     renamed.sort_by(|a, b| a.published.cmp(&b.published));
     Ok(renamed)
+}
+
+/// Disks refuse an odd name with many codes, but a plain one only as taken or too long.
+fn may_be_about(name: &[u8], error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::AlreadyExists | io::ErrorKind::InvalidFilename)
+        || substitutes(name, 1)[0].as_encoded_bytes() != name
 }
 
 #[cfg(test)]

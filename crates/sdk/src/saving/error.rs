@@ -22,6 +22,15 @@ pub enum SaveError {
     /// The part that was asked for is not in the folder.
     #[error("the folder has no such file or subfolder. Look at its list of files")]
     NoSuchEntry,
+    /// One entry has this name, and a listing shows another under it.
+    #[error(
+        "that name fits two entries of the folder. Copy the one that you want from its list of \
+         files, and write \\x5c for each \\\\ in it"
+    )]
+    TwoEntries,
+    /// The hidden folder that held the pieces went away during the fetch.
+    #[error("what had arrived for {} was deleted or moved. Fetch it again", printable_path(.0))]
+    Deleted(PathBuf),
     /// Another fetch is using the same unfinished save.
     #[error("this is being fetched to the same place already. Wait for that, or stop it")]
     InUse,

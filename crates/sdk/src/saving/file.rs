@@ -1,34 +1,34 @@
 //! Pieces that go into one file.
 
 use std::{
-    fs::File,
     io,
     ops::Range,
-    path::PathBuf,
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
 };
 
-use parking_lot::Mutex;
 use shelf_client::{About, Kind, Sink};
 use shelf_runtime::disk;
 
-use super::{WHOLE_FOLDER_BYTES_MAX, partial::Partial, space::SpaceNeeded};
+use super::{WHOLE_FOLDER_BYTES_MAX, partial::Partial, space::SpaceNeeded, writer::Writer};
+
+const NAME: &str = "file";
 
 pub struct FileSink {
     partial: Arc<Partial>,
+    writer: Writer,
     /// The part of the publication that the file holds, if not all of it.
     part: Option<Range<u64>>,
-    /// Closed before it is renamed, which Windows needs.
-    file: Mutex<Option<Arc<File>>>,
     declined: AtomicBool,
 }
 
 impl FileSink {
     pub fn new(partial: Arc<Partial>, part: Option<Range<u64>>) -> Self {
-        Self { partial, part, file: Mutex::default(), declined: AtomicBool::new(false) }
+        let writer = Writer::new(partial.clone(), 1);
+        Self { partial, writer, part, declined: AtomicBool::new(false) }
     }
 
     /// Whether the publication turned out to be a large folder.
@@ -36,19 +36,18 @@ impl FileSink {
         self.declined.load(Relaxed)
     }
 
-    pub fn deliver(&self) -> io::Result<()> {
-        self.file()?.sync_all()?;
-        self.file.lock().take();
-        self.partial.set_attributes(&self.path(), false);
-        self.partial.deliver(&self.path())
+    /// Gives the finished file of `size` bytes the output's name.
+    pub fn deliver(&self, size: u64) -> io::Result<()> {
+        self.writer.close_all()?;
+        self.writer.hand_over(Path::new(NAME), size)?;
+        self.writer.deliver(Path::new(NAME), &[])
     }
 
-    fn path(&self) -> PathBuf {
-        self.partial.path().join("file")
-    }
-
-    fn file(&self) -> io::Result<Arc<File>> {
-        self.file.lock().clone().ok_or_else(|| io::ErrorKind::NotFound.into())
+    /// The finished file of `size` bytes.
+    pub fn read_back(&self, size: u64) -> io::Result<Vec<u8>> {
+        self.writer.close_all()?;
+        let mut bytes = vec![0; size as usize];
+        self.read_at(0, &mut bytes).map(|()| bytes)
     }
 
     fn position(&self, offset: u64) -> io::Result<u64> {
@@ -68,22 +67,14 @@ impl Sink for FileSink {
         }
         let size = self.part.as_ref().map_or(about.size, |part| part.end - part.start);
         let mut needed_space = SpaceNeeded::on(self.partial.path());
-        needed_space.add(size, self.path().metadata().ok());
+        needed_space.add(size, self.partial.folder().metadata(Path::new(NAME)).ok());
         needed_space.check()?;
-        let file = File::options()
-            .create(true)
-            .truncate(false)
-            .read(true)
-            .write(true)
-            .open(self.path())?;
-        file.set_len(size)?;
-        *self.file.lock() = Some(Arc::new(file));
-        Ok(())
+        self.writer.create(Path::new(NAME), size)?;
+        self.writer.extend(Path::new(NAME), size)
     }
 
     fn write_at(&self, offset: u64, piece: &[u8]) -> io::Result<()> {
-        self.partial.note_piece();
-        disk::write_at(&*self.file()?, piece, self.position(offset)?)
+        self.writer.write_at(Path::new(NAME), piece, self.position(offset)?)
     }
 
     fn resumes(&self) -> bool {
@@ -91,6 +82,6 @@ impl Sink for FileSink {
     }
 
     fn read_at(&self, offset: u64, piece: &mut [u8]) -> io::Result<()> {
-        disk::read_at(&*self.file()?, piece, self.position(offset)?)
+        disk::read_at(&self.partial.folder().read(Path::new(NAME))?, piece, self.position(offset)?)
     }
 }

@@ -4,13 +4,16 @@
 //! all are there. That folder is all that a resume needs, so the home keeps nothing of a fetch.
 
 mod arrange;
+mod elsewhere;
 mod error;
 mod file;
 mod names;
+mod only;
 mod partial;
 mod space;
 mod tree;
 mod unfinished;
+mod writer;
 
 use std::{
     fmt, io,
@@ -20,6 +23,7 @@ use std::{
 
 pub use error::SaveError;
 use file::FileSink;
+use only::Spelling;
 use partial::Partial;
 use shelf_client::{About, FetchError, Kind, Progress, Sink};
 use shelf_format::{
@@ -41,7 +45,7 @@ const WHOLE_FOLDER_BYTES_MAX: u64 = 4 << 20;
 pub struct Destination {
     /// The file or folder to create.
     pub path: PathBuf,
-    /// One file or subfolder of a folder, by its path there.
+    /// One file or subfolder of a folder, by its path there, byte for byte.
     pub only: Option<Vec<u8>>,
     /// Whether a file at `path` may be replaced.
     pub replace: bool,
@@ -78,23 +82,53 @@ impl Service {
     pub async fn save(
         &self,
         key: &FileKey,
-        mut to: Destination,
+        to: Destination,
         progress: &Progress,
     ) -> Result<Vec<Renamed>, Error> {
-        to.path = std::path::absolute(&to.path).map_err(|_| SaveError::NoName)?;
-        let home = self.home().clone();
-        let elsewhere = self.host().blocking(move || home.save_folders()).await;
+        self.save_spelled(key, to, Spelling::Exact, progress).await
+    }
+
+    /// As [`save`](Self::save), but [`Destination::only`] may also be as [`printable`] shows it.
+    pub async fn save_typed(
+        &self,
+        key: &FileKey,
+        to: Destination,
+        progress: &Progress,
+    ) -> Result<Vec<Renamed>, Error> {
+        self.save_spelled(key, to, Spelling::Typed, progress).await
+    }
+
+    async fn save_spelled(
+        &self,
+        key: &FileKey,
+        mut to: Destination,
+        spelling: Spelling,
+        progress: &Progress,
+    ) -> Result<Vec<Renamed>, Error> {
+        // Without its trailing slash, which a file could not be renamed to.
+        let absolute = std::path::absolute(&to.path).map_err(|_| SaveError::NoName)?;
+        to.path = absolute.components().collect();
+        let elsewhere = self.unfinished_elsewhere().await;
         let path = self.partial_path(key, &to)?;
         let partial = Partial::claim(self.host(), path, to.clone(), elsewhere).await?;
         let fetch = Fetch { service: self, key, partial: &partial, output: &to.path, progress };
         let fetched = match &to.only {
-            Some(only) => fetch.part(Some(only)).await,
+            Some(only) => fetch.part(Some((only, spelling))).await,
             None => fetch.whole().await,
         };
-        if matches!(fetched, Ok(_) | Err(Error::BadFolder(_))) || !partial.has_pieces() {
-            self.host().blocking(move || partial.remove()).await;
-        }
+        let is_spent = matches!(fetched, Ok(_) | Err(Error::BadFolder(_))) || !partial.has_pieces();
+        let end = move || {
+            let is_gone = partial.is_gone();
+            if is_spent {
+                partial.remove();
+            }
+            is_gone
+        };
+        let is_gone = self.host().blocking(end).await;
         fetched.map_err(|error| match error {
+            Error::Fetch(FetchError::Output(_)) | Error::Save(_) if is_gone => {
+                SaveError::Deleted(to.path).into()
+            }
             Error::Fetch(FetchError::Output(cause)) => SaveError::of(cause, &to.path).into(),
             error => error,
         })
@@ -117,9 +151,13 @@ impl Service {
 
     /// The unfinished saves in the home's save folders that no fetch is working on.
     pub async fn unfinished(&self) -> Vec<Unfinished> {
+        let found = self.unfinished_elsewhere().await;
+        self.host().blocking(move || unfinished::list(found)).await
+    }
+
+    async fn unfinished_elsewhere(&self) -> Vec<PathBuf> {
         let home = self.home().clone();
-        let list = move || home.save_folders().iter().flat_map(|it| unfinished::list(it)).collect();
-        self.host().blocking(list).await
+        elsewhere::search(self.host().blocking(move || home.save_folders()).await).await
     }
 
     /// Deletes the unfinished save at `path`. Any other kind of path is refused.
@@ -147,7 +185,7 @@ impl Fetch<'_> {
     async fn whole(&self) -> Result<Vec<Renamed>, Error> {
         let file = Arc::new(FileSink::new(self.partial.clone(), None));
         match self.service.client().fetch(self.key, file.clone(), self.progress).await {
-            Ok(About { kind: Kind::File, .. }) => self.deliver(file).await,
+            Ok(About { kind: Kind::File, size, .. }) => self.deliver(file, size).await,
             Ok(about) => self.unpack(file, about.size).await,
             Err(_) if file.declined() => self.part(None).await,
             Err(error) => Err(error.into()),
@@ -155,10 +193,10 @@ impl Fetch<'_> {
     }
 
     /// Reads a folder's list, and then the file or subfolder at `path`, or else all of it.
-    async fn part(&self, path: Option<&[u8]>) -> Result<Vec<Renamed>, Error> {
+    async fn part(&self, path: Option<(&[u8], Spelling)>) -> Result<Vec<Renamed>, Error> {
         let publication = self.service.client().open(self.key).await?;
         let manifest = self.service.manifest(&publication).await?;
-        let top = path.map(|path| find(&manifest, path)).transpose()?;
+        let top = path.map(|(path, spelling)| only::find(&manifest, path, spelling)).transpose()?;
         let partial = self.partial.clone();
         if let Some(entry) =
             top.map(|top| &manifest.entries()[top]).filter(|it| it.size().is_some())
@@ -166,21 +204,20 @@ impl Fetch<'_> {
             let range = manifest.range(entry);
             drop(manifest);
             let file = Arc::new(FileSink::new(partial, Some(range.clone())));
-            publication.fetch_range(range, file.clone(), self.progress).await?;
-            return self.deliver(file).await;
+            publication.fetch_range(range.clone(), file.clone(), self.progress).await?;
+            return self.deliver(file, range.end - range.start).await;
         }
         let tree = Arc::new(self.on_disk(move || TreeSink::lay_out(partial, manifest, top)).await?);
         publication.fetch_range(tree.contents(), tree.clone(), self.progress).await?;
         self.on_disk(move || tree.deliver()).await
     }
 
-    async fn deliver(&self, file: Arc<FileSink>) -> Result<Vec<Renamed>, Error> {
-        self.on_disk(move || file.deliver()).await.map(|()| Vec::new())
+    async fn deliver(&self, file: Arc<FileSink>, size: u64) -> Result<Vec<Renamed>, Error> {
+        self.on_disk(move || file.deliver(size)).await.map(|()| Vec::new())
     }
 
     async fn unpack(&self, file: Arc<FileSink>, size: u64) -> Result<Vec<Renamed>, Error> {
-        let mut stream = vec![0; size as usize];
-        let stream = self.on_disk(move || file.read_at(0, &mut stream).map(|()| stream)).await?;
+        let stream = self.on_disk(move || file.read_back(size)).await?;
         let length = Manifest::encoded_len(&stream).map_err(Error::BadFolder)?.min(stream.len());
         let manifest = Manifest::decode(&stream[..length], size).map_err(Error::BadFolder)?;
         let partial = self.partial.clone();
@@ -199,12 +236,4 @@ impl Fetch<'_> {
         let done = self.service.host().blocking(job).await;
         Ok(done.map_err(|cause| SaveError::of(cause, self.output))?)
     }
-}
-
-/// A listing spells out control codes, so that spelling names an entry too.
-fn find(manifest: &Manifest, path: &[u8]) -> Result<usize, SaveError> {
-    manifest
-        .find(path, |wanted, name| wanted == printable(name).as_bytes())
-        .or_else(|| manifest.find(path, |wanted, name| wanted == name))
-        .ok_or(SaveError::NoSuchEntry)
 }

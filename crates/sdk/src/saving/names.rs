@@ -3,13 +3,11 @@
 //! Disks differ in what they forbid and in which names they take for the same, so the disk is
 //! asked: each entry gets its own name if it can, and else the first of its [`substitutes`].
 
-use std::{
-    ffi::OsString,
-    fs::{self, File},
-    path::Path,
-};
+use std::{ffi::OsString, fs, path::Path};
 
 use shelf_format::windows_names::legal_on_windows;
+
+use super::partial::Partial;
 
 /// The longest name on most disks, and on the strictest in use, which is eCryptfs.
 const NAME_BYTES_MAX: [usize; 2] = [255, 143];
@@ -26,13 +24,13 @@ pub(super) enum Rules {
 }
 
 impl Rules {
-    /// Finds out by making a file in `folder`.
-    pub(super) fn of(folder: &Path) -> Self {
-        let probe = folder.join("a?");
-        if cfg!(windows) || File::create(&probe).is_err() {
+    /// Finds out by making a file in `partial`.
+    pub(super) fn of(partial: &Partial) -> Self {
+        let probe = Path::new("a?");
+        if cfg!(windows) || partial.folder().create(probe).is_err() {
             return Self::Windows;
         }
-        let _ = fs::remove_file(probe);
+        let _ = fs::remove_file(partial.path().join(probe));
         Self::Unix
     }
 

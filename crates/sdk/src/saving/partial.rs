@@ -4,7 +4,7 @@ use std::{
     fs,
     io::{
         self,
-        ErrorKind::{InvalidFilename, InvalidInput, NotFound},
+        ErrorKind::{AlreadyExists, InvalidFilename, InvalidInput, NotFound},
     },
     path::{Path, PathBuf},
     sync::{
@@ -14,7 +14,6 @@ use std::{
     time::Duration,
 };
 
-use parking_lot::Mutex;
 use shelf_net::host::{Host, Pool};
 use shelf_runtime::disk::{self, FolderLock};
 
@@ -23,41 +22,55 @@ use super::{Destination, SaveError, unfinished};
 /// A cancelled fetch holds its lock until its last disk job ends.
 const LOCK_TRIES: u32 = 400;
 const LOCK_PAUSE: Duration = Duration::from_millis(25);
+const OWNER_WRITES: u32 = 0o200;
 
 pub struct Partial {
     path: PathBuf,
     to: Destination,
     resumed: bool,
     written: AtomicBool,
-    /// Given up when the folder is removed.
-    lock: Mutex<Option<FolderLock>>,
+    /// Nothing in it will be needed again.
+    is_spent: AtomicBool,
+    /// Every file is reached through this, since `path` may come to mean another fetch's folder.
+    /// It is there until the drop.
+    folder: Option<FolderLock>,
     host: Host,
 }
 
 impl Partial {
     /// Locks the folder at `path`, and takes over an idle save of the same content from beside it
-    /// or from `elsewhere`. Fails if the output exists, at once or by then.
+    /// or from among `others`. Fails if the output exists, at once or by then.
     pub async fn claim(
         host: &Host,
         path: PathBuf,
         to: Destination,
-        mut elsewhere: Vec<PathBuf>,
+        mut others: Vec<PathBuf>,
     ) -> Result<Arc<Self>, SaveError> {
         let early = to.clone();
         host.blocking(move || ensure_free(&early.path, early.replace)).await?;
-        let lock = Mutex::new(Some(wait_for(host, &path, &to.path).await?));
-        elsewhere.extend(path.parent().map(Path::to_owned));
+        let folder = wait_for(host, &path, &to.path).await?;
         let owner = host.clone();
         host.blocking(move || {
             if unfinished::is_empty(&path) {
-                unfinished::adopt(&path, &elsewhere);
+                others.extend(path.parent().into_iter().flat_map(unfinished::found_in));
+                unfinished::adopt(&path, &folder, &others);
             }
-            let (resumed, written) = (!unfinished::is_empty(&path), Default::default());
-            let partial = Self { path, to, resumed, written, lock, host: owner };
+            let (resumed, folder) = (!unfinished::is_empty(&path), Some(folder));
+            let (written, is_spent) = Default::default();
+            let partial = Self { path, to, resumed, written, is_spent, folder, host: owner };
             ensure_free(&partial.to.path, partial.to.replace)?;
             Ok(Arc::new(partial))
         })
         .await
+    }
+
+    pub fn folder(&self) -> &FolderLock {
+        self.folder.as_ref().expect("it is there until the drop")
+    }
+
+    /// Whether somebody has deleted or moved the folder.
+    pub fn is_gone(&self) -> bool {
+        !self.folder().is_at(&self.path)
     }
 
     pub fn path(&self) -> &Path {
@@ -83,48 +96,73 @@ impl Partial {
     }
 
     /// Gives a finished file or folder the caller's permissions, and none that a replaced file
-    /// lacked. A file is marked as downloaded first, while it can still be written.
-    pub fn set_attributes(&self, finished: &Path, is_folder: bool) {
-        if !is_folder {
-            disk::mark_downloaded(finished);
-        }
-        let replaced = self.to.replace.then(|| self.to.path.metadata().ok()).flatten();
-        disk::set_output_mode(finished, is_folder, self.to.umask, replaced);
+    /// lacked.
+    pub fn hand_over(&self, name: &Path) -> io::Result<()> {
+        self.folder().hand_over(name, self.to.umask, self.to.replace.then_some(&self.to.path))
     }
 
-    /// Gives a finished and flushed file or folder its name.
-    pub fn deliver(&self, finished: &Path) -> io::Result<()> {
-        let output = &self.to.path;
-        if self.to.replace && finished.is_file() {
-            fs::rename(finished, output)?;
-        } else {
-            disk::rename_new(finished, output).or_else(|error| {
-                ensure_free(output, false)?;
+    /// Gives a finished and flushed file or folder its name, durably.
+    pub fn deliver(&self, name: &Path) -> io::Result<()> {
+        let (folder, output) = (self.folder(), &self.to.path);
+        let is_file = folder.metadata(name)?.is_file();
+        // A folder that cannot be written to cannot be moved.
+        let is_held_open = !is_file && self.to.umask & OWNER_WRITES != 0;
+        if is_held_open {
+            folder.hand_over(name, self.to.umask & !OWNER_WRITES, None)?;
+        }
+        let replaces = match folder.move_out(name, output) {
+            Ok(()) => false,
+            Err(error) if error.kind() == AlreadyExists && self.to.replace && is_file => {
+                ensure_free(output, true)?;
+                folder.move_over(name, output)?;
+                true
+            }
+            Err(error) => {
+                ensure_free(output, self.to.replace && is_file)?;
                 // Disks refuse a name with many codes, but the folder and the file are there.
                 let is_name = matches!(error.kind(), NotFound | InvalidInput | InvalidFilename);
-                if is_name && finished.exists() {
+                if is_name && folder.metadata(name).is_ok() && !self.is_gone() {
                     return Err(SaveError::BadName(output.clone()).into());
                 }
-                Err(error)
-            })?;
+                return Err(error);
+            }
+        };
+        if let Some(Err(error)) = output.parent().map(disk::flush_folder) {
+            // The old file is gone by now, and the new one is better than none.
+            if !replaces {
+                let _ = folder.move_in(output, name);
+            }
+            return Err(error);
         }
-        // Some disks cannot flush a folder, and the output is whole either way.
-        let _ = output.parent().map(disk::flush_folder);
+        if is_held_open && let Ok(mut permissions) = output.metadata().map(|it| it.permissions()) {
+            permissions.set_readonly(true);
+            let _ = fs::set_permissions(output, permissions);
+        }
         Ok(())
     }
 
-    pub fn remove(&self) {
-        let _ = self.lock.lock().take().map(|lock| unfinished::remove(&self.path, lock));
+    /// Deletes a subfolder.
+    pub fn remove_inside(&self, name: &Path) -> io::Result<()> {
+        if self.is_gone() { Err(NotFound.into()) } else { fs::remove_dir_all(self.path.join(name)) }
+    }
+
+    /// Deletes the folder: now, or else once a last disk job has let go of it.
+    pub fn remove(self: Arc<Self>) {
+        self.is_spent.store(true, Relaxed);
+        if let Some(mut partial) = Arc::into_inner(self) {
+            let _ = partial.folder.take().map(|folder| unfinished::remove(&partial.path, folder));
+        }
     }
 }
 
 /// A fetch that is cancelled before its first piece leaves nothing.
 impl Drop for Partial {
     fn drop(&mut self) {
-        if let Some(lock) = self.lock.lock().take().filter(|_| !self.has_pieces()) {
+        let is_useless = self.is_spent.load(Relaxed) || !self.has_pieces();
+        if let Some(folder) = self.folder.take().filter(|_| is_useless) {
             let (host, path) = (self.host.clone(), self.path.clone());
             self.host.spawn(Pool::Work, async move {
-                let _ = host.blocking(move || unfinished::remove(&path, lock)).await;
+                let _ = host.blocking(move || unfinished::remove(&path, folder)).await;
             });
         }
     }

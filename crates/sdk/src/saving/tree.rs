@@ -4,7 +4,7 @@
 //! depends on which names the disk accepts.
 
 use std::{
-    fs::{self, File},
+    collections::HashMap,
     io,
     ops::Range,
     path::{Path, PathBuf},
@@ -15,15 +15,20 @@ use shelf_client::{About, Sink};
 use shelf_format::folder::Manifest;
 use shelf_runtime::disk;
 
-use super::{Renamed, arrange::arrange, names::Rules, partial::Partial, space::SpaceNeeded};
+use super::{
+    Renamed, arrange::arrange, names::Rules, partial::Partial, space::SpaceNeeded, writer::Writer,
+};
 
-/// With more entries than this, one flush of the whole disk is quicker than one for each.
-const SINGLE_FLUSHES_MAX: usize = 64;
+/// Where the files get their names.
+const ROOT: &str = "tree";
+/// How many names are tried for a file that an earlier try has named. Past that it is fetched.
+const GUESSES_MAX: u32 = 16;
 /// Numbered files share a subfolder with this many, since FAT limits a folder's entries.
 const FILES_PER_GROUP: usize = 1000;
 
 pub struct TreeSink {
     partial: Arc<Partial>,
+    writer: Writer,
     manifest: Manifest,
     /// The subfolder that is saved, if not the whole folder.
     top: Option<usize>,
@@ -36,25 +41,27 @@ impl TreeSink {
         manifest: Manifest,
         top: Option<usize>,
     ) -> io::Result<Self> {
-        let tree = Self { partial, manifest, top };
+        let writer = Writer::new(partial.clone(), manifest.below(top).len());
+        let tree = Self { partial, writer, manifest, top };
+        let folder = tree.partial.folder();
         tree.partial.expect_folder()?;
+        if folder.metadata(Path::new(ROOT)).is_ok() {
+            tree.undo_naming()?;
+        }
         let mut needed_space = SpaceNeeded::on(tree.partial.path());
-        for (path, size) in tree.entries() {
-            let earlier = tree.partial.resumed().then(|| path.metadata().ok()).flatten();
+        for (name, size) in tree.entries() {
+            let earlier = tree.partial.resumed().then(|| folder.metadata(&name).ok()).flatten();
             needed_space.add(size.unwrap_or(1), earlier);
         }
         needed_space.check()?;
         let mut group = None;
-        for (path, size) in tree.entries() {
+        for (name, size) in tree.entries() {
             let Some(size) = size else { continue };
-            if path.parent() != group.as_deref() {
-                group = path.parent().map(Path::to_owned);
-                group.iter().try_for_each(fs::create_dir_all)?;
+            if name.parent() != group.as_deref() {
+                group = name.parent().map(Path::to_owned);
+                tree.create_group(&name)?;
             }
-            let file = File::options().create(true).truncate(false).write(true).open(path)?;
-            if tree.partial.resumed() && file.metadata()?.len() > size {
-                file.set_len(size)?;
-            }
+            tree.writer.create(&name, size)?;
         }
         Ok(tree)
     }
@@ -70,37 +77,58 @@ impl TreeSink {
 
     /// Names every file, and moves the folder into its place.
     pub fn deliver(&self) -> io::Result<Vec<Renamed>> {
-        let root = self.partial.path().join("tree");
-        // A fetch that was killed here left some files, which have been fetched again since.
-        let _ = fs::remove_dir_all(&root);
-        fs::create_dir(&root)?;
-        let one_by_one =
-            !disk::CAN_FLUSH_DISK || self.manifest.below(self.top).len() <= SINGLE_FLUSHES_MAX;
-        let mut folders = vec![root.clone()];
+        let (folder, root) = (self.partial.folder(), Path::new(ROOT));
+        self.writer.close_all()?;
+        for (name, size) in self.entries() {
+            size.map(|size| self.writer.hand_over(&name, size)).transpose()?;
+        }
+        folder.create_folder(root)?;
+        let mut folders = vec![root.to_owned()];
         let put = |index: usize, path: &Path| {
-            if self.manifest.entries()[index].size().is_none() {
-                fs::create_dir(path)?;
-                folders.push(path.into());
+            if self.manifest.entries()[index].size().is_some() {
+                return folder.rename(&self.numbered(index), path);
+            }
+            folder.create_folder(path).map(|()| folders.push(path.into()))
+        };
+        let renamed = arrange(&self.manifest, self.top, root, Rules::of(&self.partial), put)?;
+        self.writer.deliver(root, &folders)?;
+        Ok(renamed)
+    }
+
+    /// Gives their numbers back to the files that an earlier try had named, by going through the
+    /// same names. A wrong guess only costs time, since every piece is verified.
+    fn undo_naming(&self) -> io::Result<()> {
+        let (folder, root) = (self.partial.folder(), Path::new(ROOT));
+        let mut guesses = HashMap::new();
+        let take = |index: usize, path: &Path| {
+            let (numbered, is_file) =
+                (self.numbered(index), self.manifest.entries()[index].size().is_some());
+            if is_file && folder.metadata(&numbered).is_ok() {
                 return Ok(());
             }
-            disk::rename_new(&self.numbered(index), path)?;
-            if one_by_one {
-                File::options().write(true).open(path)?.sync_all()?;
+            if !folder.metadata(path).is_ok_and(|found| found.is_file() == is_file) {
+                let count = guesses.entry(index).and_modify(|count| *count += 1).or_insert(1);
+                let next = Err(io::ErrorKind::AlreadyExists.into());
+                return if *count < GUESSES_MAX { next } else { Ok(()) };
             }
-            self.partial.set_attributes(path, false);
+            folder.take_back(path, !is_file);
+            if is_file {
+                self.create_group(&numbered)?;
+                folder.rename(path, &numbered)?;
+            }
             Ok(())
         };
-        let rules = Rules::of(self.partial.path());
-        let renamed = arrange(&self.manifest, self.top, &root, rules, put)?;
-        if one_by_one {
-            // Some disks cannot flush a folder.
-            folders.iter().for_each(|folder| drop(disk::flush_folder(folder)));
-        } else {
-            disk::flush_disk(&root)?;
+        folder.take_back(root, true);
+        arrange(&self.manifest, self.top, root, Rules::of(&self.partial), take)?;
+        self.partial.remove_inside(root)
+    }
+
+    /// Makes the subfolder of a numbered file, if need be.
+    fn create_group(&self, numbered: &Path) -> io::Result<()> {
+        match numbered.parent().map(|group| self.partial.folder().create_folder(group)) {
+            Some(Err(error)) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+            _ => Ok(()),
         }
-        folders.iter().rev().for_each(|folder| self.partial.set_attributes(folder, true));
-        self.partial.deliver(&root)?;
-        Ok(renamed)
     }
 
     /// Where each saved entry is kept meanwhile, and its size if it is a file.
@@ -110,7 +138,7 @@ impl TreeSink {
     }
 
     fn numbered(&self, index: usize) -> PathBuf {
-        self.partial.path().join((index / FILES_PER_GROUP).to_string()).join(index.to_string())
+        [index / FILES_PER_GROUP, index].iter().map(usize::to_string).collect()
     }
 
     /// Each file that a piece touches: its path, the offset in it, and its share of the piece.
@@ -135,10 +163,8 @@ impl Sink for TreeSink {
     }
 
     fn write_at(&self, offset: u64, piece: &[u8]) -> io::Result<()> {
-        self.partial.note_piece();
-        self.shares(offset, piece.len()).try_for_each(|(path, at, share)| {
-            disk::write_at(&File::options().write(true).open(path)?, &piece[share], at)
-        })
+        self.shares(offset, piece.len())
+            .try_for_each(|(name, at, share)| self.writer.write_at(&name, &piece[share], at))
     }
 
     fn resumes(&self) -> bool {
@@ -149,8 +175,8 @@ impl Sink for TreeSink {
         let listed = self.manifest.encoded().get(offset as usize..).unwrap_or_default();
         let count = listed.len().min(piece.len());
         piece[..count].copy_from_slice(&listed[..count]);
-        self.shares(offset, piece.len()).try_for_each(|(path, at, share)| {
-            disk::read_at(&File::open(path)?, &mut piece[share], at)
+        self.shares(offset, piece.len()).try_for_each(|(name, at, share)| {
+            disk::read_at(&self.partial.folder().read(&name)?, &mut piece[share], at)
         })
     }
 }

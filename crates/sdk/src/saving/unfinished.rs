@@ -35,8 +35,8 @@ pub(super) fn is_named_so(path: &Path) -> bool {
     name.is_some_and(|name| name.starts_with(PREFIX) && name.ends_with(ENDING))
 }
 
-/// The unfinished saves in `folder` that no fetch is working on.
-pub(super) fn list(folder: &Path) -> Vec<Unfinished> {
+/// Those of these unfinished saves that no fetch is working on.
+pub(super) fn list(found: Vec<PathBuf>) -> Vec<Unfinished> {
     let describe = |path: PathBuf| {
         let (mut bytes, mut modified) = (0, path.metadata().ok()?.modified().ok()?);
         for file in tree_of(&path).filter_map(|entry| entry.ok()?.metadata().ok()) {
@@ -46,7 +46,7 @@ pub(super) fn list(folder: &Path) -> Vec<Unfinished> {
         Some(Unfinished { path, bytes, modified })
     };
     let is_idle = |path: &PathBuf| matches!(lock(path), Ok(Some(_)));
-    found_in(folder).filter(is_idle).filter_map(describe).collect()
+    found.into_iter().filter(is_idle).filter_map(describe).collect()
 }
 
 /// Makes the folder at `path` if need be, and locks it. `None` while another fetch has it.
@@ -57,17 +57,16 @@ pub(super) fn create(path: &Path) -> io::Result<Option<FolderLock>> {
     }
 }
 
-/// Fills the empty, locked folder `path` from an idle save of the same content in one of `folders`.
-pub(super) fn adopt(path: &Path, folders: &[PathBuf]) {
+/// Fills the empty `folder` at `path` from an idle save of the same content among `others`.
+pub(super) fn adopt(path: &Path, folder: &FolderLock, others: &[PathBuf]) {
     let content = |path: &Path| {
         Some(path.file_name()?.to_str()?.get(..PREFIX.len() + CONTENT_CHARS + 1)?.to_owned())
     };
-    let others = folders.iter().flat_map(|folder| found_in(folder));
-    for other in others.filter(|other| content(other) == content(path)) {
-        let Ok(Some(lock)) = lock(&other) else { continue };
-        if !is_empty(&other) {
+    for other in others.iter().filter(|other| content(other) == content(path)) {
+        let Ok(Some(lock)) = lock(other) else { continue };
+        if !is_empty(other) {
             // Whatever fails to move is fetched again, and stays listed where it was.
-            let _ = move_contents(&other, path).and_then(|()| remove(&other, lock));
+            let _ = move_contents(other, folder).and_then(|()| remove(other, lock));
             return;
         }
     }
@@ -78,8 +77,11 @@ pub(super) fn is_empty(path: &Path) -> bool {
     tree_of(path).next().is_none()
 }
 
-/// Deletes the folder that `lock` holds.
+/// Deletes the folder that `lock` holds, and no other that has taken its path.
 pub(super) fn remove(path: &Path, lock: FolderLock) -> io::Result<()> {
+    if !lock.is_at(path) {
+        return Ok(());
+    }
     let removed = fs::remove_dir_all(path);
     drop(lock);
     // On Windows the lock is a file in the folder, and some disks keep that until it is closed.
@@ -96,7 +98,8 @@ fn lock(path: &Path) -> io::Result<Option<FolderLock>> {
     Ok(lock)
 }
 
-fn found_in(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+/// The unfinished saves in `folder`.
+pub(super) fn found_in(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     let entries = folder.read_dir().into_iter().flatten().flatten();
     entries.map(|entry| entry.path()).filter(|path| is_named_so(path))
 }
@@ -106,13 +109,13 @@ fn tree_of(folder: &Path) -> impl Iterator<Item = walkdir::Result<walkdir::DirEn
     entries.filter_entry(|entry| FolderLock::ENTRY.is_none_or(|lock| entry.file_name() != lock))
 }
 
-fn move_contents(from: &Path, to: &Path) -> io::Result<()> {
+fn move_contents(from: &Path, to: &FolderLock) -> io::Result<()> {
     for entry in tree_of(from).collect::<Result<Vec<_>, _>>()? {
-        let target = to.join(entry.path().strip_prefix(from).map_err(io::Error::other)?);
+        let name = entry.path().strip_prefix(from).map_err(io::Error::other)?;
         if entry.file_type().is_dir() {
-            fs::create_dir(target)?;
-        } else if entry.file_type().is_file() && fs::rename(entry.path(), &target).is_err() {
-            io::copy(&mut File::open(entry.path())?, &mut File::create(target)?)?;
+            to.create_folder(name)?;
+        } else if entry.file_type().is_file() && to.move_in(entry.path(), name).is_err() {
+            io::copy(&mut File::open(entry.path())?, &mut to.create(name)?)?;
         }
     }
     Ok(())

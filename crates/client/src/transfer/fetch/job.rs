@@ -104,10 +104,9 @@ impl Job {
                 parts.iter().filter(|it| it.kept == kept).map(|it| it.bytes.len() as u64).sum()
             };
             let (sink, kept, new) = (sink.clone(), bytes(true), bytes(false));
-            let write = move || {
-                let mut new = parts.iter().filter(|part| !part.kept);
-                new.try_for_each(|part| sink.write_at(part.offset, &part.bytes))
-            };
+            // What was kept may be only in a cache, whose flush has failed.
+            let write =
+                move || parts.iter().try_for_each(|part| sink.write_at(part.offset, &part.bytes));
             host.blocking(write).await.map_err(FetchError::Output)?;
             progress.reuse(kept);
             progress.advance(new);

@@ -20,7 +20,7 @@ pub trait Sink: Send + Sync {
         false
     }
 
-    /// Fills `bytes` with what it holds at `offset`. They are verified before they are trusted,
+    /// Fills `bytes` with what it holds at `offset`. They are verified and then written again,
     /// and an error only means that they are fetched.
     fn read_at(&self, _offset: u64, _bytes: &mut [u8]) -> io::Result<()> {
         Err(io::ErrorKind::NotFound.into())
