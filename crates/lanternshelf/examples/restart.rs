@@ -3,12 +3,13 @@
 //! `cargo build --release && cargo run --release --example restart -- DIR BLOCKS [--sparse]`
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     io,
     net::TcpListener,
     path::PathBuf,
     process::Command,
-    sync::Arc,
+    sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
@@ -37,15 +38,22 @@ struct Args {
     sparse: bool,
 }
 
-/// Drops the writes of noise and of slots, and never flushes.
-struct Sparse(FileDisk);
+/// Drops the writes of noise, keeps a slot only until it is read back, and never flushes.
+struct Sparse(FileDisk, Mutex<BTreeMap<u64, Vec<u8>>>);
 
 impl Disk for Sparse {
     fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
-        self.0.read_at(offset, bytes)
+        let Some(slot) = self.1.lock().unwrap().remove(&offset) else {
+            return self.0.read_at(offset, bytes);
+        };
+        bytes.copy_from_slice(&slot[..bytes.len()]);
+        Ok(())
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if bytes.len() == SLOT_BYTES {
+            self.1.lock().unwrap().insert(offset, bytes.to_vec());
+        }
         if bytes.len() == PAGE_BYTES { self.0.write_at(offset, bytes) } else { Ok(()) }
     }
 
@@ -85,7 +93,8 @@ fn measure(args: &Args) -> Result<()> {
     folder.save_settings(&settings)?;
     let path = args.dir.join(&settings.blocks);
     let disk = FileDisk::create(&path, settings.store_bytes())?;
-    let disk: Arc<dyn Disk> = if args.sparse { Arc::new(Sparse(disk)) } else { Arc::new(disk) };
+    let disk: Arc<dyn Disk> =
+        if args.sparse { Arc::new(Sparse(disk, Mutex::default())) } else { Arc::new(disk) };
     fill(disk, &identity, args.blocks)?;
 
     let program = std::env::current_exe()?.with_file_name("../lanternshelf");

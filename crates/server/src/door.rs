@@ -11,7 +11,9 @@ use shelf_net::{
 use tokio::{sync::Semaphore, time::timeout};
 
 use crate::{
-    Node, gossip,
+    Node,
+    fitness::Fitness,
+    gossip,
     greetings::{GREETING_TIMEOUT, greet_all},
     relay::Relay,
     throttle::Throttle,
@@ -43,6 +45,7 @@ pub fn allows(node: &Node, peer: &ServerId, kind: u8) -> bool {
 
 pub struct Door {
     node: Arc<Node>,
+    fitness: Arc<Fitness>,
     relay: Arc<Relay>,
     router: Arc<Router>,
     /// Answers only a caller that has this server's own key.
@@ -56,6 +59,7 @@ pub struct Door {
 impl Door {
     pub fn new(
         node: Arc<Node>,
+        fitness: Arc<Fitness>,
         relay: Arc<Relay>,
         router: Arc<Router>,
         control: Router,
@@ -65,6 +69,7 @@ impl Door {
         Arc::new(Self {
             visitors: gossip::visitors(&node.directory),
             node,
+            fitness,
             relay,
             router,
             control: Arc::new(control),
@@ -98,10 +103,11 @@ impl Door {
     async fn serve_calls(self: Arc<Self>, stream: Box<dyn Stream>, peer: ServerId) {
         let Node { host, directory, throttle, .. } = &*self.node;
         // A steward that could not get through would drop this server from the roster.
-        if directory.network().steward(&peer).is_some() {
+        let steward = directory.network().stewards.iter().find(|it| it.id == peer).copied();
+        if let Some(steward) = steward {
             let stream = self.steward_throttle.stream(throttle.urgent_stream(stream));
             let serve = self.router.clone().serve(host.clone(), stream, peer);
-            return self.node.while_admitted(&peer, serve).await;
+            return self.node.while_admitted(&peer, self.fitness.while_fit(steward, serve)).await;
         }
         if !directory.knows(&peer) {
             // Once admitted, it dials afresh and gets every call.

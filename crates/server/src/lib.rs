@@ -6,6 +6,7 @@ pub mod courier;
 pub mod depot;
 mod door;
 mod expiring;
+pub mod fitness;
 pub mod gossip;
 mod greetings;
 pub mod holder;

@@ -16,6 +16,7 @@ use crate::{
     control::{Inspect, Retire, Status},
     courier::Courier,
     door::{self, Door},
+    fitness::Fitness,
     holder::{Holder, Space},
     relay::{Answers, Relay},
     repair::{Repair, drain::Drainer},
@@ -70,6 +71,7 @@ impl Server {
         let mut router = Router::new();
         let holder = Holder::new(node.clone(), store, &mut registry);
         holder.routes(&mut router);
+        let fitness = Fitness::start(node.clone(), holder.clone(), &mut registry);
         let courier = Courier::new(node.clone(), &mut registry);
         let relay = Relay::new(node.clone(), wrap(courier.clone()), &mut registry);
         let repair = Repair::start(node.clone(), holder.clone(), &mut router, &mut registry);
@@ -93,7 +95,7 @@ impl Server {
         node.peers.set_local(router.clone());
         let parts =
             Arc::new(Parts { node: node.clone(), holder, courier, repair, drainer, registry });
-        let door = Door::new(node, relay, router, parts.control());
+        let door = Door::new(node, fitness, relay, router, parts.control());
         Self { parts, _door: host.spawn_owned(Pool::Work, door.run()) }
     }
 

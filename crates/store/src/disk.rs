@@ -18,10 +18,18 @@ pub trait Disk: Send + Sync {
     /// Says that from now on, reads and writes are small and scattered.
     fn expect_random_access(&self) {}
 
+    /// Has the next read of these synced bytes come from the device, and not from a cache.
+    fn forget_cached(&self, _offset: u64, _len: usize) {}
+
     /// Whether writes are known to fail, without trying one.
     fn is_read_only(&self) -> bool {
         false
     }
+}
+
+/// The error for bytes that were written and synced, and do not read back.
+pub fn lost_write() -> io::Error {
+    io::Error::other("what was written does not read back")
 }
 
 pub struct FileDisk {
@@ -99,6 +107,12 @@ impl Disk for FileDisk {
         for advice in [rustix::fs::Advice::DontNeed, rustix::fs::Advice::Random] {
             let _ = rustix::fs::fadvise(&self.file, 0, None, advice);
         }
+    }
+
+    #[cfg(target_os = "linux")]
+    fn forget_cached(&self, offset: u64, len: usize) {
+        let len = std::num::NonZeroU64::new(len as u64);
+        let _ = rustix::fs::fadvise(&self.file, offset, len, rustix::fs::Advice::DontNeed);
     }
 
     fn is_read_only(&self) -> bool {

@@ -3,6 +3,7 @@
 //! `docs/reference/storage.md` gives the format. Every call that touches the disk blocks.
 
 mod disk;
+mod header;
 mod index;
 mod layout;
 mod page;
@@ -12,13 +13,14 @@ mod scan;
 mod slot;
 mod store;
 mod table;
+mod watched;
 
 pub use disk::{Disk, FileDisk};
 pub use index::Summary;
 pub use layout::{SLOT_BYTES, disk_bytes_for, slots_in};
 pub use page::StoreKey;
 pub use records::{RECORD_BYTES_MAX, RecordId, Records};
-pub use resize::{resize, resized_slots, slots_on, write_noise};
+pub use resize::{Resized, resize, resized_slots, slots_on, write_noise};
 pub use scan::{Survey, scan};
 pub use store::Store;
 
@@ -34,6 +36,8 @@ pub enum StoreError {
     Version(u32),
     #[error("the block store is shorter than when it was made")]
     Truncated,
+    #[error("both headers of the block store are damaged, and its table does not show its size")]
+    SizeInDoubt,
     #[error("the block store is full")]
     Full,
     #[error("a stored block is damaged")]

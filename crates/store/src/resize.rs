@@ -9,6 +9,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
 use crate::{
     Disk, SLOT_BYTES, StoreError, StoreKey,
+    disk::lost_write,
     layout::{Layout, SLOTS_PER_PAGE},
     page::PAGE_BYTES,
     slot::Volume,
@@ -48,6 +49,14 @@ pub fn write_noise(
     Ok(())
 }
 
+/// What a resize counted afterwards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Resized {
+    pub blocks: usize,
+    /// Blocks that had to move, and were found damaged.
+    pub damaged: usize,
+}
+
 /// Gives a store that is not open `slots` slots, a number from [`resized_slots`].
 ///
 /// To grow it, first extend the disk with noise to its new size. After shrinking it, cut the disk.
@@ -57,77 +66,106 @@ pub fn resize(
     key: &StoreKey,
     slots: usize,
     seed: [u8; 32],
-) -> Result<(), StoreError> {
+) -> Result<Resized, StoreError> {
     let old = Volume { disk, key, layout: Layout::read(disk, key)? };
     let new = Volume { layout: Layout { slots }, ..old };
-    if slots == old.layout.slots {
-        return Ok(());
-    }
     if resized_slots(old.layout.slots, slots) != Some(slots) {
         return Err(StoreError::TooSmall);
     }
     if crate::disk_bytes_for(slots) > disk.len() {
         return Err(StoreError::Truncated);
     }
+    let before = old.read_table()?.entries;
+    let count = |entries: &[u64]| entries.iter().filter(|entry| **entry != FREE).count();
+    if slots == old.layout.slots {
+        return Ok(Resized { blocks: count(&before), damaged: 0 });
+    }
     let mut rng = StdRng::from_seed(seed);
-    let (entries, vacated) = move_blocks(old, new.layout, &mut rng)?;
+    let (entries, vacated) = move_blocks(old, new, &before, &mut rng)?;
     let erase = |bytes: Range<u64>, rng: &mut StdRng| {
         write_noise(bytes, rng.random(), |offset, noise| disk.write_at(offset, noise))?;
         disk.sync()
     };
     let table = |layout: Layout| layout.table_offset(0)..layout.slot_offset(0);
-    let spare_header = |layout: Layout| {
-        let [_, offset] = layout.header_offsets();
-        offset..offset + PAGE_BYTES as u64
-    };
+    let [_, old_spare] = old.layout.header_offsets();
+    let [first, spare] = new.layout.header_offsets();
     // With no table, either layout finds the blocks by reading the slots.
     erase(table(old.layout), &mut rng)?;
-    vacated.into_iter().try_for_each(|slot| old.erase(slot, &mut rng))?;
-    erase(table(new.layout), &mut rng)?;
-    for offset in new.layout.header_offsets().into_iter().rev() {
+    for offset in [spare, first] {
         new.layout.write_header(disk, key, offset, &mut rng)?;
         disk.sync()?;
     }
-    erase(spare_header(old.layout), &mut rng)?;
+    disk.forget_cached(first, PAGE_BYTES);
+    if Layout::read(disk, key)? != new.layout {
+        return Err(lost_write().into());
+    }
+    // Only now, since the old layout may lack the slots that these blocks went to.
+    let mut vacated = vacated.into_iter().filter(|slot| old.layout.slot_offset(*slot) != spare);
+    vacated.try_for_each(|slot| old.erase(slot, &mut rng))?;
+    erase(table(new.layout), &mut rng)?;
+    erase(old_spare..old_spare + PAGE_BYTES as u64, &mut rng)?;
     for page in 0..new.layout.table_pages() {
         new.write_table_page(page, &entries[new.slots_of(page)], &mut rng)?;
     }
-    Ok(disk.sync()?)
+    disk.sync()?;
+
+    disk.forget_cached(0, new.layout.slot_offset(0) as usize);
+    let after = new.read_table()?.entries;
+    if entries.iter().zip(&after).any(|(meant, found)| *meant != FREE && meant != found) {
+        return Err(lost_write().into());
+    }
+    Ok(Resized { blocks: count(&entries), damaged: count(&before) - count(&entries) })
 }
 
-/// Copies each block whose slot is not in `new` to a random free slot that both layouts have.
+/// Copies each block whose slot is not in `new` to a random free slot, and reads it back.
 /// Returns the new table, and the old numbers of the slots that were left.
 fn move_blocks(
     old: Volume,
-    new: Layout,
+    new: Volume,
+    before: &[u64],
     rng: &mut StdRng,
 ) -> Result<(Vec<u64>, Vec<u32>), StoreError> {
     let renumber = |slot: u32| {
-        let past_table = old.layout.slot_offset(slot).checked_sub(new.slot_offset(0))?;
-        Some((past_table / SLOT_BYTES as u64) as usize).filter(|slot| *slot < new.slots)
+        let past_table = old.layout.slot_offset(slot).checked_sub(new.layout.slot_offset(0))?;
+        Some((past_table / SLOT_BYTES as u64) as usize).filter(|slot| *slot < new.layout.slots)
     };
-    let (mut entries, mut free, mut vacated) = (vec![FREE; new.slots], Vec::new(), Vec::new());
-    for (slot, entry) in (0..).zip(old.read_table()?.entries) {
-        match (renumber(slot), entry) {
-            (Some(number), FREE) => free.push((slot, number as u32)),
-            (Some(number), entry) => entries[number] = entry,
-            (None, FREE) => {}
-            (None, _) => vacated.push(slot),
+    let (mut entries, mut vacated) = (vec![FREE; new.layout.slots], Vec::new());
+    for (slot, entry) in (0..).zip(before).filter(|(_, entry)| **entry != FREE) {
+        match renumber(slot) {
+            Some(number) => entries[number] = *entry,
+            None => vacated.push(slot),
         }
     }
+    // The old table and headers stay whole until every block has its new place.
+    let is_unused = |slot: &u32| {
+        let offset = new.layout.slot_offset(*slot);
+        entries[*slot as usize] == FREE
+            && offset >= old.layout.slot_offset(0)
+            && !old.layout.header_offsets().contains(&offset)
+    };
+    let mut free: Vec<_> = (0..new.layout.slots as u32).filter(is_unused).collect();
     if vacated.len() > free.len() {
         return Err(StoreError::Full);
     }
-    free.shuffle(rng);
-    for (from, (to, number)) in vacated.iter().zip(free) {
-        let block = match old.read_block(*from) {
+    old.layout.write(old.disk, old.key, rng)?;
+    let mut moved = Vec::new();
+    for (from, to) in vacated.iter().zip(free.partial_shuffle(rng, vacated.len()).0) {
+        match old.read_block(*from) {
             // Its other holders will see that it is missing.
-            Err(StoreError::Damaged) => continue,
-            block => block?,
-        };
-        old.write_block(to, &block, rng)?;
-        entries[number as usize] = block.address.position();
+            Err(StoreError::Damaged) => old.erase(*from, rng)?,
+            block => {
+                let block = block?;
+                new.write_block(*to, &block, rng)?;
+                entries[*to as usize] = block.address.position();
+                moved.push((*to, block.address));
+            }
+        }
     }
     old.disk.sync()?;
+    for (slot, address) in moved {
+        if !new.read_back(slot).is_ok_and(|block| block.address == address) {
+            return Err(lost_write().into());
+        }
+    }
     Ok((entries, vacated))
 }

@@ -23,6 +23,9 @@ pub struct Volume<'a> {
     pub layout: Layout,
 }
 
+/// A label fills less of its page than this, and the rest is zeros.
+pub const LABEL_BYTES_MAX: usize = 512;
+
 /// All that is kept about a block. Each field is a fixed number of plain bytes.
 #[derive(Serialize, Deserialize)]
 struct Label {
@@ -48,7 +51,16 @@ impl Volume<'_> {
     }
 
     pub fn read_block(&self, slot: u32) -> Result<CheckedBlock, StoreError> {
-        let offset = self.layout.slot_offset(slot);
+        self.read_block_at(self.layout.slot_offset(slot))
+    }
+
+    /// Like [`Self::read_block`], from the device itself. The slot must have been synced.
+    pub fn read_back(&self, slot: u32) -> Result<CheckedBlock, StoreError> {
+        self.disk.forget_cached(self.layout.slot_offset(slot), SLOT_BYTES);
+        self.read_block(slot)
+    }
+
+    pub fn read_block_at(&self, offset: u64) -> Result<CheckedBlock, StoreError> {
         let mut bytes = vec![0; SLOT_BYTES];
         self.disk.read_at(offset, &mut bytes)?;
         let (label_page, data) = bytes.split_at_mut(PAGE_BYTES);

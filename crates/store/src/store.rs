@@ -16,22 +16,26 @@ use shelf_format::{BlockAddress, CheckedBlock};
 
 use crate::{
     Disk, StoreError, StoreKey,
+    disk::lost_write,
     index::{Index, Summary},
     layout::{Layout, slots_in},
+    page::PAGE_BYTES,
     resize::write_noise,
     slot::Volume,
     table::{FREE, page_of},
+    watched::Watched,
 };
 
 /// Past this, damage goes unreported; the blocks still show as missing to their co-holders.
 const DAMAGE_REPORTS_MAX: usize = 4096;
+const WRITE_REPORTS_MAX: usize = 16_384;
 /// Slots that one call of [`Store::search_next_columns`] looks at, and labels that it reads.
 const SEARCH_SLOTS_MAX: usize = 65_536;
 const SEARCH_READS_MAX: usize = 256;
 
 /// One server's blocks, on a disk that looks like noise.
 pub struct Store {
-    disk: Arc<dyn Disk>,
+    disk: Watched,
     key: StoreKey,
     layout: Layout,
     /// Never held across disk work, so lookups do not wait for a flush.
@@ -39,6 +43,7 @@ pub struct Store {
     /// Held for the whole of every change. Taken before `index`.
     writer: Mutex<Writer>,
     damage: Mutex<Vec<u64>>,
+    written: Mutex<Vec<u64>>,
     /// By slot, the top half of the next column's position. 0 until the slot is written or read.
     next_columns: Vec<AtomicU32>,
     unread: AtomicUsize,
@@ -46,6 +51,9 @@ pub struct Store {
 
 struct Writer {
     free: Vec<u32>,
+    /// The position and number of each slot that the disk would not read. It is in the table, and
+    /// is not listed.
+    unreadable: BTreeSet<(u64, u32)>,
     rng: StdRng,
 }
 
@@ -74,21 +82,22 @@ impl Store {
         let layout = Layout::read(&*disk, key)?;
         let table = Volume { disk: &*disk, key, layout }.read_table()?;
         let free = (0..).zip(&table.entries).filter(|(_, entry)| **entry == FREE);
-        let writer =
-            Writer { free: free.map(|(slot, _)| slot).collect(), rng: StdRng::from_seed(seed) };
+        let free = free.map(|(slot, _)| slot).collect();
+        let writer = Writer { free, unreadable: BTreeSet::new(), rng: StdRng::from_seed(seed) };
         let store = Self {
             unread: (layout.slots - writer.free.len()).into(),
-            disk,
+            disk: Watched::new(disk),
             key: key.clone(),
             layout,
             index: RwLock::new(Index::new(table.entries)),
             writer: Mutex::new(writer),
             damage: Mutex::default(),
+            written: Mutex::default(),
             next_columns: (0..layout.slots).map(|_| AtomicU32::new(0)).collect(),
         };
         // This also flushes what a killed process left in the cache, before it earns a receipt.
         // A disk that refuses still serves, and refuses the next `put` too.
-        let _ = layout.write(&*store.disk, key, &mut store.writer.lock().rng);
+        let _ = layout.write(&store.disk, key, &mut store.writer.lock().rng);
         let _ = store.save_table(&mut store.writer.lock(), table.rebuilt);
         store.disk.expect_random_access();
         Ok(store)
@@ -100,6 +109,7 @@ impl Store {
         let mut seen = BTreeSet::new();
         let mut new = Vec::new();
         for block in blocks.iter().filter(|block| seen.insert(block.address)) {
+            self.retry_unreadable(&mut writer, block.address.position());
             if self.slots_with(&mut writer, &block.address).is_empty() {
                 new.push(block);
             }
@@ -113,7 +123,7 @@ impl Store {
         let placed: Vec<_> = new.into_iter().map(|block| (writer.draw_slot(), block)).collect();
         let outcome = self.write_blocks(&mut writer, &placed);
         let mut index = self.index.write();
-        for (slot, block) in placed {
+        for &(slot, block) in &placed {
             self.next_columns[slot as usize].store(next_column_prefix(&block.address), Relaxed);
             if outcome.is_ok() {
                 index.list(slot);
@@ -122,7 +132,17 @@ impl Store {
                 writer.free.push(slot);
             }
         }
-        Ok(outcome?)
+        drop(index);
+        outcome?;
+        let positions = placed.iter().map(|(_, block)| block.address.position());
+        let mut written = self.written.lock();
+        let room = WRITE_REPORTS_MAX - written.len();
+        written.extend(positions.clone().take(room));
+        drop(written);
+        let replaced: Vec<_> = positions.flat_map(|it| writer.take_unreadable(it)).collect();
+        // The new copies are durable, whatever becomes of the old ones.
+        let _ = self.release(&mut writer, &replaced);
+        Ok(())
     }
 
     /// Reads and checks a block. One that is damaged is an error once, and absent from then on.
@@ -169,6 +189,53 @@ impl Store {
         Ok(self.release(&mut writer, &slots)?)
     }
 
+    /// Frees all but one slot of each of these blocks. An interrupted shrink leaves some in two.
+    pub fn remove_duplicates(&self, positions: &[u64]) -> Result<(), StoreError> {
+        let shared: Vec<_> = positions.iter().filter(|it| self.slots_at(**it).len() > 1).collect();
+        if shared.is_empty() {
+            return Ok(());
+        }
+        let (mut writer, mut seen, mut spare) = (self.writer.lock(), BTreeSet::new(), Vec::new());
+        for &position in BTreeSet::from_iter(shared) {
+            for slot in self.slots_at(position) {
+                let read = self.read_or_drop(&mut writer, position, slot);
+                if read.is_ok_and(|block| !seen.insert(block.address)) {
+                    self.index.write().unlist(slot);
+                    spare.push(slot);
+                }
+            }
+        }
+        Ok(self.release(&mut writer, &spare)?)
+    }
+
+    /// Reads the headers from the device, and mends a damaged one. Fails if neither can be read.
+    pub fn probe(&self) -> io::Result<()> {
+        let [first, spare] = self.layout.header_offsets().map(|offset| {
+            self.disk.forget_cached(offset, PAGE_BYTES);
+            self.layout.is_header_at(&self.disk, &self.key, offset)
+        });
+        if !matches!((&first, &spare), (Ok(true), Ok(true))) {
+            let mut writer = self.writer.lock();
+            let mended = self.layout.write(&self.disk, &self.key, &mut writer.rng);
+            // A disk that refuses still serves.
+            let _ = mended.and_then(|()| self.disk.sync());
+        }
+        first.or(spare).map(drop)
+    }
+
+    /// Reads a block from the device itself. [`Self::take_damaged`] reports it if it is lost.
+    pub fn read_back(&self, position: u64) {
+        for slot in self.slots_at(position) {
+            self.disk.forget_cached(self.layout.slot_offset(slot), crate::SLOT_BYTES);
+        }
+        let _ = self.get_at(position);
+    }
+
+    /// A number for the oldest call that the disk has not answered. It stays while that call hangs.
+    pub fn oldest_call(&self) -> Option<u64> {
+        self.disk.oldest_call()
+    }
+
     /// Unlists every block, durably. It does not erase them, so delete the file afterwards.
     pub fn clear(&self) -> Result<(), StoreError> {
         let mut writer = self.writer.lock();
@@ -177,6 +244,7 @@ impl Store {
         }
         self.disk.sync()?;
         writer.free = (0..self.slots() as u32).collect();
+        writer.unreadable.clear();
         *self.index.write() = Index::new(vec![FREE; self.slots()]);
         Ok(())
     }
@@ -259,6 +327,11 @@ impl Store {
         std::mem::take(&mut self.damage.lock())
     }
 
+    /// The positions of the blocks written since the last call.
+    pub fn take_written(&self) -> Vec<u64> {
+        std::mem::take(&mut self.written.lock())
+    }
+
     /// How many blocks it lists.
     pub fn len(&self) -> usize {
         self.index.read().len()
@@ -285,7 +358,7 @@ impl Store {
     }
 
     fn volume(&self) -> Volume<'_> {
-        Volume { disk: &*self.disk, key: &self.key, layout: self.layout }
+        Volume { disk: &self.disk, key: &self.key, layout: self.layout }
     }
 
     fn slots_at(&self, position: u64) -> Vec<u32> {
@@ -351,15 +424,27 @@ impl Store {
         self.read(position, slot).inspect_err(|error| {
             self.index.write().unlist(slot);
             // A slot that the disk would not read may be intact. It stays in the table, and gets
-            // another chance at the next start.
+            // another chance when its block is put again, and at the next start.
             if matches!(error, StoreError::Damaged) {
                 let _ = self.release(writer, &[slot]);
+            } else {
+                writer.unreadable.insert((position, slot));
             }
             let mut damage = self.damage.lock();
             if damage.len() < DAMAGE_REPORTS_MAX {
                 damage.push(position);
             }
         })
+    }
+
+    /// Lists again each slot at `position` that can now be read.
+    fn retry_unreadable(&self, writer: &mut Writer, position: u64) {
+        for slot in writer.take_unreadable(position) {
+            match self.read(position, slot) {
+                Ok(_) => self.index.write().list(slot),
+                Err(_) => drop(writer.unreadable.insert((position, slot))),
+            }
+        }
     }
 
     fn write_blocks(&self, writer: &mut Writer, placed: &[(u32, &CheckedBlock)]) -> io::Result<()> {
@@ -369,6 +454,14 @@ impl Store {
         // With one flush for both, a power cut could leave the table listing a block that never
         // landed, and repair would count that copy.
         self.disk.sync()?;
+        // A worn disk reports success and stores nothing. A read that fails shows neither.
+        for (slot, block) in placed {
+            match self.volume().read_back(*slot) {
+                Ok(found) if found.address == block.address => {}
+                Err(StoreError::Io(_)) => {}
+                _ => return Err(lost_write()),
+            }
+        }
         for (slot, block) in placed {
             self.index.write().set_entry(*slot, block.address.position());
         }
@@ -391,12 +484,19 @@ impl Store {
         writer: &mut Writer,
         pages: impl IntoIterator<Item = usize>,
     ) -> io::Result<()> {
-        let volume = self.volume();
-        for page in BTreeSet::from_iter(pages) {
-            let entries = self.index.read().entries()[volume.slots_of(page)].to_vec();
-            volume.write_table_page(page, &entries, &mut writer.rng)?;
+        let (volume, pages) = (self.volume(), BTreeSet::from_iter(pages));
+        let entries = |page| self.index.read().entries()[volume.slots_of(page)].to_vec();
+        for &page in &pages {
+            volume.write_table_page(page, &entries(page), &mut writer.rng)?;
         }
-        self.disk.sync()
+        self.disk.sync()?;
+        for page in pages {
+            self.disk.forget_cached(self.layout.table_offset(page), PAGE_BYTES);
+            if volume.read_table_page(page).is_ok_and(|found| found != Some(entries(page))) {
+                return Err(lost_write());
+            }
+        }
+        Ok(())
     }
 }
 
@@ -405,6 +505,11 @@ fn next_column_prefix(address: &BlockAddress) -> u32 {
 }
 
 impl Writer {
+    fn take_unreadable(&mut self, position: u64) -> Vec<u32> {
+        let slots = self.unreadable.extract_if((position, 0)..=(position, u32::MAX), |_| true);
+        slots.map(|(_, slot)| slot).collect()
+    }
+
     /// Any free slot, with equal chance, so that a block's place says nothing of when it came.
     fn draw_slot(&mut self) -> u32 {
         self.free.swap_remove(self.rng.random_range(0..self.free.len()))

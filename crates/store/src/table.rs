@@ -6,7 +6,12 @@ use std::{io, ops::Range};
 
 use rand::rngs::StdRng;
 
-use crate::{StoreError, layout::SLOTS_PER_PAGE, page::PAGE_BYTES, slot::Volume};
+use crate::{
+    StoreError,
+    layout::SLOTS_PER_PAGE,
+    page::PAGE_BYTES,
+    slot::{LABEL_BYTES_MAX, Volume},
+};
 
 /// The entry of a slot that holds nothing.
 pub const FREE: u64 = 0;
@@ -35,9 +40,8 @@ impl Volume<'_> {
                 let offset = self.layout.table_offset(page);
                 let was_read = run_was_read || self.disk.read_at(offset, bytes).is_ok();
                 let slots = self.slots_of(page);
-                if was_read && let Some(content) = self.key.open(offset, bytes) {
-                    let entries = &content.as_chunks().0[..slots.len()];
-                    table.entries.extend(entries.iter().copied().map(u64::from_le_bytes));
+                if was_read && let Some(entries) = self.open_table_page(page, bytes) {
+                    table.entries.extend(entries);
                 } else {
                     table.rebuilt.push(page);
                     table.entries.extend(self.entries_from_slots(slots)?);
@@ -45,6 +49,13 @@ impl Volume<'_> {
             }
         }
         Ok(table)
+    }
+
+    /// The entries of one page, unless it is damaged.
+    pub fn read_table_page(&self, page: usize) -> io::Result<Option<Vec<u64>>> {
+        let mut bytes = [0; PAGE_BYTES];
+        self.disk.read_at(self.layout.table_offset(page), &mut bytes)?;
+        Ok(self.open_table_page(page, &mut bytes))
     }
 
     /// Writes `entries`, which are those of [`Self::slots_of`] this page.
@@ -61,6 +72,19 @@ impl Volume<'_> {
 
     pub fn slots_of(&self, page: usize) -> Range<usize> {
         page * SLOTS_PER_PAGE..self.layout.slots.min((page + 1) * SLOTS_PER_PAGE)
+    }
+
+    fn open_table_page(&self, page: usize, bytes: &mut [u8]) -> Option<Vec<u64>> {
+        let offset = self.layout.table_offset(page);
+        let content = self.key.open(offset, bytes)?;
+        // A growth that was interrupted leaves the first slots' labels where the table now is.
+        let is_zero = |bytes: &[u8]| bytes.iter().all(|byte| *byte == 0);
+        let (name, padding) = (&content[..32], &content[LABEL_BYTES_MAX..]);
+        if page > 0 && !is_zero(name) && is_zero(padding) && self.read_block_at(offset).is_ok() {
+            return None;
+        }
+        let entries = &content.as_chunks().0[..self.slots_of(page).len()];
+        Some(entries.iter().copied().map(u64::from_le_bytes).collect())
     }
 
     /// Fails if none can be read. The disk may be back in a moment, with its blocks intact.

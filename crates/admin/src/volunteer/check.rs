@@ -47,7 +47,10 @@ impl Outsider {
         let (settings, identity) = (folder.settings()?, folder.identity()?);
         let (id, directory) = (ServerId::of(&identity), folder.directory(&settings)?);
         let reach = Reach { private: directory.network().private, socks5: None };
+        let port = folder.lock_port();
         let is_running = process::running(folder.path()).is_some();
+        // The listener lasts as long as the process, and a server that starts meanwhile must wait.
+        std::mem::forget(port.filter(|_| !is_running));
         let host = match is_running {
             true => machine.dialling_host(&identity, reach),
             false => machine.server_host(&identity, settings.listen, reach)?,
@@ -150,7 +153,12 @@ impl Outsider {
 pub async fn run(folder: &Folder, machine: &Machine) -> Result<()> {
     let outsider = Outsider::connect(folder, machine).await?;
     let mut findings = outsider.reachability().await;
-    findings.extend(folder.status(machine).await.err().map(|error| fail(format!("{error:#}"))));
+    match folder.status(machine).await {
+        Ok(report) => {
+            findings.extend(report.alarms().iter().map(|it| fail(format!("ALARM: {it}"))))
+        }
+        Err(error) => findings.push(fail(format!("{error:#}"))),
+    }
     let member = outsider.directory.current().admitted(&outsider.id).copied();
     findings.push(match &member {
         Some(member) => outsider.standing(member),

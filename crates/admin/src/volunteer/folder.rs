@@ -37,7 +37,10 @@ impl Folder {
         self.ensure_unused()?;
         files::create_private_dir(&self.0)?;
         self.create_store(settings, identity)?;
-        files::write_identity(&self.file(IDENTITY), identity)?;
+        match self.kept_identity()? {
+            None => files::write_identity(&self.file(IDENTITY), identity)?,
+            Some(kept) => ensure!(kept.public() == identity.public(), "{IDENTITY} is another's"),
+        }
         self.save_settings(settings)
     }
 
@@ -75,6 +78,17 @@ impl Folder {
         files::read_identity(&self.file(IDENTITY))
     }
 
+    /// The key that a volunteer has put into a new folder, so that the server needs no new admission.
+    pub(super) fn kept_identity(&self) -> Result<Option<Identity>> {
+        self.file(IDENTITY).exists().then(|| self.identity()).transpose()
+    }
+
+    /// Waits while another command listens in the stopped server's place, and keeps the next out.
+    /// `None` where the file system has no locks.
+    pub(super) fn lock_port(&self) -> Option<fs::File> {
+        fs::File::open(&self.0).ok().filter(|folder| folder.lock().is_ok())
+    }
+
     /// Replaces the block store with an empty one, and keeps the identity.
     pub fn wipe(&self) -> Result<()> {
         let (settings, identity) = (self.settings()?, self.identity()?);
@@ -103,7 +117,7 @@ impl Folder {
 
     pub(super) fn ensure_unused(&self) -> Result<()> {
         ensure!(
-            !self.file(SETTINGS).exists() && !self.file(IDENTITY).exists(),
+            !self.file(SETTINGS).exists(),
             "{} already holds a server. Choose another folder with --dir",
             self.0.display()
         );
@@ -147,9 +161,12 @@ impl Folder {
         // The old roster counts too, since it stays until the new one is whole.
         let mut needed = text.len() as u64 + LOG_BYTES_MAX;
         for path in self.files(settings)?.into_iter().filter(|path| *path != self.log_path()) {
-            needed += path.metadata().map_or(0, |metadata| metadata.len());
+            // A store that is being resized, or too full to shrink, must not cost the roster.
+            let is_store = path == self.file(&settings.blocks);
+            let most = if is_store { settings.store_bytes() } else { u64::MAX };
+            needed += path.metadata().map_or(0, |metadata| metadata.len().min(most));
         }
-        ensure!(needed <= settings.allowance(), "it would pass the disk limit");
+        ensure!(needed <= settings.allowance(), "the folder's files would pass the capacity");
         files::write_public(&self.file(ROSTER), text)
     }
 

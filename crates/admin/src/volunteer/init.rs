@@ -65,9 +65,13 @@ pub fn run(folder: &Folder, args: Args) -> Result<()> {
     }
     settings.check()?;
     folder.ensure_unused()?;
+    let kept = folder.kept_identity()?;
+    if kept.is_some() {
+        eprintln!("This server keeps the identity.key that is in its folder.");
+    }
 
     shelf_runtime::run(Threads::ONE, |machine| async move {
-        let identity = Identity::from_seed(shelf_runtime::random());
+        let identity = kept.unwrap_or_else(|| Identity::from_seed(shelf_runtime::random()));
         // Find a port in use before the disk is filled, which can take many minutes.
         drop(machine.server_host(&identity, settings.listen, Reach::default())?);
         files::create_private_dir(folder.path())?;

@@ -47,7 +47,7 @@ enum Command {
     Apply(apply::Args),
     /// Run the server in the foreground
     Run,
-    /// Show how the running server is doing. Fails if it is down, unlisted or has a disk alarm
+    /// Show how the running server is doing. Fails if it is down, unlisted or has an alarm
     Status {
         /// Print JSON, with every counter. It then fails only if the server is down
         #[arg(long)]
@@ -115,6 +115,7 @@ fn status(folder: &Folder, json: bool) -> Result<()> {
             report.status.disk == shelf_server::holder::DiskState::Good,
             "the disk needs attention"
         );
+        ensure!(report.alarms().is_empty(), "the server needs attention");
         ensure!(report.status.house.is_some(), "the stewards do not list this server");
     }
     Ok(())

@@ -71,7 +71,7 @@ impl Folder {
 }
 
 /// It comes out of what the block store leaves of `capacity`. The largest holds 50,000 feeds.
-fn notices_bytes(capacity: u64) -> u64 {
+pub(super) fn notices_bytes(capacity: u64) -> u64 {
     (capacity / 40).clamp(128 << 10, 52 << 20) / (64 << 10) * (64 << 10)
 }
 

@@ -1,46 +1,82 @@
 //! `server resize`: gives the block store the capacity in the settings, and keeps its blocks.
 
-use std::{fs::OpenOptions, os::unix::fs::FileExt, path::Path};
+use std::{fs::OpenOptions, os::unix::fs::FileExt, path::Path, sync::Arc};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use shelf_runtime::process;
 use shelf_store::{
-    FileDisk, StoreError, StoreKey, disk_bytes_for, resized_slots, slots_in, slots_on,
+    Disk, FileDisk, Resized, Store, StoreError, StoreKey, disk_bytes_for, resized_slots, slots_in,
+    slots_on,
 };
 
 use super::{Folder, Settings, folder};
 
 /// The slow part of growing is done beside the running server, so it is down only for a moment.
 pub fn run(folder: &Folder) -> Result<()> {
-    let (settings, key) = (folder.settings()?, StoreKey::derive(&folder.identity()?));
+    const NEXT: &str = "Stop the server, run this command again, and start the server";
+    let settings = folder.settings()?;
     let path = folder.file(&settings.blocks);
-    let explain = |error| folder::explain(&path, error);
     let (old, slots) = plan(folder, &settings)?;
-    let (old_size, size) = (disk_bytes_for(old), disk_bytes_for(slots));
-    let failed = || format!("cannot resize {}", path.display());
+    let size = disk_bytes_for(slots);
     let is_running = process::running(folder.path()).is_some();
-    if !is_running || path.metadata()?.len() < size {
-        set_length(&path, size.max(old_size)).with_context(failed)?;
-    }
     if slots == old {
+        if !is_running {
+            cut_to_store(folder, &settings)?;
+        }
         println!("The store has {}, and no size that it can take fits better.", ByteSize(size));
-        return Ok(());
+    } else if is_running {
+        ensure!(slots > old, "a store cannot shrink while it is in use. {NEXT}");
+        extend(&path, size).with_context(|| format!("cannot extend {}", path.display()))?;
+        println!("The new part is ready, and one step is left. {NEXT}.");
+    } else {
+        let Resized { blocks, damaged } = resize(folder, &settings, slots)?;
+        let size = ByteSize(size);
+        match damaged {
+            0 => println!("The store now has {size}, and all its blocks ({blocks})."),
+            _ => println!(
+                "The store now has {size} and {blocks} blocks. Another {damaged} were damaged, and \
+                 repair replaces them."
+            ),
+        }
     }
-    if is_running {
-        bail!("one step is left. Stop the server, run this command again, and start the server");
+    Ok(())
+}
+
+/// Resizes a store that is not in use. Whatever happens, the file ends where the store does.
+pub(super) fn resize(folder: &Folder, settings: &Settings, slots: usize) -> Result<Resized> {
+    let (path, key) = (folder.file(&settings.blocks), StoreKey::derive(&folder.identity()?));
+    let failed = || format!("cannot resize {}", path.display());
+    let open = || FileDisk::open(&path).map_err(|error| folder::explain(&path, error.into()));
+    // Opening mends the headers while the file's length still agrees with them.
+    let store = Store::open(Arc::new(open()?), &key, shelf_runtime::random());
+    let store = store.map_err(|error| folder::explain(&path, error))?;
+    store.remove_duplicates(&store.positions(..)).with_context(failed)?;
+    let extended = extend(&path, disk_bytes_for(slots)).with_context(failed);
+    drop(store);
+    let resized = extended.and_then(|()| {
+        match shelf_store::resize(&open()?, &key, slots, shelf_runtime::random()) {
+            Err(StoreError::Full) => bail!(
+                "the blocks do not fit, so nothing changed. Put the old capacity back, ask for the \
+                 new one with `lanternshelf server apply --capacity`, and try again once the \
+                 server has handed enough blocks over"
+            ),
+            outcome => outcome.with_context(failed),
+        }
+    });
+    let cut = cut_to_store(folder, settings).with_context(failed);
+    resized.and_then(|resized| cut.map(|()| resized))
+}
+
+/// Removes what a resize has left after the end of a store that is not in use.
+pub(super) fn cut_to_store(folder: &Folder, settings: &Settings) -> Result<()> {
+    let (path, key) = (folder.file(&settings.blocks), StoreKey::derive(&folder.identity()?));
+    let disk = FileDisk::open(&path).map_err(|error| folder::explain(&path, error.into()))?;
+    let size = disk_bytes_for(slots_on(&disk, &key).map_err(|it| folder::explain(&path, it))?);
+    if disk.len() > size {
+        let file = OpenOptions::new().write(true).open(&path)?;
+        file.set_len(size).and_then(|()| file.sync_all())?;
     }
-    let disk = FileDisk::open(&path).map_err(|error| explain(error.into()))?;
-    match shelf_store::resize(&disk, &key, slots, shelf_runtime::random()) {
-        Err(StoreError::Full) => bail!(
-            "the blocks do not fit, so nothing changed. Put the old capacity back, ask for the new \
-             one with `lanternshelf server apply --capacity`, and try again once the server has \
-             handed enough blocks over"
-        ),
-        outcome => outcome.with_context(failed)?,
-    }
-    set_length(&path, size).with_context(failed)?;
-    println!("The store now has {}, and all its blocks.", ByteSize(size));
     Ok(())
 }
 
@@ -56,8 +92,8 @@ pub(super) fn plan(folder: &Folder, settings: &Settings) -> Result<(usize, usize
     Ok((old, slots))
 }
 
-/// Cuts the file, or extends it with noise. An interrupted extension goes on where it stopped.
-fn set_length(path: &Path, length: u64) -> Result<()> {
+/// Extends the file with noise. An interrupted extension goes on where it stopped.
+fn extend(path: &Path, length: u64) -> Result<()> {
     let file = OpenOptions::new().write(true).open(path)?;
     let present = file.metadata()?.len();
     if present < length {
@@ -66,6 +102,23 @@ fn set_length(path: &Path, length: u64) -> Result<()> {
         let write = |offset, noise: &[u8]| file.write_all_at(noise, offset);
         shelf_store::write_noise(present..length, shelf_runtime::random(), write)?;
     }
-    file.set_len(length)?;
     Ok(file.sync_all()?)
+}
+
+/// Brings the store within the capacity before the server starts. Its file may be longer after a
+/// growth that was given up, and version 0.3 left no room beside it for spent tokens.
+pub(super) fn fit_capacity(folder: &Folder, settings: &Settings) -> Result<()> {
+    let Ok(file) = folder.file(&settings.blocks).metadata() else { return Ok(()) };
+    if file.len() <= settings.store_bytes_allowed() {
+        return Ok(());
+    }
+    let (old, slots) = plan(folder, settings)?;
+    let size = disk_bytes_for(old);
+    if size <= settings.store_bytes_allowed() {
+        cut_to_store(folder, settings)?;
+    } else if size <= settings.store_bytes_max() {
+        resize(folder, settings, slots)?;
+        log::info!("the block store is a little smaller, so that all files fit the capacity");
+    }
+    Ok(())
 }

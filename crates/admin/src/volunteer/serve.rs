@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use prometheus_client::registry::Registry;
+use prometheus_client::{metrics::gauge::Gauge, registry::Registry};
 use shelf_net::{
     host::Host,
     roster::{Directory, House},
@@ -19,7 +19,11 @@ use shelf_server::{Config, Server};
 use shelf_store::Store;
 use tokio::time::sleep;
 
-use super::{Folder, Settings, folder::RETIRING, metrics, upgrade};
+use super::{Folder, Settings, folder::RETIRING, metrics, resize, upgrade};
+
+/// The names of two gauges, which `server status` reads.
+pub const OVER_CAPACITY: &str = "capacity_alarm";
+pub const ROSTER_UNSAVED: &str = "roster_alarm";
 
 /// The stewards' lists of one change arrive close together, and are saved together.
 const ROSTER_SAVE_DELAY: Duration = Duration::from_secs(10);
@@ -34,9 +38,14 @@ pub fn run(folder: &Folder) -> Result<()> {
     shelf_format::forgo_large_tables();
     let identity = Arc::new(folder.identity()?);
     let directory = folder.directory(&settings)?;
+    let fitted = resize::fit_capacity(folder, &settings);
     let store = Arc::new(folder.open_store(&settings, &identity)?);
+    if let Err(error) = &fitted {
+        log::error!("ALARM: the files pass the capacity, and the store cannot shrink: {error:#}");
+    }
     let notices = folder.open_notices(&settings, &identity)?;
     let spent = folder.open_spent(&settings, &identity)?;
+    drop(folder.lock_port());
 
     shelf_runtime::run(settings.threads(), |machine| async move {
         let metrics_listener = metrics::listen(settings.metrics).await?;
@@ -44,6 +53,14 @@ pub fn run(folder: &Folder) -> Result<()> {
         let host = machine.server_host(&identity, settings.listen, reach)?;
         let mut registry = Registry::with_prefix(metrics::PREFIX);
         machine.traffic().register(&mut registry);
+        let (over_capacity, roster_unsaved) = (Gauge::<i64>::default(), Gauge::default());
+        over_capacity.set(fitted.is_err().into());
+        registry.register(OVER_CAPACITY, "1 if the files pass the capacity", over_capacity);
+        registry.register(
+            ROSTER_UNSAVED,
+            "1 while the roster cannot be saved",
+            roster_unsaved.clone(),
+        );
         let limits = settings.limits();
         let config = Config {
             identity,
@@ -81,7 +98,7 @@ pub fn run(folder: &Folder) -> Result<()> {
             stopped = process::stop_requested() => stopped.inspect(|()| log::info!("stopped")),
             lost = watch => lost,
             failed = metrics::serve(metrics_listener, server.clone()) => failed,
-            never = keep_roster_saved(&host, folder, &settings, &directory) => never,
+            never = keep_roster_saved(&host, folder, &settings, &directory, &roster_unsaved) => never,
         }
     })
 }
@@ -141,18 +158,20 @@ async fn keep_roster_saved(
     folder: &Folder,
     settings: &Settings,
     directory: &Directory,
+    alarm: &Gauge,
 ) -> Result<()> {
     let mut saved = 0;
-    let mut failing = false;
     loop {
         directory.changed(saved).await;
         sleep(ROSTER_SAVE_DELAY).await;
-        saved = directory.generation();
+        let generation = directory.generation();
         let (folder, settings, directory) = (folder.clone(), settings.clone(), directory.clone());
         let outcome = host.blocking(move || folder.save_roster(&settings, &directory)).await;
-        if let (Err(error), false) = (&outcome, failing) {
-            log::warn!("the roster is not saved, so a restart will fetch it again: {error:#}");
+        let was_failing = alarm.set(outcome.is_err().into()) == 1;
+        match outcome {
+            Ok(()) => saved = generation,
+            Err(_) if was_failing => {}
+            Err(error) => log::error!("ALARM: the roster cannot be saved: {error:#}"),
         }
-        failing = outcome.is_err();
     }
 }

@@ -12,7 +12,10 @@ use shelf_net::roster::{BANDWIDTH_MAX, BANDWIDTH_USUAL};
 use shelf_runtime::Threads;
 use shelf_server::Limits;
 
-use super::amounts::{self, exact_rate, exact_size};
+use super::{
+    amounts::{self, exact_rate, exact_size},
+    records::{notices_bytes, spent_bytes},
+};
 
 const VERSION: u32 = 1;
 const CAPACITY_MIN: u64 = 1 << 20;
@@ -22,6 +25,8 @@ const BANDWIDTH_MIN: u64 = 125_000;
 const SMALL_FILES_MAX: u64 = 64 << 20;
 /// How much of the file of spent tokens fits among those.
 const SPENT_AMONG_SMALL_FILES: u64 = 4 << 20;
+/// What the notices and the spent tokens leave of those.
+const LOG_AND_ROSTER_BYTES: u64 = 8 << 20;
 const CAPACITY_PER_CACHE_BYTE: u64 = 32;
 const THREADS_MAX: usize = 256;
 
@@ -126,13 +131,20 @@ impl Settings {
 
     /// The size of the block store. The rest is for the log, the roster and the small files.
     pub fn store_bytes(&self) -> u64 {
-        let spent = self.capacity.map_or(0, super::records::spent_bytes);
+        let spent = self.capacity.map_or(0, spent_bytes);
         self.store_bytes_beside(spent.saturating_sub(SPENT_AMONG_SMALL_FILES))
     }
 
     /// The size that version 0.3 gave the block store, which left no room for spent tokens.
     pub fn store_bytes_max(&self) -> u64 {
         self.store_bytes_beside(0)
+    }
+
+    /// The largest block store beside which the other files fit.
+    pub fn store_bytes_allowed(&self) -> u64 {
+        let records = self.capacity.map_or(0, |it| notices_bytes(it) + spent_bytes(it));
+        let left = self.allowance().saturating_sub(records + LOG_AND_ROSTER_BYTES);
+        left.clamp(self.store_bytes(), self.store_bytes_max())
     }
 
     fn store_bytes_beside(&self, more: u64) -> u64 {

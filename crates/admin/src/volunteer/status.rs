@@ -20,13 +20,19 @@ use shelf_runtime::{Machine, Reach, files, process};
 use shelf_server::{
     Status,
     control::{Inspect, Retire},
+    fitness::CUT_OFF,
     holder::DiskState,
     repair::drain::DrainProgress,
 };
 use shelf_store::SLOT_BYTES;
 use tokio::time::{Instant, sleep};
 
-use super::{Folder, folder::RETIRING, metrics};
+use super::{
+    Folder,
+    folder::RETIRING,
+    metrics,
+    serve::{OVER_CAPACITY, ROSTER_UNSAVED},
+};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 const RETIRE_POLL: Duration = Duration::from_secs(1);
@@ -43,6 +49,35 @@ pub struct Report {
     pub bytes_sent: u64,
     pub bytes_received: u64,
     pub metrics: BTreeMap<String, serde_json::Number>,
+}
+
+impl Report {
+    /// What needs the volunteer's attention, apart from the state of the disk.
+    pub fn alarms(&self) -> Vec<&'static str> {
+        let is_set = |name| self.metrics.get(name).is_some_and(|it| it.as_u64() == Some(1));
+        let is_holder = self.status.house.is_some_and(|house| house != House::Guard);
+        let alarms = [
+            (
+                is_set(CUT_OFF),
+                "it cannot connect to any steward or server, so it stays out of the roster. Allow \
+                 outgoing TCP",
+            ),
+            (
+                is_set(ROSTER_UNSAVED),
+                "it cannot save its roster, so a restart would begin with an old one. The log says why",
+            ),
+            (
+                is_set(OVER_CAPACITY),
+                "its files pass `capacity`, and the store could not shrink. Raise `capacity`, and restart",
+            ),
+            (
+                is_holder && self.status.slots == 1,
+                "it is listed as a holder, and has a guard's store of one slot. Set `capacity`, and \
+                 run `lanternshelf server resize`",
+            ),
+        ];
+        alarms.into_iter().filter_map(|(is_raised, text)| is_raised.then_some(text)).collect()
+    }
 }
 
 impl Folder {
@@ -193,9 +228,13 @@ impl fmt::Display for Report {
                  replace the disk"
             }
             DiskState::RefusingWrites => {
-                "ALARM: it refuses writes. Blocks are still served. Check the disk, then restart"
+                "ALARM: it refuses writes, or loses them. Blocks are still served. Check the disk, then restart"
+            }
+            DiskState::NotAnswering => {
+                "ALARM: it hangs or cannot be read, so the server stays out of the roster. Check the disk"
             }
         };
-        write!(f, "Disk     {disk}")
+        write!(f, "Disk     {disk}")?;
+        self.alarms().iter().try_for_each(|alarm| write!(f, "\nServer   ALARM: {alarm}"))
     }
 }

@@ -142,21 +142,26 @@ impl MadeUpDisk {
         }
     }
 
-    /// Notes which block a slot now has. The table follows from the slots.
+    /// Notes which block a slot now has, or which slots a table page calls free.
     fn note(&self, offset: u64, bytes: &[u8]) {
-        let Some(slot) = self.slot_at(offset) else { return };
-        let mut label = bytes[16..PAGE].to_vec();
+        let mut page = bytes[16..PAGE].to_vec();
         let key = cipher(&self.page_key(offset, &bytes[..16]));
-        let block = key
-            .open_in_place(Nonce::assume_unique_for_key([0; 12]), Aad::empty(), &mut label)
-            .ok()
-            .and_then(|label| {
+        let nonce = Nonce::assume_unique_for_key([0; 12]);
+        let content = key.open_in_place(nonce, Aad::empty(), &mut page).ok();
+        if let Some(slot) = self.slot_at(offset) {
+            let block = content.and_then(|label| {
                 let name = StripeName(*label.first_chunk()?);
                 let at =
                     self.by_name.binary_search_by_key(&name, |it| self.names[*it as usize]).ok()?;
                 Some(self.by_name[at] * COLUMNS as u32 + u32::from(label[32]))
             });
-        slot.store(block.unwrap_or(FREE), Relaxed);
+            slot.store(block.unwrap_or(FREE), Relaxed);
+        } else if let (Some(entries), Some(number)) =
+            (content, (offset as usize / PAGE).checked_sub(1))
+        {
+            let slots = self.slots.iter().skip(number * SLOTS_PER_PAGE).zip(entries.chunks(8));
+            slots.filter(|it| it.1 == [0; 8]).for_each(|it| it.0.store(FREE, Relaxed));
+        }
     }
 
     fn counted(&self, work: impl FnOnce()) -> io::Result<()> {

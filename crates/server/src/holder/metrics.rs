@@ -41,7 +41,11 @@ impl Metrics {
             ("blocks", "Blocks held", &metrics.blocks),
             ("unsaved_blocks", "Uploaded copies that no seal has vouched for", &metrics.unsaved),
             ("slots", "Blocks that fit", &metrics.slots),
-            ("disk_alarm", "1 while the disk refuses writes or loses blocks", &metrics.alarm),
+            (
+                "disk_alarm",
+                "1 while the disk hangs, refuses writes or loses blocks",
+                &metrics.alarm,
+            ),
         ] {
             registry.register(name, help, gauge.clone());
         }

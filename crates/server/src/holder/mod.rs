@@ -13,13 +13,14 @@ mod reservations;
 mod routes;
 mod shares;
 mod unsaved;
+mod watchdog;
 mod write_backs;
 
 use std::{
     io::ErrorKind,
     ops::RangeInclusive,
     sync::{
-        Arc, Weak,
+        Arc,
         atomic::{AtomicBool, Ordering},
     },
     time::Duration,
@@ -30,7 +31,7 @@ use prometheus_client::registry::Registry;
 use shelf_format::{BlockAddress, StripeName};
 use shelf_net::{host::Pool, roster::House};
 use shelf_store::Store;
-use tokio::{sync::mpsc, time::sleep};
+use tokio::sync::{mpsc, watch};
 
 pub use self::{health::DiskState, randomizers::release_period};
 use self::{
@@ -46,7 +47,6 @@ const PAID_MAX: usize = 4096;
 /// A courier sends all of a stripe's blocks within this time.
 const PAID_FOR: Duration = Duration::from_secs(10);
 const NOTICES_MAX: usize = 4096;
-const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How much of the disk a write may use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,6 +82,7 @@ pub struct Holder {
     /// Stripes whose voucher has been checked.
     paid: Mutex<Expiring<StripeName, ()>>,
     health: Mutex<Health>,
+    is_disk_dead: watch::Sender<bool>,
     retiring: AtomicBool,
     changes: Mutex<Option<mpsc::Sender<CopyChange>>>,
     metrics: Metrics,
@@ -103,6 +104,7 @@ impl Holder {
             shares: Shares::default(),
             paid: Mutex::new(Expiring::new(PAID_MAX, PAID_FOR)),
             health: Mutex::default(),
+            is_disk_dead: watch::Sender::new(false),
             retiring: AtomicBool::new(false),
             changes: Mutex::new(None),
             metrics: Metrics::new(registry),
@@ -112,7 +114,7 @@ impl Holder {
         }
         holder.take_stock();
         holder.node.host.spawn(Pool::Work, commit::run(Arc::downgrade(&holder), queue));
-        holder.node.host.spawn(Pool::Work, watch(Arc::downgrade(&holder)));
+        holder.node.host.spawn(Pool::Work, watchdog::run(Arc::downgrade(&holder)));
         holder
     }
 
@@ -181,13 +183,23 @@ impl Holder {
 
     /// Whether the disk can be trusted.
     pub fn disk_state(&self) -> DiskState {
-        self.health.lock().state()
+        if *self.is_disk_dead.borrow() {
+            DiskState::NotAnswering
+        } else {
+            self.health.lock().state()
+        }
+    }
+
+    /// Returns once the disk hangs, or cannot be read at all.
+    pub async fn disk_died(&self) {
+        let _ = self.is_disk_dead.subscribe().wait_for(|is_dead| *is_dead).await;
     }
 
     /// Reports the damage that any reader of the store has found, and updates the gauges.
     pub fn take_stock(&self) {
+        self.health.lock().note_written(self.store.take_written());
         for position in self.store.take_damaged() {
-            self.health.lock().found_damage();
+            self.health.lock().found_damage(position);
             self.metrics.damaged.inc();
             self.notify(CopyChange::Lost { position });
         }
@@ -198,7 +210,8 @@ impl Holder {
     }
 
     fn takes_writes(&self) -> bool {
-        !self.is_retiring() && !self.store.is_read_only() && self.health.lock().may_write()
+        let is_working = !self.store.is_read_only() && !*self.is_disk_dead.borrow();
+        is_working && !self.is_retiring() && self.health.lock().may_write()
     }
 
     /// The slots that a write in `space` must leave empty.
@@ -220,13 +233,5 @@ impl Holder {
         if let Some(listener) = &*self.changes.lock() {
             let _ = listener.try_send(change);
         }
-    }
-}
-
-async fn watch(holder: Weak<Holder>) {
-    while let Some(holder) = holder.upgrade() {
-        holder.take_stock();
-        drop(holder);
-        sleep(WATCH_INTERVAL).await;
     }
 }

@@ -246,7 +246,7 @@ impl Repair {
     }
 
     fn refuses_writes(&self) -> bool {
-        self.holder.disk_state() == DiskState::RefusingWrites
+        matches!(self.holder.disk_state(), DiskState::RefusingWrites | DiskState::NotAnswering)
     }
 }
 

@@ -198,7 +198,9 @@ impl SimServer {
         let store = match Store::open(disk, &self.store_key(), host.random()) {
             Ok(store) => Arc::new(store),
             // Rot has hit both headers and the table, and the volunteer starts afresh.
-            Err(StoreError::NotOurs) => format(&self.disk, &self.identity, &host),
+            Err(StoreError::NotOurs | StoreError::SizeInDoubt) => {
+                format(&self.disk, &self.identity, &host)
+            }
             Err(error) => panic!("the store does not open: {error}"),
         };
         let directory = self.directory().to_file().directory();

@@ -26,6 +26,8 @@ struct Platter {
     durable: Snapshot,
     unsynced: BTreeMap<usize, Page>,
     read_only: bool,
+    loses_writes: bool,
+    fails_reads: bool,
     /// Set once a rigged sync has fired, so that the rest of that job changes nothing.
     dead: bool,
     rigged: Option<(usize, Box<dyn FnOnce() + Send>)>,
@@ -54,6 +56,8 @@ impl SimDisk {
             durable: contents,
             unsynced: BTreeMap::new(),
             read_only: false,
+            loses_writes: false,
+            fails_reads: false,
             dead: false,
             rigged: None,
             bytes_written: 0,
@@ -101,6 +105,15 @@ impl SimDisk {
         self.0.lock().read_only = read_only;
     }
 
+    /// Reports success for each write and stores nothing, as worn flash does.
+    pub fn set_losing_writes(&self, loses_writes: bool) {
+        self.0.lock().loses_writes = loses_writes;
+    }
+
+    pub fn set_failing_reads(&self, fails_reads: bool) {
+        self.0.lock().fails_reads = fails_reads;
+    }
+
     pub fn snapshot(&self) -> Snapshot {
         self.0.lock().durable.clone()
     }
@@ -146,6 +159,9 @@ impl Platter {
 impl Disk for SimDisk {
     fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
         let platter = self.0.lock();
+        if platter.fails_reads {
+            return Err(io::Error::other("the disk cannot be read"));
+        }
         for (index, in_page, in_span) in platter.pieces(offset, bytes.len())? {
             let page = platter.unsynced.get(&index).unwrap_or(&platter.durable.pages[index]);
             bytes[in_span].copy_from_slice(&page[in_page]);
@@ -156,6 +172,9 @@ impl Disk for SimDisk {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let platter = &mut *self.0.lock();
         platter.check_writable()?;
+        if platter.loses_writes {
+            return Ok(());
+        }
         for (index, in_page, in_span) in platter.pieces(offset, bytes.len())? {
             let durable = &platter.durable.pages[index];
             let page = platter.unsynced.entry(index).or_insert_with(|| durable.clone());

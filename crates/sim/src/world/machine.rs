@@ -15,7 +15,10 @@ use shelf_net::{
     host::{Accepted, Host, Platform, Pool, Stream},
     identity::{Contact, ServerId},
 };
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 
 use super::{World, network::Dialled, scheduler::Life, stream::SimStream};
 
@@ -52,6 +55,7 @@ struct Hardware {
     id: MachineId,
     identity: Option<ServerId>,
     quirks: Mutex<Quirks>,
+    is_disk_hung: watch::Sender<bool>,
 }
 
 struct Quirks {
@@ -76,7 +80,13 @@ impl Machine {
         let id = world.0.network.lock().add_machine(identity);
         let job_time_max = JOB_TIME_USUAL;
         let quirks = Mutex::new(Quirks { rng: world.rng(), clock_error_seconds: 0, job_time_max });
-        Self(Arc::new(Hardware { world, id, identity, quirks }))
+        Self(Arc::new(Hardware {
+            world,
+            id,
+            identity,
+            quirks,
+            is_disk_hung: watch::Sender::new(false),
+        }))
     }
 
     pub fn id(&self) -> MachineId {
@@ -164,6 +174,11 @@ impl Machine {
         self.0.quirks.lock().job_time_max = longest;
     }
 
+    /// While set, no blocking job ends, as when a disk that hangs has taken every thread.
+    pub fn set_disk_hung(&self, is_hung: bool) {
+        self.0.is_disk_hung.send_replace(is_hung);
+    }
+
     fn set_power(&self, power: Power) {
         self.0.world.0.network.lock().set_power(self.id(), power);
     }
@@ -207,7 +222,16 @@ impl Platform for Running {
             let quirks = &mut *self.machine.0.quirks.lock();
             quirks.rng.random_range(0..=quirks.job_time_max.as_millis() as u64)
         };
-        self.spawn(Pool::Work, sleep(Duration::from_millis(takes)).map(|()| job()).boxed());
+        let (wait, mut is_hung) =
+            (sleep(Duration::from_millis(takes)), self.machine.0.is_disk_hung.subscribe());
+        let run = async move {
+            wait.await;
+            if *is_hung.borrow() {
+                let _ = is_hung.wait_for(|is_hung| !is_hung).await;
+            }
+            job();
+        };
+        self.spawn(Pool::Work, run.boxed());
     }
 
     fn dial(&self, to: &Contact) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {

@@ -77,3 +77,72 @@ fn a_full_size_store_gets_within_a_step_of_any_size() {
     }
     assert_eq!(resized_slots(600, 500), None);
 }
+
+fn ruin_page(disk: &SimDisk, offset: u64) {
+    disk.write_at(offset + 100, &[1; 16]).and_then(|()| disk.sync()).unwrap();
+}
+
+#[test]
+fn a_store_with_bad_headers_is_found_on_a_longer_disk_and_grows_whole() {
+    let spare = disk_bytes_for(SMALL) - 4096;
+    for (count, bad) in [(30, &[0][..]), (30, &[0, spare]), (0, &[0])] {
+        let blocks = blocks(count);
+        let disk = SimDisk::new(store_with(SMALL, LARGE, &blocks), StdRng::seed_from_u64(0));
+        bad.iter().for_each(|offset| ruin_page(&disk, *offset));
+        let damaged = disk.snapshot();
+        assert!((SMALL..=508).contains(&slots_if_whole(&disk, &blocks)));
+        disk.restore(damaged);
+        assert_eq!(resize(&*disk, &key(), LARGE, [1; 32]).unwrap().blocks, count);
+        assert_eq!(slots_if_whole(&disk, &blocks), LARGE);
+    }
+}
+
+#[test]
+fn a_store_whose_size_is_in_doubt_is_left_as_it_was() {
+    let disk = SimDisk::new(store_with(SMALL, LARGE, &[]), StdRng::seed_from_u64(0));
+    [0, disk_bytes_for(SMALL) - 4096].into_iter().for_each(|offset| ruin_page(&disk, offset));
+    let written = disk.bytes_written();
+    assert!(matches!(resize(&*disk, &key(), LARGE, [1; 32]), Err(StoreError::SizeInDoubt)));
+    assert!(matches!(Store::open(disk.clone(), &key(), [1; 32]), Err(StoreError::SizeInDoubt)));
+    assert_eq!(disk.bytes_written(), written);
+}
+
+#[test]
+fn a_full_store_grows_and_keeps_every_block_wherever_the_power_fails() {
+    let blocks = blocks(SMALL);
+    let before = store_with(SMALL, LARGE, &blocks);
+    for (syncs, seed) in (0..8).flat_map(|syncs| (0..3).map(move |seed| (syncs, seed))) {
+        let disk = SimDisk::new(before.clone(), StdRng::seed_from_u64(10 * syncs + seed));
+        disk.lose_power_in_sync(syncs as usize, || ());
+        assert_eq!(resize(&*disk, &key(), LARGE, [seed as u8; 32]).is_ok(), syncs == 7);
+        disk.power_on();
+        assert!([SMALL, LARGE].contains(&slots_if_whole(&disk, &blocks)));
+        assert_eq!(resize(&*disk, &key(), LARGE, [7; 32]).unwrap().blocks, SMALL);
+        assert_eq!(slots_if_whole(&disk, &blocks), LARGE);
+    }
+}
+
+#[test]
+fn a_resize_on_a_disk_that_loses_writes_fails_and_loses_nothing() {
+    let blocks = blocks(SMALL);
+    for to in [SMALL + 9, LARGE] {
+        let disk = SimDisk::new(store_with(SMALL, to, &blocks), StdRng::seed_from_u64(0));
+        disk.set_losing_writes(true);
+        assert!(matches!(resize(&*disk, &key(), to, [1; 32]), Err(StoreError::Io(_))));
+        assert_eq!(slots_if_whole(&disk, &blocks), SMALL);
+    }
+}
+
+#[test]
+fn the_second_copies_that_a_killed_shrink_leaves_are_removed() {
+    let blocks = blocks(SMALL - 2);
+    let disk = SimDisk::new(store_with(2 * SMALL, 2 * SMALL, &blocks), StdRng::seed_from_u64(0));
+    disk.lose_power_in_sync(2, || ());
+    assert!(resize(&*disk, &key(), SMALL, [1; 32]).is_err());
+    disk.power_on();
+    let store = Store::open(disk.clone(), &key(), [2; 32]).unwrap();
+    assert!(store.len() > blocks.len());
+    store.remove_duplicates(&store.positions(..)).unwrap();
+    assert_eq!(resize(&*disk, &key(), SMALL, [3; 32]).unwrap().blocks, blocks.len());
+    assert_eq!(slots_if_whole(&disk, &blocks), SMALL);
+}

@@ -313,3 +313,28 @@ fn a_search_by_next_column_reads_each_label_once_and_then_only_those_that_match(
     assert!((490..500).contains(&reads_of_a_search()));
     assert_eq!(reads_of_a_search(), expected.len());
 }
+
+#[test]
+fn a_write_that_the_disk_loses_is_an_error() {
+    let ((disk, store), blocks) = (new_store(4, 1), blocks(1));
+    disk.set_losing_writes(true);
+    assert!(matches!(store.put(&blocks), Err(StoreError::Io(_))));
+    assert_eq!((store.len(), store.room()), (0, 4));
+}
+
+#[test]
+fn a_block_that_was_unreadable_for_a_while_ends_up_in_one_slot() {
+    for fails_during_put in [false, true] {
+        let ((disk, store), blocks) = (new_store(4, 1), blocks(2));
+        store.put(&blocks).unwrap();
+        disk.set_failing_reads(true);
+        assert!(blocks.iter().all(|block| store.get(&block.address).is_err()));
+        disk.set_failing_reads(fails_during_put);
+        store.put(&blocks).unwrap();
+        disk.set_failing_reads(false);
+        for store in [store, reopen(&disk)] {
+            assert_eq!((store.len(), store.room()), (2, 2));
+            assert!(blocks.iter().all(|block| holds(&store, block)));
+        }
+    }
+}

@@ -117,7 +117,7 @@ fn volunteers_apply_and_their_servers_change_in_place() {
     net.edit(settings, "1000 Mbit/s", "300 Mbit/s");
     net.check_says(name, "count on a capacity of 16.0 MiB");
     net.check_says(name, "If you are shrinking it, put the new capacity in server.toml");
-    net.server(name, "resize").fails_with(&["Stop the server"]);
+    assert!(net.server(name, "resize").ok().contains("Stop the server"));
     let before = net.server(name, "status").json();
     let address = net.next_address();
     net.kill(name);

@@ -26,11 +26,14 @@ impl Repair {
             let arrived = fetch.positions.iter().take_while(|it| self.has_saved(**it));
             (arrived.map(|_| Delivery::Kept).collect(), 0)
         } else {
-            let (blocks, received) = match fetch.address {
-                Some(address) => self.decode(address).await,
-                None => self.pull(&fetch).await.unwrap_or_default(),
+            let fetched = match fetch.address {
+                Some(address) => Some(self.decode(address).await),
+                None => self.pull(&fetch).await,
             };
-            (self.keep(blocks, &fetch).await, received)
+            match fetched {
+                Some((blocks, received)) => (self.keep(blocks, &fetch).await, received),
+                None => (vec![Delivery::Unanswered], 0),
+            }
         };
         Event::Fetched { fetch, deliveries, received }
     }

@@ -11,6 +11,8 @@ impl Repair {
         let mut positions = self.store.positions_after(from.., STEP_BLOCKS);
         positions.extend(self.store.positions_after(..from, STEP_BLOCKS - positions.len()));
         self.metrics.scrubbed.inc_by(positions.len() as u64);
+        // If the disk refuses, the next pass tries again.
+        let _ = self.store.remove_duplicates(&positions);
         let (roster, mut next_columns) = (self.node.directory.current(), Vec::new());
         for &position in &positions {
             // The store drops and reports what fails its check.

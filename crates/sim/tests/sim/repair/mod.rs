@@ -1,6 +1,7 @@
 //! Repair with no reader and no key, over the real servers and stewards.
 
 mod capped;
+mod failing;
 mod healing;
 mod refilling;
 mod retiring;

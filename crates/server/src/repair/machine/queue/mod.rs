@@ -91,6 +91,8 @@ pub enum Delivery {
     NoRoom,
     /// The source does not have it.
     Absent,
+    /// The source gave no answer, or a wrong one.
+    Unanswered,
 }
 
 impl FetchQueue {
@@ -152,7 +154,10 @@ impl FetchQueue {
         let accept = |&(position, need): &(u64, Need)| {
             let is_demoted = need != Need::FirstCopy
                 && self.rejected.get(&(source, position)).is_some_and(|at| now < *at + DEMOTED_FOR);
-            let need = if is_demoted { Need::Move } else { need };
+            // It promises nothing that it cannot fetch, and keeps trying as it would for a move.
+            let is_doubtful =
+                need != Need::FirstCopy && self.offers.sources[usize::from(source)].is_unreachable;
+            let need = if is_demoted || is_doubtful { Need::Move } else { need };
             let is_known = self
                 .offers
                 .need(position)
@@ -166,7 +171,7 @@ impl FetchQueue {
                     }
                 });
             }
-            is_accepted
+            is_accepted && (!is_doubtful || self.awaits(position))
         };
         let accepted: Vec<bool> = offers.iter().map(accept).collect();
         let excess = self.offers.load.missing().saturating_sub(limit.max(before));
@@ -280,6 +285,7 @@ impl FetchQueue {
             match delivery {
                 Delivery::Kept | Delivery::NoRoom => self.offers.edit(position, ArrayVec::clear),
                 Delivery::Rejected | Delivery::Absent => self.offers.withdraw(number, position),
+                Delivery::Unanswered => {}
             }
             if *delivery == Delivery::Rejected {
                 if self.rejected.len() == DEMOTED_MAX {
@@ -297,12 +303,15 @@ impl FetchQueue {
             }
             self.turned_away_at = Some(now);
         }
-        let has_delivered = deliveries.iter().any(|it| *it != Delivery::Absent);
+        let is_unanswered = deliveries.contains(&Delivery::Unanswered);
+        let has_delivered = !is_unanswered && deliveries.iter().any(|it| *it != Delivery::Absent);
         let gives_way = fetch.need == Need::Move && !fetch.is_overdue;
         let (source, rest) = (
             &mut self.offers.sources[usize::from(number)],
             Duration::from_millis(250) + self.block_time,
         );
+        // Its offers were dropped at the last failure, so it has been alive since then.
+        source.is_unreachable = is_unanswered && source.failures == FAILURES_MAX;
         if has_delivered {
             (source.failures, source.free_at) = (0, Some(now));
             self.moved_at = if gives_way { now } else { self.moved_at };

@@ -43,6 +43,8 @@ pub struct Source {
     /// Blocks asked of it, for fair turns.
     pub served: u64,
     pub failures: u32,
+    /// Whether it goes on making offers, and does not answer the pulls.
+    pub is_unreachable: bool,
 }
 
 /// How many blocks there are of each [`Need`].
@@ -96,11 +98,12 @@ impl Offers {
                 free_at: Some(now),
                 served: 0,
                 failures: 0,
+                is_unreachable: false,
             });
         }
         let source = &mut self.sources[usize::from(number)];
         if source.free_at.is_some_and(|at| now > at + FAILURES_KEPT_FOR) {
-            source.failures = 0;
+            (source.failures, source.is_unreachable) = (0, false);
         }
         Some(number)
     }

@@ -117,6 +117,18 @@ fn a_source_that_never_delivers_loses_its_offers_and_most_of_its_share() {
 }
 
 #[test]
+fn a_source_that_cannot_be_reached_is_promised_nothing_until_a_pull_works() {
+    let mut rig = Rig::new();
+    for promised in [5, 5, 0] {
+        while rig.step(|_| Some(Delivery::Unanswered)).is_some() {}
+        assert_eq!(rig.offer(1, 0..5, ThirdCopy, &ROOMY), promised);
+    }
+    assert!(!rig.0.awaits(0) && rig.0.is_crowded(rig.1));
+    rig.deliver().unwrap();
+    assert_eq!(rig.offer(1, 5..10, ThirdCopy, &ROOMY), 5);
+}
+
+#[test]
 fn moves_give_way_for_the_length_of_one_repair_and_no_longer() {
     let mut rig = Rig::new();
     let start = rig.1;
