@@ -2,6 +2,7 @@
 
 use std::{
     future::Future,
+    io,
     num::NonZeroUsize,
     sync::{
         Arc, OnceLock,
@@ -25,7 +26,8 @@ use super::{
 
 const SERVER_THREADS_MAX: usize = 4;
 const BLOCKING_THREADS_MAX: usize = 8;
-const BLOCKING_THREAD_IDLE: Duration = Duration::from_secs(5);
+/// They never end: the system may have no room for a new one, and tokio panics if it has none at all.
+const BLOCKING_THREAD_IDLE: Duration = Duration::from_secs(u32::MAX as u64);
 
 /// How many threads each [`Pool`] gets. Zero counts as one.
 #[derive(Clone, Copy, Debug)]
@@ -121,23 +123,65 @@ impl Machine {
             Pool::Work => &self.0.work,
             Pool::Paced => {
                 let turn = self.0.next_paced.fetch_add(1, Ordering::Relaxed);
-                self.0.paced[turn % self.0.paced.len()].get_or_init(|| self.start_paced())
+                let start = || self.start_paced().expect("the system has room for a thread");
+                self.0.paced[turn % self.0.paced.len()].get_or_init(start)
             }
         }
     }
 
-    fn start_paced(&self) -> Handle {
-        let runtime = naps::enable(Builder::new_current_thread().enable_all()).build();
-        let runtime = runtime.expect("the system has descriptors for a runtime");
+    /// Starts now the threads that a server cannot do without, since it may be short of room later.
+    pub(super) fn start_threads(&self) -> io::Result<()> {
+        for paced in self.0.paced.iter().filter(|it| it.get().is_none()) {
+            let handle = self.start_paced()?;
+            paced.get_or_init(|| handle);
+        }
+        self.0.work.spawn_blocking(|| {});
+        Ok(())
+    }
+
+    fn start_paced(&self) -> io::Result<Handle> {
+        let runtime = naps::enable(Builder::new_current_thread().enable_all()).build()?;
         let handle = runtime.handle().clone();
         let mut running = self.0.running.clone();
-        thread::Builder::new()
-            .name("paced".into())
-            .spawn(move || {
-                rank::rank_thread(Pool::Paced);
-                runtime.block_on(running.changed())
-            })
-            .expect("the system has room for a thread");
-        handle
+        thread::Builder::new().name("paced".into()).spawn(move || {
+            rank::rank_thread(Pool::Paced);
+            runtime.block_on(running.changed())
+        })?;
+        Ok(handle)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shelf_net::identity::Identity;
+
+    use super::*;
+    use crate::Reach;
+
+    fn server_host(machine: &Machine) -> Result<shelf_net::host::Host> {
+        let reach = Reach { private: true, socks5: None };
+        machine.server_host(&Identity::from_seed([1; 32]), "127.0.0.1:0".parse()?, reach)
+    }
+
+    #[test]
+    fn a_server_has_its_paced_threads_before_its_first_link() {
+        let started = run(Threads { paced: 3, work: 1 }, async |machine| {
+            let _host = server_host(&machine)?;
+            Ok(machine.0.paced.iter().filter_map(OnceLock::get).count())
+        });
+        assert_eq!(started.unwrap(), 3);
+    }
+
+    #[test]
+    fn an_idle_server_keeps_the_threads_that_it_had_for_its_disk() {
+        thread_local!(static KEPT: std::cell::OnceCell<Arc<()>> = const { std::cell::OnceCell::new() });
+        let holders = run(Threads::ONE, async |machine| {
+            let (host, token) = (server_host(&machine)?, Arc::new(()));
+            let kept = token.clone();
+            host.blocking(move || KEPT.with(|it| it.set(kept).is_ok())).await;
+            tokio::time::sleep(Duration::from_secs(7)).await;
+            Ok(Arc::strong_count(&token))
+        });
+        assert_eq!(holders.unwrap(), 2, "the thread has ended");
     }
 }

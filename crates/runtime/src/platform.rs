@@ -8,7 +8,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use futures::{FutureExt, future::BoxFuture};
 use rustls::sign::CertifiedKey;
 use shelf_net::{
@@ -75,6 +75,7 @@ impl Machine {
     ) -> Result<Host> {
         let _work = self.runtime(Pool::Work).enter();
         let listener = bind(listen).map_err(|error| explain_bind(listen, &error))?;
+        self.start_threads().context("cannot start threads")?;
         tokio::spawn(super::memory::trim_when_quiet(self.traffic().clone()));
         Ok(self.listening_host(identity, listener, reach))
     }
