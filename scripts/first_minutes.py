@@ -37,7 +37,11 @@ def make_feed(
 def start_reader(net: Network, lane: str, name: str) -> Client:
     reader = Client(net.folder / name)
     net.cleanup.callback(reader.run, "client", "stop")
-    reader.run("client", "start", "--network", net.dir / "network.toml", "--lane", lane)
+    options = ["--network", net.dir / "network.toml", "--lane", lane]
+    # Version 0.3 has no fast start, and refuses the flag.
+    if "--no-steady" in reader.run("client", "start", "--help"):
+        options.append("--no-steady")
+    reader.run("client", "start", *options)
     return reader
 
 

@@ -154,6 +154,7 @@ class Fleet:
         client = Client(self.folder / name, self.programs[version])
         options = ["--network", self.dir / "network.toml", "--lane", lane]
         options += ["--pass", publish_pass] if publish_pass else []
+        options += ["--no-steady"] if version != "0.3" else []
         client.run("client", "start", *options)
         self.cleanup.callback(self.stop, client)
         if publish_pass and publish_pass.parent == self.folder:
@@ -266,7 +267,7 @@ class Workload:
         return self.outcomes[name].repeat(*commands.get(name.split()[0], default))
 
     def visit(self, version: str = "0.4") -> str:
-        """Starts a new reader with default settings, and returns its name."""
+        """Starts a new reader, with a fast start if it can have one, and returns its name."""
         name = f"visitor {version} {len(self.clients)}"
         self.clients[name] = self.fleet.start(version, name, None, "reader")
         return name

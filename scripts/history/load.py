@@ -198,7 +198,7 @@ class Load:
     ) -> Client | None:
         client, start = Client(home or self.new_home(lane), lane), time.time()
         options += ("--network", self.network / "network.toml", "--lane", lane)
-        options += ("--steady",) * (not is_fast)
+        options += ("--no-steady" if is_fast else "--steady",)
         _, error = attempt("client", "start", "--home", client.home, *options)
         fields = {"client": client.home.name, "lane": lane, "has_room": has_room}
         fields |= {"is_fast": is_fast, "owner": owner or client.home.name}

@@ -2,7 +2,7 @@
 
 kind      other fields
 plan      servers, slots, grace, promises: the size of the fleet and of each disk, and what the run is meant to test
-join      client, lane, error, has_room, is_fast: it lacks --steady, owner: the same for all visits of one home
+join      client, lane, error, has_room, is_fast: it has --no-steady, owner: the same for all visits of one home
 twins     lane, idle, busy, until: two clients that started together, and are watched until then
 draw      client, pass, granted, left: its allowance in stripes, and is_thief if another home has the pass
 publish   client, name, size, sha256, key, error, quoted and charged: stripes of allowance, is_interrupted

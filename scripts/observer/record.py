@@ -114,7 +114,9 @@ class Run:
 
     def join(self, net: Path, client: Client) -> None:
         words = ["--home", client.home, "--network", net / "network.toml"]
-        if client.lane != FAST_START:
+        if client.lane == FAST_START:
+            words += ["--no-steady"]
+        else:
             words += ["--steady", "--lane", client.lane]
         words += ["--pass", net / "publish.pass"] * client.publishes
         self.stack.callback(self.program, "client", "stop", "--home", client.home)

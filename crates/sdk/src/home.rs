@@ -104,14 +104,16 @@ pub struct Settings {
     /// Whether to follow the feed that the network names as its front page.
     #[serde(default = "yes")]
     pub front_page: bool,
-    /// Whether to go without fast starts.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    /// Whether to go without fast starts. They bring 1 MiB in 2 s instead of 33, and are off because
+    /// a courier with a watcher of the line can then name the reader. Turn them on only where nobody
+    /// watches the line (journal/b66-fast-start-by-choice.md). Version 0.4 never wrote `false`.
+    #[serde(default = "yes")]
     pub steady: bool,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { version: VERSION, lane: Lane::Reader, socks5: None, front_page: true, steady: false }
+        Self { version: VERSION, lane: Lane::Reader, socks5: None, front_page: true, steady: true }
     }
 }
 

@@ -39,10 +39,10 @@ pub struct StartArgs {
     /// The fixed rate of the link: pocket, reader, desk, newsroom or archive [default: reader]
     #[arg(long)]
     lane: Option<Lane>,
-    /// Go without the fast start, which costs about 200 MB on reader and has a smaller crowd
+    /// Go without fast starts again, as is the default
     #[arg(long)]
     steady: bool,
-    /// Have fast starts again
+    /// Run faster for the first three minutes. It costs about 200 MB on reader, and can give you away
     #[arg(long, conflicts_with = "steady")]
     no_steady: bool,
     /// The pass that lets this client publish
@@ -128,7 +128,7 @@ pub fn start_until(args: &StartArgs, will_do: fn(&Status) -> bool) -> Result<Sta
                  It shows that the home had that pass; `lanternshelf client erase` removes it."
             );
         }
-        if !args.offline && !settings.steady && home.fast_record().is_none() {
+        if old.steady && !settings.steady {
             explain_fast_start(settings.lane);
         }
         child = Some(launch(&home, &settings, &network, pass.as_ref(), args.offline)?);
@@ -167,7 +167,9 @@ fn is_running(home: &Home) -> Result<bool> {
 fn explain_fast_start(lane: Lane) {
     eprintln!(
         "A fast start uses up to {} in the first {} minutes, whether or not you read anything, and \
-         up to 8 times a day. --steady turns it off.",
+         up to 8 times a day. Someone who watches your line and also runs a server can often tell \
+         what you fetch in those minutes. Publishing straight after such a fetch can expose you to \
+         your guard. --steady turns it off.",
         ByteSize(shelf_sdk::fast_start_bytes(lane)).display().si(),
         fast_start::LENGTH.as_secs() / 60,
     );

@@ -5,6 +5,34 @@ use std::{thread::sleep, time::Duration};
 use crate::support::{Net, eventually};
 
 #[test]
+fn a_home_is_steady_until_its_user_asks_for_fast_starts() {
+    let net = Net::up("--servers 12");
+    let home = net.newcomer("home");
+    // Says whether it warned, and whether it is steady.
+    let start = |flags: &str| {
+        home.run("client stop").ok();
+        let start = home.run(&format!("client start --lane pocket {flags}"));
+        let output = start.flag("--network", net.dir().join("network.toml")).output();
+        assert!(output.status.success());
+        let warned = String::from_utf8(output.stderr).unwrap().contains("can often tell");
+        (warned, home.status()["steady"] == true)
+    };
+    assert_eq!(start(""), (false, true));
+    assert_eq!(home.status()["fast_seconds_left"], 0);
+    assert!(!home.path.join("saved-visits.toml").exists());
+    assert_eq!(start("--no-steady --offline"), (true, false));
+    assert_eq!([start(""), start("--no-steady")], [(false, false); 2]);
+
+    // What 0.4 wrote unless it was given --steady.
+    let settings = "version = 1\nlane = \"pocket\"\nfront_page = true\n";
+    home.run("client stop").ok();
+    std::fs::write(home.path.join("client.toml"), settings).unwrap();
+    assert_eq!(start(""), (false, true));
+    assert_eq!(start("--no-steady"), (true, false));
+    assert_eq!([start("--steady"), start("")], [(false, true); 2]);
+}
+
+#[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn a_home_starts_fast_at_first_and_after_an_absence_unless_it_is_steady() {
     let net = Net::up("--servers 12 --grace 10s");

@@ -63,7 +63,7 @@ impl Home<'_> {
         Run { command, input: Vec::new() }
     }
 
-    /// Steady unless `flags` say otherwise, since most tests count on the lane's own rate.
+    /// Steady unless `flags` say otherwise, whatever the home remembers.
     pub fn start(&self, flags: &str) -> Run {
         let steady = if flags.contains("steady") { "" } else { "--steady" };
         self.run(&format!("client start {steady} {flags}"))
