@@ -9,6 +9,7 @@
 //! | `formats` | One file for each format, and the table that picks one. **Add a format here** |
 //! | `metadata` | Exif, XMP and other blocks that several formats carry |
 //! | `names` | What a field holds, going by its name |
+//! | `shapes` | What paths, mail addresses and accounts look like |
 //! | `sweep` | Searches bytes of unknown layout for paths, addresses and embedded files |
 //! | `input`, `scan` | What a format reads from and reports to. They enforce the limits |
 //! | `worker` | The confined process, and its parent's hold on it |
@@ -19,6 +20,7 @@ mod metadata;
 mod names;
 mod report;
 mod scan;
+mod shapes;
 mod sweep;
 mod worker;
 

@@ -4,9 +4,7 @@ use crate::Kind::{self, *};
 
 /// Ignores case, punctuation, and anything up to the last dot, as in `com.apple.quicktime.model`.
 pub fn kind_of(name: &str) -> Option<Kind> {
-    let last = name.rsplit('.').next().filter(|last| last.len() <= 40)?;
-    let mut name = last.to_ascii_lowercase();
-    name.retain(|character| character.is_ascii_alphanumeric());
+    let name = plain(name);
     Some(match name.as_str() {
         "gpslatitude" | "gpslongitude" | "gpslongtitude" | "gpsdestlatitude"
         | "gpsdestlongitude" | "gpscoordinates" | "gpsposition" | "latitude" | "longitude"
@@ -34,7 +32,7 @@ pub fn kind_of(name: &str) -> Option<Kind> {
         "userid" | "username" | "accountid" | "uname" => Account,
         "company" | "organization" | "organisation" | "publisher" | "department" => Organisation,
         "rights" | "copyright" => Copyright,
-        "serialnumber" | "bodyserialnumber" | "lensserialnumber" | "cameraserialnumber" => Serial,
+        _ if ["serialnumber", "serialno", "serial"].iter().any(|end| name.ends_with(end)) => Serial,
         "hostcomputer" => Computer,
         "make" | "model" | "manufacturer" | "lens" | "lensmodel" => Model,
         "software" | "creatortool" | "producer" | "application" | "generator" | "encoder"
@@ -46,4 +44,29 @@ pub fn kind_of(name: &str) -> Option<Kind> {
         | "messageid" | "documentancestors" => Id,
         _ => return None,
     })
+}
+
+/// Whether a field of unknown name holds a flag, a count or a small number, which name nobody.
+pub fn is_setting(name: &str, value: &str) -> bool {
+    if value.contains(|it: char| it.is_alphabetic() || it == char::REPLACEMENT_CHARACTER) {
+        return ["true", "false"].iter().any(|flag| value.eq_ignore_ascii_case(flag));
+    }
+    let labels = ["id", "no", "nr", "number", "phone", "badge", "staff", "employee", "room"];
+    let plain = plain(name);
+    let is_label = labels.iter().any(|end| plain.ends_with(end));
+    is_measure(name) || !is_label && value.matches(char::is_numeric).count() < 4
+}
+
+/// Whether programs write counts, sizes, geometry or their own version under this name.
+pub fn is_measure(name: &str) -> bool {
+    let ends = "version revision count pages words characters characterswithspaces lines paragraphs \
+                slides totaltime editingcycles width height length size dimension resolution \
+                tracknumber discnumber indices originx originy matrix viewbox";
+    let name = plain(name);
+    ends.split(' ').any(|end| name.ends_with(end)) || ["x", "y", "z"].contains(&&*name)
+}
+
+fn plain(name: &str) -> String {
+    let last = name.rsplit('.').next().unwrap_or_default().chars().take(80);
+    last.filter(char::is_ascii_alphanumeric).map(|it| it.to_ascii_lowercase()).collect()
 }

@@ -45,7 +45,7 @@ pub enum Coverage {
 pub struct Detail {
     /// What it is.
     pub kind: Kind,
-    /// Short, and safe for a terminal.
+    /// Whole, on one line, and safe for a terminal.
     pub value: String,
     /// Where in the file it was first seen, safe for a terminal. Empty for the file itself.
     pub part: String,

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::Read,
+    net::IpAddr,
     ops::Range,
 };
 
@@ -25,7 +26,10 @@ const UNPACK_COST: u64 = 2 << 10;
 const REPORT_COST: u64 = 128;
 /// The most values of one kind, and the most unread parts, that a report lists.
 const LIST_LEN_MAX: usize = 1000;
-const VALUE_CHARS_MAX: usize = 160;
+/// The most that the values of one kind may hold together.
+const LIST_BYTES_MAX: usize = 2 << 20;
+/// The name of a part or a field is cut past this.
+const NAME_CHARS_MAX: usize = 160;
 
 /// What a check says while it runs, so that it is not lost if the check breaks off.
 #[derive(Serialize, Deserialize)]
@@ -46,6 +50,9 @@ pub struct Scan<'a> {
     unpacked_bytes: u64,
     /// For each kind and value, the part where it was first seen.
     details: BTreeMap<Kind, BTreeMap<String, String>>,
+    listed_bytes: BTreeMap<Kind, usize>,
+    /// The earliest and the latest time of the members of archives.
+    member_times: Option<[String; 2]>,
     unread: BTreeSet<Unread>,
 }
 
@@ -54,10 +61,20 @@ impl<'a> Scan<'a> {
     pub fn run(file: Input, work_limit: &'a WorkLimit, tell: &'a dyn Fn(Finding)) -> Report {
         let Ok(Some(format)) = formats::identify(file) else { return Report::default() };
         tell(Finding::Format(format.name.into()));
-        let (path, details, unread) = Default::default();
-        let mut scan =
-            Self { work_limit, tell, path, depth: 0, unpacked_bytes: 0, details, unread };
+        let (path, details, listed_bytes, member_times, unread) = Default::default();
+        let mut scan = Self {
+            work_limit,
+            tell,
+            path,
+            depth: 0,
+            unpacked_bytes: 0,
+            details,
+            listed_bytes,
+            member_times,
+            unread,
+        };
         scan.part("", |scan| (format.scan)(file, scan));
+        scan.member_times.take().iter().flatten().for_each(|time| scan.add(Kind::Time, time));
         // A parser may take a read that failed for a part that is absent.
         if work_limit.is_spent() {
             scan.unread("", Reason::TooLarge);
@@ -77,15 +94,20 @@ impl<'a> Scan<'a> {
         if self.spend(REPORT_COST).is_err() {
             return;
         }
-        let value = shorten(value);
-        if !value.contains(char::is_alphanumeric) {
+        if !has_writing(value) {
             return;
         }
+        let listed_bytes = self.listed_bytes.entry(kind).or_default();
+        let value = (value.len() <= LIST_BYTES_MAX).then(|| one_line(value));
         let values = self.details.entry(kind).or_default();
-        if values.contains_key(&value) {
+        if value.as_ref().is_some_and(|value| values.contains_key(value)) {
             return;
         }
-        if values.len() < LIST_LEN_MAX {
+        if let Some(value) = value
+            && values.len() < LIST_LEN_MAX
+            && *listed_bytes + value.len() <= LIST_BYTES_MAX
+        {
+            *listed_bytes += value.len();
             let part = self.path.join(" > ");
             (self.tell)(Finding::Detail(kind, value.clone(), part.clone()));
             values.insert(value, part);
@@ -94,7 +116,13 @@ impl<'a> Scan<'a> {
         }
     }
 
-    /// Reports a field of metadata. If its name is unknown, any words in it are still shown.
+    /// Notes when a member of an archive was changed. Only the earliest and latest are reported.
+    pub fn member_time(&mut self, time: String) {
+        let [earliest, latest] = self.member_times.take().unwrap_or([time.clone(), time.clone()]);
+        self.member_times = Some([earliest.min(time.clone()), latest.max(time)]);
+    }
+
+    /// Reports a field of metadata. One of unknown name is shown too, unless it is a mere setting.
     pub fn field(&mut self, name: &str, value: &str) {
         sweep::text(value.as_bytes(), self);
         match names::kind_of(name) {
@@ -103,11 +131,13 @@ impl<'a> Scan<'a> {
                 self.add(Kind::Position, &format!("{name} {value}"))
             }
             Some(kind) => self.add(kind, value),
-            None if ["true", "false"].iter().any(|flag| value.eq_ignore_ascii_case(flag)) => {}
-            None if value.contains(char::is_alphabetic) => {
-                self.add(Kind::Text, &format!("{}: {}", cut(name, 40), cut(value.trim(), 200)));
+            None if value.trim().parse::<IpAddr>().is_ok() && !names::is_measure(name) => {
+                self.add(Kind::NetworkAddress, value);
             }
-            None => {}
+            None if !has_writing(value) || names::is_setting(name, value) => {}
+            None => {
+                self.add(Kind::Text, &format!("{}: {}", cut(name, NAME_CHARS_MAX), value.trim()))
+            }
         }
     }
 
@@ -241,15 +271,24 @@ impl<'a> Scan<'a> {
     }
 }
 
-/// `text` on one short line that is safe for a terminal.
-fn shorten(text: &str) -> String {
+/// Letters that could not be decoded count, since they may be a name.
+fn has_writing(text: &str) -> bool {
+    text.contains(|it: char| it.is_alphanumeric() || it == char::REPLACEMENT_CHARACTER)
+}
+
+/// `text` on one line that is safe for a terminal.
+fn one_line(text: &str) -> String {
     let is_blank = |character: char| character.is_whitespace() || character == '\0';
-    let text = text.trim_matches(is_blank);
-    let start = cut(text, VALUE_CHARS_MAX);
-    let words: Vec<_> = start.split(is_blank).filter(|word| !word.is_empty()).collect();
+    let words: Vec<_> = text.split(is_blank).filter(|word| !word.is_empty()).collect();
     // A backslash stays single, since Windows paths are full of them.
     let pieces: Vec<_> = words.join(" ").split('\\').map(printable).collect();
-    pieces.join("\\") + if start.len() < text.len() { "…" } else { "" }
+    pieces.join("\\")
+}
+
+/// A part's name on one short line.
+fn shorten(name: &str) -> String {
+    let start = cut(name, NAME_CHARS_MAX);
+    one_line(start) + if start.len() < name.len() { "…" } else { "" }
 }
 
 fn cut(text: &str, chars: usize) -> &str {

@@ -1,52 +1,24 @@
 //! Searches bytes of unknown layout for what can be known by its shape alone.
 
-use std::sync::LazyLock;
+use std::{borrow::Cow, sync::LazyLock};
 
 use encoding_rs::UTF_16LE;
 use memchr::memmem;
+use percent_encoding::percent_decode;
 use regex::bytes::{Regex, RegexBuilder};
 
 use crate::{
-    Kind,
     Reason::UnknownFormat,
     formats,
     input::{Input, Result},
-    metadata::{decode, xml},
+    metadata::xml,
     scan::Scan,
+    shapes::{self, Source},
 };
 
 const PIECE_BYTES: u64 = 256 << 10;
 /// Pieces overlap by this much, so that no match falls between two.
 const OVERLAP_BYTES: u64 = 1 << 10;
-
-/// Where Windows XP keeps its users' folders.
-const OLD_USERS: &str = "Documents(?: |%20)and(?: |%20)Settings";
-
-/// The shapes of details. A match's first group is the value.
-static SHAPES: LazyLock<[(Kind, Regex); 9]> = LazyLock::new(|| {
-    let folder = r#"[^\x00-\x1f\x7f\\/:*?"<>|]"#;
-    [
-        (
-            Kind::MailAddress,
-            r"(\w[\w.+-]+@[A-Za-z0-9][\w-]+(?:\.[\w-]+)*\.(?:[a-z]{2,}|[A-Z]{2,}))",
-        ),
-        // Windows, with a drive or a server.
-        (Kind::Folder, &format!(r"([A-Za-z]:\\+[\w ~.$-]{{3,}}\\+(?:{folder}+\\+)*)")),
-        (Kind::Folder, &format!(r"(\\\\[A-Za-z0-9][\w.-]{{2,}}\\[\w $.-]+\\(?:{folder}+\\)*)")),
-        (Kind::Folder, &format!(r"(?:file:/*|\b)([A-Za-z]:/[\w %~.-]{{3,}}/(?:{folder}+/)*)")),
-        (Kind::Folder, &format!(r"file:(/+(?:{folder}+[/\\])+)")),
-        // Unix and macOS. Old Excel and Mac OS separate folders with 0x03 and a colon.
-        (
-            Kind::Folder,
-            &format!(r"(?:^|[^\w.])(/(?:home|Users|Volumes|media|{OLD_USERS})/{folder}+)"),
-        ),
-        (Kind::Folder, &format!(r"((?:Users|{OLD_USERS})[\x03:\\]{folder}+)[\x03:]")),
-        // Windows, SharePoint, OneDrive and Exchange accounts.
-        (Kind::Account, r"(S-1-5-21(?:-\d+){3,4}|/personal/\w+_\w+|docs\.live\.net/\w+)"),
-        (Kind::Account, r"(?i)/cn=recipients/cn=([\w .-]+)"),
-    ]
-    .map(|(kind, shape)| (kind, pattern(shape)))
-});
 
 /// The starts of files that turn up inside other data, with no table that points to them.
 static EMBEDDED: LazyLock<Regex> = LazyLock::new(|| {
@@ -63,20 +35,15 @@ pub fn pattern(shape: &str) -> Regex {
 
 /// Reports the paths, mail addresses and accounts in `text`.
 pub fn text(text: &[u8], scan: &mut Scan) {
-    // Every shape has one of these, and most values have none.
-    if memchr::memchr3(b'@', b'\\', b'/', text).is_none()
-        && ["S-1-5", "Users", "Documents"].iter().all(|word| !contains(text, word.as_bytes()))
-    {
-        return;
-    }
+    search(text, Source::Text, scan);
+}
+
+fn search(bytes: &[u8], source: Source, scan: &mut Scan) {
+    // Links and templates' paths are written as web addresses are.
+    let bytes = Cow::from(percent_decode(bytes));
     // Running every shape takes longer than reading, above all on a short text.
-    if scan.spend(256 + 2 * text.len() as u64).is_err() {
-        return;
-    }
-    for (kind, shape) in SHAPES.iter() {
-        for found in shape.captures_iter(text) {
-            scan.add(*kind, &decode(&found[1]).replace('\x03', "\\"));
-        }
+    if shapes::may_match(&bytes) && scan.spend(256 + 2 * bytes.len() as u64).is_ok() {
+        shapes::find(&bytes, source).for_each(|(kind, value)| scan.add(kind, &value));
     }
 }
 
@@ -84,10 +51,11 @@ pub fn text(text: &[u8], scan: &mut Scan) {
 pub fn strings(input: Input, scan: &mut Scan) -> Result {
     for offset in (0..input.len()).step_by(PIECE_BYTES as usize) {
         let piece = input.after(offset)?.up_to(PIECE_BYTES + OVERLAP_BYTES).bytes()?;
-        text(&piece, scan);
+        search(&piece, Source::Data, scan);
         if [b"@\0", b"\\\0", b"/\0", b"-\0", b"U\0"].iter().any(|mark| contains(&piece, *mark)) {
             for wide in [&piece[..], &piece[1..]] {
-                text(UTF_16LE.decode_without_bom_handling(wide).0.as_bytes(), scan);
+                let wide = UTF_16LE.decode_without_bom_handling(wide).0;
+                search(wide.as_bytes(), Source::Data, scan);
             }
         }
     }

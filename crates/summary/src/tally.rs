@@ -108,10 +108,11 @@ impl Tally {
             tally.files += 1;
             for detail in details {
                 let is_new = tally.hashes.insert(self.hasher.hash_one(&detail.value));
+                let value = fit_for_screen(&detail.value);
                 if is_new && tally.shown.len() < values_max {
-                    tally.shown.insert(detail.value.clone(), List::new(names_max));
+                    tally.shown.entry(value.clone()).or_insert_with(|| List::new(names_max));
                 }
-                if let Some(files) = tally.shown.get_mut(&detail.value) {
+                if let Some(files) = tally.shown.get_mut(&value) {
                     files.push(match detail.part.as_str() {
                         "" => name.into(),
                         part => format!("{name} > {part}"),
@@ -164,6 +165,14 @@ fn describe(unread: &Unread) -> String {
         "" => unread.reason.to_string(),
         part => format!("{part} ({})", unread.reason),
     }
+}
+
+/// A value of many screens would push the others out of sight.
+fn fit_for_screen(value: &str) -> String {
+    const CHARS_MAX: usize = 2000;
+    let Some((end, _)) = value.char_indices().nth(CHARS_MAX) else { return value.into() };
+    let more = value[end..].chars().count();
+    format!("{}… and {more} more characters, which `publish --dry-run --json` shows", &value[..end])
 }
 
 fn files(count: usize) -> String {

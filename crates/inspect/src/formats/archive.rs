@@ -10,7 +10,7 @@ use crate::{
     Kind,
     Reason::{Damaged, TooLarge},
     input::{Input, Result},
-    metadata::{decode, text},
+    metadata::{date, decode, text},
     scan::Scan,
     sweep,
 };
@@ -55,6 +55,7 @@ fn member(header: &tar::Header, mut body: Input, scan: &mut Scan) -> Result {
     for name in [header.username_bytes(), header.groupname_bytes()].into_iter().flatten() {
         scan.add(Kind::Account, &decode(name));
     }
+    header.mtime().ok().and_then(date).into_iter().for_each(|time| scan.member_time(time));
     let path = header.path_bytes();
     sweep::text(&path, scan);
     sweep::text(&header.link_name_bytes().unwrap_or_default(), scan);
@@ -72,6 +73,10 @@ fn member(header: &tar::Header, mut body: Input, scan: &mut Scan) -> Result {
                 let line = text(body.split(len.ok_or(Damaged)?)?)?;
                 match line.split_once('=').ok_or(Damaged)? {
                     ("path" | "linkpath", path) => sweep::text(path.as_bytes(), scan),
+                    ("mtime" | "atime" | "ctime", time) => {
+                        let time = time.trim().parse().ok().and_then(|it: f64| date(it as u64));
+                        time.into_iter().for_each(|time| scan.member_time(time));
+                    }
                     (name, value) => scan.field(name, value),
                 }
             }

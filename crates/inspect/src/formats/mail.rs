@@ -3,9 +3,13 @@
 //! The library parses headers and decodes bodies. The tree of parts is walked here, because the
 //! library builds it to any depth.
 
+use encoding_rs::Encoding;
 use mail_parser::{
     HeaderName, HeaderValue, MessageParser, MimeHeaders,
-    decoders::{base64::base64_decode, quoted_printable::quoted_printable_decode},
+    decoders::{
+        base64::base64_decode, html::html_to_text, quoted_printable::quoted_printable_decode,
+    },
+    parsers::MessageStream,
 };
 
 use crate::{
@@ -19,9 +23,13 @@ use crate::{
 
 const HEADER_BYTES_MAX: u64 = 256 << 10;
 const MULTIPART_DEPTH_MAX: usize = 10;
-/// Headers that hold only signatures, scores and layout. They are swept, but not shown.
-const ROUTINE: [&str; 9] =
-    ["content-", "mime-", "dkim-", "arc-", "x-google-", "x-gm-", "x-microsoft-", "x-ms-", "x-spam"];
+/// A longer text is searched as data, a piece at a time.
+const TEXT_BYTES_MAX: u64 = 4 << 20;
+/// The starts of headers that hold only layout, signatures and ciphertext. They are only swept.
+const ROUTINE: &str = "content-type content-transfer-encoding content-disposition content-length \
+    mime-version dkim-signature domainkey-signature arc-seal arc-message-signature \
+    x-google-dkim-signature x-gm-message-state x-gm-gg x-google-smtp-source \
+    x-microsoft-antispam-message-info x-ms-exchange-antispam-messagedata";
 
 /// Whether a file that starts with these bytes is a mailbox.
 pub fn is_mailbox(start: &[u8]) -> bool {
@@ -107,7 +115,8 @@ fn entity(mut input: Input, depth: usize, scan: &mut Scan) -> Result {
         // A message's own text is content, unless a file is written out in it.
         let holds = |mark: &[u8]| body.find(mark).map(|at| at.is_some());
         if kind == "text" && name.is_none() && !holds(b"\nbegin 6")? && !holds(b";base64,")? {
-            sweep::strings(body, scan)?;
+            let charset = head.content_type().and_then(|content| content.attribute("charset"));
+            own_text(body, charset, subtype == "html", scan)?;
             return if holds(b"-----BEGIN PGP MESSAGE")? { Err(Encrypted) } else { Ok(()) };
         }
         scan.unknown("", body);
@@ -125,6 +134,25 @@ fn entity(mut input: Input, depth: usize, scan: &mut Scan) -> Result {
             None => read(input, scan).and(Err(Damaged)),
         }
     });
+    Ok(())
+}
+
+fn own_text(body: Input, charset: Option<&str>, is_html: bool, scan: &mut Scan) -> Result {
+    if body.len() > TEXT_BYTES_MAX {
+        return sweep::strings(body, scan);
+    }
+    let bytes = body.bytes()?;
+    let encoding = charset.and_then(|it| Encoding::for_label_no_replacement(it.as_bytes()));
+    let text =
+        encoding.and_then(|it| it.decode_without_bom_handling_and_without_replacement(&bytes));
+    let text = text.unwrap_or_else(|| decode(&bytes));
+    if text.contains('\0') {
+        return sweep::strings(body, scan);
+    }
+    sweep::text(text.as_bytes(), scan);
+    if is_html {
+        sweep::text(html_to_text(&text).as_bytes(), scan);
+    }
     Ok(())
 }
 
@@ -185,10 +213,18 @@ pub fn headers<'a>(raw: &'a [u8], scan: &mut Scan) -> Option<mail_parser::Messag
                 }
             }
 
-            _ if ROUTINE.iter().any(|start| name.to_ascii_lowercase().starts_with(start)) => {}
-            (_, HeaderValue::Text(text)) => scan.field(name, text),
-            _ => scan.field(name, &written),
+            _ if ROUTINE.split(' ').any(|start| name.to_ascii_lowercase().starts_with(start)) => {}
+            _ => {
+                // The library decodes encoded words only in the headers that it knows.
+                let line = format!("{}\n", written.trim_end());
+                let value = MessageStream::new(line.as_bytes()).parse_unstructured();
+                scan.field(name, value.as_text().unwrap_or(&written));
+            }
         }
+    }
+    for name in ["creation-date", "modification-date"] {
+        let time = head.content_disposition().and_then(|it| it.attribute(name));
+        time.into_iter().for_each(|time| scan.add(Time, time));
     }
     Some(head)
 }

@@ -127,6 +127,16 @@ fn control(rest: &mut &[u8], group: &mut Group, encoding: &mut &'static Encoding
         b"par" | b"line" | b"tab" | b"cell" if group.holds == Holds::Content => {
             group.bytes.push(b'\n');
         }
+        b"yr" if number == 0 => group.holds = Holds::Content,
+        b"yr" | b"mo" | b"dy" | b"hr" | b"min" | b"sec" if group.holds == Holds::Detail(Time) => {
+            let before = match word {
+                b"yr" => "",
+                b"mo" | b"dy" => "-",
+                b"hr" => " ",
+                _ => ":",
+            };
+            group.text += &format!("{before}{number:02}");
+        }
         _ => group.holds = holds(word).unwrap_or(group.holds),
     }
     Ok(())
@@ -139,6 +149,7 @@ fn holds(word: &[u8]) -> Option<Holds> {
         b"manager" => Holds::Detail(Person),
         b"company" => Holds::Detail(Organisation),
         b"atnauthor" | b"atnid" | b"revtbl" | b"protusertbl" => Holds::Detail(Commenter),
+        b"creatim" | b"revtim" | b"printim" | b"buptim" => Holds::Detail(Time),
         b"info" | b"userprops" | b"docvar" | b"template" => Holds::Property,
         b"pict" | b"themedata" | b"colorschememapping" | b"svb" => Holds::Hex,
         b"objdata" | b"datastore" => Holds::Object,

@@ -46,6 +46,10 @@ pub fn scan(input: Input, scan: &mut Scan) -> Result {
         let name = decode(entry.name_raw()).into_owned();
         sweep::text(name.as_bytes(), scan);
         scan.field("comment", entry.comment());
+        // Office writes the format's first year.
+        if let Some(time) = entry.last_modified().filter(|time| time.year() > 1980) {
+            scan.member_time(time.to_string());
+        }
         let start = entry.data_start().ok_or(Damaged)?;
         let packed = input.slice(start, entry.compressed_size())?;
         ranges.push(entry.header_start()..start + packed.len());

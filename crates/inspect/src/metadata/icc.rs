@@ -2,7 +2,7 @@
 
 use encoding_rs::UTF_16BE;
 
-use super::text;
+use super::{short, text};
 use crate::{
     Kind,
     Reason::TooMany,
@@ -13,7 +13,6 @@ use crate::{
 };
 
 const TAGS_MAX: u64 = 1000;
-const TEXT_BYTES_MAX: u64 = 4096;
 /// Descriptions of profiles that millions of files share.
 const COMMON: [&str; 16] = [
     "sRGB",
@@ -115,7 +114,7 @@ fn dictionary(tag: Input, scan: &mut Scan) -> Result {
 }
 
 fn wide(text: Input) -> Result<String> {
-    Ok(UTF_16BE.decode(&text.up_to(TEXT_BYTES_MAX).bytes()?).0.trim_end_matches('\0').into())
+    Ok(UTF_16BE.decode(&short(text)?).0.trim_end_matches('\0').into())
 }
 
 fn tag_text(tag: Input) -> Result<String> {
@@ -127,5 +126,5 @@ fn tag_text(tag: Input) -> Result<String> {
         return wide(tag.after(offset)?.up_to(len));
     }
     let len = if tag.starts_with(b"desc") { rest.be(4)? } else { rest.len() };
-    Ok(text(rest.up_to(len.min(TEXT_BYTES_MAX)))?.trim_end_matches('\0').into())
+    Ok(text(rest.up_to(len))?.trim_end_matches('\0').into())
 }

@@ -8,7 +8,10 @@ pub mod photoshop;
 pub mod vorbis;
 pub mod xml;
 
-use std::borrow::Cow;
+use std::{
+    borrow::Cow,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use encoding_rs::{Encoding, UTF_16LE, WINDOWS_1252};
 
@@ -50,6 +53,13 @@ pub fn position(north: f64, east: f64, scan: &mut Scan) {
     if north != 0.0 || east != 0.0 {
         scan.add(Kind::Position, &format!("{north:.5}, {east:.5}"));
     }
+}
+
+/// A time in seconds since 1970, unless it is blank or too far off to be one.
+pub fn date(seconds: u64) -> Option<String> {
+    let time =
+        (1..=0xffff_ffff).contains(&seconds).then(|| UNIX_EPOCH + Duration::from_secs(seconds));
+    Some(humantime::format_rfc3339_seconds(time?).to_string())
 }
 
 /// The bytes that the hexadecimal digits in `text` spell. Other characters are passed over.

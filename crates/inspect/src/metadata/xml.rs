@@ -1,14 +1,15 @@
 //! XML: XMP packets, SVG, and the parts of Office files.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, sync::LazyLock};
 
-use encoding_rs::{UTF_8, UTF_16BE, UTF_16LE};
+use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE};
 use mail_parser::decoders::base64::base64_decode;
 use quick_xml::{
     Reader,
     escape::unescape,
     events::{BytesStart, Event},
 };
+use regex::bytes::Regex;
 
 use crate::{
     Kind::{self, *},
@@ -152,13 +153,23 @@ impl Paragraph {
     }
 }
 
-/// Decodes by the byte order mark, or by how the first character is written, as XML prescribes.
+/// Decodes by the byte order mark, by how the first character is written, or by the declaration.
 fn characters(bytes: &[u8]) -> Cow<'_, str> {
     match bytes {
         [0, _, ..] => UTF_16BE.decode(bytes).0,
         [_, 0, ..] => UTF_16LE.decode(bytes).0,
-        _ => UTF_8.decode(bytes).0,
+        _ => declared_encoding(bytes).unwrap_or(UTF_8).decode(bytes).0,
     }
+}
+
+/// Editors often save in UTF-8 and leave an older declaration, so valid UTF-8 overrules one.
+fn declared_encoding(bytes: &[u8]) -> Option<&'static Encoding> {
+    static DECLARATION: LazyLock<Regex> = LazyLock::new(|| {
+        sweep::pattern(r#"(?i)<(?:\?xml[^>]*encoding|meta[^>]*charset)\s*=\s*["']?([\w.:-]+)"#)
+    });
+    let label = DECLARATION.captures(&bytes[..bytes.len().min(1024)])?;
+    let encoding = Encoding::for_label(&label[1])?.output_encoding();
+    (!encoding.is_ascii_compatible() || str::from_utf8(bytes).is_err()).then_some(encoding)
 }
 
 fn unescaped(text: &str) -> Cow<'_, str> {
@@ -231,7 +242,7 @@ impl Context {
                 ("dbPr", "connection") | ("connectString", "val") => scan.add(Account, &value),
                 ("permStart", "ed") => scan.add(Account, &value),
                 ("absPath", "url") => scan.add(Folder, &value),
-                (_, "fmtid" | "value-type" | "type") => {}
+                (_, "fmtid" | "pid" | "value-type" | "type") => {}
                 (_, key) => {
                     let outer = Self { region: inner.region, ..Self::default() };
                     let mut context = outer.child(name.as_ref(), key);
@@ -285,7 +296,7 @@ impl Context {
     }
 }
 
-/// Names that mean a person wherever they stand.
+/// Names that mean a person, or when they commented, wherever they stand.
 fn person_field(local: &str) -> Option<Kind> {
     Some(match local {
         "author" | "initials" | "creator" | "creator-initials" | "userName" | "refreshedBy"
@@ -294,6 +305,7 @@ fn person_field(local: &str) -> Option<Kind> {
         "displayName" | "DisplayName" | "suggestedsigner" | "X509SubjectName" | "SignatureText"
         | "sender-firstname" | "sender-lastname" => Person,
         "userId" | "AccountId" => Account,
+        "date" | "dateUtc" | "dateTime" => Time,
         _ => return None,
     })
 }

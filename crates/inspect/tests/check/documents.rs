@@ -162,7 +162,7 @@ fn office_files_give_paths_accounts_and_addresses_from_any_part() {
         (
             "xl/a.rels",
             r#"<a Target="/Documents%20and%20Settings/ann/a"/>"#,
-            "folder path: /Documents%20and%20Settings/ann",
+            "folder path: /Documents and Settings/ann",
         ),
         (
             "ppt/slides/slide1.xml",

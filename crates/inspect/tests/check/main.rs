@@ -4,6 +4,7 @@ mod build;
 mod documents;
 mod limits;
 mod media;
+mod spellings;
 
 use std::io::Cursor;
 

@@ -21,7 +21,7 @@ const CANON_UUID: &[u8] = b"\x85\xc0\xb6\x87\x82\x0f\x11\xe0\x81\x11\xf4\xce\x46
 /// Boxes that hold only boxes.
 const CONTAINERS: &[u8] = b"moov trak mdia minf stbl edts dinf mvex moof traf mfra iprp ipco tapt";
 /// Boxes that hold only pixels, sound, or numbers on how to play them.
-const CONTENT: &[u8] = b"ftyp styp mdat wide tkhd mdhd vmhd smhd nmhd hmhd gmhd elst stsd stts ctts cslg \
+const CONTENT: &[u8] = b"ftyp styp mdat wide vmhd smhd nmhd hmhd gmhd elst stts ctts cslg \
     stss stps stsc stsz stz2 stco co64 sdtp sgpd sbgp subs padb iods tref mehd trex trep mfhd tfhd tfdt \
     trun tfra mfro sidx clef prof enof load pitm iinf iloc idat iref ipma grpl hvcC av1C avcC ispe irot \
     imir pixi pasp clap clli mdcv auxC rloc a1op a1lx lsel ctry lang mhdr WLOC SelO AllF LOOP";
@@ -112,6 +112,19 @@ fn children(id: &[u8; 4], body: Input, place: Place, scan: &mut Scan) -> Result 
     })
 }
 
+/// Each codec lays its description out in its own way, so colour profiles are found by their names.
+fn sample_descriptions(whole: Input, place: Place, scan: &mut Scan) -> Result {
+    for name in [b"colrprof", b"colrrICC"] {
+        let mut rest = whole;
+        while let Some(at) = rest.after(rest.len().min(4))?.find(name)? {
+            rest.split(at)?;
+            let (id, body) = next_box(&mut rest)?;
+            visit(&id, body, place, scan)?;
+        }
+    }
+    crate::sweep::strings(whole, scan)
+}
+
 fn visit(id: &[u8; 4], mut body: Input, place: Place, scan: &mut Scan) -> Result {
     match id {
         _ if is_among(CONTAINERS, id) || id == b"udta" => children(id, body, place, scan)?,
@@ -124,7 +137,8 @@ fn visit(id: &[u8; 4], mut body: Input, place: Place, scan: &mut Scan) -> Result
             items::scan(body, place.file, scan)?;
         }
         b"keys" | b"ilst" if &place.parent == b"meta" => {}
-        b"mvhd" => tags::creation_time(body, scan)?,
+        b"mvhd" | b"tkhd" | b"mdhd" => tags::times(body, scan)?,
+        b"stsd" => sample_descriptions(body, place, scan)?,
         b"hdlr" => {
             let handler = body.after(8)?.array()?;
             let is_content = is_among(b"vide soun pict auxv tmcd", &handler);

@@ -1,7 +1,5 @@
 //! A movie's tags, in the styles of QuickTime, 3GPP and iTunes.
 
-use std::time::{Duration, UNIX_EPOCH};
-
 use encoding_rs::UTF_16BE;
 
 use super::each_box;
@@ -10,7 +8,7 @@ use crate::{
     Reason::{Damaged, TooLarge},
     formats::chunk_name,
     input::{Input, Result},
-    metadata::{decode, position, short, text},
+    metadata::{date, decode, position, short, text},
     scan::Scan,
     sweep,
 };
@@ -18,14 +16,14 @@ use crate::{
 const KEYS_MAX: usize = 10_000;
 const SECONDS_FROM_1904_TO_1970: u64 = 2_082_844_800;
 
-/// Reports the time in a movie's header.
-pub fn creation_time(mut header: Input, scan: &mut Scan) -> Result {
+/// Reports when a movie, a track or its media was made and changed, from its header.
+pub fn times(mut header: Input, scan: &mut Scan) -> Result {
     let [version, ..] = header.array::<4>()?;
-    let seconds = header.be(if version == 1 { 8 } else { 4 })?;
-    // The formatter refuses years past 9999.
-    if let Some(seconds @ 1..=0xffff_ffff) = seconds.checked_sub(SECONDS_FROM_1904_TO_1970) {
-        let time = UNIX_EPOCH + Duration::from_secs(seconds);
-        scan.add(Time, &humantime::format_rfc3339_seconds(time).to_string());
+    for _ in 0..2 {
+        let seconds = header.be(if version == 1 { 8 } else { 4 })?;
+        if let Some(time) = seconds.checked_sub(SECONDS_FROM_1904_TO_1970).and_then(date) {
+            scan.add(Time, &time);
+        }
     }
     Ok(())
 }

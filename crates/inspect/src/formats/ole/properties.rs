@@ -1,9 +1,6 @@
 //! The property sets of old Office files: author, company, and whatever else was added.
 
-use std::{
-    collections::BTreeMap,
-    time::{Duration, UNIX_EPOCH},
-};
+use std::collections::BTreeMap;
 
 use encoding_rs::{Encoding, UTF_16LE, WINDOWS_1252};
 
@@ -11,7 +8,7 @@ use crate::{
     Kind,
     Reason::{Damaged, TooLarge},
     input::{Input, Result},
-    metadata::wide_text,
+    metadata::{date, wide_text},
     scan::Scan,
     sweep,
 };
@@ -19,6 +16,8 @@ use crate::{
 /// The starts of the identifiers of the two standard sets.
 const SUMMARY: [u8; 4] = *b"\xe0\x85\x9f\xf2";
 const DOCUMENT_SUMMARY: [u8; 4] = *b"\x02\xd5\xcd\xd5";
+/// What a standard property is called unless it may name somebody.
+const UNNAMED: &str = "property";
 const PROPERTIES_MAX: u64 = 10_000;
 const SECONDS_FROM_1601_TO_1970: u64 = 11_644_473_600;
 
@@ -56,7 +55,7 @@ fn set(id: [u8; 4], set: Input, scan: &mut Scan) -> Result {
             (DOCUMENT_SUMMARY, 15) => "company",
             // An outline of the content.
             (DOCUMENT_SUMMARY, 12 | 13) => continue,
-            _ => names.get(&number).map_or("property", String::as_str),
+            _ => names.get(&number).map_or(UNNAMED, String::as_str),
         };
         scan.part("", |scan| property(name, value, encoding, scan));
     }
@@ -86,12 +85,10 @@ fn property(name: &str, mut value: Input, encoding: &'static Encoding, scan: &mu
         }
         0x40 => {
             let seconds = (value.le(8)? / 10_000_000).checked_sub(SECONDS_FROM_1601_TO_1970);
-            // The formatter refuses years past 9999.
-            if let Some(seconds @ 1..=0xffff_ffff) = seconds {
-                let time = UNIX_EPOCH + Duration::from_secs(seconds);
-                scan.add(Kind::Time, &humantime::format_rfc3339_seconds(time).to_string());
-            }
+            seconds.and_then(date).into_iter().for_each(|time| scan.add(Kind::Time, &time));
         }
+        0x03 | 0x13 if name != UNNAMED => scan.field(name, &value.le(4)?.to_string()),
+        0x05 if name != UNNAMED => scan.field(name, &f64::from_bits(value.le(8)?).to_string()),
         // Numbers, flags and the thumbnail.
         0..=7 | 0xa..=0x17 | 0x47 => {}
         0x41 if name.starts_with("_PID_") => {}

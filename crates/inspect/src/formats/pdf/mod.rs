@@ -17,7 +17,7 @@ use shelf_pdf::syntax::{
     object::{
         Array, Dict, FromBytes,
         MaybeRef::{NotRef, Ref},
-        Object, ObjectIdentifier,
+        Name, Object, ObjectIdentifier,
     },
 };
 use tokens::{Token, Value, direct, is};
@@ -39,7 +39,7 @@ const FILE_BYTES_MAX: u64 = 256 << 20;
 const DEPTH_MAX: usize = 40;
 /// A value takes as long as this many bytes of plain reading.
 const VALUE_COST: u64 = 16;
-/// The keys that mark the document's information, which has no type.
+/// The keys that mark information which no trailer names any more.
 const INFO_KEYS: [&str; 5] = ["Author", "Producer", "Creator", "CreationDate", "ModDate"];
 /// In a certificate, the identifier of a common name.
 const COMMON_NAME: &[u8] = b"\x06\x03\x55\x04\x03";
@@ -57,7 +57,12 @@ pub fn scan(input: Input, scan: &mut Scan) -> Result {
         return Err(Encrypted);
     }
     scan.unknown("data before the start", before);
-    let outcome = document.objects(rest, scan);
+    let mut outcome = document.objects(rest, scan);
+    // A trailer follows the information that it names, so that may need a second reading.
+    if !document.information.is_subset(&document.shown) {
+        document = Document { information: document.information, ..Document::default() };
+        outcome = document.objects(rest, scan);
+    }
     document.resolve(scan);
     scan.part("", |scan| document.text(input, scan));
     outcome
@@ -85,7 +90,7 @@ pub fn first_revisions(input: &mut Input, scan: &mut Scan) -> Result {
 /// What one object needs to know of another, which may come later in the file.
 #[derive(Default)]
 struct Document {
-    /// The texts of objects that are only a string, in every revision.
+    /// The texts of objects that are only a string or a list of them, in every revision.
     strings: BTreeSet<(u64, String)>,
     /// Objects that a field refers to, with that field's kind or name.
     wanted: BTreeSet<(u64, Option<Kind>, String)>,
@@ -97,6 +102,12 @@ struct Document {
     text_streams: BTreeSet<u64>,
     /// For each end marker that is not the last, how many bytes follow it.
     earlier_ends: Vec<u64>,
+    /// The objects that trailers name as the document's information.
+    information: BTreeSet<u64>,
+    /// The objects that were read as information.
+    shown: BTreeSet<u64>,
+    /// Whether the current value is part of the information.
+    is_in_information: bool,
     notes_bytes: usize,
 }
 
@@ -119,11 +130,12 @@ impl Document {
                             value.into_dict().map(|dict| dict.data().into()).unwrap_or_default();
                     }
                     Token::Word(b"obj") => (object, written) = (numbers[0], Vec::new()),
+                    Token::Word(b"trailer") => object = 0,
                     Token::Word(b"stream") => return Ok(Some(Stop::Stream)),
                     Token::Word(b"%%EOF") => return Ok(Some(Stop::End)),
                     Token::Word(
-                        b"endobj" | b"xref" | b"trailer" | b"startxref" | b"n" | b"f" | b"R"
-                        | b"null" | b"true" | b"false",
+                        b"endobj" | b"xref" | b"startxref" | b"n" | b"f" | b"R" | b"null" | b"true"
+                        | b"false",
                     ) => {}
                     Token::Word([b'%', comment @ ..]) => {
                         if comment.is_ascii() && !comment.starts_with(b"PDF-") {
@@ -206,10 +218,22 @@ impl Document {
     }
 
     fn object(&mut self, object: u64, value: &Object, scan: &mut Scan) -> Result {
-        if let Object::String(text) = value {
-            let text: String = string(text).chars().take(200).collect();
+        let texts = match value {
+            Object::String(text) => vec![text.clone()],
+            Object::Array(list) => {
+                list.raw_iter().filter_map(direct).filter_map(Object::into_string).collect()
+            }
+            _ => Vec::new(),
+        };
+        for text in texts {
             self.note(text.len())?;
-            self.strings.insert((object, text));
+            self.strings.insert((object, string(&text).into()));
+        }
+        self.is_in_information = self.information.contains(&object)
+            || matches!(value, Object::Dict(dict) if looks_like_information(dict));
+        if self.is_in_information {
+            self.note(0)?;
+            self.shown.insert(object);
         }
         self.value(&NotRef(value.clone()), 0, scan)
     }
@@ -236,9 +260,7 @@ impl Document {
         let is_annotation = has(&"Rect") && has(&"Subtype");
         let is_comment = is_annotation && !is(dict, "Subtype", "Widget");
         let is_signature = has(&"ByteRange");
-        let is_info = !is_annotation
-            && (!has(&"Type") || is(dict, "Type", "Info"))
-            && INFO_KEYS.iter().any(has);
+        let is_info = self.is_in_information || looks_like_information(dict);
         for (key, value) in &tokens::entries(dict)? {
             let kind = match (&key[..], value) {
                 (b"Encrypt", _) => {
@@ -266,6 +288,24 @@ impl Document {
                     scan.add(Position, "map coordinates (geospatial PDF)");
                     None
                 }
+                (b"Info", Ref(object)) => {
+                    self.note(0)?;
+                    self.information.insert(object.obj_number.into());
+                    None
+                }
+                (b"Info", NotRef(Object::Dict(information))) if depth == 0 => {
+                    self.is_in_information = true;
+                    self.dictionary(information, depth + 1, scan)?;
+                    self.is_in_information = is_info;
+                    None
+                }
+                // PDF writes a drive or a server as the first folder.
+                (b"F" | b"UF" | b"Unix", NotRef(Object::String(path)))
+                    if string(path).starts_with('/') =>
+                {
+                    Some(Folder)
+                }
+                (b"M" | b"LastModified", NotRef(Object::String(_))) => Some(Time),
                 (b"Author", _) => Some(Author),
                 (b"Creator" | b"Producer", _) => Some(Software),
                 (b"T", _) if is_comment => Some(Commenter),
@@ -280,8 +320,11 @@ impl Document {
                 NotRef(Object::String(text)) if kind.is_some() || is_shown => {
                     report(kind, &decode(key), &string(text), scan);
                 }
-                NotRef(Object::Name(text)) if kind.is_some() => {
-                    report(kind, "", &decode(text), scan)
+                NotRef(Object::Name(text)) if kind.is_some() || self.is_in_information => {
+                    report(kind, &decode(key), &decode(text), scan)
+                }
+                NotRef(Object::Number(number)) if self.is_in_information => {
+                    report(kind, &decode(key), &number.as_f64().to_string(), scan)
                 }
                 NotRef(Object::Array(values)) if kind.is_some() || is_info => {
                     for text in values.raw_iter().filter_map(direct).filter_map(Object::into_string)
@@ -340,6 +383,12 @@ impl Document {
             }
         }
     }
+}
+
+fn looks_like_information(dict: &Dict) -> bool {
+    let has = |key: &&str| dict.contains_key(key);
+    let has_type = dict.get::<Name>("Type").is_some_and(|name| name.as_str() != "Info");
+    !(has_type || has(&"Rect") && has(&"Subtype")) && INFO_KEYS.iter().any(has)
 }
 
 /// Many programs write UTF-8 with no byte order mark, though the standard asks for one.
