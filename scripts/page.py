@@ -25,6 +25,7 @@ from browsing import (
     publishing,
     reading,
     saving,
+    starting,
     stories,
     waits,
 )
@@ -104,10 +105,14 @@ def check(arguments: argparse.Namespace) -> None:
     runs = [(name, suite) for suite in SUITES for name in names]
     with (
         network(12, "--capacity", "192MiB") as net,
+        starting.taken_ports(),
         ThreadPoolExecutor(3 * len(os.sched_getaffinity(0))) as pool,
     ):
         publisher = net.client("newsroom").home
+        start = starting.a_browser_outlasts_a_stall
+        starts = pool.map(start, names if arguments.only in start.__name__ else [])
         failures = sum(pool.map(lambda run: run_suite(*run), runs))
+        print(f"ok {start.__name__}, in {len(list(starts))} browsers")
     if failures:
         raise SystemExit(f"{failures} cases failed")
 

@@ -6,6 +6,7 @@ import json
 import math
 import os
 import shutil
+import socket
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -227,12 +228,25 @@ def browser(name: str, folder: Path) -> Iterator[WebDriver]:
         (folder / part).mkdir(parents=True)
     environment = {**os.environ, "HOME": str(folder / "profile")}
     start = {"chromium": chromium, "firefox": firefox}[name]
-    with start(folder, environment) as driver:
+    with kept_port() as port, start(folder, environment, port) as driver:
+        # Selenium would give up on a busy browser sooner than we do.
+        executor: Any = driver.command_executor
+        executor.client_config.timeout = PATIENCE_S
+        executor.client_config.websocket_timeout = PATIENCE_S
         driver.set_script_timeout(PATIENCE_S)
         yield driver
 
 
-def chromium(folder: Path, environment: dict[str, str]) -> WebDriver:
+@contextmanager
+def kept_port() -> Iterator[int]:
+    """A port that a driver can listen on, and that the system gives to nobody else meanwhile."""
+    with socket.socket() as keeper:
+        keeper.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        keeper.bind(("127.0.0.1", 0))
+        yield keeper.getsockname()[1]
+
+
+def chromium(folder: Path, environment: dict[str, str], port: int) -> WebDriver:
     options = webdriver.ChromeOptions()
     options.binary_location = program("chromium", "chromium-browser", "google-chrome")
     options.enable_bidi = True
@@ -242,11 +256,11 @@ def chromium(folder: Path, environment: dict[str, str]) -> WebDriver:
         options.add_argument(flag)
     downloads = {"download.default_directory": str(folder / "downloads")}
     options.add_experimental_option("prefs", downloads)
-    service = webdriver.ChromeService(program("chromedriver"), env=environment)
+    service = webdriver.ChromeService(program("chromedriver"), port, env=environment)
     return webdriver.Chrome(options, service)
 
 
-def firefox(folder: Path, environment: dict[str, str]) -> WebDriver:
+def firefox(folder: Path, environment: dict[str, str], port: int) -> WebDriver:
     options = webdriver.FirefoxOptions()
     options.binary_location = program("firefox-esr", "firefox")
     options.enable_bidi = True
@@ -255,5 +269,7 @@ def firefox(folder: Path, environment: dict[str, str]) -> WebDriver:
     for name, value in FIREFOX_SETTINGS.items():
         options.set_preference(name, value)
     options.set_preference("browser.download.dir", str(folder / "downloads"))
-    service = webdriver.FirefoxService(program("geckodriver"), env=environment)
+    service = webdriver.FirefoxService(program("geckodriver"), port, env=environment)
+    # Selenium's choice of a port may be taken before Firefox has started.
+    service.service_args = ["--websocket-port", "0"]
     return webdriver.Firefox(options, service)
