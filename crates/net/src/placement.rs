@@ -3,7 +3,7 @@
 //! Walk the middles' and couriers' points in ring order from the block's position. Take each server
 //! unless its operator already has a copy or its house already has two. The holders are therefore
 //! the first middle, the first courier and the nearest other operator, and never a guard. When a
-//! server leaves or joins, no other server's copy moves.
+//! server leaves or joins, no other server's copy moves. Fallbacks are taken by the same rule.
 
 use std::{iter::from_fn, ops::RangeInclusive};
 
@@ -15,6 +15,8 @@ use crate::{
 
 /// How many copies of a block the network keeps, each with another operator.
 pub const COPIES: usize = 3;
+/// How many of them one house may have, so that losing a house loses no block.
+pub const PER_HOUSE: usize = COPIES - 1;
 /// The houses whose servers store blocks.
 pub const HOLDER_HOUSES: [House; 2] = [House::Middle, House::Courier];
 /// How much deeper than [`DEPTH`] a copy is accepted, since rosters can differ for a moment.
@@ -25,6 +27,7 @@ const DEPTH_SLACK: usize = 4;
 pub struct Placement<'ring> {
     order: Vec<&'ring Member>,
     holders: usize,
+    per_house: usize,
 }
 
 impl<'ring> Placement<'ring> {
@@ -37,7 +40,7 @@ impl<'ring> Placement<'ring> {
                 order.push(member);
             }
         }
-        Self { order, holders }
+        Self { order, holders, per_house: per_house(ring) }
     }
 
     /// The rightful holders. There are [`COPIES`], unless the network has fewer operators.
@@ -51,23 +54,33 @@ impl<'ring> Placement<'ring> {
     }
 
     /// Where the copies go when only `usable` servers can take or have one: the first such
-    /// candidates, up to [`COPIES`], with no operator twice.
+    /// candidates, up to [`COPIES`], that [may join](Self::may_join) those before.
     pub fn choose(&self, mut usable: impl FnMut(&'ring Member) -> bool) -> Vec<&'ring Member> {
         let mut chosen = Vec::with_capacity(COPIES);
         for &member in &self.order {
-            if chosen.len() < COPIES && is_new_operator(&chosen, member) && usable(member) {
+            if chosen.len() < COPIES && self.may_join(&chosen, member) && usable(member) {
                 chosen.push(member);
             }
         }
         chosen
     }
+
+    /// Whether `member` may have a copy beside `chosen`: no operator twice, and not all in one house.
+    pub fn may_join(&self, chosen: &[&Member], member: &Member) -> bool {
+        is_new_operator(chosen, member)
+            && chosen.iter().filter(|other| other.house == member.house).count() < self.per_house
+    }
+}
+
+/// How many of a block's copies one house may have. With the other one empty, it takes all three.
+fn per_house(ring: &Ring) -> usize {
+    let has_both = HOLDER_HOUSES.iter().all(|house| ring.has_present(*house));
+    if has_both { PER_HOUSE } else { COPIES }
 }
 
 /// [`Placement::holders`], without the work of listing the fallbacks.
 pub fn holders(ring: &Ring, position: u64) -> Vec<&Member> {
-    // With one house empty, the other takes all three copies.
-    let has_both = HOLDER_HOUSES.iter().all(|house| ring.walk(position, *house).next().is_some());
-    let per_house = if has_both { COPIES - 1 } else { COPIES };
+    let per_house = per_house(ring);
     let mut walks = HOLDER_HOUSES.map(|house| (ring.walk(position, house).peekable(), per_house));
     let mut holders = Vec::with_capacity(2 * DEPTH);
     while holders.len() < COPIES {
@@ -230,6 +243,21 @@ mod tests {
             let chosen = placement.choose(|member| member != placement.holders()[0]);
             assert_eq!(chosen[..2], placement.holders()[1..]);
             assert!(is_new_operator(&chosen[..2], chosen[2]));
+        }
+    }
+
+    #[test]
+    fn fallbacks_never_put_every_copy_in_one_house() {
+        let ring = ring(&fleet(30, 1), |_| true);
+        for position in positions() {
+            let placement = Placement::of(&ring, position);
+            for holder in placement.holders() {
+                let chosen = placement.choose(|member| member != *holder);
+                assert!(
+                    chosen.len() == COPIES && chosen.iter().any(|it| it.house != chosen[0].house)
+                );
+            }
+            assert_eq!(placement.choose(|member| member.house == House::Middle).len(), COPIES - 1);
         }
     }
 

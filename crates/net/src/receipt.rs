@@ -82,7 +82,7 @@ impl StripeReceipts {
         self.0.push(Entry { column, hint: hint(&receipt.server), signature: receipt.signature });
     }
 
-    /// Checks that each block is with three operators, on servers that its placement allows.
+    /// Checks that each block is with three servers that its placement allows together.
     ///
     /// Enough columns to rebuild the stripe must also be with a rightful holder, so that a
     /// courier cannot park a file with its friends.

@@ -69,6 +69,10 @@ impl Ring {
         &self.0[house.index()].admitted
     }
 
+    pub(crate) fn has_present(&self, house: House) -> bool {
+        self.0[house.index()].present_count > 0
+    }
+
     /// The house's present servers in ring order from `position`, each once.
     pub fn candidates(&self, position: u64, house: House) -> impl Iterator<Item = &Member> {
         self.walk(position, house).map(|(_, member)| member)

@@ -55,6 +55,14 @@ pub struct Vacancy {
     pub is_tight: bool,
 }
 
+/// The answers from one house. Every block needs a place there, however much room the other has.
+struct HouseRoom {
+    answers: Vec<(Member, Slots)>,
+    points: u64,
+    /// How many of a block's copies go to this house on average, in hundredths.
+    copies_percent: u64,
+}
+
 impl Slots {
     /// The same, as if nothing were being uploaded.
     pub fn without_uploads(self) -> Self {
@@ -79,11 +87,16 @@ impl Vacancy {
     /// Scales the answers of some holders to the whole ring.
     pub fn of(roster: &Roster, answers: &[(Member, Slots)]) -> Self {
         let points = holders(roster).map(|it| u64::from(it.points)).sum();
-        let usable = stripes(answers, points, |it| it.usable);
-        let free = stripes(answers, points, |it| it.free.min(it.usable));
-        let full = answers.iter().filter(|(_, slots)| slots.free == 0).count();
+        let houses = HouseRoom::all(roster, answers);
+        let fitting = |count: fn(&Slots) -> u64| {
+            let limits = houses.iter().map(|house| house.stripes(count));
+            limits.fold(stripes(answers, points, count), u32::min)
+        };
+        let (usable, free) = (fitting(|it| it.usable), fitting(|it| it.free.min(it.usable)));
+        let is_tight = 4 * full(answers) > answers.len()
+            || houses.iter().any(|it| 2 * full(&it.answers) > it.answers.len());
         let uploading = usable.saturating_sub(free).min(uploading_max(answers, points));
-        Self { usable, uploading, is_tight: 4 * full > answers.len() }
+        Self { usable, uploading, is_tight }
     }
 
     /// What `signed` proves, if it is from most of the [`sample`] for `nonce`.
@@ -108,6 +121,38 @@ impl Vacancy {
     }
 }
 
+impl HouseRoom {
+    /// The houses of which most that were asked have answered. A courier could pick a few full holders.
+    fn all(roster: &Roster, answers: &[(Member, Slots)]) -> Vec<Self> {
+        let points =
+            |members: &[Member]| members.iter().map(|it| u64::from(it.points)).sum::<u64>();
+        // A house's first holder of a block is no candidate for its third copy.
+        let weight = |members: &[Member]| points(members) - points(members) / members.len() as u64;
+        let (houses, total) = (HOLDER_HOUSES.map(|it| roster.house(it)), holders(roster).count());
+        if houses.iter().any(|members| members.is_empty()) {
+            return Vec::new();
+        }
+        let weights = houses.iter().map(|members| weight(members)).sum::<u64>().max(1);
+        let room = |members: &[Member]| {
+            let theirs = answers.iter().filter(|(holder, _)| holder.house == members[0].house);
+            let answers: Vec<_> = theirs.copied().collect();
+            let copies_percent = 100 + 100 * weight(members) / weights;
+            (2 * answers.len() * total > members.len() * total.min(SAMPLE_MAX)).then(|| Self {
+                answers,
+                points: points(members),
+                copies_percent,
+            })
+        };
+        houses.into_iter().filter_map(room).collect()
+    }
+
+    /// How many stripes fit before the house is full.
+    fn stripes(&self, count: fn(&Slots) -> u64) -> u32 {
+        let slots: u128 = self.answers.iter().map(|(_, slots)| u128::from(count(slots))).sum();
+        scale(slots * 100 / u128::from(self.copies_percent), &self.answers, self.points)
+    }
+}
+
 /// The holders that speak for the network. The nonce chooses them, so a courier cannot.
 pub fn sample(roster: &Roster, nonce: &Nonce) -> Vec<Member> {
     let (key, mut sample) =
@@ -124,6 +169,10 @@ pub fn answers_min(size: usize) -> usize {
 
 fn holders(roster: &Roster) -> impl Iterator<Item = &Member> {
     HOLDER_HOUSES.iter().flat_map(|house| roster.house(*house))
+}
+
+fn full(answers: &[(Member, Slots)]) -> usize {
+    answers.iter().filter(|(_, slots)| slots.free == 0).count()
 }
 
 /// The most stripes of uploads that `answers` bear out, on holders with `points` in all.
@@ -161,6 +210,11 @@ fn stripes(answers: &[(Member, Slots)], points: u64, count: fn(&Slots) -> u64) -
     let without =
         |largest: usize| rooms.iter().skip(largest).sum::<u128>() / (COPIES - largest) as u128;
     let blocks = (0..COPIES).map(without).min().unwrap_or(0);
+    scale(blocks, answers, points)
+}
+
+/// The stripes that fit on holders with `points` in all, if `blocks` fit on those that answered.
+fn scale(blocks: u128, answers: &[(Member, Slots)], points: u64) -> u32 {
     let sampled: u128 = answers.iter().map(|(member, _)| u128::from(member.points)).sum();
     let blocks = blocks * u128::from(points * USABLE_PERCENT) / (100 * sampled.max(1));
     (blocks / COLUMNS as u128).try_into().unwrap_or(u32::MAX)

@@ -4,6 +4,7 @@ pub mod bucket;
 pub mod control;
 pub mod courier;
 pub mod depot;
+pub mod displaced;
 mod door;
 mod expiring;
 pub mod fitness;

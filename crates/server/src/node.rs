@@ -12,6 +12,7 @@ use shelf_net::{
 };
 
 use crate::{
+    displaced::Displaced,
     notices::{Board, Checklists},
     throttle::Throttle,
 };
@@ -37,6 +38,7 @@ pub struct Node {
     /// The notices of feeds, which the holder keeps and the courier reads.
     pub(crate) board: Mutex<Board>,
     pub(crate) checklists: Checklists,
+    pub(crate) displaced: Displaced,
 }
 
 /// What the volunteer allows. Rates are bytes sent each second, and `None` is no limit.
@@ -72,6 +74,7 @@ impl Node {
             throttle,
             board: Mutex::default(),
             checklists: Checklists::default(),
+            displaced: Displaced::default(),
         })
     }
 

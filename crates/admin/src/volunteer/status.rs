@@ -106,7 +106,7 @@ impl Folder {
         let mut was_done = false;
         loop {
             sleep(RETIRE_POLL).await;
-            let (status, _) = self.ask(machine, &Inspect).await?;
+            let Report { status, metrics, .. } = self.status(machine).await?;
             if !status.retiring {
                 bail!("the server is no longer retiring. Run this command again");
             }
@@ -114,6 +114,15 @@ impl Folder {
             // Twice, in case a write was already on its way to the disk.
             if std::mem::replace(&mut was_done, waiting == 0) && was_done {
                 return finish_retiring(&status);
+            }
+            let stranded = metrics.get("repair_stranded_blocks").and_then(|it| it.as_u64());
+            if waiting > 0 && stranded >= Some(waiting as u64) {
+                bail!(
+                    "no other server takes the last {waiting} blocks, because those that answer \
+                     have too little of their stripes. They may be of unfinished uploads, or of \
+                     files whose other holders are down or lost. All other blocks are handed \
+                     over. The server keeps trying: keep its folder, and tell the stewards"
+                );
             }
             if waiting > 0 && next_report <= Instant::now() {
                 eprintln!("{waiting} blocks still wait for three other holders");
@@ -148,7 +157,7 @@ fn finish_retiring(status: &Status) -> Result<()> {
     if status.remains > 0 {
         eprintln!(
             "{} blocks stay on the disk and do not count. They are of uploads that were never \
-             finished, or of stripes that cannot be read, and no file can use them.",
+             finished, and no file can use them.",
             status.remains
         );
     }

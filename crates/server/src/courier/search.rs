@@ -5,7 +5,7 @@ use std::{cmp::Reverse, mem, ops::Range, sync::Arc, time::Duration};
 use futures::{FutureExt, StreamExt, TryFutureExt, future::BoxFuture, stream::FuturesUnordered};
 use shelf_format::{BlockAddress, CheckedBlock};
 use shelf_net::{
-    identity::Contact,
+    identity::{Contact, ServerId},
     placement::{self, COPIES, Placement},
     roster::Roster,
 };
@@ -15,6 +15,7 @@ use super::{
     cache::Cache,
     gather::{Gatherer, Lack, Loaded},
 };
+use crate::displaced;
 
 /// A write that met silent or full holders nearly always landed above this rank.
 const NEAR_DEPTH: usize = COPIES + 3;
@@ -37,6 +38,8 @@ pub struct Search<'a> {
     /// Ranks below this have been asked or put off.
     depth: usize,
     put_off: Vec<Holder>,
+    /// The holders of displaced copies that have been asked or put off.
+    displaced: Vec<ServerId>,
     awaited: Vec<Holder>,
     replies: FuturesUnordered<BoxFuture<'a, (Holder, Loaded)>>,
     /// Rightful holders that say they lack the block.
@@ -67,6 +70,7 @@ impl<'a> Search<'a> {
             cache,
             depth: 0,
             put_off: Vec::new(),
+            displaced: Vec::new(),
             awaited: Vec::new(),
             replies: FuturesUnordered::new(),
             lacking: Vec::new(),
@@ -74,7 +78,8 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// Asks the rightful holders, one after the other.
+    /// Asks the rightful holders, one after the other. If most lack the block, they may be new to
+    /// the ring, so those who are known to have displaced copies there are asked too.
     pub async fn first(&mut self) -> Option<CheckedBlock> {
         let mut holders = self.widen(COPIES);
         spread_load(&mut holders, |it| it.ease, self.gatherer.node.host.random::<1>()[0]);
@@ -83,7 +88,16 @@ impl<'a> Search<'a> {
                 return Some(block);
             }
         }
-        None
+        if 2 * self.lacking.len() <= COPIES {
+            return None;
+        }
+        // A client's read has nearer places to try meanwhile.
+        let refreshed = displaced::refresh(&self.gatherer.node);
+        if self.cache.is_none() {
+            refreshed.await;
+        }
+        let holders = self.add_displaced();
+        self.wave(holders).await
     }
 
     /// Asks the first few fallbacks. It gives up only when a rebuild is worth its many calls:
@@ -103,9 +117,17 @@ impl<'a> Search<'a> {
         found
     }
 
-    /// Asks everyone else that placement allows, and waits for all who may yet answer.
+    /// Asks everyone else who may have a copy, and waits for all who may yet answer.
     pub async fn far(&mut self) -> Option<CheckedBlock> {
         for holder in self.widen(usize::MAX) {
+            self.ask(holder);
+        }
+        let refreshed = displaced::refresh(&self.gatherer.node);
+        if let Some(block) = self.settle().await {
+            return Some(block);
+        }
+        refreshed.await;
+        for holder in self.add_displaced() {
             self.ask(holder);
         }
         self.settle().await
@@ -132,11 +154,24 @@ impl<'a> Search<'a> {
 
     /// The holders above `depth` that are new to this search and look healthy.
     fn widen(&mut self, depth: usize) -> Vec<Holder> {
-        let Gatherer { peers, stats, .. } = self.gatherer;
         let ranks = self.depth..depth;
         self.depth = self.depth.max(depth);
+        self.put_off_doubtful(self.ranked(ranks))
+    }
 
-        let (doubtful, healthy): (Vec<_>, _) = self.ranked(ranks).into_iter().partition(|holder| {
+    /// The same for the holders of displaced copies.
+    fn add_displaced(&mut self) -> Vec<Holder> {
+        let near = self.gatherer.node.displaced.near(&self.roster, self.position);
+        let new = near.into_iter().filter(|it| !self.displaced.contains(&it.id()));
+        let holders: Vec<_> =
+            new.map(|it| Holder { contact: it.contact, rank: usize::MAX, ease: 0 }).collect();
+        self.displaced.extend(holders.iter().map(|it| it.contact.id));
+        self.put_off_doubtful(holders)
+    }
+
+    fn put_off_doubtful(&mut self, holders: Vec<Holder>) -> Vec<Holder> {
+        let Gatherer { peers, stats, .. } = self.gatherer;
+        let (doubtful, healthy): (Vec<_>, _) = holders.into_iter().partition(|holder| {
             let id = holder.contact.id;
             peers.is_suspect(&id) || self.is_deaf(holder) || stats.is_cheat(&id)
         });

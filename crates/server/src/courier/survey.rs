@@ -14,8 +14,12 @@ use shelf_net::{
 };
 use tokio::time::timeout;
 
-use super::gather::Gatherer;
-use crate::holder::calls::{Has, Held, PickRandomizers};
+use super::gather::{Gatherer, READ_CALL_MAX};
+use crate::{
+    displaced,
+    holder::calls::{Has, Held, PickRandomizers},
+    known::{self, columns},
+};
 
 /// A pick draws on up to this many holders at once, so that no one of them chooses it all.
 const SOURCES_AT_ONCE: usize = 8;
@@ -127,7 +131,15 @@ async fn is_disowned(
             Err(_) => {}
         }
     }
-    denied
+    denied && !is_saved_elsewhere(gatherer, source, stripe).await
+}
+
+/// Whether another operator has saved some of the stripe, which newcomers to the ring may lack.
+async fn is_saved_elsewhere(gatherer: &Gatherer, source: &Member, stripe: StripeName) -> bool {
+    let Gatherer { node, peers, .. } = gatherer;
+    displaced::refresh(node).await;
+    let claims = known::claims(node, peers, columns(stripe).collect(), Held::Saved, READ_CALL_MAX);
+    claims.any(async |them| them.iter().any(|(_, operator)| *operator != source.operator)).await
 }
 
 /// For each column, how many operators say that they hold it, up to three.
@@ -140,14 +152,20 @@ pub async fn check(gatherer: &Gatherer, stripe: StripeName) -> Result<Vec<u8>, R
 async fn copies(gatherer: &Gatherer, roster: &Roster, address: BlockAddress) -> u8 {
     let placement = Placement::of(roster.ring(), address.position());
     let has = async |holder: &&Member| {
-        let is_held = !gatherer.peers.is_suspect(&holder.id())
-            && gatherer.ask(&holder.contact, &Has { address }).await.is_ok_and(|it| it != Held::No);
+        // A suspect may be back, but is not worth a long wait.
+        let is_suspect = gatherer.peers.is_suspect(&holder.id());
+        let limit = if is_suspect { gatherer.stats.latency.patience(false) } else { READ_CALL_MAX };
+        let answer = timeout(limit, gatherer.ask(&holder.contact, &Has { address })).await;
+        let is_held = matches!(answer, Ok(Ok(Held::Unsaved | Held::Saved)));
         is_held.then_some(holder.operator)
     };
-    let (holders, fallbacks) = placement.candidates().split_at(placement.holders().len());
+    let holders = placement.holders();
     let mut operators: BTreeSet<_> =
         join_all(holders.iter().map(has)).await.into_iter().flatten().collect();
     if operators.len() < COPIES {
+        displaced::refresh(&gatherer.node).await;
+        let places = gatherer.node.displaced.places(roster, address.position());
+        let fallbacks = &places[holders.len()..];
         operators.extend(join_all(fallbacks.iter().map(has)).await.into_iter().flatten());
     }
     operators.len().min(COPIES) as u8

@@ -1,4 +1,4 @@
-//! Store, Seal and Abandon: put each block of a stripe with three operators, and bring back receipts.
+//! Store, Seal and Abandon: put each block of a stripe where placement allows, and bring back receipts.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -255,8 +255,7 @@ impl StripeWrite<'_> {
                 if placement.choose(is_left).len() < COPIES {
                     return Err(refusal);
                 }
-                let is_new =
-                    |it: &&&Member| chosen.iter().all(|other| other.operator != it.operator);
+                let is_new = |it: &&&Member| placement.may_join(&chosen, it);
                 let others: Vec<_> = placement.candidates().iter().filter(is_new).collect();
                 chosen.extend(others);
             }
@@ -367,15 +366,19 @@ impl StripeWrite<'_> {
 
     async fn fetch(&self, column: u8) -> Result<CheckedBlock, Refusal> {
         let gatherer = &self.writer.gatherer;
+        let mut search = Search::new(gatherer, None, self.address(column));
         if !self.whole.initialized()
-            && let Some(copy) = Search::new(gatherer, None, self.address(column)).first().await
+            && let Some(copy) = search.first().await
         {
             return Ok(copy);
         }
         match self.whole.get_or_init(|| gatherer.rebuild(self.name, Vec::new())).await {
             Ok(stripe) => Ok(stripe.block(column)),
             Err(Shortage { refusal, found }) => {
-                found.iter().find(|block| block.address.column == column).cloned().ok_or(*refusal)
+                match found.iter().find(|block| block.address.column == column) {
+                    Some(block) => Ok(block.clone()),
+                    None => search.far().await.ok_or(*refusal),
+                }
             }
         }
     }

@@ -4,17 +4,20 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    future::join_all,
+    stream::{BoxStream, FuturesUnordered},
+};
 use parking_lot::Mutex;
-use shelf_format::{BlockAddress, COLUMNS, CheckedBlock, StripeName};
+use shelf_format::{BlockAddress, CheckedBlock, StripeName};
 use shelf_net::{
     errand::Refusal,
     identity::ServerId,
     permit::Action,
-    placement::{self, HOLDER_HOUSES, Placement},
+    placement::{self, Placement},
     receipt::{Nonce, Stage},
-    roster::{House, Member, Roster},
-    rpc::{CallError, Peers},
+    roster::{Member, Operator, Roster},
     token::witness::Voucher,
 };
 
@@ -22,21 +25,20 @@ use super::{
     Holder, Space,
     calls::{Has, Held, Reason},
 };
-use crate::known::{LookUp, Source, Whom, columns};
+use crate::{
+    Node, displaced,
+    known::{self, Claim, LookUp, Source, Whom, columns},
+};
 
-/// How many of a block's candidates are asked about it.
-const ASKED_MAX: usize = 4;
 const HAS_TIMEOUT: Duration = Duration::from_secs(2);
-/// How many columns a house is asked about, until it has one.
-const HOUSE_WAVES: [usize; 3] = [1, 4, COLUMNS];
 
-/// Asks about one block at a time, which is the only way to learn of unsaved copies.
+/// Asks in a way that also shows unsaved copies.
 struct Asking<'a> {
-    peers: &'a Peers,
+    node: &'a Node,
     roster: &'a Roster,
     least: Held,
-    sender: Member,
-    answered: Mutex<BTreeSet<House>>,
+    /// The operators that have some of the stripe.
+    holding: Mutex<BTreeSet<Operator>>,
 }
 
 impl Holder {
@@ -86,9 +88,7 @@ impl Holder {
         voucher.covers(roster, &stripe).then(|| self.paid.lock().insert(stripe, ())).is_some()
     }
 
-    /// Whether others hold the stripe at least as `least`. A silent house is left out.
-    ///
-    /// An honest courier passes on what it read from either house, so each must have some.
+    /// Whether others hold the stripe at least as `least`.
     async fn is_known(
         &self,
         roster: &Roster,
@@ -97,62 +97,53 @@ impl Holder {
         least: Held,
     ) -> bool {
         let Some(&sender) = roster.admitted(&sender) else { return false };
-        let asking =
-            Asking { peers: &self.node.peers, roster, least, sender, answered: Mutex::default() };
-        let is_known = async |may_be_alone| {
-            let source = Source::new(roster, sender, may_be_alone);
-            source.invented(vec![address], &asking, &self.secret).await.is_empty()
+        let asking = Asking { node: &self.node, roster, least, holding: Mutex::default() };
+        let is_known = async || {
+            Source(sender).invented(vec![address], &asking, &self.secret).await.is_empty()
+                && asking.has_two_operators(address).await
         };
-        let is_known = async {
-            is_known(false).await
-                || asking.answered.lock().iter().all(|house| *house == sender.house)
-                    && is_known(true).await
-        };
-        let denials = join_all(HOLDER_HOUSES.map(|house| asking.denies(house, address)));
-        let (is_known, denials) = futures::join!(is_known, denials);
-        is_known && !denials.contains(&true)
+        if is_known().await {
+            return true;
+        }
+        displaced::refresh(&self.node).await;
+        let is_displaced =
+            |it: BlockAddress| !self.node.displaced.near(roster, it.position()).is_empty();
+        columns(address.stripe).any(is_displaced) && is_known().await
     }
 }
 
 impl Asking<'_> {
-    /// Whether `house` answers, and has none of the stripe.
-    async fn denies(&self, house: House, address: BlockAddress) -> bool {
-        let whom = Whom::House { house, except: self.sender.operator };
-        // Every copy of this column may be lost, so the next ones come first.
-        let ring = columns(address.stripe).chain(columns(address.stripe));
-        let ring: Vec<_> = ring.skip(usize::from(address.column) + 1).collect();
-        for count in HOUSE_WAVES {
-            let asked = ring[..count].iter().map(|address| self.is_held(*address, whom));
-            if asked.collect::<FuturesUnordered<_>>().any(async |is_held| is_held).await {
-                return false;
-            }
+    /// An honest courier passes on what it read from anyone, so one holder's word is not enough.
+    async fn has_two_operators(&self, address: BlockAddress) -> bool {
+        let is_enough = || self.holding.lock().len() > 1;
+        let first = self.holding.lock().first().copied();
+        if let Some(first) = first.filter(|_| !is_enough()) {
+            // Every copy of this column may be lost.
+            self.is_held(address.next_column(), Whom::FirstBut(first)).await;
         }
-        self.answered.lock().contains(&house)
+        if !is_enough() {
+            let mut claims = self.claims(columns(address.stripe).collect());
+            while !is_enough() && claims.next().await.is_some() {}
+        }
+        is_enough()
     }
 
     async fn is_held(&self, address: BlockAddress, whom: Whom) -> bool {
-        let placement = Placement::of(self.roster.ring(), address.position());
-        let sound = placement.candidates().iter().filter(|it| !self.peers.is_suspect(&it.id()));
-        let asked = whom.among(sound.copied()).into_iter().take(ASKED_MAX);
-        let mut answers = FuturesUnordered::new();
-        for holder in asked.collect::<Vec<_>>() {
+        let (placement, peers) =
+            (Placement::of(self.roster.ring(), address.position()), &self.node.peers);
+        let sound = placement.candidates().iter().filter(|it| !peers.is_suspect(&it.id()));
+        let answers = FuturesUnordered::new();
+        for holder in whom.among(sound.copied()) {
             answers.push(self.has(holder, address));
         }
-        while let Some(has) = answers.next().await {
-            if has {
-                return true;
-            }
-        }
-        false
+        answers.any(async |has| has).await
     }
 
     async fn has(&self, holder: &Member, address: BlockAddress) -> bool {
-        let answer = self.peers.call(&holder.contact, &Has { address }, HAS_TIMEOUT).await;
-        let is_other = holder.operator != self.sender.operator;
-        if is_other && matches!(answer, Ok(_) | Err(CallError::Busy)) {
-            self.answered.lock().insert(holder.house);
-        }
-        answer.is_ok_and(|held| held >= self.least)
+        let answer = self.node.peers.call(&holder.contact, &Has { address }, HAS_TIMEOUT).await;
+        let has = answer.is_ok_and(|held| held >= self.least);
+        self.holding.lock().extend(has.then_some(holder.operator));
+        has
     }
 }
 
@@ -160,5 +151,10 @@ impl LookUp for Asking<'_> {
     async fn held(&self, addresses: Vec<BlockAddress>, whom: Whom) -> BTreeSet<BlockAddress> {
         let ask = async |address| self.is_held(address, whom).await.then_some(address);
         join_all(addresses.into_iter().map(ask)).await.into_iter().flatten().collect()
+    }
+
+    fn claims(&self, addresses: Vec<BlockAddress>) -> BoxStream<'_, Vec<Claim>> {
+        let claims = known::claims(self.node, &self.node.peers, addresses, self.least, HAS_TIMEOUT);
+        claims.inspect(|them| self.holding.lock().extend(them.iter().map(|it| it.1))).boxed()
     }
 }

@@ -14,6 +14,9 @@ use shelf_net::{
 /// The most stripes in the answer to one [`PickRandomizers`].
 pub const RANDOMIZERS_MAX: u8 = 16;
 
+/// The most blocks in one [`Holdings`].
+pub const HOLDINGS_MAX: usize = 1024;
+
 /// Asks for a block. `None` is never proof that it is gone (R5).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Get {
@@ -53,6 +56,10 @@ pub struct Confirm {
 pub struct Has {
     pub address: BlockAddress,
 }
+
+/// Like [`Has`] for many blocks. It waits for nothing, and keeps no upload from giving way.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holdings(pub Vec<BlockAddress>);
 
 /// A holder's word on one block. It proves nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -125,6 +132,11 @@ impl Call for Confirm {
 impl Call for Has {
     const KIND: u8 = 13;
     type Reply = Held;
+}
+
+impl Call for Holdings {
+    const KIND: u8 = 78;
+    type Reply = Vec<Held>;
 }
 
 impl Call for PickRandomizers {

@@ -16,11 +16,12 @@ use tokio::time::Instant;
 use super::{
     Holder, Space,
     calls::{
-        Abandon, AskToWriteBack, Confirm, Get, Has, Held, PickRandomizers, Put, RANDOMIZERS_MAX,
-        ReserveRoom, SignedSpare, Spare,
+        Abandon, AskToWriteBack, Confirm, Get, HOLDINGS_MAX, Has, Held, Holdings, PickRandomizers,
+        Put, RANDOMIZERS_MAX, ReserveRoom, SignedSpare, Spare,
     },
     shares::DiskWork,
 };
+use crate::displaced;
 
 /// Room is told to this many significant bits, so that it seldom shows a single publish.
 const ROOM_BITS: u32 = 7;
@@ -36,6 +37,9 @@ impl Holder {
         router.route::<Confirm>(move |peer, call| holder.clone().confirm(peer, call));
         let holder = self.clone();
         router.route::<Has>(move |peer, call| holder.clone().has(peer, call));
+        let holder = self.clone();
+        router.route::<Holdings>(move |_, call| ready(holder.holdings(call)));
+        displaced::route(self.node.clone(), self.store.clone(), router);
         let holder = self.clone();
         router.route::<PickRandomizers>(move |peer, call| {
             holder.clone().pick_randomizers(peer, call)
@@ -75,6 +79,15 @@ impl Holder {
         let mut unsaved = self.unsaved.lock();
         unsaved.renew(address, self.upload_due());
         if unsaved.contains(address.position()) { Held::Unsaved } else { Held::Saved }
+    }
+
+    fn holdings(&self, Holdings(addresses): Holdings) -> Vec<Held> {
+        let held = |position| match self.store.contains_at(position) {
+            false => Held::No,
+            true if self.is_unsaved(position) => Held::Unsaved,
+            true => Held::Saved,
+        };
+        addresses.iter().take(HOLDINGS_MAX).map(BlockAddress::position).map(held).collect()
     }
 
     async fn put(self: Arc<Self>, peer: ServerId, call: Put) -> Result<Receipt, Refusal> {

@@ -2,16 +2,21 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use futures::stream::BoxStream;
 use shelf_format::BlockAddress;
 use shelf_net::{
     identity::ServerId,
-    placement::{COPIES, HOLDER_HOUSES},
+    placement::{self, COPIES, HOLDER_HOUSES},
     roster::House,
 };
 use tokio::time::Instant;
 
-use super::Repair;
-use crate::known::{LookUp, Source, Whom};
+use super::{CALL_TIMEOUT, Repair};
+use crate::{
+    displaced,
+    holder::calls::Held,
+    known::{self, Claim, LookUp, Source, Whom},
+};
 
 impl Repair {
     /// Those blocks that `source` may have invented. Each comes with another server that offered it.
@@ -24,17 +29,26 @@ impl Repair {
         let Some(&source) = roster.admitted(&source) else {
             return blocks.iter().map(|it| it.0).collect();
         };
-        let holders: usize = HOLDER_HOUSES.iter().map(|house| roster.house(*house).len()).sum();
         let was_wiped = self.machine.lock().was_wiped(Instant::now());
-        if was_wiped && source.house != House::Guard && holders <= COPIES + 1 {
-            // In so small a network the source may be the only holder left with a disk.
+        if was_wiped && source.house != House::Guard && self.is_network_tiny() {
             return Vec::new();
         }
-        // The other house may have been wiped along with this server.
-        let source = Source::new(&roster, source, was_wiped);
-        let counts = |id| roster.admitted(&id).is_some_and(|it| source.is_independent(it));
+        let counts = |id| roster.admitted(&id).is_some_and(|it| it.operator != source.operator);
         let unseconded = blocks.into_iter().filter(|(_, other)| !other.is_some_and(counts));
-        source.invented(unseconded.map(|it| it.0).collect(), self, &self.secret).await
+        let unseconded: Vec<_> = unseconded.map(|it| it.0).collect();
+        // Where the source's copy is displaced, the others are likely to be.
+        let is_displaced =
+            |it: &BlockAddress| !placement::allows(roster.ring(), it.position(), &source.id());
+        if source.house != House::Guard && unseconded.iter().any(is_displaced) {
+            displaced::refresh(&self.node).await;
+        }
+        Source(source).invented(unseconded, self, &self.secret).await
+    }
+
+    /// Whether there are so few holders that one may be the only one left with a disk.
+    pub(super) fn is_network_tiny(&self) -> bool {
+        let roster = self.node.directory.current();
+        HOLDER_HOUSES.iter().map(|house| roster.house(*house).len()).sum::<usize>() <= COPIES + 1
     }
 }
 
@@ -42,5 +56,9 @@ impl LookUp for Arc<Repair> {
     async fn held(&self, addresses: Vec<BlockAddress>, whom: Whom) -> BTreeSet<BlockAddress> {
         let groups = self.look_up(addresses, whom).await.into_iter();
         groups.filter(|(_, group)| !group.holders(0).is_empty()).map(|it| it.0).collect()
+    }
+
+    fn claims(&self, addresses: Vec<BlockAddress>) -> BoxStream<'_, Vec<Claim>> {
+        known::claims(&self.node, &self.peers, addresses, Held::Saved, CALL_TIMEOUT)
     }
 }

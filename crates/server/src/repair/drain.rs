@@ -31,7 +31,7 @@ use super::{
     calls::{BLOCKS_MAX, Drain, IsDraining, PROOFS_MAX, Prove, proof},
     each,
     machine::{Cap, REPAIR_DEADLINE, back_off},
-    remains,
+    remains::{self, Fate},
 };
 use crate::{Node, holder::calls::Held};
 
@@ -127,7 +127,7 @@ impl Drainer {
             if tries == 0 || !self.are_remains(left.clone()).await {
                 remains_since = None;
             } else if remains_since.get_or_insert_with(Instant::now).elapsed() >= grace {
-                log::info!("{} blocks are of uploads that were never finished", left.len());
+                log::info!("{} blocks are of stripes that the network does not have", left.len());
                 break;
             }
             // A pass reads all that is left, so a large store rests for long after one that did nothing.
@@ -144,6 +144,7 @@ impl Drainer {
         }
     }
 
+    /// Whether every holder has answered, and none can use or will take any of these blocks.
     async fn are_remains(&self, positions: Vec<u64>) -> bool {
         let ask = async |holder: Member, addresses: Vec<BlockAddress>| {
             let prove = Prove { addresses, nonce: self.node.host.random() };
@@ -153,7 +154,11 @@ impl Drainer {
                 proofs.iter().map(|it| if it.is_some() { Held::Saved } else { Held::No }).collect(),
             )
         };
-        self.is_guard() && remains::are_all(&self.node, &self.store, positions, ask).await
+        if !self.is_guard() {
+            return false;
+        }
+        let fates = remains::fates(&self.node, &self.store, positions, ask).await;
+        fates.is_some_and(|fates| !fates.contains(&Fate::Unknown))
     }
 
     /// Tries each block once, and returns those that still lack three holders.

@@ -19,6 +19,7 @@ pub struct Metrics {
     pub calls: Counter,
     pub backlog: Gauge,
     pub unsettled: Gauge,
+    pub stranded: Gauge,
 }
 
 impl Metrics {
@@ -44,6 +45,11 @@ impl Metrics {
         for (name, help, gauge) in [
             ("backlog_blocks", "Blocks that this server has promised to fetch", &metrics.backlog),
             ("unsettled_segments", "Ring segments that wait for a survey", &metrics.unsettled),
+            (
+                "stranded_blocks",
+                "Blocks that nobody takes from a retiring server",
+                &metrics.stranded,
+            ),
         ] {
             registry.register(name, help, gauge.clone());
         }

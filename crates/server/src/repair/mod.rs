@@ -14,6 +14,7 @@ mod plan;
 mod remains;
 mod serve;
 mod survey;
+mod unwanted;
 
 use std::{
     ops::RangeInclusive,
@@ -45,6 +46,7 @@ use self::{
     calls::{Intake, LIST_MAX, Need, Possession},
     machine::{Event, Machine},
     metrics::Metrics,
+    unwanted::Unwanted,
 };
 use crate::{
     Node,
@@ -75,6 +77,7 @@ pub struct Repair {
     counting: OnceLock<()>,
     /// The permanent copies that [`remains`] has found to be of unfinished uploads.
     remains: AtomicUsize,
+    unwanted: Unwanted,
 }
 
 impl Repair {
@@ -105,12 +108,14 @@ impl Repair {
             job_thread: Semaphore::new(1),
             counting: OnceLock::new(),
             remains: AtomicUsize::new(0),
+            unwanted: Unwanted::new(),
             secret: node.host.random(),
             node,
             holder,
             peers,
         });
         serve::add_routes(&repair, router);
+        repair.node.host.spawn(Pool::Work, repair.clone().watch_unwanted());
         repair.node.host.spawn(Pool::Work, repair.clone().run(generation, repair.holder.changes()));
         repair
     }

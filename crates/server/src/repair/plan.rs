@@ -10,8 +10,8 @@ use std::{
 
 use shelf_net::{
     identity::ServerId,
-    placement::COPIES,
-    roster::{Member, Operator},
+    placement::{COPIES, PER_HOUSE},
+    roster::{House, Member, Operator},
 };
 
 use super::calls::{Intake, Need, Possession};
@@ -32,6 +32,7 @@ pub struct Group {
 pub struct Candidate {
     pub id: ServerId,
     operator: Operator,
+    house: House,
     pub answer: Answer,
 }
 
@@ -88,6 +89,7 @@ impl Group {
         let candidates = candidates.into_iter().map(|member| Candidate {
             id: member.id(),
             operator: member.operator,
+            house: member.house,
             answer: Answer::NotAsked,
         });
         let (positions, candidates) = (positions.into(), candidates.collect());
@@ -167,12 +169,13 @@ impl Group {
         takers.into_iter().map(|it| self.candidates[it].id).collect()
     }
 
-    /// Goes down the candidates until three operators have a copy, or would have taken one.
+    /// Goes down the candidates until three operators, not all of one house, have a copy or would
+    /// have taken one.
     fn walk(&self, block: usize) -> Walk {
-        let (mut walk, mut operators) = (Walk::default(), Vec::with_capacity(COPIES));
+        let (mut walk, mut operators, mut counted) = (Walk::default(), Vec::new(), Vec::new());
         let mut may_pass_over = self.is_overdue;
         for (index, candidate) in self.candidates.iter().enumerate() {
-            if operators.len() == COPIES {
+            if counted.len() == COPIES {
                 break;
             } else if operators.contains(&candidate.operator) {
                 continue;
@@ -191,10 +194,13 @@ impl Group {
                 _ => walk.expected.push(index),
             }
             operators.push(candidate.operator);
+            counted.extend(self.has_place(&counted, index).then_some(index));
         }
         walk
     }
 
+    /// A house's third comes last. It gets a copy only if the other house cannot take one, which is
+    /// better than leaving the block with two.
     fn one_per_operator(&self, candidates: impl IntoIterator<Item = usize>) -> Vec<usize> {
         let (mut firsts, operator) = (Vec::new(), |it: usize| self.candidates[it].operator);
         for candidate in candidates {
@@ -202,7 +208,18 @@ impl Group {
                 firsts.push(candidate);
             }
         }
-        firsts
+        let (mut spread, mut rest) = (Vec::new(), Vec::new());
+        for first in firsts {
+            if self.has_place(&spread, first) { &mut spread } else { &mut rest }.push(first);
+        }
+        [spread, rest].concat()
+    }
+
+    /// Whether the house of `candidate` may have a copy beside those of `chosen`.
+    fn has_place(&self, chosen: &[usize], candidate: usize) -> bool {
+        let house = self.candidates[candidate].house;
+        chosen.iter().filter(|it| self.candidates[**it].house == house).count() < PER_HOUSE
+            || self.candidates.iter().all(|it| it.house == house)
     }
 
     fn state(&self, candidate: usize, block: usize) -> Option<State> {
@@ -243,6 +260,7 @@ mod tests {
     use super::{Need::*, NextAction::*, *};
 
     /// One block, with a word for each candidate: its operator's digit, and what it said.
+    /// Operators from 7 up are couriers, and the rest middles.
     fn group(words: &str) -> Group {
         let candidate = |word: &str| {
             let given = |room, said| Answer::Given(room, vec![State::Said(said)]);
@@ -258,7 +276,8 @@ mod tests {
                 other => panic!("no such answer: {other}"),
             };
             let operator = Operator([word.as_bytes()[0]; 4]);
-            Candidate { id: ServerId(PublicKey([0; 32])), operator, answer }
+            let house = if word < "7" { House::Middle } else { House::Courier };
+            Candidate { id: ServerId(PublicKey([0; 32])), operator, house, answer }
         };
         Group {
             candidates: words.split(' ').map(candidate).collect(),
@@ -289,6 +308,13 @@ mod tests {
             ("1holds 2holds 3reserve 4holds", kept([0, 1, 3])),
             ("1holds 2holds 3silent 4holds", Kept { keepers: [0, 1, 3], is_moving: true }),
             ("1holds 2holds 3holds 4holds", kept([0, 1, 2])),
+            // One house gets all three copies only while the other takes none.
+            ("1holds 2holds 7closed 3open 8open", Offer(vec![4], ThirdCopy)),
+            ("1holds 2holds 7closed 3open 8closed", Offer(vec![3], ThirdCopy)),
+            ("1holds 2holds 7reserve 3open 8holds", kept([0, 1, 4])),
+            ("1holds 2holds 7reserve 3holds 8open", Offer(vec![4], Move)),
+            ("1holds 2holds 7reserve 3holds 8holds", kept([0, 1, 4])),
+            ("1holds 2holds 7reserve 3holds 8reserve", kept([0, 1, 3])),
         ] {
             assert_eq!(group(answers).plan(0), plan, "{answers}");
         }

@@ -1,6 +1,7 @@
-//! Tells the remains of unfinished uploads from saved blocks.
+//! Judges the blocks that a leaving server cannot hand over, as no other server takes them.
 //!
-//! No server takes a copy of such a block, so one that hands its blocks over would wait for ever.
+//! Most are the remains of unfinished uploads. But that the others lack a stripe does not show it:
+//! its holders may be silent, or may have lost it. Only holders that still wait for its seal do.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -8,136 +9,149 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
-use shelf_format::{BlockAddress, StripeName};
+use shelf_format::{BlockAddress, PARITY_COLUMNS, StripeName};
 use shelf_net::{
-    identity::ServerId,
-    placement::{COPIES, Placement},
-    roster::{Member, Roster},
+    placement::{self, HOLDER_HOUSES},
+    roster::{Member, Operator},
 };
 use shelf_store::Store;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use super::{Repair, each};
+use super::{CALL_TIMEOUT, Repair, each};
 use crate::{
     Node,
-    holder::calls::{Has, Held},
-    known::{columns, columns_needed},
+    holder::calls::Held,
+    known::{self, Claim, Source, columns},
 };
 
 /// A retirement that has moved nothing for this long looks at what is left. By then every seal
 /// that this server signed for has ended.
 const STALLED_AFTER: Duration = Duration::from_secs(10);
 
-/// A block, a server, and how that server holds it.
-type Finding = (BlockAddress, Member, Held);
+/// What all the holders of the network say about a stripe that cannot be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// Its holders still wait for the seal.
+    Unfinished,
+    /// Every holder has answered, and they have too little of it.
+    Absent,
+    /// Silent holders may have it.
+    Unknown,
+}
+
+/// The answers about one stripe so far.
+#[derive(Default)]
+struct Findings {
+    saved: BTreeSet<Claim>,
+    unsaved: BTreeSet<Claim>,
+    silent: BTreeSet<Operator>,
+}
 
 impl Repair {
-    /// Keeps [`Self::remains`] up to date, for a holder that is retiring.
+    /// Keeps the counts of remains and of stranded blocks up to date, for a holder that is retiring.
     pub(super) async fn count_remains(self: Arc<Self>) {
+        let peers = &self.peers;
         let ask = async |holder: Member, addresses: Vec<BlockAddress>| {
-            let has = async |address| self.call(holder.id(), &Has { address }).await;
-            join_all(addresses.into_iter().map(has)).await.into_iter().collect()
+            known::holdings(peers, &holder, &addresses, CALL_TIMEOUT).await
         };
+        let mut stranded_since = None;
         loop {
             let before = self.store.len();
             sleep(STALLED_AFTER).await;
-            let mut count = 0;
+            let mut left = Vec::new();
             if self.store.len() == before {
                 let mut saved = self.work(|repair| repair.store.positions(..)).await;
                 saved.retain(|position| !self.holder.is_unsaved(*position));
-                let len = saved.len();
-                count = if are_all(&self.node, &self.store, saved, ask).await { len } else { 0 };
+                left = fates(&self.node, &self.store, saved, ask).await.unwrap_or_default();
             }
-            self.remains.store(count, Relaxed);
+            let remains = left.iter().filter(|it| **it == Fate::Unfinished).count();
+            let stranded = left.len() - remains;
+            // Holders that are only restarting get time to return.
+            stranded_since = stranded_since.or(Some(Instant::now())).filter(|_| stranded > 0);
+            let grace = self.node.directory.network().grace;
+            let has_lasted = stranded_since.is_some_and(|it| it.elapsed() >= grace);
+            self.remains.store(remains, Relaxed);
+            self.metrics.stranded.set(if has_lasted { stranded as i64 } else { 0 });
         }
     }
 }
 
-/// Whether all the blocks at `positions` are remains. It stops at the first that may be saved.
+/// The fate of each block at `positions`. `None` as soon as one may still be handed over.
 ///
 /// `ask` gives one holder's word on some blocks, or `None` if the holder is silent.
-pub async fn are_all<F: Future<Output = Option<Vec<Held>>>>(
+pub async fn fates<F: Future<Output = Option<Vec<Held>>>>(
     node: &Node,
     store: &Arc<Store>,
     positions: Vec<u64>,
     ask: impl Fn(Member, Vec<BlockAddress>) -> F,
-) -> bool {
-    let (roster, mut seen) = (node.directory.current(), BTreeSet::new());
-    let Some(me) = roster.member(&node.id) else { return false };
+) -> Option<Vec<Fate>> {
+    let (mut stripes, mut fates) = (BTreeMap::new(), Vec::new());
     for position in positions {
         let store = store.clone();
-        let Ok(blocks) = node.host.blocking(move || store.all_at(position)).await else {
-            return false;
-        };
+        let blocks = node.host.blocking(move || store.all_at(position)).await.ok()?;
         for stripe in blocks.into_iter().map(|it| it.address.stripe) {
-            if seen.insert(stripe) && !is_unfinished(&roster, me, stripe, &ask).await {
-                return false;
-            }
+            let known = match stripes.get(&stripe) {
+                Some(known) => *known,
+                None => fate(node, stripe, &ask).await?,
+            };
+            stripes.insert(stripe, known);
+            fates.push(known);
         }
     }
-    true
+    Some(fates)
 }
 
-/// A saved stripe can be read, and has copies in both houses.
-///
-/// Silence counts as a copy (R5), and so does being off the roster: the servers that have taken
-/// such a holder's place may never have got its blocks.
-async fn is_unfinished<F: Future<Output = Option<Vec<Held>>>>(
-    roster: &Roster,
-    me: &Member,
+/// Asks every holder, wherever the ring puts it: the ring may have changed since the stripe was saved.
+async fn fate<F: Future<Output = Option<Vec<Held>>>>(
+    node: &Node,
     stripe: StripeName,
     ask: impl Fn(Member, Vec<BlockAddress>) -> F,
-) -> bool {
-    let answers = ask_candidates(roster, stripe, ask).await;
-    let admitted = roster.ring().of_admitted();
-    let mut copies: Vec<_> = answers.values().copied().collect();
-    let mut presumed = Vec::new();
-    for address in columns(stripe) {
-        for ring in [roster.ring(), &admitted] {
-            let is_silent = |it: &Member| !answers.contains_key(&(address, it.id()));
-            let holders = silent_holders(&Placement::of(ring, address.position()), is_silent);
-            presumed.extend(holders.into_iter().map(|holder| (address, holder, Held::Saved)));
+) -> Option<Fate> {
+    let (roster, mut found) = (node.directory.current(), Findings::default());
+    let me = Source(*roster.member(&node.id)?);
+    let rightful = columns(stripe).flat_map(|it| placement::holders(roster.ring(), it.position()));
+    let rightful = BTreeSet::from_iter(rightful.map(Member::id));
+    let admitted = HOLDER_HOUSES.iter().flat_map(|house| roster.admitted_in(*house)).copied();
+    let (present, dropped): (Vec<_>, Vec<_>) =
+        admitted.partition(|it| roster.member(&it.id()).is_some());
+    found.silent.extend(dropped.iter().map(|it| it.operator));
+    // The rightful holders alone show nearly every saved stripe.
+    let (first, rest): (Vec<_>, Vec<_>) =
+        present.into_iter().partition(|it| rightful.contains(&it.id()));
+    for holders in [first, rest] {
+        let ask = |holder: Member| {
+            let answer = ask(holder, columns(stripe).collect());
+            async move { (holder.operator, answer.await) }
+        };
+        for (operator, answer) in each(holders, ask).await {
+            found.add(stripe, operator, answer);
+        }
+        if me.is_readable(stripe, &found.saved) {
+            return None;
         }
     }
-    // A seal goes to every holder. So if more of them still wait for it than are silent, none came.
-    if operators(&copies, Held::Unsaved) <= operators(&presumed, Held::Saved) {
-        copies.extend(presumed);
-    }
-    let saved = BTreeSet::from_iter(copies.iter().filter(|it| it.2 == Held::Saved).map(|it| it.0));
-    let in_other_house = copies.iter().filter(|it| it.1.house != me.house).map(|it| it.2);
-    saved.len() < columns_needed(me.house) || in_other_house.max() == Some(Held::Unsaved)
+    Some(found.fate())
 }
 
-/// What the present candidates for a stripe's blocks say. The silent ones are left out.
-async fn ask_candidates<F: Future<Output = Option<Vec<Held>>>>(
-    roster: &Roster,
-    stripe: StripeName,
-    ask: impl Fn(Member, Vec<BlockAddress>) -> F,
-) -> BTreeMap<(BlockAddress, ServerId), Finding> {
-    let mut questions = BTreeMap::new();
-    for address in columns(stripe) {
-        for holder in Placement::of(roster.ring(), address.position()).candidates() {
-            questions.entry(holder.id()).or_insert((**holder, Vec::new())).1.push(address);
+impl Findings {
+    fn add(&mut self, stripe: StripeName, operator: Operator, answer: Option<Vec<Held>>) {
+        self.silent.extend(answer.is_none().then_some(operator));
+        for (address, held) in columns(stripe).zip(answer.unwrap_or_default()) {
+            self.saved.extend((held == Held::Saved).then_some((address, operator)));
+            self.unsaved.extend((held == Held::Unsaved).then_some((address, operator)));
         }
     }
-    let ask = |(holder, addresses): (Member, Vec<_>)| {
-        let answer = ask(holder, addresses.clone());
-        async move {
-            let said = addresses.into_iter().zip(answer.await.unwrap_or_default());
-            said.map(move |(address, held)| ((address, holder.id()), (address, holder, held)))
+
+    /// A seal leaves a few unsaved copies on fallbacks, and one operator may lie. But it goes to
+    /// every holder. So if more of them wait for it than are silent, for many columns, none came.
+    fn fate(&self) -> Fate {
+        let (columns, operators): (BTreeSet<_>, BTreeSet<_>) = self.unsaved.iter().copied().unzip();
+        if columns.len() > PARITY_COLUMNS && operators.len() > self.silent.len().max(1) {
+            Fate::Unfinished
+        } else if self.silent.is_empty() {
+            Fate::Absent
+        } else {
+            Fate::Unknown
         }
-    };
-    each(questions.into_values(), ask).await.into_iter().flatten().collect()
-}
-
-/// The silent servers that may have a block. Fallbacks count once they could have all its copies.
-fn silent_holders(placement: &Placement, is_silent: impl Fn(&Member) -> bool) -> Vec<Member> {
-    let silent = |all: &[&Member]| all.iter().map(|it| **it).filter(&is_silent).collect::<Vec<_>>();
-    let candidates = silent(placement.candidates());
-    if candidates.len() >= COPIES { candidates } else { silent(placement.holders()) }
-}
-
-fn operators(copies: &[Finding], held: Held) -> usize {
-    BTreeSet::from_iter(copies.iter().filter(|it| it.2 == held).map(|it| it.1.operator)).len()
+    }
 }

@@ -75,7 +75,12 @@ pub fn add_routes(repair: &Arc<Repair>, router: &mut Router) {
         })
     });
     service.route(router, |repair, _, call| repair.prove(&call));
-    service.route(router, |repair, peer, Refill| repair.handle(Event::PeerWiped(peer)));
+    service.route(router, |repair, peer, Refill| {
+        if repair.is_network_tiny() {
+            repair.offer_all_again();
+        }
+        repair.handle(Event::PeerWiped(peer));
+    });
     let own = service.clone();
     router.route::<Nudge>(move |peer, call| own.clone().nudge(peer, call));
     let own = service.clone();
@@ -137,6 +142,7 @@ impl Service {
             let read =
                 |at: Option<u64>| repair.store.get_at(at?).ok()?.map(CheckedBlock::into_inner);
             let blocks: Vec<_> = held.into_iter().map(read).collect();
+            blocks.iter().flatten().for_each(|it| repair.unwanted.note_sent(it.address.position()));
             repair.metrics.sent.inc_by(blocks.iter().flatten().count() as u64);
             blocks
         })

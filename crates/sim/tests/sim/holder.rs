@@ -236,7 +236,7 @@ fn no_write_gets_in_without_a_pass() {
 }
 
 #[test]
-fn a_stripe_of_a_retired_pass_is_written_back_only_if_two_houses_have_it() {
+fn a_stripe_of_a_retired_pass_is_written_back_only_if_two_operators_have_it() {
     World::run(1, async |world| {
         let caller = Caller::new(&world, ClusterSpec::default());
         let Cluster { stewards, network, pass, .. } = &caller.cluster;
@@ -251,12 +251,20 @@ fn a_stripe_of_a_retired_pass_is_written_back_only_if_two_houses_have_it() {
         }
         let stripe = caller.stripe();
         let wanted = column(&stripe, 0, pass);
-        // Neither the sender's own house will do, nor one column in each.
-        for (house, last) in [(House::Middle, 23), (House::Courier, 1), (House::Courier, 23)] {
+        // Neither the sender will do, nor one other operator, nor one column on every holder.
+        let (servers, all) =
+            (&caller.cluster.servers, (1..=23).map(|it| column(&stripe, it, pass)));
+        let siblings: Vec<_> = all.collect();
+        let addresses: Vec<_> = siblings.iter().map(|it| it.address).collect();
+        for alone in [&servers[1], &servers[4], &servers[5]] {
+            alone.store().put(&siblings).unwrap();
             assert_eq!(caller.put(&wanted, Reason::WriteBack).await, Err(Refusal::BadPass));
-            let siblings: Vec<_> = (1..=last).map(|it| column(&stripe, it, pass)).collect();
-            caller.cluster.house(house).for_each(|server| server.store().put(&siblings).unwrap());
+            alone.store().remove_all(&addresses).unwrap();
         }
+        let holders = servers.iter().filter(|it| it.member.house != House::Guard);
+        holders.for_each(|server| server.store().put(&siblings[..1]).unwrap());
+        assert_eq!(caller.put(&wanted, Reason::WriteBack).await, Err(Refusal::BadPass));
+        caller.cluster.house(House::Middle).for_each(|it| it.store().put(&siblings).unwrap());
         assert_eq!(caller.upload(&wanted).await, Err(Refusal::BadPass));
         assert!(caller.put(&wanted, Reason::WriteBack).await.is_ok());
     });
@@ -517,15 +525,24 @@ fn a_publisher_accepts_only_receipts_from_where_the_ring_says() {
                 two.chain(ring.candidates(at, house).nth(rank)).copied().collect()
             }
         };
+        let from_rank = |first: usize| {
+            move |at| {
+                let placement = Placement::of(ring, at);
+                let chosen = placement.choose(|it| placement.candidates()[first..].contains(&it));
+                chosen.into_iter().copied().collect()
+            }
+        };
+        let middles = |at| ring.candidates(at, House::Middle).take(3).copied().collect();
         let (sealed, too_few) = (Stage::Sealed, |got| Err(Shortfall::TooFewCopies { got }));
         assert_eq!(check(&ranked(&[0, 1, 2]), &NONCE, sealed), Ok(()));
-        assert_eq!(check(&ranked(&[2, 7, 9]), &NONCE, sealed), Ok(()));
+        assert_eq!(check(&from_rank(2), &NONCE, sealed), Ok(()));
+        assert_eq!(check(&middles, &NONCE, sealed), too_few(2));
         assert_eq!(check(&ranked(&[0, 1, 2]), &NONCE, Stage::Staged), too_few(0));
         assert_eq!(check(&ranked(&[0, 1, 2]), &[8; 16], sealed), too_few(0));
         assert_eq!(check(&ranked(&[0, 1, 1]), &NONCE, sealed), too_few(2));
         assert_eq!(check(&two_and(House::Guard, 0), &NONCE, sealed), too_few(2));
         assert_eq!(check(&two_and(House::Middle, DEPTH), &NONCE, sealed), too_few(2));
-        assert_eq!(check(&ranked(&[3, 4, 5]), &NONCE, sealed), Err(Shortfall::Misplaced));
+        assert_eq!(check(&from_rank(3), &NONCE, sealed), Err(Shortfall::Misplaced));
         assert_eq!(check(&ranked(&[0, 1, 2, 3]), &NONCE, sealed), Err(Shortfall::TooMany));
     });
 }

@@ -90,6 +90,7 @@ impl Repair {
                 blocks += positions.len();
                 let unsaved = self.holder.unsaved_in(start..=end);
                 positions.retain(|position| unsaved.binary_search(position).is_err());
+                self.unwanted.withhold(&mut positions);
                 if !positions.is_empty() {
                     let mut group = self.own_group(&roster, start..=end, positions);
                     group.is_overdue =

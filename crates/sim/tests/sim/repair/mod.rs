@@ -2,7 +2,9 @@
 
 mod capped;
 mod failing;
+mod growth;
 mod healing;
+mod one_house;
 mod refilling;
 mod retiring;
 mod rogues;

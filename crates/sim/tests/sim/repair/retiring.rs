@@ -37,7 +37,8 @@ fn unfinished_uploads_do_not_hold_up_a_retirement() {
             retiring.with(|server| server.retire());
             sleep(3 * PROMPT).await;
             assert_eq!(waiting(retiring), 0, "after restarting {restarted:?}");
-            assert!(!retiring.store().is_empty());
+            // What a whole house has made permanent looks saved, and is handed over.
+            assert_eq!(retiring.store().is_empty(), restarted.len() == 4);
             retiring.kill();
             assert_eq!(short_of_copies(&cluster), 0);
         });
@@ -121,5 +122,43 @@ fn a_copy_does_not_go_on_a_proof_that_grew_old_while_another_was_awaited() {
         holders(&cluster, &block).into_iter().find(is_quick).unwrap().wipe();
         sleep(3 * SECOND).await;
         assert!(retiring.store().contains(&block));
+    });
+}
+
+#[test]
+fn the_last_copies_of_a_damaged_stripe_are_not_taken_for_remains() {
+    World::run(5, async |world| {
+        let cluster = settled(&world, ClusterSpec::default()).await;
+        let retiring = &cluster.servers[1];
+        // A small file needs only one column of its stripes.
+        let damaged: Vec<_> = addresses(cluster.seed_stripes[0]).collect();
+        for other in all_holders(&cluster).iter().skip(1) {
+            other.store().remove_all(&damaged).unwrap();
+        }
+        let last = damaged.iter().filter(|it| retiring.store().contains(it)).count();
+        retiring.with(|server| server.retire());
+        sleep(cluster.plan.grace + 3 * PROMPT).await;
+        assert_eq!(waiting(retiring), last);
+        assert_eq!(retiring.metric("repair_stranded_blocks"), last as f64);
+    });
+}
+
+#[test]
+fn a_holder_stops_sending_the_remains_that_a_restart_made_permanent() {
+    World::run(6, async |world| {
+        let cluster = settled(&world, ClusterSpec::default()).await;
+        for _ in 0..3 {
+            upload(&cluster).await;
+        }
+        sleep(2 * SECOND).await;
+        let restarted = &cluster.servers[1];
+        let (held, remains) = (restarted.store().len(), restarted.metric("holder_unsaved_blocks"));
+        restarted.restart();
+        sleep(4 * PROMPT).await;
+        let sent = cluster.metric("repair_blocks_sent");
+        sleep(P4).await;
+        assert_eq!(cluster.metric("repair_blocks_sent"), sent);
+        assert!(sent <= 10.0 * remains, "{sent} blocks for {remains} copies");
+        assert_eq!(restarted.store().len(), held);
     });
 }

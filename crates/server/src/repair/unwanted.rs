@@ -1,0 +1,113 @@
+//! Stops offering the blocks that other servers fetch and then turn down.
+//!
+//! A restart makes the remains of an unfinished upload permanent, and nobody takes a copy of them.
+//! Nothing proves that they are unsaved, so they stay, and are offered again if that changes.
+
+use std::{collections::BTreeSet, mem::take, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use shelf_format::BlockAddress;
+use shelf_net::placement::COPIES;
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout_at},
+};
+
+use super::{
+    Repair,
+    machine::{Event, REPAIR_DEADLINE},
+};
+use crate::expiring::Expiring;
+
+const SENT_MAX: usize = 65_536;
+/// Each block takes questions about a whole stripe.
+const CHECKS_AT_ONCE: usize = 64;
+/// Leaves repair its time, if a withheld block turns out to be wanted.
+const PAUSE_MAX: Duration = Duration::from_secs(600);
+
+/// One holder's blocks that nobody seems to want.
+pub struct Unwanted {
+    state: Mutex<State>,
+    has_doubts: Notify,
+}
+
+struct State {
+    /// How often each block has lately been sent.
+    sent: Expiring<u64, usize>,
+    /// Sent more often than a block has copies.
+    doubtful: BTreeSet<u64>,
+    withheld: BTreeSet<u64>,
+}
+
+impl Unwanted {
+    pub fn new() -> Self {
+        let (doubtful, withheld) = Default::default();
+        let state = State { sent: Expiring::new(SENT_MAX, REPAIR_DEADLINE), doubtful, withheld };
+        Self { state: Mutex::new(state), has_doubts: Notify::new() }
+    }
+
+    /// Notes that another server has fetched the block at `position`.
+    pub fn note_sent(&self, position: u64) {
+        let mut state = self.state.lock();
+        let times = state.sent.remove(&position).unwrap_or(0) + 1;
+        if times > COPIES {
+            state.doubtful.insert(position);
+            self.has_doubts.notify_one();
+        } else {
+            state.sent.insert(position, times);
+        }
+    }
+
+    /// Takes the blocks that are not to be offered out of `positions`.
+    pub fn withhold(&self, positions: &mut Vec<u64>) {
+        let state = self.state.lock();
+        positions.retain(|position| !state.withheld.contains(position));
+    }
+}
+
+impl Repair {
+    /// Withholds each doubtful block for as long as the others' own test would turn it down.
+    pub(super) async fn watch_unwanted(self: Arc<Self>) {
+        let (unwanted, grace) = (&self.unwanted, self.node.directory.network().grace);
+        let shortest = grace.clamp(Duration::from_secs(1), PAUSE_MAX);
+        let (mut pause, mut due) = (shortest, Instant::now() + shortest);
+        loop {
+            let positions = if timeout_at(due, unwanted.has_doubts.notified()).await.is_ok() {
+                (pause, due) = (shortest, due.min(Instant::now() + shortest));
+                take(&mut unwanted.state.lock().doubtful)
+            } else {
+                pause = (2 * pause).min(PAUSE_MAX);
+                due = Instant::now() + pause;
+                unwanted.state.lock().withheld.clone()
+            };
+            for positions in Vec::from_iter(positions).chunks(CHECKS_AT_ONCE) {
+                let refused = self.refused(positions.to_vec()).await;
+                self.offer_again(positions.iter().copied().filter(|it| !refused.contains(it)));
+                unwanted.state.lock().withheld.extend(refused);
+            }
+        }
+    }
+
+    /// Call when a peer has lost its disk, since in a tiny network it then takes any block.
+    pub(super) fn offer_all_again(&self) {
+        let withheld = self.unwanted.state.lock().withheld.clone();
+        self.offer_again(withheld.into_iter());
+    }
+
+    fn offer_again(&self, positions: impl Iterator<Item = u64>) {
+        let released: Vec<_> =
+            positions.filter(|it| self.unwanted.state.lock().withheld.remove(it)).collect();
+        if !released.is_empty() {
+            self.handle(Event::Check(released.into_iter().map(|it| it..=it).collect()));
+        }
+    }
+
+    async fn refused(self: &Arc<Self>, positions: Vec<u64>) -> BTreeSet<u64> {
+        let read = |repair: &Self| {
+            let address = |position| repair.store.address_at(position).ok()?;
+            positions.into_iter().filter_map(address).map(|it| (it, None)).collect()
+        };
+        let refused = self.invented(self.work(read).await, self.node.id).await;
+        refused.iter().map(BlockAddress::position).collect()
+    }
+}
