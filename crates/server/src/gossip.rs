@@ -1,17 +1,21 @@
 //! Spreads the stewards' lists from node to node, so they arrive even with every steward down.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use rand::{Rng, rngs::StdRng, seq::IteratorRandom};
 use serde::{Deserialize, Serialize};
 use shelf_net::{
-    host::Pool,
+    host::{Host, Pool},
     identity::{Contact, ServerId},
     roster::{Directory, House, STEWARDS_MAX, UPDATE_BYTES_MAX, Update, Versions},
     rpc::{BODY_BYTES_MAX, Call, CallError, Peers, Router},
 };
-use tokio::{sync::Notify, time::sleep};
+use tokio::{
+    sync::{Notify, Semaphore},
+    time::{Instant, sleep},
+};
 
 use crate::{node::Node, visitors::Visitors};
 
@@ -25,6 +29,8 @@ const NEWS_DELAY: Duration = Duration::from_millis(250);
 const INFORMANTS: usize = 24;
 /// What a server sends to all outsiders together. The chain is a few kilobytes.
 const VISITOR_RATE: u64 = 16 << 10;
+/// Outsiders that a steward calls back at once. Each may send it whole lists.
+const CALL_BACKS_MAX: usize = 2;
 
 /// Asks for what the caller lacks. The reply also says what the other side holds.
 #[derive(Serialize, Deserialize)]
@@ -44,13 +50,30 @@ impl Call for Tell {
     type Reply = ();
 }
 
+/// Asks a steward that takes the caller for an outsider to fetch newer lists from this address.
+/// One that was restored from an old backup may know nobody who still runs.
+#[derive(Serialize, Deserialize)]
+struct CallBack(SocketAddr);
+
+impl Call for CallBack {
+    const KIND: u8 = 91;
+    type Reply = ();
+}
+
+/// When each steward last called this server.
+type LastContact = Arc<Mutex<BTreeMap<ServerId, Instant>>>;
+
 /// Answers gossip, and starts this server's own.
 pub fn start(node: &Arc<Node>, router: &mut Router) {
     let news = Arc::new(Notify::new());
     let (heard, directory) = (news.clone(), node.directory.clone());
+    let last_contact = LastContact::default();
+    node.host.spawn(Pool::Work, call_quiet_stewards(node.clone(), last_contact.clone()));
     routes(&node.directory, router, move |peer, was_news| {
         // A steward tells every server itself.
-        if was_news && directory.network().steward(&peer).is_none() {
+        if directory.network().steward(&peer).is_some() {
+            last_contact.lock().insert(peer, Instant::now());
+        } else if was_news {
             heard.notify_one();
         }
     });
@@ -93,6 +116,28 @@ pub(crate) fn visitor_route(
     crate::version::route(router);
 }
 
+/// Answers anyone's [`CallBack`]. Lists are signed, so it does not matter who hands them over.
+pub(crate) fn call_back_route(
+    directory: &Directory,
+    host: &Host,
+    me: ServerId,
+    router: &mut Router,
+) {
+    let (directory, host) = (directory.clone(), host.clone());
+    let turns = Arc::new(Semaphore::new(CALL_BACKS_MAX));
+    router.route::<CallBack>(move |id, CallBack(address)| {
+        // Peers of its own, so that nothing is kept about an outsider afterwards.
+        let peers = Peers::new(host.clone(), me);
+        let (directory, turns) = (directory.clone(), turns.clone());
+        async move {
+            if let (Ok(_turn), true) = (turns.try_acquire(), directory.network().may_dial(address))
+            {
+                let _ = ask(&directory, &peers, &Contact { id, address }).await;
+            }
+        }
+    });
+}
+
 /// A server tells outsiders only the chain, so that an old network file leads to today's stewards.
 pub(crate) fn visitors(directory: &Directory) -> Visitors {
     let mut router = Router::new();
@@ -126,6 +171,8 @@ pub struct Swapped {
     pub news: bool,
     /// We now hold everything that the other side claims to.
     pub level: bool,
+    /// It lacks something, and would not take it from an outsider.
+    refused: bool,
 }
 
 /// Brings both sides up to date.
@@ -134,14 +181,61 @@ pub async fn swap(
     peers: &Peers,
     with: &Contact,
 ) -> Result<Swapped, CallError> {
-    let (theirs, updates) = peers.call(with, &Ask(directory.versions()), PATIENCE).await?;
-    let news = take_in(directory, updates);
+    let (theirs, news) = ask(directory, peers, with).await?;
     let ours = updates_for(directory, &theirs);
-    if !ours.is_empty() {
-        // The peer has shown that it is alive, and the next swap makes up for a loss here.
-        let _ = peers.call(with, &Tell(ours), PATIENCE).await;
+    // The peer has shown that it is alive, and the next swap makes up for a loss here.
+    let refused = !ours.is_empty()
+        && peers.call(with, &Tell(ours), PATIENCE).await == Err(CallError::Unsupported);
+    Ok(Swapped { news, level: !directory.versions().is_behind(&theirs), refused })
+}
+
+/// Like [`swap`], for the server or steward `me`. A steward that does not know `me` is asked to
+/// call back.
+pub(crate) async fn swap_as(
+    me: &ServerId,
+    directory: &Directory,
+    peers: &Peers,
+    with: &Contact,
+) -> Result<Swapped, CallError> {
+    let swapped = swap(directory, peers, with).await?;
+    if swapped.refused
+        && directory.network().steward(&with.id).is_some()
+        && let Some(own) = directory.contact_of(me)
+    {
+        let _ = peers.call(with, &CallBack(own.address), PATIENCE).await;
     }
-    Ok(Swapped { news, level: !directory.versions().is_behind(&theirs) })
+    Ok(swapped)
+}
+
+/// Fetches what we lack. Returns what the other side holds, and whether any was news.
+async fn ask(
+    directory: &Directory,
+    peers: &Peers,
+    of: &Contact,
+) -> Result<(Versions, bool), CallError> {
+    let (theirs, updates) = peers.call(of, &Ask(directory.versions()), PATIENCE).await?;
+    Ok((theirs, take_in(directory, updates)))
+}
+
+/// A steward probes every server that it knows. So one that does not call has either lost its
+/// lists, or has newer ones in which this server is revoked.
+async fn call_quiet_stewards(node: Arc<Node>, last_contact: LastContact) {
+    let Node { directory, peers, .. } = &*node;
+    let period = directory.network().grace.min(PERIOD_MAX);
+    loop {
+        sleep(period).await;
+        let network = directory.network();
+        let is_quiet =
+            |it: &&Contact| last_contact.lock().get(&it.id).is_none_or(|at| at.elapsed() >= period);
+        join_all(
+            network
+                .stewards
+                .iter()
+                .filter(is_quiet)
+                .map(|it| swap_as(&node.id, directory, peers, it)),
+        )
+        .await;
+    }
 }
 
 async fn spread(node: Arc<Node>, news: Arc<Notify>) {

@@ -131,6 +131,11 @@ impl Folder {
         crate::roster::load(&path, &self.0.join(LISTS))
     }
 
+    /// Whether none of the lists that this steward saved are left, as after a restore.
+    pub fn is_blank(&self) -> bool {
+        files::read_network(&self.0.join(LISTS)).is_err()
+    }
+
     pub fn save(&self, file: &NetworkFile) -> Result<()> {
         files::write_secret(&self.0.join(LISTS), file.to_toml())
     }

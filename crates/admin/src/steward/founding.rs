@@ -37,7 +37,6 @@ pub fn found(
     usual_capacity: ByteSize,
 ) -> Result<()> {
     let (path, id) = (folder.network_path()?, ServerId::of(&folder.identity()?));
-    ensure!(!path.exists(), "{} exists, so this steward already has a network", path.display());
     cards.sort_by_key(|card| card.id);
     ensure!(
         (ByteSize::mib(1)..=ByteSize::pib(1)).contains(&usual_capacity),
@@ -51,7 +50,16 @@ pub fn found(
         eprintln!("warning: with fewer than 3 stewards, repair cannot start while one is down.");
     }
     let fingerprint = network.fingerprint();
-    files::write_public(&path, NetworkFile { network, lists: Vec::new() }.to_toml())?;
+    let file = NetworkFile { network, lists: Vec::new() };
+    let is_repeat = || folder.is_blank() && files::read_network(&path).is_ok_and(|old| old == file);
+    ensure!(
+        !path.exists() || is_repeat(),
+        "{} exists, so this steward already has a network",
+        path.display()
+    );
+    files::write_public(&path, file.to_toml())?;
+    // This tells a new network from a backup that was taken when it was new.
+    folder.save(&file)?;
     eprintln!("Every steward must see this fingerprint. Next: `lanternshelf steward run`.");
     println!("{fingerprint}");
     Ok(())

@@ -3,8 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use shelf_net::{identity::ServerId, roster::Directory, rpc::CallError};
-use shelf_server::steward::ComparePasses;
+use shelf_net::{
+    identity::{Contact, ServerId},
+    roster::Directory,
+    rpc::CallError,
+};
+use shelf_server::steward::{AskMemory, ComparePasses, Memory};
 
 use super::remote::Remote;
 
@@ -12,6 +16,9 @@ use super::remote::Remote;
 #[derive(Clone, Copy)]
 pub enum Trouble {
     Down,
+    /// It has no saved lists, and has heard from nobody who remembers them.
+    Blank,
+    CatchingUp,
     /// This many passes that another steward serves. `None` if it has none at all and, being
     /// of version 0.3, cannot be asked.
     LacksPasses(Option<usize>),
@@ -19,12 +26,24 @@ pub enum Trouble {
 
 /// Asks every steward, this one included.
 pub fn troubles(remote: &Remote, directory: &Directory) -> Result<BTreeMap<ServerId, Trouble>> {
-    let replies = remote.call_stewards(&directory.network().stewards, &ComparePasses)?;
+    let stewards = &directory.network().stewards;
+    let memories: BTreeMap<_, _> =
+        remote.call_stewards(stewards, &AskMemory)?.into_iter().collect();
+    let has_answered =
+        |it: &&Contact| matches!(memories[&it.id], Ok(_) | Err(CallError::Unsupported));
+    let (up, down): (Vec<&Contact>, Vec<_>) = stewards.iter().partition(has_answered);
+    let replies = remote.call_stewards(&Vec::from_iter(up.into_iter().copied()), &ComparePasses)?;
     let lists = replies.iter().filter_map(|(_, reply)| reply.as_ref().ok()?.as_ref());
     let served: BTreeSet<_> = lists.flatten().filter(|(_, is_stopped)| !is_stopped).collect();
     let has_keys = |id| directory.list_of(id).is_some_and(|list| !list.issuer().is_empty());
     let troubles = replies.iter().filter_map(|(id, reply)| {
         let trouble = match reply {
+            _ if memories[id] == Ok(Memory::Blank) => Some(Trouble::Blank),
+            _ if memories[id] == Ok(Memory::Saved) => Some(Trouble::CatchingUp),
+            // It has yet to hear that we are a steward.
+            Ok(None) | Err(CallError::Unsupported) if memories[id].is_ok() => {
+                Some(Trouble::CatchingUp)
+            }
             Ok(Some(passes)) => {
                 let known: BTreeSet<_> = passes.iter().map(|(pass, _)| pass).collect();
                 let lacking = served.iter().filter(|(pass, _)| !known.contains(pass)).count();
@@ -37,7 +56,7 @@ pub fn troubles(remote: &Remote, directory: &Directory) -> Result<BTreeMap<Serve
         };
         Some((*id, trouble?))
     });
-    Ok(troubles.collect())
+    Ok(troubles.chain(down.iter().map(|it| (it.id, Trouble::Down))).collect())
 }
 
 impl Trouble {
@@ -47,6 +66,15 @@ impl Trouble {
             Self::Down => format!(
                 "Steward {id:?} does not answer. If it has moved or lost its key, see `steward \
                  change --help`"
+            ),
+            Self::Blank => format!(
+                "Steward {id:?} has no saved lists, as after a restore, and signs nothing until it \
+                 has them back. A running server calls it within two minutes. Only if the network \
+                 has never had a server: stop it, and repeat its `steward found`"
+            ),
+            Self::CatchingUp => format!(
+                "Steward {id:?} is catching up. It must hear from most of the servers, or from a \
+                 majority of the stewards"
             ),
             Self::LacksPasses(count) => format!(
                 "Steward {id:?} lacks {}the reporters' passes. Send it another's `steward pass \

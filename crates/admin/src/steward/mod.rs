@@ -170,10 +170,11 @@ fn serve(folder: Folder) -> Result<()> {
         let host = machine.server_host(&identity, settings.listen, reach)?;
         eprintln!("Listening on {}. The log is {}.", settings.listen, folder.log_path().display());
         let (records, for_records) = (folder.records(), folder.clone());
+        let is_blank = folder.is_blank();
         let failed = |error| io::Error::other(format!("{error:#}"));
         let save = Arc::new(move |file: &_| folder.save(file).map_err(failed));
         let save_records = Arc::new(move |it: &_| for_records.save_records(it).map_err(failed));
-        let config = Config { identity, directory, save, records, save_records, ledger };
+        let config = Config { identity, directory, is_blank, save, records, save_records, ledger };
         let _steward = Steward::start(host, config);
         process::stop_requested().await
     })

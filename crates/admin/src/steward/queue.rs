@@ -14,7 +14,7 @@ use shelf_format::printable::printable;
 use shelf_net::{
     identity::{Contact, ServerId},
     placement::HOLDER_HOUSES,
-    roster::{Directory, House, Member, Operator, SignedList, Standing},
+    roster::{Ballots, Directory, House, Member, Operator, SignedList, Standing},
 };
 use shelf_server::steward::{ListQueue, Order, Queued, Reject};
 
@@ -47,6 +47,7 @@ struct Proposal {
     /// What is listed now, if this is a change.
     listed: Option<Member>,
     member: Member,
+    was_revoked: bool,
 }
 
 /// One application in `steward queue --json`.
@@ -61,6 +62,8 @@ struct QueueRow<'a> {
     note: &'a str,
     /// What it would change about a server that is already listed.
     change: Option<String>,
+    /// Whether a steward has revoked this server.
+    was_revoked: bool,
 }
 
 pub fn show(remote: &Remote, json: bool) -> Result<()> {
@@ -125,7 +128,8 @@ impl Numbers {
             let named = if first == last { format!("{first}") } else { format!("{first}-{last}") };
             ensure!(
                 queue.iter().any(|it| range.contains(&it.number)),
-                "no application has the number {named}. One that was changed has a new number: see \
+                "no application has the number {named}. A majority may have decided on it, and one \
+                 that was changed has a new number: see \
                  `lanternshelf steward queue`"
             );
         }
@@ -151,7 +155,7 @@ fn propose(
     // Those with no choice of house go first, so that the rest can even the houses out.
     queue
         .sort_by_key(|it| (!others.contains_key(&it.id), it.application.capacity.is_some(), it.id));
-    let mut proposals = Vec::new();
+    let (mut proposals, ballots) = (Vec::new(), Ballots::of(&directory));
     for queued in queue {
         let Queued { id, application, .. } = &queued;
         let listed = roster.admitted(id).or(own.get(id).map(|(member, _)| member)).copied();
@@ -169,7 +173,8 @@ fn propose(
             bandwidth: application.bandwidth,
         };
         houses.add(&member, !own.contains_key(id));
-        proposals.push(Proposal { queued, listed, member });
+        let was_revoked = ballots.has_revocation(id);
+        proposals.push(Proposal { queued, listed, member, was_revoked });
     }
     proposals.sort_by_key(|it| it.queued.number);
     Ok(proposals)
@@ -201,14 +206,20 @@ impl Proposal {
             operator: &application.operator,
             note: &application.note,
             change: self.listed.map(|old| orders::differences(&old, &self.member, usual_capacity)),
+            was_revoked: self.was_revoked,
         }
     }
 }
 
 fn table(lines: &[QueueRow]) -> Result<String> {
     let mut text = String::new();
-    for QueueRow { number, card, house, capacity, bandwidth, operator, note, change } in lines {
+    for line in lines {
+        let QueueRow { number, card, house, capacity, bandwidth, operator, note, change, .. } =
+            line;
         write!(text, "{number:>4}  {card}  {house:7}  ")?;
+        if line.was_revoked {
+            text.push_str("REVOKED BEFORE: ");
+        }
         if let Some(change) = change {
             write!(text, "CHANGE: {change}")?;
         } else {

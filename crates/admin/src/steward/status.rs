@@ -11,7 +11,7 @@ use bytesize::ByteSize;
 use serde::Serialize;
 use shelf_net::{
     identity::ServerId,
-    roster::{Directory, House, Member, PassState, Poll, Standing},
+    roster::{Ballots, Directory, House, Member, PassState, Poll, Standing},
 };
 use shelf_server::{
     steward::{Distrust, Report},
@@ -24,7 +24,6 @@ use super::{
     houses::HOUSE_SERVERS_MIN,
     orders::{front_page_name, pass_id},
     remote::Remote,
-    second::newer_decisions,
     succession::command_for,
 };
 use crate::volunteer::rough_rate;
@@ -119,6 +118,7 @@ impl Status {
             state: match troubles.get(&steward.id) {
                 _ if steward.id == *me => "this one",
                 Some(Trouble::Down) => "does not answer",
+                Some(Trouble::Blank | Trouble::CatchingUp) => "catching up",
                 _ => "answers",
             },
             version: versions.get(&steward.id).map(Version::to_string),
@@ -159,7 +159,7 @@ impl Status {
             passes: passes.collect(),
             servers,
         };
-        if status.is_steward {
+        if status.is_steward && status.caught_up {
             status.next = [status.needs(), open_decisions(directory, me)].concat();
         }
         status
@@ -328,7 +328,8 @@ fn servers(
 
 /// What other stewards have decided or proposed, and this one has not.
 fn open_decisions(directory: &Directory, me: &ServerId) -> Vec<String> {
-    let (network, lists, own) = (directory.network(), directory.lists(), directory.list_of(me));
+    let (network, lists, ballots) =
+        (directory.network(), directory.lists(), Ballots::of(directory));
     let mut next = Vec::new();
     for (id, wanted) in Poll::new(&network, &lists).proposals() {
         let command = command_for(&network, wanted);
@@ -338,9 +339,7 @@ fn open_decisions(directory: &Directory, me: &ServerId) -> Vec<String> {
         });
     }
     for id in network.stewards.iter().map(|steward| steward.id).filter(|id| id != me) {
-        let decisions =
-            directory.list_of(&id).map(|it| newer_decisions(directory, own.as_ref(), &it));
-        if let Some(count @ 1..) = decisions.map(|decisions| decisions.len()) {
+        if let count @ 1.. = ballots.to_second(me, &id).len() {
             next.push(format!(
                 "Review {count} decisions of steward {id:?}: `steward second {id:?}`"
             ));

@@ -9,16 +9,20 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use super::{
     Amendment, BadList, Draft, Network, NetworkFile, Poll, Roster, SignedList, Update,
-    tally::awaited,
+    tally::{awaited, most_common},
     update::{Delta, News},
 };
-use crate::{identity::ServerId, wire};
+use crate::{
+    identity::{Contact, ServerId},
+    wire,
+};
 
 /// Updates kept ready for each list. Nearly everyone asks from one of its last few versions.
 const READY_MAX: usize = 4;
@@ -119,6 +123,12 @@ impl Directory {
         self.current().admitted(id).is_some() || self.network().steward(id).is_some()
     }
 
+    /// The card of a present steward, or of an admitted server.
+    pub fn contact_of(&self, id: &ServerId) -> Option<Contact> {
+        let steward = || self.network().stewards.iter().find(|it| it.id == *id).copied();
+        self.current().admitted(id).map(|member| member.contact).or_else(steward)
+    }
+
     /// Counts changes of the roster. One steward alone raises it only with new token keys.
     pub fn generation(&self) -> u64 {
         self.0.generation.load(Ordering::Acquire)
@@ -209,6 +219,13 @@ impl Directory {
         let mut times: Vec<_> = self.lists().iter().map(SignedList::signed_at).collect();
         times.sort_unstable();
         times.into_iter().nth_back(self.network().majority() - 1).unwrap_or_default()
+    }
+
+    /// The front page that a majority of the lists name, which may be none. `None` if they disagree.
+    pub fn agreed_front_page(&self) -> Option<Option<Bytes>> {
+        let lists = self.lists();
+        most_common(lists.iter().map(|it| &it.list.notes.front_page), self.network().majority())
+            .cloned()
     }
 
     fn apply_delta(&self, delta: &Delta) -> Result<bool, BadList> {

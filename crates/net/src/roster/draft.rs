@@ -1,6 +1,6 @@
 //! How a steward changes its own list.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -13,13 +13,14 @@ use super::{
 };
 use crate::identity::{Contact, Identity, ServerId};
 
-/// How long a steward backs a server's second address.
-pub const ALTERNATE_LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
-
 /// The next version of a steward's own list.
 #[derive(Clone)]
 pub struct Draft {
     pub(super) list: List,
+    /// The version that it started from.
+    pub(super) previous: u64,
+    /// The revoked servers whose places new ones may take.
+    pub(super) vacant: BTreeSet<ServerId>,
     amended: bool,
 }
 
@@ -54,35 +55,44 @@ impl Draft {
     /// A first list that votes for `roster` as it is.
     pub fn copying(roster: &Roster, now: Duration) -> Self {
         let mut draft = Self::first(now);
+        draft.copy(roster);
+        draft
+    }
+
+    pub(super) fn copy(&mut self, roster: &Roster) {
         let admitted = House::ALL.into_iter().flat_map(|house| roster.admitted_in(house));
         let entries = admitted.take(SERVERS_MAX).map(|member| Entry {
             standing: roster.standing(&member.id()),
-            ..Entry::new(*member, draft.list.version)
+            ..Entry::new(*member, self.list.version)
         });
-        draft.list.entries = entries.collect();
-        draft.edit_notes(|notes| {
+        self.list.entries = entries.collect();
+        self.edit_notes(|notes| {
             notes.passes = roster.passes().take(PASSES_MAX).map(|it| (*it.0, *it.1)).collect();
             notes.front_page = roster.front_page().map(Bytes::copy_from_slice);
         });
         if roster.is_switched_over() {
             // A list that is full of passes has no room for the vote.
-            let _ = draft.switch_over();
+            let _ = self.switch_over();
         }
-        Self { amended: true, ..draft }
+        self.amended = true;
     }
 
-    fn after(mut list: List, now: Duration) -> Self {
+    pub(super) fn after(mut list: List, now: Duration) -> Self {
+        let previous = list.version;
         list.signed_at = now.as_secs();
         // Following the clock keeps a steward that lost its last list from reusing a number.
-        list.version = list.version.saturating_add(1).max(list.signed_at);
-        let expired = now.saturating_sub(ALTERNATE_LIFETIME).as_secs();
-        for entry in list.entries.iter_mut().filter(|entry| entry.described < expired) {
-            if entry.alternate.is_some() && entry.standing != Standing::Stranger {
-                *entry =
-                    Entry { standing: entry.standing, ..Entry::new(entry.member, list.version) };
+        list.version = previous.saturating_add(1).max(list.signed_at);
+        Self { list, previous, vacant: BTreeSet::new(), amended: false }
+    }
+
+    /// Stops backing the second addresses from before `version`.
+    pub fn expire_alternates(&mut self, version: u64) {
+        for entry in &mut self.list.entries {
+            if entry.alternate.is_some() && !entry.is_revoked() && entry.described < version {
+                (entry.alternate, entry.described) = (None, self.previous + 1);
+                (entry.changed, self.amended) = (self.list.version, true);
             }
         }
-        Self { list, amended: false }
     }
 
     /// Whether anything differs from the list that this draft started from.
@@ -116,21 +126,39 @@ impl Draft {
         if let Some(rival) = self.members().find(is_rival) {
             return Err(DraftError::OtherHouse(rival.house));
         }
-        let entries = &mut self.list.entries;
         let entry = Entry::new(member, self.list.version);
-        let own = entries.iter().position(|entry| entry.member.id() == member.id());
-        let vacant = || entries.iter().position(|entry| entry.standing == Standing::Stranger);
-        let has_room = entries.len() < SERVERS_MAX;
-        match own.or_else(vacant).map(|index| &mut entries[index]) {
-            Some(old) if old.standing == Standing::Stranger => *old = entry,
+        let own = self.list.admitted().find(|entry| entry.member.id() == member.id()).copied();
+        self.put(match own {
+            None => entry,
             Some(old) if old.member == member => return Ok(()),
             Some(old) if old.member.contact == member.contact => {
-                *old = Entry { alternate: old.alternate, standing: old.standing, ..entry };
+                Entry { alternate: old.alternate, standing: old.standing, ..entry }
             }
-            Some(old) => *old = Entry { alternate: Some(old.member.contact.address), ..entry },
-            None if has_room => entries.push(entry),
+            Some(old) => Entry { alternate: Some(old.member.contact.address), ..entry },
+        })
+    }
+
+    /// Revokes this admission, whatever the list had for the server.
+    pub fn revoke(&mut self, member: Member) -> Result<(), DraftError> {
+        let is_own = |it: &Entry| (it.member.id(), it.member.salt) == (member.id(), member.salt);
+        if self.list.entries.iter().any(is_own) {
+            self.set_standing(&member.id(), Standing::Stranger);
+            return Ok(());
+        }
+        self.put(Entry { standing: Standing::Stranger, ..Entry::new(member, self.list.version) })
+    }
+
+    /// Writes a server's entry in its own place, in a vacant one, or at the end.
+    pub(super) fn put(&mut self, entry: Entry) -> Result<(), DraftError> {
+        let entries = &mut self.list.entries;
+        let own = entries.iter().position(|it| it.member.id() == entry.member.id());
+        let is_vacant = |it: &Entry| it.is_revoked() && self.vacant.contains(&it.member.id());
+        match own.or_else(|| entries.iter().position(is_vacant)) {
+            Some(index) => entries[index] = entry,
+            None if entries.len() < SERVERS_MAX => entries.push(entry),
             None => return Err(DraftError::Full),
         }
+        self.vacant.remove(&entry.member.id());
         self.amended = true;
         Ok(())
     }
@@ -213,8 +241,17 @@ impl Draft {
     }
 
     /// Signs it as one of the network's present stewards.
-    pub fn sign(self, network: &Network, identity: &Identity) -> Result<SignedList, DraftError> {
+    pub fn sign(
+        mut self,
+        network: &Network,
+        identity: &Identity,
+    ) -> Result<SignedList, DraftError> {
         let steward = network.steward(&ServerId::of(identity)).ok_or(DraftError::NotSteward)?;
+        if self.list.entries.is_empty() {
+            // Such a list never outranks one with servers, which its steward may have lost.
+            self.list.version = self.previous.saturating_add(1);
+            self.list.notes_changed = self.list.notes_changed.min(self.list.version);
+        }
         let signature = self.list.sign(network, identity);
         Ok(SignedList { steward: steward as u8, list: Arc::new(self.list), signature })
     }

@@ -53,17 +53,6 @@ pub(super) struct Entry {
     pub changed: u64,
 }
 
-/// What one steward has decided about one server.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Decision {
-    pub member: Member,
-    /// A second address that the steward backs.
-    pub alternate: Option<SocketAddr>,
-    pub is_revoked: bool,
-    /// The version that made it.
-    pub at: u64,
-}
-
 /// A list with its signature, which is checked when it enters a [`super::Directory`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedList {
@@ -82,17 +71,14 @@ pub enum BadList {
     Gap,
 }
 
-impl Decision {
-    /// When it was made by the steward's clock, as a time since 1970 and before the year 2107.
-    pub fn date(&self) -> Duration {
-        Duration::from_secs(self.at.min(u32::MAX.into()))
-    }
-}
-
 impl Entry {
     pub fn new(member: Member, version: u64) -> Self {
         let standing = Standing::Present;
         Self { member, alternate: None, described: version, standing, changed: version }
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        self.standing == Standing::Stranger
     }
 
     pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
@@ -103,7 +89,7 @@ impl Entry {
 impl List {
     /// The entries that are not revoked.
     pub fn admitted(&self) -> impl Iterator<Item = &Entry> {
-        self.entries.iter().filter(|entry| entry.standing != Standing::Stranger)
+        self.entries.iter().filter(|entry| !entry.is_revoked())
     }
 
     pub fn sign(&self, network: &Network, identity: &Identity) -> Signature {
@@ -159,25 +145,15 @@ impl SignedList {
         self.list.admitted().filter_map(|entry| Some((entry.member.id(), entry.alternate?)))
     }
 
-    /// Every admission, and every revocation whose entry no other server has taken yet.
-    pub fn decisions(&self) -> impl Iterator<Item = Decision> {
-        self.list.entries.iter().map(
-            |&Entry { member, alternate, described, standing, changed }| {
-                let is_revoked = standing == Standing::Stranger;
-                Decision {
-                    member,
-                    alternate,
-                    is_revoked,
-                    at: if is_revoked { changed } else { described },
-                }
-            },
-        )
+    /// The servers that this steward has revoked, as far as its list still has them.
+    pub fn revoked(&self) -> impl Iterator<Item = ServerId> {
+        self.list.entries.iter().filter(|entry| entry.is_revoked()).map(|entry| entry.member.id())
     }
 
-    /// The servers that this steward marked silent before `date`, a time since 1970.
-    pub fn silent_before(&self, date: Duration) -> impl Iterator<Item = ServerId> {
+    /// The servers that this steward marked silent before `version`.
+    pub fn silent_before(&self, version: u64) -> impl Iterator<Item = ServerId> {
         let silent = self.list.entries.iter().filter(|entry| entry.standing == Standing::Silent);
-        silent.filter(move |entry| entry.changed < date.as_secs()).map(|entry| entry.member.id())
+        silent.filter(move |entry| entry.changed < version).map(|entry| entry.member.id())
     }
 
     pub fn member(&self, id: &ServerId) -> Option<&Member> {

@@ -3,10 +3,12 @@
 //! `docs/reference/roster.md` gives the exact formats.
 
 mod address;
+mod ballots;
 mod chain;
 mod directory;
 mod draft;
 mod file;
+mod following;
 mod legacy;
 mod list;
 mod member;
@@ -19,11 +21,12 @@ mod update;
 mod vote;
 
 pub use address::is_public;
+pub use ballots::{Ballots, Decision};
 pub use chain::{Amendment, Chain};
 pub use directory::{Directory, Versions};
-pub use draft::{ALTERNATE_LIFETIME, Draft, DraftError};
+pub use draft::{Draft, DraftError};
 pub use file::{NetworkFile, found, found_from};
-pub use list::{BadList, Decision, SERVERS_MAX, SignedList};
+pub use list::{BadList, SERVERS_MAX, SignedList};
 pub use member::{
     BANDWIDTH_MAX, BANDWIDTH_USUAL, House, Member, Operator, POINTS_MAX, POINTS_USUAL, PassState,
     Standing,

@@ -5,7 +5,10 @@ use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 use data_encoding::HEXLOWER_PERMISSIVE;
 
 use super::{Chain, address::is_public, file::FILE_VERSION};
-use crate::{identity::Contact, wire};
+use crate::{
+    identity::{Contact, ServerId},
+    wire,
+};
 
 /// The most stewards at one time.
 pub const STEWARDS_MAX: usize = 15;
@@ -81,6 +84,11 @@ impl Network {
     /// How many stewards must agree.
     pub fn majority(&self) -> usize {
         self.stewards.len() / 2 + 1
+    }
+
+    /// Whether this steward joined after the founding.
+    pub fn is_newcomer(&self, id: &ServerId) -> bool {
+        self.steward(id).is_some_and(|slot| slot >= self.founders().len())
     }
 
     /// The private-address rule. A [`super::Roster`] names no server that breaks it.

@@ -1,12 +1,16 @@
 //! Counts the stewards' lists into a roster.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use shelf_format::pass::PassKey;
 
 use super::{
-    House, Member, Network, PassState, SignedList, Standing,
+    Draft, House, Member, Network, PassState, SignedList, Standing,
     list::{Entry, List},
 };
 use crate::{
@@ -39,6 +43,30 @@ impl Roster {
         let majority = network.majority();
         let inherited = awaited(network, signed).filter_map(|_| network.chain.inherited.as_deref());
         let lists: Vec<_> = signed.iter().map(|it| &*it.list).chain(inherited).collect();
+        let issuers = network.stewards.iter().map(|steward| {
+            let list = signed.iter().find(|it| Some(it.steward()) == network.steward(&steward.id));
+            (*steward, list.map(|list| list.issuer().clone()).unwrap_or_default())
+        });
+        Self { issuers: issuers.collect(), ..Self::count(network, &lists, majority, last) }
+    }
+
+    /// How many of its servers, passes and other decisions would change under the stewards whose
+    /// `lists` these are. A new steward has `None`, and starts by voting for all of it.
+    pub(super) fn changes_under(&self, network: &Network, lists: &[Option<&List>]) -> usize {
+        let copy = Draft::copying(self, Duration::ZERO).list;
+        let lists: Vec<_> = lists.iter().map(|list| list.unwrap_or(&copy)).collect();
+        let next = Self::count(network, &lists, lists.len() / 2 + 1, Some(self));
+        let both = || [self, &next].into_iter();
+        let servers = both().flat_map(|it| House::ALL.map(|house| it.admitted_in(house))).flatten();
+        let servers: BTreeSet<_> = servers.map(Member::id).collect();
+        let passes: BTreeSet<_> = both().flat_map(|it| it.passes.keys()).collect();
+        servers.iter().filter(|id| self.admitted(id) != next.admitted(id)).count()
+            + passes.iter().filter(|key| self.pass(key) != next.pass(key)).count()
+            + usize::from(self.front_page != next.front_page)
+            + usize::from(self.switched_over != next.switched_over)
+    }
+
+    fn count(network: &Network, lists: &[&List], majority: usize, last: Option<&Self>) -> Self {
         let mut votes: Vec<_> = lists.iter().flat_map(|list| &list.entries).collect();
         votes.sort_by_key(|entry| entry.member.id());
         let mut admitted = [const { Vec::new() }; 3];
@@ -65,15 +93,11 @@ impl Roster {
             find(&present[member.house.index()], &member.id()).is_some()
         });
         let front_pages = lists.iter().filter_map(|list| list.notes.front_page.as_ref());
-        let issuers = network.stewards.iter().map(|steward| {
-            let list = signed.iter().find(|it| Some(it.steward()) == network.steward(&steward.id));
-            (*steward, list.map(|list| list.issuer().clone()).unwrap_or_default())
-        });
         Self {
             present,
-            passes: tally_passes(&lists, majority),
+            passes: tally_passes(lists, majority),
             front_page: most_common(front_pages, majority).cloned(),
-            issuers: issuers.collect(),
+            issuers: Vec::new(),
             switched_over: lists.iter().filter(|it| it.notes.is_switched_over()).count()
                 >= majority,
             ring,
@@ -198,7 +222,10 @@ fn agreed_member(votes: &[&Entry], majority: usize) -> Option<Member> {
 }
 
 /// The value that comes at least `majority` times.
-fn most_common<T: PartialEq>(votes: impl Iterator<Item = T> + Clone, majority: usize) -> Option<T> {
+pub(super) fn most_common<T: PartialEq>(
+    votes: impl Iterator<Item = T> + Clone,
+    majority: usize,
+) -> Option<T> {
     votes.clone().find(|vote| votes.clone().filter(|other| other == vote).count() >= majority)
 }
 

@@ -1,7 +1,7 @@
 //! Volunteers' requests to be admitted, or to have a server's details changed.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     net::{IpAddr, SocketAddr},
     time::Duration,
 };
@@ -10,12 +10,12 @@ use serde::{Deserialize, Serialize};
 use shelf_net::{
     host::Purpose,
     identity::{Contact, ServerId},
-    roster::{BANDWIDTH_MAX, House, Member, Network, SERVERS_MAX, SignedList},
+    roster::{BANDWIDTH_MAX, Directory, House, Member, Network, SERVERS_MAX, SignedList},
     rpc::Call,
 };
 use tokio::time::timeout;
 
-use super::{OrderError, Shared};
+use super::{OrderError, Records, Shared};
 
 /// The longest operator label, in bytes.
 pub const OPERATOR_BYTES_MAX: usize = 64;
@@ -70,6 +70,8 @@ pub enum ApplyError {
     Full,
     #[error("it cannot save its queue. Try again later")]
     Disk,
+    #[error("it has revoked this server")]
+    Revoked,
 }
 
 /// An application that waits for this steward's decision.
@@ -149,18 +151,21 @@ impl Queue {
         &self.waiting
     }
 
-    /// Drops what is too old, and what `own` has granted.
-    pub(super) fn prune(&mut self, network: &Network, own: Option<&SignedList>, now: Duration) {
+    /// Drops what is too old, what `own` has granted, and the changes of revoked servers.
+    pub(super) fn prune(&mut self, directory: &Directory, own: Option<&SignedList>, now: Duration) {
         self.waiting.retain(|it| now.as_secs() < it.received + LIFETIME.as_secs());
-        if let Some(own) = own {
-            let listed: BTreeMap<_, _> =
-                own.members().map(|(member, _)| (member.id(), member)).collect();
-            let alternates: BTreeMap<_, _> = own.alternates().collect();
-            self.waiting.retain(|Queued { id, application, .. }| {
-                let alternate = alternates.get(id).copied();
-                !listed.get(id).is_some_and(|it| application.is_granted(network, it, alternate))
-            });
-        }
+        let Some(own) = own.filter(|_| !self.waiting.is_empty()) else { return };
+        let (network, roster) = (directory.network(), directory.current());
+        let listed: BTreeMap<_, _> =
+            own.members().map(|(member, _)| (member.id(), member)).collect();
+        let alternates: BTreeMap<_, _> = own.alternates().collect();
+        let revoked: BTreeSet<_> = own.revoked().collect();
+        self.waiting.retain(|Queued { id, application, .. }| match listed.get(id) {
+            Some(it) => !application.is_granted(&network, it, alternates.get(id).copied()),
+            None if roster.admitted(id).is_some() => !revoked.contains(id),
+            // Only a change has no label.
+            None => !application.operator.is_empty(),
+        });
     }
 
     /// A server that is `listed` has at most one application, so no limit applies to it.
@@ -189,20 +194,24 @@ impl Shared {
     pub(super) async fn take_application(
         &self,
         id: ServerId,
-        application: Application,
+        mut application: Application,
     ) -> Result<Progress, ApplyError> {
         let network = self.directory.network();
         if !application.is_valid(&network) || network.steward(&id).is_some() {
             return Err(ApplyError::Invalid);
         }
-        let own = self.own_list().and_then(|list| list.member(&id).copied());
-        let listed = own.or_else(|| self.directory.current().admitted(&id).copied());
+        let (list, admitted) = (self.own_list(), self.directory.current().admitted(&id).copied());
+        let own = list.as_ref().and_then(|list| list.member(&id).copied());
+        if admitted.is_some() && list.iter().flat_map(SignedList::revoked).any(|it| it == id) {
+            return Err(ApplyError::Revoked);
+        }
+        let listed = own.or(admitted);
         match listed {
             Some(member) if member.house != House::Guard && application.capacity.is_none() => {
                 return Err(ApplyError::NoDisk);
             }
             // It may be asking ahead for an address that it will move to.
-            Some(_) => {}
+            Some(_) => application.operator.clear(),
             None if application.operator.trim().is_empty() => return Err(ApplyError::NoOperator),
             None => {
                 let contact = Contact { id, address: application.address };
@@ -210,11 +219,13 @@ impl Shared {
                 dialled.ok().and_then(Result::ok).ok_or(ApplyError::Unreachable)?;
             }
         }
-        let new = Queued { number: 0, id, received: self.host.unix_time().as_secs(), application };
-        let add = |queue: &mut Queue| queue.add(new, listed.is_some(), network.private);
-        self.edit_records(|records| add(&mut records.queue))
-            .await
-            .map_err(|_| ApplyError::Disk)??;
+        // Asking for what is listed already must not withdraw a change that waits.
+        if !own.is_some_and(|it| application.is_granted(&network, &it, None)) {
+            let received = self.host.unix_time().as_secs();
+            let new = Queued { number: 0, id, received, application };
+            let add = |it: &mut Records| it.queue.add(new, listed.is_some(), network.private);
+            self.edit_records(add).await.map_err(|_| ApplyError::Disk)??;
+        }
         let records = self.records.lock();
         let queued = records.queue.waiting.iter().find(|it| it.id == id);
         Ok(queued.map_or(Progress::Approved, |it| Progress::Queued(it.number)))

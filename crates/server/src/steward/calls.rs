@@ -23,6 +23,7 @@ impl Shared {
     pub(super) async fn listen(self: Arc<Self>) {
         let mut public = self.public_router();
         gossip::visitor_route(&self.directory, &mut public, gossip::updates_for);
+        gossip::call_back_route(&self.directory, &self.host, self.id, &mut public);
         let visitors = Arc::new(Visitors::new(public, VISITOR_RATE));
         let router = Arc::new(self.router());
         let greet = |accepted| self.clone().serve(accepted, router.clone(), visitors.clone());
@@ -52,6 +53,7 @@ impl Shared {
             let shared = shared.clone();
             async move { shared.take_application(peer, application).await }
         });
+        self.memory_route(&mut router);
         router
     }
 

@@ -3,7 +3,9 @@
 //! It holds no blocks and carries no circuits (R4).
 
 mod applications;
+mod calendar;
 mod calls;
+mod catching_up;
 mod detector;
 mod fleet;
 mod orders;
@@ -13,6 +15,7 @@ mod signer;
 mod switch;
 
 use std::{
+    collections::BTreeMap,
     io,
     sync::{
         Arc,
@@ -25,6 +28,8 @@ pub use applications::{
     Application, ApplyError, ListQueue, NOTE_BYTES_MAX, OPERATOR_BYTES_MAX, Progress, Queue,
     Queued, Reject,
 };
+pub use calendar::Calendar;
+pub use catching_up::{AskMemory, Memory};
 pub use detector::Distrust;
 pub use fleet::{FleetUsage, Utilization};
 pub use orders::{Inquiry, Order, OrderError, Orders, Report};
@@ -56,6 +61,12 @@ pub type Save<T = NetworkFile> = Arc<dyn Fn(&T) -> io::Result<()> + Send + Sync>
 pub struct Records {
     pub queue: Queue,
     pub days: Vec<FleetUsage>,
+    #[serde(default)]
+    pub calendar: Calendar,
+    /// The front page in force, empty for none, when this steward last named one. Until a majority
+    /// decide on another, the steward's own choice is a proposal and is not out of date.
+    #[serde(default)]
+    pub front_page_opposed: Option<Vec<u8>>,
 }
 
 /// What a steward starts from.
@@ -63,6 +74,8 @@ pub struct Config {
     pub identity: Arc<Identity>,
     /// Made from the network file and whatever `save` last stored.
     pub directory: Directory,
+    /// Whether nothing that `save` stored is left, as after a restore or in a new steward.
+    pub is_blank: bool,
     pub save: Save,
     /// Whatever `save_records` last stored.
     pub records: Records,
@@ -88,6 +101,9 @@ struct Shared {
     detector: Mutex<FailureDetector>,
     probes: Mutex<Probes>,
     caught_up: AtomicBool,
+    started_blank: bool,
+    /// What the other stewards last said of themselves, while we catch up.
+    memories: Mutex<BTreeMap<ServerId, Memory>>,
     records: Mutex<Records>,
     /// Also held while the records are edited.
     save_records: tokio::sync::Mutex<Save<Records>>,
@@ -97,7 +113,7 @@ struct Shared {
 
 impl Steward {
     pub fn start(host: Host, config: Config) -> Self {
-        let Config { identity, directory, save, records, save_records, ledger } = config;
+        let Config { identity, directory, is_blank, save, records, save_records, ledger } = config;
         let id = ServerId::of(&identity);
         let shared = Arc::new(Shared {
             peers: Peers::new(host.clone(), id),
@@ -105,6 +121,8 @@ impl Steward {
             save: tokio::sync::Mutex::new(save),
             probes: Mutex::default(),
             caught_up: AtomicBool::new(false),
+            started_blank: is_blank,
+            memories: Mutex::default(),
             records: Mutex::new(records),
             save_records: tokio::sync::Mutex::new(save_records),
             usage: Mutex::default(),
@@ -122,6 +140,7 @@ impl Steward {
             shared.host.spawn_owned(Pool::Work, shared.clone().survey_fleet()),
             shared.host.spawn_owned(Pool::Work, shared.clone().wait_to_join()),
             shared.host.spawn_owned(Pool::Work, shared.clone().publish_token_keys()),
+            shared.host.spawn_owned(Pool::Work, shared.clone().ask_memories()),
         ];
         Self { shared, _tasks }
     }
@@ -182,8 +201,11 @@ impl Shared {
         let save = self.save_records.lock().await;
         let mut records = self.records.lock().clone();
         let outcome = edit(&mut records);
-        let (network, own) = (self.directory.network(), self.own_list());
-        records.queue.prune(&network, own.as_ref(), self.host.unix_time());
+        let (now, own) = (self.host.unix_time(), self.own_list());
+        records.queue.prune(&self.directory, own.as_ref(), now);
+        if let Some(own) = own {
+            records.calendar.note(now.max(self.directory.signed_at()), own.version());
+        }
         if records != *self.records.lock() {
             let save = save.clone();
             let saved = self.host.blocking(move || save(&records).map(|()| records)).await;
@@ -262,18 +284,5 @@ impl Shared {
     fn follow(&self, own: Option<&SignedList>) {
         let listed = own.into_iter().flat_map(SignedList::members);
         self.detector.lock().follow(listed.map(|(member, standing)| (member.id(), standing)));
-    }
-
-    /// R5. Our disk may be old or empty, and signing from it would undo our own later orders. Our
-    /// last list went to everyone, so we get it back from most servers, or from anyone alive.
-    fn has_caught_up(&self) -> bool {
-        let (network, roster) = (self.directory.network(), self.directory.current());
-        let stewards = self.stewards_heard().len();
-        let probes = self.probes.lock();
-        let servers = roster.members().filter(|m| probes.is_level_with(&m.id())).count();
-        let has_heard_steward = stewards > 0 || roster.is_empty();
-        let has_quorum =
-            has_heard_steward && stewards + 1 >= network.majority() && probes.all_tried();
-        network.steward(&self.id).is_some() && (2 * servers > roster.len() || has_quorum)
     }
 }

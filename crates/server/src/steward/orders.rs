@@ -1,14 +1,12 @@
 //! What the person who runs a steward can tell it. Only the steward's own key may make these calls.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 use shelf_format::pass::PassKey;
 use shelf_net::{
     identity::{Contact, ServerId},
     roster::{
-        Bound, Directory, Draft, DraftError, House, Member, NetworkFile, PassState, Poll,
-        SignedList, Standing,
+        Ballots, Bound, Decision, Directory, Draft, DraftError, Member, NetworkFile, PassState,
+        Poll, Standing,
     },
     rpc::Call,
 };
@@ -51,8 +49,8 @@ pub enum OrderError {
     #[error("only the steward's own key can give it orders")]
     NotOwner,
     #[error(
-        "the steward has not caught up since it started. It must first reach a majority of the \
-         stewards or of the servers, so check that they are running"
+        "the steward has not caught up since it started. It must first hear from most of the \
+         servers or from a majority of the stewards; `lanternshelf steward status` says more"
     )]
     CatchingUp,
     #[error("that address is not public, and the network is not marked private")]
@@ -70,8 +68,9 @@ pub enum OrderError {
     #[error("that change cannot be made: {0}")]
     Stewards(String),
     #[error(
-        "the stewards who would stay are too few to keep {0} of the servers and passes in the \
-         roster. Have each of them run `lanternshelf steward second` first"
+        "the stewards who would stay differ on {0} of the servers, passes and other decisions, so \
+         the roster would change. Start those that are down, and have each run `lanternshelf steward \
+         second` first"
     )]
     WouldDrop(usize),
     #[error(transparent)]
@@ -107,6 +106,15 @@ pub struct Report {
     pub days: Vec<FleetUsage>,
 }
 
+impl From<Decision> for Order {
+    fn from(decision: Decision) -> Self {
+        match decision {
+            Decision::Admit(member) | Decision::Change { to: member, .. } => Self::Approve(member),
+            Decision::Revoke(member) => Self::Revoke(member.id()),
+        }
+    }
+}
+
 impl Order {
     /// Changes `draft`, the next list of the steward `me`. A refused order leaves it as it was.
     pub(super) fn carry_out(
@@ -114,13 +122,14 @@ impl Order {
         draft: &mut Draft,
         me: &ServerId,
         directory: &Directory,
+        ballots: &Ballots,
     ) -> Result<(), OrderError> {
         let passes = draft.passes().to_vec();
         let listed = |id: &ServerId| draft.members().find(|it| it.contact.id == *id).copied();
         match self {
-            Self::Admit(member) => draft.admit(checked(member, directory)?)?,
+            Self::Admit(member) => draft.admit(checked(member, directory, ballots)?)?,
             Self::Approve(member) => {
-                let (member, old) = (checked(member, directory)?, listed(&member.id()));
+                let (member, old) = (checked(member, directory, ballots)?, listed(&member.id()));
                 let known = old.or_else(|| directory.current().admitted(&member.id()).copied());
                 draft.admit(Member { contact: known.unwrap_or(member).contact, ..member })?;
                 draft.allow_move(&member.id(), member.contact.address);
@@ -128,10 +137,11 @@ impl Order {
                     draft.set_standing(&member.id(), Standing::Silent);
                 }
             }
-            Self::Revoke(id) => {
-                listed(&id).ok_or(OrderError::Unknown)?;
-                draft.set_standing(&id, Standing::Stranger);
-            }
+            Self::Revoke(id) => match directory.current().admitted(&id).copied().or(listed(&id)) {
+                Some(member) => draft.revoke(member)?,
+                None if ballots.has_revocation(&id) => {}
+                None => return Err(OrderError::Unknown),
+            },
             Self::AcceptPass { key, .. } if passes.contains(&(key, PassState::Retired)) => {
                 return Err(OrderError::Retired);
             }
@@ -154,7 +164,7 @@ impl Order {
                 if stewards != network.stewards {
                     // Stewards who name the same set in another order must agree.
                     stewards.sort_by_key(|steward| steward.id);
-                    check_successors(&stewards, directory)?;
+                    check_successors(&stewards, directory, ballots)?;
                 }
                 draft.set_vote(Poll::new(&network, &lists).back(me, stewards)?);
             }
@@ -163,9 +173,8 @@ impl Order {
     }
 }
 
-/// The member as it may be listed. Unless it repeats another steward's entry, it takes the
-/// roster's salt or else the first steward's, so stewards who drew at once can agree.
-fn checked(member: Member, directory: &Directory) -> Result<Member, OrderError> {
+/// The member as it may be listed.
+fn checked(member: Member, directory: &Directory, ballots: &Ballots) -> Result<Member, OrderError> {
     let (network, id) = (directory.network(), member.id());
     if !network.may_dial(member.contact.address) {
         return Err(OrderError::Address);
@@ -173,37 +182,21 @@ fn checked(member: Member, directory: &Directory) -> Result<Member, OrderError> 
     if network.steward(&id).is_some() {
         return Err(OrderError::Steward);
     }
-    let lists = directory.lists();
-    let mut listed = lists.iter().filter_map(|list| list.member(&id));
-    let admitted = directory.current().admitted(&id).map(|member| member.salt);
-    let seconded = listed.clone().find(|other| other.is_same_admission(&member));
-    let drawn = admitted.or(seconded.or(listed.next()).map(|other| other.salt));
-    Ok(Member { salt: drawn.unwrap_or(member.salt), ..member })
+    Ok(Member { salt: ballots.salt_for(&member), ..member })
 }
 
 /// Refuses a set of stewards that would change the roster. Newcomers start by voting for all of it.
-fn check_successors(stewards: &[Contact], directory: &Directory) -> Result<(), OrderError> {
+fn check_successors(
+    stewards: &[Contact],
+    directory: &Directory,
+    ballots: &Ballots,
+) -> Result<(), OrderError> {
     let (network, roster) = (directory.network(), directory.current());
     network.check_successors(stewards).map_err(|error| OrderError::Stewards(error.to_string()))?;
     if stewards.iter().any(|steward| roster.admitted(&steward.id).is_some()) {
         return Err(OrderError::Server);
     }
-    let joining = stewards.iter().filter(|it| network.steward(&it.id).is_none()).count();
-    let needed = (stewards.len() / 2 + 1).saturating_sub(joining);
-    let lists: Vec<_> = stewards.iter().filter_map(|it| directory.list_of(&it.id)).collect();
-    let mut backers = BTreeMap::<ServerId, usize>::new();
-    for (member, _) in lists.iter().flat_map(SignedList::members) {
-        let agrees = roster.admitted(&member.id()).is_some_and(|it| it.is_same_admission(member));
-        *backers.entry(member.id()).or_default() += usize::from(agrees);
-    }
-    let servers = House::ALL.into_iter().flat_map(|house| roster.admitted_in(house));
-    let servers = servers.map(|member| backers.get(&member.id()).copied().unwrap_or(0));
-    let passes = roster.passes().map(|(key, state)| {
-        let backs =
-            |it: &(PassKey, _)| it.0 == *key && (it.1 == *state || *state != PassState::Current);
-        lists.iter().filter(|list| list.passes().iter().any(backs)).count()
-    });
-    match servers.chain(passes).filter(|backers| *backers < needed).count() {
+    match ballots.changes_under(stewards) {
         0 => Ok(()),
         lost => Err(OrderError::WouldDrop(lost)),
     }

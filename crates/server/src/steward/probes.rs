@@ -127,7 +127,7 @@ impl Probes {
 
 async fn probe(shared: &Shared, peer: &Contact) -> (Result<Swapped, CallError>, Option<Version>) {
     let Shared { directory, peers, .. } = shared;
-    join(gossip::swap(directory, peers, peer), Version::of(peer, peers)).await
+    join(gossip::swap_as(&shared.id, directory, peers, peer), Version::of(peer, peers)).await
 }
 
 async fn run(shared: Arc<Shared>, contact: Contact, wake: Arc<Notify>) {

@@ -6,10 +6,10 @@ use std::{
     time::Duration,
 };
 
-use shelf_net::roster::{Draft, DraftError, NetworkFile, Poll, SignedList, Standing};
+use shelf_net::roster::{Ballots, Draft, DraftError, NetworkFile, Poll, SignedList, Standing};
 use tokio::time::{Instant, sleep};
 
-use super::{Order, OrderError, Save, Shared, detector::TICK, switch::Readiness};
+use super::{Memory, Order, OrderError, Save, Shared, detector::TICK, switch::Readiness};
 
 /// An unchanged list is signed again this often, so that clients can tell a wrong clock.
 const RENEWAL: Duration = Duration::from_secs(3600);
@@ -17,9 +17,7 @@ const RENEWAL: Duration = Duration::from_secs(3600);
 const SAVE_GAP: Duration = Duration::from_secs(2);
 /// Lets each step of a vote reach the other stewards before the next.
 const VOTE_GAP: Duration = Duration::from_secs(1);
-/// A silent guard keeps its place in clients' lists, so those that never return must go in the end.
-const REVOKE_AFTER: Duration = Duration::from_secs(30 * 24 * 3600);
-/// The part of that which we must have timed ourselves, in case our date is wrong.
+/// The part of a month of silence that we must have timed ourselves, in case the date is wrong.
 const REVOKE_TIMED_MIN: Duration = Duration::from_secs(3600);
 
 impl Shared {
@@ -27,8 +25,16 @@ impl Shared {
         &self,
         orders: Vec<Order>,
     ) -> Result<Vec<Result<(), OrderError>>, OrderError> {
+        if orders.iter().any(|order| matches!(order, Order::FrontPage(_))) {
+            self.require_caught_up()?;
+            let in_force = self.directory.current().front_page().unwrap_or_default().to_vec();
+            let noted = self.edit_records(|it| it.front_page_opposed = Some(in_force)).await;
+            noted.map_err(|_| OrderError::Disk)?;
+        }
         let carry_out = |draft: &mut Draft| {
-            orders.into_iter().map(|it| it.carry_out(draft, &self.id, &self.directory)).collect()
+            let ballots = Ballots::of(&self.directory);
+            let carry_out = |it: Order| it.carry_out(draft, &self.id, &self.directory, &ballots);
+            orders.into_iter().map(carry_out).collect()
         };
         let outcomes = self.amend(carry_out).await?;
         // This drops the applications that were granted.
@@ -41,14 +47,9 @@ impl Shared {
         &self,
         edit: impl FnOnce(&mut Draft) -> T,
     ) -> Result<T, OrderError> {
-        if self.directory.network().steward(&self.id).is_none() {
-            return Err(DraftError::NotSteward.into());
-        }
-        if !self.caught_up.load(Ordering::Acquire) {
-            return Err(OrderError::CatchingUp);
-        }
+        self.require_caught_up()?;
         let save = self.save.lock().await;
-        let mut draft = self.draft(self.own_list().as_ref());
+        let mut draft = self.draft();
         let outcome = edit(&mut draft);
         if draft.is_amended() {
             let mut file = self.directory.to_file();
@@ -61,7 +62,12 @@ impl Shared {
         Ok(outcome)
     }
 
-    /// Takes the steps that follow from others' lists: a newcomer's first list, and our votes.
+    fn require_caught_up(&self) -> Result<(), OrderError> {
+        self.directory.network().steward(&self.id).ok_or(DraftError::NotSteward)?;
+        self.caught_up.load(Ordering::Acquire).then_some(()).ok_or(OrderError::CatchingUp)
+    }
+
+    /// Takes the steps of a vote that follow from the others' lists.
     pub(super) async fn keep_voting(self: Arc<Self>) {
         let next_vote = || {
             let NetworkFile { network, lists } = self.directory.to_file();
@@ -69,7 +75,7 @@ impl Shared {
         };
         loop {
             sleep(VOTE_GAP).await;
-            if next_vote().is_some() || (self.own_list().is_none() && self.is_newcomer()) {
+            if next_vote().is_some() {
                 let vote = |draft: &mut Draft| next_vote().map(|vote| draft.set_vote(vote));
                 let _ = self.amend(vote).await;
             }
@@ -80,24 +86,46 @@ impl Shared {
     pub(super) async fn keep_list(self: Arc<Self>) {
         let grace = self.directory.network().grace;
         let (mut signed_at, mut saved_at) = (Instant::now(), Instant::now());
-        let (mut saved, mut readiness) = (self.directory.revision(), Readiness::default());
+        let mut saved = (!self.started_blank).then(|| self.directory.revision());
+        let (mut followed, mut readiness) = (None, Readiness::default());
         loop {
             sleep(TICK).await;
             let save = self.save.lock().await;
             let batch = self.probes.lock().beat(grace) / 2;
-            if self.caught_up.load(Ordering::Acquire)
-                && signed_at.elapsed() >= batch
-                && self.sign_verdicts(signed_at.elapsed() >= RENEWAL, &mut readiness)
-            {
-                signed_at = Instant::now();
+            let mut has_news = false;
+            if self.caught_up.load(Ordering::Acquire) && signed_at.elapsed() >= batch {
+                let revision = self.directory.revision();
+                has_news = followed.replace(revision) != Some(revision);
+                if self.sign_verdicts(signed_at.elapsed() >= RENEWAL, &mut readiness)
+                    || (has_news && self.sign_what_follows())
+                {
+                    signed_at = Instant::now();
+                }
             }
-            let revision = self.directory.revision();
-            if revision != saved && saved_at.elapsed() >= SAVE_GAP {
+            let revision = Some(self.directory.revision());
+            // A blank steward must still be blank after a restart.
+            if revision != saved && saved_at.elapsed() >= SAVE_GAP && self.memory() != Memory::Blank
+            {
                 // A full disk must not hold up repair. After a restart we catch up in any case.
                 let _ = self.store(&save, self.directory.to_file()).await;
                 (saved, saved_at) = (revision, Instant::now());
             }
+            drop(save);
+            if has_news {
+                let agreed = self.directory.agreed_front_page().map(Option::unwrap_or_default);
+                let is_settled = |it: &mut Vec<u8>| agreed.is_some_and(|agreed| agreed != *it);
+                let _ = self.edit_records(|it| it.front_page_opposed.take_if(is_settled)).await;
+            }
         }
+    }
+
+    /// Signs what the others' lists, or the passing of a month, call for. Says whether there was any.
+    fn sign_what_follows(&self) -> bool {
+        if self.own_list().is_none() && self.directory.current().is_empty() {
+            return false;
+        }
+        let draft = self.draft();
+        draft.is_amended() && self.sign(draft)
     }
 
     /// Says whether there was anything to sign.
@@ -112,7 +140,7 @@ impl Shared {
         if !renew && !switches && verdicts.is_empty() && moves.is_empty() {
             return false;
         }
-        let mut draft = self.draft(Some(&own));
+        let mut draft = self.draft();
         match switches.then(|| draft.switch_over()) {
             Some(Ok(())) => log::info!("voting to switch the network over"),
             Some(Err(error)) => log::error!("cannot vote to switch the network over: {error}"),
@@ -120,9 +148,9 @@ impl Shared {
         }
         draft.judge(|id, old| verdicts.get(id).copied().unwrap_or(old));
         moves.iter().for_each(|to| draft.complete_move(to));
-        self.revoke_the_long_silent(&own, &mut draft);
-        let Ok(list) = draft.sign(&self.directory.network(), &self.identity) else { return false };
-        self.announce(list);
+        if !self.sign(draft) {
+            return false;
+        }
         if !verdicts.is_empty() {
             let silent = verdicts.values().filter(|verdict| **verdict == Standing::Silent).count();
             log::info!("{silent} servers went silent and {} returned", verdicts.len() - silent);
@@ -130,9 +158,32 @@ impl Shared {
         true
     }
 
-    fn revoke_the_long_silent(&self, own: &SignedList, draft: &mut Draft) {
+    /// Our next list, with all that a majority has decided and without what has expired.
+    fn draft(&self) -> Draft {
+        let (ballots, now) = (Ballots::of(&self.directory), self.host.unix_time());
+        let mut draft = Draft::next(&ballots, &self.id, now);
+        let records = self.records.lock();
+        if let Some(agreed) = self.directory.agreed_front_page()
+            && records.front_page_opposed.as_deref() != Some(agreed.as_deref().unwrap_or_default())
+        {
+            // It fits, since it comes from a sound list.
+            let _ = draft.set_front_page(agreed);
+        }
+        // Our own clock alone must not be able to end anything.
+        let month_ago = records.calendar.month_ago(now.min(self.directory.signed_at()));
+        drop(records);
+        draft.expire_alternates(month_ago);
+        draft.release_revocations(&ballots, month_ago);
+        if let Some(own) = self.own_list() {
+            self.revoke_the_long_silent(&own, month_ago, &mut draft);
+        }
+        draft
+    }
+
+    /// A silent guard keeps its place in clients' lists, so those that never return must go in the end.
+    fn revoke_the_long_silent(&self, own: &SignedList, month_ago: u64, draft: &mut Draft) {
         let (detector, now) = (self.detector.lock(), Instant::now());
-        for id in own.silent_before(self.host.unix_time().saturating_sub(REVOKE_AFTER)) {
+        for id in own.silent_before(month_ago) {
             if detector.distrust().is_none()
                 && detector.unanswered_for(&id, now) >= REVOKE_TIMED_MIN
             {
@@ -142,24 +193,10 @@ impl Shared {
         }
     }
 
-    fn draft(&self, own: Option<&SignedList>) -> Draft {
-        let now = self.host.unix_time();
-        match own {
-            Some(own) => own.amend(now),
-            None if self.is_newcomer() => Draft::copying(&self.directory.current(), now),
-            None => {
-                let mut draft = Draft::first(now);
-                // A new network starts switched over. An empty list has room for the vote.
-                let _ = self.directory.current().is_empty().then(|| draft.switch_over());
-                draft
-            }
-        }
-    }
-
-    /// Whether we became a steward after the founding.
-    fn is_newcomer(&self) -> bool {
-        let network = self.directory.network();
-        network.steward(&self.id).is_some_and(|slot| slot >= network.founders().len())
+    /// Signs a list that could be made again, and so need not be saved first.
+    fn sign(&self, draft: Draft) -> bool {
+        let signed = draft.sign(&self.directory.network(), &self.identity);
+        signed.map(|list| self.announce(list)).is_ok()
     }
 
     fn announce(&self, list: SignedList) {

@@ -163,6 +163,14 @@ impl Cluster {
             .expect("the server is of this cluster")
     }
 
+    /// Starts `server` anew, with an empty disk, on a machine with another address.
+    pub fn start_elsewhere(&self, server: &SimServer) -> SimServer {
+        let machine = self.world.machine(Some(server.id()));
+        let (member, key) =
+            (Member { contact: machine.contact(), ..server.member }, server.identity.clone());
+        SimServer::new(&self.world, machine, key, member, &self.network, &self.plan)
+    }
+
     pub fn house(&self, house: House) -> impl Iterator<Item = &SimServer> {
         self.servers.iter().filter(move |server| server.member.house == house)
     }

@@ -91,22 +91,35 @@ fn volunteers_apply_and_their_servers_change_in_place() {
     let says = || String::from_utf8(net.server("s0", "status").output().stdout).unwrap();
     eventually("the guard knows its house", || says().contains("a guard stores nothing"));
 
-    assert!(net.steward("cy", "status").ok().contains("Review 12 applications"));
+    eventually("cy takes over what the majority decided", || {
+        servers.iter().all(|card| net.listed("cy", card)["votes"] == 3)
+            && net.steward("cy", "queue").ok().is_empty()
+    });
+    let revoked = net.applicant("brief", "");
+    assert!(net.steward("cy", "status").ok().contains("Review 1 applications"));
+    net.steward("ann", "approve 13").ok();
     let second = format!("second {}", &stewards[0][..8]);
-    assert!(!net.steward("cy", &second).output().status.success());
-    assert_eq!(net.steward("cy", &format!("{second} --yes")).ok().lines().count(), 13);
-    assert_eq!(net.steward("cy", "queue").ok(), "");
+    for verb in ["admit", "revoke"] {
+        eventually("cy hears of it", || net.steward("cy", "status").ok().contains("Review 1 dec"));
+        assert!(!net.steward("cy", &second).output().status.success());
+        let seconded = net.steward("cy", &format!("{second} --yes")).ok();
+        assert!(seconded.starts_with(verb) && seconded.lines().count() == 1, "{seconded}");
+        assert_eq!(net.steward("cy", "queue").ok(), "");
+        eventually("bo follows", || verb == "revoke" || net.listed("ann", &revoked)["votes"] == 3);
+        net.steward("ann", "revoke").arg(&revoked).ok();
+    }
+    eventually("it is on no list", || net.listed("ann", &revoked).is_null());
     net.kill("cy");
 
     net.applicant("late", "--note \x1b[2Jhello");
-    net.steward("ann", "approve 13 --house middle").fails_with(&["no disk"]);
+    net.steward("ann", "approve 14 --house middle").fails_with(&["no disk"]);
     net.kill("ann");
     net.start("steward", "ann");
     eventually("ann is back", || net.status("ann")["caught_up"] == true);
     let queue = net.steward("ann", "queue").ok();
     assert!(queue.contains("hello") && !queue.contains('\x1b'), "{queue}");
-    net.steward("ann", "reject 13").ok();
-    net.steward("ann", "approve 13").fails_with(&["no application"]);
+    net.steward("ann", "reject 14").ok();
+    net.steward("ann", "approve 14").fails_with(&["no application"]);
 
     let key = net.publish();
     let index = (1..12).find(|it| net.listed("ann", &servers[*it])["house"] == "middle").unwrap();
@@ -202,4 +215,33 @@ fn every_steward_is_replaced_and_the_first_export_still_works() {
     net.start_client("pass");
     eventually("the client follows", || net.client("client status").json()["servers"] == 13);
     net.assert_fetches(&key);
+}
+
+#[test]
+fn stewards_that_are_all_restored_from_the_founding_get_their_lists_back() {
+    let (mut net, stewards, servers) = Coalition::with_fleet("--grace 4s");
+    let fleet: Vec<_> = (0..servers.len()).map(|index| format!("s{index}")).collect();
+    eventually("the servers have the lists", || {
+        fleet.iter().all(|name| net.server(name, "status").output().status.success())
+    });
+    fleet.iter().for_each(|name| net.kill(name));
+    STEWARDS.iter().for_each(|name| net.kill(name));
+    let found = format!("found --private --usual-capacity 16MiB --grace 4s {}", stewards.join(" "));
+    net.steward("ann", &found).fails_with(&["already has a network"]);
+    for name in STEWARDS {
+        for file in fs::read_dir(net.path(name)).unwrap().map(Result::unwrap) {
+            let is_kept = |kept| file.file_name() == kept;
+            if !["identity.key", "steward.toml", "network.toml"].into_iter().any(is_kept) {
+                fs::remove_file(file.path()).unwrap();
+            }
+        }
+        net.start("steward", name);
+    }
+    eventually("they hear each other", || net.status("ann")["stewards_heard"] == 2);
+    let status = net.steward("ann", "status").output();
+    let problems = String::from_utf8(status.stderr).unwrap();
+    assert!(!status.status.success() && problems.matches("no saved lists").count() == 3);
+    fleet.iter().for_each(|name| net.start("server", name));
+    net.await_present(12);
+    eventually("all are well", || net.steward("ann", "status").output().status.success());
 }

@@ -108,7 +108,8 @@ fn a_server_changes_in_place_on_a_bare_majority() {
     assert_eq!(listed(), Some(member(0)));
     world.amend(&[1], |draft| draft.admit(changed).unwrap());
     assert_eq!(listed(), Some(changed));
-    let list = world.directory.lists().remove(0).amend(NOW + 2 * ALTERNATE_LIFETIME);
+    let mut list = world.directory.lists().remove(0).amend(NOW);
+    list.expire_alternates(u64::MAX);
     let list = list.sign(&world.file.network, &world.stewards[0]).unwrap();
     assert_eq!((list.alternates().count(), list.member(&contact.id)), (0, Some(&changed)));
 }

@@ -1,5 +1,10 @@
 //! The roster follows the fleet: who is dropped, when, and who never is.
 
+mod council;
+mod decisions;
+mod model;
+mod restores;
+
 use std::time::Duration;
 
 use shelf_format::Pass;

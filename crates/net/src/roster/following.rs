@@ -1,0 +1,90 @@
+//! A steward's list takes over whatever a majority has decided.
+//!
+//! Otherwise a decision would last only as long as every one of its signers ran, stayed a steward
+//! and kept their mind, and the others would not watch a server that they never admitted.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use super::{
+    Ballots, Draft, House, PassState, SERVERS_MAX, Standing,
+    list::{Entry, List},
+};
+use crate::identity::ServerId;
+
+impl Draft {
+    /// Starts the next list of the steward `me`. Its version passes every one that `me` has seen,
+    /// so versions order the stewards' decisions whatever their clocks say.
+    pub fn next(ballots: &Ballots, me: &ServerId, now: Duration) -> Self {
+        let (network, own) = (&ballots.network, ballots.list_of(me));
+        let mut draft =
+            Self::after(own.map_or_else(List::default, |it| List::clone(&it.list)), now);
+        let version = &mut draft.list.version;
+        *version = ballots.latest_version(*version).saturating_add(1).max(*version);
+        if own.is_none() && network.is_newcomer(me) {
+            draft.copy(&ballots.roster);
+            draft.keep_history(ballots);
+        } else if own.is_none() && ballots.roster.is_empty() {
+            // A new network starts switched over. An empty list has room for the vote.
+            let _ = draft.switch_over();
+        }
+        draft.follow_servers(ballots);
+        draft.follow_passes(ballots);
+        draft
+    }
+
+    /// Lets new servers take the places of revocations from before `version`, unless some steward
+    /// still lists the server.
+    pub fn release_revocations(&mut self, ballots: &Ballots, version: u64) {
+        let is_settled = |it: &&Entry| {
+            it.changed < version && ballots.entries(&it.member.id()).iter().all(Entry::is_revoked)
+        };
+        let revoked = self.list.entries.iter().filter(|it| it.is_revoked());
+        self.vacant = revoked.filter(is_settled).map(|it| it.member.id()).collect();
+    }
+
+    /// A newcomer's copies are no new decisions, so they keep the versions of the originals.
+    fn keep_history(&mut self, ballots: &Ballots) {
+        let (entries, changed) = (&mut self.list.entries, self.list.version);
+        entries.iter_mut().for_each(|it| *it = ballots.entry_for(&it.member));
+        entries.extend(ballots.needed_revocations().take(SERVERS_MAX - entries.len()));
+        for entry in entries {
+            (entry.described, entry.changed) = (entry.described.min(changed), changed);
+        }
+    }
+
+    fn follow_servers(&mut self, ballots: &Ballots) {
+        let own: BTreeMap<_, _> =
+            self.list.entries.iter().map(|it| (it.member.id(), *it)).collect();
+        self.judge(|id, old| if ballots.is_voted_out(&own[id]) { Standing::Stranger } else { old });
+        let admitted = House::ALL.into_iter().flat_map(|house| ballots.roster.admitted_in(house));
+        for member in admitted {
+            let mut entry = ballots.entry_for(member);
+            if let Some(own) = own.get(&member.id()) {
+                if (own.member, own.alternate) == (entry.member, entry.alternate)
+                    || !ballots.has_decided_since(member, own)
+                {
+                    continue;
+                }
+                if !own.is_revoked() && own.member.contact == member.contact {
+                    entry.standing = own.standing;
+                }
+            }
+            // Dated as early as an update allows, so that it outranks no waiting proposal.
+            (entry.described, entry.changed) = (self.previous + 1, self.list.version);
+            // A full list goes without it.
+            let _ = self.put(entry);
+        }
+    }
+
+    fn follow_passes(&mut self, ballots: &Ballots) {
+        for (key, state) in ballots.roster.passes() {
+            let own = self.passes().iter().find(|it| it.0 == *key);
+            let is_decided = match state {
+                PassState::Current => own.is_none(),
+                _ => ballots.is_retired(key),
+            };
+            // A full list goes without it.
+            let _ = is_decided.then(|| self.set_pass(*key, *state));
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! What a majority has decided stays decided, and `second` neither skips nor reverses it.
+
+use shelf_net::roster::Decision;
+use shelf_server::steward::{Application, ApplyError, Progress};
+use shelf_sim::cluster::SimSteward;
+
+use super::{council::*, *};
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+#[test]
+fn approving_a_newcomer_keeps_a_revocation_that_waits() {
+    World::run(1, async |world| {
+        let cluster = founded(&world, 3).await;
+        let [ann, bo, _] = &cluster.stewards[..] else { unreachable!() };
+        let (seized, newcomer) = (&cluster.servers[1], &cluster.servers[9]);
+        decide(&[ann], Order::Revoke(seized.id())).await;
+        decide(&[ann], Order::Approve(newcomer.member)).await;
+        second(bo, ann).await;
+        let standings = [seized, newcomer].map(|it| standing(&cluster, it));
+        assert_eq!(standings, [Standing::Stranger, Standing::Present]);
+    });
+}
+
+#[test]
+fn a_steward_that_was_away_does_not_bring_a_revoked_server_back() {
+    World::run(2, async |world| {
+        let cluster = founded(&world, 3).await;
+        let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+        let seized = &cluster.servers[1];
+        cy.machine.kill();
+        decide(&[ann, bo], Order::Revoke(seized.id())).await;
+        decide(&[ann, bo], Order::Approve(cluster.servers[9].member)).await;
+        assert_eq!(second(ann, cy).await, []);
+        let dee = &candidate(&cluster).await;
+        change(&[ann, bo], &[ann, cy, dee]).await.unwrap();
+        assert_eq!(second(dee, cy).await, []);
+        // The absent steward's old vote is none for a new admission.
+        decide(&[ann], Order::Admit(seized.member)).await;
+        assert_eq!(standing(&cluster, seized), Standing::Stranger);
+        second(dee, ann).await;
+        assert_eq!(standing(&cluster, seized), Standing::Present);
+    });
+}
+
+#[test]
+fn a_new_steward_seconds_what_was_decided_before_it_came() {
+    World::run(3, async |world| {
+        let cluster = founded(&world, 3).await;
+        let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+        let (seized, from) = (cluster.servers[1].member, cluster.servers[2].member);
+        let to = Member { bandwidth: 2 * from.bandwidth, ..from };
+        decide(&[ann], Order::Revoke(seized.id())).await;
+        decide(&[ann], Order::Approve(to)).await;
+        let dee = &candidate(&cluster).await;
+        change(&[ann, bo], &[ann, bo, dee]).await.unwrap();
+        cy.machine.kill();
+        assert_eq!(second(ann, dee).await, []);
+        assert_eq!(
+            second(dee, ann).await,
+            [Decision::Revoke(seized), Decision::Change { from, to }]
+        );
+    });
+}
+
+#[test]
+fn one_wrong_date_hides_no_later_decision() {
+    World::run(4, async |world| {
+        let cluster = founded(&world, 3).await;
+        let [ann, bo, _] = &cluster.stewards[..] else { unreachable!() };
+        let from = cluster.servers[9].member;
+        let to = Member { bandwidth: 2 * from.bandwidth, ..from };
+        sign_with_wrong_date(bo, YEAR_SECONDS).await;
+        for (order, decision) in [
+            (Order::Approve(from), Decision::Admit(from)),
+            (Order::Approve(to), Decision::Change { from, to }),
+            (Order::Revoke(to.id()), Decision::Revoke(to)),
+        ] {
+            decide(&[ann], order).await;
+            assert_eq!(second(ann, bo).await, []);
+            assert_eq!(second(bo, ann).await, [decision]);
+        }
+    });
+}
+
+#[test]
+fn a_month_of_silence_is_counted_by_most_clocks_even_after_a_wrong_date() {
+    World::run(5, async |world| {
+        let cluster = founded(&world, 3).await;
+        let (ann, gone) = (&cluster.stewards[0], &cluster.servers[1]);
+        let has_revoked =
+            |it: &SimSteward| it.directory().list_of(&id(it)).unwrap().member(&gone.id()).is_none();
+        cluster.servers[9..].iter().for_each(SimServer::kill);
+        gone.kill();
+        sleep(2 * GRACE).await;
+        sign_with_wrong_date(ann, 5 * YEAR_SECONDS).await;
+        gone.restart();
+        sleep(GRACE).await;
+        gone.kill();
+        sleep(HOUR + 2 * GRACE).await;
+        sign_with_wrong_date(ann, 6 * YEAR_SECONDS).await;
+        assert!(!has_revoked(ann));
+        for (other, days) in [(2, 2), (3, 31)] {
+            cluster.stewards.iter().for_each(|it| it.machine.jump_clock(days * 24 * 3600));
+            // Any verdict makes the stewards sign with their new dates.
+            cluster.servers[other].kill();
+            sleep(2 * GRACE).await;
+        }
+        assert!(cluster.stewards.iter().all(has_revoked));
+    });
+}
+
+#[test]
+fn any_majority_drops_a_dead_server_whoever_admitted_it() {
+    World::run(6, async |world| {
+        let cluster = founded(&world, 3).await;
+        let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+        let server = &cluster.servers[10];
+        cy.machine.kill();
+        decide(&[ann, bo], Order::Admit(server.member)).await;
+        ann.machine.kill();
+        server.kill();
+        cy.restart();
+        sleep(GRACE + 2 * SPREAD).await;
+        assert_eq!(standing(&cluster, server), Standing::Silent);
+    });
+}
+
+#[test]
+fn removing_a_steward_undoes_nothing_that_it_helped_to_decide() {
+    let key = Pass::from_seed([1; 32]).key();
+    let passes = Order::AcceptPass { key, replace: true };
+    for order in [None, Some(Order::FrontPage(Some(b"feed".to_vec()))), Some(passes)] {
+        World::run(7, async |world| {
+            let cluster = founded(&world, 5).await;
+            let all: Vec<_> = cluster.stewards.iter().collect();
+            let decided = || {
+                let roster = cluster.servers[0].directory().current();
+                let passes = [key, cluster.pass.key()].map(|it| roster.pass(&it));
+                let front_page = roster.front_page().map(Vec::from);
+                (roster.admitted(&cluster.servers[1].id()).copied(), passes, front_page)
+            };
+            let before = decided();
+            all[3..].iter().for_each(|it| it.machine.kill());
+            let server = &cluster.servers[1];
+            match order {
+                Some(order) => decide(&all[..3], order).await,
+                None => _ = move_server(&cluster, &all[..3], server, server.member).await,
+            }
+            let after = decided();
+            assert_ne!(after, before);
+            assert_eq!(change(&all[..3], &all[1..]).await, Err(OrderError::WouldDrop(1)));
+            all[3..].iter().for_each(|it| it.restart());
+            sleep(GRACE).await;
+            change(&all[1..4], &all[1..]).await.unwrap();
+            change(&all[2..], &all[2..]).await.unwrap();
+            assert_eq!(decided(), after);
+        });
+    }
+}
+
+#[test]
+fn a_server_that_is_revoked_while_cut_off_hears_of_it() {
+    World::run(8, async |world| {
+        let cluster = founded(&world, 3).await;
+        let victim = &cluster.servers[1];
+        victim.machine.isolate();
+        assert_eq!(cluster.order(Order::Revoke(victim.id())).await, 3);
+        sleep(3 * GRACE).await;
+        victim.machine.heal();
+        sleep(3 * GRACE).await;
+        assert_eq!(victim.directory().current().standing(&victim.id()), Standing::Stranger);
+    });
+}
+
+/// Asks for all that `server` is listed with, but for this many times its bandwidth.
+async fn apply(server: &SimServer, to: &SimSteward, factor: u64) -> Result<Progress, ApplyError> {
+    let application = Application {
+        address: server.member.contact.address,
+        capacity: None,
+        bandwidth: factor * server.member.bandwidth,
+        operator: "heron".into(),
+        note: String::new(),
+    };
+    let peers = Peers::new(server.machine.host(), server.id());
+    peers.call(&to.machine.contact(), &application, GRACE).await.unwrap()
+}
+
+#[test]
+fn a_waiting_change_outlasts_a_plain_application_but_not_a_revocation() {
+    World::run(9, async |world| {
+        let cluster = founded(&world, 3).await;
+        let [ann, bo, _] = &cluster.stewards[..] else { unreachable!() };
+        let guard = &cluster.servers[3];
+        assert_eq!(apply(guard, ann, 1).await, Ok(Progress::Approved));
+        for steward in &cluster.stewards {
+            assert_eq!(apply(guard, steward, 2).await, Ok(Progress::Queued(1)));
+        }
+        assert_eq!(apply(guard, ann, 1).await, Ok(Progress::Queued(1)));
+        decide(&[ann], Order::Revoke(guard.id())).await;
+        assert_eq!(ann.steward().queue(), []);
+        assert_eq!(apply(guard, ann, 3).await, Err(ApplyError::Revoked));
+        decide(&[bo], Order::Revoke(guard.id())).await;
+        assert!(cluster.stewards.iter().all(|it| it.steward().queue().is_empty()));
+    });
+}
