@@ -6,7 +6,7 @@ import os
 
 from testnet import run
 
-from .browser import query
+from .browser import query, wait_for
 from .desk import MEGABYTE, NEWEST, Desk, Suite
 
 
@@ -33,6 +33,9 @@ def a_stopped_publish_is_listed_and_is_not_paid_for_twice(desk: Desk) -> None:
     assert "which leaves 16.0 MiB. An earlier try has paid" in tab.text("#summary")
     desk.confirm()
     tab.until(f"{query('#unpublished-card')}.hidden")
+    assert (desk.home / "saved-progress").exists()
+    tab.click(f"{NEWEST} .key button")
+    wait_for(lambda: not (desk.home / "saved-progress").exists())
     desk.review(desk.write("tip.txt", b"twelve bytes"))
     assert "0.5 MiB of the allowance, which leaves 15.5 MiB" in tab.text("#summary")
 

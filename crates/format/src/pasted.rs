@@ -4,31 +4,11 @@
 //! looks only at letters and digits. The checksum decides whether what is left is the secret.
 
 use bech32::{Bech32m, Hrp, primitives::decode::CheckedHrpstring};
-use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
+use crate::letters::Letters;
+
 const CHECKSUM_CHARS: usize = 6;
-/// A link inside a redirecting link is encoded twice.
-const ESCAPE_LAYERS_MAX: usize = 3;
-/// What quoted-printable mail and HTML put between the parts of a long word.
-const MARKUP: [&str; 16] = [
-    "=20",
-    "=09",
-    "=c2=a0",
-    "=c2=ad",
-    "=e2=80=8b",
-    "&gt;",
-    "&nbsp;",
-    "&shy;",
-    "<br>",
-    "<br/>",
-    "<br />",
-    "<wbr>",
-    "<wbr/>",
-    "<wbr />",
-    "\\r",
-    "\\n",
-];
 
 pub(crate) enum Flaw {
     Damaged,
@@ -84,18 +64,7 @@ fn decode<const BYTES: usize>(text: &str, version: u8) -> Result<Zeroizing<[u8; 
 }
 
 fn letters_and_digits(text: &str) -> Zeroizing<String> {
-    let mut text = Zeroizing::new(text.to_owned());
-    for _ in 0..ESCAPE_LAYERS_MAX {
-        let decoded = percent_encoding::percent_decode_str(&text).decode_utf8_lossy();
-        text = Zeroizing::new(decoded.into_owned());
-    }
-    text.make_ascii_lowercase();
-    for markup in MARKUP {
-        text = Zeroizing::new(text.replace(markup, " "));
-    }
-    // NFKC turns full-width letters and ligatures back into ASCII.
-    let mut letters = Zeroizing::new(String::with_capacity(text.len()));
-    letters.extend(text.nfkc().filter(char::is_ascii_alphanumeric));
-    letters.make_ascii_lowercase();
-    letters
+    let mut letters = Zeroizing::new(Vec::new());
+    Letters::default().push(text.as_bytes(), true, &mut letters);
+    Zeroizing::new(str::from_utf8(&letters).expect("they are ASCII").into())
 }

@@ -30,6 +30,19 @@ impl WorkLimit {
         Self(Cell::new(size.saturating_mul(200).saturating_add(32 << 20).min(2 << 30)))
     }
 
+    /// A limit with no ceiling. Call [`earn`](Self::earn) as the file's bytes become known.
+    pub fn growing() -> Self {
+        Self(Cell::new(256 << 20))
+    }
+
+    /// Allows the work that `bytes` more of the file may cause, unless nothing is left.
+    pub fn earn(&self, bytes: u64) {
+        if !self.is_spent() {
+            // Deflate packs 1,032 to 1 at most, and each unpacked byte is read a few times.
+            self.0.set(self.0.get().saturating_add(bytes.saturating_mul(4000)));
+        }
+    }
+
     /// Fails from the moment that nothing is left.
     pub fn spend(&self, bytes: u64) -> Result {
         self.0.set(self.0.get().saturating_sub(bytes));

@@ -11,6 +11,7 @@
 //! | `names` | What a field holds, going by its name |
 //! | `shapes` | What paths, mail addresses and accounts look like |
 //! | `sweep` | Searches bytes of unknown layout for paths, addresses and embedded files |
+//! | `secrets` | Opens the same parts, in search of a pass or another of our own secrets |
 //! | `input`, `scan` | What a format reads from and reports to. They enforce the limits |
 //! | `worker` | The confined process, and its parent's hold on it |
 
@@ -20,6 +21,7 @@ mod metadata;
 mod names;
 mod report;
 mod scan;
+mod secrets;
 mod shapes;
 mod sweep;
 mod worker;

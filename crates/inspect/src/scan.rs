@@ -8,12 +8,14 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use shelf_format::printable::printable;
+use shelf_format::{printable::printable, secrets};
 
 use crate::{
     Detail, Kind, Reason, Report, Unread, formats,
     input::{Input, Result, WorkLimit},
-    names, sweep,
+    names,
+    secrets::Searched,
+    sweep,
 };
 
 /// How many files deep the check goes, the user's own file not counted.
@@ -38,6 +40,8 @@ pub enum Finding {
     Format(String),
     /// A kind, a value, and the part that holds it.
     Detail(Kind, String, String),
+    /// A pass, or another of our own secrets.
+    Secret,
 }
 
 /// What a format's reader reports to.
@@ -54,6 +58,8 @@ pub struct Scan<'a> {
     /// The earliest and the latest time of the members of archives.
     member_times: Option<[String; 2]>,
     unread: BTreeSet<Unread>,
+    /// Whether it looks for our own secrets, and not for details.
+    seeks_secrets: bool,
 }
 
 impl<'a> Scan<'a> {
@@ -61,18 +67,7 @@ impl<'a> Scan<'a> {
     pub fn run(file: Input, work_limit: &'a WorkLimit, tell: &'a dyn Fn(Finding)) -> Report {
         let Ok(Some(format)) = formats::identify(file) else { return Report::default() };
         tell(Finding::Format(format.name.into()));
-        let (path, details, listed_bytes, member_times, unread) = Default::default();
-        let mut scan = Self {
-            work_limit,
-            tell,
-            path,
-            depth: 0,
-            unpacked_bytes: 0,
-            details,
-            listed_bytes,
-            member_times,
-            unread,
-        };
+        let mut scan = Self::new(work_limit, tell, false);
         scan.part("", |scan| (format.scan)(file, scan));
         scan.member_times.take().iter().flatten().for_each(|time| scan.add(Kind::Time, time));
         // A parser may take a read that failed for a part that is absent.
@@ -89,9 +84,39 @@ impl<'a> Scan<'a> {
         }
     }
 
+    /// A check that has not begun.
+    pub fn new(work_limit: &'a WorkLimit, tell: &'a dyn Fn(Finding), seeks_secrets: bool) -> Self {
+        let (path, details, listed_bytes, member_times, unread) = Default::default();
+        Self {
+            work_limit,
+            tell,
+            path,
+            depth: 0,
+            unpacked_bytes: 0,
+            details,
+            listed_bytes,
+            member_times,
+            unread,
+            seeks_secrets,
+        }
+    }
+
+    /// Whether it looks for our own secrets, and not for details.
+    pub fn seeks_secrets(&self) -> bool {
+        self.seeks_secrets
+    }
+
+    /// If it looks for secrets, it does so in these decoded bytes, and says that it has.
+    pub fn seek_secrets(&self, bytes: &[u8]) -> bool {
+        if self.seeks_secrets && secrets::are_in(bytes) {
+            (self.tell)(Finding::Secret);
+        }
+        self.seeks_secrets
+    }
+
     /// Reports a detail. Blank ones are dropped.
     pub fn add(&mut self, kind: Kind, value: &str) {
-        if self.spend(REPORT_COST).is_err() {
+        if self.seek_secrets(value.as_bytes()) || self.spend(REPORT_COST).is_err() {
             return;
         }
         if !has_writing(value) {
@@ -124,6 +149,9 @@ impl<'a> Scan<'a> {
 
     /// Reports a field of metadata. One of unknown name is shown too, unless it is a mere setting.
     pub fn field(&mut self, name: &str, value: &str) {
+        if self.seek_secrets(value.as_bytes()) {
+            return;
+        }
         sweep::text(value.as_bytes(), self);
         match names::kind_of(name) {
             // A latitude or longitude on its own.
@@ -232,11 +260,15 @@ impl<'a> Scan<'a> {
         self.work_limit.spend(UNPACK_COST)?;
         let room = UNPACKED_BYTES_MAX.saturating_sub(self.unpacked_bytes);
         let mut bytes = Vec::new();
-        let unpacked = self.metered(packed).take(room + 1).read_to_end(&mut bytes);
+        let mut packed = Searched::new(self.metered(packed), self.seeks_secrets);
+        let unpacked = packed.by_ref().take(room + 1).read_to_end(&mut bytes);
+        if packed.holds_secret() {
+            (self.tell)(Finding::Secret);
+        }
         let len = bytes.len() as u64;
         let listed = (len > room).then(|| self.unread.clone());
         self.unpacked_bytes += len;
-        let outcome = read(self.input(&bytes), self);
+        let outcome = read(Input::of_memory(&bytes, self.work_limit), self);
         self.unpacked_bytes -= len;
         if let Some(listed) = listed {
             // What looked damaged may only be where the part was cut.
@@ -262,6 +294,7 @@ impl<'a> Scan<'a> {
     where
         'a: 'b,
     {
+        self.seek_secrets(bytes);
         Input::of_memory(bytes, self.work_limit)
     }
 

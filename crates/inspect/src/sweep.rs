@@ -35,7 +35,9 @@ pub fn pattern(shape: &str) -> Regex {
 
 /// Reports the paths, mail addresses and accounts in `text`.
 pub fn text(text: &[u8], scan: &mut Scan) {
-    search(text, Source::Text, scan);
+    if !scan.seek_secrets(text) {
+        search(text, Source::Text, scan);
+    }
 }
 
 fn search(bytes: &[u8], source: Source, scan: &mut Scan) {
@@ -49,6 +51,9 @@ fn search(bytes: &[u8], source: Source, scan: &mut Scan) {
 
 /// As [`text`], for bytes that may hold 8-bit or UTF-16 strings anywhere.
 pub fn strings(input: Input, scan: &mut Scan) -> Result {
+    if scan.seeks_secrets() {
+        return Ok(());
+    }
     for offset in (0..input.len()).step_by(PIECE_BYTES as usize) {
         let piece = input.after(offset)?.up_to(PIECE_BYTES + OVERLAP_BYTES).bytes()?;
         search(&piece, Source::Data, scan);

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use shelf_confine::{receive, send};
 use shelf_format::printable::is_unprintable;
 
-use crate::{Detail, Reason, Report, Unread, formats, inspect_telling, scan::Finding};
+use crate::{Detail, Reason, Report, Unread, formats, inspect_telling, scan::Finding, secrets};
 
 /// The argument with which this program must run [`serve`].
 pub const WORKER_COMMAND: &str = "check-files";
@@ -29,6 +29,17 @@ const MESSAGE_BYTES_MAX: u32 = 16 << 20;
 /// More than a sound worker sends for one file.
 const DETAILS_BYTES_MAX: usize = 64 << 20;
 const NO_WORKER: &str = "files cannot be checked safely on this computer";
+
+/// What the parent asks for, with the file's size if that is known.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Task {
+    Details(u64),
+    Secrets(u64),
+    SecretsInStream,
+}
+
+/// Gives the worker up to so many bytes from an offset on. `None` if it may not ask for them.
+type Serve<'a> = &'a mut dyn FnMut(u64, u64) -> io::Result<Option<Vec<u8>>>;
 
 #[derive(Serialize, Deserialize)]
 enum Message {
@@ -58,33 +69,97 @@ impl Default for Checker {
 impl Checker {
     /// An error means that `file` could not be read, or that no worker could be confined. If the
     /// worker dies or hangs, the report says so, and has what was found until then.
-    pub fn check(&mut self, mut file: impl Read + Seek) -> io::Result<Report> {
+    pub fn check(&mut self, file: impl Read + Seek) -> io::Result<Report> {
+        Ok(self.run_on_file(Task::Details, file)?.unwrap_or_default())
+    }
+
+    /// Whether a pass, a feed's secret or an identity key is packed or encoded in `file`.
+    /// It fails as [`check`](Self::check) does, with `Unsupported` if there is no worker.
+    pub fn packs_secret(&mut self, file: impl Read + Seek) -> io::Result<bool> {
+        Ok(self.run_on_file(Task::Secrets, file)?.is_none())
+    }
+
+    /// As [`packs_secret`](Self::packs_secret), for a pipe. It may leave some of that unread.
+    pub fn stream_packs_secret(&mut self, mut stream: impl Read) -> io::Result<bool> {
+        let mut serve = |_, len| {
+            let mut bytes = Vec::new();
+            stream.by_ref().take(len).read_to_end(&mut bytes).map(|_| Some(bytes))
+        };
+        Ok(self.run(Task::SecretsInStream, &mut serve)?.is_none())
+    }
+
+    fn run_on_file(
+        &mut self,
+        task: fn(u64) -> Task,
+        mut file: impl Read + Seek,
+    ) -> io::Result<Option<Report>> {
         let size = file.seek(SeekFrom::End(0))?;
+        self.run(task(size), &mut |offset, len| {
+            let Some(left) = size.checked_sub(offset).filter(|left| *left > 0) else {
+                return Ok(None);
+            };
+            let mut bytes = vec![0; len.min(left) as usize];
+            file.seek(SeekFrom::Start(offset))?;
+            file.read_exact(&mut bytes).map(|()| Some(bytes))
+        })
+    }
+
+    /// `None` if the worker has found a secret.
+    fn run(&mut self, task: Task, serve: Serve) -> io::Result<Option<Report>> {
+        let no_worker = |_| io::Error::new(io::ErrorKind::Unsupported, NO_WORKER);
         let mut worker = match self.worker.take() {
             Some(worker) => worker,
-            None => {
-                (self.command)().and_then(Worker::start).map_err(|_| io::Error::other(NO_WORKER))?
-            }
+            None => (self.command)().and_then(Worker::start).map_err(no_worker)?,
         };
-        let time_max = self.time_max + Duration::from_secs(size / BYTES_PER_SECOND_MIN);
+        let time_for = |size| Duration::from_secs(size / BYTES_PER_SECOND_MIN);
+        let mut time_left = self.time_max;
+        if let Task::Details(size) | Task::Secrets(size) = task {
+            time_left += time_for(size);
+        }
         let Worker { child, pipes } = &mut worker;
         let mut report = Report::default();
-        let unread = thread::scope(|scope| {
-            let (_running, ended) = mpsc::channel::<()>();
+        let end = thread::scope(|scope| {
+            let (set_time, times) = mpsc::channel();
             // Killing the worker ends whatever we are waiting for.
             scope.spawn(move || {
-                if ended.recv_timeout(time_max) == Err(mpsc::RecvTimeoutError::Timeout) {
-                    let _ = child.kill();
+                loop {
+                    match times.recv_timeout(time_left) {
+                        Ok(time) => time_left = time,
+                        Err(mpsc::RecvTimeoutError::Timeout) => break drop(child.kill()),
+                        Err(mpsc::RecvTimeoutError::Disconnected) => break,
+                    }
                 }
             });
-            pipes.follow(&mut file, size, &mut report)
+            let time_max = self.time_max;
+            pipes.follow(task, &mut report, &mut move |offset, len| {
+                if !matches!(task, Task::SecretsInStream) {
+                    return serve(offset, len);
+                }
+                // A pipe may be silent for long, so the worker's time starts anew with each piece.
+                let _ = set_time.send(Duration::MAX);
+                let served = serve(offset, len);
+                let _ = set_time.send(time_max);
+                served
+            })
         })?;
+        let unread = match end {
+            End::Done(unread) => Some(unread),
+            End::BrokeOff => None,
+            End::Secret => return Ok(None),
+        };
         report.details.sort_by(|a, b| (a.kind, &a.value).cmp(&(b.kind, &b.value)));
         self.worker = unread.is_some().then_some(worker);
         let broke_off = || vec![Unread { part: String::new(), reason: Reason::BrokeOff }];
         report.unread = unread.unwrap_or_else(broke_off);
-        Ok(report)
+        Ok(Some(report))
     }
+}
+
+/// How a worker's task ended.
+enum End {
+    Done(Vec<Unread>),
+    BrokeOff,
+    Secret,
 }
 
 /// Dropping this kills the process.
@@ -119,22 +194,18 @@ impl Drop for Worker {
 }
 
 impl Pipes {
-    /// Serves one check, and gives its unread parts if it ends well. The worker is not trusted.
-    fn follow(
-        &mut self,
-        file: &mut (impl Read + Seek),
-        size: u64,
-        report: &mut Report,
-    ) -> io::Result<Option<Vec<Unread>>> {
+    /// Serves one task. The worker is not trusted.
+    fn follow(&mut self, task: Task, report: &mut Report, serve: Serve) -> io::Result<End> {
         let printable = |text: String| text.replace(is_unprintable, "");
-        let (mut is_alive, mut held) = (send(&mut self.to, &size).is_ok(), 0);
+        let (mut is_alive, mut held) = (send(&mut self.to, &task).is_ok(), 0);
         while is_alive && held < DETAILS_BYTES_MAX {
             match receive(&mut self.from, MESSAGE_BYTES_MAX) {
-                Ok(Message::Read(offset, len)) if offset < size => {
-                    let mut bytes = vec![0; len.min(*READ_BYTES.end()).min(size - offset) as usize];
-                    file.seek(SeekFrom::Start(offset))?;
-                    file.read_exact(&mut bytes)?;
+                Ok(Message::Read(offset, len)) => {
+                    let Some(bytes) = serve(offset, len.min(*READ_BYTES.end()))? else { break };
                     is_alive = send(&mut self.to, &Bytes::from(bytes)).is_ok();
+                }
+                Ok(Message::Found(Finding::Secret)) if !matches!(task, Task::Details(_)) => {
+                    return Ok(End::Secret);
                 }
                 Ok(Message::Found(Finding::Format(name))) => {
                     report.format = formats::known_name(&name)
@@ -149,12 +220,12 @@ impl Pipes {
                 }
                 Ok(Message::Done(unread)) => {
                     let clean = |it: Unread| Unread { part: printable(it.part), ..it };
-                    return Ok(Some(unread.into_iter().map(clean).collect()));
+                    return Ok(End::Done(unread.into_iter().map(clean).collect()));
                 }
                 _ => break,
             }
         }
-        Ok(None)
+        Ok(End::BrokeOff)
     }
 }
 
@@ -162,11 +233,19 @@ impl Pipes {
 pub fn serve() -> io::Result<()> {
     shelf_confine::this_process().ok_or(io::Error::other(NO_WORKER))?;
     send(io::stdout(), &Message::Confined)?;
-    while let Ok(size) = receive(io::stdin(), u32::MAX) {
-        let file = Served { size, position: 0, start: 0, bytes: Bytes::new() };
+    while let Ok(task) = receive(io::stdin(), u32::MAX) {
+        let file = |size| Served { size, position: 0, start: 0, bytes: Bytes::new() };
         // If the parent is gone, the next read fails too.
         let tell = |finding| drop(send(io::stdout(), &Message::Found(finding)));
-        send(io::stdout(), &Message::Done(inspect_telling(file, &tell)?.unread))?;
+        let unread = match task {
+            Task::Details(size) => inspect_telling(file(size), &tell)?.unread,
+            Task::Secrets(size) => secrets::in_file(file(size), &tell).map(|()| Vec::new())?,
+            // The parent shows its end by sending no bytes.
+            Task::SecretsInStream => {
+                secrets::in_stream(file(u64::MAX), &tell).map(|()| Vec::new())?
+            }
+        };
+        send(io::stdout(), &Message::Done(unread))?;
     }
     Ok(())
 }

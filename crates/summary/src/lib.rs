@@ -1,6 +1,7 @@
 //! What a reporter sees before a publish.
 
 mod json;
+mod secrets;
 mod tally;
 #[cfg(test)]
 mod tests;
@@ -13,6 +14,7 @@ use std::{
 
 use bytesize::ByteSize;
 pub use json::write_json;
+pub use secrets::{read_refusing_packed_secrets, refuse_packed_secrets};
 use shelf_format::{
     STRIPE_DATA_BYTES,
     printable::{printable, printable_path},

@@ -15,6 +15,7 @@ function copyButton(code, label, about) {
   copy.onclick = async () => {
     getSelection().selectAllChildren(code);
     const isCopied = await navigator.clipboard.writeText(code.textContent).then(() => true, () => false);
+    if (isCopied) code.dispatchEvent(new Event("copied", { bubbles: true }));
     uncopy();
     uncopy = () => relabel(copy, label, about);
     relabel(copy, isCopied ? "Copied" : "Press Ctrl+C to copy", about);
@@ -22,9 +23,10 @@ function copyButton(code, label, about) {
   return copy;
 }
 
-/** `what` is "key" or "address", and `about` says whose it is. */
+/** `what` is "key" or "address", and `about` says whose it is. The box fires "copied" when all of it is. */
 export function keyBox(key, about, what, advice, ...buttons) {
   const code = make("code", {}, key);
+  code.oncopy = () => String(getSelection()).includes(key) && code.dispatchEvent(new Event("copied", { bubbles: true }));
   const actions = make("p", { className: "actions" }, copyButton(code, `Copy the ${what}`, `of ${about}`), ...buttons);
   const box = make("div", { className: "key" }, make("div", {}, code, make("p", { className: "quiet" }, advice), actions));
   // The key is on the page by now, so nothing is lost if the client has gone.

@@ -18,7 +18,7 @@ import { fetchSeconds } from "/waits.js";
 const SPEED_WINDOW_MS = 30_000;
 const SPEED_SETTLE_MS = 2000;
 
-const KEY_ADVICE = "Keep this key somewhere safe. It is not stored, and nobody can make it again.";
+const KEY_ADVICE = "Keep this key somewhere safe. It is not stored. Once you copy, post or clear it, nobody can make it again.";
 const FAILURES = { save: "no file was saved", publish: "there is no key", post: "the post is not confirmed" };
 
 const act = (work) => () => attempt("transfers-error", work);
@@ -103,7 +103,10 @@ class Row {
     if (focused.hidden) byId("transfers-title").focus({ preventScroll: true });
     if (key) {
       const toFeed = Object.assign(button("Post to a feed", this.about(), () => draftPost(key)), { className: "to-feed" });
-      this.element.append(keyBox(key, this.about(), "key", KEY_ADVICE, toFeed));
+      const box = keyBox(key, this.about(), "key", KEY_ADVICE, toFeed);
+      // If the client has gone, its notes of this publish expire by themselves.
+      box.addEventListener("copied", () => this.steer("copied").catch(() => {}));
+      this.element.append(box);
     }
     if (renamed?.length > 0) this.element.append(longList("Names that had to be changed", renamed, (line) => foreign(line)));
   }

@@ -22,10 +22,10 @@ async function load() {
 
 /** A listed transfer says more than the home can, which keeps no names. */
 async function loadPublishing(transfers) {
-  const isListed = transfers.some(({ kind, phase }) => kind !== "save" && phase !== "done");
+  const isListed = transfers.some(({ kind, phase, resumable }) => resumable || (kind !== "save" && phase !== "done"));
   const since = isListed ? null : await call("unfinished-publishing");
   showCard(byId("unpublished-card"), since !== null);
-  if (since !== null) setText(byId("unpublished"), `A publish or post was left unfinished. It last got further at ${moment(since)}.`);
+  if (since !== null) setText(byId("unpublished"), `A publish or post was left unfinished, or its key was not copied. It last got further at ${moment(since)}.`);
 }
 
 async function forgetPublishing() {
@@ -55,7 +55,7 @@ arrowKeys(byId("unfinished"));
 onState(({ saveFolder, transfers }) => {
   // Listing locks each for a moment, which could hide it from a save that is just looking for its pieces.
   if (transfers.some(({ kind, phase, moved }) => kind === "save" && phase === "running" && moved === 0)) return;
-  const now = JSON.stringify([saveFolder, transfers.map(({ id, phase }) => [id, phase])]);
+  const now = JSON.stringify([saveFolder, transfers.map(({ id, phase, resumable }) => [id, phase, resumable])]);
   if (now !== cause) inCard(() => Promise.all([load(), loadPublishing(transfers)]));
   cause = now;
 });

@@ -22,7 +22,7 @@ pub struct Stopping {
 }
 
 pub async fn state(site: Shared) -> Json<Value> {
-    let transfers = site.transfers.show(&site.service).await;
+    let transfers = site.transfers.show();
     let status = site.service.status();
     let lane = |lane: Lane| json!({ "name": lane, "rate": lane.down_rate(), "monthlyBytes": monthly_bytes(lane) });
     let feeds = site.service.feeds();

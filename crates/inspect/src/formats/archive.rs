@@ -37,7 +37,8 @@ pub fn tar(input: Input, scan: &mut Scan) -> Result {
     Ok(())
 }
 
-fn tar_stream(stream: impl Read, scan: &mut Scan) -> Result {
+/// Checks a tar archive that can be read only once.
+pub fn tar_stream(stream: impl Read, scan: &mut Scan) -> Result {
     let mut archive = tar::Archive::new(scan.metered(stream));
     for entry in archive.entries()?.raw(true) {
         let entry = entry?;
@@ -88,10 +89,13 @@ fn member(header: &tar::Header, mut body: Input, scan: &mut Scan) -> Result {
 
 /// Checks a gzip file.
 pub fn gzip(input: Input, scan: &mut Scan) -> Result {
-    let mut members = Members {
-        decoder: Some(GzDecoder::new(io::BufReader::new(input.reader()))),
-        notes: Vec::new(),
-    };
+    gzip_stream(input.reader(), scan)
+}
+
+/// As [`gzip`], for one that can be read only once.
+pub fn gzip_stream(stream: impl Read, scan: &mut Scan) -> Result {
+    let mut members =
+        Members { decoder: Some(GzDecoder::new(io::BufReader::new(stream))), notes: Vec::new() };
     let outcome = unpacked(&mut members, scan);
     members.notes.iter().for_each(|note| scan.field("gzip header", &decode(note)));
     outcome
@@ -127,8 +131,13 @@ impl<R: io::BufRead> Read for Members<R> {
 
 /// Checks an xz file.
 pub fn xz(input: Input, scan: &mut Scan) -> Result {
+    xz_stream(input.reader(), scan)
+}
+
+/// As [`xz`], for one that can be read only once.
+pub fn xz_stream(stream: impl Read, scan: &mut Scan) -> Result {
     let limit = if scan.is_outermost() { XZ_OUTER_KIB } else { XZ_INNER_KIB };
-    unpacked(XzReader::new_mem_limit(io::BufReader::new(input.reader()), true, limit), scan)
+    unpacked(XzReader::new_mem_limit(io::BufReader::new(stream), true, limit), scan)
 }
 
 /// Checks what a decompressor gives.

@@ -6,11 +6,11 @@
 //! to [`Scan::unknown`]. It may pass over only content and structure that it knows by name.
 //! Returning an error lists the rest of the input as unread.
 
-mod archive;
+pub mod archive;
 mod audio;
 mod gif;
 pub mod jpeg;
-mod mail;
+pub mod mail;
 mod metafile;
 pub mod mp4;
 mod ole;
@@ -30,7 +30,7 @@ use crate::{
 };
 
 /// How much of a file's start decides its format.
-const START_BYTES: u64 = 1024;
+pub const START_BYTES: u64 = 1024;
 
 /// A format that the check knows.
 pub struct Format {

@@ -2,6 +2,7 @@
 
 use std::{
     ffi::OsString,
+    fs::File,
     io::{self, Write},
     path::PathBuf,
     sync::{Arc, mpsc},
@@ -10,7 +11,8 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use shelf_client::{Cost, Draft, Kind, PublishError};
-use shelf_format::layout::NAME_BYTES_MAX;
+use shelf_format::{layout::NAME_BYTES_MAX, secrets};
+use shelf_runtime::terminal::{is_discarded, stderr_file, stdout_file};
 use shelf_sdk::{
     Status,
     home::Home,
@@ -176,18 +178,27 @@ fn survey(args: &Args) -> Result<Source> {
         ensure!(name.len() <= NAME_BYTES_MAX, PublishError::NameTooLong);
         source.name.clone_from(name);
     }
+    ensure!(!secrets::are_in(source.name.as_bytes()), SourceError::Secret("the name".into()));
+    summary::refuse_packed_secrets(&source)?;
     Ok(source)
 }
 
 /// The file is out, and this is its only key. So if standard output fails, the error carries it.
 fn print_key(key: &str) -> Result<()> {
-    let print = || {
-        let mut out = shelf_runtime::terminal::stdout_file()?;
-        out.write_all(Zeroizing::new(format!("{key}\n")).as_bytes())?;
+    let print = |mut out: File, text: &str| {
+        out.write_all(text.as_bytes())?;
         // Some disks report that they are full only when flushed.
         if out.metadata().is_ok_and(|it| it.is_file()) { out.sync_data() } else { Ok(()) }
     };
-    print().map_err(|error: io::Error| {
+    let printed = stdout_file().and_then(|out| {
+        if !is_discarded(&out) {
+            return print(out, &Zeroizing::new(format!("{key}\n")));
+        }
+        let errors = Some(stderr_file()?).filter(|errors| !is_discarded(errors));
+        let text = Zeroizing::new(format!("Standard output leads nowhere. The key is\n{key}\n"));
+        print(errors.ok_or(io::Error::other("both outputs lead nowhere"))?, &text)
+    });
+    printed.map_err(|error| {
         anyhow!(
             "the file is published, but its key could not be written: {error}. The key is\n{key}"
         )
@@ -235,7 +246,8 @@ fn send(source: Arc<Source>, uploader: Uploader) -> mpsc::Receiver<SourceError> 
     thread::spawn(move || {
         let end = |()| uploader.send(Vec::new()).map_err(SourceError::Cancelled);
         // A failure to send is the client's to explain.
-        if let Err(error) = source.read_chunks(|chunk| uploader.send(chunk)).and_then(end)
+        let read = summary::read_refusing_packed_secrets(&source, |chunk| uploader.send(chunk));
+        if let Err(error) = read.and_then(end)
             && !matches!(error, SourceError::Cancelled(_))
         {
             let _ = report.send(error);

@@ -21,6 +21,7 @@ mod resume;
 mod rhythm;
 mod saving;
 mod sdk;
+mod secrets;
 mod seized;
 mod stored;
 #[path = "../support/mod.rs"]

@@ -112,7 +112,7 @@ fn the_page_lets_in_only_its_own_tab_and_serves_files_as_inert_ranges() {
 
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
-fn a_publish_whose_key_no_tab_has_seen_is_not_paid_for_again_after_a_stop() {
+fn a_publish_whose_key_nobody_has_taken_is_not_paid_for_again_after_a_stop() {
     let (net, open) = (Net::up("--servers 12 --capacity 32MiB"), "open --no-browser");
     let (pass, home) = (net.fresh_path(), net.newcomer("home"));
     net.testnet("pass --allowance 1MiB").flag("--output", &pass).ok();
@@ -132,10 +132,28 @@ fn a_publish_whose_key_no_tab_has_seen_is_not_paid_for_again_after_a_stop() {
     eventually("it is saved", || balance()["unspent"] == 1 && balance()["resumable"] == 0);
     home.run("client stop").ok();
 
+    let shown = |site: &Site| {
+        let newest =
+            || site.call("state", json!({}))["transfers"].as_array().unwrap().last().cloned();
+        eventually("it has a key", || newest().unwrap()["key"].is_string());
+        newest().unwrap()
+    };
+    // A tab that polls may be one that nobody looks at.
     let (site, cost) = publish();
     assert_eq!(cost, 0);
-    eventually("it has a key", || site.call("state", json!({}))["transfers"][0]["key"].is_string());
+    let key = shown(&site)["key"].clone();
+    home.run("client stop").ok();
+
+    let (site, cost) = publish();
+    assert_eq!((cost, &shown(&site)["key"]), (0.into(), &key));
     assert_eq!(balance()["unspent"], 1);
+    site.call("steer", json!({ "transfer": shown(&site)["id"], "action": "copied" }));
+    assert!(!home.path.join("saved-progress").exists());
+
+    home.write("memo", "other text");
+    let transfer = shown(&publish().0)["id"].clone();
+    assert!(home.path.join("saved-progress").exists());
+    site.call("steer", json!({ "transfer": transfer, "action": "clear" }));
     assert!(!home.path.join("saved-progress").exists());
 }
 
@@ -164,4 +182,16 @@ fn a_pdf_that_unpacks_without_end_costs_the_client_nothing() {
     assert_eq!(draw(1)["count"], 1);
     let peak = process_status(home.pid(), "VmHWM").unwrap();
     assert!(peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() < 256 * 1024, "{peak}");
+}
+
+#[test]
+fn the_page_refuses_a_packed_pass() {
+    let net = Net::shared();
+    let home = net.publisher("--lane newsroom");
+    let mut site = Site::at(&home.run("open --no-browser").flag("--downloads", home.at("")).ok());
+    site.enter();
+    home.shell("(yes | head -99; cat home/saved.pass) | gzip >notes.gz").ok();
+    let place = home.at("notes.gz").into_os_string().into_encoded_bytes();
+    let review = site.call("review", json!({ "place": place, "hidden": false }));
+    assert!(review["error"].as_str().is_some_and(|it| it.contains("secrets")), "{review}");
 }

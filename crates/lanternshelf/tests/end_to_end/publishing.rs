@@ -58,6 +58,20 @@ fn a_key_that_cannot_be_written_goes_to_standard_error() {
 }
 
 #[test]
+fn a_key_that_would_be_discarded_goes_to_standard_error_or_is_given_again() {
+    let net = Net::shared();
+    let client = net.publisher("--lane desk");
+    client.write("memo", "text");
+    for nowhere in [">&-", ">/dev/null"] {
+        client.shell(&format!("shelf publish --yes memo {nowhere} 2>said")).ok();
+        client.assert_fetches(str::from_utf8(&client.read("said")).unwrap(), &client.at("memo"));
+    }
+    assert!(!client.path.join("saved-progress").exists());
+    client.shell("shelf publish --yes memo >&- 2>/dev/null").fails_with(&[]);
+    assert!(client.path.join("saved-progress").exists());
+}
+
+#[test]
 fn an_empty_pipe_or_a_failed_command_gets_no_key() {
     let net = Net::shared();
     let client = net.publisher("--lane desk");

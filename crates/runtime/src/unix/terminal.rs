@@ -3,7 +3,10 @@
 use std::{
     fs::File,
     io::{self, IsTerminal},
-    os::fd::AsFd,
+    os::{
+        fd::AsFd,
+        unix::fs::{FileTypeExt, MetadataExt},
+    },
 };
 
 /// The terminal's input and output, wherever the standard streams lead. `None` if there is none.
@@ -23,6 +26,19 @@ pub fn has_input() -> bool {
 /// Standard output without its buffer, so that every failure to write shows.
 pub fn stdout_file() -> io::Result<File> {
     io::stdout().as_fd().try_clone_to_owned().map(File::from)
+}
+
+/// Standard error, likewise.
+pub fn stderr_file() -> io::Result<File> {
+    io::stderr().as_fd().try_clone_to_owned().map(File::from)
+}
+
+/// Whether `output` is the null device. Rust opens that for a standard stream that is closed.
+pub fn is_discarded(output: &File) -> bool {
+    let device = |found: io::Result<std::fs::Metadata>| {
+        found.ok().filter(|it| it.file_type().is_char_device()).map(|it| it.rdev())
+    };
+    device(output.metadata()).is_some_and(|it| Some(it) == device(std::fs::metadata("/dev/null")))
 }
 
 /// Writes `text` to the output that [`open`] gave.

@@ -6,8 +6,9 @@ use std::{
     os::windows::io::{AsHandle, AsRawHandle},
 };
 
-use windows_sys::Win32::System::Console::{
-    INPUT_RECORD, KEY_EVENT, PeekConsoleInputW, WriteConsoleW,
+use windows_sys::Win32::{
+    Storage::FileSystem::{FILE_TYPE_CHAR, GetFileType},
+    System::Console::{INPUT_RECORD, KEY_EVENT, PeekConsoleInputW, WriteConsoleW},
 };
 
 const EVENTS_MAX: usize = 64;
@@ -33,6 +34,16 @@ pub fn has_input() -> bool {
 
 pub fn stdout_file() -> io::Result<File> {
     io::stdout().as_handle().try_clone_to_owned().map(File::from)
+}
+
+pub fn stderr_file() -> io::Result<File> {
+    io::stderr().as_handle().try_clone_to_owned().map(File::from)
+}
+
+/// `NUL` is a character device, as a console is.
+pub fn is_discarded(output: &File) -> bool {
+    // SAFETY: the handle is open.
+    !output.is_terminal() && unsafe { GetFileType(output.as_raw_handle()) } == FILE_TYPE_CHAR
 }
 
 /// Written as bytes, the text would be read in the console's own code page.

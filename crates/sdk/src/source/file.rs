@@ -7,9 +7,10 @@ use std::{
     time::SystemTime,
 };
 
+use shelf_format::secrets::Search;
 use shelf_runtime::disk::{identity, open_regular};
 
-use super::{CHUNK_BYTES, SourceError, secrets, unreadable};
+use super::{CHUNK_BYTES, SourceError, unreadable};
 
 /// A file as it was surveyed. Its mode, owner and links are no part of that.
 #[derive(Clone, Copy)]
@@ -24,18 +25,22 @@ pub(super) struct Snapshot {
 impl Snapshot {
     /// Reads the whole file, so that whatever is wrong with it shows before anything is sent.
     pub(super) fn take(path: &Path) -> Result<Self, SourceError> {
-        let mut file = open_regular(path).map_err(unreadable(path))?;
+        let file = open_regular(path).map_err(unreadable(path))?;
         let found = file.metadata().map_err(unreadable(path))?;
-        let mut start = Vec::new();
-        let searched = (&mut file).take(secrets::SEARCHED_BYTES as u64).read_to_end(&mut start);
-        searched.map_err(unreadable(path))?;
-        if secrets::holds_secret(&start) {
+        let (mut hasher, mut search) = (blake3::Hasher::new(), Search::default());
+        // One byte more than expected shows a growing file, without chasing its end.
+        let mut file = file.take(found.len() + 1);
+        let mut buffer = vec![0; (found.len() + 1).min(CHUNK_BYTES as u64) as usize];
+        loop {
+            let count = file.read(&mut buffer).map_err(unreadable(path))?;
+            hasher.update(&buffer[..count]);
+            if search.push(&buffer[..count]) || count == 0 {
+                break;
+            }
+        }
+        if search.finish() {
             return Err(SourceError::Secret(path.into()));
         }
-        let mut hasher = blake3::Hasher::new();
-        // One byte more than expected shows a growing file, without chasing its end.
-        let rest = file.take((found.len() + 1).saturating_sub(start.len() as u64));
-        hasher.update(&start).update_reader(rest).map_err(unreadable(path))?;
         if hasher.count() != found.len() {
             return Err(SourceError::Changed(path.into()));
         }

@@ -8,7 +8,9 @@ use std::{
     process::{Command, Stdio},
 };
 
-use super::{CHUNK_BYTES, SourceError, secrets, unreadable};
+use shelf_format::secrets::Search;
+
+use super::{CHUNK_BYTES, SourceError, unreadable};
 
 /// Reads the pipe at `path`, where `-` is standard input.
 pub(super) fn read_pipe(
@@ -53,7 +55,7 @@ fn copy(
     name: &Path,
     send: &mut impl FnMut(&[u8]) -> io::Result<()>,
 ) -> Result<(), SourceError> {
-    let mut chunk = Vec::new();
+    let (mut chunk, mut search) = (Vec::new(), Search::default());
     for is_first in (0..).map(|number: u64| number == 0) {
         chunk.clear();
         let read = (&mut pipe).take(CHUNK_BYTES as u64).read_to_end(&mut chunk);
@@ -61,9 +63,7 @@ fn copy(
             // Most likely the program before us failed, and a key would say that all went well.
             0 if is_first => return Err(SourceError::EmptyPipe),
             0 => break,
-            _ if is_first && secrets::holds_secret(&chunk) => {
-                return Err(SourceError::Secret(name.into()));
-            }
+            _ if search.push(&chunk) => break,
             count => {
                 send(&chunk).map_err(SourceError::Cancelled)?;
                 // A terminal would be asked for more after its end of input.
@@ -73,5 +73,5 @@ fn copy(
             }
         }
     }
-    Ok(())
+    if search.finish() { Err(SourceError::Secret(name.into())) } else { Ok(()) }
 }

@@ -6,7 +6,10 @@ use std::{
 };
 
 use shelf_client::PUBLISH_BYTES_MAX;
-use shelf_format::folder::{ENTRIES_MAX, FolderError, Manifest};
+use shelf_format::{
+    folder::{ENTRIES_MAX, FolderError, Manifest},
+    secrets,
+};
 use shelf_runtime::disk::{is_marked_hidden, name_from_bytes};
 
 use super::{Snapshot, SourceError, unreadable};
@@ -48,6 +51,9 @@ impl Survey {
         }
         let mut survey = Self::default();
         survey.visit(root, 0, hidden)?;
+        if survey.names().any(secrets::are_in) {
+            return Err(SourceError::Secret(root.into()));
+        }
         // Only now are files read, so that a folder which is too large is refused quickly.
         let sizes = survey.manifest.entries().iter().filter_map(|entry| entry.size());
         let take = |(path, size): (PathBuf, u64)| match Snapshot::take(&path)? {
@@ -56,6 +62,10 @@ impl Survey {
         };
         survey.files = survey.paths(root).zip(sizes).map(take).collect::<Result<_, _>>()?;
         Ok(survey)
+    }
+
+    fn names(&self) -> impl Iterator<Item = &[u8]> {
+        self.manifest.entries().iter().map(|entry| self.manifest.name(entry))
     }
 
     /// Where each file of the manifest is.

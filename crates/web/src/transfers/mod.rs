@@ -10,7 +10,7 @@ use axum::Json;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::Value;
-use shelf_sdk::{Service, saving::Destination};
+use shelf_sdk::{FileKey, Service, saving::Destination};
 
 pub use self::transfer::Job;
 use self::transfer::{Phase, Save, Transfer};
@@ -42,22 +42,26 @@ enum Action {
     Cancel,
     /// Forgets a finished one, and a publish's key with it.
     Clear,
+    /// The user has copied a publish's key.
+    Copied,
 }
 
 impl Transfers {
-    /// The list for a tab. Once that has a publish's key, its checkpoint is no longer needed.
-    pub async fn show(&self, service: &Service) -> Vec<Value> {
-        let (mut views, mut checkpoints) = (Vec::new(), Vec::new());
-        for transfer in self.0.lock().iter_mut() {
-            views.push(transfer.view());
-            if let Phase::Published { checkpoint, .. } = &mut transfer.phase {
-                checkpoints.extend(checkpoint.take());
-            }
-        }
-        for ticket in checkpoints {
+    /// The list for a tab, which nobody may be looking at.
+    pub fn show(&self) -> Vec<Value> {
+        self.0.lock().iter().map(Transfer::view).collect()
+    }
+
+    /// Removes the checkpoints of the publishes that gave `key`, which is safe elsewhere now.
+    async fn release(&self, key: &FileKey, service: &Service) {
+        let tickets: Vec<_> = {
+            let mut list = self.0.lock();
+            let same = list.iter_mut().filter(|transfer| transfer.key() == Some(key));
+            same.filter_map(Transfer::take_checkpoint).collect()
+        };
+        for ticket in tickets {
             service.remove_checkpoint(&ticket).await;
         }
-        views
     }
 
     /// Lists and starts a job, and returns its id.
@@ -133,7 +137,17 @@ pub async fn steer(site: Shared, Json(steering): Json<Steering>) -> Answer<()> {
     match steering.action {
         Action::Pause => site.transfers.with(id, Transfer::pause)?,
         Action::Resume => resume(&site, id, false).await?,
-        Action::Clear => drop(site.transfers.take(id, true)?),
+        Action::Clear => {
+            let checkpoint = site.transfers.take(id, true)?.take_checkpoint();
+            if let Some(ticket) = checkpoint {
+                site.service.remove_checkpoint(&ticket).await;
+            }
+        }
+        Action::Copied => {
+            if let Some(key) = site.transfers.with(id, |it| it.key().cloned())? {
+                site.transfers.release(&key, &site.service).await;
+            }
+        }
         Action::Cancel => {
             // Dropping the transfer ends its work, which frees the pieces.
             let save = site.transfers.take(id, false)?.unfinished_save().cloned();

@@ -76,7 +76,7 @@ pub enum Phase {
     },
     Published {
         key: FileKey,
-        /// Until a tab has had the key, the checkpoint lets a repeat give it again at no cost.
+        /// Until the key is copied, posted or cleared, a repeat gives it again at no cost.
         checkpoint: Option<Ticket>,
     },
     Posted(Posted),
@@ -98,6 +98,20 @@ impl Transfer {
         match &self.job {
             Job::Save(save) if !self.is_finished() => Some(save),
             _ => None,
+        }
+    }
+
+    /// The key of a finished publish.
+    pub fn key(&self) -> Option<&FileKey> {
+        if let Phase::Published { key, .. } = &self.phase { Some(key) } else { None }
+    }
+
+    /// The ticket of a finished publish's checkpoint, once.
+    pub fn take_checkpoint(&mut self) -> Option<Ticket> {
+        if let Phase::Published { checkpoint, .. } = &mut self.phase {
+            checkpoint.take()
+        } else {
+            None
         }
     }
 
@@ -168,7 +182,8 @@ impl Transfer {
                 view["posted"] = json!({ "number": number, "edition": edition });
                 "done"
             }
-            Phase::Published { key, .. } => {
+            Phase::Published { key, checkpoint } => {
+                view["resumable"] = json!(checkpoint.is_some());
                 view["key"] = json!(key.expose_text());
                 "done"
             }
@@ -202,9 +217,13 @@ impl Job {
                     site.service.publish_source_keeping_checkpoint(source, stand_out, progress);
                 Ok(Phase::Published { key: key.await?, checkpoint })
             }
-            Self::Post { feed, post, stand_out } => Ok(Phase::Posted(
-                site.service.feeds().post_standing_out(&feed, *post, stand_out).await?,
-            )),
+            Self::Post { feed, post, stand_out } => {
+                let key = post.key.clone();
+                let posted =
+                    site.service.feeds().post_standing_out(&feed, *post, stand_out).await?;
+                site.transfers.release(&key, &site.service).await;
+                Ok(Phase::Posted(posted))
+            }
         }
     }
 }

@@ -1,0 +1,151 @@
+//! Finds a pass, a feed's secret or an identity key in bytes that are about to be published.
+//!
+//! It reads them as the parsers of those secrets do, so whatever they would accept is found.
+
+use encoding_rs::{Decoder, Encoding, UTF_8};
+use memchr::memmem;
+use zeroize::Zeroizing;
+
+use crate::letters::Letters;
+
+const BECH32: &[u8] = b"qpzry9x8gf2tvdw0s3jn54khce6mua7l";
+/// The first letters of each kind, with those of its version, and the alphabet of the rest.
+const KINDS: [(&[u8], &[u8]); 3] = [
+    (b"shelfpass1q", BECH32),
+    (b"shelfsecret1q", BECH32),
+    (b"lanternshelfsecretkey1", b"0123456789abcdef"),
+];
+/// About the length of the seed. Prose that mentions a prefix does not go on so long in its alphabet.
+const BODY_CHARS: usize = 50;
+/// A secret with a typing error is easily mended, so no checksum is asked for.
+const STRAY_CHARS_MAX: usize = 1;
+/// More than the longest prefix and a body.
+const KEPT_CHARS: usize = 32 + BODY_CHARS;
+const STEP_BYTES: usize = 32 << 10;
+
+/// A search through one file or stream, which may come in pieces of any size.
+#[derive(Default)]
+pub struct Search {
+    /// The first bytes, until there are enough for a byte order mark.
+    start: Vec<u8>,
+    /// For UTF-16 with such a mark. Without one its zeros are dropped, like any other gap.
+    decoder: Option<Decoder>,
+    filter: Letters,
+    letters: Zeroizing<Vec<u8>>,
+    is_found: bool,
+}
+
+impl Search {
+    /// Takes the next piece, and says whether a secret has been found so far.
+    pub fn push(&mut self, piece: &[u8]) -> bool {
+        let (first, rest) = piece.split_at(piece.len().min(2 - self.start.len()));
+        self.start.extend(first);
+        self.step(first, false);
+        if !first.is_empty() {
+            let marked = Encoding::for_bom(&self.start).filter(|(it, _)| *it != UTF_8);
+            self.decoder = marked.map(|(encoding, _)| encoding.new_decoder_without_bom_handling());
+        }
+        rest.chunks(STEP_BYTES).for_each(|bytes| self.step(bytes, false));
+        self.is_found
+    }
+
+    /// Whether there was a secret in all that was pushed.
+    pub fn finish(mut self) -> bool {
+        self.step(&[], true);
+        self.is_found
+    }
+
+    fn step(&mut self, bytes: &[u8], is_last: bool) {
+        let decoded = self.decoder.as_mut().map(|decoder| {
+            let room = decoder.max_utf8_buffer_length(bytes.len()).expect("a step is small");
+            let mut text = Zeroizing::new(String::with_capacity(room));
+            let _ = decoder.decode_to_string(bytes, &mut text, is_last);
+            text
+        });
+        let bytes = decoded.as_ref().map_or(bytes, |text| text.as_bytes());
+        self.filter.push(bytes, is_last, &mut self.letters);
+        self.is_found |= KINDS.iter().any(|(prefix, alphabet)| {
+            let starts = memmem::find_iter(&self.letters, prefix).map(|at| at + prefix.len());
+            starts.filter_map(|at| self.letters.get(at..at + BODY_CHARS)).any(|body| {
+                body.iter().filter(|letter| !alphabet.contains(letter)).count() <= STRAY_CHARS_MAX
+            })
+        });
+        let searched = self.letters.len().saturating_sub(KEPT_CHARS);
+        self.letters.drain(..searched);
+    }
+}
+
+/// Whether `bytes` hold a secret.
+pub fn are_in(bytes: &[u8]) -> bool {
+    let mut search = Search::default();
+    bytes.len() > BODY_CHARS && (search.push(bytes) || search.finish())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Pass, feed::FeedSecret};
+
+    fn secrets() -> [String; 4] {
+        [
+            Pass::from_seed([7; 32]).expose_text().to_string(),
+            Pass::rationed([0xf3; 32]).expose_text().to_string(),
+            FeedSecret::new([9; 32], "News").unwrap().expose_text().to_string(),
+            format!("lanternshelf-secret-key-1:{}", "3fa9".repeat(16)),
+        ]
+    }
+
+    fn finds(bytes: &[u8], piece_bytes: usize) -> bool {
+        let mut search = Search::default();
+        bytes.chunks(piece_bytes).for_each(|piece| _ = search.push(piece));
+        search.finish()
+    }
+
+    #[test]
+    fn a_secret_is_found_however_it_is_wrapped_and_wherever_it_is_cut() {
+        let far = " ".repeat(2000);
+        for secret in secrets() {
+            let wrapped =
+                ["", "\r\n> ", "=\r\n", "<wbr>", "%250A", "\u{200b}", "\\n", &far].map(|gap| {
+                    secret
+                        .as_bytes()
+                        .chunks(7)
+                        .map(String::from_utf8_lossy)
+                        .collect::<Vec<_>>()
+                        .join(gap)
+                });
+            let wide = secret.chars().filter_map(|it| char::from_u32(it as u32 + 0xfee0)).collect();
+            let mistyped = format!("{}o{}", &secret[..40], &secret[41..]);
+            for text in wrapped.into_iter().chain([secret.to_uppercase(), wide, mistyped]) {
+                let units = || [0xfeff].into_iter().chain(text.encode_utf16());
+                let little: Vec<_> = units().flat_map(u16::to_le_bytes).collect();
+                let big: Vec<_> = units().flat_map(u16::to_be_bytes).collect();
+                for bytes in [text.as_bytes(), &little, &big] {
+                    assert!([1, 5, 4096].iter().all(|size| finds(bytes, *size)), "{text}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_secret_is_found_at_any_offset_of_a_binary_file() {
+        let mut noise = vec![0; 2 * STEP_BYTES];
+        blake3::Hasher::new().finalize_xof().fill(&mut noise);
+        assert!(!are_in(&noise));
+        let wide: Vec<_> = secrets()[0].encode_utf16().flat_map(u16::to_le_bytes).collect();
+        for offset in (STEP_BYTES - 150..STEP_BYTES + 10).step_by(3) {
+            for secret in [secrets()[0].as_bytes(), &wide] {
+                assert!(are_in(&[&noise[..offset], b"  ", secret, &noise[offset..]].concat()));
+            }
+        }
+    }
+
+    #[test]
+    fn a_mention_is_no_secret() {
+        let rest = ", and must stay on the disk of its owner, who shows it to nobody at all, ever.";
+        for prefix in ["shelfpass1", "shelfpass1q…", "shelfsecret1", "lanternshelf-secret-key-1:"]
+        {
+            assert!(!are_in(format!("It starts with {prefix}{rest}").repeat(3).as_bytes()));
+        }
+    }
+}

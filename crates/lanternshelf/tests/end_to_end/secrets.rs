@@ -1,0 +1,87 @@
+//! Our own secrets get no key, wherever they lie in a source.
+
+use std::io::{Cursor, Write};
+
+use data_encoding::BASE64_MIME;
+use shelf_format::{Pass, feed::FeedSecret};
+use zip::{CompressionMethod, ZipWriter, write::SimpleFileOptions};
+
+use crate::support::{Home, Net, noise};
+
+fn zipped(members: &[(&str, &[u8])]) -> Vec<u8> {
+    // As to a pipe, so that the sizes follow the members.
+    let mut zip = ZipWriter::new_stream(Cursor::new(Vec::new()));
+    for (name, bytes) in members {
+        let options = SimpleFileOptions::default().compression_method(CompressionMethod::DEFLATE);
+        zip.start_file(*name, options).unwrap();
+        zip.write_all(bytes).unwrap();
+    }
+    zip.finish().unwrap().into_inner().into_inner()
+}
+
+fn mailbox(attachment: &[u8]) -> String {
+    let start = "From a@example.org\nFrom: a@example.org\n";
+    let encoded = BASE64_MIME.encode(attachment);
+    format!(
+        "{start}\nA tip.\n\n{start}Content-Transfer-Encoding: base64\n\n{encoded}\n{start}\nEnd.\n"
+    )
+}
+
+/// Writes `text` into each kind of source, and gives their names.
+fn hide(client: &Home, text: &str) -> [&'static str; 8] {
+    // Repeated words make sure that it is packed, and not stored.
+    let note = format!("{}\n{text}\n", "Here it is. ".repeat(50));
+    let (photo, (first, second)) = (noise(300_000, 1), text.split_at(30));
+    let zip = zipped(&[("photo", &photo), ("note", note.as_bytes())]);
+    client.write("late", [&photo, note.as_bytes()].concat());
+    client.write("wrapped", format!("> {first}\r\n> {second}\r\n"));
+    client.write("zip", &zip);
+    client.write("nested", zipped(&[("inner.zip", &zip)]));
+    client.write("mailbox", mailbox(&zip));
+    client.write("project/a", &photo);
+    client.write("project/b", &note);
+    client.shell("tar --sort=name -czf tgz project; gzip <project/b >gz").ok();
+    client.shell("tar -cf tar project/a gz").ok();
+    ["late", "wrapped", "zip", "nested", "mailbox", "tgz", "gz", "tar"]
+}
+
+#[test]
+fn a_secret_is_refused_at_any_offset_wrapped_or_packed_in_a_file_or_a_pipe() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    for secret in [
+        Pass::rationed([1; 32]).expose_text().to_string(),
+        FeedSecret::new([2; 32], "News").unwrap().expose_text().to_string(),
+        std::fs::read_to_string(net.server(1).join("identity.key")).unwrap(),
+    ] {
+        for name in hide(&client, &secret) {
+            client.run("publish --yes").arg(name).fails_with(&[name, "secrets"]);
+            client.shell(&format!("cat {name} | shelf publish --yes -")).fails_with(&["secrets"]);
+        }
+        client.write("leak/sub/bundle", client.read("zip"));
+        client.run("publish --yes leak").fails_with(&["bundle", "secrets"]);
+    }
+}
+
+#[test]
+fn a_secret_is_refused_in_a_part_that_is_too_large_for_memory() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    let long = [&vec![b'.'; 50 << 20], Pass::rationed([1; 32]).expose_text().as_bytes()].concat();
+    client.write("zip", zipped(&[("long", &long)]));
+    client.run("publish --yes zip").fails_with(&["secrets"]);
+    client.run("publish --yes").flag("--exec", "cat").arg("zip").fails_with(&["secrets"]);
+}
+
+#[test]
+fn a_source_that_only_mentions_a_secret_is_published_whole() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    let mention =
+        "A pass starts with shelfpass1, and it must stay on the disk of its owner, for good.";
+    for name in hide(&client, mention) {
+        client.run("publish --dry-run").arg(name).ok();
+        let key = client.shell(&format!("cat {name} | shelf publish --yes -")).ok();
+        client.assert_fetches(&key, &client.at(name));
+    }
+}
