@@ -47,7 +47,7 @@ pub enum Errand {
     /// Makes three copies of each block permanent, after writing whatever is missing.
     /// Answer: sealed `StripeReceipts` for `nonce`.
     Seal { name: StripeName, nonce: Nonce, permit: Permit },
-    /// Answer: a `Vec<u8>` of the copies seen of each column.
+    /// Answer: the stripe's `CopyCounts`.
     Check { name: StripeName },
     /// Puts a stripe's unsaved copies first in line to give way. Answer: nothing.
     Abandon { name: StripeName, permit: Permit },

@@ -3,6 +3,7 @@
 pub mod awake;
 pub mod checklist;
 pub mod circuit;
+pub mod copy_counts;
 pub mod entry;
 pub mod errand;
 pub mod fast_start;

@@ -1,6 +1,6 @@
 //! What the parts of one server share.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicBool};
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
@@ -33,6 +33,8 @@ pub struct Node {
     pub limits: Limits,
     /// Running and spare circuits through this server.
     pub circuits: Gauge,
+    /// Whether it is a courier that can call too few holders to take circuits.
+    pub(crate) is_cut_off: AtomicBool,
     /// Holds all calls, outgoing and answered, to [`Limits::call_budget`].
     pub(crate) throttle: Throttle,
     /// The notices of feeds, which the holder keeps and the courier reads.
@@ -71,6 +73,7 @@ impl Node {
             peers,
             limits,
             circuits: Gauge::default(),
+            is_cut_off: AtomicBool::new(false),
             throttle,
             board: Mutex::default(),
             checklists: Checklists::default(),

@@ -6,6 +6,7 @@ use futures::{StreamExt, TryStreamExt, future::ready, stream};
 use serde::{Deserialize, Serialize};
 use shelf_format::{COLUMNS, DATA_COLUMNS, StripeName};
 use shelf_net::{
+    copy_counts::{CopyCount, CopyCounts},
     errand::{Errand, Refusal},
     identity::ServerId,
     placement::COPIES,
@@ -28,16 +29,26 @@ pub struct Health {
     pub stripes: u64,
     /// Stripes that can be read, but lack a copy of some block.
     pub degraded: u64,
-    /// Stripes of which too few columns were seen to rebuild them.
+    /// Stripes whose holders say that they lack too many columns to rebuild them.
     pub unreadable: u64,
-    /// Stripes that no courier reported on.
+    /// Stripes of which too few holders answered to tell.
     pub unchecked: u64,
     /// The fewest columns seen of any checked stripe.
     pub columns_min: u8,
 }
 
-/// The copies seen of each column of a stripe.
-pub(super) struct Copies(Vec<u8>);
+/// What is known of the copies of each column of a stripe.
+pub(super) struct Copies(CopyCounts);
+
+/// The answer to a question about a stripe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Finding {
+    Yes,
+    /// Not even if every holder that did not answer has its copy.
+    No,
+    /// It depends on holders that did not answer.
+    Unknown,
+}
 
 pub(super) async fn health(publication: &Publication) -> Result<Health, FetchError> {
     let session = Session::new(publication.carrier());
@@ -53,96 +64,108 @@ pub(super) async fn health(publication: &Publication) -> Result<Health, FetchErr
     let mut reports = names
         .try_flatten()
         .try_filter(unseen)
-        .map_ok(|name| async move { Ok::<_, FetchError>(Copies::of(session, name).await?) })
+        .map_ok(|name| async move { Ok::<_, FetchError>(Copies::confirmed(session, name).await?) })
         .try_buffer_unordered(CHECKS_AT_ONCE)
         .boxed();
     let mut health =
         Health { stripes: 0, degraded: 0, unreadable: 0, unchecked: 0, columns_min: COLUMNS as u8 };
     while let Some(report) = reports.try_next().await? {
-        health.add(report);
+        health.add(&report);
     }
     Ok(health)
 }
 
 impl Health {
-    fn add(&mut self, report: Option<Copies>) {
+    fn add(&mut self, copies: &Copies) {
         self.stripes += 1;
-        let Some(copies) = report else {
-            self.unchecked += 1;
-            return;
-        };
-        self.columns_min = self.columns_min.min(copies.columns() as u8);
-        if !copies.can_rebuild() {
-            self.unreadable += 1;
-        } else if copies.0.iter().any(|seen| usize::from(*seen) < COPIES) {
-            self.degraded += 1;
+        match copies.can_rebuild() {
+            Finding::Unknown => return self.unchecked += 1,
+            Finding::No => self.unreadable += 1,
+            Finding::Yes => self.degraded += u64::from(full_columns(copies.seen()) < COLUMNS),
         }
+        self.columns_min = self.columns_min.min(columns(copies.seen()) as u8);
     }
 }
 
 impl Copies {
-    /// `None` if couriers answer, but none will say.
-    pub(super) async fn of(session: &Session, name: StripeName) -> Result<Option<Self>, Trouble> {
-        Ok(Self::ask(session, name, Route::Any).await?.map(|(copies, _)| copies))
+    /// What is known when couriers answer, but none will say.
+    const UNKNOWN: Self = Self(CopyCounts([CopyCount { seen: 0, unknown: COPIES as u8 }; COLUMNS]));
+
+    /// One courier's word.
+    pub(super) async fn of(session: &Session, name: StripeName) -> Result<Self, Trouble> {
+        Ok(Self::ask(session, name, Route::Any).await?.0)
     }
 
     /// As [`Self::of`], but it takes two couriers to say that the stripe cannot be sealed.
-    pub(super) async fn confirmed(
-        session: &Session,
-        name: StripeName,
-    ) -> Result<Option<Self>, Trouble> {
-        match Self::ask(session, name, Route::Any).await? {
-            Some((copies, by)) if !copies.can_seal() => {
-                let second = Self::ask(session, name, Route::Avoid(by)).await?;
-                let most = |(other, _): (Self, _)| {
-                    Self(other.0.into_iter().zip(copies.0).map(|(a, b)| a.max(b)).collect())
-                };
-                Ok(second.map(most))
-            }
-            report => Ok(report.map(|(copies, _)| copies)),
+    pub(super) async fn confirmed(session: &Session, name: StripeName) -> Result<Self, Trouble> {
+        let (first, by) = Self::ask(session, name, Route::Any).await?;
+        if first.can_seal() == Finding::Yes {
+            return Ok(first);
         }
+        let (second, _) = Self::ask(session, name, Route::Avoid(by)).await?;
+        Ok(Self(CopyCounts(std::array::from_fn(|column| {
+            let (one, other) = (first.0.0[column], second.0.0[column]);
+            let seen = one.seen.max(other.seen);
+            CopyCount { seen, unknown: one.at_best().max(other.at_best()) - seen }
+        }))))
     }
 
     async fn ask(
         session: &Session,
         name: StripeName,
         mut route: Route,
-    ) -> Result<Option<(Self, Vec<ServerId>)>, Trouble> {
+    ) -> Result<(Self, Vec<ServerId>), Trouble> {
         let mut tries = session.tries_up_to(FAILURES_MAX);
         loop {
-            match tries.ask::<Vec<u8>>(Errand::Check { name }, route).await {
-                Ok(Some((mut copies, by))) => {
-                    copies.resize(COLUMNS, 0);
-                    return Ok(Some((Self(copies), by)));
+            let copies = match tries.ask(Errand::Check { name }, route).await {
+                Ok(Some((counts, by))) => return Ok((Self(counts), by)),
+                Ok(None) => {
+                    route = tries.route();
+                    continue;
                 }
-                Ok(None) => route = tries.route(),
-                Err(Trouble::Refused(Refusal::NotFound)) => {
-                    return Ok(Some((Self(vec![0; COLUMNS]), tries.last_failed().to_vec())));
-                }
-                Err(Trouble::Refused(_) | Trouble::Wrong) => return Ok(None),
+                Err(Trouble::Refused(Refusal::NotFound)) => Self(CopyCounts::default()),
+                Err(Trouble::Refused(_) | Trouble::Wrong) => Self::UNKNOWN,
                 Err(stall) => return Err(stall),
-            }
+            };
+            return Ok((copies, tries.last_failed().to_vec()));
         }
     }
 
-    pub(super) fn can_rebuild(&self) -> bool {
-        self.columns() >= DATA_COLUMNS
+    pub(super) fn can_rebuild(&self) -> Finding {
+        self.find(|counts| columns(counts) >= DATA_COLUMNS)
     }
 
     /// Whether a seal could put back what is missing. Holders take such copies only if the
     /// middles have four of its columns, which four blocks with all their copies show.
-    pub(super) fn can_seal(&self) -> bool {
-        self.can_rebuild()
-            && self.0.iter().filter(|seen| usize::from(**seen) >= COPIES).count() >= 4
+    pub(super) fn can_seal(&self) -> Finding {
+        self.find(|counts| columns(counts) >= DATA_COLUMNS && full_columns(counts) >= 4)
     }
 
     /// Whether five copies in six were seen. Losing so few keeps no stripe from being sealed.
     pub(super) fn is_well(&self) -> bool {
-        let seen: usize = self.0.iter().map(|seen| COPIES.min((*seen).into())).sum();
+        let seen: usize = self.seen().map(|seen| COPIES.min(seen.into())).iter().sum();
         6 * seen >= 5 * COLUMNS * COPIES
     }
 
-    fn columns(&self) -> usize {
-        self.0.iter().filter(|seen| **seen > 0).count()
+    fn find(&self, is_enough: impl Fn([u8; COLUMNS]) -> bool) -> Finding {
+        if is_enough(self.seen()) {
+            Finding::Yes
+        } else if is_enough(self.0.0.map(CopyCount::at_best)) {
+            Finding::Unknown
+        } else {
+            Finding::No
+        }
     }
+
+    fn seen(&self) -> [u8; COLUMNS] {
+        self.0.0.map(|it| it.seen)
+    }
+}
+
+fn columns(counts: [u8; COLUMNS]) -> usize {
+    counts.iter().filter(|it| **it > 0).count()
+}
+
+fn full_columns(counts: [u8; COLUMNS]) -> usize {
+    counts.iter().filter(|it| usize::from(**it) >= COPIES).count()
 }

@@ -162,7 +162,7 @@ async fn fetch(
         Ok(renamed) => {
             return Ok(Reply::Fetched(renamed.iter().map(ToString::to_string).collect()));
         }
-        Err(error @ Error::Fetch(FetchError::NotFound))
+        Err(error @ Error::Fetch(FetchError::NotFound | FetchError::Unreachable))
             if service.feeds().stories_with(key).iter().any(|story| story.keys.len() > 1) =>
         {
             let copies = "A followed feed lists other copies, in `lanternshelf stories --json`";

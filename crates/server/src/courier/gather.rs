@@ -10,6 +10,7 @@ use shelf_format::{
 use shelf_net::{
     errand::Refusal,
     identity::{Contact, ServerId},
+    placement::COPIES,
     rpc::{Call, CallError, Peers},
 };
 use tokio::{
@@ -143,9 +144,9 @@ impl Gatherer {
         let failed = self.collect(stripe, cache, &mut found).await;
         if found.len() < DATA_COLUMNS {
             let busy = failed.iter().filter(|search| search.busy).count();
-            let denied = failed.iter().filter(|search| !search.lacking.is_empty()).count();
+            let denials = Vec::from_iter(failed.iter().map(|search| search.lacking.len()));
             let refusal = match () {
-                () if denied > PARITY_COLUMNS => Refusal::NotFound,
+                () if is_denied(&denials, found.len()) => Refusal::NotFound,
                 () if failed.len() - busy <= PARITY_COLUMNS => Refusal::Busy,
                 () => Refusal::Unreachable,
             };
@@ -254,6 +255,15 @@ impl Gatherer {
     }
 }
 
+/// Whether holders' own word shows a stripe to be beyond repair. `denials` has, for each column
+/// that was not found, how many of its rightful holders said that they lack it.
+fn is_denied(denials: &[usize], found: usize) -> bool {
+    let is_most = |denials: usize, columns: usize| 2 * denials > COPIES * columns;
+    // With no sign of the stripe only a few columns are tried, so those are judged together.
+    denials.iter().filter(|it| is_most(**it, 1)).count() > PARITY_COLUMNS
+        || found == 0 && is_most(denials.iter().sum(), denials.len())
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum SearchPhase {
     First,
@@ -268,4 +278,16 @@ async fn advance(mut search: Search<'_>, step: SearchPhase) -> Result<CheckedBlo
         SearchPhase::Far => search.far().await,
     };
     found.ok_or(search)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stripe_is_missing_only_if_most_of_its_holders_say_so() {
+        assert!(is_denied(&[3; 9], 0) && is_denied(&[3, 3, 2, 3, 1, 3, 0, 3, 2], 0));
+        assert!(!is_denied(&[1; 9], 0) && !is_denied(&[1; 20], 4));
+        assert!(is_denied(&[2; 9], 15) && !is_denied(&[3, 3, 3, 3, 3, 3, 3, 3, 1], 15));
+    }
 }

@@ -1,7 +1,7 @@
 //! What a courier counts. Totals only (R15).
 
 use prometheus_client::{
-    metrics::{counter::Counter, family::Family},
+    metrics::{counter::Counter, family::Family, gauge::Gauge},
     registry::Registry,
 };
 use shelf_net::errand::{Answer, Refusal};
@@ -17,12 +17,18 @@ pub struct Metrics {
     pub write_backs: Counter,
     pub writes_moved: Counter,
     pub cheats: Counter,
+    pub cut_off: Gauge,
 }
 
 impl Metrics {
     pub fn register(&self, registry: &mut Registry) {
         let registry = registry.sub_registry_with_prefix("courier");
         registry.register("errands", "Errands answered", self.errands.clone());
+        registry.register(
+            "cut_off",
+            "1 while it can call too few holders to take circuits",
+            self.cut_off.clone(),
+        );
         for (name, help, counter) in [
             ("loads", "Blocks that readers wanted and the cache lacked", &self.loads),
             ("hits", "Blocks that readers wanted and no holder had to send", &self.hits),

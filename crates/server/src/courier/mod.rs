@@ -7,6 +7,7 @@ mod gather;
 mod hedge;
 mod metrics;
 mod parcels;
+mod reach;
 mod read;
 mod room;
 mod search;
@@ -17,11 +18,13 @@ mod write;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use prometheus_client::registry::Registry;
 use serde::Serialize;
 pub use shelf_net::errand::ANSWER_WITHIN;
 use shelf_net::{
     errand::{Answer, Errand, Refusal},
+    host::{Pool, Task},
     notices::FeedErrand,
     rpc::Router,
     wire,
@@ -65,6 +68,7 @@ pub struct Courier {
     /// These wait on stewards, and so must hold up nothing else (R4).
     draws: Semaphore,
     forwarder: Arc<notices::Forwarder>,
+    _reach: Task,
 }
 
 /// Errands of one kind: some run, more wait, and the rest are refused.
@@ -80,7 +84,9 @@ impl Courier {
         let metrics = Metrics::default();
         metrics.register(registry);
         let gatherer = Gatherer::counting(node.clone(), node.peers.clone(), metrics.clone());
+        let reach = reach::watch(node.clone(), metrics.cut_off.clone());
         Arc::new(Self {
+            _reach: node.host.spawn_owned(Pool::Work, reach),
             reader: Reader::new(gatherer.clone(), Cache::new(&node)),
             writer: Writer::new(gatherer.clone()),
             gatherer,
@@ -144,7 +150,7 @@ impl Courier {
             }
             Errand::Feed(FeedErrand::Propose(errand)) => self.forwarder.answer(errand).await,
             Errand::Feed(errand) => notices::answer(node, errand).await,
-            Errand::Check { name } => questions.run(survey::check(gatherer, name)).await,
+            Errand::Check { name } => questions.run(survey::check(gatherer, name).map(Ok)).await,
             Errand::Abandon { name, permit } => questions.run(writer.abandon(name, permit)).await,
             Errand::Room { request, permit } => {
                 questions.run(room::ask(gatherer, request, permit)).await

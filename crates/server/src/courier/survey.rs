@@ -6,9 +6,10 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use rand::Rng;
 use shelf_format::{BlockAddress, COLUMNS, StripeName};
 use shelf_net::{
+    copy_counts::{CopyCount, CopyCounts},
     errand::{PICK_COUNT_MAX, Refusal},
     permit::Permit,
-    placement::{self, COPIES, Placement},
+    placement::{self, COPIES, HOLDER_HOUSES, Placement},
     roster::{House, Member, Roster},
     rpc::CallError,
 };
@@ -71,8 +72,10 @@ pub async fn pick(
         offers.extend(sources.next().map(ask));
     }
     picked.sort_by_key(|(_, fresh)| !fresh);
+    let all_sources: usize =
+        HOLDER_HOUSES.map(|it| roster.house(it).len().min(SOURCES_PER_HOUSE_MAX)).iter().sum();
     match picked.len() {
-        0 if answers > 0 => Err(Refusal::NotFound),
+        0 if 2 * answers > all_sources => Err(Refusal::NotFound),
         0 => Err(Refusal::Unreachable),
         _ => Ok(picked.into_iter().take(wanted).map(|(name, _)| name).collect()),
     }
@@ -142,31 +145,36 @@ async fn is_saved_elsewhere(gatherer: &Gatherer, source: &Member, stripe: Stripe
     claims.any(async |them| them.iter().any(|(_, operator)| *operator != source.operator)).await
 }
 
-/// For each column, how many operators say that they hold it, up to three.
-pub async fn check(gatherer: &Gatherer, stripe: StripeName) -> Result<Vec<u8>, Refusal> {
+/// For each column, how many operators say that they hold it, and how many more might.
+pub async fn check(gatherer: &Gatherer, stripe: StripeName) -> CopyCounts {
     let roster = gatherer.node.directory.current();
     let columns = (0..COLUMNS as u8).map(|column| BlockAddress { stripe, column });
-    Ok(join_all(columns.map(|address| copies(gatherer, &roster, address))).await)
+    let counts = join_all(columns.map(|address| copies(gatherer, &roster, address))).await;
+    CopyCounts(std::array::from_fn(|column| counts[column]))
 }
 
-async fn copies(gatherer: &Gatherer, roster: &Roster, address: BlockAddress) -> u8 {
+async fn copies(gatherer: &Gatherer, roster: &Roster, address: BlockAddress) -> CopyCount {
     let placement = Placement::of(roster.ring(), address.position());
+    // `None` is no answer.
     let has = async |holder: &&Member| {
         // A suspect may be back, but is not worth a long wait.
         let is_suspect = gatherer.peers.is_suspect(&holder.id());
         let limit = if is_suspect { gatherer.stats.latency.patience(false) } else { READ_CALL_MAX };
         let answer = timeout(limit, gatherer.ask(&holder.contact, &Has { address })).await;
-        let is_held = matches!(answer, Ok(Ok(Held::Unsaved | Held::Saved)));
-        is_held.then_some(holder.operator)
+        (**holder, answer.ok().and_then(Result::ok).map(|it| it != Held::No))
     };
-    let holders = placement.holders();
-    let mut operators: BTreeSet<_> =
-        join_all(holders.iter().map(has)).await.into_iter().flatten().collect();
-    if operators.len() < COPIES {
+    let holding = |answers: &[(Member, Option<bool>)]| {
+        BTreeSet::from_iter(answers.iter().filter_map(|(it, has)| (*has)?.then_some(it.operator)))
+    };
+    let (holders, fallbacks) = placement.candidates().split_at(placement.holders().len());
+    let mut answers = join_all(holders.iter().map(has)).await;
+    if holding(&answers).len() < COPIES {
         displaced::refresh(&gatherer.node).await;
         let places = gatherer.node.displaced.places(roster, address.position());
-        let fallbacks = &places[holders.len()..];
-        operators.extend(join_all(fallbacks.iter().map(has)).await.into_iter().flatten());
+        answers.extend(join_all(places[holders.len()..].iter().map(has)).await);
     }
-    operators.len().min(COPIES) as u8
+    // Silent fallbacks are left out. They are many, and a saved stripe can do without them (R16).
+    let silent = answers.iter().filter(|(it, has)| has.is_none() && !fallbacks.contains(&it));
+    let seen = holding(&answers).len().min(COPIES);
+    CopyCount { seen: seen as u8, unknown: silent.count().min(COPIES - seen) as u8 }
 }

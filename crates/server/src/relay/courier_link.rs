@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -76,6 +76,7 @@ impl CourierLink {
     fn try_frame(&mut self, now: Instant, frame: Frame<'_>) -> Result<(), End> {
         let (relay, lane, first_due) = (&self.relay, self.lane, now + self.phase());
         match (frame.kind, self.circuits.get_mut(&frame.circuit)) {
+            (Kind::Create, None) if relay.node.is_cut_off.load(Relaxed) => return Err(End::Broken),
             (Kind::Create, None) => {
                 let place = relay.admission.circuits.take(1).ok_or(End::NoRoom)?;
                 let (layer, reply) = onion::answer(&relay.node.identity, lane, frame.body)
@@ -161,6 +162,12 @@ impl Endpoint for CourierLink {
     }
 
     fn handle_tick(&mut self, now: Instant, silence: Duration) -> Result<(), LinkError> {
+        if self.relay.node.is_cut_off.load(Relaxed) {
+            self.due_order.clear();
+            for circuit in std::mem::take(&mut self.circuits).into_keys() {
+                self.outbox.push(Kind::Close, circuit, &[&[0]]);
+            }
+        }
         self.pace.handle_tick(now, silence, self.due_order.len(), &self.outbox)
     }
 

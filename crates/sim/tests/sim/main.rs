@@ -12,6 +12,7 @@ mod guard_changes;
 mod guards;
 mod holder;
 mod interruptions;
+mod one_way_cuts;
 mod passes;
 mod privacy;
 mod relay;

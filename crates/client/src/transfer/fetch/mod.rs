@@ -55,6 +55,10 @@ pub enum FetchError {
         "the file cannot be found on this network. Check that it was published here, or try later"
     )]
     NotFound,
+    #[error(
+        "the network does not answer: too few of the file's servers were reached. Try again later"
+    )]
+    Unreachable,
     #[error("cannot save the file: {0}")]
     Output(io::Error),
 }
@@ -224,7 +228,8 @@ impl From<Trouble> for FetchError {
     fn from(trouble: Trouble) -> Self {
         match trouble {
             Trouble::Offline => Self::Offline,
-            Trouble::Refused(Refusal::NotFound | Refusal::Unreachable) => Self::NotFound,
+            Trouble::Refused(Refusal::NotFound) => Self::NotFound,
+            Trouble::Refused(Refusal::Unreachable) => Self::Unreachable,
             Trouble::Refused(_) | Trouble::Wrong | Trouble::Stalled => Self::Busy,
         }
     }

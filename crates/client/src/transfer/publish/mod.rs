@@ -138,6 +138,8 @@ pub enum PublishError {
     Offline,
     #[error("the network is busy: it has taken nothing for 60 s. Try again later")]
     Busy,
+    #[error("the network does not answer: too few of its servers were reached. Try again later")]
+    Unreachable,
     #[error("the network offered no stored data to mix the file with. Ask a steward to seed it")]
     NoRandomizers,
     #[error(

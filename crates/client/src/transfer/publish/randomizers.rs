@@ -47,6 +47,9 @@ pub(super) struct Randomizer {
 /// Two different stripes, chosen by different couriers.
 pub(super) type Pair = [Randomizer; 2];
 
+/// A download, or why another stripe must be tried.
+type Tried<T> = Result<T, Trouble>;
+
 /// Draws the pairs for one publish.
 pub(super) struct Picker {
     pub(super) session: Session,
@@ -119,7 +122,10 @@ impl Picker {
     pub(super) async fn pair_named(&self, names: [StripeName; 2]) -> Result<Option<Pair>, Trouble> {
         let [first, second] = names.map(|name| self.read(name));
         let (first, second) = futures::try_join!(first, second)?;
-        let pair = first.zip(second).map(|(first, second)| [(names[0], first), (names[1], second)]);
+        let pair = first
+            .ok()
+            .zip(second.ok())
+            .map(|(first, second)| [(names[0], first), (names[1], second)]);
         Ok(pair.map(|pair| pair.map(|(name, data)| Randomizer { name, data })))
     }
 
@@ -128,6 +134,7 @@ impl Picker {
         self.draw().await.map_err(|trouble| match trouble {
             Trouble::Wrong | Trouble::Refused(Refusal::NotFound) => PublishError::NoRandomizers,
             Trouble::Offline => PublishError::Offline,
+            Trouble::Refused(Refusal::Unreachable) => PublishError::Unreachable,
             Trouble::Refused(Refusal::BadPass) => PublishError::PassRefused,
             _ => PublishError::Busy,
         })
@@ -161,10 +168,11 @@ impl Picker {
             drop(turn);
             let (first, second) = choices?;
             match futures::try_join!(self.download(first), self.download(second))? {
-                (Some(first), Some(second)) => return Ok([first, second]),
-                (Some(good), None) => return self.complete(good, first).await,
-                (None, Some(good)) => return self.complete(good, second).await,
-                (None, None) => tries.failed(Trouble::Wrong, Vec::new()).await?,
+                (Ok(first), Ok(second)) => return Ok([first, second]),
+                (Ok(good), Err(_)) => return self.complete(good, first).await,
+                (Err(_), Ok(good)) => return self.complete(good, second).await,
+                (Err(Trouble::Wrong | Trouble::Refused(Refusal::NotFound)), Err(why))
+                | (Err(why), Err(_)) => tries.failed(why, Vec::new()).await?,
             }
         }
     }
@@ -178,10 +186,10 @@ impl Picker {
                 Some(choice) => choice,
                 None => self.partnered(other, Wanted::after(&tries)).await?.1,
             };
-            if let Some(partner) = self.download(choice).await? {
-                return Ok([good, partner]);
+            match self.download(choice).await? {
+                Ok(partner) => return Ok([good, partner]),
+                Err(why) => tries.failed(why, vec![choice.by]).await?,
             }
-            tries.failed(Trouble::Wrong, vec![choice.by]).await?;
             self.judge(&tries, other);
         }
     }
@@ -321,7 +329,7 @@ impl Picker {
     }
 
     /// The chosen stripe, from memory if this publish has kept it.
-    async fn download(&self, choice: Choice) -> Result<Option<Randomizer>, Trouble> {
+    async fn download(&self, choice: Choice) -> Result<Tried<Randomizer>, Trouble> {
         let name = choice.name;
         // On a small store, many stacks choose the same stripe at once.
         let download = self.drawn.lock().download_of(name);
@@ -330,20 +338,20 @@ impl Picker {
             drop(download.lock().await);
         }
         if let Some((_, data, _)) = self.drawn.lock().kept.iter().find(|(it, ..)| it.name == name) {
-            return Ok(Some(Randomizer { name, data: data.clone() }));
+            return Ok(Ok(Randomizer { name, data: data.clone() }));
         }
         let data = self.read(name).await?.inspect(|data| self.keep(choice, data));
         Ok(data.map(|data| Randomizer { name, data }))
     }
 
-    /// `None` if the stripe is gone, is not what its name says, or does not look random.
-    async fn read(&self, name: StripeName) -> Result<Option<Bytes>, Trouble> {
+    /// A stripe is [`Trouble::Wrong`] if it is not what its name says, or does not look random.
+    async fn read(&self, name: StripeName) -> Result<Tried<Bytes>, Trouble> {
         let (stripes, bytes) = ([name], 0..STRIPE_DATA_BYTES as u32);
         let mut reading = Reading::new(&self.session, &stripes, bytes, DOWNLOAD_FAILURES_MAX);
         loop {
             let data = match reading.next().await {
                 Ok(data) => data,
-                Err(Trouble::Refused(_) | Trouble::Wrong) => return Ok(None),
+                Err(why @ (Trouble::Refused(_) | Trouble::Wrong)) => return Ok(Err(why)),
                 Err(stall) => return Err(stall),
             };
             let inspect = move || {
@@ -354,9 +362,9 @@ impl Picker {
             match self.session.host().blocking(inspect).await {
                 Some(Some(data)) => {
                     reading.accept();
-                    return Ok(Some(data));
+                    return Ok(Ok(data));
                 }
-                Some(None) => return Ok(None),
+                Some(None) => return Ok(Err(Trouble::Wrong)),
                 None => {}
             }
         }

@@ -20,7 +20,7 @@ use super::{
 };
 use crate::carrier::{Delivered, Failure, Route};
 use crate::transfer::{
-    check::Copies,
+    check::{Copies, Finding},
     session::{Session, Tries, Trouble},
 };
 
@@ -157,7 +157,7 @@ pub(super) async fn reported_gone(
 ) -> Result<Vec<StripeName>, Trouble> {
     let check = async |name| {
         let copies = Copies::of(session, name).await?;
-        Ok::<_, Trouble>(copies.is_some_and(|it| !it.can_seal()).then_some(name))
+        Ok::<_, Trouble>((copies.can_seal() == Finding::No).then_some(name))
     };
     let checks: Vec<_> = names.into_iter().map(check).collect();
     let gone: Vec<_> = stream::iter(checks).buffer_unordered(CHECKS_AT_ONCE).try_collect().await?;

@@ -1,16 +1,21 @@
 //! What to do with a stack that an earlier run made.
 //!
 //! Its new stripe is paid for, and other randomizers would give another stripe and take another
-//! token. So a stack is given up only if a randomizer is lost while the network is well.
+//! token. So a stack is given up only if holders say that a randomizer is lost, while the network
+//! is well.
 
 use futures::future::try_join_all;
 use shelf_format::{Stack, StripeName};
+use shelf_net::errand::Refusal;
 
 use super::{
     PublishError,
     randomizers::{Pair, Picker},
 };
-use crate::transfer::check::Copies;
+use crate::transfer::{
+    check::{Copies, Finding},
+    session::Trouble,
+};
 
 /// Rounds of downloading randomizers that couriers say are there.
 const DOWNLOADS_MAX: usize = 3;
@@ -30,17 +35,31 @@ pub(super) async fn judge(
 ) -> Result<Resume, PublishError> {
     let mut randomizers = stack.stripes().iter().copied().filter(|name| *name != new);
     let [first, second] = [(); 2].map(|()| randomizers.next().expect("a stack has three stripes"));
-    let reports = reports(picker, &[new, first, second]).await?;
-    if !reports[1..].iter().all(Copies::can_seal) {
+    let mut tries = picker.session.tries();
+    let reports = loop {
+        let reports = reports(picker, &[new, first, second]).await?;
+        let findings = [reports[1].can_seal(), reports[2].can_seal()];
+        if findings.contains(&Finding::No) || !findings.contains(&Finding::Unknown) {
+            break reports;
+        }
+        if are_readable(&reports) {
+            return Ok(Resume::Keep);
+        }
+        tries.failed(Trouble::Refused(Refusal::Unreachable), Vec::new()).await?;
+    };
+    if reports[1..].iter().any(|it| it.can_seal() == Finding::No) {
         // In an outage, stripes that are known to exist lack many copies too.
         let pair = picker.pair().await?;
         if self::reports(picker, &[pair[0].name, pair[1].name]).await?.iter().all(Copies::is_well) {
             return Ok(Resume::Upload(pair));
         }
-        let is_readable = reports.iter().all(Copies::can_rebuild);
-        return if is_readable { Ok(Resume::Keep) } else { Err(PublishError::TooFewReceipts) };
+        return if are_readable(&reports) {
+            Ok(Resume::Keep)
+        } else {
+            Err(PublishError::TooFewReceipts)
+        };
     }
-    if reports[0].can_seal() {
+    if reports[0].can_seal() == Finding::Yes {
         return Ok(Resume::Keep);
     }
     for _ in 0..DOWNLOADS_MAX {
@@ -53,6 +72,9 @@ pub(super) async fn judge(
 
 async fn reports(picker: &Picker, names: &[StripeName]) -> Result<Vec<Copies>, PublishError> {
     let checks = names.iter().map(|name| Copies::confirmed(&picker.session, *name));
-    let reports: Option<_> = try_join_all(checks).await?.into_iter().collect();
-    reports.ok_or(PublishError::TooFewReceipts)
+    Ok(try_join_all(checks).await?)
+}
+
+fn are_readable(reports: &[Copies]) -> bool {
+    reports.iter().all(|it| it.can_rebuild() == Finding::Yes)
 }

@@ -19,6 +19,7 @@ use shelf_net::{
 };
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+pub use self::warm::always_warm;
 use self::{
     blocks::{Blocks, Lookup},
     lag::{LagKind, Lags},

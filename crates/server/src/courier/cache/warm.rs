@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use shelf_net::{placement::HOLDER_HOUSES, roster::House, rpc::CONNECTIONS_MAX};
+use shelf_net::{identity::Contact, placement::HOLDER_HOUSES, roster::House, rpc::CONNECTIONS_MAX};
 use tokio::time::sleep;
 
 use crate::node::Node;
@@ -26,17 +26,25 @@ pub async fn keep_warm(node: Arc<Node>) {
     }
 }
 
-fn warm(node: &Node) {
+/// The holders that it keeps a connection to however few circuits it has.
+pub fn always_warm(node: &Node) -> Vec<Contact> {
+    first_holders(node, HOLDERS_MIN)
+}
+
+fn first_holders(node: &Node, count: usize) -> Vec<Contact> {
     let roster = node.directory.current();
     let holders = HOLDER_HOUSES.iter().flat_map(|house| roster.house(*house));
-    let mut holders: Vec<_> = holders.map(|it| &it.contact).collect();
+    let mut holders: Vec<_> = holders.map(|it| it.contact).filter(|it| it.id != node.id).collect();
     // Each courier starts after itself, so that no holder is first for all of them.
-    holders.sort_unstable_by_key(|it| (it.id <= node.id, it.id));
-    holders.pop();
+    holders.sort_unstable_by_key(|it| (it.id < node.id, it.id));
+    holders.truncate(count);
+    holders
+}
+
+fn warm(node: &Node) {
     let earned = node.circuits.get() as usize * HOLDERS_PER_CIRCUIT;
-    holders.truncate(earned.clamp(HOLDERS_MIN, CONNECTIONS_MAX));
     let mut dials = 0;
-    for holder in holders {
+    for holder in &first_holders(node, earned.clamp(HOLDERS_MIN, CONNECTIONS_MAX)) {
         // Dead holders must not use up the dials, or those after them would never get one.
         let is_new = !node.peers.is_connected(&holder.id) && !node.peers.is_suspect(&holder.id);
         dials += usize::from(is_new);

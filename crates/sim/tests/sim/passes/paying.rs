@@ -213,6 +213,34 @@ fn a_stack_is_given_up_when_its_randomizer_is_lost_but_not_on_one_couriers_word(
 }
 
 #[test]
+fn a_stack_is_not_given_up_while_couriers_cannot_reach_its_randomizers() {
+    World::run(4, async |world| {
+        let cluster = patient(&world, 30);
+        let reporter = Reporter::new(&cluster, 8).await;
+        let content = world.random_bytes(STRIPE + 1000);
+        reporter.upload_only(&cluster, &content).await;
+        let cut_off = cluster.courier();
+        cluster.house(House::Courier).next().unwrap().machine.cut_dials();
+        // For a while, the first stack is looked for by a courier that reaches nobody.
+        let (asked, end) = (Mutex::new(BTreeSet::new()), tokio::time::Instant::now() + 20 * SECOND);
+        let is_cut = move |name: &StripeName| {
+            let mut asked = asked.lock();
+            let is_first = asked.contains(name) || asked.len() < 3 && asked.insert(*name);
+            is_first && tokio::time::Instant::now() < end
+        };
+        let lie: Lie = Arc::new(move |honest, errand| {
+            let is_cut = matches!(&errand, Errand::Check { name } if is_cut(name));
+            let courier = if is_cut { cut_off.clone() } else { honest };
+            async move { courier.answer(errand).await }.boxed()
+        });
+        set_lie(&cluster, Some(lie));
+        let key = reporter.publish(&content).await.unwrap();
+        assert_eq!(reporter.home.unspent(), 8 - 2);
+        assert_eq!(cluster.fetch(&key).await.unwrap(), content);
+    });
+}
+
+#[test]
 fn a_key_that_was_lost_comes_again_with_nothing_left_and_no_second_run_pays_beside_the_first() {
     World::run(5, async |world| {
         let cluster = patient(&world, 12);

@@ -234,6 +234,8 @@ fn many_homes_share_one_allowance_whether_they_copy_the_pass_or_the_whole_home()
 
         let wallet = homes[3].file.lock().clone();
         homes.extend(join_all((0..3).map(|_| Home::open(&cluster, &pass, wallet.clone()))).await);
+        // The home that won the draw may have lost one steward to another. A thief does not mind.
+        homes.iter_mut().for_each(|it| it.client = it.client.standing_out(true));
         let published: usize =
             join_all(homes.iter().map(|it| it.spend_all(&cluster))).await.iter().sum();
         assert!((ALLOWANCE as usize / 2..=ALLOWANCE as usize).contains(&published), "{published}");
