@@ -280,13 +280,3 @@ async fn perform(flow: &Flow, address: &Address, request: &Request) -> Reply {
 fn weight(request: &Request) -> usize {
     request.slice().map_or(0, |slice| slice.span.bytes.len()).max(REQUEST_BYTES_MIN)
 }
-
-/// One try at the copy `key` of the page that `link` names.
-pub(super) async fn read_page(
-    client: &Client,
-    link: &Link,
-    key: &shelf_format::FileKey,
-    flow: Flow,
-) -> Option<Page> {
-    Page::decode(&client.fetch_on(key, PAGE_BYTES_MAX as u64, flow).await.ok()?, link).ok()
-}

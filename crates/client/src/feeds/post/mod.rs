@@ -10,7 +10,7 @@ mod history;
 mod order;
 mod proposer;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use shelf_format::{
@@ -22,6 +22,7 @@ use shelf_format::{
     printable::is_blank,
 };
 use shelf_net::{roster::NotSwitchedOver, wire};
+use tokio::time::{Instant, sleep};
 
 pub use self::{closing::Closing, order::Preview};
 use self::{
@@ -36,6 +37,9 @@ use crate::{Client, FetchError, PublishError};
 const ATTEMPTS_MAX: u32 = 16;
 /// A post that is among this many newest entries is not added again.
 const RECENT_ENTRIES: u64 = PAGE_ENTRIES_MAX as u64;
+/// How long a post waits for a page that gives no answer, and how often it asks again.
+const PAGE_PATIENCE: Duration = Duration::from_secs(60);
+const PAGE_RETRY: Duration = Duration::from_secs(2);
 /// A preview looks this far back for the entry that a post corrects.
 const SEARCHED_ENTRIES: u64 = 200;
 
@@ -84,6 +88,8 @@ pub enum PostError {
     Newer,
     #[error("too few of the network's servers answer, so nothing was posted. Try again later")]
     NoQuorum,
+    #[error("the feed's latest entries cannot be read just now, so nothing was posted. Try again")]
+    Unread,
     #[error("too many machines are posting to this feed, so nothing was posted. Try again")]
     Contended,
     #[error("the servers have no room for another feed. Tell a steward")]
@@ -190,6 +196,9 @@ impl Poster {
         let pointer = base(secret, newest.as_ref())?;
         let from = pointer.last().saturating_sub(SEARCHED_ENTRIES) + 1;
         let mut history = History::read(&self.client, &pointer, from).await;
+        if history.is_in_doubt && history.newest.is_none() {
+            return Err(PostError::Unread);
+        }
         Ok(history.entries.split_off(&from).into_iter().collect())
     }
 
@@ -250,7 +259,7 @@ impl<'a> Attempts<'a> {
         )?;
         let is_short =
             |entry| self.posts.iter().any(|it| it.repeats(entry) && !it.is_met_by(entry));
-        let short = self.history.entries.iter().rfind(|(_, entry)| is_short(entry));
+        let short = self.history.entries.iter().rfind(|(at, it)| is_short(it) && self.stands(**at));
         if let (Some((number, _)), None) = (short, self.find_own()) {
             return Err(PostError::FewerCopies(*number));
         }
@@ -326,15 +335,42 @@ impl<'a> Attempts<'a> {
         Ok(None)
     }
 
-    /// Reads the recent entries, and all that an earlier announcement could be among.
+    /// Reads the recent entries, and all that an earlier announcement could be among. A page that
+    /// gives no answer may hold the posts, so it is waited for.
     async fn read(&mut self, pointer: &Pointer) -> Result<(), PostError> {
         let recent = pointer.last().saturating_sub(RECENT_ENTRIES) + 1;
         let announced = self.announced_from.unwrap_or(u64::MAX);
-        if self.history.pointer != *pointer || !self.history.is_whole_from(announced) {
-            self.history = History::read(self.client, pointer, recent.min(announced)).await;
+        let (mut from, started) = (recent.min(announced), Instant::now());
+        let mut is_fresh =
+            self.history.pointer == *pointer && self.history.is_whole_from(announced);
+        loop {
+            if !is_fresh {
+                self.history = History::read(self.client, pointer, from).await;
+            }
+            let own = self.find_own().map(|it| it.number);
+            let link = own.and_then(|own| self.history.missing_link(own));
+            let is_plain = self.posts.iter().all(|post| post.replaces.is_none());
+            match link {
+                _ if own.is_some() && is_plain => return Ok(()),
+                _ if self.history.is_in_doubt => {
+                    if self.client.carrier().awake_since(started) >= PAGE_PATIENCE {
+                        return Err(PostError::Unread);
+                    }
+                    sleep(PAGE_RETRY).await;
+                }
+                Some(link) => from = link,
+                None if own.is_some() || self.history.is_whole_from(announced) => return Ok(()),
+                None => return Err(PostError::Unconfirmed),
+            }
+            is_fresh = false;
         }
-        let is_known = self.history.is_whole_from(announced) || self.find_own().is_some();
-        is_known.then_some(()).ok_or(PostError::Unconfirmed)
+    }
+
+    /// Whether entry `number` counts as an earlier post of the same thing.
+    fn stands(&self, number: u64) -> bool {
+        // What this very command got in is posted, whatever has followed it.
+        self.announced_from.is_some_and(|from| number >= from)
+            || !self.history.is_superseded(number)
     }
 
     /// Where the posts are in the feed as it was last read.
@@ -345,7 +381,9 @@ impl<'a> Attempts<'a> {
                 |(at, post): (u64, &Post)| entries.get(&at).is_some_and(|it| post.is_met_by(it));
             (first..).zip(self.posts).all(is_at)
         };
-        let (number, entry) = entries.iter().rev().find(|(number, _)| starts_at(**number))?;
+        let is_own =
+            |first: u64| starts_at(first) && self.stands(first + self.posts.len() as u64 - 1);
+        let (number, entry) = entries.iter().rev().find(|(number, _)| is_own(**number))?;
         Some(Posted { number: *number, edition: entry.edition })
     }
 

@@ -66,15 +66,18 @@ impl<'a> Proposer<'a> {
         let started = Instant::now();
         while self.client.carrier().awake_since(started) < WAIT_MAX {
             let round = self.round.checked_add(1).ok_or(PostError::Spoiled)?;
-            let ballot = Ballot { round, draw: self.client.carrier().host().random() };
+            let (draw, editions) = (self.client.carrier().host().random(), self.delivery.editions);
+            // Acceptors forget promises. A notice of a forgotten ballot must still rank below ours.
+            let ballot_at = |moment| Ballot { round: round.max(editions.next(moment)), draw };
             let (since, poster) = (self.since, self.poster);
             let claim = |moment| Step::Claim {
-                ballot,
+                ballot: ballot_at(moment),
                 place: Place { since: since.unwrap_or(moment), poster },
             };
             let (Verdict { outcome, promised, newest }, moment) = self.delivery.put(claim).await?;
-            let pointer = base(self.secret, newest.as_ref())?;
-            self.round = round.max(promised).max(newest.as_ref().map_or(0, |it| it.ballot.round));
+            let (pointer, ballot) = (base(self.secret, newest.as_ref())?, ballot_at(moment));
+            let newest_round = newest.as_ref().map_or(0, |it| it.ballot.round);
+            self.round = ballot.round.max(promised).max(newest_round);
             (self.ballot, self.newest) = (ballot, newest);
             self.since.get_or_insert(moment);
             match outcome {

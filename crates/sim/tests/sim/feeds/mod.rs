@@ -12,6 +12,7 @@ mod linking;
 mod lone_courier;
 mod own_guard;
 mod posting;
+mod repeats;
 mod twins;
 mod visits;
 
