@@ -4,10 +4,7 @@
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use shelf_format::{
-    feed::{Address, Link, PAGE_BYTES_MAX, Page},
-    stack,
-};
+use shelf_format::{feed::Address, stack};
 use shelf_net::{
     lane::{Direction, Lane},
     notices::FeedErrand,
@@ -21,10 +18,7 @@ use super::{
     library::Library,
     tasks::{Circuit, Request, Task, Urgency},
 };
-use crate::{
-    Client,
-    carrier::{Carrier, CircuitHandle, Flow, Route},
-};
+use crate::carrier::{Carrier, CircuitHandle, Flow, Route};
 
 /// How often to look for new circuits, and for tasks whose time has come.
 const CHECK: Duration = Duration::from_millis(250);

@@ -66,7 +66,7 @@ impl<'a> ByHand<'a> {
 
     /// Makes `pointer` the feed's state, whatever it was.
     pub async fn overwrite(&self, pointer: &Pointer) {
-        let ballot = Ballot { round: 1000, draw: [0; 8] };
+        let ballot = Ballot { round: self.now().as_secs() + 1000, draw: [0; 8] };
         assert_eq!(self.put(|_| claim(ballot.round)).await, Ok(Outcome::Agreed));
         let notice = |edition| self.feed.notice(ballot, edition, None, pointer);
         let step = |edition| Step::Announce {

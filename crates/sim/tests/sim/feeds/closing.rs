@@ -88,7 +88,7 @@ fn a_thief_cannot_close_a_feed_again_with_another_page_even_through_a_holder() {
         owner.feeds.post_all(&feed, vec![post("True", &key), post("Also", &key)]).await.unwrap();
         let edition = owner.feeds.close(&feed, None).await.unwrap().edition;
 
-        let (ballot, rogue) = (Ballot { round: 1000, draw: [0; 8] }, &cluster.servers[1]);
+        let (ballot, rogue) = (Ballot { round: 1 << 40, draw: [0; 8] }, &cluster.servers[1]);
         let peers = Peers::new(rogue.machine.host(), rogue.id());
         for number in [2, 1, 0] {
             let closing = |edition| feed.notice(ballot, edition, Some(number), &pointer);
