@@ -8,7 +8,10 @@ use shelf_net::{
     roster::Directory,
     rpc::CallError,
 };
-use shelf_server::steward::{AskMemory, ComparePasses, Memory};
+use shelf_server::{
+    mint::AskLedger,
+    steward::{AskMemory, ComparePasses, Memory},
+};
 
 use super::remote::Remote;
 
@@ -19,6 +22,8 @@ pub enum Trouble {
     /// It has no saved lists, and has heard from nobody who remembers them.
     Blank,
     CatchingUp,
+    /// It has lost its ledger, and signs no tokens for now.
+    Suspended,
     /// This many passes that another steward serves. `None` if it has none at all and, being
     /// of version 0.3, cannot be asked.
     LacksPasses(Option<usize>),
@@ -32,7 +37,13 @@ pub fn troubles(remote: &Remote, directory: &Directory) -> Result<BTreeMap<Serve
     let has_answered =
         |it: &&Contact| matches!(memories[&it.id], Ok(_) | Err(CallError::Unsupported));
     let (up, down): (Vec<&Contact>, Vec<_>) = stewards.iter().partition(has_answered);
-    let replies = remote.call_stewards(&Vec::from_iter(up.into_iter().copied()), &ComparePasses)?;
+    let up: Vec<_> = up.into_iter().copied().collect();
+    let replies = remote.call_stewards(&up, &ComparePasses)?;
+    let ledgers =
+        remote.call_stewards(&up, &AskLedger { after: None, rows_max: 0, only_stopped: true })?;
+    let is_suspended = |id: &ServerId| {
+        ledgers.iter().any(|(of, page)| of == id && matches!(page, Ok(Some(it)) if it.is_suspended))
+    };
     let lists = replies.iter().filter_map(|(_, reply)| reply.as_ref().ok()?.as_ref());
     let served: BTreeSet<_> = lists.flatten().filter(|(_, is_stopped)| !is_stopped).collect();
     let has_keys = |id| directory.list_of(id).is_some_and(|list| !list.issuer().is_empty());
@@ -47,7 +58,8 @@ pub fn troubles(remote: &Remote, directory: &Directory) -> Result<BTreeMap<Serve
             Ok(Some(passes)) => {
                 let known: BTreeSet<_> = passes.iter().map(|(pass, _)| pass).collect();
                 let lacking = served.iter().filter(|(pass, _)| !known.contains(pass)).count();
-                (lacking > 0).then_some(Trouble::LacksPasses(Some(lacking)))
+                let lacks = (lacking > 0).then_some(Trouble::LacksPasses(Some(lacking)));
+                lacks.or(is_suspended(id).then_some(Trouble::Suspended))
             }
             Ok(None) | Err(CallError::Unsupported) => {
                 (!served.is_empty() && !has_keys(id)).then_some(Trouble::LacksPasses(None))
@@ -75,6 +87,10 @@ impl Trouble {
             Self::CatchingUp => format!(
                 "Steward {id:?} is catching up. It must hear from most of the servers, or from a \
                  majority of the stewards"
+            ),
+            Self::Suspended => format!(
+                "Steward {id:?} has lost its record of this period's tokens, and signs none until it \
+                 has copied the others' or the period ends. Check that the other stewards run"
             ),
             Self::LacksPasses(count) => format!(
                 "Steward {id:?} lacks {}the reporters' passes. Send it another's `steward pass \

@@ -19,6 +19,16 @@ pub enum Grant {
 /// The hash of the blinded tokens in one piece of a draw, by which a repeat of it is known.
 pub type DrawHash = [u8; 16];
 
+/// Whether a ledger has counted all that its steward has signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Counts {
+    Whole,
+    /// It was begun before the steward had caught up, and may be the successor of a lost one.
+    Unchecked,
+    /// An earlier ledger had counts for the periods up to this one.
+    LostThrough(Period),
+}
+
 /// The ledger, as its records add up.
 #[derive(Default)]
 pub struct Ledger {
@@ -26,6 +36,8 @@ pub struct Ledger {
     /// Secret token keys, in PKCS #8.
     pub(super) keys: BTreeMap<Period, Zeroizing<Vec<u8>>>,
     drawn: BTreeMap<(Period, PassKey), Drawn>,
+    /// `None` if there has never been a doubt.
+    pub(super) counts: Option<Counts>,
 }
 
 #[derive(Default)]
@@ -40,6 +52,7 @@ pub enum Record {
     Grant(PassKey, Grant),
     Key(Period, Zeroizing<Vec<u8>>),
     Drawn { period: Period, pass: PassKey, tokens: u32, draws: Vec<DrawHash> },
+    Counts(Counts),
 }
 
 impl Ledger {
@@ -51,6 +64,18 @@ impl Ledger {
     /// Whether this very piece has been counted already.
     pub fn has_counted(&self, period: Period, pass: PassKey, draw: &DrawHash) -> bool {
         self.drawn.get(&(period, pass)).is_some_and(|drawn| drawn.draws.contains(draw))
+    }
+
+    pub(super) fn lost_through(&self) -> Option<Period> {
+        match self.counts? {
+            Counts::LostThrough(period) => Some(period),
+            Counts::Whole | Counts::Unchecked => None,
+        }
+    }
+
+    /// Whether it knows how much has been signed for `period`.
+    pub(super) fn has_counts_for(&self, period: Period) -> bool {
+        self.counts != Some(Counts::Unchecked) && self.lost_through().is_none_or(|it| it < period)
     }
 
     pub(super) fn forget_before(&mut self, oldest: Period) {
@@ -66,6 +91,7 @@ impl State for Ledger {
         match record {
             Record::Grant(pass, grant) => drop(self.grants.insert(pass, grant)),
             Record::Key(period, key) => drop(self.keys.insert(period, key)),
+            Record::Counts(counts) => self.counts = Some(counts),
             Record::Drawn { period, pass, tokens, draws } => {
                 let drawn = self.drawn.entry((period, pass)).or_default();
                 drawn.tokens = drawn.tokens.saturating_add(tokens);
@@ -81,6 +107,7 @@ impl State for Ledger {
             let draws = drawn.draws.iter().copied().collect();
             Record::Drawn { period, pass, tokens: drawn.tokens, draws }
         });
-        grants.chain(keys).chain(drawn).collect()
+        let doubt = self.counts.filter(|it| *it != Counts::Whole).map(Record::Counts);
+        grants.chain(doubt).chain(keys).chain(drawn).collect()
     }
 }

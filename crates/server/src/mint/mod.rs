@@ -2,11 +2,15 @@
 
 mod ledger;
 mod orders;
+mod recovery;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet},
     io,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use bytes::Bytes;
@@ -29,8 +33,9 @@ use tokio::sync::Semaphore;
 
 use self::ledger::DrawHash;
 pub use self::{
-    ledger::{Grant, Ledger, Record},
+    ledger::{Counts, Grant, Ledger, Record},
     orders::{ALLOWANCE_BYTES_MAX, GrantError, ListGrants, PASSES_MAX, SetGrants},
+    recovery::{AskLedger, LedgerPage},
 };
 
 /// Draws that are signed at once. The steward's other work must still get a processor.
@@ -47,7 +52,9 @@ pub struct Mint {
     directory: Directory,
     draw_key: DrawKey,
     ledger: tokio::sync::Mutex<Saved<Ledger>>,
-    /// The ledger's keys, decoded.
+    /// Whether the ledger has been compared with our list since the start.
+    is_checked: AtomicBool,
+    /// Those of the ledger's keys that we sign with, decoded.
     keys: Mutex<BTreeMap<Period, Arc<SecretKey>>>,
     signers: Semaphore,
     /// One draw at a time for each pass, so that repeating one cannot crowd out the others.
@@ -66,6 +73,7 @@ impl Mint {
         Arc::new(Self {
             draw_key: DrawKey::of(&identity),
             ledger: tokio::sync::Mutex::new(ledger),
+            is_checked: AtomicBool::new(false),
             keys: Mutex::default(),
             signers: Semaphore::new(SIGNERS),
             drawing: Mutex::default(),
@@ -78,6 +86,7 @@ impl Mint {
 
     /// Answers draws from any server, and orders from the steward's own key.
     pub fn routes(self: &Arc<Self>, router: &mut Router) {
+        self.recovery_route(router);
         let mint = self.clone();
         router.route::<Draw>(move |_, draw| mint.clone().draw(draw));
         let mint = self.clone();
@@ -99,31 +108,57 @@ impl Mint {
         if ledger.state().grants.is_empty() {
             return Ok(None);
         }
-        let now = host.unix_time();
-        // Our own clock alone must not be able to erase a key that is in use.
-        let oldest = Period::oldest_at(now.min(self.directory.signed_at()));
+        let (now, oldest) = (host.unix_time(), self.oldest_period());
+        if ledger.state().keys.is_empty()
+            && ledger.state().counts.is_none()
+            && !self.is_checked.load(Ordering::Acquire)
+        {
+            ledger.add(host, vec![Record::Counts(Counts::Unchecked)]).await?;
+        }
         if ledger.state().keys.keys().any(|period| *period < oldest) {
             ledger.rewrite(host, |ledger| ledger.forget_before(oldest)).await?;
             self.keys.lock().retain(|period, _| *period >= oldest);
         }
-        for period in [Period::at(now), Period::at(now).next()] {
+        let mut listed = self.listed_keys();
+        listed.retain(|it| it.period >= oldest && it.period.is_drawable_at(now));
+        let periods = listed.iter().map(|it| it.period);
+        for period in periods.chain([Period::at(now), Period::at(now).next()]) {
             if !ledger.state().keys.contains_key(&period) {
-                let seed = host.random();
+                // From the steward's key, so that tokens stay good when it is restored.
+                let seed = self.seed("lanternshelf 5 token key", period);
                 let key = host.blocking(move || SecretKey::generate_der(&seed)).await;
                 ledger.add(host, vec![Record::Key(period, key)]).await?;
             }
         }
         let (mut decoded, mut periods) = (self.keys.lock(), Vec::new());
         for (&period, der) in ledger.state().keys.iter().take(PERIODS_LISTED_MAX) {
-            let key = match decoded.entry(period) {
-                Entry::Occupied(known) => known.into_mut(),
-                Entry::Vacant(new) => new
-                    .insert(Arc::new(SecretKey::from_der(der).ok_or(io::ErrorKind::InvalidData)?)),
+            let key = match decoded.remove(&period) {
+                Some(known) => known,
+                None => Arc::new(SecretKey::from_der(der).ok_or(io::ErrorKind::InvalidData)?),
             };
+            // Version 0.4 drew its keys at random. If one is lost, its tokens must still count.
+            let lost = listed.iter().find(|it| it.period == period && it.tokens != key.public());
+            if let Some(lost) = lost {
+                periods.push(lost.clone());
+                continue;
+            }
             let permits = Pass::from_seed(self.permit_seed(period)).key();
             periods.push(PeriodKeys { period, tokens: key.public(), permits });
+            decoded.insert(period, key);
         }
         Ok(Some(wire::encode(&IssuerKeys { draw_key: self.draw_key.public(), periods })))
+    }
+
+    /// Our own clock alone must not be able to end a period that is in use.
+    fn oldest_period(&self) -> Period {
+        Period::oldest_at(self.host.unix_time().min(self.directory.signed_at()))
+    }
+
+    /// The keys in our own list.
+    fn listed_keys(&self) -> Vec<PeriodKeys> {
+        let own = self.directory.list_of(&ServerId::of(&self.identity));
+        let keys = own.and_then(|list| wire::decode::<IssuerKeys>(list.issuer()).ok());
+        keys.map_or_else(Vec::new, |keys| keys.periods)
     }
 
     fn owned_by(&self, peer: ServerId) -> Result<&Self, GrantError> {
@@ -171,6 +206,7 @@ impl Mint {
         let Some(&Grant::Tokens(allowance)) = ledger.state().grants.get(&pass) else {
             return Some(None);
         };
+        ledger.state().has_counts_for(period).then_some(())?;
         let is_new = |tokens: &&[Bytes]| !ledger.state().has_counted(period, pass, &hash(tokens));
         // Version 0.3 counted each draw whole.
         let uncounted = Some(&blinded[..]).filter(is_new).unwrap_or_default();
@@ -198,9 +234,13 @@ impl Mint {
     }
 
     fn permit_seed(&self, period: Period) -> [u8; 32] {
+        self.seed("lanternshelf 2 permit key", period)
+    }
+
+    fn seed(&self, label: &str, period: Period) -> [u8; 32] {
         let material =
             zeroize::Zeroizing::new(wire::encode(&(self.identity.expose_seed(), period)));
-        blake3::derive_key("lanternshelf 2 permit key", &material)
+        blake3::derive_key(label, &material)
     }
 }
 

@@ -52,6 +52,8 @@ use crate::{
 };
 
 const JOIN_POLL_MAX: Duration = Duration::from_secs(10);
+const LEDGER_GAP: Duration = Duration::from_secs(60);
+const RECOVERY_GAP: Duration = Duration::from_secs(10);
 
 /// Stores something durably. It may block.
 pub type Save<T = NetworkFile> = Arc<dyn Fn(&T) -> io::Result<()> + Send + Sync>;
@@ -141,6 +143,7 @@ impl Steward {
             shared.host.spawn_owned(Pool::Work, shared.clone().wait_to_join()),
             shared.host.spawn_owned(Pool::Work, shared.clone().publish_token_keys()),
             shared.host.spawn_owned(Pool::Work, shared.clone().ask_memories()),
+            shared.host.spawn_owned(Pool::Work, shared.clone().compare_ledgers()),
         ];
         Self { shared, _tasks }
     }
@@ -231,18 +234,32 @@ impl Shared {
     async fn publish_token_keys(self: Arc<Self>) {
         let mut was_failing = false;
         loop {
+            let is_ready = self.caught_up.load(Ordering::Acquire) && self.mint.check_ledger().await;
             let renewed = self.mint.renew_keys().await;
             if let (Err(error), false) = (&renewed, was_failing) {
                 log::error!("cannot make the keys for reporters' tokens: {error}");
             }
             was_failing = renewed.is_err();
-            if let Ok(Some(keys)) = renewed
+            if let (Ok(Some(keys)), true) = (renewed, is_ready)
                 && self.own_list().is_some_and(|list| *list.issuer() != keys)
             {
-                // It fails while we catch up, and is tried again.
+                // If it fails, it is tried again.
                 let _ = self.amend(|draft| draft.set_issuer(keys)).await;
             }
             sleep(detector::TICK).await;
+        }
+    }
+
+    /// Keeps the ledger level with the other stewards'.
+    async fn compare_ledgers(self: Arc<Self>) {
+        loop {
+            let is_ready = self.caught_up.load(Ordering::Acquire) && self.mint.check_ledger().await;
+            let pause = match is_ready {
+                true if self.mint.compare_ledgers(&self.peers).await => LEDGER_GAP,
+                true => RECOVERY_GAP,
+                false => detector::TICK,
+            };
+            sleep(pause.min(self.directory.network().grace)).await;
         }
     }
 

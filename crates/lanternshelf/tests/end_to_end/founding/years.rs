@@ -221,8 +221,9 @@ fn every_steward_is_replaced_and_the_first_export_still_works() {
 fn stewards_that_are_all_restored_from_the_founding_get_their_lists_back() {
     let (mut net, stewards, servers) = Coalition::with_fleet("--grace 4s");
     let fleet: Vec<_> = (0..servers.len()).map(|index| format!("s{index}")).collect();
-    eventually("the servers have the lists", || {
-        fleet.iter().all(|name| net.server(name, "status").output().status.success())
+    eventually("a server has saved the lists", || {
+        let saved = shelf_runtime::files::read_network(&net.path("s1/roster.toml"));
+        saved.is_ok_and(|file| file.directory().current().len() == 12)
     });
     fleet.iter().for_each(|name| net.kill(name));
     STEWARDS.iter().for_each(|name| net.kill(name));

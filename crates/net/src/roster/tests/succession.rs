@@ -165,3 +165,15 @@ fn rival_changes_never_both_win_and_never_block_each_other() {
     }
     assert!((30..270).contains(&settled_early), "{settled_early} of 300 settled in the disorder");
 }
+
+/// Two majorities of three share one steward. If that one cheats, nothing keeps them apart.
+#[test]
+#[should_panic(expected = "K45:")]
+fn known_bug_k45_a_steward_who_signs_both_sides_does_not_split_the_chain() {
+    let (one, other) = (World::new(3).directory, World::new(3).directory);
+    change(&one, &[0, 1], &[0, 1, 3]);
+    change(&other, &[0, 2], &[0, 2, 4]);
+    tell(&one, &other);
+    tell(&other, &one);
+    assert_eq!(one.network().stewards, other.network().stewards, "K45: the chain has split");
+}

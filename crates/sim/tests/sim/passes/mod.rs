@@ -7,6 +7,7 @@ mod notices;
 mod paying;
 mod posts;
 mod reporters;
+mod restores;
 mod seats;
 mod stewards;
 mod thieves;

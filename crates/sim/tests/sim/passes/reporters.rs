@@ -233,7 +233,7 @@ fn a_draw_loses_nothing_to_kills_and_a_steward_that_was_down_or_lost_its_ledger_
         assert_eq!(home.unspent(), 40);
         home.memo(&cluster).await.unwrap();
 
-        // The second steward's signatures stop counting when it makes new keys.
+        // The second steward loses its ledger.
         cluster.stewards[0].restart();
         cluster.stewards[1].ledger.lock().clear();
         cluster.stewards[1].restart();

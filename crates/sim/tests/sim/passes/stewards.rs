@@ -9,10 +9,13 @@ use shelf_net::{
     records::Saved,
     roster::House,
     rpc::{Peers, Router},
-    token::{Issuer, Payment, Period},
+    token::{Issuer, Payment, Period, blind::SecretKey},
     wire,
 };
-use shelf_server::{mint::Mint, steward::Order};
+use shelf_server::{
+    mint::{Mint, Record},
+    steward::Order,
+};
 use shelf_sim::{
     ClusterSpec, World,
     cluster::{Lie, SimSteward},
@@ -91,6 +94,34 @@ fn nine_publishes_give_nine_keys_at_whichever_step_a_steward_is_replaced() {
             assert_eq!(home.drawn().await.unspent, 12);
         });
     }
+}
+
+/// A new steward must sign a home's tokens again, and cannot tell them from new ones.
+#[test]
+#[should_panic(expected = "B39:")]
+fn known_bug_b39_replacing_two_stewards_gives_a_new_home_no_second_allowance() {
+    World::run(8, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let [ann, bo, _] = &cluster.stewards[..] else { unreachable!() };
+        let pass = new_pass(&cluster, 2).await;
+        let home = Home::new(&cluster, &pass).await;
+        assert_eq!(home.spend_all(&cluster).await, 2);
+        home.stop();
+        let (di, ed) = (candidate(&cluster, &pass, 2).await, candidate(&cluster, &pass, 2).await);
+        change([ann, bo, &di]).await;
+        sleep(30 * SECOND).await;
+        change([ann, &di, &ed]).await;
+        sleep(30 * SECOND).await;
+        let home = Home::launch_with(
+            &cluster,
+            &pass,
+            Lane::Desk,
+            Vec::new(),
+            ann.directory().to_file().directory(),
+        );
+        sleep(TEN_MINUTES).await;
+        assert_eq!(home.unspent(), 0, "B39: a spent allowance was issued again");
+    });
 }
 
 #[test]
@@ -277,8 +308,11 @@ fn a_key_that_a_steward_shows_to_one_reporter_alone_is_noticed_and_never_shown_t
         let (contact, host) = (cheat.machine.contact(), world.machine(None).host());
 
         // The steward runs a second mint, and only this reporter is given a list with its keys.
-        let ledger = Saved::open(Arc::new(Mutex::new(Vec::new()))).unwrap();
-        let mint = Mint::new(host.clone(), cheat.identity.clone(), cheat.directory(), ledger);
+        let mut ledger = Saved::open(Arc::new(Mutex::new(Vec::new()))).unwrap();
+        let key = Record::Key(Period::at(host.unix_time()), SecretKey::generate_der(&[1; 32]));
+        ledger.add(&host, vec![key]).await.unwrap();
+        let mint =
+            Mint::new(host.clone(), cheat.identity.clone(), cluster.network.directory(), ledger);
         mint.set_grants(vec![(pass.key(), Grant::Tokens(8))]).await.unwrap();
         let later = host.unix_time() + 3 * TEN_MINUTES;
         let mut list = cheat.directory().list_of(&contact.id).unwrap().amend(later);
