@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail};
 use bytesize::ByteSize;
 use indicatif::ProgressBar;
 use shelf_format::{BLOCK_BYTES, COLUMNS};
@@ -44,6 +44,12 @@ pub fn run(args: &Args) -> Result<()> {
         let bar = ProgressBar::new(args.count);
         for done in (0..args.count).step_by(BATCH as usize) {
             let batch = BATCH.min(args.count - done);
+            // Holders tell their real room only once it is no longer ample, so ask each time.
+            let left = args.count - done;
+            match client.require_room(2 * left as usize).await {
+                Err(PublishError::NetworkFull) => return Err(too_many(left, done)),
+                outcome => outcome.with_context(|| format!("stopped after {done} stripes"))?,
+            }
             let seeded = client.seed(batch as usize).await;
             if matches!(seeded, Err(PublishError::NetworkFull)) {
                 bail!(
@@ -60,21 +66,24 @@ pub fn run(args: &Args) -> Result<()> {
     })
 }
 
-/// Seed stripes stay for good, so one run may take at most half of the room. A client knows only
-/// the capacities in the roster, and not how much of them is used.
+/// Seed stripes stay for good, so one run may take at most half of the room. This goes by the
+/// capacities in the roster.
 fn ensure_room(directory: &Directory, count: u64) -> Result<()> {
     let (usual, roster) = (directory.network().usual_capacity, directory.current());
     let holders = HOLDER_HOUSES.iter().flat_map(|house| roster.house(*house));
     let capacity = holders.map(|it| it.capacity(usual)).fold(0, u64::saturating_add);
     let room = capacity / 100 * (100 - REPAIR_RESERVE_PERCENT as u64);
-    let needed = count.saturating_mul(STORED_BYTES);
-    ensure!(
-        needed <= room / 2,
-        "{count} stripes would take {} for good, which is over half of this network's room, so \
-         nothing was stored. Admit more servers with disks, or lower --count. Each stripe takes \
-         {}, and `lanternshelf steward status` shows the free room",
-        ByteSize(needed),
+    if count.saturating_mul(STORED_BYTES) > room / 2 { Err(too_many(count, 0)) } else { Ok(()) }
+}
+
+fn too_many(count: u64, done: u64) -> anyhow::Error {
+    let stored =
+        if done == 0 { "nothing was".into() } else { format!("only the first {done} were") };
+    anyhow!(
+        "{count} stripes would take {} for good, which is over half of this network's free room, so \
+         {stored} stored. Admit more servers with disks, or lower --count. Each stripe takes {}, \
+         and `lanternshelf steward status` shows the free room",
+        ByteSize(count.saturating_mul(STORED_BYTES)),
         ByteSize(STORED_BYTES)
-    );
-    Ok(())
+    )
 }

@@ -220,6 +220,11 @@ impl Client {
         self.publisher()?.seed(count).await
     }
 
+    /// Fails with [`PublishError::NetworkFull`] if the holders say that so many stripes do not fit.
+    pub async fn require_room(&self, stripes: usize) -> Result<(), PublishError> {
+        self.publisher()?.require_room(stripes).await
+    }
+
     /// Asks how many copies are left of every block that the publication needs.
     pub async fn check(&self, key: &FileKey) -> Result<Health, FetchError> {
         check::health(&self.open(key).await?).await

@@ -267,6 +267,14 @@ impl Publisher {
         stream::iter(0..count).map(one).buffer_unordered(SEEDS_AT_ONCE).try_collect().await
     }
 
+    pub(super) async fn require_room(&self, stripes: usize) -> Result<(), PublishError> {
+        let Payer::Unlimited(_) = &self.payer else { return Err(PublishError::Rationed) };
+        self.check_pass().await?;
+        let room = room::Room::new(&self.carrier, self.payer.clone());
+        room.need(stripes);
+        Ok(room.ensure().await?)
+    }
+
     /// Refuses a pass that the roster refuses, before anything is uploaded. A pass that it does
     /// not know may be newer than this client's roster, so the servers get the last word.
     async fn check_pass(&self) -> Result<(), PublishError> {

@@ -163,6 +163,11 @@ fn stewards_found_a_network_replace_its_pass_and_revoke_a_server() {
     export();
     let too_many = program("steward seed").flag("--network", net.path("network.toml"));
     too_many.flag("--pass", net.path("first.pass")).fails_with(&["nothing was stored", "--count"]);
+    // The roster lists these disks as far larger than they are.
+    let too_many = program("steward seed --count 40").flag("--network", net.path("network.toml"));
+    too_many
+        .flag("--pass", net.path("first.pass"))
+        .fails_with(&["nothing was stored", "free room"]);
     let seed = program("steward seed --count 4").flag("--network", net.path("network.toml"));
     seed.flag("--pass", net.path("first.pass")).ok();
 
