@@ -65,7 +65,7 @@ impl FileKey {
 
     /// Every key in `text`, in order, with an error in the place of each damaged one.
     pub fn find_all(text: &str) -> Vec<Result<Self, KeyError>> {
-        Self::search(text).collect()
+        pasted::list(text, PREFIX, VERSION).into_iter().map(Self::from_found).collect()
     }
 
     pub fn expose_text(&self) -> Zeroizing<String> {
@@ -92,11 +92,15 @@ impl FileKey {
     }
 
     fn search(text: &str) -> impl Iterator<Item = Result<Self, KeyError>> {
-        pasted::find::<BODY_BYTES>(text, PREFIX, VERSION).map(|found| match found {
+        pasted::find(text, PREFIX, VERSION).map(Self::from_found)
+    }
+
+    fn from_found(found: Result<Zeroizing<[u8; BODY_BYTES]>, Flaw>) -> Result<Self, KeyError> {
+        match found {
             Ok(body) => Self::from_body(&*body).ok_or(KeyError::Damaged),
             Err(Flaw::Damaged) => Err(KeyError::Damaged),
             Err(Flaw::Newer) => Err(KeyError::Newer),
-        })
+        }
     }
 
     pub(crate) fn from_body(body: &[u8]) -> Option<Self> {

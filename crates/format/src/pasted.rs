@@ -9,6 +9,9 @@ use zeroize::Zeroizing;
 use crate::letters::Letters;
 
 const CHECKSUM_CHARS: usize = 6;
+pub(crate) const ALPHABET: &str = "qpzry9x8gf2tvdw0s3jn54khce6mua7l";
+/// Neither prose nor a pass or an address goes on so long without a "b", "i", "o" or "1".
+const RUN_CHARS_MIN: usize = 100;
 
 pub(crate) enum Flaw {
     Damaged,
@@ -42,6 +45,42 @@ pub(crate) fn find<const BYTES: usize>(
             letters.get(at..at + chars).ok_or(Flaw::Damaged).and_then(|text| decode(text, version)),
         )
     })
+}
+
+/// As [`find`], for a list in which no damaged secret may go unnoticed. It also gives those whose
+/// prefix is damaged, and passes over the program's name before a number.
+pub(crate) fn list<const BYTES: usize>(
+    text: &str,
+    prefix: Hrp,
+    version: u8,
+) -> Vec<Result<Zeroizing<[u8; BYTES]>, Flaw>> {
+    let (letters, chars) = (letters_and_digits(text), text_chars(prefix, BYTES));
+    let start = format!("{prefix}1");
+    let (mut found, mut searched) = (Vec::new(), 0);
+    for at in letters.match_indices(&start).map(|(at, _)| at).chain([letters.len()]) {
+        let unprefixed = count_unprefixed(&letters[searched.min(at)..at], chars);
+        found.extend((0..unprefixed).map(|_| Err(Flaw::Damaged)));
+        // Every version so far starts with a "q".
+        let is_name =
+            letters[..at].ends_with("lantern") && !letters[at..].starts_with(&format!("{start}q"));
+        searched = at;
+        if at < letters.len() && !is_name {
+            let text = letters.get(at..at + chars).ok_or(Flaw::Damaged);
+            found.push(text.and_then(|text| decode(text, version)));
+            searched += chars;
+        }
+    }
+    found
+}
+
+/// How many secrets of about `chars` letters lie in `letters`, going by their alphabet alone.
+fn count_unprefixed(letters: &str, chars: usize) -> usize {
+    let runs = letters.split(|letter| !ALPHABET.contains(letter));
+    let is_random = |run: &&str| ALPHABET.chars().filter(|it| run.contains(*it)).count() > 20;
+    runs.filter(|run| run.len() >= RUN_CHARS_MIN)
+        .filter(is_random)
+        .map(|run| ((run.len() + chars / 2) / chars).max(1))
+        .sum()
 }
 
 fn text_chars(prefix: Hrp, body_bytes: usize) -> usize {

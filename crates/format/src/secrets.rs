@@ -6,9 +6,9 @@ use encoding_rs::{Decoder, Encoding, UTF_8};
 use memchr::memmem;
 use zeroize::Zeroizing;
 
-use crate::letters::Letters;
+use crate::{letters::Letters, pasted};
 
-const BECH32: &[u8] = b"qpzry9x8gf2tvdw0s3jn54khce6mua7l";
+const BECH32: &[u8] = pasted::ALPHABET.as_bytes();
 /// The first letters of each kind, with those of its version, and the alphabet of the rest.
 const KINDS: [(&[u8], &[u8]); 3] = [
     (b"shelfpass1q", BECH32),

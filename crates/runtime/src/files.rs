@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use shelf_net::{identity::Identity, roster::NetworkFile};
 use zeroize::Zeroizing;
 
-use crate::disk;
+use crate::{disk, process};
 
 /// Room for a network file of many thousand servers.
 const TEXT_BYTES_MAX: u64 = 64 << 20;
@@ -35,7 +35,9 @@ pub fn create_private_dir(path: &Path) -> Result<()> {
     let created = missing.iter().rev().try_for_each(|folder| {
         // Another process may have made it meanwhile.
         disk::create_private_folder(folder)
-            .or_else(|error| folder.is_dir().then_some(()).ok_or(error))
+            .or_else(|error| folder.is_dir().then_some(()).ok_or(error))?;
+        // Or a power cut could take the folder, with all that was flushed in it.
+        disk::flush_folder(folder_of(folder))
     });
     created.with_context(|| format!("cannot create the folder {}", path.display()))
 }
@@ -64,8 +66,9 @@ fn replace(path: &Path, bytes: &[u8], is_public: bool) -> Result<()> {
     replace().with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// A flushed file beside `path`.
-fn draft(path: &Path, bytes: &[u8], is_public: bool) -> io::Result<tempfile::NamedTempFile> {
+/// A flushed and closed file beside `path`. Its name is random, so it cannot be renamed in another
+/// folder that has taken this one's place.
+fn draft(path: &Path, bytes: &[u8], is_public: bool) -> io::Result<tempfile::TempPath> {
     let folder = folder_of(path);
     let mut draft = tempfile::NamedTempFile::with_prefix_in(DRAFT_PREFIX, folder)?;
     if is_public {
@@ -75,8 +78,32 @@ fn draft(path: &Path, bytes: &[u8], is_public: bool) -> io::Result<tempfile::Nam
     }
     disk::give_to_owner(draft.as_file(), folder)?;
     draft.as_file_mut().write_all(bytes)?;
-    draft.as_file().sync_all()?;
-    Ok(draft)
+    let (file, draft) = draft.into_parts();
+    file.sync_all()?;
+    disk::close(file)?;
+    process::ensure_claimed(path).map(|()| draft)
+}
+
+/// Adds `bytes` to the file at `path`, durably if `flushes`, or else leaves it as it was. Nothing
+/// else may be writing to it.
+pub fn append(path: &Path, bytes: &[u8], flushes: bool) -> io::Result<()> {
+    let mut file = File::options().append(true).open(path)?;
+    process::ensure_claimed(path)?;
+    let length = file.metadata()?.len();
+    let written = file.write_all(bytes);
+    let flushed = written.and_then(|()| if flushes { file.sync_data() } else { Ok(()) });
+    flushed.and(disk::close(file)).inspect_err(|_| {
+        // The cache would show bytes that the disk lacks, and later ones would follow a hole.
+        let _ = File::options().write(true).open(path).and_then(|file| file.set_len(length));
+    })
+}
+
+/// Leaves an empty private file at `path`, even on a disk that has no room for another.
+pub fn empty(path: &Path) -> Result<()> {
+    write_secret(path, "").or_else(|error| {
+        let is_file = path.symlink_metadata().is_ok_and(|found| found.is_file());
+        is_file.then(|| File::create(path).map(drop).ok()).flatten().ok_or(error)
+    })
 }
 
 /// Removes the drafts that a kill left in `folder`. Nothing may be writing there.
@@ -89,7 +116,7 @@ pub fn remove_drafts(folder: &Path) {
 }
 
 /// Opens a private file whose writes always go to its end.
-pub(super) fn open_appending(path: &Path) -> Result<File> {
+pub fn open_appending(path: &Path) -> Result<File> {
     let mut options = disk::private_options();
     options.read(true).append(true);
     let file = match options.clone().create_new(true).open(path) {

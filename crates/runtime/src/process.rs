@@ -3,13 +3,15 @@
 use std::{
     fs::File,
     io,
-    path::Path,
+    path::{Path, PathBuf},
     process::{Child, Command, Stdio},
+    sync::{Arc, Weak},
     thread::sleep,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
 
 use crate::files;
 pub use crate::system::process::*;
@@ -56,7 +58,7 @@ pub fn last_words(log: &Path) -> String {
 
 /// This process's claim on a folder, with its id in `pid` for scripts. It ends with the process.
 pub struct PidFile {
-    _claim: File,
+    claim: File,
 }
 
 impl PidFile {
@@ -65,8 +67,40 @@ impl PidFile {
         let claimed = claim(folder).with_context(|| format!("cannot use {}", folder.display()))?;
         let taken =
             || format!("lanternshelf is already running in {}. Stop it first", folder.display());
-        Ok(Self { _claim: claimed.with_context(taken)? })
+        Ok(Self { claim: claimed.with_context(taken)? })
     }
+
+    /// From now on, [`files`] writes below `folder` only while the claim on it holds.
+    pub fn guard(self, folder: &Path) -> Arc<GuardedFolder> {
+        let guarded = Arc::new(GuardedFolder { folder: folder.into(), pid: self });
+        GUARDED.lock().push(Arc::downgrade(&guarded));
+        guarded
+    }
+}
+
+static GUARDED: Mutex<Vec<Weak<GuardedFolder>>> = Mutex::new(Vec::new());
+
+/// A claimed folder that somebody may delete, and whose path another process may then claim.
+pub struct GuardedFolder {
+    folder: PathBuf,
+    pid: PidFile,
+}
+
+impl GuardedFolder {
+    /// Whether its path is known to lead elsewhere or nowhere now. It reads the disk.
+    pub fn is_lost(&self) -> bool {
+        is_claim_lost(&self.folder, &self.pid.claim)
+    }
+}
+
+/// Fails if `path` lies where a [`GuardedFolder`] used to be. Call it after opening a file, and
+/// before writing to it.
+pub fn ensure_claimed(path: &Path) -> io::Result<()> {
+    let guarded: Vec<_> = GUARDED.lock().iter().filter_map(Weak::upgrade).collect();
+    if guarded.iter().any(|it| path.starts_with(&it.folder) && it.is_lost()) {
+        return Err(io::Error::other("its folder has been deleted or moved"));
+    }
+    Ok(())
 }
 
 /// Asks the processes that have claimed `folders` to end, then insists.

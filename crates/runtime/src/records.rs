@@ -1,10 +1,6 @@
 //! [`RecordFile`] on a real disk.
 
-use std::{
-    fs::{self, File},
-    io::{self, Write},
-    path::PathBuf,
-};
+use std::{fs, io, path::PathBuf};
 
 use shelf_net::records::RecordFile;
 
@@ -22,9 +18,7 @@ impl RecordFile for RecordsAt {
     }
 
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
-        let mut file = File::options().append(true).open(&self.0)?;
-        file.write_all(bytes)?;
-        file.sync_data()
+        files::append(&self.0, bytes, true)
     }
 
     fn replace(&self, bytes: &[u8]) -> io::Result<()> {

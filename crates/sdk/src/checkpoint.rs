@@ -5,7 +5,7 @@
 
 use std::{
     fs,
-    io::{self, Read, Write},
+    io::{self, Read},
     path::PathBuf,
     time::{Duration, SystemTime},
 };
@@ -13,7 +13,10 @@ use std::{
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use parking_lot::Mutex;
 use shelf_client::{Checkpoints, Ticket};
-use shelf_runtime::{disk::private_options, files};
+use shelf_runtime::{
+    disk::{self, private_options},
+    files, process,
+};
 use zeroize::Zeroizing;
 
 use crate::{home::Home, service::derive};
@@ -66,19 +69,15 @@ impl Checkpoints for Journals {
 
     fn append(&self, ticket: &Ticket, bytes: &[u8]) -> io::Result<()> {
         let append = || {
-            let (turn, journal) = (self.turn.lock(), self.of(ticket));
-            let is_new = !journal.path.exists();
-            files::create_private_dir(&self.folder).map_err(io::Error::other)?;
-            let file = journal.append(bytes)?;
-            drop(turn);
-            if self.guards_tokens {
-                file.sync_data()?;
-                // Not every system can flush a folder.
-                for folder in self.folder.ancestors().take(if is_new { 2 } else { 0 }) {
-                    let _ = fs::File::open(folder).and_then(|folder| folder.sync_all());
-                }
+            let (_turn, journal) = (self.turn.lock(), self.of(ticket));
+            // An empty one may be from a try that failed before its name was flushed.
+            if !journal.path.metadata().is_ok_and(|found| found.len() > 0) {
+                process::ensure_claimed(&self.folder)?;
+                files::create_private_dir(&self.folder).map_err(io::Error::other)?;
+                private_options().create(true).append(true).open(&journal.path)?;
+                disk::flush_folder(&self.folder)?;
             }
-            Ok(())
+            journal.append(bytes, self.guards_tokens)
         };
         self.if_it_matters(append())
     }
@@ -126,14 +125,13 @@ impl Journal {
         Ok(text)
     }
 
-    fn append(&self, text: &[u8]) -> io::Result<fs::File> {
+    fn append(&self, text: &[u8], flushes: bool) -> io::Result<()> {
         let (nonce, mut sealed) = (shelf_runtime::random::<NONCE_LEN>(), text.to_vec());
         self.key
             .seal_in_place_append_tag(Nonce::from(&nonce), Aad::from([VERSION]), &mut sealed)
             .map_err(io::Error::other)?;
-        let mut file = private_options().create(true).append(true).open(&self.path)?;
-        file.write_all(&[&(sealed.len() as u32).to_le_bytes()[..], &nonce, &sealed].concat())?;
-        Ok(file)
+        let record = [&(sealed.len() as u32).to_le_bytes()[..], &nonce, &sealed].concat();
+        files::append(&self.path, &record, flushes)
     }
 }
 
@@ -167,8 +165,9 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("journal");
         let journal = Journal::at(path.clone(), &[1; 32]);
-        journal.append(b"stripe one ").unwrap();
-        journal.append(b"stripe two ").unwrap();
+        fs::write(&path, []).unwrap();
+        journal.append(b"stripe one ", false).unwrap();
+        journal.append(b"stripe two ", false).unwrap();
         fs::File::options()
             .write(true)
             .open(&path)
@@ -176,7 +175,7 @@ mod tests {
             .set_len(path.metadata().unwrap().len() - 1)
             .unwrap();
         assert_eq!(journal.load().unwrap(), b"stripe one ");
-        journal.append(b"stripe three").unwrap();
+        journal.append(b"stripe three", false).unwrap();
         assert_eq!(journal.load().unwrap(), b"stripe one stripe three");
         assert!(fs::read(&path).unwrap().windows(6).all(|text| text != b"stripe"));
         assert!(Journal::at(path, &[2; 32]).load().unwrap().is_empty());

@@ -194,6 +194,13 @@ impl Home {
                 Zeroizing::new(shelf_runtime::random::<32>()),
             )?;
         }
+        // The client will run as the folder's user. The lock marks the folder as a daemon's.
+        if disk::belongs_to_lesser_user(&self.path) {
+            files::open_appending(&self.path.join("lock"))?;
+            for name in OWN_FILES {
+                disk::return_to_owner(&self.path.join(name), &self.path).with_context(failed)?;
+            }
+        }
         Ok(())
     }
 
@@ -305,6 +312,8 @@ impl Home {
 
     pub(crate) fn remove(&self, name: &str) -> Result<()> {
         let path = self.path.join(name);
+        process::ensure_claimed(&path)
+            .with_context(|| format!("cannot remove {}", path.display()))?;
         match if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) } {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => Ok(result.with_context(|| format!("cannot remove {}", path.display()))?),

@@ -63,8 +63,8 @@ function offer(keys, damaged) {
     const name = make("span", { className: "name" }, `Key ${index + 1}, ending in `, make("code", {}, key.slice(-ENDING_CHARS)));
     return make("li", {}, name, button("Look up", `key ${index + 1}`, look));
   };
-  const several = keys.length > 1;
-  const counts = [several && `The message holds ${counted(keys.length, "key")}. Choose which to look up.`, damaged > 0 && `${counted(damaged, "more key is", "more keys are")} damaged or cut short.`];
+  const [several, more] = [keys.length > 1, keys.length > 0 ? "more " : ""];
+  const counts = [several && `The message holds ${counted(keys.length, "key")}. Choose which to look up.`, damaged > 0 && `${counted(damaged, `${more}key is`, `${more}keys are`)} damaged or cut short.`];
   setText(byId("keys-found"), counts.filter(Boolean).join(" "));
   byId("keys").replaceChildren(...(several ? keys.map(row) : []));
   focusKeys();

@@ -136,7 +136,7 @@ pub async fn find(site: Shared, Json(pasted): Json<Pasted>) -> Answer {
         }
         if keys.is_empty() {
             if let Ok(address) = Address::find(&pasted.text) {
-                return Ok(Json(json!({ "address": address.expose_text() })));
+                return Ok(Json(json!({ "address": address.expose_text(), "damaged": damaged })));
             }
             FileKey::find(&pasted.text).map_err(|error| Refusal::new(error.to_string()))?;
         }

@@ -3,7 +3,6 @@
 use std::{
     fmt, fs,
     io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     str::FromStr,
 };
@@ -13,7 +12,7 @@ use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use shelf_format::pass::{Pass, PassKey};
 use shelf_net::{identity::ServerId, roster::PassState, token::TOKEN_BYTES};
-use shelf_runtime::files;
+use shelf_runtime::{disk, files};
 use shelf_server::{
     mint::{Grant, ListGrants, PASSES_MAX, SetGrants},
     steward::Order,
@@ -153,14 +152,24 @@ pub fn write_pass(path: &Path, pass: &Pass) -> Result<()> {
 
 fn write_folder(folder: &Path, passes: &[Pass]) -> Result<()> {
     files::create_private_dir(folder)?;
-    // One flush for them all: 40,000 of them, one by one, would take minutes.
+    let held = disk::FolderLock::try_new(folder)?;
+    let held =
+        held.with_context(|| format!("another program is writing in {}", folder.display()))?;
+    // One flush for them all, where the disk allows it: 40,000, one by one, would take minutes.
+    let flushes_disk = held.can_flush_disk();
     for pass in passes {
-        let path = folder.join(format!("{}.pass", pass.key().reporter_id()));
-        let written = fs::File::options().write(true).create_new(true).mode(0o600).open(&path);
-        let written = written.and_then(|mut file| file.write_all(pass.expose_text().as_bytes()));
-        written.with_context(|| format!("cannot write {}", path.display()))?;
+        let name = format!("{}.pass", pass.key().reporter_id());
+        let written = held.create(Path::new(&name)).and_then(|mut file| {
+            file.write_all(pass.expose_text().as_bytes())?;
+            if !flushes_disk {
+                file.sync_all()?;
+            }
+            disk::close(file)
+        });
+        written.with_context(|| format!("cannot write {}", folder.join(name).display()))?;
     }
-    Ok(rustix::fs::syncfs(fs::File::open(folder)?)?)
+    let flushed = if flushes_disk { held.flush_disk() } else { disk::flush_folder(folder) };
+    flushed.with_context(|| format!("cannot write in {}", folder.display()))
 }
 
 fn accept(remote: &Remote, ids: &[PassId], replace: bool) -> Result<()> {

@@ -88,6 +88,21 @@ fn other_texts_get_their_own_errors() {
 }
 
 #[test]
+fn a_list_shows_keys_whose_prefix_is_damaged_and_no_others() {
+    let ((first, a), (_, b)) = (key(1), key(2));
+    let (cut, misread, damaged) = (&b[1..], b.replace("shelf1", "shelfl"), Err(KeyError::Damaged));
+    let list = FileKey::find_all(&format!("{cut}\n{misread}\n{misread}\n{a}\n{cut}"));
+    assert_eq!(
+        list,
+        [damaged.clone(), damaged.clone(), damaged.clone(), Ok(first.clone()), damaged]
+    );
+
+    let (pass, numbers) = (Pass::from_seed([1; 32]).expose_text(), "2000 ".repeat(60));
+    let text = format!("Keys from Lanternshelf, 12 March\n{a}\n{0} {0} {numbers}", *pass);
+    assert_eq!(FileKey::find_all(&text), [Ok(first)]);
+}
+
+#[test]
 fn a_right_checksum_does_not_excuse_wrong_fields() {
     let (hrp, sound): (Hrp, _) = bech32::decode(&key(1).1).unwrap();
     let with = |at: usize, byte| {

@@ -2,13 +2,13 @@
 
 use std::io::{self, Write};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use shelf_runtime::process;
 use shelf_sdk::{Status, home::Home, monthly_bytes};
 
 use super::{
-    start::{StartArgs, start, warn},
+    start::{StartArgs, start, take_turn, warn},
     terminal::Terminal,
 };
 use crate::{commands::HomeArg, control, daemon};
@@ -110,11 +110,18 @@ fn stop(home: &Home) -> Result<()> {
 fn erase(home: &Home, yes: bool) -> Result<()> {
     let path = home.path().display();
     ensure!(home.exists(), "{path} is not a client's home, so nothing was erased. Check --home");
-    if let Some(terminal) = Terminal::open().filter(|_| !yes) {
+    if !yes {
+        let terminal = Terminal::open();
+        let terminal =
+            terminal.context("there is no terminal to ask on, so nothing was erased. Add --yes")?;
         ensure!(terminal.confirm(&format!("Erase the client in {path}?"))?, "nothing was erased");
     }
+    let turn = take_turn(home)?;
     process::kill(&[home.path()])?;
     home.erase()?;
+    drop(turn);
+    // On Windows the turn is a file in the folder.
+    let _ = std::fs::remove_dir(home.path());
     eprintln!("Erased. Fetched files stay, and only disk encryption hides deleted data for sure.");
     Ok(())
 }

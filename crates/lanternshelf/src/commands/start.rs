@@ -86,15 +86,13 @@ pub fn start_until(args: &StartArgs, will_do: fn(&Status) -> bool) -> Result<Sta
     const FIRST_TIME: &str = "this home knows no network yet. Add --network with its network.toml";
     ensure!(home.exists() || given_network.is_some(), FIRST_TIME);
 
-    // Starts take turns, so that two cannot mix their settings.
-    let _turn = loop {
-        files::create_private_dir(home.path())?;
-        let turn = FolderLock::try_new(home.path());
-        match turn.with_context(|| format!("cannot open {}", home.path().display()))? {
-            Some(turn) => break turn,
-            None => sleep(POLL),
-        }
-    };
+    let turn = take_turn(&home)?;
+    if !home.exists() && given_network.is_none() {
+        // It has been erased meanwhile.
+        drop(turn);
+        let _ = std::fs::remove_dir(home.path());
+        bail!(FIRST_TIME);
+    }
     home.create()?;
 
     let old = home.settings()?;
@@ -133,6 +131,7 @@ pub fn start_until(args: &StartArgs, will_do: fn(&Status) -> bool) -> Result<Sta
         }
         child = Some(launch(&home, &settings, &network, pass.as_ref(), args.offline)?);
     }
+    drop(turn);
     let was_stopped = child.is_some();
     let will_do = if args.offline { |_: &Status| true } else { will_do };
     let status = wait_until(&home, child.as_mut(), will_do).inspect_err(|_| {
@@ -148,6 +147,20 @@ pub fn start_until(args: &StartArgs, will_do: fn(&Status) -> bool) -> Result<Sta
         eprintln!("This home has kept follows and stories. `lanternshelf keep` brings them back.");
     }
     Ok(status)
+}
+
+/// Starts and erases take turns, so that they cannot mix their files. No turn waits for the network.
+pub(super) fn take_turn(home: &Home) -> Result<FolderLock> {
+    let (path, began) = (home.path().display(), Instant::now());
+    loop {
+        files::create_private_dir(home.path())?;
+        let turn = FolderLock::try_new(home.path());
+        if let Some(turn) = turn.with_context(|| format!("cannot open {path}"))? {
+            return Ok(turn);
+        }
+        ensure!(began.elapsed() < START_PATIENCE, "another command keeps {path} locked. End it");
+        sleep(POLL);
+    }
 }
 
 fn is_running(home: &Home) -> Result<bool> {
@@ -200,15 +213,24 @@ fn launch(
         || matches!(home.network(), Ok(Some(old)) if old.network.id == network.network.id);
     home.save_network(network).or_else(|error| is_saved().then_some(()).ok_or(error))?;
     // An old log would be a record of when the client ran.
-    files::write_secret(&home.log_path(), "")?;
+    files::empty(&home.log_path())?;
     let mut command = process::myself()?;
-    process::spawn_daemon(
+    let mut child = process::spawn_daemon(
         command
             .args(["client", "run", "--home"])
             .arg(home.path())
             .args(offline.then_some("--offline")),
         &home.log_path(),
-    )
+    )?;
+    // Whoever has the next turn must find the client.
+    let began = Instant::now();
+    while home.running().is_none()
+        && child.try_wait()?.is_none()
+        && began.elapsed() < START_PATIENCE
+    {
+        sleep(POLL / 10);
+    }
+    Ok(child)
 }
 
 fn wait_until(
@@ -216,7 +238,7 @@ fn wait_until(
     mut child: Option<&mut Child>,
     will_do: fn(&Status) -> bool,
 ) -> Result<Status> {
-    let (mut waited, mut first_refused) = (Duration::ZERO, None);
+    let (mut waited, mut first_refused, mut trouble) = (Duration::ZERO, None, None);
     loop {
         let (began, is_late) = (Instant::now(), waited > START_PATIENCE);
         let status = control::status(home);
@@ -228,6 +250,7 @@ fn wait_until(
                 let since = *first_refused.get_or_insert(waited);
                 ensure!(waited - since < BUSY_PATIENCE, "{}\n{OPTIONS}", status.trouble());
             }
+            Ok(status) => trouble = Some(status.trouble()),
             Err(error) if is_late => return Err(error),
             _ => {}
         }
@@ -235,6 +258,9 @@ fn wait_until(
             Some(child) => child.try_wait()?.is_some(),
             None => home.running().is_none(),
         };
+        if let Some(trouble) = trouble.as_ref().filter(|_| ended && child.is_none()) {
+            bail!("the client that another command started has ended; {trouble}\n{OPTIONS}");
+        }
         ensure!(!ended, "the client could not start: {}", process::last_words(&home.log_path()));
         sleep(POLL);
         // A round in which the client answered is short, unless the machine slept.

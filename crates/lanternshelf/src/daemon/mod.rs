@@ -4,18 +4,21 @@
 
 mod socket;
 
-use anyhow::{Context, Result};
+use std::{future::pending, sync::Arc, thread, time::Duration};
+
+use anyhow::{Context, Result, bail};
 use futures::future::join3;
 use shelf_runtime::{Threads, disk, logging, process};
 use shelf_sdk::{Service, home::Home};
 
 /// What `client stop` looks for in the log.
 pub const NOT_KEPT: &str = "the latest follows and stories were not kept";
+const HOME_CHECK: Duration = Duration::from_secs(1);
 
 /// Runs the client in this process until it is told to stop.
 pub fn run(home: Home, offline: bool) -> Result<()> {
     home.network()?.context("this home has no network. Use `client start`")?;
-    let _claim = process::PidFile::claim(home.path())?;
+    let claim = process::PidFile::claim(home.path())?.guard(home.path());
     disk::make_private(&home.path().join("pid"))?;
     logging::use_file(&home.log_path(), log::LevelFilter::Warn)?;
     // A second worker keeps a small fetch moving while a fast lane keeps the first one busy.
@@ -28,6 +31,8 @@ pub fn run(home: Home, offline: bool) -> Result<()> {
         let commands = socket::serve(listener, service.clone());
         tokio::select! {
             biased;
+            // Nothing could find this client to stop it, and it has nowhere to save.
+            () = until_lost(claim.clone()) => bail!("the client's home has been deleted or moved"),
             stopped = process::stop_requested() => stopped?,
             () = service.stop_requested() => {}
             _ = join3(service.ready(), commands, service.maintain()) => {}
@@ -37,4 +42,20 @@ pub fn run(home: Home, offline: bool) -> Result<()> {
         kept.context(NOT_KEPT)?;
         Ok(saved?)
     })
+}
+
+/// It looks on a thread of its own, since the home's disk may hang.
+fn until_lost(home: Arc<process::GuardedFolder>) -> impl Future<Output = ()> {
+    let (report, lost) = tokio::sync::oneshot::channel();
+    let _ = thread::Builder::new().name("home".into()).spawn(move || {
+        while !home.is_lost() {
+            thread::sleep(HOME_CHECK);
+        }
+        report.send(())
+    });
+    async {
+        if lost.await.is_err() {
+            pending().await
+        }
+    }
 }

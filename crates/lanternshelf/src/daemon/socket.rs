@@ -26,7 +26,8 @@ use shelf_format::printable::printable_path;
 use shelf_sdk::Service;
 use shelf_web::Page;
 
-const COMMANDS_MAX: usize = 1024;
+/// Each has a folder open while it waits for the client. Further ones wait before that.
+static FETCHES: Semaphore = Semaphore::const_new(1024);
 const REQUEST_PATIENCE: Duration = Duration::from_secs(60);
 /// Also how soon a killed command is noticed.
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
@@ -38,23 +39,15 @@ pub fn bind(home: &Home) -> Result<Listener> {
 }
 
 pub async fn serve(mut listener: Listener, service: Arc<Service>) {
-    let room = Arc::new(Semaphore::new(COMMANDS_MAX));
     let page = Arc::new(Page::default());
     loop {
-        let Ok(mut socket) = listener.accept().await else {
+        let Ok(socket) = listener.accept().await else {
             sleep(REPORT_INTERVAL).await;
-            continue;
-        };
-        let Ok(place) = room.clone().try_acquire_owned() else {
-            let refusal = "the client is serving too many commands. Wait for some to finish";
-            let refusal = control::frame(&Reply::Failed(refusal.into()));
-            let _ = timeout(REPORT_INTERVAL, socket.write_all(&refusal)).await;
             continue;
         };
         let answering = answer(socket, service.clone(), page.clone());
         service.host().spawn(Pool::Work, async move {
             let _ = answering.await;
-            drop(place);
         });
     }
 }
@@ -157,6 +150,7 @@ async fn fetch(
     to: Destination,
     progress: &Progress,
 ) -> Result<Reply> {
+    let _place = FETCHES.acquire().await?;
     let kept = service.partial_path(key, &to)?;
     let mut reason = match service.save_typed(key, to, progress).await {
         Ok(renamed) => {

@@ -108,7 +108,7 @@ fn a_memo_goes_from_a_pipe_to_a_reader_and_leaves_nothing_in_the_home() {
         let text = String::from_utf8_lossy(&bytes);
         assert!(["minister", "mole.txt", &key[20..60]].iter().all(|trace| !text.contains(trace)));
     }
-    client.run("client erase").ok();
+    client.run("client erase --yes").ok();
     assert!(!client.path.exists());
 }
 
@@ -119,7 +119,7 @@ fn erase_spares_what_is_not_the_clients() {
     client.write("papers/thesis", "years of work");
     client.run("client erase").fails_with(&["nothing was erased"]);
     client.start("").ok();
-    client.run("client erase").ok();
+    client.run("client erase --yes").ok();
     assert_eq!(contents(&client.path).len(), 1);
     assert_eq!(client.read("papers/thesis"), b"years of work");
 }

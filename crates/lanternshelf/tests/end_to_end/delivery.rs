@@ -4,9 +4,12 @@ use std::{
     fs,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use parking_lot::Mutex;
+use shelf_net::records::RecordFile;
+use shelf_runtime::RecordsAt;
 use shelf_sdk::{FileKey, Progress, Service, saving::Destination};
 
 use crate::support::{
@@ -188,4 +191,45 @@ fn a_folder_whose_naming_failed_is_not_fetched_again() {
         assert_eq!(progress.reused(), 5 << 20);
     });
     assert!(is_same(&client.at("leak"), &client.at("disk/copy")));
+}
+
+#[test]
+fn a_dead_folder_that_the_page_once_saved_in_holds_up_no_save() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    client.write("memo", "text");
+    let key = FileKey::find(&client.publish("memo")).unwrap();
+    on_failing_disk(&client, async |service, root, disk| {
+        let share = root.canonicalize().unwrap().join("share");
+        fs::create_dir(&share).unwrap();
+        service.home().choose_save_folder(&share).unwrap();
+        disk.lock().dead_folder = Some(share);
+        // More than the client has threads for its disks.
+        for number in 0..10 {
+            let (to, progress) =
+                (Destination::new(root.join(number.to_string())), Progress::default());
+            let save =
+                tokio::time::timeout(Duration::from_secs(120), service.save(&key, to, &progress));
+            save.await.expect("it hangs").unwrap();
+        }
+        assert!(service.unfinished().await.is_empty());
+    });
+}
+
+#[test]
+fn a_small_file_is_as_it_was_after_a_failed_write_close_or_flush() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("tokens");
+    with_failing_disk(folder.path(), |disk| {
+        let records = RecordsAt(path.clone());
+        for call in [Call::Write, Call::Close, Call::Flush] {
+            for change in [RecordsAt::replace, RecordsAt::append] {
+                records.replace(b"old").unwrap();
+                disk.lock().fault = Some((call, 0));
+                assert!(change(&records, b"new").is_err(), "{call:?}");
+                assert_eq!(records.load().unwrap(), b"old", "{call:?}");
+                assert_eq!(folder.path().read_dir().unwrap().count(), 1);
+            }
+        }
+    });
 }

@@ -10,6 +10,7 @@ mod folders;
 mod founding;
 mod full_size;
 mod guards;
+mod homes;
 mod interruptions;
 mod keeping;
 mod messages;

@@ -195,3 +195,14 @@ fn the_page_refuses_a_packed_pass() {
     let review = site.call("review", json!({ "place": place, "hidden": false }));
     assert!(review["error"].as_str().is_some_and(|it| it.contains("secrets")), "{review}");
 }
+
+#[test]
+fn a_damaged_key_beside_a_feeds_address_is_counted() {
+    let net = Net::shared();
+    let home = net.reader("");
+    let mut site = Site::at(&home.run("open --no-browser").flag("--downloads", home.at("")).ok());
+    site.enter();
+    let address = shelf_sdk::FeedSecret::new([1; 32], "News").unwrap().address().expose_text();
+    let found = site.call("find", json!({ "text": format!("shelf1qypgvadwlcgnuy {}", *address) }));
+    assert_eq!(found, json!({ "address": *address, "damaged": 1 }));
+}

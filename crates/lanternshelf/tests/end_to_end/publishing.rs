@@ -157,3 +157,32 @@ fn an_unreadable_file_is_named_before_anything_is_sent() {
     let line = format!("{lesser} \"$PROGRAM\" publish --dry-run --home home leak");
     client.shell(&line).fails_with(&["cannot read", "leak/z"]);
 }
+
+#[test]
+fn a_folder_that_gains_or_loses_an_entry_has_changed() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name| folder.path().canonicalize().unwrap().join(name);
+    fs::create_dir(at("from Jane")).unwrap();
+    fs::write(at("memo"), "text").unwrap();
+    let source = Source::survey(folder.path(), false).unwrap();
+    fs::write(at(".hidden"), "").unwrap();
+    source.ensure_unchanged().unwrap();
+
+    fs::write(at("part2"), "").unwrap();
+    assert!(
+        matches!(source.ensure_unchanged(), Err(SourceError::Changed(it)) if it == at("part2"))
+    );
+    fs::remove_file(at("part2")).unwrap();
+    fs::remove_dir(at("from Jane")).unwrap();
+    let removed = source.ensure_unchanged();
+    assert!(matches!(removed, Err(SourceError::Removed(it)) if it == at("from Jane")));
+}
+
+#[test]
+#[should_panic(expected = "K54:")]
+fn known_bug_k54_a_pipe_whose_program_fails_midway_gets_no_key() {
+    let net = Net::shared();
+    let client = net.publisher("--lane desk");
+    let output = client.shell("(echo half; exit 3) | shelf publish --yes -").output();
+    assert!(output.stdout.is_empty(), "K54: half of a pipe got a key");
+}

@@ -30,10 +30,14 @@ pub enum Call {
     Close,
     Flush,
     Rename,
+    /// Reading a folder's names.
+    List,
 }
 
 const CALLS: &[(libc::c_long, Call)] = &[
     (libc::SYS_pwrite64, Call::Write),
+    (libc::SYS_write, Call::Write),
+    (libc::SYS_getdents64, Call::List),
     (libc::SYS_close, Call::Close),
     (libc::SYS_fsync, Call::Flush),
     (libc::SYS_fdatasync, Call::Flush),
@@ -52,6 +56,8 @@ pub struct Disk {
     pub fault: Option<(Call, usize)>,
     /// As on exFAT: it has no links, and every rename replaces. Renames are slow too.
     pub is_simple: bool,
+    /// A folder whose listing never ends, as on a share that has stopped answering.
+    pub dead_folder: Option<PathBuf>,
     /// The writes that await a flush, by inode and offset, with the descriptors that were open then.
     /// `syncfs` tells only of errors that came after its descriptor was opened.
     unflushed: HashMap<(u64, u64), HashSet<i32>>,
@@ -91,6 +97,9 @@ impl Disk {
         let inode = inode_below(root, descriptor)?;
         let fails = self.is_due(call);
         match call {
+            Call::Write if !fails && number == libc::SYS_write => {
+                self.written_through.insert(descriptor);
+            }
             Call::Write if !fails => {
                 self.written_through.insert(descriptor);
                 self.lost.remove(&(inode, arguments[3]));
@@ -181,6 +190,11 @@ fn supervise(listener: OwnedFd, root: PathBuf, disk: &Mutex<Disk>) {
             notice
         };
         let (number, mut disk) = (notice.data.nr.into(), disk.lock());
+        let listed = || fs::read_link(format!("/proc/self/fd/{}", notice.data.args[0] as i32)).ok();
+        if number == libc::SYS_getdents64 && listed().is_some_and(|it| Some(it) == disk.dead_folder)
+        {
+            continue;
+        }
         let error = disk.judge(&root, number, notice.data.args);
         if disk.is_simple && error.is_none() && CALLS.contains(&(number, Call::Rename)) {
             let listener = listener.clone();

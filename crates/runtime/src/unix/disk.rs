@@ -53,6 +53,15 @@ pub(crate) fn give_to_owner(file: &File, folder: &Path) -> io::Result<()> {
     }
 }
 
+/// Gives a file that root has left at `path` to the user whose daemon runs in `folder`. Links are
+/// passed over, since that user could point one at any file.
+pub fn return_to_owner(path: &Path, folder: &Path) -> io::Result<()> {
+    let Ok(file) = open_regular(path) else { return Ok(()) };
+    let found = file.metadata()?;
+    let is_left = found.is_file() && found.uid() == 0 && found.nlink() == 1;
+    if is_left { give_to_owner(&file, folder) } else { Ok(()) }
+}
+
 /// Whether this process is root, and `path` belongs to somebody else.
 pub fn belongs_to_lesser_user(path: &Path) -> bool {
     other_owner(path).is_some()

@@ -85,6 +85,17 @@ pub(crate) fn claim(folder: &Path) -> Result<Option<File>> {
     Ok(Some(lock))
 }
 
+/// Whether `lock` is no longer the lock of `folder`. A disk that fails to say is no proof.
+pub(crate) fn is_claim_lost(folder: &Path, lock: &File) -> bool {
+    match (folder.join("lock").metadata(), lock.metadata()) {
+        (Ok(named), Ok(ours)) => (named.dev(), named.ino()) != (ours.dev(), ours.ino()),
+        (Err(error), _) => {
+            matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
+        }
+        _ => false,
+    }
+}
+
 /// Root runs another user's client or server as that user, who can then stop it and start it again.
 fn become_owner(folder: &Path) -> nix::Result<()> {
     let Some(owner) = disk::other_owner(folder) else { return Ok(()) };

@@ -59,6 +59,10 @@ pub(crate) fn give_to_owner(_: &File, _: &Path) -> io::Result<()> {
     Ok(())
 }
 
+pub fn return_to_owner(_: &Path, _: &Path) -> io::Result<()> {
+    Ok(())
+}
+
 pub fn belongs_to_lesser_user(_: &Path) -> bool {
     false
 }

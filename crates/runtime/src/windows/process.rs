@@ -70,6 +70,11 @@ pub(crate) fn claim(folder: &Path) -> anyhow::Result<Option<File>> {
     Ok(None)
 }
 
+/// Nobody can delete or move the open `pid`, nor so its folder.
+pub(crate) fn is_claim_lost(_: &Path, _: &File) -> bool {
+    false
+}
+
 pub fn running(folder: &Path) -> Option<u32> {
     let path = folder.join("pid");
     File::options().write(true).open(&path).err().filter(is_in_use)?;

@@ -179,6 +179,7 @@ impl StoryFile {
     /// Opens the file, and forgets the pages that it has lost, as when someone has deleted it.
     fn file(&mut self) -> io::Result<File> {
         let file = disk::private_options().write(true).create(true).open(&self.path)?;
+        shelf_runtime::process::ensure_claimed(&self.path)?;
         let pages = (file.metadata()?.len() / PAGE_BYTES as u64) as usize;
         self.cut(&file, pages.min(self.pages)).map(|()| file)
     }

@@ -155,7 +155,7 @@ impl Source {
         Ok(content)
     }
 
-    /// Reads every file again, and fails if one has changed or gone since the survey.
+    /// Reads every file again, and fails if any entry has changed, come or gone since the survey.
     pub fn ensure_unchanged(&self) -> Result<(), SourceError> {
         self.snapshots().try_for_each(|(path, file)| match file.read(&path, &mut |_| Ok(())) {
             // Taking away our right to read a file is a change of mode, not of content.
@@ -166,7 +166,8 @@ impl Source {
                 Ok(())
             }
             result => result,
-        })
+        })?;
+        self.folder().map_or(Ok(()), |survey| survey.ensure_same_entries(&self.path))
     }
 
     fn read(&self, send: &mut impl FnMut(&[u8]) -> io::Result<()>) -> Result<(), SourceError> {

@@ -2,6 +2,7 @@
 
 use std::{
     ffi::OsStr,
+    io,
     path::{Path, PathBuf},
 };
 
@@ -42,6 +43,8 @@ pub struct Survey {
     /// One for each file of the manifest.
     pub(super) files: Vec<Snapshot>,
     pub skipped: Vec<Skipped>,
+    /// Whether hidden entries were taken in.
+    hidden: bool,
 }
 
 impl Survey {
@@ -49,8 +52,8 @@ impl Survey {
         if home::is_home(root) {
             return Err(SourceError::Home(root.into()));
         }
-        let mut survey = Self::default();
-        survey.visit(root, 0, hidden)?;
+        let mut survey = Self { hidden, ..Self::default() };
+        survey.visit(root, 0)?;
         if survey.names().any(secrets::are_in) {
             return Err(SourceError::Secret(root.into()));
         }
@@ -71,16 +74,46 @@ impl Survey {
     /// Where each file of the manifest is.
     pub(super) fn paths(&self, root: &Path) -> impl Iterator<Item = PathBuf> {
         let files = self.manifest.entries().iter().filter(|entry| entry.size().is_some());
-        files.map(|entry| {
-            let path = self.manifest.path(entry);
-            // Name by name, since not every Windows path takes `/`.
-            let names = path.split(|&byte| byte == b'/').map(name_from_bytes);
-            names.fold(root.to_owned(), |path, name| path.join(name))
-        })
+        files.map(|entry| path_in(root, &self.manifest.path(entry)))
+    }
+
+    /// Lists the folder again, and names an entry that has come or gone.
+    pub(super) fn ensure_same_entries(&self, root: &Path) -> Result<(), SourceError> {
+        let mut now = Self { hidden: self.hidden, ..Self::default() };
+        match now.visit(root, 0) {
+            Err(SourceError::Unreadable { path, cause }) => {
+                return match cause.kind() {
+                    // As for a file, that is a change of mode.
+                    io::ErrorKind::PermissionDenied => Ok(()),
+                    io::ErrorKind::NotFound => Err(SourceError::Removed(path)),
+                    _ => Err(SourceError::Unreadable { path, cause }),
+                };
+            }
+            listed => listed?,
+        }
+        let (mut before, mut after) = (self.listing(), now.listing());
+        loop {
+            match (before.next(), after.next()) {
+                (None, None) => return Ok(()),
+                (old, new) if old == new => {}
+                (Some((old, _)), _) if !now.listing().any(|(path, _)| path == old) => {
+                    return Err(SourceError::Removed(path_in(root, &old)));
+                }
+                (old, new) => {
+                    let (path, _) = new.or(old).unwrap_or_default();
+                    return Err(SourceError::Changed(path_in(root, &path)));
+                }
+            }
+        }
+    }
+
+    /// Each entry's path, and its size if it is a file.
+    fn listing(&self) -> impl Iterator<Item = (Vec<u8>, Option<u64>)> {
+        self.manifest.entries().iter().map(|entry| (self.manifest.path(entry), entry.size()))
     }
 
     /// The manifest's limit on paths bounds the depth.
-    fn visit(&mut self, folder: &Path, depth: usize, hidden: bool) -> Result<(), SourceError> {
+    fn visit(&mut self, folder: &Path, depth: usize) -> Result<(), SourceError> {
         let refused = |path: &Path, cause| SourceError::Folder { path: path.into(), cause };
         let mut names = Vec::new();
         for entry in folder.read_dir().map_err(unreadable(folder))? {
@@ -92,7 +125,7 @@ impl Survey {
         names.sort_unstable_by(|a, b| a.as_encoded_bytes().cmp(b.as_encoded_bytes()));
         for name in names {
             let path = folder.join(&name);
-            if !hidden && (is_hidden_name(&name) || is_marked_hidden(&path)) {
+            if !self.hidden && (is_hidden_name(&name) || is_marked_hidden(&path)) {
                 self.skipped.push(Skipped { path, reason: "hidden" });
                 continue;
             }
@@ -115,11 +148,17 @@ impl Survey {
                 return Err(SourceError::TooLarge);
             }
             if found.is_dir() {
-                self.visit(&path, depth + 1, hidden)?;
+                self.visit(&path, depth + 1)?;
             }
         }
         Ok(())
     }
+}
+
+/// Name by name, since not every Windows path takes `/`.
+fn path_in(root: &Path, path: &[u8]) -> PathBuf {
+    let names = path.split(|&byte| byte == b'/').map(name_from_bytes);
+    names.fold(root.to_owned(), |path, name| path.join(name))
 }
 
 /// Whether some system's file manager would not show an entry of this name.

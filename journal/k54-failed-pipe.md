@@ -1,0 +1,6 @@
+# K54: `publish -` gives a key for a pipe whose program failed
+
+**Not fixed.** A pipe's reader sees the same end whether its writer finished or died, and only the shell learns the writer's status.
+On Linux the writer can be looked for in `/proc`, but a quick one has gone before the search, so the answer would depend on timing. `--exec` runs the program itself, and has no such gap.
+
+**Test.** `publishing::known_bug_k54_a_pipe_whose_program_fails_midway_gets_no_key`, expected to fail.
