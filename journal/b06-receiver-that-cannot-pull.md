@@ -19,4 +19,4 @@ A receiver whose writes hang is B5.
 **Tests.** Simulator, in `repair::failing`: `holders_that_cannot_dial_are_replaced_and_hold_up_no_repair`, `a_receiver_that_can_dial_only_stewards_holds_up_no_repair` and
 `an_outage_that_ends_just_within_the_grace_period_starts_no_repair`. The queue: `a_source_that_cannot_be_reached_is_promised_nothing_until_a_pull_works`.
 
-**Turned down.** Passing over a promise sooner: under a cap an honest receiver needs 20 minutes, and second offers would use up the cap.
+A receiver that lies is passed over in time too: see [K16](k16-capped-repair.md).

@@ -7,6 +7,7 @@
 **Fix.** After each flush the store drops those pages from the system's cache and reads the slots and table pages back. A difference fails the write, so no receipt is signed and the
 holder is passed over like one whose disk refuses. A device's own cache could pass that check, so the watchdog reads a sample of the new copies again after 10 to 20 s, and all of them if one is lost.
 If new copies, or replacements of damaged ones, are lost in three periods of 10 s, the holder takes no blocks for an hour. One spell of rot shows in at most two.
+The files of notices and spent tokens had the same mistake, and are read back too.
 
 **Cost.** One more read from the device for each block and table page written. Only Linux can be told to drop the pages, and servers run only there.
 

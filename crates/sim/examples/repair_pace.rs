@@ -3,7 +3,8 @@
 //! `cargo run --release -p shelf-sim --example repair_pace -- CASE SERVERS STRIPES SEED`
 //!
 //! A tenth of all servers is lost: `even` takes them at random, `holders` among the holders, and
-//! `house` among the middles. `wipe` empties one holder's disk.
+//! `house` among the middles. `wipe` empties one holder's disk. `again` is `holders`, just after the
+//! repair of one more.
 
 use std::time::Duration;
 
@@ -23,10 +24,12 @@ const STEP: Duration = Duration::from_secs(10);
 fn main() {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let numbers: Vec<usize> = arguments.iter().skip(1).filter_map(|it| it.parse().ok()).collect();
-    let (Some(case @ ("even" | "holders" | "house" | "wipe")), &[servers, seed_stripes, seed]) =
-        (arguments.first().map(String::as_str), &numbers[..])
+    let (
+        Some(case @ ("even" | "holders" | "house" | "wipe" | "again")),
+        &[servers, seed_stripes, seed],
+    ) = (arguments.first().map(String::as_str), &numbers[..])
     else {
-        eprintln!("usage: repair_pace even|holders|house|wipe SERVERS STRIPES SEED");
+        eprintln!("usage: repair_pace even|holders|house|wipe|again SERVERS STRIPES SEED");
         std::process::exit(2);
     };
     let blocks_each = seed_stripes * COLUMNS * COPIES / (servers * 2 / 3);
@@ -48,6 +51,12 @@ fn main() {
             "house" => it.member.house == House::Middle,
             _ => it.member.house != House::Guard,
         });
+        if case == "again" {
+            victims.remove(0).kill();
+            while copies_short(&cluster) > 0 {
+                sleep(STEP).await;
+            }
+        }
         if case == "wipe" {
             victims[0].wipe();
             victims[0].restart();

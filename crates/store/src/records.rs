@@ -10,6 +10,7 @@ use rand::{RngCore, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
 use crate::{
     Disk, StoreError, StoreKey,
+    disk::lost_write,
     page::{CONTENT_BYTES, PAGE_BYTES},
 };
 
@@ -124,6 +125,12 @@ impl Records {
             return Err(StoreError::Full);
         }
         self.disk.sync()?;
+        for (page, content) in &written {
+            self.disk.forget_cached((page * PAGE_BYTES) as u64, PAGE_BYTES);
+            if !self.read_page(*page)?.iter().eq(content.iter().map(|(_, record)| record)) {
+                return Err(lost_write().into());
+            }
+        }
         for (page, content) in written {
             content.into_iter().for_each(|record| self.assign(page, record));
         }

@@ -223,12 +223,12 @@ impl Store {
         first.or(spare).map(drop)
     }
 
-    /// Reads a block from the device itself. [`Self::take_damaged`] reports it if it is lost.
-    pub fn read_back(&self, position: u64) {
+    /// Like [`Self::get_at`], from the device itself.
+    pub fn read_back(&self, position: u64) -> Result<Option<CheckedBlock>, StoreError> {
         for slot in self.slots_at(position) {
             self.disk.forget_cached(self.layout.slot_offset(slot), crate::SLOT_BYTES);
         }
-        let _ = self.get_at(position);
+        self.get_at(position)
     }
 
     /// A number for the oldest call that the disk has not answered. It stays while that call hangs.

@@ -21,9 +21,10 @@ use tokio::time::sleep;
 
 use super::{Folder, Settings, folder::RETIRING, metrics, resize, upgrade};
 
-/// The names of two gauges, which `server status` reads.
+/// The names of gauges, which `server status` reads.
 pub const OVER_CAPACITY: &str = "capacity_alarm";
 pub const ROSTER_UNSAVED: &str = "roster_alarm";
+pub const STORE_FREED: &str = "store_freed";
 
 /// The stewards' lists of one change arrive close together, and are saved together.
 const ROSTER_SAVE_DELAY: Duration = Duration::from_secs(10);
@@ -61,6 +62,12 @@ pub fn run(folder: &Folder) -> Result<()> {
             "1 while the roster cannot be saved",
             roster_unsaved.clone(),
         );
+        let store_freed = Gauge::<i64>::default();
+        registry.register(
+            STORE_FREED,
+            "1 once a guard has given its disk back",
+            store_freed.clone(),
+        );
         let limits = settings.limits();
         let config = Config {
             identity,
@@ -87,6 +94,7 @@ pub fn run(folder: &Folder) -> Result<()> {
             let own = folder.clone();
             match host.blocking(move || upgrade::free_disk(&own)).await {
                 Ok(()) => {
+                    store_freed.set(1);
                     log::info!("a guard stores no blocks, so the block store's space is free again")
                 }
                 Err(error) => log::warn!("the empty block store still takes its space: {error:#}"),

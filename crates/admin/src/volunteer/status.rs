@@ -31,7 +31,7 @@ use super::{
     Folder,
     folder::RETIRING,
     metrics,
-    serve::{OVER_CAPACITY, ROSTER_UNSAVED},
+    serve::{OVER_CAPACITY, ROSTER_UNSAVED, STORE_FREED},
 };
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -71,7 +71,7 @@ impl Report {
                 "its files pass `capacity`, and the store could not shrink. Raise `capacity`, and restart",
             ),
             (
-                is_holder && self.status.slots == 1,
+                is_holder && (self.status.slots == 1 || is_set(STORE_FREED)),
                 "it is listed as a holder, and has a guard's store of one slot. Set `capacity`, and \
                  run `lanternshelf server resize`",
             ),
@@ -161,9 +161,9 @@ fn finish_retiring(status: &Status) -> Result<()> {
             status.remains
         );
     }
-    if status.disk == DiskState::LosingBlocks {
+    if status.disk != DiskState::Good {
         println!(
-            "Every readable block has three other holders, but this disk lost some first. Only \
+            "Every readable block has three other holders, but this disk may have lost some. Only \
              repair can replace those, and the server has nothing more to give."
         );
     } else {

@@ -4,7 +4,7 @@ use std::{
     fs,
     io::{Read, Write},
     net::{SocketAddr, TcpListener, TcpStream},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{FileExt, PermissionsExt},
     path::PathBuf,
     process::{Child, Command, Stdio},
     sync::Arc,
@@ -18,7 +18,7 @@ use shelf_net::{
     identity::{Contact, Identity, ServerId},
     roster::{Network, NetworkFile},
 };
-use shelf_store::{FileDisk, Store, StoreKey};
+use shelf_store::{Disk, FileDisk, Store, StoreKey};
 use tempfile::TempDir;
 
 use crate::support::{Net, eventually, program};
@@ -99,10 +99,27 @@ impl Volunteer {
 
     fn plant(&self, stripe: &Stripe) {
         let key = StoreKey::derive(&Folder::new(self.file("")).identity().unwrap());
-        let store =
-            Store::open(Arc::new(FileDisk::open(&self.file("blocks")).unwrap()), &key, [0; 32]);
+        // A child that another test has forked keeps the last lock until it runs its program.
+        let mut disk = None;
+        eventually("the store is free", || {
+            disk = FileDisk::open(&self.file("blocks")).ok();
+            disk.is_some()
+        });
+        let store = Store::open(Arc::new(disk.unwrap()), &key, [0; 32]);
         let block = stripe.block(0, Pass::from_seed([1; 32]).stamp(&stripe.name()));
         store.unwrap().put(&[block]).unwrap();
+    }
+
+    fn set_capacity(&self, capacity: u64) {
+        let folder = Folder::new(self.file(""));
+        let mut settings = folder.settings().unwrap();
+        settings.capacity = Some(capacity);
+        folder.save_settings(&settings).unwrap();
+    }
+
+    fn bytes_used(&self) -> u64 {
+        let files = fs::read_dir(self.file("")).unwrap();
+        files.map(|file| file.unwrap().metadata().unwrap().len()).sum()
     }
 
     fn scrape(&self, host: &str) -> String {
@@ -147,9 +164,7 @@ fn a_new_server_runs_within_its_allowance_and_reports() {
     );
     assert!(volunteer.scrape("rebound.example").starts_with("HTTP/1.1 403"));
 
-    let files = fs::read_dir(volunteer.file("")).unwrap();
-    let used: u64 = files.map(|file| file.unwrap().metadata().unwrap().len()).sum();
-    assert!((CAPACITY * 3 / 4..CAPACITY).contains(&used));
+    assert!((CAPACITY * 3 / 4..CAPACITY).contains(&volunteer.bytes_used()));
     for secret in ["identity.key", "blocks", "server.log"] {
         assert_eq!(volunteer.file(secret).metadata().unwrap().permissions().mode() & 0o077, 0);
     }
@@ -238,4 +253,139 @@ fn a_retired_server_leaves_three_copies_of_everything() {
     net.fault("kill", [1]);
     let after = net.census();
     assert_eq!((&after["blocks"], &after["under_replicated"]), (&before["blocks"], &0.into()));
+}
+
+#[test]
+fn a_store_with_a_bad_header_grows_with_its_blocks() {
+    let volunteer = Volunteer::new();
+    volunteer.plant(&Stripe::padded(&[], &[1; 32]));
+    let blocks = fs::File::options().write(true).open(volunteer.file("blocks")).unwrap();
+    blocks.write_all_at(&[0; 16], 100).unwrap();
+    volunteer.set_capacity(200 << 20);
+    assert!(volunteer.ok("resize").contains("all its blocks (1)"));
+    assert!(volunteer.ok("audit").contains("1 intact"));
+}
+
+#[test]
+fn a_growth_that_is_given_up_takes_no_room_after_a_restart() {
+    let volunteer = Volunteer::new();
+    let running = volunteer.start();
+    volunteer.set_capacity(4 * CAPACITY);
+    assert!(volunteer.ok("resize").contains("one step is left"));
+    drop(running);
+    volunteer.set_capacity(CAPACITY);
+    let _running = volunteer.start();
+    assert!(volunteer.bytes_used() < CAPACITY);
+}
+
+#[test]
+fn a_store_as_large_as_version_0_3_made_it_leaves_room_for_the_other_files() {
+    const LARGE: u64 = 2100 << 20;
+    let volunteer = Volunteer::new();
+    volunteer.set_capacity(LARGE);
+    let folder = Folder::new(volunteer.file(""));
+    let key = StoreKey::derive(&folder.identity().unwrap());
+    let size = folder.settings().unwrap().store_bytes_max();
+    // Holes stand for the noise.
+    fs::remove_file(volunteer.file("blocks")).unwrap();
+    let disk = WithHoles(FileDisk::create(&volunteer.file("blocks"), size).unwrap());
+    drop(Store::create(Arc::new(disk), &key, [1; 32]).unwrap());
+    (1..20).for_each(|seed| volunteer.plant(&Stripe::padded(&[], &[seed; 32])));
+
+    let _running = volunteer.start();
+    assert!(volunteer.bytes_used() + (1 << 20) < LARGE);
+    let report = volunteer.report();
+    assert_eq!((report.status.blocks, report.alarms().len()), (19, 0));
+}
+
+/// Writes only single pages.
+struct WithHoles(FileDisk);
+
+impl Disk for WithHoles {
+    fn read_at(&self, offset: u64, bytes: &mut [u8]) -> std::io::Result<()> {
+        self.0.read_at(offset, bytes)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> std::io::Result<()> {
+        if bytes.len() == 4096 { self.0.write_at(offset, bytes) } else { Ok(()) }
+    }
+
+    fn sync(&self) -> std::io::Result<()> {
+        self.0.sync()
+    }
+
+    fn len(&self) -> u64 {
+        self.0.len()
+    }
+}
+
+#[test]
+fn a_roster_that_cannot_be_saved_is_an_alarm_until_it_is_saved() {
+    let net = Net::up("--servers 12 --capacity 16MiB --grace 4s");
+    let (folder, status) =
+        (net.server(1), || program("server status").flag("--dir", net.server(1)));
+    let capacity = Folder::new(&folder).settings().unwrap().allowance();
+    fs::File::create(folder.join("stray")).unwrap().set_len(capacity).unwrap();
+    let _ = fs::remove_file(folder.join("roster.toml"));
+    net.fault("kill", [0]);
+    let says = |text| String::from_utf8_lossy(&status().output().stdout).contains(text);
+    eventually("the alarm is raised", || says("cannot save its roster"));
+    assert!(!status().output().status.success());
+    fs::remove_file(folder.join("stray")).unwrap();
+    eventually("the alarm ends", || status().output().status.success());
+    assert!(folder.join("roster.toml").exists());
+}
+
+#[test]
+fn a_holder_with_a_guards_store_raises_an_alarm_until_it_is_resized() {
+    let net = Net::small();
+    let (folder, run) = (Folder::new(net.server(1)), |it| program(it).flag("--dir", net.server(1)));
+    let settings = folder.settings().unwrap();
+    let mut as_guard = settings.clone();
+    as_guard.capacity = None;
+    net.fault("kill", [1]);
+    folder.save_settings(&as_guard).and_then(|()| folder.wipe()).unwrap();
+    folder.save_settings(&settings).unwrap();
+    net.fault("restart", [1]);
+    let says = |text| String::from_utf8_lossy(&run("server status").output().stdout).contains(text);
+    eventually("the alarm is raised", || says("store of one slot"));
+    assert!(["server status", "server check"].iter().all(|it| !run(it).output().status.success()));
+    net.fault("kill", [1]);
+    run("server resize").ok();
+    net.fault("restart", [1]);
+    eventually("the alarm ends", || run("server status").output().status.success());
+}
+
+#[test]
+fn init_keeps_an_identity_that_was_put_into_the_folder() {
+    let volunteer = Volunteer::new();
+    let identity = fs::read(volunteer.file("identity.key")).unwrap();
+    for entry in fs::read_dir(volunteer.file("")).unwrap() {
+        let path = entry.unwrap().path();
+        if !path.ends_with("identity.key") {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    volunteer.ok(&volunteer.init());
+    let _running = volunteer.start();
+    assert_eq!(fs::read(volunteer.file("identity.key")).unwrap(), identity);
+}
+
+#[test]
+fn a_server_that_starts_during_a_check_gets_its_port() {
+    let volunteer = Volunteer::new();
+    // The check listens in the server's place while it waits for this steward.
+    let file = shelf_runtime::files::read_network(&volunteer.file("network.toml")).unwrap();
+    let steward = TcpListener::bind(file.network.stewards[0].address).unwrap();
+    let mut check = volunteer.command("check");
+    let _check = Running(check.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    let call = steward.accept().unwrap();
+    let mut running = Running(volunteer.command("run").stderr(Stdio::null()).spawn().unwrap());
+    eventually("the server has begun", || volunteer.file("spent").exists());
+    sleep(Duration::from_millis(500));
+    drop((call, steward));
+    eventually("the server answers", || {
+        assert!(running.0.try_wait().unwrap().is_none(), "the server has ended");
+        volunteer.attempt("status --json").is_ok()
+    });
 }

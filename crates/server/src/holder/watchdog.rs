@@ -9,6 +9,7 @@ use std::{
 };
 
 use futures::future::join;
+use rand::{SeedableRng, rngs::StdRng};
 use shelf_net::roster::House;
 use tokio::time::sleep;
 
@@ -49,15 +50,19 @@ async fn tick(holder: &Weak<Holder>, job_ticks: &AtomicU32, call_ticks: &AtomicU
 }
 
 async fn probe(holder: &Weak<Holder>, job_ticks: &AtomicU32, call_ticks: &AtomicU32) {
-    let mut failed = 0;
+    let Some(secret) = holder.upgrade().map(|it| it.secret) else { return };
+    let (mut failed, mut rng) =
+        (0, StdRng::from_seed(blake3::derive_key("lanternshelf disk probes", &secret)));
     loop {
         sleep(PROBE_PAUSE).await;
         let Some(holder) = holder.upgrade() else { return };
         if holder.is_admitted_as_holder() {
-            let store = holder.store.clone();
+            let (store, block) = (holder.store.clone(), holder.store.random_position(&mut rng));
+            // The scrub would take hours to find that a large disk has lost everything.
+            let works =
+                move || store.probe().is_ok() && block.is_none_or(|it| store.read_back(it).is_ok());
             job_ticks.store(1, Relaxed);
-            let outcome = holder.node.host.blocking(move || store.probe()).await;
-            failed = if outcome.is_ok() { 0 } else { failed + 1 };
+            failed = if holder.node.host.blocking(works).await { 0 } else { failed + 1 };
             let is_dead = is_hung(job_ticks, call_ticks) || failed >= FAILED_PROBES_MAX;
             job_ticks.store(0, Relaxed);
             holder.set_disk_dead(is_dead);
@@ -80,7 +85,7 @@ impl Holder {
         // They are in ring order, which has nothing to do with the order of writing.
         for positions in written.chunks(SAMPLES) {
             let (store, positions) = (self.store.clone(), positions.to_vec());
-            let read = move || positions.into_iter().for_each(|it| store.read_back(it));
+            let read = move || positions.into_iter().for_each(|it| drop(store.read_back(it)));
             job_ticks.store(1, Relaxed);
             self.node.host.blocking(read).await;
             job_ticks.store(0, Relaxed);

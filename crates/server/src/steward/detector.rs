@@ -14,6 +14,9 @@ const TICK_GAP_MAX: Duration = Duration::from_millis(1500);
 const WAKING: Duration = Duration::from_secs(2);
 /// In a small network a quarter is so few servers that they may well have failed together.
 const MISSING_ALLOWED_MIN: usize = 3;
+/// With most servers answering for this long, the fault is not in our own line, and repair must
+/// begin if it is to end within 30 minutes.
+const MANY_MISSING_MAX: Duration = Duration::from_secs(15 * 60);
 /// How long a fleet that is still coming back can keep the rest from being dropped.
 const GATHERING_MAX: Duration = Duration::from_secs(120);
 
@@ -34,6 +37,8 @@ pub(super) struct FailureDetector {
     gathering_until: Instant,
     /// A server has come back since the last tick, while the fleet is gathering.
     arrival: bool,
+    /// For how long too many have been missing, while over half answered.
+    many_missing_for: Duration,
     distrust: Option<Distrust>,
 }
 
@@ -58,6 +63,7 @@ impl FailureDetector {
             waking_until: now,
             gathering_until: now + GATHERING_MAX,
             arrival: false,
+            many_missing_for: Duration::ZERO,
             distrust: None,
         }
     }
@@ -109,10 +115,18 @@ impl FailureDetector {
             self.waking_until = now + WAKING;
         }
         // Servers already dropped do not count, or losses in a row would add up to a false alarm.
-        let allowed = (self.listed().count() / 4).max(MISSING_ALLOWED_MIN);
+        let (listed, missing) = (self.listed().count(), self.overdue().count());
+        let are_many_missing = missing > (listed / 4).max(MISSING_ALLOWED_MIN);
+        if !are_many_missing || 2 * missing >= listed {
+            self.many_missing_for = Duration::ZERO;
+        } else if now >= self.waking_until {
+            self.many_missing_for += elapsed;
+        }
         self.distrust = match () {
             () if now < self.waking_until => Some(Distrust::Stalled),
-            () if self.overdue().count() > allowed => Some(Distrust::ManyMissing),
+            () if are_many_missing && self.many_missing_for < MANY_MISSING_MAX => {
+                Some(Distrust::ManyMissing)
+            }
             () => None,
         };
         if self.distrust == Some(Distrust::ManyMissing) {

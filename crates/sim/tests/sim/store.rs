@@ -14,7 +14,7 @@ use shelf_format::{
     COLUMNS, CheckedBlock, Pass, STRIPE_DATA_BYTES, Stripe, looks_random, signing::SigningKey,
 };
 use shelf_sim::world::{SimDisk, Snapshot};
-use shelf_store::{Disk, SLOT_BYTES, Store, StoreError, StoreKey, disk_bytes_for, scan};
+use shelf_store::{Disk, Records, SLOT_BYTES, Store, StoreError, StoreKey, disk_bytes_for, scan};
 
 const PAGE: u64 = 4096;
 
@@ -320,6 +320,9 @@ fn a_write_that_the_disk_loses_is_an_error() {
     disk.set_losing_writes(true);
     assert!(matches!(store.put(&blocks), Err(StoreError::Io(_))));
     assert_eq!((store.len(), store.room()), (0, 4));
+
+    let mut records = Records::open(disk, &key(), [1; 32]).unwrap();
+    assert!(matches!(records.put(vec!["a token".into()]), Err(StoreError::Io(_))));
 }
 
 #[test]

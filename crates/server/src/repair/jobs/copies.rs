@@ -11,9 +11,7 @@ use tokio::time::Instant;
 use crate::repair::{
     Repair,
     calls::Possession,
-    machine::{
-        Attempt, Event, Loss, REPAIR_DEADLINE, Ranges, Review, Risk, Surplus, Surveyed, Unsettled,
-    },
+    machine::{Attempt, Event, Loss, Ranges, Review, Risk, Surplus, Surveyed, Unsettled},
     plan::{Answer, Group, NextAction, State},
 };
 
@@ -72,6 +70,7 @@ impl Repair {
     /// As many of the saved blocks in `due` as one survey takes, in ring order, and what is left.
     fn groups(&self, now: Instant, due: Due) -> (Vec<(Group, Attempt)>, Due) {
         let roster = self.node.directory.current();
+        let patience = self.machine.lock().patience(now);
         let (mut groups, mut postponed, mut blocks) = (Vec::new(), Vec::new(), 0);
         for (range, attempt) in due {
             let first_from = |from| self.store.positions_after(from..=*range.end(), 1).pop();
@@ -93,8 +92,7 @@ impl Repair {
                 self.unwanted.withhold(&mut positions);
                 if !positions.is_empty() {
                     let mut group = self.own_group(&roster, start..=end, positions);
-                    group.is_overdue =
-                        attempt.short_since.is_some_and(|at| now > at + REPAIR_DEADLINE);
+                    group.is_overdue = attempt.short_since.is_some_and(|at| now > at + patience);
                     groups.push((group, attempt));
                 }
             }

@@ -69,6 +69,11 @@ impl SendCap {
         Self { cap: Cap::new(now, bytes_per_second), moves_wait_until: now }
     }
 
+    /// About when the last missing copy was sent.
+    pub fn busy_until(&self) -> Instant {
+        self.moves_wait_until
+    }
+
     /// Books a turn for up to `blocks`, and says how many may go and when. A move gets only what
     /// nobody else wants, and nobody gets a turn that is further off than `patience`.
     pub fn book(

@@ -50,6 +50,8 @@ use crate::stagger;
 pub const REPAIR_DEADLINE: Duration = Duration::from_secs(30 * 60);
 /// The part of the deadline that is left for noticing a loss, and for slow senders.
 const DEADLINE_SLACK: Duration = Duration::from_secs(270);
+/// A server that has sent no missing copy for this long has no part in a repair.
+const IDLE_AFTER: Duration = Duration::from_secs(600);
 /// Lets causes that arrive together share a job.
 const GATHER: Duration = Duration::from_millis(100);
 /// Blocks arrive no faster than this, so a large survey is not worth repeating sooner.
@@ -111,10 +113,8 @@ impl Machine {
         rate: Option<u64>,
         mut rng: StdRng,
     ) -> Self {
-        let fetch_within =
-            REPAIR_DEADLINE.saturating_sub(grace + DEADLINE_SLACK).max(REPAIR_DEADLINE / 2);
         let mut machine = Self {
-            queue: FetchQueue::new(now, rate, fetch_within),
+            queue: FetchQueue::new(now, rate, fetch_within(grace)),
             send_cap: SendCap::new(now, rate),
             leaving: BTreeSet::new(),
             me,
@@ -276,6 +276,13 @@ impl Machine {
         self.distrusted.contains_key(peer)
     }
 
+    /// How long a block may be short of copies before a promise to fetch it is passed over. While
+    /// this server is still sending, the receivers are only slow, and second offers would slow them more.
+    pub fn patience(&self, now: Instant) -> Duration {
+        let is_idle = now > self.send_cap.busy_until() + IDLE_AFTER;
+        if is_idle { fetch_within(self.grace) } else { REPAIR_DEADLINE }
+    }
+
     /// How many ranges wait for a survey.
     pub fn unsettled(&self) -> usize {
         self.schedule.len()
@@ -379,6 +386,11 @@ impl Machine {
 
 fn is_listed_holder(roster: &Roster, id: &ServerId) -> bool {
     roster.member(id).is_some_and(|member| member.house != House::Guard)
+}
+
+/// The time in which a server that accepts an offer promises to fetch the block.
+fn fetch_within(grace: Duration) -> Duration {
+    REPAIR_DEADLINE.saturating_sub(grace + DEADLINE_SLACK).max(REPAIR_DEADLINE / 2)
 }
 
 /// The wait before the next try. It doubles up to half the grace period, so that a peer that

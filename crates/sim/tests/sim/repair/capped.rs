@@ -70,3 +70,22 @@ fn a_loss_among_holders_with_few_blocks_heals_under_the_cap() {
         middles.take(3).for_each(SimServer::kill);
     });
 }
+
+/// The cap allows a survivor a fifth of its first data by the deadline, and this takes two ninths.
+#[test]
+#[should_panic(expected = "K16:")]
+fn known_bug_k16_a_second_loss_heals_under_the_cap() {
+    let (servers, seed_stripes, grace) = (30, 40, Duration::from_secs(300));
+    let rate = (seed_stripes * COLUMNS * 3 * BLOCK_BYTES / 20 / 7200) as u64;
+    let limits = Limits { repair_rate: Some(rate), ..Limits::default() };
+    World::run(1, async |world| {
+        let plan =
+            ClusterSpec { servers, seed_stripes, slots: 600, grace, limits, ..Default::default() };
+        let cluster = settled(&world, plan).await;
+        all_holders(&cluster)[..2].iter().for_each(|it| it.kill());
+        heals_within(&cluster, 2 * P4).await;
+        all_holders(&cluster)[2..5].iter().for_each(|it| it.kill());
+        sleep(P4).await;
+        assert_eq!(short_of_copies(&cluster), 0, "K16: blocks are short after 30 minutes");
+    });
+}

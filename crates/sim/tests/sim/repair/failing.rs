@@ -66,6 +66,20 @@ fn a_disk_that_cannot_be_read_at_all_is_replaced() {
 }
 
 #[test]
+fn a_disk_that_has_lost_every_block_is_noticed_without_the_scrub() {
+    World::run(10, async |world| {
+        let plan = ClusterSpec { seed_stripes: 10, grace: GRACE, ..ClusterSpec::default() };
+        let cluster = settled(&world, plan).await;
+        // The scrub of so small a disk rests between passes.
+        cluster.servers[4].disk.rot(100_000);
+        cluster.servers[4].disk.set_read_only(true);
+        sleep(Duration::from_secs(15)).await;
+        assert_ne!(disk_state(&cluster.servers[4]), DiskState::Good);
+        heals_without(&cluster, &[&cluster.servers[4]]).await;
+    });
+}
+
+#[test]
 fn a_slow_disk_and_a_short_hang_start_no_repair() {
     World::run(3, async |world| {
         let cluster = fleet(&world).await;

@@ -243,3 +243,20 @@ fn a_copy_parked_during_an_absence_moves_to_its_rightful_holder() {
         assert_eq!(cluster.fetch(&key).await.unwrap().len(), 1000);
     });
 }
+
+#[test]
+fn a_loss_of_over_a_quarter_heals_within_the_deadline_and_one_of_half_drops_nobody() {
+    for lost in [11, 15] {
+        World::run(30, async |world| {
+            let (grace, slots) = (Duration::from_secs(300), 200);
+            let plan = ClusterSpec { servers: 30, grace, slots, ..ClusterSpec::default() };
+            let cluster = settled(&world, plan).await;
+            cluster.servers[..lost].iter().for_each(SimServer::kill);
+            if lost < 15 {
+                return heals_within(&cluster, P4).await;
+            }
+            sleep(P4).await;
+            assert_eq!(cluster.servers[29].directory().current().len(), 30);
+        });
+    }
+}

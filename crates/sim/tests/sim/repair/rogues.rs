@@ -13,7 +13,7 @@ use shelf_server::{
     Limits, Node,
     holder::calls::{AskToWriteBack, Get, Put, Reason},
     repair::calls::{
-        Digest, Digests, Intake, Need, Possession, Prove, Pull, Rebuild, Supply, Which,
+        Digest, Digests, Intake, Need, Possession, Prove, Pull, Rebuild, Supply, Which, proof,
     },
 };
 
@@ -229,7 +229,7 @@ fn a_lost_column_comes_back_whatever_one_server_claims() {
 }
 
 #[test]
-fn an_accepted_offer_that_is_never_fetched_costs_a_block_its_third_copy_for_one_deadline() {
+fn an_accepted_offer_that_is_never_fetched_is_passed_over_within_the_deadline() {
     World::run(11, async |world| {
         let cluster = settled(&world, ClusterSpec::default()).await;
         rogue(&cluster).wipe();
@@ -246,8 +246,7 @@ fn an_accepted_offer_that_is_never_fetched_costs_a_block_its_third_copy_for_one_
                 .route::<Which>(|_, it| ready((Intake::Open, vec![Possession::Awaits; it.0.len()])))
                 .route::<Supply>(|_, it| ready(vec![true; it.0.len()]));
         });
-        // The sweep has to find the gap first.
-        heals_within(&cluster, P4 + Duration::from_secs(240)).await;
+        heals_within(&cluster, P4).await;
     });
 }
 
@@ -276,6 +275,43 @@ fn a_server_that_keeps_its_index_and_drops_its_data_is_replaced() {
         let before = written(&cluster);
         sleep(P4).await;
         assert_eq!((short_of_copies(&cluster), written(&cluster)), (0, before));
+    });
+}
+
+#[test]
+#[should_panic(expected = "K31:")]
+fn known_bug_k31_a_server_that_proves_blocks_by_fetching_them_is_replaced() {
+    World::run(12, async |world| {
+        let cluster = settled(&world, ClusterSpec::default()).await;
+        let index = rogue(&cluster).store();
+        rogue(&cluster).wipe();
+        rogue(&cluster).restart_answering(|node, router| {
+            let (own, node) = (index.clone(), node.clone());
+            let state =
+                move |at| if index.contains_at(at) { Possession::Holds } else { Possession::Lacks };
+            router
+                .route::<Digest>(move |_, it| {
+                    let summaries = it.0.iter().map(|range| (own.summary(range), false)).collect();
+                    ready(Digests { room: Intake::Open, is_empty: false, summaries })
+                })
+                .route::<Which>(move |_, it| {
+                    ready((Intake::Open, it.0.into_iter().map(&state).collect()))
+                })
+                .route::<Prove>(move |asker, Prove { addresses, nonce }| {
+                    let node = node.clone();
+                    let asker = node.directory.current().member(&asker).unwrap().contact;
+                    join_all(addresses.into_iter().map(move |address| {
+                        let node = node.clone();
+                        async move {
+                            let got = node.peers.call(&asker, &Get { address }, CALL_TIMEOUT).await;
+                            Some(proof(&got.ok()??.check().ok()?, &node.id, &nonce))
+                        }
+                    }))
+                });
+        });
+        assert!(short_of_copies(&cluster) > 0);
+        sleep(P4).await;
+        assert_eq!(short_of_copies(&cluster), 0, "K31: copies that do not exist are counted");
     });
 }
 
