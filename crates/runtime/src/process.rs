@@ -18,7 +18,8 @@ pub use crate::system::process::*;
 
 /// As a shell reports a program that SIGPIPE has ended.
 const CLOSED_OUTPUT_STATUS: i32 = 141;
-const STOP_PATIENCE: Duration = Duration::from_secs(5);
+/// How long a process with nothing to save may take to end.
+pub const STOP_PATIENCE: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(10);
 
 /// Ends quietly, as other tools do, when whoever reads our output has gone. `println!` panics then.
@@ -105,8 +106,13 @@ pub fn ensure_claimed(path: &Path) -> io::Result<()> {
 
 /// Asks the processes that have claimed `folders` to end, then insists.
 pub fn stop(folders: &[impl AsRef<Path>]) -> Result<()> {
-    for_each(folders, ask_to_end)?;
+    ask_to_stop(folders)?;
     if ended(folders, STOP_PATIENCE) { Ok(()) } else { kill(folders) }
+}
+
+/// Asks the processes that have claimed `folders` to end, and does not wait. On Windows it kills.
+pub fn ask_to_stop(folders: &[impl AsRef<Path>]) -> Result<()> {
+    for_each(folders, ask_to_end)
 }
 
 /// Ends the processes that have claimed `folders` at once, and waits until they are gone.

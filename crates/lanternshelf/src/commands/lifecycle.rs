@@ -1,8 +1,11 @@
 //! The `client` commands.
 
-use std::io::{self, Write};
+use std::{
+    io::{self, Write},
+    time::Duration,
+};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use shelf_runtime::process;
 use shelf_sdk::{Status, home::Home, monthly_bytes};
@@ -12,6 +15,9 @@ use super::{
     terminal::Terminal,
 };
 use crate::{commands::HomeArg, control, daemon};
+
+/// Enough to write the largest file of kept stories to a slow memory card.
+const SAVE_PATIENCE: Duration = Duration::from_secs(15 * 60);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -99,7 +105,23 @@ fn stop(home: &Home) -> Result<()> {
         eprintln!("No client is running in {}.", home.path().display());
         return Ok(());
     }
-    process::stop(&[home.path()])?;
+    let folder = [home.path()];
+    // Windows has no signal that leaves a process time to save.
+    if !(cfg!(windows) && control::stop(home).is_ok()) {
+        process::ask_to_stop(&folder)?;
+    }
+    if !process::ended(&folder, process::STOP_PATIENCE) {
+        if !home.follows_path().exists() {
+            return process::kill(&folder);
+        }
+        eprintln!(
+            "Waiting for the client to save the follows and stories. It is online till then."
+        );
+        if !process::ended(&folder, SAVE_PATIENCE) {
+            process::kill(&folder)?;
+            bail!("the client did not end and was killed, so {}. Check the disk", daemon::NOT_KEPT);
+        }
+    }
     let last_words = process::last_words(&home.log_path());
     if last_words.contains(daemon::NOT_KEPT) {
         eprintln!("warning: {last_words}");

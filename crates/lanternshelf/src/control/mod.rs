@@ -78,6 +78,8 @@ pub enum Request {
         stripes: u32,
         ticket: Option<[u8; 32]>,
     },
+    /// Asks the client to save and end. The reply is the status.
+    Stop,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -221,6 +223,11 @@ pub fn status(home: &Home) -> Result<Status> {
         _ => None,
     }
     .context(UNEXPECTED)
+}
+
+/// Asks the client of `home` to save what is kept and end. It does not wait for that.
+pub fn stop(home: &Home) -> Result<()> {
+    Connection::open(home, &Request::Stop)?.finish(drop).map(drop)
 }
 
 pub const UNEXPECTED: &str = "the client gave an unexpected reply. Stop it and start it again";

@@ -96,6 +96,10 @@ async fn perform(
     };
     Ok(match control::decode(request)? {
         Request::Status => Reply::Status(service.status()),
+        Request::Stop => {
+            service.request_stop();
+            Reply::Status(service.status())
+        }
         Request::Refresh => {
             service.refresh_allowance().await;
             Reply::Status(service.status())

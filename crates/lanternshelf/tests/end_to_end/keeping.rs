@@ -1,6 +1,6 @@
 //! Kept follows and stories, across stops, kills and time without a network.
 
-use std::{fs, thread, time::Duration};
+use std::{fs, os::fd::AsRawFd, path::Path, thread, time::Duration};
 
 use futures::future::join_all;
 use serde_json::Value;
@@ -95,6 +95,39 @@ fn kept_stories_are_read_with_no_connection_and_only_later_ones_are_new() {
     assert!(listed[2]["title"] == "Long read" && listed[2]["ready"] == false, "{listed}");
     reader.run("keep --forget").ok();
     assert!(!stories.exists());
+}
+
+/// Until the result is dropped, whoever opens `path` to write waits, as on a slow disk.
+#[allow(unsafe_code, reason = "no crate that we use wraps leases")]
+fn hold_up_writers(path: &Path) -> fs::File {
+    const F_SETSIG: libc::c_int = 10;
+    let file = fs::File::open(path).unwrap();
+    // SAFETY: both take a number. SIGURG, unlike the usual SIGIO, does not end this process.
+    let lease = || unsafe {
+        libc::fcntl(file.as_raw_fd(), F_SETSIG, libc::SIGURG) == 0
+            && libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, libc::F_RDLCK) == 0
+    };
+    eventually("nobody writes the file", lease);
+    file
+}
+
+#[test]
+fn stop_waits_for_a_slow_save() {
+    let net = Net::up(FLAGS);
+    let (reporter, reader) = (net.publisher("--lane desk"), net.reader("--lane desk"));
+    let (feed, key) = (reporter.at("feed"), reporter.publish(net.file(3000)));
+    reader.run("follow").input(create(&feed, "Lantern")).ok();
+    keep(&reader, "--size 1MiB");
+    let slow_disk = hold_up_writers(&reader.path.join("kept-stories"));
+    post(&reporter, &feed, "Memo", &key).ok();
+    ready_stories(&reader, 1);
+    let mut stop = reader.run("client stop").begin();
+    thread::sleep(shelf_runtime::process::STOP_PATIENCE + Duration::from_secs(2));
+    drop(slow_disk);
+    assert!(stop.wait().unwrap().success());
+    reader.start("--offline").ok();
+    keep(&reader, "");
+    assert_eq!(reader.run("stories").json()[0]["ready"], true);
 }
 
 #[test]

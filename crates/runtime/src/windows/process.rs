@@ -81,7 +81,7 @@ pub fn running(folder: &Path) -> Option<u32> {
     fs::read_to_string(path).ok()?.trim().parse().ok()
 }
 
-/// Windows has no gentle way to end a process without a console. A client loses nothing by it.
+/// Windows has no gentle way to end a process without a console.
 pub(crate) fn ask_to_end(folder: &Path) -> io::Result<()> {
     end(folder)
 }
