@@ -1,5 +1,8 @@
 //! The commands of the people who run a network: volunteers and stewards.
 
+#[macro_use(eprintln)]
+extern crate shelf_runtime;
+
 mod roster;
 pub mod steward;
 mod unit;

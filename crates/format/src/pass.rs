@@ -57,7 +57,7 @@ impl Pass {
 
     /// Finds the pass in `text`, which may hold other words and any line endings.
     pub fn parse(text: &str) -> Result<Self, PassError> {
-        let find = |version| pasted::find::<32>(text, PREFIX, version).next();
+        let find = |version| pasted::best::<32>(text, PREFIX, version);
         match (find(UNLIMITED), find(RATIONED)) {
             (Some(Ok(seed)), _) => Ok(Self::from_seed(*seed)),
             (_, Some(Ok(seed))) => Ok(Self::rationed(*seed)),
@@ -109,7 +109,7 @@ impl PassKey {
 
     /// Reads what [`Self::reporter_id`] gave.
     pub fn from_reporter_id(text: &str) -> Option<Self> {
-        let key = pasted::find(text, ID_PREFIX, ID_VERSION).next()?.ok()?;
+        let key = pasted::best(text, ID_PREFIX, ID_VERSION)?.ok()?;
         Some(Self(PublicKey(*key)))
     }
 }

@@ -39,7 +39,8 @@ pub(crate) fn find<const BYTES: usize>(
     let start = format!("{prefix}1");
     let mut searched = 0;
     std::iter::from_fn(move || {
-        let at = searched + letters[searched..].find(&start)?;
+        let mut starts = letters[searched..].match_indices(&start).map(|(at, _)| searched + at);
+        let at = starts.find(|&at| !is_prose(&letters, at, &start))?;
         searched = at + start.len();
         Some(
             letters.get(at..at + chars).ok_or(Flaw::Damaged).and_then(|text| decode(text, version)),
@@ -48,7 +49,7 @@ pub(crate) fn find<const BYTES: usize>(
 }
 
 /// As [`find`], for a list in which no damaged secret may go unnoticed. It also gives those whose
-/// prefix is damaged, and passes over the program's name before a number.
+/// prefix is damaged.
 pub(crate) fn list<const BYTES: usize>(
     text: &str,
     prefix: Hrp,
@@ -60,17 +61,29 @@ pub(crate) fn list<const BYTES: usize>(
     for at in letters.match_indices(&start).map(|(at, _)| at).chain([letters.len()]) {
         let unprefixed = count_unprefixed(&letters[searched.min(at)..at], chars);
         found.extend((0..unprefixed).map(|_| Err(Flaw::Damaged)));
-        // Every version so far starts with a "q".
-        let is_name =
-            letters[..at].ends_with("lantern") && !letters[at..].starts_with(&format!("{start}q"));
         searched = at;
-        if at < letters.len() && !is_name {
+        if at < letters.len() && !is_prose(&letters, at, &start) {
             let text = letters.get(at..at + chars).ok_or(Flaw::Damaged);
             found.push(text.and_then(|text| decode(text, version)));
             searched += chars;
         }
     }
     found
+}
+
+/// Whether the prefix `start` at `at` comes of the program's name and a number, as in "Lanternshelf
+/// pass, 12 March". Every version so far puts a "q" after it.
+fn is_prose(letters: &str, at: usize, start: &str) -> bool {
+    letters[..at].ends_with("lantern") && !letters[at + start.len()..].starts_with('q')
+}
+
+/// The first whole secret in `text`, or else what is wrong with the first.
+pub(crate) fn best<const BYTES: usize>(
+    text: &str,
+    prefix: Hrp,
+    version: u8,
+) -> Option<Result<Zeroizing<[u8; BYTES]>, Flaw>> {
+    find(text, prefix, version).min_by_key(Result::is_err)
 }
 
 /// How many secrets of about `chars` letters lie in `letters`, going by their alphabet alone.

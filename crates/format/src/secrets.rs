@@ -1,4 +1,4 @@
-//! Finds a pass, a feed's secret or an identity key in bytes that are about to be published.
+//! Finds a pass, a feed's secret, an identity key, or a home's secret or tokens, in bytes that are about to be published.
 //!
 //! It reads them as the parsers of those secrets do, so whatever they would accept is found.
 
@@ -9,11 +9,13 @@ use zeroize::Zeroizing;
 use crate::{letters::Letters, pasted};
 
 const BECH32: &[u8] = pasted::ALPHABET.as_bytes();
+const HEX: &[u8] = b"0123456789abcdef";
 /// The first letters of each kind, with those of its version, and the alphabet of the rest.
-const KINDS: [(&[u8], &[u8]); 3] = [
+const KINDS: [(&[u8], &[u8]); 4] = [
     (b"shelfpass1q", BECH32),
     (b"shelfsecret1q", BECH32),
-    (b"lanternshelfsecretkey1", b"0123456789abcdef"),
+    (b"lanternshelfsecretkey1", HEX),
+    (b"lanternshelfsecrethome1", HEX),
 ];
 /// About the length of the seed. Prose that mentions a prefix does not go on so long in its alphabet.
 const BODY_CHARS: usize = 50;
@@ -22,12 +24,16 @@ const STRAY_CHARS_MAX: usize = 1;
 /// More than the longest prefix and a body.
 const KEPT_CHARS: usize = 32 + BODY_CHARS;
 const STEP_BYTES: usize = 32 << 10;
+/// Tokens are kept in a file of records: a version, then each one's length, bytes and checksum.
+pub const RECORD_HEAD_BYTES: usize = 1 + 4;
+const RECORD_CHECKSUM_BYTES: usize = 8;
+const RECORD_BYTES_MAX: usize = 8 << 20;
 
 /// A search through one file or stream, which may come in pieces of any size.
 #[derive(Default)]
 pub struct Search {
-    /// The first bytes, until there are enough for a byte order mark.
-    start: Vec<u8>,
+    /// The first bytes, as far as they could be a byte order mark or a record.
+    start: Zeroizing<Vec<u8>>,
     /// For UTF-16 with such a mark. Without one its zeros are dropped, like any other gap.
     decoder: Option<Decoder>,
     filter: Letters,
@@ -38,8 +44,9 @@ pub struct Search {
 impl Search {
     /// Takes the next piece, and says whether a secret has been found so far.
     pub fn push(&mut self, piece: &[u8]) -> bool {
-        let (first, rest) = piece.split_at(piece.len().min(2 - self.start.len()));
-        self.start.extend(first);
+        let (first, rest) =
+            piece.split_at(piece.len().min(2_usize.saturating_sub(self.start.len())));
+        self.keep_start(piece);
         self.step(first, false);
         if !first.is_empty() {
             let marked = Encoding::for_bom(&self.start).filter(|(it, _)| *it != UTF_8);
@@ -53,6 +60,24 @@ impl Search {
     pub fn finish(mut self) -> bool {
         self.step(&[], true);
         self.is_found
+    }
+
+    fn keep_start(&mut self, mut piece: &[u8]) {
+        loop {
+            let record_end = first_record_end(&self.start);
+            let missing = record_end.unwrap_or(RECORD_HEAD_BYTES) - self.start.len();
+            let Some(more) =
+                piece.split_off(..missing.min(piece.len())).filter(|it| !it.is_empty())
+            else {
+                return;
+            };
+            self.start.extend(more);
+            if let Some(end) = record_end.filter(|end| *end == self.start.len()) {
+                let (record, checksum) = self.start.split_at(end - RECORD_CHECKSUM_BYTES);
+                self.is_found |=
+                    blake3::hash(&record[RECORD_HEAD_BYTES..]).as_bytes().starts_with(checksum);
+            }
+        }
     }
 
     fn step(&mut self, bytes: &[u8], is_last: bool) {
@@ -75,10 +100,19 @@ impl Search {
     }
 }
 
+/// How much of a file with this start tells whether it is a wallet or a steward's ledger. `None` if
+/// it cannot be one.
+pub fn first_record_end(start: &[u8]) -> Option<usize> {
+    let &[1..=8, a, b, c, d] = start.first_chunk::<RECORD_HEAD_BYTES>()? else { return None };
+    let length = u32::from_le_bytes([a, b, c, d]) as usize;
+    (length <= RECORD_BYTES_MAX).then(|| RECORD_HEAD_BYTES + length + RECORD_CHECKSUM_BYTES)
+}
+
 /// Whether `bytes` hold a secret.
 pub fn are_in(bytes: &[u8]) -> bool {
     let mut search = Search::default();
-    bytes.len() > BODY_CHARS && (search.push(bytes) || search.finish())
+    bytes.len() > RECORD_HEAD_BYTES + RECORD_CHECKSUM_BYTES
+        && (search.push(bytes) || search.finish())
 }
 
 #[cfg(test)]

@@ -210,6 +210,12 @@ impl<'a> Scan<'a> {
     /// Checks a file inside this one. If its format is unknown, it is swept and listed as unread.
     pub fn file(&mut self, name: &str, input: Input) {
         self.part(name, |scan| {
+            // Tokens are known only by how their file starts, which the outer search cannot see.
+            if scan.seeks_secrets {
+                let start = input.up_to(secrets::RECORD_HEAD_BYTES as u64).bytes()?;
+                let end = secrets::first_record_end(&start).unwrap_or(0);
+                scan.seek_secrets(&input.up_to(end as u64).bytes()?);
+            }
             if !scan.known_file(input)? {
                 scan.unknown("", input);
             }

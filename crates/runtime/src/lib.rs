@@ -28,6 +28,22 @@ use unix as system;
 #[cfg(windows)]
 use windows as system;
 
+/// Replaces the standard library's, which panics if standard error is on a full disk. A remark that
+/// cannot be written must not end a command halfway.
+#[macro_export]
+macro_rules! eprint {
+    ($($text:tt)*) => {{
+        let _ = ::std::io::Write::write_fmt(&mut ::std::io::stderr(), format_args!($($text)*));
+    }};
+}
+
+/// As [`eprint!`], with a line break.
+#[macro_export]
+macro_rules! eprintln {
+    () => { $crate::eprint!("\n") };
+    ($($text:tt)*) => { $crate::eprint!("{}\n", format_args!($($text)*)) };
+}
+
 /// Bytes from the system's generator.
 pub fn random<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];

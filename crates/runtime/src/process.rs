@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 
 use crate::files;
@@ -20,6 +20,7 @@ pub use crate::system::process::*;
 const CLOSED_OUTPUT_STATUS: i32 = 141;
 /// How long a process with nothing to save may take to end.
 pub const STOP_PATIENCE: Duration = Duration::from_secs(5);
+const NOT_ENDED: &str = "a killed process has not ended, perhaps because its disk hangs. Try again";
 const POLL: Duration = Duration::from_millis(10);
 
 /// Ends quietly, as other tools do, when whoever reads our output has gone. `println!` panics then.
@@ -71,6 +72,21 @@ impl PidFile {
         Ok(Self { claim: claimed.with_context(taken)? })
     }
 
+    /// Kills whoever has claimed `folder` until this process has it, since a service manager may
+    /// start another at once.
+    pub fn seize(folder: &Path) -> Result<Self> {
+        let deadline = Instant::now() + STOP_PATIENCE * 12;
+        loop {
+            for_each(&[folder], end)?;
+            let claimed = claim(folder).with_context(|| format!("cannot use {}", folder.display()));
+            if let Some(claim) = claimed? {
+                return Ok(Self { claim });
+            }
+            ensure!(Instant::now() < deadline, NOT_ENDED);
+            sleep(POLL / 10);
+        }
+    }
+
     /// From now on, [`files`] writes below `folder` only while the claim on it holds.
     pub fn guard(self, folder: &Path) -> Arc<GuardedFolder> {
         let guarded = Arc::new(GuardedFolder { folder: folder.into(), pid: self });
@@ -118,9 +134,7 @@ pub fn ask_to_stop(folders: &[impl AsRef<Path>]) -> Result<()> {
 /// Ends the processes that have claimed `folders` at once, and waits until they are gone.
 pub fn kill(folders: &[impl AsRef<Path>]) -> Result<()> {
     for_each(folders, end)?;
-    if !ended(folders, STOP_PATIENCE * 12) {
-        bail!("a killed process has not ended, perhaps because its disk hangs. Try again");
-    }
+    ensure!(ended(folders, STOP_PATIENCE * 12), NOT_ENDED);
     Ok(())
 }
 

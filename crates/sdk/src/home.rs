@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::Context;
+use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 use shelf_client::wallet::WalletFile;
 use shelf_format::{Pass, PassError};
@@ -19,6 +20,8 @@ const VERSION: u32 = 1;
 const SETTINGS: &str = "client.toml";
 const NETWORK: &str = "saved-network.toml";
 const SECRET: &str = "secret";
+/// By this, a publish knows a copy of the secret. Earlier versions wrote the bare 32 bytes.
+const SECRET_PREFIX: &str = "lanternshelf-secret-home-1:";
 pub(crate) const GUARDS: &str = "saved-guards.toml";
 pub(crate) const VISITS: &str = "saved-visits.toml";
 const PASS: &str = "saved.pass";
@@ -189,10 +192,7 @@ impl Home {
             self.save_settings(&Settings::default())?;
         }
         if !self.path.join(SECRET).exists() {
-            files::write_secret(
-                &self.path.join(SECRET),
-                Zeroizing::new(shelf_runtime::random::<32>()),
-            )?;
+            self.save_secret(&Zeroizing::new(shelf_runtime::random()))?;
         }
         // The client will run as the folder's user. The lock marks the folder as a daemon's.
         if disk::belongs_to_lesser_user(&self.path) {
@@ -230,11 +230,26 @@ impl Home {
     pub fn secret(&self) -> Result<Zeroizing<[u8; 32]>> {
         let path = self.path.join(SECRET);
         let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        Zeroizing::new(bytes)
-            .as_slice()
-            .try_into()
-            .map(Zeroizing::new)
-            .map_err(|_| HomeError::DamagedSecret(path))
+        let (bytes, mut secret) = (Zeroizing::new(bytes), Zeroizing::new([0; 32]));
+        match bytes.trim_ascii_end().strip_prefix(SECRET_PREFIX.as_bytes()) {
+            Some(hex) if hex.len() == 64 && HEXLOWER.decode_mut(hex, &mut *secret).is_ok() => {}
+            None if bytes.len() == secret.len() => secret.copy_from_slice(&bytes),
+            _ => return Err(HomeError::DamagedSecret(path)),
+        }
+        Ok(secret)
+    }
+
+    /// Writes an earlier version's bare secret as text. If that fails, the next start tries again.
+    pub(crate) fn mark_secret(&self, secret: &[u8; 32]) {
+        if self.path.join(SECRET).metadata().is_ok_and(|found| found.len() == 32) {
+            let _ = self.save_secret(secret);
+        }
+    }
+
+    fn save_secret(&self, secret: &[u8; 32]) -> Result<()> {
+        let hex = Zeroizing::new(HEXLOWER.encode(secret));
+        let text = Zeroizing::new([SECRET_PREFIX, &hex, "\n"].concat());
+        Ok(files::write_secret(&self.path.join(SECRET), text.as_bytes())?)
     }
 
     /// The remembered network, with its newest saved lists.
@@ -246,6 +261,16 @@ impl Home {
     /// Remembers `network` for the next start.
     pub fn save_network(&self, network: &NetworkFile) -> Result<()> {
         Ok(files::write_secret(&self.path.join(NETWORK), network.to_toml())?)
+    }
+
+    /// Whether it keeps a pass, tokens, follows or paid work, which belong to its network.
+    pub fn is_tied_to_network(&self) -> bool {
+        [PASS, TOKENS, FOLLOWS, CHECKPOINTS].iter().any(|name| self.path.join(name).exists())
+    }
+
+    /// Keeps any client from starting here, as the first step of an erase.
+    pub fn forget_network(&self) -> Result<()> {
+        self.remove(NETWORK)
     }
 
     /// The remembered pass.

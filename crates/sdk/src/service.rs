@@ -7,7 +7,7 @@ use std::{
 
 use shelf_client::{Client, Feeds, FetchError, Kind, Publication, PublishError, feeds};
 use shelf_format::{PassKey, folder::Manifest};
-use shelf_net::host::Host;
+use shelf_net::{host::Host, roster::NetworkFile};
 use shelf_runtime::{Machine, Reach};
 use tokio::sync::Notify;
 use zeroize::Zeroizing;
@@ -53,6 +53,7 @@ impl Service {
         shelf_runtime::files::remove_drafts(home.path());
         let network = home.network()?.ok_or(HomeError::NoNetwork)?;
         let (settings, secret, pass) = (home.settings()?, home.secret()?, home.pass()?);
+        home.mark_secret(&secret);
         let reach = Reach { private: network.network.private, socks5: settings.socks5.clone() };
         let mut carrier = guard_list::carrier_settings(&home, &settings, network.directory())?;
         carrier.offline = offline;
@@ -124,6 +125,20 @@ impl Service {
         self.save_visits()?;
         self.home.save_network(&self.client.carrier().directory().to_file())?;
         guard_list::save(&self.home, &self.settings, self.client.carrier().guards())
+    }
+
+    /// Takes in and saves what is new in another file of this client's network.
+    pub async fn learn_from(&self, file: &NetworkFile) -> Result<(), HomeError> {
+        let (ours, home) = (self.client.carrier().directory(), self.home.clone());
+        if file.network.id != ours.network().id {
+            return Err(HomeError::File("that file is another network's".into()));
+        }
+        for update in file.directory().updates_since(&ours.versions()) {
+            // Each is checked, and what the client has against it stands.
+            let _ = ours.apply(update);
+        }
+        let merged = file.clone().merged_with(ours.to_file());
+        self.host().blocking(move || home.save_network(&merged)).await
     }
 
     /// For what needs neither the disk nor the home.

@@ -1,5 +1,8 @@
 //! A whole network on one machine: real server and steward processes on loopback.
 
+#[macro_use(eprintln)]
+extern crate shelf_runtime;
+
 pub mod bench;
 mod census;
 pub mod command;

@@ -138,7 +138,7 @@ impl FeedSecret {
 
     /// Finds the secret in `text`, which may hold other words and any line endings.
     pub fn parse(text: &str) -> Result<Self, SecretError> {
-        match pasted::find::<SECRET_BYTES>(text, SECRET_PREFIX, VERSION).next() {
+        match pasted::best::<SECRET_BYTES>(text, SECRET_PREFIX, VERSION) {
             Some(Ok(body)) => Self::from_body(&*body).ok_or(SecretError::Damaged),
             Some(Err(Flaw::Damaged)) => Err(SecretError::Damaged),
             Some(Err(Flaw::Newer)) => Err(SecretError::Newer),

@@ -138,3 +138,17 @@ fn secrets_and_names_do_not_print() {
     assert_eq!(shown, "FileKey Pass(SigningKey) Stack([StripeName, StripeName, StripeName])");
     assert!(!format!("{:?}", shelf.head(&named).unwrap().about()).contains("memo"));
 }
+
+#[test]
+fn words_that_run_together_into_a_prefix_hide_no_secret() {
+    use shelf_format::feed::{Address, FeedSecret};
+    let (pass, feed) = (Pass::rationed([1; 32]), FeedSecret::new([2; 32], "News").unwrap());
+    for name in ["Lanternshelf", "Bookshelf"] {
+        let mail = format!("Your {name} pass (12 March)\n{}", *pass.expose_text());
+        assert_eq!(Pass::parse(&mail).unwrap().key(), pass.key());
+        let note = format!("{name} secret, 12 March\n{}", *feed.expose_text());
+        assert_eq!(FeedSecret::parse(&note).unwrap().address(), feed.address());
+    }
+    let list = format!("Lanternshelf feed 1: {}", *feed.address().expose_text());
+    assert_eq!(Address::find_all(&list).collect::<Vec<_>>(), [Ok(feed.address())]);
+}

@@ -12,7 +12,7 @@ use shelf_format::{
     folder::Manifest,
     printable::{printable, printable_path},
 };
-use shelf_sdk::home::Home;
+use shelf_sdk::{home::Home, saving::SaveError};
 
 use super::{bar::Bar, keys};
 use crate::{
@@ -60,7 +60,13 @@ pub fn run(args: Args) -> Result<()> {
     // The client has the umask of whoever started it, so it is told this command's.
     let umask = shelf_runtime::disk::umask();
     let only = args.only.map(OsString::into_encoded_bytes);
-    let request = Request::Fetch { key, output: output.into(), only, replace: args.force, umask };
+    let above = output.parent().unwrap_or(&output);
+    // Some disks keep a folder's number only while it is open.
+    let _open = above.read_dir();
+    let folder =
+        above.metadata().map_err(|cause| SaveError::Disk { output: output.clone(), cause })?;
+    let (output, folder) = (output.into(), shelf_runtime::disk::place_of(&folder));
+    let request = Request::Fetch { key, output, only, replace: args.force, umask, folder };
     let bar = Bar::new("Fetching", None);
     let Reply::Fetched(renamed) =
         Connection::open(&home, &request)?.finish(|step| bar.show(step))?

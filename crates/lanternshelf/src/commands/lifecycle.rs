@@ -139,7 +139,11 @@ fn erase(home: &Home, yes: bool) -> Result<()> {
         ensure!(terminal.confirm(&format!("Erase the client in {path}?"))?, "nothing was erased");
     }
     let turn = take_turn(home)?;
-    process::kill(&[home.path()])?;
+    // A disk that has no room for a lock has no client either.
+    let has_run = ["lock", "pid"].iter().any(|name| home.path().join(name).exists());
+    let claim = has_run.then(|| process::PidFile::seize(home.path())).transpose()?;
+    home.forget_network()?;
+    drop(claim);
     home.erase()?;
     drop(turn);
     // On Windows the turn is a file in the folder.

@@ -14,9 +14,9 @@ use shelf_client::{Cost, Draft, Kind, PublishError};
 use shelf_format::{layout::NAME_BYTES_MAX, secrets};
 use shelf_runtime::terminal::{is_discarded, stderr_file, stdout_file};
 use shelf_sdk::{
-    Status,
+    Allowance, Status,
     home::Home,
-    source::{Source, SourceError},
+    source::{HeldPipe, Source, SourceError},
 };
 use shelf_summary as summary;
 use zeroize::Zeroizing;
@@ -110,12 +110,18 @@ pub fn run(args: Args) -> Result<()> {
         match (&cost, &status.allowance) {
             // The client may yet draw the rest, and otherwise says why it cannot.
             (Some(cost), Some(allowance)) if !cost.fits() => eprintln!("Allowance: {allowance}."),
-            _ => write_cost(cost.as_ref(), Some(&status), &mut io::stderr())?,
+            _ => drop(write_cost(cost.as_ref(), Some(&status), &mut io::stderr())),
         }
     }
 
     let ticket = draft.ticket;
-    let key = publish(&home, &Arc::new(source), draft, stand_out)?;
+    let held = status.allowance.as_ref().filter(|_| source.size().is_none());
+    let held = held.map(|allowance| hold(&home, &source, allowance)).transpose()?;
+    let draft = match &held {
+        Some(held) => draft.of_stripes(held.stripes),
+        None => draft,
+    };
+    let key = publish(&home, &Arc::new(Upload { source, held }), draft, stand_out)?;
     print_key(&key)?;
     // Only now, or a command that is killed at the very end would pay for the file again.
     // If the client has just stopped, the checkpoint expires like any other.
@@ -124,6 +130,23 @@ pub fn run(args: Args) -> Result<()> {
         let _ = told.and_then(|connection| connection.finish(drop));
     }
     if args.qr { terminal::write_qr(&key, &mut io::stderr()) } else { Ok(()) }
+}
+
+/// A source, and all that it gave if it is a pipe that must be paid for.
+struct Upload {
+    source: Source,
+    held: Option<HeldPipe>,
+}
+
+/// Reads a pipe to its end, so that nothing is spent on one that fails or does not fit.
+fn hold(home: &Home, source: &Source, allowance: &Allowance) -> Result<HeldPipe, SourceError> {
+    // Before the first draw, the allowance is not known.
+    let tokens =
+        Some(allowance.balance.allowance.max(allowance.balance.left())).filter(|it| *it > 0);
+    let stripes_max = tokens.map_or(usize::MAX, |tokens| tokens as usize);
+    HeldPipe::fill(home.path(), &source.name, stripes_max, |keep| {
+        summary::read_refusing_packed_secrets(source, keep)
+    })
 }
 
 /// Asks the running client. `None` for a pipe, or if its pass has no limit.
@@ -208,7 +231,7 @@ fn print_key(key: &str) -> Result<()> {
 /// Sends the source to the running client, as often as it asks, and waits for the key.
 fn publish(
     home: &Home,
-    source: &Arc<Source>,
+    upload: &Arc<Upload>,
     draft: Draft,
     stand_out: bool,
 ) -> Result<Zeroizing<String>> {
@@ -221,16 +244,16 @@ fn publish(
         stand_out,
     };
     let mut connection = Connection::open(home, &request)?;
-    let bar = Bar::new("Publishing", source.size());
+    let bar = Bar::new("Publishing", upload.source.size());
     loop {
-        let source_error = send(source.clone(), connection.uploader());
+        let source_error = send(upload.clone(), connection.uploader());
         let reply = connection.next(|step| bar.show(step));
         if let Ok(error) = source_error.try_recv() {
             return Err(error.into());
         }
         match reply? {
             Reply::Published(key) => {
-                source.ensure_unchanged()?;
+                upload.source.ensure_unchanged()?;
                 return Ok(key);
             }
             Reply::SendAgain => {}
@@ -241,12 +264,16 @@ fn publish(
 
 /// Sends the whole source on a thread that is never joined, since a pipe may stay silent after
 /// the client has refused.
-fn send(source: Arc<Source>, uploader: Uploader) -> mpsc::Receiver<SourceError> {
+fn send(upload: Arc<Upload>, uploader: Uploader) -> mpsc::Receiver<SourceError> {
     let (report, source_error) = mpsc::channel();
     thread::spawn(move || {
         let end = |()| uploader.send(Vec::new()).map_err(SourceError::Cancelled);
         // A failure to send is the client's to explain.
-        let read = summary::read_refusing_packed_secrets(&source, |chunk| uploader.send(chunk));
+        let send = |chunk| uploader.send(chunk);
+        let read = match &upload.held {
+            Some(held) => held.read_chunks(send),
+            None => summary::read_refusing_packed_secrets(&upload.source, send),
+        };
         if let Err(error) = read.and_then(end)
             && !matches!(error, SourceError::Cancelled(_))
         {

@@ -26,6 +26,8 @@ const START_PATIENCE: Duration = Duration::from_secs(60);
 /// A client is busy only some seconds after a first refusal. With this, every guard has been asked.
 const BUSY_PATIENCE: Duration = Duration::from_secs(4);
 const DYING_FOR: Duration = Duration::from_secs(1);
+const OTHER_SETTINGS: &str =
+    "the client is already running with other settings. Run `lanternshelf client stop` first";
 const OPTIONS: &str = "--lane sets the lane, and --socks5 a proxy";
 const POLL: Duration = Duration::from_millis(25);
 
@@ -106,16 +108,18 @@ pub fn start_until(args: &StartArgs, will_do: fn(&Status) -> bool) -> Result<Sta
         home.network().or_else(|error| given_network.as_ref().map(|_| None).ok_or(error))?;
     let replaces_pass = given_pass.is_some() || args.no_pass;
     let old_pass = home.pass().or_else(|error| replaces_pass.then_some(None).ok_or(error))?;
-    let (network, same_network) = merge(old_network, given_network).context(FIRST_TIME)?;
-    let pass = given_pass.or(old_pass.clone().filter(|_| same_network && !args.no_pass));
+    let (network, same_network) = merge(old_network.clone(), given_network).context(FIRST_TIME)?;
+    ensure!(
+        same_network || old_network.is_none() || !home.is_tied_to_network(),
+        "that file is another network's, and this home keeps a pass, allowance, follows or unfinished \
+         publishes of its own. Give the other network its own --home, or run `lanternshelf client erase`"
+    );
+    let pass = given_pass.or(old_pass.clone().filter(|_| !args.no_pass));
     let same_pass = pass.as_ref().map(Pass::key) == old_pass.as_ref().map(Pass::key);
 
     let mut child = None;
     if is_running(&home)? {
-        ensure!(
-            settings == old && same_network && same_pass,
-            "the client is already running with other settings. Run `lanternshelf client stop` first"
-        );
+        ensure!(settings == old && same_network && same_pass, OTHER_SETTINGS);
     } else {
         if !args.offline && !same_pass && pass.as_ref().is_some_and(Pass::is_rationed) {
             eprintln!("Drawing the pass's allowance, if that is due. This start can take 40 s.");
@@ -134,7 +138,21 @@ pub fn start_until(args: &StartArgs, will_do: fn(&Status) -> bool) -> Result<Sta
     drop(turn);
     let was_stopped = child.is_some();
     let will_do = if args.offline { |_: &Status| true } else { will_do };
-    let status = wait_until(&home, child.as_mut(), will_do).inspect_err(|_| {
+    let mut news = Some(network)
+        .filter(|it| !was_stopped && args.network.is_some() && Some(it) != old_network.as_ref());
+    let check = |status: &Status| {
+        // The client that answers may not be the one that was launched, nor have read these files.
+        let asked = (settings.lane, &settings.socks5, settings.steady, pass.is_some());
+        ensure!(
+            (status.lane, &status.socks5, status.steady, status.has_pass) == asked,
+            OTHER_SETTINGS
+        );
+        if let Some(network) = news.take() {
+            Connection::open(&home, &Request::Network(network.to_toml()))?.finish(drop)?;
+        }
+        Ok(will_do(status))
+    };
+    let status = wait_until(&home, child.as_mut(), check).inspect_err(|_| {
         // A command that failed must not leave the computer talking to the network.
         child.map(|mut child| child.kill().and_then(|()| child.wait()));
     })?;
@@ -236,7 +254,7 @@ fn launch(
 fn wait_until(
     home: &Home,
     mut child: Option<&mut Child>,
-    will_do: fn(&Status) -> bool,
+    mut will_do: impl FnMut(&Status) -> Result<bool>,
 ) -> Result<Status> {
     let (mut waited, mut first_refused, mut trouble) = (Duration::ZERO, None, None);
     loop {
@@ -244,7 +262,7 @@ fn wait_until(
         let status = control::status(home);
         let has_answered = status.is_ok();
         match status {
-            Ok(status) if will_do(&status) || status.offline => return Ok(status),
+            Ok(status) if will_do(&status)? || status.offline => return Ok(status),
             Ok(status) if is_late => bail!("{}\n{OPTIONS}", status.trouble()),
             Ok(status) if status.state == shelf_sdk::State::Busy => {
                 let since = *first_refused.get_or_insert(waited);

@@ -30,8 +30,9 @@ use zeroize::Zeroizing;
 use self::feeds::{FeedReply, FeedRequest};
 
 /// Sent first, so that a client left running across an upgrade says so.
-pub const VERSION: u8 = 3;
-pub const REQUEST_BYTES_MAX: usize = 2 * CHUNK_BYTES;
+pub const VERSION: u8 = 4;
+/// Room for a network file of many thousand servers.
+pub const REQUEST_BYTES_MAX: usize = 256 * CHUNK_BYTES;
 const REPLY_BYTES_MAX: usize = 32 * MANIFEST_BYTES_MAX;
 /// A working client reports several times a second.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
@@ -47,6 +48,8 @@ pub enum Request {
         only: Option<Vec<u8>>,
         replace: bool,
         umask: u32,
+        /// What the output's folder is to the command, which may see other disks than the client.
+        folder: Option<(u64, u64)>,
     },
     List {
         key: KeyText,
@@ -80,6 +83,8 @@ pub enum Request {
     },
     /// Asks the client to save and end. The reply is the status.
     Stop,
+    /// Gives the text of a network file that may be newer. The reply is the status.
+    Network(String),
 }
 
 #[derive(Serialize, Deserialize)]

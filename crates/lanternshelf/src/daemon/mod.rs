@@ -4,12 +4,15 @@
 
 mod socket;
 
-use std::{future::pending, sync::Arc, thread, time::Duration};
+use std::{fs, future::pending, sync::Arc, thread, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use futures::future::join3;
 use shelf_runtime::{Threads, disk, logging, process};
-use shelf_sdk::{Service, home::Home};
+use shelf_sdk::{
+    Service,
+    home::{Home, is_home},
+};
 
 /// What `client stop` looks for in the log.
 pub const NOT_KEPT: &str = "the latest follows and stories were not kept";
@@ -17,8 +20,16 @@ const HOME_CHECK: Duration = Duration::from_secs(1);
 
 /// Runs the client in this process until it is told to stop.
 pub fn run(home: Home, offline: bool) -> Result<()> {
-    home.network()?.context("this home has no network. Use `client start`")?;
+    const NO_NETWORK: &str = "this home has no network. Use `client start`";
+    home.network()?.context(NO_NETWORK)?;
     let claim = process::PidFile::claim(home.path())?.guard(home.path());
+    if !is_home(home.path()) {
+        // An erase has come between, and may have missed the files of the claim.
+        drop(claim);
+        ["pid", "lock"].iter().for_each(|name| drop(fs::remove_file(home.path().join(name))));
+        let _ = fs::remove_dir(home.path());
+        bail!(NO_NETWORK);
+    }
     disk::make_private(&home.path().join("pid"))?;
     logging::use_file(&home.log_path(), log::LevelFilter::Warn)?;
     // A second worker keeps a small fetch moving while a fast lane keeps the first one busy.

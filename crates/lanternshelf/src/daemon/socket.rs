@@ -2,13 +2,16 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use shelf_client::{Draft, Kind, Plan, Progress};
 use shelf_format::FileKey;
-use shelf_net::{awake, host::Pool};
-use shelf_runtime::local::{Accepted, Listener};
+use shelf_net::{awake, host::Pool, roster::NetworkFile};
+use shelf_runtime::{
+    disk,
+    local::{Accepted, Listener},
+};
 use shelf_sdk::{
     Error, FetchError,
     home::{Home, SOCKET},
@@ -100,12 +103,25 @@ async fn perform(
             service.request_stop();
             Reply::Status(service.status())
         }
+        Request::Network(text) => {
+            let file = service.host().blocking(move || NetworkFile::parse(&text)).await?;
+            service.learn_from(&file).await?;
+            Reply::Status(service.status())
+        }
         Request::Refresh => {
             service.refresh_allowance().await;
             Reply::Status(service.status())
         }
-        Request::Fetch { key, output, only, replace, umask } => {
+        Request::Fetch { key, output, only, replace, umask, folder } => {
             let to = Destination { path: output.into(), only, replace, umask };
+            let above = to.path.parent().unwrap_or(&to.path).to_owned();
+            let ours = service.host().blocking(move || above.metadata()).await;
+            ensure!(
+                folder.is_none() || ours.ok().as_ref().and_then(disk::place_of) == folder,
+                "the client does not see the folder of {} as this command does, since one of them \
+                 runs in a container or sandbox. Save it in a folder that both share",
+                printable_path(&to.path)
+            );
             fetch(service, &FileKey::find(&key)?, to, progress).await?
         }
         Request::List { key } => {

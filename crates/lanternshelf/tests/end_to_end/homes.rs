@@ -12,7 +12,12 @@ use lanternshelf::control::{self, Reply, Request};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use shelf_runtime::{files, process::PidFile};
 
-use crate::support::{Net, eventually, is_alive};
+use crate::support::{Home, Net, contents, eventually, is_alive};
+
+/// Not every system lets a user make namespaces of their own.
+fn has_containers(client: &Home) -> bool {
+    client.shell("unshare -rmpf mount -t tmpfs tmpfs .").output().status.success()
+}
 
 #[test]
 fn erase_needs_consent_and_waits_for_a_start_that_is_writing() {
@@ -99,8 +104,7 @@ fn a_first_start_as_root_leaves_a_shared_folder_to_its_user() {
 fn a_disk_with_no_room_for_another_file_does_not_stop_a_start() {
     let net = Net::shared();
     let client = net.newcomer("home");
-    // Not every system lets a user mount a disk of their own.
-    if !client.shell("unshare -rm mount -t tmpfs tmpfs .").output().status.success() {
+    if !has_containers(&client) {
         return;
     }
     let network = net.dir().join("network.toml");
@@ -122,7 +126,8 @@ fn any_number_of_fetches_wait_and_the_status_is_still_given() {
     let (key, client) = (writer.publish(net.file(1 << 20)), net.reader(""));
     let fetch = |number: usize| {
         let (key, output) = (key.clone().into(), client.at(&number.to_string()).into());
-        let request = Request::Fetch { key, output, only: None, replace: false, umask: 0o077 };
+        let request =
+            Request::Fetch { key, output, only: None, replace: false, umask: 0o077, folder: None };
         let mut socket = UnixStream::connect(client.path.join("control")).unwrap();
         let _ = socket.write_all(&control::frame(&(control::VERSION, request)));
         socket
@@ -134,4 +139,116 @@ fn any_number_of_fetches_wait_and_the_status_is_still_given() {
     let mut reply = vec![0; u32::from_le_bytes(length) as usize];
     last.read_exact(&mut reply).unwrap();
     assert!(matches!(control::decode(&reply).unwrap(), Reply::Progress(_)));
+}
+
+#[test]
+fn commands_in_a_container_claim_nothing_that_they_have_not_done() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    if !has_containers(&client) {
+        return;
+    }
+    client.write("memo", "text");
+    client.write("key", client.publish("memo"));
+    let inside = |line: &str| client.shell(&format!("unshare -rmpf {}", client.shell_line(line)));
+    inside("shelf client stop").fails_with(&["container"]);
+    inside("shelf client erase --yes").fails_with(&["container"]);
+    inside("shelf client start --socks5 127.0.0.1:9").fails_with(&["other settings"]);
+    client.start("").ok();
+
+    fs::create_dir(client.at("private")).unwrap();
+    let fetch = "mount -t tmpfs tmpfs private; shelf fetch --output private/copy <key";
+    inside(fetch).fails_with(&["container"]);
+    assert!(contents(&client.at("private")).is_empty());
+    inside("shelf fetch --output copy <key").ok();
+    assert_eq!(client.read("copy"), b"text");
+}
+
+#[test]
+fn a_start_accepts_only_a_client_that_runs_as_was_asked() {
+    let net = Net::shared();
+    let client = net.reader("--lane reader");
+    let settings = String::from_utf8(client.read("home/client.toml")).unwrap();
+    client.write("home/client.toml", settings.replace("\"reader\"", "\"desk\""));
+    client.start("--lane desk").fails_with(&["other settings"]);
+}
+
+#[test]
+fn another_networks_file_takes_nothing_from_a_home() {
+    let (net, other) = (Net::shared(), Net::small());
+    let (reporter, reader) = (net.publisher("--offline"), net.reader("--offline"));
+    let go = |home: &Home| {
+        home.run("client stop").ok();
+        home.run("client start --offline").flag("--network", other.dir().join("network.toml"))
+    };
+    let refused = go(&reporter);
+    let before = contents(&reporter.path);
+    refused.fails_with(&["another network's", "--home"]);
+    assert!(contents(&reporter.path) == before);
+    go(&reader).ok();
+
+    reporter.write("home/saved-network.toml", "damaged");
+    reporter.start("--offline").ok();
+    assert_eq!(reporter.status()["has_pass"], true);
+}
+
+#[test]
+fn a_running_client_takes_in_a_newer_network_file() {
+    let net = Net::small();
+    let client = net.reader("--offline");
+    let server = crate::support::program("server status").flag("--dir", net.server(0)).json();
+    let steward = |index: usize, words: &str| {
+        let folder = net.dir().join(format!("stewards/{index}"));
+        crate::support::program(&format!("steward {words}")).flag("--dir", folder)
+    };
+    (0..3).for_each(|index| _ = steward(index, "revoke").arg(server["id"].as_str().unwrap()).ok());
+    let newer = client.at("newer.toml");
+    eventually("the stewards agree", || {
+        let _ = fs::remove_file(&newer);
+        steward(0, "export").flag("--output", &newer).ok();
+        files::read_network(&newer).unwrap().directory().current().len() == 11
+    });
+    client.run("client start --offline").flag("--network", &newer).ok();
+    assert_eq!(client.status()["servers"], 11);
+    let saved = files::read_network(&client.at("home/saved-network.toml")).unwrap();
+    assert_eq!(saved.directory().current().len(), 11);
+}
+
+#[test]
+fn erase_wins_against_a_manager_that_restarts_the_client_at_once() {
+    let net = Net::shared();
+    let client = net.publisher("--offline");
+    client.run("client stop").ok();
+    let manage = "while [ ! -e over ]; do shelf client run --offline 2>/dev/null; done";
+    let managers: Vec<_> = (0..3).map(|_| client.shell(manage).begin()).collect();
+    eventually("the client runs", || client.run("client status").output().status.success());
+    let erased = client.run("client erase --yes").output();
+    client.write("over", "");
+    client.run("client stop").output();
+    managers.into_iter().for_each(|mut manager| _ = manager.wait());
+    assert!(erased.status.success(), "{}", String::from_utf8_lossy(&erased.stderr));
+    assert!(!client.path.exists(), "{:?}", contents(&client.path).keys());
+}
+
+#[test]
+fn a_full_log_ends_no_command() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    client.run("client stop").ok();
+    client.write("memo", "text");
+    let steps = "set -e; exec 2>/dev/full; shelf client start; shelf publish --yes memo >key
+        \"$PROGRAM\" feed create --output feed --name News >address
+        shelf feed post --feed feed --title Memo <key";
+    assert_eq!(client.shell(steps).ok(), "1\n");
+}
+
+#[test]
+fn an_earlier_versions_secret_is_kept_and_marked() {
+    let net = Net::shared();
+    let client = net.reader("--offline");
+    let home = client.hand_over();
+    client.write("home/secret", [0x20; 32]);
+    client.start("--offline").ok();
+    assert_eq!(*home.secret().unwrap(), [0x20; 32]);
+    assert!(shelf_format::secrets::are_in(&client.read("home/secret")));
 }

@@ -85,3 +85,28 @@ fn a_source_that_only_mentions_a_secret_is_published_whole() {
         client.assert_fetches(&key, &client.at(name));
     }
 }
+
+#[test]
+fn copies_of_a_homes_secret_and_tokens_are_refused_and_a_refused_pipe_costs_nothing() {
+    let net = Net::up("--servers 12 --capacity 32MiB");
+    let (pass, client) = (net.fresh_path(), net.newcomer("home"));
+    net.testnet("pass --allowance 3MiB").flag("--output", &pass).ok();
+    client.start("--lane newsroom").flag("--pass", &pass).ok();
+    for name in ["secret", "saved-tokens"] {
+        client.write("backup/copy", client.read(&format!("home/{name}")));
+        client.shell("tar -cf tar backup; tar -czf tgz backup").ok();
+        for source in ["backup", "tar", "tgz", "- <backup/copy", "- <tar"] {
+            client.shell(&format!("shelf publish --yes {source}")).fails_with(&["secrets"]);
+        }
+    }
+
+    // Slowly, so that the client could not see their ends by looking ahead.
+    client.write("part", noise(1 << 20, 1));
+    client.write("rest", noise(2 << 20, 2));
+    let exec = |line: &str| client.run("publish --yes").flag("--exec", "sh").arg("-c").arg(line);
+    exec("cat rest; sleep 4; cat part").fails_with(&["allowance"]);
+    exec("cat rest; sleep 4; exit 3").fails_with(&["sh failed"]);
+    exec("cat /dev/urandom").fails_with(&["whole allowance"]);
+    assert_eq!(client.status()["allowance"]["left_bytes"], 3 << 20);
+    client.assert_fetches(&exec("cat part").ok(), &client.at("part"));
+}

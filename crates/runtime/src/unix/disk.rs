@@ -138,6 +138,11 @@ pub fn identity(file: &Metadata) -> u64 {
     file.ino()
 }
 
+/// Numbers that are the same for one file or folder in every container, and differ for another.
+pub fn place_of(found: &Metadata) -> Option<(u64, u64)> {
+    Some((found.dev(), found.ino()))
+}
+
 /// The name or path that `as_encoded_bytes` gives as `bytes`.
 pub fn name_from_bytes(bytes: &[u8]) -> OsString {
     OsString::from_vec(bytes.into())

@@ -108,14 +108,15 @@ fn become_owner(folder: &Path) -> nix::Result<()> {
     Ok(())
 }
 
-/// The id of the other process that has claimed `folder`, frozen or not.
+/// The id of the other process that has claimed `folder`, frozen or not. It is 0 for one in another
+/// process namespace, as across a container's border.
 pub fn running(folder: &Path) -> Option<u32> {
-    owner(folder).map(|pid| pid.as_raw_pid().unsigned_abs())
+    owner(folder).map(|pid| pid.map_or(0, |pid| pid.as_raw_pid().unsigned_abs()))
 }
 
-fn owner(folder: &Path) -> Option<Pid> {
+fn owner(folder: &Path) -> Option<Option<Pid>> {
     let lock = File::open(folder.join("lock")).ok()?;
-    process::fcntl_getlk(&lock, &FlockType::WriteLock.into()).ok()??.pid
+    Some(process::fcntl_getlk(&lock, &FlockType::WriteLock.into()).ok()??.pid)
 }
 
 /// Signals the process that has claimed `folder`. Returns whether there was one.
@@ -125,7 +126,9 @@ pub fn signal(folder: &Path, signal: Signal) -> Result<bool> {
 }
 
 fn send(folder: &Path, signal: Signal) -> io::Result<bool> {
-    match owner(folder).map(|pid| process::kill_process(pid, signal)) {
+    let unseen = || io::Error::other("it runs in another container or sandbox. Do this from there");
+    let owner = owner(folder).map(|pid| pid.ok_or_else(unseen)).transpose()?;
+    match owner.map(|pid| process::kill_process(pid, signal)) {
         Some(Ok(())) => Ok(true),
         None | Some(Err(Errno::SRCH)) => Ok(false),
         Some(Err(error)) => Err(error.into()),

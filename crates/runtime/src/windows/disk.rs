@@ -156,6 +156,10 @@ pub fn identity(file: &Metadata) -> u64 {
     file.creation_time()
 }
 
+pub fn place_of(_: &Metadata) -> Option<(u64, u64)> {
+    None
+}
+
 /// Windows' names are text, so bytes that are not UTF-8 name nothing.
 pub fn name_from_bytes(bytes: &[u8]) -> OsString {
     String::from_utf8_lossy(bytes).into_owned().into()

@@ -43,6 +43,17 @@ pub enum SourceError {
     /// A pipe or a command gave no bytes.
     #[error("the pipe was empty. Check the program that feeds it")]
     EmptyPipe,
+    /// A pipe takes more than the pass is ever allowed.
+    #[error(
+        "the pipe is larger than the pass's whole allowance, so nothing was spent. Ask a steward for more"
+    )]
+    OverAllowance,
+    /// There is no room to keep a pipe until its cost is known.
+    #[error(
+        "cannot keep the pipe in {} until its cost is known: {cause}. Free some space there",
+        printable_path(folder)
+    )]
+    CannotHold { folder: PathBuf, cause: io::Error },
     /// A command could not be started.
     #[error("cannot run {}: {cause}", printable_path(program))]
     CannotRun { program: PathBuf, cause: io::Error },

@@ -6,6 +6,7 @@
 mod error;
 mod estimate;
 mod file;
+mod held;
 mod secrets;
 mod stream;
 mod walk;
@@ -19,6 +20,7 @@ use std::{
 
 pub use error::SourceError;
 use file::Snapshot;
+pub use held::HeldPipe;
 use shelf_client::PUBLISH_BYTES_MAX;
 pub use shelf_runtime::disk::open_regular as open_surveyed;
 pub use walk::{Skipped, Survey};

@@ -30,6 +30,11 @@ impl Meter {
         self.rest.drain(..whole);
     }
 
+    /// The stripes that are full so far.
+    pub fn stripes_so_far(&self) -> usize {
+        self.loads
+    }
+
     /// The new stripes of the whole publish, each of which costs a token.
     pub fn finish(mut self) -> u32 {
         // Every stack takes the same room in the index.

@@ -1,0 +1,13 @@
+# B97: copies of a home's secret and tokens were published
+
+**Found by** the connectors tester, a model.
+
+**How it showed.** `saved-tokens` and `secret` got keys from a backup folder, a pipe and `--exec`.
+
+**Cause.** They were bare bytes, known only by their place.
+
+**Fix.** The secret is now text with a prefix, which the search of B20 finds anywhere. A client rewrites the old form when it starts. Tokens are known by the checksum of their file's first record, at the start of any file, pipe or member of a container. That refuses a steward's ledger too.
+
+**Cost.** Version 0.4 calls the new `secret` damaged. A copy that was made before the upgrade is not recognised, nor are tokens that were joined to the end of other bytes.
+
+**Tests.** `secrets::copies_of_a_homes_secret_and_tokens_are_refused_and_a_refused_pipe_costs_nothing` and `homes::an_earlier_versions_secret_is_kept_and_marked`.
