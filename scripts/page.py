@@ -27,6 +27,7 @@ from browsing import (
     saving,
     starting,
     stories,
+    truth,
     waits,
 )
 from browsing.browser import NARROW, browser
@@ -47,6 +48,7 @@ SUITES = [
     *reading.SUITES,
     *publishing.SUITES,
     *documents.SUITES,
+    *truth.SUITES,
 ]
 
 

@@ -4,8 +4,11 @@
 //! have no way to hold a script, a style, a form or an address that a browser would load.
 
 mod direction;
+mod formula;
+mod front_matter;
 mod markdown;
 mod rebuild;
+mod styles;
 mod tables;
 mod target;
 mod tree;
@@ -48,8 +51,10 @@ pub struct Article {
     pub targets: Vec<Target>,
     /// The direction and language of the whole.
     pub attributes: Attributes,
-    /// Whether a script, a control or embedded content was dropped.
+    /// Whether a script, a control, embedded content or some front matter was dropped.
     pub left_out: bool,
+    /// Whether it has style sheets, of which only a little is obeyed.
+    pub unstyled: bool,
     /// Whether some bytes were not Unicode.
     pub garbled: bool,
 }
@@ -70,6 +75,22 @@ pub enum Part {
     Picture(usize, String),
     /// A place that a link can lead to.
     Anchor(String),
+    /// The place of something that is not shown.
+    Omission(Omission),
+}
+
+/// What an article's source has at a place where the reader is shown nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Omission {
+    /// Text that its author hid.
+    Hidden,
+    /// A formula that does not fit on a line.
+    Formula,
+    /// A field, a button or a dialog.
+    Control,
+    /// A drawing, a frame or an object.
+    Embedded,
 }
 
 /// The only elements that an article can have. Each means what it does in HTML.
@@ -95,6 +116,12 @@ pub struct Attributes {
     pub span: Option<(u8, u8)>,
     /// A list's first number.
     pub start: Option<i32>,
+    /// The number of a list's item.
+    pub value: Option<i32>,
+    /// How a list or an item is numbered: `1`, `a`, `A`, `i` or `I`.
+    pub numerals: Option<char>,
+    /// Whether a list counts down.
+    pub reversed: bool,
 }
 
 /// Where a cell's text lies.
@@ -138,11 +165,11 @@ pub fn parse(format: Format, source: &[u8]) -> Result<Article, Error> {
         return Err(Error::TooLong);
     }
     let (text, _, garbled) = encoding_rs::UTF_8.decode(source);
-    let html = match format {
-        Format::Markdown => markdown::to_html(&text).into(),
-        Format::Html => text,
+    let (html, has_more) = match format {
+        Format::Markdown => markdown::to_html(&text),
+        Format::Html => (text.into(), false),
     };
     let article = rebuild::article(&tree::parse(&html)?)?;
     tables::check(&article.parts)?;
-    Ok(Article { garbled, ..article })
+    Ok(Article { garbled, left_out: article.left_out || has_more, ..article })
 }

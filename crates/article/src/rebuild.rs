@@ -7,8 +7,10 @@ use serde::de::{DeserializeOwned, value};
 use unicode_bidi::{BidiClass, bidi_class};
 
 use crate::{
-    Article, Attributes, Error, Part, TARGETS_MAX, Tag, Target,
+    Article, Attributes, Error, Omission, Part, TARGETS_MAX, Tag, Target,
     direction::Letters,
+    formula,
+    styles::Styles,
     tree::{LEVELS_MAX, Node},
 };
 
@@ -20,6 +22,7 @@ const ACCENTS_MAX: usize = 30;
 
 struct Builder<'a> {
     nodes: &'a [Node],
+    styles: Styles<'a>,
     article: Article,
     letters: Letters,
     /// The text of the `title` element.
@@ -34,11 +37,15 @@ struct Context {
     level: usize,
     /// The author has set a direction.
     is_directed: bool,
+    /// What styles do to the text.
+    is_struck: bool,
+    shift: Option<Tag>,
 }
 
 pub fn article(nodes: &[Node]) -> Result<Article, Error> {
     let (article, letters) = Default::default();
-    let mut builder = Builder { nodes, article, letters, title: None, heading: None };
+    let mut builder =
+        Builder { nodes, styles: Styles::of(nodes), article, letters, title: None, heading: None };
     builder.children(&nodes[0], Context::default())?;
     let Builder { mut article, letters, title, heading, .. } = builder;
     article.attributes.dir = article.attributes.dir.or(letters.direction_since(Letters::default()));
@@ -62,20 +69,48 @@ impl Builder<'_> {
     }
 
     fn node(&mut self, node: &Node, context: Context) -> Result<(), Error> {
-        let Some(name) = &node.name else { return self.text(&node.text) };
-        if node.attribute("hidden").is_some() {
+        let Some(name) = &node.name else { return self.marked_text(&node.text, context) };
+        let look = self.styles.look(node);
+        // A page may hide its whole self until a script has run.
+        let is_whole =
+            matches!(node.tag(), "html" | "body" | "head" | "style" | "script" | "title");
+        if !is_whole
+            && (look.is_hidden || node.attribute("hidden").is_some_and(|it| it != "until-found"))
+        {
+            if !node.children.is_empty() {
+                self.omit(Omission::Hidden);
+            }
             return Ok(());
         }
+        let shift = look.shift.filter(|_| !matches!(node.tag(), "sup" | "sub" | "td" | "th"));
+        let (is_struck, shift) = (look.is_struck || context.is_struck, shift.or(context.shift));
+        let context = Context { is_struck, shift, ..context };
         let anchor = node.attribute("id").or(node.attribute("name").filter(|_| node.tag() == "a"));
         self.article.parts.extend(anchor.map(|name| Part::Anchor(name.into())));
         let attributes = attributes(node);
         let context =
             Context { is_directed: context.is_directed || attributes.dir.is_some(), ..context };
         let tag = match node.tag() {
-            "style" | "template" | "annotation" | "noembed" | "noframes" => return Ok(()),
-            "script" | "svg" | "canvas" | "iframe" | "frameset" | "object" | "embed" | "applet"
-            | "input" | "button" | "select" | "textarea" | "datalist" | "dialog" => {
+            "style" | "link" => {
+                let is_sheet = node.tag() == "style"
+                    || node
+                        .attribute("rel")
+                        .is_some_and(|it| it.to_ascii_lowercase().contains("stylesheet"));
+                self.article.unstyled |= is_sheet;
+                return Ok(());
+            }
+            "template" | "annotation" | "noembed" | "noframes" => return Ok(()),
+            "script" | "datalist" | "svg" | "canvas" | "iframe" | "frameset" | "object"
+            | "embed" | "applet" | "input" | "button" | "select" | "textarea" | "dialog" => {
                 self.article.left_out = true;
+                omission(node).into_iter().for_each(|what| self.omit(what));
+                return Ok(());
+            }
+            "math" => {
+                match formula::parts(self.nodes, node) {
+                    Some(parts) => self.article.parts.extend(parts),
+                    None => self.omit(Omission::Formula),
+                }
                 return Ok(());
             }
             _ if name.ns != ns!(html) => return self.children(node, context),
@@ -159,6 +194,26 @@ impl Builder<'_> {
         Ok(())
     }
 
+    /// A row of like things is said once.
+    fn omit(&mut self, what: Omission) {
+        let is_blank = |it: &&Part| matches!(it, Part::Text(text) if text.trim().is_empty());
+        if self.article.parts.iter().rev().take(2).find(|it| !is_blank(it))
+            != Some(&Part::Omission(what))
+        {
+            self.article.parts.push(Part::Omission(what));
+        }
+    }
+
+    /// Styles mark the text itself, since a mark around a row or an item would break its table or list.
+    fn marked_text(&mut self, text: &str, context: Context) -> Result<(), Error> {
+        let marks = context.is_struck.then_some(Tag::S).into_iter().chain(context.shift);
+        let marks = Vec::from_iter(marks.filter(|_| !text.trim().is_empty()));
+        self.article.parts.extend(marks.iter().map(|tag| Part::Start(*tag, Attributes::default())));
+        self.text(text)?;
+        self.article.parts.extend(marks.iter().map(|_| Part::End));
+        Ok(())
+    }
+
     /// A key or a feed's address becomes a link with no text.
     fn text(&mut self, text: &str) -> Result<(), Error> {
         let mut done = 0;
@@ -186,6 +241,18 @@ impl Builder<'_> {
     }
 }
 
+/// What a reader of the source would have seen in the place of `node`.
+fn omission(node: &Node) -> Option<Omission> {
+    let is_unseen =
+        node.attribute("type") == Some("hidden") || node.attribute("aria-hidden") == Some("true");
+    match node.tag() {
+        "script" | "datalist" => None,
+        _ if is_unseen => None,
+        "input" | "button" | "select" | "textarea" | "dialog" => Some(Omission::Control),
+        _ => Some(Omission::Embedded),
+    }
+}
+
 fn attributes(node: &Node) -> Attributes {
     let is_cell = matches!(node.tag(), "td" | "th");
     let is_language = |text: &&str| {
@@ -195,16 +262,22 @@ fn attributes(node: &Node) -> Attributes {
     // Markdown's tables give the alignment as a style.
     let styled = node.attribute("style").and_then(|style| style.strip_prefix("text-align:"));
     let align = node.attribute("align").or(styled).filter(|_| is_cell);
-    let count = |name| node.attribute(name).and_then(|text| text.parse().ok()).unwrap_or(1);
+    let number = |name| node.attribute(name)?.trim().parse::<i32>().ok();
+    let count =
+        |name| number(name).filter(|it| *it >= 0).map_or(1, |it| it.min(u8::MAX.into()) as u8);
+    let is_numbered = matches!(node.tag(), "ol" | "li");
     Attributes {
         dir: node.attribute("dir").and_then(named),
         lang: node.attribute("lang").filter(is_language).map(Into::into),
         align: align.and_then(|text| named(text.trim_matches([' ', ';']))),
         span: Some((count("colspan"), count("rowspan"))).filter(|it| is_cell && *it != (1, 1)),
-        start: node
-            .attribute("start")
-            .filter(|_| node.tag() == "ol")
-            .and_then(|it| it.parse().ok()),
+        start: number("start").filter(|_| node.tag() == "ol"),
+        value: number("value").filter(|_| node.tag() == "li"),
+        numerals: node
+            .attribute("type")
+            .and_then(|it| it.parse().ok())
+            .filter(|it| is_numbered && "1aAiI".contains(*it)),
+        reversed: node.tag() == "ol" && node.attribute("reversed").is_some(),
     }
 }
 
@@ -215,7 +288,7 @@ fn named<T: DeserializeOwned>(name: &str) -> Option<T> {
 
 /// Without control codes, or the overrides that show letters in another order than they have.
 /// The marks and isolates that right-to-left text needs stay.
-fn shown(text: &str) -> String {
+pub fn shown(text: &str) -> String {
     let is_code = |it: char| it.is_control() && !matches!(it, '\n' | '\t');
     let kept = text.chars().filter(|it| !is_code(*it) && !matches!(it, '\u{202d}' | '\u{202e}'));
     let mut accents = 0;

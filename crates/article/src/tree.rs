@@ -26,7 +26,7 @@ pub struct Node {
     pub text: String,
     pub children: Vec<usize>,
     attributes: Vec<Attribute>,
-    parent: Option<usize>,
+    pub parent: Option<usize>,
     level: usize,
 }
 

@@ -17,7 +17,7 @@ fn outline(format: Format, source: &str) -> String {
         Part::End => ")".into(),
         Part::Text(text) => text.trim().into(),
         Part::Picture(_, description) => format!("[{description}]"),
-        Part::Anchor(_) => String::new(),
+        Part::Anchor(_) | Part::Omission(_) => String::new(),
     };
     article(format, source).parts.iter().map(part).collect()
 }

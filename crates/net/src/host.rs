@@ -92,6 +92,11 @@ pub trait Platform: Send + Sync + 'static {
     fn fill_random(&self, bytes: &mut [u8]);
     /// Time since 1970. It may be wrong and may jump, so no timeout depends on it.
     fn unix_time(&self) -> Duration;
+
+    /// For how long the machine has slept, since any fixed moment. Timers leave that time out.
+    fn time_asleep(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// What a connection is for: its second byte.

@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::decode_string;
 
 const NOTES_MAX: usize = 500;
-const NOTE_CHARS_MAX: usize = 5000;
+/// Of all the notes of a page.
+const NOTES_BYTES_MAX: usize = 1 << 20;
+const ATTACHED: &str = "Attached, and only in the saved file";
 /// How far up its tree a form field is followed.
 const DEPTH_MAX: usize = 16;
 /// An annotation's flags Hidden and NoView, and a field's flag Password.
@@ -25,14 +27,17 @@ pub struct Note {
     pub text: String,
 }
 
-/// The notes that the page's `text` does not have, and whether the picture lacks something that
-/// other viewers would draw.
-pub fn undrawn(page: &Page<'_>, text: &str) -> (Vec<Note>, bool) {
-    let shown = without_spaces(text);
+/// A page's notes, and whether it lacks something that other viewers would draw. A note's own
+/// picture may be blank or out of date, so every one is listed. The first page names attachments.
+pub fn notes(page: &Page<'_>, is_first: bool) -> (Vec<Note>, bool) {
     let catalog = page.xref().get::<Dict<'_>>(page.xref().root_id());
     // Such a form is laid out by a program of its own, and its pages only ask for that program.
-    let mut lacks_marks = catalog.is_some_and(|it| it.get("NeedsRendering") == Some(true));
-    let mut notes = Vec::new();
+    let mut lacks_marks = catalog.as_ref().is_some_and(|it| it.get("NeedsRendering") == Some(true));
+    let (mut notes, mut bytes) = (Vec::new(), 0);
+    let files = catalog.and_then(|it| it.get::<Dict<'_>>("Names")?.get("EmbeddedFiles"));
+    if let Some(files) = files.filter(|_| is_first) {
+        lacks_marks |= attachments(files, &mut notes).is_none();
+    }
     let annotations = page.raw().get::<Array<'_>>("Annots");
     for annotation in annotations.iter().flat_map(Array::filter_iter::<Dict<'_>>) {
         let kind = annotation.get::<Name<'_>>("Subtype");
@@ -44,18 +49,45 @@ pub fn undrawn(page: &Page<'_>, text: &str) -> (Vec<Note>, bool) {
         let is_drawn = annotation.contains_key("AP");
         let note =
             if kind == "Widget" { entry(&annotation, is_drawn) } else { comment(&annotation) };
-        let note = note.filter(|note| !shown.contains(&without_spaces(&note.text)));
-        lacks_marks |= !is_drawn && (kind != "Widget" || note.is_some());
-        notes.extend(note);
-        if notes.len() == NOTES_MAX {
+        let note = note.filter(|note| !note.text.trim().is_empty());
+        bytes += note.as_ref().map_or(0, |it| it.label.len() + it.text.len());
+        if notes.len() >= NOTES_MAX || bytes > NOTES_BYTES_MAX {
             return (notes, true);
         }
+        lacks_marks |= !is_drawn && (kind != "Widget" || note.is_some());
+        notes.extend(note);
+        notes.extend(annotation.get("FS").filter(|_| kind == "FileAttachment").map(attachment));
     }
     (notes, lacks_marks)
 }
 
+/// Names the files in a tree of names. `None` if there are too many.
+fn attachments(root: Dict<'_>, notes: &mut Vec<Note>) -> Option<()> {
+    let mut nodes = vec![root];
+    for _ in 0..NOTES_MAX {
+        let Some(node) = nodes.pop() else { return Some(()) };
+        let list = |key: &str| node.get::<Array<'_>>(key);
+        nodes.extend(list("Kids").iter().flat_map(Array::filter_iter::<Dict<'_>>).take(NOTES_MAX));
+        let names = list("Names");
+        // Each name is followed by its file.
+        let files = names.iter().flat_map(Array::iter::<Object<'_>>).skip(1).step_by(2);
+        notes.extend(files.take(NOTES_MAX).map(attachment));
+        (notes.len() < NOTES_MAX).then_some(())?;
+    }
+    None
+}
+
+fn attachment(file: Object<'_>) -> Note {
+    let name = match file {
+        Object::Dict(file) => file.get("UF").or_else(|| file.get("F")).and_then(text_of),
+        other => text_of(other),
+    };
+    let name = name.unwrap_or_else(|| "a file with no name".into());
+    Note { label: ATTACHED.into(), text: name.chars().take(1000).collect() }
+}
+
 fn comment(annotation: &Dict<'_>) -> Option<Note> {
-    let text = text_of(annotation.get("Contents")?)?;
+    let text = text_of(annotation.get("Contents").or_else(|| annotation.get("RC"))?)?;
     Some(Note { label: annotation.get("T").and_then(text_of).unwrap_or_default(), text })
 }
 
@@ -87,9 +119,5 @@ fn text_of(value: Object<'_>) -> Option<String> {
         Object::Stream(text) => decode_string(&text.decoded_data().ok()?),
         _ => return None,
     };
-    Some(text.replace("\r\n", "\n").replace('\r', "\n").chars().take(NOTE_CHARS_MAX).collect())
-}
-
-fn without_spaces(text: &str) -> String {
-    text.split_whitespace().collect()
+    Some(text.replace("\r\n", "\n").replace('\r', "\n"))
 }

@@ -64,6 +64,6 @@ fn collect(from: u32, mut read: impl FnMut(u32) -> Result<String, Error>) -> Tex
 
 fn text_of<'a>(page: &Page<'a>, transcriber: &mut Transcriber<'a>) -> String {
     let text = transcriber.page(page).joined();
-    let notes = annotations::undrawn(page, &text).0;
+    let notes = annotations::notes(page, false).0;
     notes.iter().fold(text, |text, note| text + "\n" + &note.text)
 }

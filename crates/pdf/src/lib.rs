@@ -68,7 +68,7 @@ pub struct Page {
     pub png: Bytes,
     /// The page's text, in the order of reading.
     pub words: Vec<Word>,
-    /// Comments and form entries that the picture does not show.
+    /// Comments, form entries and the names of attachments.
     pub notes: Vec<Note>,
     /// Whether characters, a picture, a mark or some content had to be left out of the picture.
     pub incomplete: bool,

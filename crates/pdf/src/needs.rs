@@ -14,8 +14,8 @@ use crate::{Error, excerpt::Excerpt};
 
 /// Keys that lead to nothing visible, or away from the page.
 const UNSEEN: [&str; 6] = ["Metadata", "PieceInfo", "PTEX.InfoDict", "OPI", "Alternates", "Parent"];
-/// The same for an annotation: its actions, targets and attachments.
-const UNSEEN_IN_ANNOTATION: [&str; 13] = [
+/// The same for an annotation: its actions, targets and media.
+const UNSEEN_IN_ANNOTATION: [&str; 12] = [
     "P",
     "A",
     "AA",
@@ -24,7 +24,6 @@ const UNSEEN_IN_ANNOTATION: [&str; 13] = [
     "Popup",
     "IRT",
     "DR",
-    "FS",
     "Sound",
     "Movie",
     "3DD",
@@ -34,6 +33,8 @@ const UNSEEN_IN_ANNOTATION: [&str; 13] = [
 /// What an object is to the page, which decides what is followed from it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum ObjectRole {
+    /// On the way to the name of an attachment.
+    Attachment,
     Catalog,
     /// The page, or a node above it that it may inherit from.
     Page,
@@ -142,6 +143,12 @@ impl ObjectRole {
             (Self::Page, "Contents") | (Self::Other, "CharProcs") | (Self::Content, _) => {
                 Some(Self::Content)
             }
+            (Self::Catalog, "Names")
+            | (Self::Annotation, "FS")
+            | (Self::Attachment, "EmbeddedFiles" | "Kids" | "Names" | "UF" | "F") => {
+                Some(Self::Attachment)
+            }
+            (Self::Attachment, _) => None,
             (Self::Page, "Annots") => Some(Self::Annotation),
             (Self::Page | Self::Other, "Resources") => Some(Self::Resources),
             (Self::Page, "MediaBox" | "CropBox" | "Rotate" | "UserUnit" | "Group") => {

@@ -29,14 +29,13 @@ const HEIGHT_MAX: f32 = 7100.0;
 /// Draws in this process, with no limits. Use a [`Worker`](crate::Worker) for a stranger's file.
 pub fn draw(request: Request, fetch: Fetch<'_>) -> Result<Page, Error> {
     let mut excerpt = Excerpt::new(request.file_bytes, fetch);
-    let drawn =
-        with_page(&mut excerpt, request.page, |page, count| render(page, count, request.width));
+    let drawn = with_page(&mut excerpt, request.page, |page, count| render(page, count, request));
     match drawn {
         Err(Error::Damaged) => {
             let pdf = excerpt.whole()?;
             let lacking = if pdf.pages().is_empty() { Error::Damaged } else { Error::NoSuchPage };
             let page = pdf.pages().get(request.page as usize).ok_or(lacking)?;
-            render(page, pdf.pages().len() as u32, request.width)
+            render(page, pdf.pages().len() as u32, request)
         }
         result => result,
     }
@@ -56,9 +55,9 @@ pub fn with_page<T>(
     take(page.ok_or(Error::Damaged)?, count)
 }
 
-fn render(page: &page::Page<'_>, count: u32, pixels: u16) -> Result<Page, Error> {
+fn render(page: &page::Page<'_>, count: u32, request: Request) -> Result<Page, Error> {
     let (width, height) = page.render_dimensions();
-    let scale = (f32::from(pixels.min(WIDTH_MAX)) / width).min(HEIGHT_MAX / height);
+    let scale = (f32::from(request.width.min(WIDTH_MAX)) / width).min(HEIGHT_MAX / height);
     let incomplete = Arc::new(AtomicBool::new(has_broken_content(page)));
     let flag = incomplete.clone();
     let settings = InterpreterSettings {
@@ -70,7 +69,7 @@ fn render(page: &page::Page<'_>, count: u32, pixels: u16) -> Result<Page, Error>
         hayro::render(page, &RenderCache::new(), &settings, &RenderSettings::default(), &size);
     let png = picture.into_png().map_err(|_| Error::Damaged)?.into();
     let text = Transcriber::default().page(page);
-    let (notes, lacks_marks) = annotations::undrawn(page, &text.joined());
+    let (notes, lacks_marks) = annotations::notes(page, request.page == 0);
     let incomplete = incomplete.load(Relaxed) || text.lacks_glyphs || lacks_marks;
     Ok(Page { count, png, words: text.words, notes, incomplete, scan_width: text.scan_width })
 }

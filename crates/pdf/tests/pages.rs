@@ -213,7 +213,12 @@ fn entries_and_comments_without_a_picture_are_listed() {
         ("/Subtype/FreeText/Contents<efbbbfe282ac>", ": €", true),
         ("/Subtype/Highlight", "", true),
         (&format!("/Subtype/Text/Contents(Untrue){drawn}"), ": Untrue", false),
-        (&format!("/Subtype/Widget/V(a form){drawn}"), "", false),
+        (&format!("/Subtype/Widget/V(a form){drawn}"), ": a form", false),
+        (
+            &format!("/Subtype/FileAttachment/FS<</F(a.txt)>>{drawn}"),
+            "Attached, and only in the saved file: a.txt",
+            false,
+        ),
         ("/Subtype/Widget/T(Empty)/V()", "", false),
         ("/Subtype/Widget/V(password)/Ff 8192", "", false),
         ("/Subtype/Text/Contents(hidden)/F 2", "", false),
@@ -300,4 +305,25 @@ async fn a_worker_that_hangs_or_dies_is_given_up() {
         let request = shelf_pdf::Task::Draw(Request { file_bytes: 1, page: 0, width: 1 });
         assert_eq!(shelf_pdf::Worker::start(command, request).await.err(), Some(Error::TooMuch));
     }
+}
+
+#[test]
+fn a_note_is_listed_whole_even_if_the_page_has_the_same_letters() {
+    let page = page_with(&show("2025".chars()), "<</Subtype/Widget/T(Gifts)/V(25)>>");
+    assert_eq!((&*page.notes[0].text, page.incomplete), ("25", true));
+    let long = "word ".repeat(1010) + "end";
+    assert_eq!(page_with("", &format!("<</Subtype/Text/Contents({long})>>")).notes[0].text, long);
+}
+
+#[test]
+fn the_first_page_names_the_attachments() {
+    let mut file = File::sample();
+    file.end_with_table().object(1, "<</Type/Catalog/Pages 2 0 R/Names 30 0 R>>");
+    file.object(30, "<</EmbeddedFiles<</Kids[31 0 R]>>>>");
+    file.object(31, "<</Names[(a) 32 0 R]>>");
+    file.object(32, "<</F(annex.txt)>>");
+    let file = file.end_with_table();
+    let names =
+        |page| Vec::from_iter(file.draw(page).0.unwrap().notes.into_iter().map(|it| it.text));
+    assert!(names(0).contains(&"annex.txt".into()) && !names(1).contains(&"annex.txt".into()));
 }

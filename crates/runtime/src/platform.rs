@@ -161,6 +161,20 @@ impl Platform for RealPlatform {
     fn unix_time(&self) -> Duration {
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
     }
+
+    #[cfg(unix)]
+    fn time_asleep(&self) -> Duration {
+        use std::{sync::LazyLock, time::Instant};
+
+        use rustix::time::{ClockId, clock_gettime};
+        #[cfg(any(target_os = "linux", target_os = "android"))]
+        const UNSLEEPING: ClockId = ClockId::Boottime;
+        #[cfg(not(any(target_os = "linux", target_os = "android")))]
+        const UNSLEEPING: ClockId = ClockId::Monotonic;
+        static FIRST: LazyLock<Instant> = LazyLock::new(Instant::now);
+        let all = Duration::try_from(clock_gettime(UNSLEEPING)).unwrap_or_default();
+        all.saturating_sub(FIRST.elapsed())
+    }
 }
 
 /// Turns incoming sockets into finished handshakes.

@@ -9,6 +9,8 @@ import { make, setText } from "/view.js";
 const CAPTION = "The article in the frame is the publisher's. It runs nothing and contacts nobody.";
 const PREVIEW_CAPTION = "This is what readers will see. They also get the whole source, with any comments and hidden text.";
 
+const OMISSIONS = { hidden: "Hidden text", formula: "A formula", control: "A field or button", embedded: "A drawing or frame" };
+
 /** The article is past a limit. Its source can still be shown. */
 export class Refused extends Error {}
 
@@ -41,7 +43,8 @@ export async function showArticle(place, file, note, actions, signal) {
   pictures.start();
 
   const missing = article.targets.filter(({ kind }) => kind === "missing").length;
-  if (article.leftOut) caption.append(" Scripts, controls and embedded content are left out of this view.");
+  if (article.leftOut) caption.append(" Scripts, controls, embedded content and notes for programs are left out of this view. The saved file has them.");
+  if (article.unstyled) caption.append(" Its own styles are not shown, apart from plain rules that strike, raise, lower or hide text. They can change numbering or meaning.");
   const warnings = [
     article.garbled && "This article is not in UTF-8, so some characters are wrong.",
     place.review && missing > 0 && `${counted(missing, "link or picture names a file", "links or pictures name files")} that readers will not get. Publish a folder that holds all of them, with the article as index.md or index.html.`,
@@ -68,6 +71,8 @@ function build(root, { parts, targets, attributes }, { anchors, picture, link })
       open.at(-1).element.append(part.text);
     } else if ("anchor" in part) {
       names.push(part.anchor);
+    } else if ("omission" in part) {
+      add(make("bdi", { className: "aside", dir: "ltr", lang: "en" }, ` (${OMISSIONS[part.omission]} is left out here. The saved file has it.) `));
     } else if ("picture" in part) {
       add(picture(targets[part.picture[0]], part.picture[1]));
     } else if ("link" in part) {
@@ -82,12 +87,15 @@ function build(root, { parts, targets, attributes }, { anchors, picture, link })
   }
 }
 
-function dress(element, { dir, lang, align, span, start }) {
+function dress(element, { dir, lang, align, span, start, value, numerals, reversed }) {
   if (dir) element.dir = dir;
   if (lang) element.lang = lang;
   if (align) element.className = align;
   if (span) [element.colSpan, element.rowSpan] = span;
   if (start !== null) element.start = start;
+  if (value !== null) element.value = value;
+  if (numerals) element.type = numerals;
+  if (reversed) element.reversed = true;
   return element;
 }
 

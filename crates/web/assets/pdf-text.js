@@ -18,7 +18,7 @@ export function showText({ words, notes }, height, layer, list) {
   for (const { text, element } of pieces) if (element) layer.append(element, ...(text.endsWith("\n") ? [make("br")] : []));
 
   const rows = notes.map(({ label, text }) => make("p", {}, label && foreign(label, "label"), label && ": ", foreign(text)));
-  list.replaceChildren(make("h3", {}, "Comments and form entries on this page"), ...rows);
+  list.replaceChildren(make("h3", {}, "Comments, form entries and attachments"), ...rows);
   list.hidden = rows.length === 0;
   return [...pieces, ...notes.map(({ text }, index) => ({ text: `${text}\n`, element: rows[index] }))];
 }

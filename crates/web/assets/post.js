@@ -37,8 +37,16 @@ const rareLaneAdvice = (lane) =>
 /** Opens the form with a key filled in. */
 export function draftPost(key) {
   showPanel("post");
+  // What was sent belongs to another story.
+  if (sent) resetSent(() => true);
   byId("post-key").value = key;
   byId(feed ? "post-title" : "choose-feed").focus();
+}
+
+/** Empties those of the fields that `isChosen` and that still hold what was sent. */
+function resetSent(isChosen) {
+  fields.filter((field, index) => isChosen(field) && field.value === sent.values[index]).forEach((field) => (field.value = field.defaultValue));
+  showCorrected();
 }
 
 async function choose() {
@@ -170,7 +178,8 @@ function confirmed({ title, replaces, copies }, { feed: name, fingerprint: print
 
 onState(({ transfers }) => {
   if (!sent || !transfers.some(({ id, posted }) => id === sent.id && posted)) return;
-  if (typed().every((value, index) => value === sent.values[index])) fields.forEach((field) => (field.value = field.defaultValue));
+  const isUntouched = typed().every((value, index) => value === sent.values[index]);
+  resetSent((field) => isUntouched || field.id === "post-replaces");
   sent = null;
   clearEntries();
 });

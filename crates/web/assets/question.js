@@ -4,8 +4,16 @@ import { byId, make, setText } from "/view.js";
 
 const dialog = byId("question");
 
-/** Resolves to true only if the user presses `yes`. The focus starts on `no`. */
-export function ask(title, { yes, no }, ...paragraphs) {
+let lastAnswer = Promise.resolve();
+
+/** Resolves to true only if the user presses `yes`. A question waits its turn, and its focus starts on `no`. */
+export function ask(...question) {
+  const put = () => show(...question);
+  return (lastAnswer = lastAnswer.then(put, put));
+}
+
+function show(title, { yes, no }, ...paragraphs) {
+  if (!dialog.isConnected) return false;
   setText(byId("question-title"), title);
   setText(byId("question-yes"), yes);
   setText(byId("question-no"), no);

@@ -20,7 +20,7 @@ async function stop() {
     browserDownloads > 0 && `This breaks ${counted(browserDownloads, "download")} in the browser, which cannot resume.`,
     keysSeen.length > 0 && "The keys of what you published stay on this page only until you close it.",
     transfers.some(({ kind, phase }) => kind === "post" && phase === "running") && "A post that is under way may or may not appear.",
-    feeds.count > 0 && feeds.kept !== "yes" && "The feeds that you follow are forgotten.",
+    feeds.count > 0 && feeds.kept === "no" && "The feeds that you follow are forgotten.",
     "Commands that are using the client end too.",
   );
   if (!agreed) return;

@@ -59,11 +59,11 @@ class Row {
   async cancel() {
     const { kind, done, phase } = this.transfer;
     const loss = {
-      save: `The ${bytes(done)} fetched so far will be deleted.`,
+      save: `The ${bytes(done)} fetched so far will be deleted, with anything that an earlier run left of it.`,
       publish: "It will have no key, so nobody can read what has gone up.",
       post: "If the servers have it already, it will still appear.",
     }[kind];
-    const isHarmless = phase === "failed" && (kind !== "save" || done === 0);
+    const isHarmless = phase === "failed" && kind !== "save";
     if (isHarmless || (await ask(`Cancel this ${kind}?`, { yes: `Cancel the ${kind}`, no: "Go on with it" }, foreign(this.about()), loss))) {
       await this.steer("cancel");
     }

@@ -15,6 +15,10 @@ const TEXT_BYTES_MAX = 250_000;
 const MEDIA_START = /^(....(ftyp|moov|mdat|wide|free)|\x1aE\xdf\xa3|OggS|fLaC|RIFF|ID3|\xff[\xe0-\xfd])/s;
 const BYTE_ORDER_MARKS = { "255,254": "utf-16le", "254,255": "utf-16be" };
 const UNKNOWN_ENCODING = "This text's encoding cannot be shown here, so some characters are wrong. Save the file, and open it in an editor.";
+const NO_PICTURE = "Only sound is played. If the file has a picture, this browser cannot decode it: save the file, and open it in a player.";
+const NO_SOUND = "No sound is played. If the file has any, this browser cannot decode it: save the file, and open it in a player.";
+const CUT_PICTURE = "This file does not end as a picture does, so the picture may be cut short.";
+const PICTURE_END_BYTES = 65_536;
 
 const viewer = byId("viewer");
 const nextViewing = latest();
@@ -97,7 +101,20 @@ async function player(file, note, signal) {
   }
   const element = file.viewer === "image" ? make("img", { alt: file.name }) : make(file.viewer, { controls: true, autoplay: true });
   const shown = file.viewer === "image" ? zoomable(element, signal) : element;
-  element.onload = element.onloadedmetadata = () => setText(note, "");
+  const warn = (text) => {
+    note.className = text ? "notice" : "quiet";
+    setText(note, text || "");
+  };
+  element.onload = () => {
+    warn("");
+    isCutShort(file, signal).then((isCut) => isCut && warn(CUT_PICTURE), () => {});
+  };
+  element.onloadedmetadata = () => warn(file.viewer === "video" && element.videoWidth === 0 && NO_PICTURE);
+  element.ontimeupdate = () => {
+    if (file.viewer !== "video" || element.currentTime === 0) return;
+    element.ontimeupdate = null;
+    if (element.mozHasAudio === false || element.webkitAudioDecodedByteCount === 0) warn(NO_SOUND);
+  };
   element.onerror = () => {
     shown.remove();
     note.className = "error";
@@ -105,6 +122,17 @@ async function player(file, note, signal) {
   };
   element.src = addressOf(file);
   return shown;
+}
+
+/** A browser draws the top of a JPEG or PNG whose end is missing, and reports nothing. */
+async function isCutShort(file, signal) {
+  const letters = (content) => Array.from(content, (byte) => String.fromCharCode(byte)).join("");
+  const start = letters(await startOf(file, 4, signal));
+  const response = await fetch(addressOf(file), { headers: { Range: `bytes=${Math.max(file.size - PICTURE_END_BYTES, 0)}-` }, signal });
+  if (!response.ok) return false;
+  const end = letters(new Uint8Array(await response.arrayBuffer()));
+  if (start === "\x89PNG") return !end.includes("IEND");
+  return start.startsWith("\xff\xd8") && end.lastIndexOf("\xff\xd9") <= end.lastIndexOf("\xff\xda");
 }
 
 function zoomable(photo, closed) {
@@ -132,7 +160,7 @@ async function textReader(file, note, signal) {
   }
   setText(note, [!isShown && UNKNOWN_ENCODING, stream && "This is only the start. Save the file to read it all."].filter(Boolean).join(" "));
   if (!isShown) note.className = "notice";
-  return make("pre", { tabIndex: 0 }, decode(false));
+  return make("pre", { tabIndex: 0 }, decode(false).replace(/\r\n?/g, "\n"));
 }
 
 async function startOf(file, length, signal, onBytes = () => {}) {

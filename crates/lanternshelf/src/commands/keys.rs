@@ -8,8 +8,8 @@ use shelf_runtime::{files, terminal::has_input};
 use zeroize::Zeroizing;
 
 const INPUT_BYTES_MAX: u64 = 16 << 20;
-/// Enough for a whole message.
-const PASTED_LINES_MAX: usize = 1000;
+/// A terminal drops the rest of a longer line.
+const TERMINAL_LINE_BYTES: usize = if cfg!(target_os = "linux") { 4096 } else { 1024 };
 
 pub fn read_one() -> Result<FileKey> {
     read_pasted("file key", FileKey::find)
@@ -26,17 +26,28 @@ where
     eprint!("Paste the {what}, and press Enter: ");
     let mut text = Zeroizing::new(String::with_capacity(4096));
     // Read every pasted line: what is left would go to the shell, and into its history.
-    for line in 1.. {
-        let ended = io::stdin().read_line(&mut text).context("cannot read the key")? == 0;
-        let more = more_typed();
+    let mut is_cut = false;
+    loop {
+        let count = io::stdin().read_line(&mut text).context("cannot read the key")?;
+        let (ended, more) = (count == 0, more_typed());
+        is_cut |= cfg!(unix) && count >= TERMINAL_LINE_BYTES;
         let blank = text.lines().last().is_none_or(|last| last.trim().is_empty());
-        if ended || line == PASTED_LINES_MAX || !more && (blank || find(&text).is_ok()) {
+        if ended
+            || text.len() as u64 > INPUT_BYTES_MAX
+            || !more && (blank || is_cut || find(&text).is_ok())
+        {
             break;
         }
         if !more {
-            eprint!("The {what} is damaged or not all here. Paste the rest, or press Enter: ");
+            eprint!(
+                "The {what} is damaged, not all here, or one of several. Paste the rest, or press Enter: "
+            );
         }
     }
+    ensure!(
+        !is_cut,
+        "the terminal cut a long line short. Paste only the {what}, or pipe the text in"
+    );
     Ok(find(&text)?)
 }
 

@@ -16,6 +16,7 @@ mod keeping;
 mod messages;
 mod page;
 mod passes;
+mod pasting;
 mod paying;
 mod publishing;
 mod resume;

@@ -9,6 +9,8 @@ use std::{
     },
 };
 
+use rustix::termios;
+
 /// The terminal's input and output, wherever the standard streams lead. `None` if there is none.
 pub fn open() -> Option<(File, File)> {
     let own = File::options().read(true).write(true).open("/dev/tty");
@@ -20,7 +22,17 @@ pub fn open() -> Option<(File, File)> {
 
 /// Whether typed or pasted text is waiting on standard input.
 pub fn has_input() -> bool {
-    rustix::io::ioctl_fionread(io::stdin()).is_ok_and(|bytes| bytes > 0)
+    let is_waiting = || rustix::io::ioctl_fionread(io::stdin()).is_ok_and(|bytes| bytes > 0);
+    is_waiting() || {
+        // A terminal that edits lines does not count one that is unfinished.
+        let Ok(usual) = termios::tcgetattr(io::stdin()) else { return false };
+        let mut raw = usual.clone();
+        raw.local_modes.remove(termios::LocalModes::ICANON);
+        let set = |modes| termios::tcsetattr(io::stdin(), termios::OptionalActions::Now, modes);
+        let found = set(&raw).is_ok() && is_waiting();
+        let _ = set(&usual);
+        found
+    }
 }
 
 /// Standard output without its buffer, so that every failure to write shows.

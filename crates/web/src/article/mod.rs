@@ -57,7 +57,8 @@ pub async fn article(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
         json!({
             "targets": targets::describe(&article.targets, &files, &file, &followed),
             "parts": article.parts, "attributes": article.attributes,
-            "leftOut": article.left_out, "garbled": article.garbled, "isHere": files.is_here(),
+            "leftOut": article.left_out, "unstyled": article.unstyled,
+            "garbled": article.garbled, "isHere": files.is_here(),
             "fewPictures": files.few_pictures(),
         })
     };

@@ -99,10 +99,14 @@ impl Carrier {
 /// Notes when the client has a link, and runs a fast start whenever it comes back from an absence.
 pub async fn supervise(shared: Arc<Shared>) {
     let (mut attempt, mut heard, began) = (None, None, Instant::now());
+    // The date is read once, so that no step of it passes for an absence.
+    let (first_date, slept) = (shared.host.unix_time(), shared.host.platform().time_asleep());
     loop {
         let latest = shared.guards.lock().active().and_then(|(_, heard)| heard);
         let is_linked = latest.is_some() && std::mem::replace(&mut heard, latest) != latest;
-        let (now, grace) = (shared.host.unix_time(), shared.directory.network().grace);
+        let asleep = shared.host.platform().time_asleep().saturating_sub(slept);
+        let (now, grace) =
+            (first_date + began.elapsed() + asleep, shared.directory.network().grace);
         if is_linked && shared.fast.lock().linked(now, grace) {
             attempt = Some(Box::pin(Attempt::new(&shared).run()));
         }

@@ -26,7 +26,7 @@ impl FastRecord {
         // A clock that was put back counts as an absence too, or it would bar fast starts for long.
         let was_away = now.as_secs().abs_diff(self.linked_at) >= (grace * ABSENCE_GRACES).as_secs();
         let rounded = now.as_secs().next_multiple_of((grace / STEPS_PER_GRACE).as_secs().max(1));
-        if rounded / DAY != self.linked_at / DAY {
+        if rounded / DAY > self.linked_at / DAY {
             self.starts = 0;
         }
         let begins = may_ask && was_away && self.starts < STARTS_A_DAY;

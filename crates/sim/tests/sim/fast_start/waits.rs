@@ -73,6 +73,20 @@ fn a_transfer_goes_on_across_the_end_and_a_laptop_that_wakes_starts_fast_again()
 }
 
 #[test]
+fn no_step_of_the_date_starts_a_fast_start() {
+    World::run(3, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let client = visit(&cluster, Lane::Pocket).await;
+        sleep(LENGTH + seconds(10.0)).await;
+        for step in [86_400, -86_400, 60] {
+            client.machine.jump_clock(step);
+            sleep(seconds(10.0)).await;
+            assert_eq!(tier(&client), None, "after a step of {step} s");
+        }
+    });
+}
+
+#[test]
 fn a_slow_line_finds_its_tier_within_seconds_and_keeps_its_guard() {
     for (bits, expected) in [(4e6, Some(Tier::Medium)), (1e6, Some(Tier::Low)), (5e5, None)] {
         World::run(4, async |world| {

@@ -1,0 +1,98 @@
+//! The few styles that change what a text says: struck, raised, lowered and hidden.
+
+use simplecss::{
+    AttributeOperator, Declaration, DeclarationTokenizer, Element, PseudoClass, StyleSheet,
+};
+
+use crate::{Tag, tree::Node};
+
+/// Each is tried on every element.
+const RULES_MAX: usize = 200;
+const PROPERTIES: [&str; 5] =
+    ["text-decoration", "text-decoration-line", "vertical-align", "display", "visibility"];
+
+/// A document's own style sheets.
+pub struct Styles<'a> {
+    nodes: &'a [Node],
+    sheet: StyleSheet<'a>,
+}
+
+/// How an element's text is set.
+#[derive(Clone, Copy, Default)]
+pub struct Look {
+    pub is_struck: bool,
+    /// `Sup` or `Sub`.
+    pub shift: Option<Tag>,
+    pub is_hidden: bool,
+}
+
+impl<'a> Styles<'a> {
+    pub fn of(nodes: &'a [Node]) -> Self {
+        let mut sheet = StyleSheet::new();
+        let for_screens =
+            |it: &&Node| it.tag() == "style" && it.attribute("media") != Some("print");
+        let texts = nodes.iter().filter(for_screens).flat_map(|style| &style.children);
+        // Each call sorts all rules, so a flood of sheets is cut short too.
+        texts.take(RULES_MAX).for_each(|text| sheet.parse_more(&nodes[*text].text));
+        for rule in &mut sheet.rules {
+            rule.declarations.retain(|it| PROPERTIES.contains(&it.name));
+        }
+        let hides_or_marks = |it: &Declaration| it.name != "display" || it.value == "none";
+        sheet.rules.retain(|rule| rule.declarations.iter().any(hides_or_marks));
+        sheet.rules.truncate(RULES_MAX);
+        Self { nodes, sheet }
+    }
+
+    pub fn look(&self, node: &Node) -> Look {
+        let element = Styled { nodes: self.nodes, node };
+        let rules = self.sheet.rules.iter().filter(|rule| rule.selector.matches(&element));
+        let of_sheets = rules.flat_map(|rule| rule.declarations.iter().map(|it| (*it, false)));
+        let own = DeclarationTokenizer::from(node.attribute("style").unwrap_or_default());
+        let mut look = Look::default();
+        for (Declaration { name, value, .. }, is_own) in of_sheets.chain(own.map(|it| (it, true))) {
+            let value = value.to_ascii_lowercase();
+            match (&*name.to_ascii_lowercase(), &*value) {
+                ("text-decoration" | "text-decoration-line", _) => {
+                    look.is_struck = value.contains("line-through");
+                }
+                ("vertical-align", "super") => look.shift = Some(Tag::Sup),
+                ("vertical-align", "sub") => look.shift = Some(Tag::Sub),
+                ("vertical-align", _) => look.shift = None,
+                ("display", "none") | ("visibility", "hidden") => look.is_hidden = true,
+                ("display" | "visibility", _) if is_own => look.is_hidden = false,
+                _ => {}
+            }
+        }
+        look
+    }
+}
+
+/// A node as selectors see it. Those that need its siblings or its state match nothing.
+#[derive(Clone, Copy)]
+struct Styled<'a> {
+    nodes: &'a [Node],
+    node: &'a Node,
+}
+
+impl Element for Styled<'_> {
+    fn parent_element(&self) -> Option<Self> {
+        let parent = &self.nodes[self.node.parent?];
+        parent.name.as_ref().map(|_| Self { node: parent, ..*self })
+    }
+
+    fn prev_sibling_element(&self) -> Option<Self> {
+        None
+    }
+
+    fn has_local_name(&self, name: &str) -> bool {
+        self.node.tag().eq_ignore_ascii_case(name)
+    }
+
+    fn attribute_matches(&self, name: &str, operator: AttributeOperator<'_>) -> bool {
+        self.node.attribute(name).is_some_and(|value| operator.matches(value))
+    }
+
+    fn pseudo_class_matches(&self, _: PseudoClass<'_>) -> bool {
+        false
+    }
+}

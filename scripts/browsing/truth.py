@@ -1,0 +1,79 @@
+"""The page shows what a file says, or says what it leaves out, and asks one thing at a time."""
+
+from __future__ import annotations
+
+from .articles import INSIDE
+from .browser import query
+from .desk import Desk, Suite
+from .samples import png, write_noise
+from .stories import Feed
+
+
+def show(desk: Desk, name: str, content: bytes) -> None:
+    desk.look_up(desk.publish(desk.write(name, content)))
+    desk.tab.shows("#item-name", name)
+    if not desk.tab.sees("#viewer"):
+        desk.tab.click("#view")
+
+
+def lines_and_lists_keep_their_numbers(desk: Desk) -> None:
+    tab = desk.tab
+    show(desk, "mac.csv", b"Alice,10\r20,30\r")
+    tab.shows("#viewer pre", "10\n20")
+    source = (
+        b"<ol type=a reversed><li value=12>x</ol><math><mroot><mn>8<mn>3</mroot></math>"
+    )
+    show(desk, "lists.html", source)
+    tab.until(f"{INSIDE}?.querySelector('ol[type=a][reversed] > li[value=\"12\"]')")
+    assert "A formula is left out here" in tab.value(f"{INSIDE}.body.innerText")
+
+
+def a_cut_picture_and_a_missing_track_are_named(desk: Desk) -> None:
+    tab, whole = desk.tab, png(600, 600)
+    show(desk, "cut.png", whole[: len(whole) // 2])
+    tab.until(f"/cut short|cannot be shown/.test({query('#viewer')}.innerText)")
+    write_noise(sound := desk.write("sound.wav", b""), 1)
+    show(desk, "no-picture.mp4", sound.read_bytes())
+    tab.shows("#viewer", "Only sound is played")
+
+
+def a_question_never_takes_over_another(desk: Desk) -> None:
+    tab = desk.tab
+    tab.value("""import("/question.js").then(({ask}) => {
+      window.answers = [];
+      for (const title of ["First?", "Second?"]) ask(title, {yes: "Yes", no: "No"}).then((it) => answers.push([title, it]));
+    })""")
+    tab.shows("#question", "First?")
+    tab.click("#question-yes")
+    tab.shows("#question", "Second?")
+    assert tab.has_focus("#question-no") and tab.value("answers") == [["First?", True]]
+    tab.click("#question-no")
+    tab.until("answers.length == 2 && !answers[1][1]")
+
+
+def the_next_story_does_not_inherit_a_correction(desk: Desk) -> None:
+    tab, feed = desk.tab, Feed(desk, "Dock News")
+    key = feed.post("First", "text")
+    tab.click("#post-tab")
+    desk.pick("#choose-feed", feed.file)
+    for field, text in [("title", "Better"), ("key", key), ("replaces", "1")]:
+        tab.fill(f"#post-{field}", text)
+    tab.click("#send-post")
+    tab.click("#question-yes")
+    tab.shows("#question", "Post this?")
+    desk.start("#question-yes")
+    tab.value("import('/post.js').then(({draftPost}) => draftPost('another key'))")
+    assert tab.value(f"{query('#post-replaces')}.value") == ""
+
+
+SUITES = [
+    Suite(
+        "desk",
+        [
+            lines_and_lists_keep_their_numbers,
+            a_cut_picture_and_a_missing_track_are_named,
+            a_question_never_takes_over_another,
+            the_next_story_does_not_inherit_a_correction,
+        ],
+    )
+]
