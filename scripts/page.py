@@ -114,7 +114,8 @@ def check(arguments: argparse.Namespace) -> None:
         start = starting.a_browser_outlasts_a_stall
         starts = pool.map(start, names if arguments.only in start.__name__ else [])
         failures = sum(pool.map(lambda run: run_suite(*run), runs))
-        print(f"ok {start.__name__}, in {len(list(starts))} browsers")
+        for _ in starts:
+            print(f"ok {start.__name__}")
     if failures:
         raise SystemExit(f"{failures} cases failed")
 

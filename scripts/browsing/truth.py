@@ -56,8 +56,10 @@ def the_next_story_does_not_inherit_a_correction(desk: Desk) -> None:
     key = feed.post("First", "text")
     tab.click("#post-tab")
     desk.pick("#choose-feed", feed.file)
-    for field, text in [("title", "Better"), ("key", key), ("replaces", "1")]:
+    for field, text in [("title", "Better"), ("key", key)]:
         tab.fill(f"#post-{field}", text)
+    tab.click("#post-replaces")
+    tab.press("1")
     tab.click("#send-post")
     tab.click("#question-yes")
     tab.shows("#question", "Post this?")
