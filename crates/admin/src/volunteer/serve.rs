@@ -12,10 +12,12 @@ use anyhow::{Result, bail};
 use prometheus_client::{metrics::gauge::Gauge, registry::Registry};
 use shelf_net::{
     host::Host,
+    identity::ServerId,
     roster::{Directory, House},
+    rpc::Peers,
 };
 use shelf_runtime::{Reach, files, logging, process};
-use shelf_server::{Config, Server};
+use shelf_server::{Config, Server, gossip};
 use shelf_store::Store;
 use tokio::time::sleep;
 
@@ -68,6 +70,7 @@ pub fn run(folder: &Folder) -> Result<()> {
             "1 once a guard has given its disk back",
             store_freed.clone(),
         );
+        let peers = Peers::new(host.clone(), ServerId::of(&identity));
         let limits = settings.limits();
         let config = Config {
             identity,
@@ -89,7 +92,7 @@ pub fn run(folder: &Folder) -> Result<()> {
         let watch = async {
             tokio::select! {
                 lost = watch_store(&host, &blocks) => return lost,
-                () = drained(&server, &store) => {}
+                () = drained(&server, &store, &directory, &peers, &host) => {}
             }
             let own = folder.clone();
             match host.blocking(move || upgrade::free_disk(&own)).await {
@@ -127,15 +130,29 @@ fn unless_unwritable<T>(outcome: Result<T>) -> Result<Option<T>> {
 }
 
 /// Returns once this is a guard whose store takes space and holds nothing.
-async fn drained(server: &Server, store: &Store) {
+async fn drained(
+    server: &Server,
+    store: &Store,
+    directory: &Directory,
+    peers: &Peers,
+    host: &Host,
+) {
     // A slot that cannot be read is not listed, but it is not free either.
     let is_drained = || {
         store.slots() > 1
             && store.room() == store.slots()
             && server.status().house == Some(House::Guard)
     };
-    while !is_drained() {
-        sleep(STORE_CHECK_INTERVAL).await;
+    loop {
+        while !is_drained() {
+            sleep(STORE_CHECK_INTERVAL).await;
+        }
+        // The saved roster may be from before the stewards made this server a holder.
+        let heard = gossip::catch_up(directory, peers, &mut host.rng()).await.len();
+        if heard >= directory.network().majority() && is_drained() {
+            return;
+        }
+        sleep(directory.network().grace).await;
     }
 }
 

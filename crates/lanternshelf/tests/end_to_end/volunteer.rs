@@ -389,3 +389,20 @@ fn a_server_that_starts_during_a_check_gets_its_port() {
         volunteer.attempt("status --json").is_ok()
     });
 }
+
+#[test]
+fn a_server_gives_up_its_store_only_once_the_stewards_say_that_it_is_still_a_guard() {
+    let net = Net::small();
+    let folder = Folder::new(net.server(0));
+    net.testnet("fault kill --stewards 0 1 2").ok();
+    net.fault("kill", [0]);
+    let mut settings = folder.settings().unwrap();
+    settings.capacity = Some(CAPACITY);
+    folder.save_settings(&settings).and_then(|()| folder.wipe()).unwrap();
+    net.fault("restart", [0]);
+    let is_whole = || net.server(0).join("blocks").metadata().unwrap().len() > CAPACITY / 2;
+    sleep(Duration::from_secs(3));
+    assert!(is_whole());
+    net.testnet("fault restart --stewards 0 1 2").ok();
+    eventually("the guard's disk is free", || !is_whole());
+}

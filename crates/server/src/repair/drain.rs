@@ -1,4 +1,4 @@
-//! Hands the blocks that a guard stored under version 0.2 to the holders.
+//! Hands the blocks that a guard stored under version 0.2, or as a holder, to the holders.
 //!
 //! The guard does all the calling, at its own pace, so nothing that it sees follows a read or a
 //! publish (R10). It keeps every block until three holders have proved each saved one, and only
@@ -46,7 +46,7 @@ pub struct Drainer {
     node: Arc<Node>,
     store: Arc<Store>,
     cap: Mutex<Cap>,
-    started: Instant,
+    started: Mutex<Instant>,
     left: AtomicUsize,
     without_room: AtomicUsize,
 }
@@ -76,16 +76,21 @@ enum Standing {
 type Pending = (CheckedBlock, BTreeMap<ServerId, Standing>);
 
 impl Drainer {
-    /// Answers [`IsDraining`], and starts the drain if there is anything to hand over.
+    /// Answers [`IsDraining`], and drains whenever this is a guard with anything to hand over.
     pub fn start(node: Arc<Node>, store: Arc<Store>, router: &mut Router) -> Arc<Self> {
         let (started, left) = (Instant::now(), store.len().into());
         let cap = Mutex::new(Cap::new(started, node.limits.repair_budget()));
-        let drainer = Arc::new(Self { node, store, cap, started, left, without_room: 0.into() });
+        let drainer = Arc::new(Self {
+            node,
+            store,
+            cap,
+            started: started.into(),
+            left,
+            without_room: 0.into(),
+        });
         let own = drainer.clone();
         router.route::<IsDraining>(move |_, _| ready(!own.store.is_empty()));
-        if !drainer.store.is_empty() {
-            drainer.node.host.spawn(Pool::Work, drainer.clone().run());
-        }
+        drainer.node.host.spawn(Pool::Work, drainer.clone().run());
         drainer
     }
 
@@ -100,13 +105,33 @@ impl Drainer {
     }
 
     async fn run(self: Arc<Self>) {
+        let is_holder = || {
+            let roster = self.node.directory.current();
+            roster.admitted(&self.node.id).is_some_and(|me| me.house != House::Guard)
+        };
+        loop {
+            self.roster_shows(|| self.is_guard() && !self.store.is_empty()).await;
+            // Others count on a holder's copies, and drop their own, so earlier proofs are then void.
+            tokio::select! {
+                biased;
+                () = self.roster_shows(is_holder) => {}
+                () = self.drain() => self.roster_shows(is_holder).await,
+            }
+        }
+    }
+
+    /// Returns once `holds` does, which is tried at each change of the roster.
+    async fn roster_shows(&self, holds: impl Fn() -> bool) {
         let mut generation = self.node.directory.generation();
-        while !self.is_guard() {
+        while !holds() {
             generation = self.node.directory.changed(generation).await;
         }
-        log::info!(
-            "this guard still has blocks from version 0.2, and is handing them to the holders"
-        );
+    }
+
+    async fn drain(&self) {
+        log::info!("this guard still has blocks, and is handing them to the holders");
+        *self.started.lock() = Instant::now();
+        self.left.store(self.store.len(), Relaxed);
         let mut left = self.blocking(|store| store.positions(..)).await;
         let (grace, mut tries) = (self.node.directory.network().grace, 0);
         let mut remains_since = None;
@@ -243,7 +268,7 @@ impl Drainer {
             (items.iter().map(|it| it.1.address).collect(), self.node.host.random());
         let call = Drain { blocks, prove: Prove { addresses, nonce } };
         let reply = self.node.peers.background().call(&holder.contact, &call, CALL_TIMEOUT).await;
-        let is_patient = self.started.elapsed() < PATIENCE;
+        let is_patient = self.started.lock().elapsed() < PATIENCE;
         let later = if is_patient { Standing::Later } else { Standing::Refused };
         let Ok(reply) = reply else {
             return (holder.id(), all.into_iter().map(|it| (it, later)).collect());

@@ -1,7 +1,8 @@
 //! Disks as version 0.2 left them, with a copy of every block on a guard.
 
 use rand::Rng;
-use shelf_format::Stripe;
+use shelf_format::{BLOCK_BYTES, Stripe};
+use shelf_net::roster::Member;
 use shelf_server::{holder::REPAIR_RESERVE_PERCENT, steward::Order};
 
 use super::*;
@@ -152,5 +153,49 @@ fn a_guard_takes_nothing_for_unfinished_while_the_holders_are_off_the_roster() {
         drop_from_roster(&cluster, &all_holders(&cluster)[1..]).await;
         sleep(5 * cluster.plan.grace).await;
         assert!(cluster.house(House::Guard).all(|guard| !guard.store().is_empty()));
+    });
+}
+
+async fn move_to(cluster: &Cluster, server: &SimServer, house: House) {
+    assert_eq!(cluster.order(Order::Admit(Member { house, ..server.member })).await, 3);
+    while server.status().unwrap().house != Some(house) {
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
+#[test]
+fn a_holder_that_started_empty_hands_its_blocks_over_each_time_it_is_made_a_guard() {
+    World::run(20, async |world| {
+        let mut cluster =
+            settled(&world, ClusterSpec { seed_stripes: 0, ..Default::default() }).await;
+        cluster.seed_stripes = vec![cluster.plant_random(), cluster.plant_random()];
+        let server = &cluster.servers[1];
+        for _ in 0..2 {
+            assert!(!server.store().is_empty());
+            move_to(&cluster, server, House::Guard).await;
+            sleep(3 * cluster.plan.grace).await;
+            assert!(server.store().is_empty());
+            move_to(&cluster, server, House::Middle).await;
+            sleep(3 * cluster.plan.grace).await;
+        }
+        assert_in_place(&cluster);
+    });
+}
+
+#[test]
+fn a_guard_that_is_made_a_holder_again_during_its_drain_keeps_its_store() {
+    World::run(21, async |world| {
+        let cluster = settled(&world, ClusterSpec { seed_stripes: 10, ..Default::default() }).await;
+        let server = &cluster.servers[1];
+        server.limits.lock().repair_rate = Some(BLOCK_BYTES as u64);
+        server.restart();
+        let held = server.store().len();
+        move_to(&cluster, server, House::Guard).await;
+        move_to(&cluster, server, House::Middle).await;
+        for _ in 0..300 {
+            sleep(Duration::from_secs(1)).await;
+            assert!(server.store().len() >= held);
+        }
+        assert_in_place(&cluster);
     });
 }
