@@ -133,7 +133,8 @@ async function post() {
   if (!(await acceptsRisks(key))) return;
   const reviewed = await review(draft);
   if (!(await acceptsCaution(reviewed.caution)) || !(await confirmed(draft, reviewed))) return;
-  sent = { id: await call("post", { ...draft, standsOut: Boolean(reviewed.caution) }), values };
+  const sending = (sent = { values });
+  sending.id = await call("post", { ...draft, standsOut: Boolean(reviewed.caution) });
   byId("transfers-card").hidden = false;
   byId("transfers-title").focus();
   refresh();
