@@ -1,7 +1,6 @@
 //! Background processes: starting them, knowing that they are still ours, and ending them.
 
 use std::{
-    fs::File,
     io,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
@@ -60,16 +59,22 @@ pub fn last_words(log: &Path) -> String {
 
 /// This process's claim on a folder, with its id in `pid` for scripts. It ends with the process.
 pub struct PidFile {
-    claim: File,
+    claim: Claim,
 }
 
 impl PidFile {
-    /// Fails if another process has claimed `folder`. Root becomes the user who owns it.
+    /// Fails if `folder` is claimed already. Root becomes the user who owns it.
     pub fn claim(folder: &Path) -> Result<Self> {
+        run_as_owner(folder)?;
+        Self::try_claim(folder)?.with_context(|| {
+            format!("lanternshelf is already running in {}. Stop it first", folder.display())
+        })
+    }
+
+    /// `None` if `folder` is claimed already, by this process or another. It changes no user.
+    pub fn try_claim(folder: &Path) -> Result<Option<Self>> {
         let claimed = claim(folder).with_context(|| format!("cannot use {}", folder.display()))?;
-        let taken =
-            || format!("lanternshelf is already running in {}. Stop it first", folder.display());
-        Ok(Self { claim: claimed.with_context(taken)? })
+        Ok(claimed.map(|claim| Self { claim }))
     }
 
     /// Kills whoever has claimed `folder` until this process has it, since a service manager may
@@ -90,7 +95,9 @@ impl PidFile {
     /// From now on, [`files`] writes below `folder` only while the claim on it holds.
     pub fn guard(self, folder: &Path) -> Arc<GuardedFolder> {
         let guarded = Arc::new(GuardedFolder { folder: folder.into(), pid: self });
-        GUARDED.lock().push(Arc::downgrade(&guarded));
+        let mut all = GUARDED.lock();
+        all.retain(|it| it.strong_count() > 0);
+        all.push(Arc::downgrade(&guarded));
         guarded
     }
 }
@@ -118,6 +125,12 @@ pub fn ensure_claimed(path: &Path) -> io::Result<()> {
         return Err(io::Error::other("its folder has been deleted or moved"));
     }
     Ok(())
+}
+
+/// Root runs another user's client or server as that user, who can then stop it and start it again.
+pub fn run_as_owner(folder: &Path) -> Result<()> {
+    become_owner(folder)
+        .with_context(|| format!("cannot run as the user who owns {}", folder.display()))
 }
 
 /// Asks the processes that have claimed `folders` to end, then insists.

@@ -79,6 +79,9 @@ pub enum HomeError {
     /// Seeding and benchmarks keep no tokens.
     #[error("{} is a reporter's pass, with an allowance. This takes a steward's pass that has no limit", .0.display())]
     Rationed(PathBuf),
+    /// Two clients in one home would overwrite each other's tokens and follows.
+    #[error("a client is already running in {}. Stop it first", .0.display())]
+    InUse(PathBuf),
     /// The home has never been given a network.
     #[error("this home knows no network yet. Give it the network's network.toml")]
     NoNetwork,
@@ -130,6 +133,20 @@ pub struct Home {
     path: PathBuf,
 }
 
+/// The right to run a client in a home. It lasts until the last clone is dropped.
+#[derive(Clone)]
+pub struct Claim {
+    pub(crate) home: Home,
+    folder: Arc<process::GuardedFolder>,
+}
+
+impl Claim {
+    /// Whether the home has been deleted or moved, so that nothing is saved. It reads the disk.
+    pub fn is_lost(&self) -> bool {
+        self.folder.is_lost()
+    }
+}
+
 impl Home {
     /// The home in `path`, which need not exist yet.
     pub fn at(path: &Path) -> io::Result<Self> {
@@ -173,6 +190,22 @@ impl Home {
     /// The client's process id. A server's folder has a lock too, but is no home.
     pub fn running(&self) -> Option<u32> {
         process::running(&self.path).filter(|_| self.exists())
+    }
+
+    /// Keeps other clients out. `client stop` and `client erase` end the process that has the claim.
+    pub fn claim(&self) -> Result<Claim> {
+        self.network()?.ok_or(HomeError::NoNetwork)?;
+        let lock = process::PidFile::try_claim(&self.path)?;
+        let lock = lock.ok_or_else(|| HomeError::InUse(self.path.clone()))?;
+        if !is_home(&self.path) {
+            // An erase has come between, and may have missed the files of the claim.
+            drop(lock);
+            ["pid", "lock"].iter().for_each(|name| drop(fs::remove_file(self.path.join(name))));
+            let _ = fs::remove_dir(&self.path);
+            return Err(HomeError::NoNetwork);
+        }
+        disk::make_private(&self.path.join("pid")).context("cannot protect the home's pid")?;
+        Ok(Claim { home: self.clone(), folder: lock.guard(&self.path) })
     }
 
     /// Makes a new or empty folder into a home, and mends one that a kill left half made.

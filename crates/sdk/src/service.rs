@@ -14,7 +14,7 @@ use zeroize::Zeroizing;
 
 use crate::{
     Error, Status, checkpoint, guard_list,
-    home::{Home, HomeError, Settings},
+    home::{Claim, Home, HomeError, Settings},
     keeping::Keeper,
 };
 
@@ -39,16 +39,23 @@ pub struct Service {
 
 impl Service {
     /// Starts the client of `home` on its lane. Its links run until the last handle is dropped.
+    /// It [claims](Home::claim) the home for as long as the service lives.
     pub fn start(machine: &Machine, home: Home) -> Result<Arc<Self>, HomeError> {
-        Self::start_with(machine, home, false)
+        Self::start_claimed(machine, home.claim()?, false)
     }
 
     /// As [`start`](Self::start), but it opens no connection. Kept stories can still be read.
     pub fn start_offline(machine: &Machine, home: Home) -> Result<Arc<Self>, HomeError> {
-        Self::start_with(machine, home, true)
+        Self::start_claimed(machine, home.claim()?, true)
     }
 
-    fn start_with(machine: &Machine, home: Home, offline: bool) -> Result<Arc<Self>, HomeError> {
+    /// Starts the one client of a home that the caller has claimed already.
+    pub fn start_claimed(
+        machine: &Machine,
+        claim: Claim,
+        offline: bool,
+    ) -> Result<Arc<Self>, HomeError> {
+        let home = claim.home.clone();
         // A kill during a save leaves a draft, which deleting the kept follows would miss.
         shelf_runtime::files::remove_drafts(home.path());
         let network = home.network()?.ok_or(HomeError::NoNetwork)?;
@@ -74,7 +81,7 @@ impl Service {
         let ahead = feeds::Settings::for_lane(settings.lane);
         let feeds =
             Feeds::start(&client, feeds::Settings { front_page: settings.front_page, ..ahead });
-        let (keeper, (settled_at, stop)) = (Keeper::new(&home, &feeds), Default::default());
+        let (keeper, (settled_at, stop)) = (Keeper::new(claim, &feeds), Default::default());
         Ok(Arc::new(Self {
             client,
             feeds,

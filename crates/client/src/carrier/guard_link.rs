@@ -45,6 +45,7 @@ pub struct GuardLink {
     guard: Guard,
     /// How long the guard took to let the link in.
     round_trip: Duration,
+    made_at: Instant,
     outbox: Outbox,
     schedule: Schedule,
     /// Since when the link waits for its guard to begin this mode's opening.
@@ -72,6 +73,7 @@ impl GuardLink {
             shared,
             guard,
             round_trip,
+            made_at: now,
             outbox: Outbox::default(),
             schedule: Schedule::new(lane, Mode::Warm, now),
             awaits_opening: Some(now),
@@ -102,6 +104,10 @@ impl GuardLink {
         self.schedule = Schedule::new(self.shared.lane, mode, now);
         self.schedule.end_opening();
         self.awaits_opening = Some(now);
+        if mode == Mode::Active {
+            let mut newest = self.shared.newest_link.lock();
+            *newest = (*newest).max(Some(self.made_at));
+        }
         self.liveness.set_mode(mode, now);
         self.shortage = Shortage::new(self.shared.lane);
         self.close_where(now, false, |it| it.is_sending() || it.is_draining());

@@ -108,6 +108,8 @@ struct Shared {
     /// The circuits of the steady links.
     pipes: Pipes,
     wakefulness: Mutex<Wakefulness>,
+    /// When the newest steady link that has carried circuits was made.
+    newest_link: Mutex<Option<Instant>>,
     /// Those of a fast start. They are listed apart, so that they affect no steady link (R8).
     fast_pipes: Pipes,
     fast: Mutex<FastState>,
@@ -147,6 +149,7 @@ impl Carrier {
             mailbox: mailbox.clone(),
             pipes: Pipes::new(),
             wakefulness: Mutex::new(Wakefulness::new(Instant::now())),
+            newest_link: Mutex::new(None),
             fast_pipes: Pipes::new(),
             fast: Mutex::new(FastState::new(fast_record, steady)),
         });
@@ -189,6 +192,12 @@ impl Carrier {
     /// Limits that give work up are measured with this, so that a sleeping laptop fails nothing.
     pub fn awake_since(&self, start: Instant) -> Duration {
         start.elapsed().min(self.shared.wakefulness.lock().observe(Instant::now()))
+    }
+
+    /// Whether circuits have run on a link that was made after `time`. A spare link that takes
+    /// over is not new.
+    pub(crate) fn has_new_link_since(&self, time: Instant) -> bool {
+        *self.shared.newest_link.lock() > Some(time)
     }
 
     /// The client's guards, best first, to be kept for its next start. Never log them (R15).

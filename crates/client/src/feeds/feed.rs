@@ -49,7 +49,7 @@ pub(super) struct Item {
     pub(super) entry: Entry,
     /// When its notice came, unless the feed was only catching up.
     pub(super) heard_at: Option<Instant>,
-    /// Whether it is among the stories that are kept in memory.
+    /// Whether it is among the stories that are fetched ahead.
     pub(super) is_wanted: bool,
     pub(super) copies: Copies,
 }

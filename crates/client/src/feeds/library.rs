@@ -3,6 +3,7 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -19,6 +20,7 @@ use super::{
     checklists::Checklists,
     feed::{Feed, Place},
     lookups::Lookups,
+    snapshot::kept_bytes,
     tasks::Rank,
 };
 use crate::Client;
@@ -37,6 +39,8 @@ pub(super) struct Library {
     pub(super) checklists: Checklists,
     /// Counts the downloads that have been started.
     pub(super) downloads: u64,
+    /// Some stories are in memory only because nothing needs their room yet.
+    has_leftovers: bool,
 }
 
 impl Library {
@@ -49,6 +53,7 @@ impl Library {
             is_front_page_borrowed: false,
             checklists: Checklists::default(),
             downloads: 0,
+            has_leftovers: false,
         }
     }
 
@@ -174,9 +179,9 @@ impl Library {
         stories
     }
 
-    /// The stories that fit in memory, newest first, each with its time and the index of its feed.
+    /// The stories to fetch ahead, newest first, each with its time and the index of its feed.
     /// While several feeds are followed, none gets over half, so one cannot push out all others.
-    pub(super) fn wanted(&self) -> Vec<(u64, usize, Place)> {
+    fn wanted(&self) -> Vec<(u64, usize, Place)> {
         let Settings { story_bytes_max, memory_bytes, .. } = self.settings;
         let share = memory_bytes / self.feeds.len().clamp(1, 2) as u64;
         let mut candidates = Vec::new();
@@ -202,7 +207,7 @@ impl Library {
         fitting.collect()
     }
 
-    /// Queues the stories that are [wanted](Self::wanted), and frees the rest.
+    /// Queues the stories that are [wanted](Self::wanted), and gives up fetching the rest.
     pub(super) fn allot_memory(&mut self) {
         let (wanted, now) = (self.wanted(), self.client.carrier().host().unix_time());
         let mut feeds: Vec<_> = self.feeds.values_mut().collect();
@@ -218,14 +223,64 @@ impl Library {
         }
         for feed in feeds {
             feed.queue.sort_by_key(|(rank, _)| *rank);
-            feed.items.values_mut().filter(|it| !it.is_wanted).for_each(|it| it.copies.release());
+            let trusted = feed.closed().unwrap_or(u64::MAX);
+            for (place, item) in feed.items.iter_mut().filter(|(_, it)| !it.is_wanted) {
+                if place.0 <= trusted && item.is_ready() {
+                    self.has_leftovers = true;
+                } else {
+                    item.copies.release();
+                }
+            }
+        }
+        self.evict();
+    }
+
+    /// The stories that have arrived, each with the index of its feed. The wanted ones come first,
+    /// and then the others, both newest first.
+    pub(super) fn ready(&self) -> Vec<(usize, Place)> {
+        let mut ready = Vec::new();
+        for (index, feed) in self.feeds.values().enumerate() {
+            let items = feed.timeline().filter(|(.., item)| item.is_ready());
+            ready
+                .extend(items.map(|(time, place, it)| {
+                    (!it.is_wanted, Reverse(time), index, Reverse(place))
+                }));
+        }
+        ready.sort_unstable();
+        ready.into_iter().map(|(.., index, place)| (index, place.0)).collect()
+    }
+
+    /// Frees the stories whose room others have taken. One that is only expected takes none, since
+    /// it may never come.
+    pub(super) fn evict(&mut self) {
+        if !std::mem::take(&mut self.has_leftovers) {
+            return;
+        }
+        let (ready, mut room) = (self.ready(), self.settings.memory_bytes);
+        let (mut feeds, mut counted) = (Vec::from_iter(self.feeds.values_mut()), BTreeSet::new());
+        for (index, place) in ready {
+            let item = feeds[index].items.get_mut(&place).expect("it was just listed");
+            let held = item.copies.arrived().expect("it is ready");
+            // Several entries may share one story.
+            let story = Arc::as_ptr(held);
+            let bytes = match counted.contains(&story) {
+                true => 0,
+                false => kept_bytes(held.encoded_bytes_max() as u64),
+            };
+            if item.is_wanted || bytes <= room {
+                room = room.saturating_sub(bytes);
+                counted.insert(story);
+                self.has_leftovers |= !item.is_wanted;
+            } else {
+                item.copies.release();
+            }
         }
     }
 }
 
-/// The most that a story takes, with its index and its head.
+/// The most that a story takes, with its index and its head, in memory or on the disk.
 fn memory_for(size: u64) -> u64 {
-    size + size / 128 + PIECE_BYTES as u64
+    kept_bytes(size + size / 128 + PIECE_BYTES as u64)
 }
 
 /// Every address that a notice of `feed` could be for.

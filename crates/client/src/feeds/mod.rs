@@ -38,7 +38,7 @@ use tokio::sync::watch;
 use self::{copies::Reply, library::Library, post::Poster};
 pub use self::{
     post::{Closing, Post, PostError, Posted, Preview},
-    snapshot::{Arrived, Snapshot, StoryName},
+    snapshot::{Arrived, KEPT_PAGE_BYTES, KEPT_PART_BYTES, Snapshot, StoryName},
 };
 use crate::{
     Client,
@@ -59,7 +59,7 @@ pub struct Settings {
     pub front_page: bool,
     /// A longer story is fetched only when the reader asks.
     pub story_bytes_max: u64,
-    /// For all stories together. The newest are kept.
+    /// For all stories together. An older one goes when a newer one has arrived and needs its room.
     pub memory_bytes: u64,
 }
 
@@ -201,13 +201,13 @@ impl Feeds {
         self.shared.library.lock().snapshot()
     }
 
-    /// The stories that have arrived, newest first, for a reader who asks to keep them.
+    /// The stories that have arrived, in the order in which to keep them.
     pub fn arrived(&self) -> Vec<Arrived> {
         self.shared.library.lock().arrived()
     }
 
     /// Follows what `snapshot` holds, and catches up from there. `stories` has what
-    /// [`Arrived::encode`] gave for those that were kept.
+    /// [`Arrived::encode`] gave for those that were kept. It restores any number of follows.
     pub fn restore(
         &self,
         snapshot: Snapshot,

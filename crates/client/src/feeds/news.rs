@@ -7,7 +7,7 @@ use shelf_net::{
     lane::Lane,
     notices::{FeedErrand, NEWS_WINDOW, News, Since},
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{Shared, ask, checklists};
 use crate::carrier::CircuitHandle;
@@ -28,6 +28,13 @@ pub(super) async fn listen(shared: Arc<Shared>) {
     let now = || carrier.host().unix_time().as_secs();
     // When each of the last circuits that answered began to, and when one last did.
     let (mut starts, mut heard_at) = (VecDeque::from([now()]), now());
+    // Both clocks may stand still, as in a suspended virtual machine. Its guards hang up meanwhile,
+    // so a link that is newer than the last answer means a gap of unknown length.
+    let mut linked_until = None;
+    let has_gap = |heard_at: u64, linked_until: Option<Instant>| {
+        now().abs_diff(heard_at) > NEWS_WINDOW.as_secs() / 2
+            || linked_until.is_some_and(|until| carrier.has_new_link_since(until))
+    };
     let gather = || carrier.host().spawn_owned(Pool::Work, checklists::gather(shared.clone()));
     let mut gathering = gather();
     loop {
@@ -37,21 +44,21 @@ pub(super) async fn listen(shared: Arc<Shared>) {
         };
         let (mut start, mut cursor) = (now(), None);
         while circuit.is_running() {
-            if now().abs_diff(heard_at) > NEWS_WINDOW.as_secs() / 2 {
+            if has_gap(heard_at, linked_until) {
                 drop(gathering);
                 shared.change(|library| library.catch_up());
                 (gathering, starts, heard_at) = (gather(), VecDeque::from([now()]), now());
-                (start, cursor) = (now(), None);
+                (start, cursor, linked_until) = (now(), None, Some(Instant::now()));
             }
             let needed = now().abs_diff(starts[0]);
             let span = SPANS.into_iter().find(|span| *span >= needed).unwrap_or(SPANS[2]);
             let since = cursor.map_or(Since::SecondsAgo(span as u32), Since::Cursor);
             if let Some(next) = poll(&shared, &circuit, since).await {
                 // The client may have slept while it waited for the answer.
-                if now().abs_diff(heard_at) > NEWS_WINDOW.as_secs() / 2 {
+                if has_gap(heard_at, linked_until) {
                     continue;
                 }
-                heard_at = now();
+                (heard_at, linked_until) = (now(), Some(Instant::now()));
                 if cursor.replace(next).is_none() {
                     starts.push_back(start);
                     starts.drain(..starts.len().saturating_sub(OVERLAP - 1));

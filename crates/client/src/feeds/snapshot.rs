@@ -1,6 +1,9 @@
 //! The follows, their entries and their stories, for a reader who asks to keep them (R21).
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 use shelf_format::{
@@ -10,15 +13,17 @@ use shelf_format::{
 use shelf_net::wire;
 
 use super::{
-    FOLLOWS_MAX, FollowError,
+    FollowError,
     copies::Copies,
     feed::{Feed, Reason},
     library::Library,
 };
 use crate::transfer::Prefetched;
 
-/// Follows that were made before the passphrase must not lock the kept ones out.
-const RESTORED_MAX: usize = 4 * FOLLOWS_MAX;
+/// Stories are kept in pages of this size.
+pub const KEPT_PAGE_BYTES: usize = 4096;
+/// How much of a story one page holds.
+pub const KEPT_PART_BYTES: usize = 4043;
 
 /// What a client knows of its feeds. It does not say which stories have arrived or were opened.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -26,6 +31,10 @@ pub struct Snapshot {
     follows: Vec<Kept>,
     /// Set if the front page is followed only because the roster names it.
     front_page: Option<Kept>,
+    /// The feeds of which it was not yet known whether they have entries. The encoding, which
+    /// version 0.4 must read too, leaves it out.
+    #[serde(skip)]
+    pub unchecked: BTreeSet<Address>,
 }
 
 /// Names one feed's copy of a story.
@@ -52,12 +61,15 @@ struct Kept {
 impl Snapshot {
     /// Reads a snapshot that version 0.3 encoded.
     pub fn decode_first_version(bytes: &[u8]) -> Option<Self> {
-        Some(Self { follows: wire::decode(bytes).ok()?, front_page: None })
+        Some(Self { follows: wire::decode(bytes).ok()?, ..Self::default() })
     }
 
     /// Adds a follow, of which nothing is known yet.
     pub fn follow(&mut self, address: Address) {
         if self.follows.iter().all(|kept| kept.address != address) {
+            if self.front_page.as_ref().is_none_or(|kept| kept.address != address) {
+                self.unchecked.insert(address.clone());
+            }
             self.follows.push(Kept {
                 address,
                 name: None,
@@ -107,12 +119,14 @@ impl Library {
             |kept: &Kept| self.is_front_page_borrowed && self.is_front_page(&kept.address);
         let (mut borrowed, follows): (Vec<_>, _) =
             self.feeds.values().map(keep).partition(is_borrowed);
-        Snapshot { follows, front_page: borrowed.pop() }
+        let unchecked = self.feeds.values().filter(|feed| feed.known_through.is_none());
+        let unchecked = unchecked.map(|feed| feed.address.clone()).collect();
+        Snapshot { follows, front_page: borrowed.pop(), unchecked }
     }
 
     pub(super) fn arrived(&self) -> Vec<Arrived> {
         let feeds: Vec<_> = self.feeds.values().collect();
-        let arrived = self.wanted().into_iter().filter_map(|(_, index, place)| {
+        let arrived = self.ready().into_iter().filter_map(|(index, place)| {
             let (address, item) = (&feeds[index].address, &feeds[index].items[&place]);
             Some(Arrived { held: item.copies.arrived()?.clone(), name: name(address, item.key()) })
         });
@@ -125,11 +139,15 @@ impl Library {
         mut stories: BTreeMap<StoryName, Vec<u8>>,
     ) -> Result<(), FollowError> {
         let addresses: Vec<_> = snapshot.follows.iter().map(|kept| kept.address.clone()).collect();
-        self.follow(&addresses, RESTORED_MAX)?;
+        // Follows that were made before the passphrase must not lock the kept ones out.
+        self.follow(&addresses, usize::MAX)?;
         for kept in snapshot.follows.into_iter().chain(snapshot.front_page) {
             // The roster may name another front page by now.
             let Some(feed) = self.feeds.get_mut(&kept.address) else { continue };
-            feed.restore(kept);
+            let was_checked = !snapshot.unchecked.contains(&kept.address);
+            feed.restore(kept, was_checked);
+        }
+        for feed in self.feeds.values_mut() {
             // Several entries may list one story.
             let mut loaded = BTreeMap::new();
             for item in feed.items.values_mut().filter(|item| !item.is_ready()) {
@@ -152,17 +170,23 @@ impl Library {
 }
 
 impl Feed {
-    fn restore(&mut self, kept: Kept) {
+    fn restore(&mut self, kept: Kept, was_checked: bool) {
         self.name = self.name.take().or(kept.name);
         self.newest_read = self.newest_read.take().or(kept.newest_read);
         self.forked |= kept.forked;
-        self.known_through = kept.entries.last().map(|(number, _)| *number).or(self.known_through);
+        let last = kept.entries.last().map(|(number, _)| *number);
+        self.known_through = last.or(was_checked.then_some(0)).or(self.known_through);
         kept.notice.iter().for_each(|notice| _ = self.hear(notice, None));
         kept.entries.into_iter().for_each(|(number, entry)| self.add_entry(number, entry, None));
         for (link, number) in kept.unread {
             self.want(Some(link), number.map_or(Reason::Mirrored, Reason::Earlier));
         }
     }
+}
+
+/// The room that a story takes on the disk, if [`Arrived::encode`] gives this many bytes.
+pub(super) fn kept_bytes(encoded: u64) -> u64 {
+    encoded.div_ceil(KEPT_PART_BYTES as u64) * KEPT_PAGE_BYTES as u64
 }
 
 fn name(address: &Address, key: &FileKey) -> StoryName {

@@ -241,8 +241,9 @@ impl Library {
                 self.allot_memory();
             }
             Request::Story(place, slice) => {
-                if let Some(item) = feed.items.get_mut(&place) {
-                    item.copies.settle(slice, reply, courier);
+                let item = feed.items.get_mut(&place);
+                if item.and_then(|it| it.copies.settle(slice, reply, courier)).is_some() {
+                    self.evict();
                 }
             }
         }

@@ -4,14 +4,14 @@
 
 mod socket;
 
-use std::{fs, future::pending, sync::Arc, thread, time::Duration};
+use std::{future::pending, thread, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use futures::future::join3;
-use shelf_runtime::{Threads, disk, logging, process};
+use shelf_runtime::{Threads, logging, process};
 use shelf_sdk::{
     Service,
-    home::{Home, is_home},
+    home::{Claim, Home},
 };
 
 /// What `client stop` looks for in the log.
@@ -20,25 +20,17 @@ const HOME_CHECK: Duration = Duration::from_secs(1);
 
 /// Runs the client in this process until it is told to stop.
 pub fn run(home: Home, offline: bool) -> Result<()> {
-    const NO_NETWORK: &str = "this home has no network. Use `client start`";
-    home.network()?.context(NO_NETWORK)?;
-    let claim = process::PidFile::claim(home.path())?.guard(home.path());
-    if !is_home(home.path()) {
-        // An erase has come between, and may have missed the files of the claim.
-        drop(claim);
-        ["pid", "lock"].iter().for_each(|name| drop(fs::remove_file(home.path().join(name))));
-        let _ = fs::remove_dir(home.path());
-        bail!(NO_NETWORK);
-    }
-    disk::make_private(&home.path().join("pid"))?;
+    home.network()?.context("this home has no network. Use `client start`")?;
+    process::run_as_owner(home.path())?;
+    // It outlasts the service, so that `client stop` waits for the last write.
+    let claim = home.claim()?;
     logging::use_file(&home.log_path(), log::LevelFilter::Warn)?;
     // A second worker keeps a small fetch moving while a fast lane keeps the first one busy.
     let is_fast = home.settings()?.lane.down_rate() > 1 << 20;
     let work = if is_fast { Threads::cores().min(4) } else { 1 };
     shelf_runtime::run(Threads { paced: 1, work }, async |machine| {
         let listener = socket::bind(&home)?;
-        let start = if offline { Service::start_offline } else { Service::start };
-        let service = start(&machine, home)?;
+        let service = Service::start_claimed(&machine, claim.clone(), offline)?;
         let commands = socket::serve(listener, service.clone());
         tokio::select! {
             biased;
@@ -56,7 +48,7 @@ pub fn run(home: Home, offline: bool) -> Result<()> {
 }
 
 /// It looks on a thread of its own, since the home's disk may hang.
-fn until_lost(home: Arc<process::GuardedFolder>) -> impl Future<Output = ()> {
+fn until_lost(home: Claim) -> impl Future<Output = ()> {
     let (report, lost) = tokio::sync::oneshot::channel();
     let _ = thread::Builder::new().name("home".into()).spawn(move || {
         while !home.is_lost() {

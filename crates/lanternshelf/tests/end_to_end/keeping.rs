@@ -169,6 +169,96 @@ fn a_list_is_followed_whole_or_not_at_all_and_an_unknown_feed_is_not_called_empt
 }
 
 #[test]
+fn the_first_entries_of_a_kept_feed_are_new_unless_it_was_never_checked() {
+    let net = Net::up(FLAGS);
+    let (reporter, reader) = (net.publisher("--lane desk"), net.reader("--lane desk"));
+    let ([empty, old], key) =
+        (["empty", "old"].map(|it| reporter.at(it)), reporter.publish(net.file(3000)));
+    let [empty_address, old_address] = [&empty, &old].map(|feed| create(feed, "Lantern"));
+    post(&reporter, &old, "Before the follow", &key).ok();
+    keep(&reader, "--size 0");
+    reader.run("follow").input(&empty_address).ok();
+    eventually("the feed is checked", || reader.run("follows").json()[0]["checking"] == false);
+    restart(&reader, "--offline");
+    keep(&reader, "");
+    reader.run("follow").input(old_address).ok();
+    reader.run("client stop").ok();
+
+    post(&reporter, &empty, "While away", &key).ok();
+    // The reporter sees the edition come, so that the reader's first lookup finds the entry.
+    reporter.run("follow").input(&empty_address).ok();
+    ready_stories(&reporter, 1);
+    reader.start("").ok();
+    keep(&reader, "");
+    ready_stories(&reader, 2);
+    let new = reader.run("stories --new").json();
+    assert!(new[0]["title"] == "While away" && new[1].is_null(), "{new}");
+}
+
+#[test]
+fn a_passphrase_that_has_lost_letters_is_refused_but_opens_what_was_kept_under_it() {
+    // Two words in Windows-1251.
+    const GARBLED: &[u8] = b"\xf2\xe0\xe9\xed\xfb\xe9 \xef\xe0\xf0\xee\xeb\xfc\r\n";
+    let net = Net::shared();
+    let reader = net.reader("--offline");
+    for passphrase in [GARBLED, b"?????? ??????"] {
+        reader.run("keep --size 0").input(passphrase).fails_with(&["UTF-8"]);
+        assert!(!reader.path.join("kept-follows").exists());
+    }
+
+    reader.run("client stop").ok();
+    let kept_by_0_4 = include_bytes!("stored/garbled-kept-follows");
+    fs::write(reader.path.join("kept-follows"), kept_by_0_4).unwrap();
+    reader.start("--offline").ok();
+    assert!(messages(reader.run("keep").input(GARBLED)).contains("keep --forget"));
+    reader.run("keep --forget").ok();
+    reader.run("keep --size 0").input("тайный пароль").ok();
+    restart(&reader, "--offline");
+    reader.run("keep").input(GARBLED).fails_with(&["wrong"]);
+    reader.run("keep").input("тайный пароль").ok();
+    assert_eq!(followed(&reader).len(), 1);
+}
+
+#[tokio::test]
+async fn a_home_has_one_client_be_it_an_app_or_the_program() {
+    let net = Net::shared();
+    let reader = net.reader("--offline");
+    let home = shelf_sdk::home::Home::at(&reader.path).unwrap();
+    let start = || Service::start_offline(&Machine::on_current_runtime(), home.clone());
+    let is_refused = || start().is_err_and(|error| error.to_string().contains("already running"));
+    assert!(is_refused());
+    reader.run("client stop").ok();
+    let app = start().unwrap();
+    assert!(is_refused());
+    // Asking must not end the claim, as closing a locked file would.
+    home.running();
+    reader.run("client run --offline").fails_with(&["already running"]);
+    drop(app);
+    drop(start().unwrap());
+    reader.start("--offline").ok();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_has_run_for_long_still_saves_every_few_seconds() {
+    let net = Net::shared();
+    let reader = net.reader("--offline");
+    let service = Service::start_offline(&Machine::on_current_runtime(), reader.hand_over());
+    let (service, path) = (service.unwrap(), reader.path.join("kept-follows"));
+    service.keep_follows(PASSPHRASE, Some(0)).await.unwrap();
+    let watch = async {
+        for _ in 0..8 {
+            let before = fs::read(&path).unwrap();
+            tokio::time::sleep(Duration::from_secs(11)).await;
+            assert!(fs::read(&path).unwrap() != before, "a kill would lose over 10 s of stories");
+        }
+    };
+    tokio::select! {
+        () = service.maintain() => unreachable!(),
+        () = watch => {}
+    }
+}
+
+#[test]
 fn an_unfollowed_front_page_stays_away() {
     let net = Net::up(FLAGS);
     let reader = net.reader("");

@@ -1,6 +1,7 @@
 //! Claiming a folder, detaching from the caller, and signals.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io,
     os::unix::fs::MetadataExt,
@@ -9,6 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use parking_lot::Mutex;
 pub use rustix::process::Signal;
 use rustix::{
     fs::{FlockOperation, fcntl_lock},
@@ -62,16 +64,46 @@ pub(crate) fn detach(command: &mut Command) {
     command.env(DETACH, "1");
 }
 
-/// Locks `lock` and writes `pid`. `None` if another process has the folder.
+/// The locks that this process holds, by device and inode. The kernel would grant one of them
+/// again, and would drop it as soon as any other descriptor of its file is closed.
+static HELD: Mutex<BTreeSet<(u64, u64)>> = Mutex::new(BTreeSet::new());
+
+/// One of [`HELD`].
+pub(crate) struct Claim {
+    id: (u64, u64),
+    lock: Option<File>,
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        let mut held = HELD.lock();
+        // Closed later, it would end the claim that another thread makes next.
+        self.lock = None;
+        held.remove(&self.id);
+    }
+}
+
+fn is_held(held: &BTreeSet<(u64, u64)>, lock: &Path) -> bool {
+    lock.metadata().is_ok_and(|it| held.contains(&(it.dev(), it.ino())))
+}
+
+/// Locks `lock` and writes `pid`. `None` if the folder is claimed already.
 ///
 /// The kernel names a lock's owner and drops the lock with it, so a reused id is never mistaken
-/// for ours. The owner must not open `lock` again, since closing it would end the claim.
-pub(crate) fn claim(folder: &Path) -> Result<Option<File>> {
-    become_owner(folder).context("cannot run as the user who owns it")?;
-    let lock = files::open_appending(&folder.join("lock"))?;
+/// for ours.
+pub(crate) fn claim(folder: &Path) -> Result<Option<Claim>> {
+    let (mut held, path) = (HELD.lock(), folder.join("lock"));
+    if is_held(&held, &path) {
+        return Ok(None);
+    }
+    let lock = files::open_appending(&path)?;
     match fcntl_lock(&lock, FlockOperation::NonBlockingLockExclusive) {
         Err(Errno::AGAIN | Errno::ACCESS) => return Ok(None),
         locked => locked?,
+    }
+    // An app that runs as root must leave the folder's owner a file that they can write.
+    if disk::other_owner(folder).is_some() {
+        let _ = files::open_appending(&folder.join("pid"));
     }
     match fs::write(folder.join("pid"), format!("{}\n", std::process::id())) {
         // Only scripts read it, so a full disk need not stop the process.
@@ -82,11 +114,14 @@ pub(crate) fn claim(folder: &Path) -> Result<Option<File>> {
             ) => {}
         written => written?,
     }
-    Ok(Some(lock))
+    let id = lock.metadata().map(|it| (it.dev(), it.ino()))?;
+    held.insert(id);
+    Ok(Some(Claim { id, lock: Some(lock) }))
 }
 
 /// Whether `lock` is no longer the lock of `folder`. A disk that fails to say is no proof.
-pub(crate) fn is_claim_lost(folder: &Path, lock: &File) -> bool {
+pub(crate) fn is_claim_lost(folder: &Path, claim: &Claim) -> bool {
+    let Some(lock) = &claim.lock else { return true };
     match (folder.join("lock").metadata(), lock.metadata()) {
         (Ok(named), Ok(ours)) => (named.dev(), named.ino()) != (ours.dev(), ours.ino()),
         (Err(error), _) => {
@@ -96,8 +131,7 @@ pub(crate) fn is_claim_lost(folder: &Path, lock: &File) -> bool {
     }
 }
 
-/// Root runs another user's client or server as that user, who can then stop it and start it again.
-fn become_owner(folder: &Path) -> nix::Result<()> {
+pub(crate) fn become_owner(folder: &Path) -> nix::Result<()> {
     let Some(owner) = disk::other_owner(folder) else { return Ok(()) };
     #[cfg(not(target_os = "macos"))]
     nix::unistd::setgroups(&[])?;
@@ -115,7 +149,11 @@ pub fn running(folder: &Path) -> Option<u32> {
 }
 
 fn owner(folder: &Path) -> Option<Option<Pid>> {
-    let lock = File::open(folder.join("lock")).ok()?;
+    let (held, path) = (HELD.lock(), folder.join("lock"));
+    if is_held(&held, &path) {
+        return None;
+    }
+    let lock = File::open(path).ok()?;
     Some(process::fcntl_getlk(&lock, &FlockType::WriteLock.into()).ok()??.pid)
 }
 

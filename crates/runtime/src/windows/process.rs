@@ -53,6 +53,12 @@ pub(crate) fn detach(command: &mut Command) {
     command.creation_flags(DETACHED_PROCESS | CREATE_NEW_PROCESS_GROUP);
 }
 
+pub(crate) type Claim = File;
+
+pub(crate) fn become_owner(_folder: &Path) -> io::Result<()> {
+    Ok(())
+}
+
 /// Keeps `pid` open, and lets others only read it. Windows closes it with the process.
 pub(crate) fn claim(folder: &Path) -> anyhow::Result<Option<File>> {
     let mut options = File::options();

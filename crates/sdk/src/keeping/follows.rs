@@ -2,6 +2,7 @@
 //!
 //! It is a version byte, a salt, a public key and the sealed, padded contents. Argon2id turns the
 //! passphrase and the salt into the key. Version 1 had no public key, and held only the follows.
+//! The padding begins with the unchecked feeds, where version 0.4 wrote zeros and reads nothing.
 
 use std::{
     fs::{self, File},
@@ -35,6 +36,8 @@ pub(super) struct FollowsFile {
     pub(super) secrets: Secrets,
     /// A hash of the contents that are on the disk.
     saved: Option<blake3::Hash>,
+    /// Its size when it was last saved.
+    pub(super) bytes: usize,
 }
 
 /// What the file holds besides the follows.
@@ -47,10 +50,12 @@ pub(super) struct Secrets {
 }
 
 /// The key to seal [`changes`] to, if the home has a file that names one.
-pub(super) fn public_key(home: &Home) -> Option<Vec<u8>> {
+pub(super) fn public_key(home: &Home) -> io::Result<Option<Vec<u8>>> {
     let mut header = [0; HEADER_BYTES];
-    File::open(home.follows_path()).ok()?.read_exact(&mut header).ok()?;
-    (header[0] == VERSION).then(|| header[1 + SALT_BYTES..].to_vec())
+    match File::open(home.follows_path()).and_then(|mut file| file.read_exact(&mut header)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        read => read.map(|()| (header[0] == VERSION).then(|| header[1 + SALT_BYTES..].to_vec())),
+    }
 }
 
 impl FollowsFile {
@@ -62,6 +67,7 @@ impl FollowsFile {
             Err(_) if passphrase.chars().count() < PASSPHRASE_CHARS_MIN => {
                 return Err(KeepError::Short);
             }
+            Err(_) if has_lost_letters(passphrase) => return Err(KeepError::Garbled),
             Err(_) => {
                 let salt = random::<SALT_BYTES>();
                 return Ok((Self::new(&salt, derive(passphrase, &salt)?), Snapshot::default()));
@@ -81,27 +87,33 @@ impl FollowsFile {
             let snapshot = text.and_then(Snapshot::decode_first_version).ok_or(KeepError::Wrong)?;
             return Ok((Self::new(salt, cipher), snapshot));
         }
-        let text = cipher.open(header, sealed).and_then(unpad).ok_or(KeepError::Wrong)?;
-        let (secrets, snapshot) = wire::decode(text).map_err(|_| KeepError::Wrong)?;
-        Ok((
-            Self { header: header.to_vec(), cipher, secrets, saved: Some(blake3::hash(text)) },
-            snapshot,
-        ))
+        let padded = cipher.open(header, sealed).ok_or(KeepError::Wrong)?;
+        let text = unpad(padded).ok_or(KeepError::Wrong)?;
+        let (secrets, mut snapshot): (_, Snapshot) =
+            wire::decode(text).map_err(|_| KeepError::Wrong)?;
+        let unchecked = unpad(&padded[4 + text.len()..]).and_then(|it| wire::decode(it).ok());
+        snapshot.unchecked = unchecked.unwrap_or_default();
+        let saved = Some(blake3::hash(text));
+        Ok((Self { header: header.to_vec(), cipher, secrets, saved, bytes: 0 }, snapshot))
     }
 
     fn new(salt: &[u8], cipher: Cipher) -> Self {
         let (public_key, private_key) = changes::new_keys();
         let story_key = Zeroizing::new(random());
         let secrets = Secrets { private_key, story_key, story_bytes: KEPT_STORY_BYTES };
-        Self { header: [&[VERSION], salt, &public_key].concat(), cipher, secrets, saved: None }
+        let header = [&[VERSION], salt, &public_key].concat();
+        Self { header, cipher, secrets, saved: None, bytes: 0 }
     }
 
     /// Replaces the file, whole or not at all. A failure that leaves it up to date is none.
     pub(super) fn save(&mut self, home: &Home, snapshot: &Snapshot) -> anyhow::Result<()> {
         let encoded = Zeroizing::new(wire::encode(&(&self.secrets, snapshot)));
-        let padded_bytes = (4 + encoded.len()).next_power_of_two().max(PADDED_BYTES_MIN);
-        let length = (encoded.len() as u32).to_le_bytes();
-        let sealed = self.cipher.seal(&self.header, &[&length, &encoded], padded_bytes);
+        let unchecked = Zeroizing::new(wire::encode(&snapshot.unchecked));
+        self.bytes =
+            (8 + encoded.len() + unchecked.len()).next_power_of_two().max(PADDED_BYTES_MIN);
+        let lengths = [&encoded, &unchecked].map(|it| (it.len() as u32).to_le_bytes());
+        let parts = [&lengths[0][..], &encoded, &lengths[1], &unchecked];
+        let sealed = self.cipher.seal(&self.header, &parts, self.bytes);
         let hash = Some(blake3::hash(&encoded));
         let written =
             files::write_secret(&home.follows_path(), [&self.header[..], &sealed].concat());
@@ -109,6 +121,13 @@ impl FollowsFile {
         self.saved = hash;
         Ok(())
     }
+}
+
+/// Whether a wrong encoding has replaced letters, so that many passphrases have become this one.
+/// Windows PowerShell's pipes put question marks in their place.
+pub fn has_lost_letters(passphrase: &str) -> bool {
+    passphrase.contains(char::REPLACEMENT_CHARACTER)
+        || passphrase.contains("???") && !passphrase.contains(char::is_alphabetic)
 }
 
 /// The bytes that follow their length.

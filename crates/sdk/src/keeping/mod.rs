@@ -15,13 +15,14 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shelf_client::{
     Feeds,
-    feeds::{self, FollowError},
+    feeds::{self, FollowError, Snapshot},
 };
 use shelf_format::feed::Address;
 use tokio::sync::watch;
 use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
+pub use self::follows::has_lost_letters;
 use self::{
     changes::Change,
     follows::{FollowsFile, PASSPHRASE_CHARS_MIN},
@@ -29,7 +30,7 @@ use self::{
 };
 use crate::{
     Service,
-    home::{self, Home},
+    home::{self, Claim, Home},
 };
 
 /// The size of the file of kept stories, unless the reader sets another.
@@ -38,8 +39,11 @@ pub const KEPT_STORY_BYTES: u64 = feeds::MEMORY_BYTES;
 pub const KEPT_STORY_BYTES_MAX: u64 = 1 << 30;
 
 /// The files are written on a timer, changed or not. Their times would otherwise match an edition.
-/// It starts short and doubles, since most stories come in the first minutes.
-const SAVE_INTERVALS: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(10 * 60)];
+/// A kill loses what has come since.
+const SAVE_INTERVAL: Duration = Duration::from_secs(10);
+/// A large file of follows is written less often, to spare a flash disk.
+const SAVED_BYTES_PER_SECOND: usize = 32 * 1024;
+const SAVE_INTERVAL_MAX: Duration = Duration::from_secs(10 * 60);
 
 /// Whether follows and stories outlast the client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +70,9 @@ pub enum KeepError {
     /// A new passphrase is too easy to guess.
     #[error("a passphrase needs {PASSPHRASE_CHARS_MIN} characters or more. Use several words")]
     Short,
+    /// A new passphrase has [lost letters](has_lost_letters).
+    #[error("some letters of the passphrase were lost on the way. Type it, or give it in UTF-8")]
+    Garbled,
     /// The file does not open with this passphrase.
     #[error("the passphrase is wrong, or the file of kept follows is damaged")]
     Wrong,
@@ -81,6 +88,9 @@ pub enum KeepError {
     /// The file cannot be read or written.
     #[error("cannot use the file of kept follows: {0}")]
     File(String),
+    /// The file of stories cannot be read or written. The follows are unharmed.
+    #[error("cannot use {file}, the file of kept stories: {0}", file = home::STORIES)]
+    Stories(String),
     /// The change is in force, but is not on the disk.
     #[error("this holds only until the client stops, unless a later save works: {0}")]
     Unsaved(String),
@@ -92,6 +102,8 @@ pub enum KeepError {
 /// The kept files of one running client. All its methods but [`Self::state`] block.
 pub(crate) struct Keeper {
     home: Home,
+    /// Held here, since a save runs to its end even if the service is dropped.
+    _claim: Claim,
     feeds: Feeds,
     /// Set once the passphrase has been given. Its lock also orders the writes.
     files: Mutex<Option<Files>>,
@@ -145,15 +157,20 @@ impl Service {
 
     /// Writes the follows and stories, if they are kept. Call it before stopping.
     pub async fn save_follows(&self) -> Result<(), KeepError> {
-        self.with_keeper(|keeper| keeper.save(&mut keeper.files.lock()).map_err(file_error)).await
+        self.with_keeper(|keeper| keeper.save(&mut keeper.files.lock()).map_err(file_error)?).await
     }
 
     pub(crate) async fn keep_follows_saved(&self) {
-        let (mut state, [mut interval, longest]) = (self.keeper.state.subscribe(), SAVE_INTERVALS);
+        let (mut state, mut is_failing) = (self.keeper.state.subscribe(), false);
         while state.wait_for(|it| matches!(it, Keeping::Yes { .. })).await.map(drop).is_ok() {
-            tokio::time::sleep(interval).await;
-            interval = longest.min(2 * interval);
-            self.save_follows().await.unwrap_or_else(|error| log::warn!("{error}"));
+            tokio::time::sleep(self.with_keeper(Keeper::save_interval).await).await;
+            match self.save_follows().await {
+                Err(error) if !is_failing => {
+                    log::warn!("{error}");
+                    is_failing = true;
+                }
+                saved => is_failing = saved.is_err(),
+            }
         }
     }
 
@@ -168,13 +185,16 @@ impl Service {
 }
 
 impl Keeper {
-    pub(crate) fn new(home: &Home, feeds: &Feeds) -> Arc<Self> {
+    pub(crate) fn new(claim: Claim, feeds: &Feeds) -> Arc<Self> {
+        let home = &claim.home;
         let state = match home.follows_path().exists() {
-            true => Keeping::Locked { takes_follows: follows::public_key(home).is_some() },
+            true => {
+                Keeping::Locked { takes_follows: !matches!(follows::public_key(home), Ok(None)) }
+            }
             false => Keeping::No,
         };
         let (home, feeds, state) = (home.clone(), feeds.clone(), watch::Sender::new(state));
-        Arc::new(Self { home, feeds, files: Mutex::new(None), state })
+        Arc::new(Self { home, _claim: claim, feeds, files: Mutex::new(None), state })
     }
 
     fn follow(&self, addresses: Vec<Address>) -> Result<(), KeepError> {
@@ -202,10 +222,11 @@ impl Keeper {
     /// Makes a change to the follows in memory outlast the client, if the home keeps follows.
     fn record(&self, files: &mut Option<Files>, change: &Change) -> Result<(), KeepError> {
         if files.is_some() {
-            return self.save(files).map_err(unsaved);
+            // The timer tries the stories again, and reports on them.
+            return self.save(files).map(drop).map_err(unsaved);
         }
         let add = |key: Vec<u8>| changes::add(&self.home, &key, change).map_err(unsaved);
-        follows::public_key(&self.home).map_or(Ok(()), add)
+        follows::public_key(&self.home).map_err(unsaved)?.map_or(Ok(()), add)
     }
 
     fn unlock(&self, passphrase: &str, story_bytes: Option<u64>) -> Result<(), KeepError> {
@@ -213,23 +234,40 @@ impl Keeper {
             return Err(KeepError::TooLarge);
         }
         let mut files = self.files.lock();
-        let is_new = !self.home.follows_path().exists();
+        let is_new = !self.home.follows_path().try_exists().map_err(file_error)?;
         let (mut follows, mut snapshot) = FollowsFile::open(&self.home, passphrase)?;
         follows.secrets.story_bytes = story_bytes.unwrap_or(follows.secrets.story_bytes);
         self.feeds.set_memory_bytes(follows.secrets.story_bytes.max(feeds::MEMORY_BYTES));
         if is_new {
             follows.save(&self.home, &self.feeds.snapshot()).map_err(file_error)?;
         }
-        let (stories, kept) = StoryFile::open(&self.home, &follows.secrets.story_key);
-        // The file is older than what is in memory, if it is being written already.
-        if files.is_none() {
-            changes::apply(&self.home, &follows.secrets.private_key, &mut snapshot)?;
-            self.feeds.restore(snapshot, kept)?;
+        let (stories, kept) =
+            StoryFile::open(&self.home, &follows.secrets.story_key).map_err(|error| {
+                KeepError::Stories(format!("{error}. Try again, or delete it to get the follows"))
+            })?;
+        match *files {
+            None => changes::apply(&self.home, &follows.secrets.private_key, &mut snapshot)?,
+            // The follows in memory are newer, but a story may not have been read before.
+            Some(_) => snapshot = Snapshot::default(),
         }
+        self.feeds.restore(snapshot, kept)?;
+        let has_unread = stories.has_unread();
         *files = Some(Files { follows, stories });
-        self.save(&mut files).map_err(|error| {
+        self.save(&mut files).and_then(|stories| Ok(stories?)).map_err(|error| {
             KeepError::File(format!("they are unlocked, but changes cannot be saved: {error:#}"))
-        })
+        })?;
+        if has_unread {
+            let cause = "the disk cannot read part of it, so stories may be missing. All else is \
+                         unlocked. Try again, or delete the file and it is written anew";
+            return Err(KeepError::Stories(cause.into()));
+        }
+        Ok(())
+    }
+
+    fn save_interval(&self) -> Duration {
+        let bytes = self.files.lock().as_ref().map_or(0, |files| files.follows.bytes);
+        Duration::from_secs((bytes / SAVED_BYTES_PER_SECOND) as u64)
+            .clamp(SAVE_INTERVAL, SAVE_INTERVAL_MAX)
     }
 
     fn forget(&self) -> Result<(), KeepError> {
@@ -242,20 +280,17 @@ impl Keeper {
         others.try_for_each(|name| self.home.remove(name)).map_err(file_error)
     }
 
-    /// Fails only if the follows are not saved. Stories can be fetched again.
-    fn save(&self, files: &mut Option<Files>) -> anyhow::Result<()> {
-        let Some(Files { follows, stories }) = files else { return Ok(()) };
+    /// Saves the follows, and if that works, says how the stories fared.
+    fn save(&self, files: &mut Option<Files>) -> anyhow::Result<Result<(), KeepError>> {
+        let Some(Files { follows, stories }) = files else { return Ok(Ok(())) };
         let (story_bytes, snapshot) = (follows.secrets.story_bytes, self.feeds.snapshot());
         let mut saved = follows.save(&self.home, &snapshot);
         while saved.as_ref().is_err_and(is_full) && stories.give_way() {
             saved = follows.save(&self.home, &snapshot);
         }
         let saved = saved.and_then(|()| Ok(self.home.remove(home::CHANGES)?));
-        if saved.is_ok()
-            && let Err(error) = stories.save(story_bytes, self.feeds.arrived())
-        {
-            log::warn!("some stories were not kept: {error}");
-        }
+        let failed = |error: io::Error| KeepError::Stories(error.to_string());
+        let saved = saved.map(|()| stories.save(story_bytes, self.feeds.arrived()).map_err(failed));
         self.state.send_replace(Keeping::Yes { story_bytes, story_bytes_on_disk: stories.bytes() });
         saved
     }

@@ -6,22 +6,22 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::File,
-    io::{self, BufReader, Read},
+    io,
     path::PathBuf,
     time::SystemTime,
 };
 
-use shelf_client::feeds::{Arrived, StoryName};
+use shelf_client::feeds::{Arrived, KEPT_PAGE_BYTES as PAGE_BYTES, KEPT_PART_BYTES, StoryName};
 use shelf_runtime::{disk, random};
 
 use super::cipher::{Cipher, OVERHEAD_BYTES};
 use crate::home::{Home, STORIES};
 
 const VERSION: u8 = 1;
-const PAGE_BYTES: usize = 4096;
 const TEXT_BYTES: usize = PAGE_BYTES - OVERHEAD_BYTES;
 /// What is left after the version, the story's name and length, and the part's number.
 const PART_BYTES: usize = TEXT_BYTES - 1 - size_of::<StoryName>() - 4 - 4;
+const _: () = assert!(PART_BYTES == KEPT_PART_BYTES, "what is fetched ahead must fit the file");
 /// The file is read, grown and cut by this many pages at a time.
 const RUN_PAGES: usize = 256;
 
@@ -33,18 +33,43 @@ pub(super) struct StoryFile {
     stories: BTreeMap<StoryName, Vec<usize>>,
     /// Pages that hold a part of a story which is no longer kept.
     stale: BTreeSet<usize>,
+    /// Pages that could not be read, and the parts that may belong with them. They may open next
+    /// time, so they are written only when no other page is free.
+    unread: BTreeSet<usize>,
 }
 
 /// The parts of one story that have been found, by their number, each with its page.
 type Parts = BTreeMap<u32, (usize, Vec<u8>)>;
 
+type Stories = BTreeMap<StoryName, Vec<u8>>;
+
 impl StoryFile {
     /// Gives every story that can be read. The file need not exist.
-    pub(super) fn open(home: &Home, key: &[u8; 32]) -> (Self, BTreeMap<StoryName, Vec<u8>>) {
-        let (path, (stories, stale)) = (home.path().join(STORIES), Default::default());
-        let mut this = Self { path, cipher: Cipher::new(key), pages: 0, stories, stale };
+    pub(super) fn open(home: &Home, key: &[u8; 32]) -> io::Result<(Self, Stories)> {
+        let path = home.path().join(STORIES);
+        match File::open(&path) {
+            Ok(file) => {
+                let read = |bytes: &mut [u8], at| disk::read_at(&file, bytes, at);
+                Ok(Self::read(path, key, file.metadata()?.len(), read))
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                Ok(Self::read(path, key, 0, |_, _| Ok(())))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    fn read(
+        path: PathBuf,
+        key: &[u8; 32],
+        bytes: u64,
+        read_at: impl FnMut(&mut [u8], u64) -> io::Result<()>,
+    ) -> (Self, Stories) {
+        let (stories, stale, unread) = Default::default();
+        let pages = (bytes / PAGE_BYTES as u64) as usize;
+        let mut this = Self { path, cipher: Cipher::new(key), pages, stories, stale, unread };
         let mut whole = BTreeMap::new();
-        for ((name, length), parts) in this.read_parts() {
+        for ((name, length), parts) in this.read_parts(read_at) {
             let count = length.div_ceil(PART_BYTES);
             if parts.keys().copied().eq(0..count as u32) && !whole.contains_key(&name) {
                 let (pages, parts): (Vec<_>, Vec<_>) = parts.into_values().unzip();
@@ -55,7 +80,15 @@ impl StoryFile {
                 whole.insert(name, story);
             }
         }
+        if this.has_unread() {
+            this.unread.append(&mut this.stale);
+        }
         (this, whole)
+    }
+
+    /// Whether the disk failed to give some of it.
+    pub(super) fn has_unread(&self) -> bool {
+        !self.unread.is_empty()
     }
 
     /// Its size on the disk.
@@ -69,10 +102,11 @@ impl StoryFile {
         self.save_encoded(bytes, stories)
     }
 
-    /// Frees some of a full disk. Says whether it did.
+    /// Frees some of a full disk, but no page that holds a story. Says whether it did.
     pub(super) fn give_way(&mut self) -> bool {
-        let pages = self.pages.saturating_sub(RUN_PAGES);
-        self.pages > 0 && self.file().and_then(|file| self.cut(&file, pages)).is_ok()
+        let last_used = self.stories.values().flatten().chain(&self.unread).max();
+        let pages = self.pages.saturating_sub(RUN_PAGES).max(last_used.map_or(0, |last| last + 1));
+        pages < self.pages && self.file().and_then(|file| self.cut(&file, pages)).is_ok()
     }
 
     /// Each story comes with the most that its encoding can take.
@@ -82,7 +116,9 @@ impl StoryFile {
         stories: impl Iterator<Item = (StoryName, usize, impl Fn() -> Vec<u8>)>,
     ) -> io::Result<()> {
         let file = self.file()?;
-        let resized = self.resize(&file, bytes);
+        if let Err(error) = self.resize(&file, bytes) {
+            log::warn!("the file of kept stories keeps its size: {error}");
+        }
         let (mut room, mut names, mut chosen) = (self.pages, BTreeSet::new(), Vec::new());
         for (name, bytes_max, encode) in stories {
             if let Some(left) = room.checked_sub(bytes_max.div_ceil(PART_BYTES))
@@ -95,19 +131,34 @@ impl StoryFile {
         self.drop_stories(|name, _| !names.contains(name));
 
         let used: BTreeSet<usize> = self.stories.values().flatten().copied().collect();
-        let mut free = (0..self.pages).filter(|page| !used.contains(page));
-        for (name, encode) in chosen {
-            if !self.stories.contains_key(&name) {
-                self.write_story(&file, name, &encode(), &mut free)?;
-            }
+        let mut free = Vec::from_iter((0..self.pages).filter(|page| !used.contains(page)));
+        free.sort_by_key(|page| self.unread.contains(page));
+        chosen.retain(|(name, _)| !self.stories.contains_key(name));
+        let written = self.write(&file, &chosen, free);
+        if written.is_err() {
+            // After a failed flush, the next succeeds without writing these.
+            self.drop_stories(|name, _| chosen.iter().any(|(new, _)| new == name));
+        }
+        written
+    }
+
+    fn write(
+        &mut self,
+        file: &File,
+        stories: &[(StoryName, impl Fn() -> Vec<u8>)],
+        free: Vec<usize>,
+    ) -> io::Result<()> {
+        let mut free = free.into_iter();
+        for (name, encode) in stories {
+            self.write_story(file, *name, &encode(), &mut free)?;
         }
         while let Some(&page) = self.stale.first() {
-            write_noise(&file, page, 1)?;
+            write_noise(file, page, 1)?;
             self.stale.remove(&page);
         }
         // Otherwise the file's time would be that of the last new story.
         file.set_modified(SystemTime::now())?;
-        file.sync_all().and(resized)
+        file.sync_all()
     }
 
     fn write_story(
@@ -121,6 +172,7 @@ impl StoryFile {
         for (number, part) in (0u32..).zip(story.chunks(PART_BYTES)) {
             let page = free.next().ok_or(io::ErrorKind::StorageFull)?;
             let fields = [&[VERSION][..], &name, &length, &number.to_le_bytes(), part];
+            self.unread.remove(&page);
             self.stale.insert(page);
             disk::write_at(file, &self.cipher.seal(&[], &fields, TEXT_BYTES), offset(page))?;
             pages.push(page);
@@ -131,20 +183,24 @@ impl StoryFile {
     }
 
     /// Every page that opens counts as stale until its story is known to be whole.
-    fn read_parts(&mut self) -> BTreeMap<(StoryName, usize), Parts> {
-        let mut found = BTreeMap::<_, Parts>::new();
-        let Ok(file) = File::open(&self.path) else { return found };
-        let mut reader = BufReader::with_capacity(RUN_PAGES * PAGE_BYTES, file);
-        let mut sealed = [0; PAGE_BYTES];
-        while reader.read_exact(&mut sealed).is_ok() {
-            let page = self.pages;
-            self.pages += 1;
-            let Some((story, number, part)) = self.cipher.open(&[], &mut sealed).and_then(fields)
-            else {
-                continue;
-            };
-            self.stale.insert(page);
-            found.entry(story).or_default().insert(number, (page, part.to_vec()));
+    fn read_parts(
+        &mut self,
+        mut read_at: impl FnMut(&mut [u8], u64) -> io::Result<()>,
+    ) -> BTreeMap<(StoryName, usize), Parts> {
+        let (mut found, mut run) = (BTreeMap::<_, Parts>::new(), Vec::new());
+        for first in (0..self.pages).step_by(RUN_PAGES) {
+            run.resize(RUN_PAGES.min(self.pages - first) * PAGE_BYTES, 0);
+            let is_read = read_at(&mut run, offset(first)).is_ok();
+            for (page, sealed) in (first..).zip(run.chunks_mut(PAGE_BYTES)) {
+                if !is_read && read_at(sealed, offset(page)).is_err() {
+                    self.unread.insert(page);
+                } else if let Some((story, number, part)) =
+                    self.cipher.open(&[], sealed).and_then(fields)
+                {
+                    self.stale.insert(page);
+                    found.entry(story).or_default().insert(number, (page, part.to_vec()));
+                }
+            }
         }
         found
     }
@@ -168,6 +224,7 @@ impl StoryFile {
         self.pages = pages;
         self.drop_stories(|_, used| used.iter().any(|page| *page >= pages));
         self.stale.retain(|page| *page < pages);
+        self.unread.retain(|page| *page < pages);
         Ok(())
     }
 
@@ -219,12 +276,12 @@ mod tests {
 
     fn save(home: &Home, bytes: u64, numbers: &[u8]) -> Vec<u8> {
         let stories = numbers.iter().map(|&it| ([it; 16], story(it).len(), move || story(it)));
-        StoryFile::open(home, &KEY).0.save_encoded(bytes, stories).unwrap();
+        StoryFile::open(home, &KEY).unwrap().0.save_encoded(bytes, stories).unwrap();
         fs::read(home.path().join(STORIES)).unwrap()
     }
 
     fn kept(home: &Home) -> Vec<u8> {
-        let (_, stories) = StoryFile::open(home, &KEY);
+        let (_, stories) = StoryFile::open(home, &KEY).unwrap();
         assert!(stories.iter().all(|(name, bytes)| *bytes == story(name[0])));
         stories.keys().map(|name| name[0]).collect()
     }
@@ -242,9 +299,9 @@ mod tests {
             let file = save(&home, BYTES, offered);
             assert_eq!((file.len() as u64, &kept(&home)[..]), (BYTES, fitting));
             assert!(file.chunks(16).all(|it| it != [0; 16]));
-            assert!(StoryFile::open(&home, &KEY).0.stale.is_empty());
+            assert!(StoryFile::open(&home, &KEY).unwrap().0.stale.is_empty());
         }
-        assert!(StoryFile::open(&home, &[8; 32]).1.is_empty());
+        assert!(StoryFile::open(&home, &[8; 32]).unwrap().1.is_empty());
         save(&home, BYTES, &[12, 2, 5]);
         assert_eq!(save(&home, BYTES / 2, &[12, 2, 5]).len() as u64, BYTES / 2);
         assert_eq!(kept(&home), [2, 5]);
@@ -263,5 +320,41 @@ mod tests {
                 assert_eq!(kept(&home), [3, 4, 5, 7]);
             }
         }
+    }
+
+    #[test]
+    fn a_page_that_cannot_be_read_erases_nothing() {
+        let folder = tempfile::tempdir().unwrap();
+        let home = Home::at(folder.path()).unwrap();
+        for (failures, readable) in [(1, &[3, 4, 6][..]), (usize::MAX, &[3, 6])] {
+            save(&home, BYTES, &[]);
+            let (file, mut failures) = (save(&home, BYTES, &[6, 4, 3]), failures);
+            let read_at = |bytes: &mut [u8], at: u64| {
+                let range = at as usize..at as usize + bytes.len();
+                if range.contains(&(7 * PAGE_BYTES)) && failures > 0 {
+                    failures -= 1;
+                    return Err(io::Error::other("a bad sector"));
+                }
+                bytes.copy_from_slice(&file[range]);
+                Ok(())
+            };
+            let (mut opened, read) =
+                StoryFile::read(home.path().join(STORIES), &KEY, BYTES, read_at);
+            assert!(read.keys().map(|name| &name[0]).eq(readable));
+            let offered = [5].iter().chain(readable);
+            let offered = offered.map(|&it| ([it; 16], story(it).len(), move || story(it)));
+            opened.save_encoded(BYTES, offered).unwrap();
+            assert_eq!(kept(&home), [3, 4, 5, 6]);
+        }
+    }
+
+    #[test]
+    fn a_full_disk_takes_only_pages_that_hold_no_story() {
+        let folder = tempfile::tempdir().unwrap();
+        let home = Home::at(folder.path()).unwrap();
+        save(&home, BYTES, &[6, 4]);
+        let (mut file, _) = StoryFile::open(&home, &KEY).unwrap();
+        while file.give_way() {}
+        assert_eq!((file.bytes(), kept(&home)), (BYTES / 2, vec![4, 6]));
     }
 }

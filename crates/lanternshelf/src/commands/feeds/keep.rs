@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
-use shelf_sdk::Keeping;
+use shelf_sdk::{Keeping, has_lost_letters};
 use zeroize::Zeroizing;
 
 use super::ask;
@@ -38,6 +38,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     let passphrase = read_passphrase(!home.follows_path().exists())?;
     ensure!(passphrase.len() <= PASSPHRASE_BYTES_MAX, "the passphrase is over 4 KiB");
+    let is_weak = has_lost_letters(&passphrase);
     let request = FeedRequest::Keep { passphrase, story_bytes: args.size.map(|size| size.0) };
     let FeedReply::Done(Keeping::Yes { story_bytes, story_bytes_on_disk }) = ask(&home, request)?
     else {
@@ -45,11 +46,18 @@ pub fn run(args: Args) -> Result<()> {
     };
     let (wanted, taken) = (ByteSize(story_bytes), ByteSize(story_bytes_on_disk));
     eprintln!(
-        "Follows are kept, with up to {taken} of stories. Run this again after each start, to \
+        "Follows are kept, with {taken} of disk for stories. Run this again after each start, to \
          bring them back."
     );
     if story_bytes.saturating_sub(story_bytes_on_disk) >= bytesize::MIB {
         eprintln!("warning: the disk has too little room for {wanted} of stories");
+    }
+    if is_weak {
+        eprintln!(
+            "warning: letters of this passphrase were lost to a wrong encoding, so others open the \
+             follows too. To change it and lose nothing, run `keep --forget` and then `keep` at \
+             once, and type the passphrase or give it in UTF-8"
+        );
     }
     Ok(())
 }

@@ -1,0 +1,118 @@
+//! What a reader who keeps follows and stories has after a change, a stop or a pause.
+
+use std::collections::BTreeMap;
+
+use shelf_client::feeds::{FOLLOWS_MAX, Settings, Snapshot, StoryName};
+use shelf_format::feed::FeedSecret;
+use shelf_net::lane::Lane;
+use shelf_sim::{Cluster, World};
+use tokio::time::sleep;
+
+use super::{SECOND, User, new_feed, post, start, wait_for};
+
+fn with_room(story_bytes_max: u64, memory_bytes: u64) -> Settings {
+    Settings { story_bytes_max, memory_bytes, ..Settings::for_lane(Lane::Desk) }
+}
+
+async fn post_sizes(cluster: &Cluster, reporter: &User, feed: &FeedSecret, sizes: &[usize]) {
+    let mut posts = Vec::new();
+    for size in sizes {
+        posts.push(post("Story", &reporter.publish(&cluster.world, *size).await));
+    }
+    reporter.wait_for_edition(reporter.feeds.post_all(feed, posts).await.unwrap()).await;
+}
+
+fn stories(reader: &User) -> BTreeMap<StoryName, Vec<u8>> {
+    reader.feeds.arrived().into_iter().map(|it| (it.name, it.encode())).collect()
+}
+
+fn ready_in(reader: &User, feed: &FeedSecret) -> Vec<u64> {
+    let ready = reader.ready().into_iter().filter(|story| story.address == feed.address());
+    ready.map(|story| story.number).collect()
+}
+
+#[test]
+fn a_second_feed_evicts_stories_only_as_its_own_arrive() {
+    World::run(1, async |world| {
+        let (cluster, first) = (start(&world, 12), new_feed(&world, "First"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        post_sizes(&cluster, &reporter, &first, &[200_000; 4]).await;
+        let reader = User::of(cluster.client(Lane::Desk).await, with_room(200_000, 980_000));
+        reader.follow(&first);
+        wait_for("four stories", 120 * SECOND, || reader.ready().len() == 4).await;
+
+        let second = new_feed(&world, "Second");
+        reader.follow(&second);
+        sleep(60 * SECOND).await;
+        assert_eq!(stories(&reader).len(), 4);
+        post_sizes(&cluster, &reporter, &second, &[200_000; 3]).await;
+        wait_for("its half", 120 * SECOND, || ready_in(&reader, &second) == [3, 2]).await;
+        assert_eq!((ready_in(&reader, &first), stories(&reader).len()), (vec![4, 3], 4));
+    });
+}
+
+#[test]
+fn a_faster_lane_evicts_nothing_for_stories_that_have_not_come() {
+    World::run(2, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        post_sizes(&cluster, &reporter, &feed, &[100, 100, 200_000, 200_000, 200_000]).await;
+        let slow = User::reader_with(&cluster, with_room(1000, 500_000)).await;
+        slow.follow(&feed);
+        wait_for("the memos", 120 * SECOND, || slow.ready().len() == 2).await;
+
+        let fast = User::of(cluster.client(Lane::Desk).await, with_room(200_000, 500_000));
+        fast.feeds.restore(slow.feeds.snapshot(), stories(&slow)).unwrap();
+        assert!(stories(&fast) == stories(&slow), "kept stories are gone");
+        wait_for("the tables too", 120 * SECOND, || ready_in(&fast, &feed) == [5, 4, 2, 1]).await;
+    });
+}
+
+#[test]
+fn all_that_is_ready_fits_a_file_of_the_same_size() {
+    const ROOM: u64 = 8 << 20;
+    World::run(3, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Newsroom).await;
+        post_sizes(&cluster, &reporter, &feed, &[100_000, 8_150_000]).await;
+        let reader = User::of(cluster.client(Lane::Newsroom).await, with_room(ROOM, ROOM));
+        reader.follow(&feed);
+        wait_for("the long story", 600 * SECOND, || ready_in(&reader, &feed).contains(&2)).await;
+        sleep(60 * SECOND).await;
+        // As docs/reference/feeds.md has it: a page of 4 KiB holds 4,043 bytes.
+        let pages = reader.feeds.arrived().into_iter().map(|it| it.bytes_max().div_ceil(4043));
+        assert!(pages.sum::<usize>() as u64 * 4096 <= ROOM);
+    });
+}
+
+#[test]
+fn any_number_of_kept_follows_comes_back() {
+    World::run(4, async |world| {
+        let (reader, mut kept) = (User::reader(&start(&world, 12)).await, Snapshot::default());
+        (0..5 * FOLLOWS_MAX).for_each(|_| kept.follow(new_feed(&world, "Quiet").address()));
+        reader.feeds.restore(kept, BTreeMap::new()).unwrap();
+        assert_eq!(reader.feeds.feeds().len(), 5 * FOLLOWS_MAX);
+    });
+}
+
+#[test]
+fn a_reader_whose_clock_stood_still_finds_what_was_posted_meanwhile() {
+    World::run(5, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        let key = reporter.publish(&world, 1000).await;
+        reporter.post(&feed, "Before", &key).await;
+        let sleeper = User::reader(&cluster).await;
+        sleeper.follow(&feed);
+        sleep(150 * SECOND).await;
+        for (pause, count) in [(130, 2), (3600, 3)] {
+            sleeper.client.machine.pause();
+            reporter.post(&feed, &format!("During {pause} s"), &key).await;
+            sleep(pause * SECOND).await;
+            sleeper.client.machine.jump_clock(-i64::from(pause));
+            sleeper.client.machine.resume();
+            wait_for("the entry", 60 * SECOND, || sleeper.ready().len() == count).await;
+            sleep(150 * SECOND).await;
+        }
+    });
+}
