@@ -30,12 +30,7 @@ impl Visitors {
         Self { router: Arc::new(router.for_strangers()), throttle, visits: Mutex::default() }
     }
 
-    /// Starts to answer one connection.
-    pub fn serve(&self, host: &Host, stream: Box<dyn Stream>, peer: ServerId) {
-        self.serve_until(host, stream, peer, std::future::pending());
-    }
-
-    /// Like [`Self::serve`], but closes the connection when `end` comes.
+    /// Starts to answer one connection, and closes it when `end` comes.
     pub fn serve_until(
         &self,
         host: &Host,

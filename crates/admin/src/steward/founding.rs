@@ -75,14 +75,18 @@ pub fn export(folder: &Folder, output: &Path) -> Result<()> {
             files::read_network(output).is_ok_and(|old| old.network.id == directory.network().id);
         ensure!(same, "{} exists and is not this network's file. Choose another", output.display());
     }
-    let roster = directory.current();
+    let (roster, file) = (directory.current(), directory.to_file().signed_only());
+    ensure!(
+        file.directory().current() == roster,
+        "a new steward has signed no list yet, and the roster needs its vote. Start it, and export then"
+    );
     for house in House::ALL.into_iter().filter(|house| roster.house(*house).is_empty()) {
         eprintln!("warning: the {house} house has no server yet, so clients cannot use this file.");
     }
     if roster.passes().all(|(_, state)| *state != PassState::Current) {
         eprintln!("warning: no pass is current, so nobody can publish.");
     }
-    files::write_public(output, directory.to_file().to_toml())?;
+    files::write_public(output, file.to_toml())?;
     eprintln!("Wrote {} with {} servers.", output.display(), roster.len());
     Ok(())
 }

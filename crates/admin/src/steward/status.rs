@@ -140,7 +140,7 @@ impl Status {
             *counts.entry(version).or_default() += 1;
         }
         let mut status = Self {
-            fingerprint: network.fingerprint(),
+            fingerprint: directory.to_file().signed_only().network.fingerprint(),
             stewards: network.stewards.len(),
             stewards_heard: report.stewards_heard.len(),
             is_steward: network.steward(me).is_some(),

@@ -134,11 +134,21 @@ impl NetworkFile {
         if saved.network.id != self.network.id {
             return self;
         }
+        let is_level = self.network.amendments() == saved.network.amendments();
         if !self.network.extends(&saved.network) {
             (self.network.stewards, self.network.chain) =
                 (saved.network.stewards, saved.network.chain);
+        } else if is_level && saved.network.chain.inherited.is_some() {
+            self.network.chain.inherited = saved.network.chain.inherited;
         }
         Directory::new(self.network, saved.lists.into_iter().chain(self.lists)).to_file()
+    }
+
+    /// The file without the unsigned roster that stands in for a new steward's list. It then has
+    /// the network's lasting fingerprint.
+    pub fn signed_only(mut self) -> Self {
+        self.network.chain.inherited = None;
+        self
     }
 
     /// A directory that starts from this file.

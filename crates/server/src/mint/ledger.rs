@@ -27,6 +27,8 @@ pub enum Counts {
     Unchecked,
     /// An earlier ledger had counts for the periods up to this one.
     LostThrough(Period),
+    /// Its steward joined in this period, and has yet to learn what the others had issued by then.
+    JoinedIn(Period),
 }
 
 /// The ledger, as its records add up.
@@ -43,6 +45,8 @@ pub struct Ledger {
 #[derive(Default)]
 struct Drawn {
     tokens: u32,
+    /// What other stewards had issued when this one joined.
+    inherited: u32,
     draws: BTreeSet<DrawHash>,
 }
 
@@ -53,6 +57,7 @@ pub enum Record {
     Key(Period, Zeroizing<Vec<u8>>),
     Drawn { period: Period, pass: PassKey, tokens: u32, draws: Vec<DrawHash> },
     Counts(Counts),
+    Inherited { period: Period, pass: PassKey, tokens: u32 },
 }
 
 impl Ledger {
@@ -61,16 +66,27 @@ impl Ledger {
         self.drawn.get(&(period, pass)).map_or(0, |drawn| drawn.tokens)
     }
 
+    /// How many tokens `pass` has drawn, from this steward or before it joined. A new steward signs
+    /// those earlier ones again, and cannot tell them from new ones, so it refuses by [`Self::issued`].
+    pub(super) fn drawn(&self, period: Period, pass: PassKey) -> u32 {
+        self.drawn.get(&(period, pass)).map_or(0, |drawn| drawn.tokens.max(drawn.inherited))
+    }
+
+    /// The last period whose counts are still to be copied from the other stewards.
+    pub(super) fn awaited_through(&self) -> Option<Period> {
+        match self.counts? {
+            Counts::LostThrough(period) | Counts::JoinedIn(period) => Some(period),
+            Counts::Whole | Counts::Unchecked => None,
+        }
+    }
+
     /// Whether this very piece has been counted already.
     pub fn has_counted(&self, period: Period, pass: PassKey, draw: &DrawHash) -> bool {
         self.drawn.get(&(period, pass)).is_some_and(|drawn| drawn.draws.contains(draw))
     }
 
     pub(super) fn lost_through(&self) -> Option<Period> {
-        match self.counts? {
-            Counts::LostThrough(period) => Some(period),
-            Counts::Whole | Counts::Unchecked => None,
-        }
+        self.awaited_through().filter(|_| matches!(self.counts, Some(Counts::LostThrough(_))))
     }
 
     /// Whether it knows how much has been signed for `period`.
@@ -91,6 +107,9 @@ impl State for Ledger {
         match record {
             Record::Grant(pass, grant) => drop(self.grants.insert(pass, grant)),
             Record::Key(period, key) => drop(self.keys.insert(period, key)),
+            Record::Inherited { period, pass, tokens } => {
+                self.drawn.entry((period, pass)).or_default().inherited = tokens;
+            }
             Record::Counts(counts) => self.counts = Some(counts),
             Record::Drawn { period, pass, tokens, draws } => {
                 let drawn = self.drawn.entry((period, pass)).or_default();
@@ -107,7 +126,13 @@ impl State for Ledger {
             let draws = drawn.draws.iter().copied().collect();
             Record::Drawn { period, pass, tokens: drawn.tokens, draws }
         });
+        let inherited = self.drawn.iter().filter(|(_, drawn)| drawn.inherited > 0);
+        let inherited = inherited.map(|(&(period, pass), it)| Record::Inherited {
+            period,
+            pass,
+            tokens: it.inherited,
+        });
         let doubt = self.counts.filter(|it| *it != Counts::Whole).map(Record::Counts);
-        grants.chain(doubt).chain(keys).chain(drawn).collect()
+        grants.chain(doubt).chain(keys).chain(drawn).chain(inherited).collect()
     }
 }

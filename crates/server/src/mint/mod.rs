@@ -217,7 +217,7 @@ impl Mint {
             let draws = pieces.into_iter().map(hash).collect();
             self.save(&mut ledger, vec![Record::Drawn { period, pass, tokens, draws }]).await?;
         }
-        let issued = ledger.state().issued(period, pass);
+        let issued = ledger.state().drawn(period, pass);
         drop(ledger);
         let mut signatures = Vec::new();
         if fits && !blinded.is_empty() {

@@ -80,8 +80,12 @@ impl Mint {
         let last_drawable = if next.is_drawable_at(now) { next } else { Period::at(now) };
         let is_new = ledger.state().counts.is_none() && ledger.state().keys.is_empty();
         let is_unchecked = ledger.state().counts == Some(Counts::Unchecked);
+        let is_newcomer = self.directory.network().is_newcomer(&ServerId::of(&self.identity));
         let counts = match self.listed_keys().is_empty() {
             false if is_new || is_unchecked => Some(Counts::LostThrough(last_drawable)),
+            true if (is_new || is_unchecked) && is_newcomer => {
+                Some(Counts::JoinedIn(last_drawable))
+            }
             _ => is_unchecked.then_some(Counts::Whole),
         };
         if let Some(counts) = counts
@@ -94,18 +98,20 @@ impl Mint {
     }
 
     /// Takes over the stops that are in force. If the ledger was lost, it takes every stop, since
-    /// ours may have been the one that put it in force, and the counts. Says whether it is whole.
+    /// ours may have been the one that put it in force, and the counts. A new steward takes the counts
+    /// too. Says whether none are awaited any more.
     pub(crate) async fn compare_ledgers(&self, peers: &Peers) -> bool {
         let (network, me) = (self.directory.network(), ServerId::of(&self.identity));
-        let (lost, is_empty) = {
+        let (awaited, is_lost, is_empty) = {
             let ledger = self.ledger.lock().await;
-            (ledger.state().lost_through(), ledger.state().grants.is_empty())
+            let state = ledger.state();
+            (state.awaited_through(), state.lost_through().is_some(), state.grants.is_empty())
         };
-        if lost.is_none() && is_empty {
+        if awaited.is_none() && is_empty {
             return true;
         }
         let others = network.stewards.iter().filter(|it| it.id != me);
-        let ledgers = join_all(others.map(|it| fetch(peers, it, lost.is_none()))).await;
+        let ledgers = join_all(others.map(|it| fetch(peers, it, awaited.is_none()))).await;
         // So many include one of every majority, and are enough to stop a pass.
         let enough = network.stewards.len() + 1 - network.majority();
         let (mut stops, mut issued) =
@@ -125,15 +131,23 @@ impl Mint {
             // One steward must not be able to fill our ledger with passes of its own making.
             let is_real = own.is_some() || *known >= enough;
             own != Some(&Grant::Stopped)
-                && (*stopped >= enough || (lost.is_some() && is_real && *stopped > 0))
+                && (*stopped >= enough || (is_lost && is_real && *stopped > 0))
         });
         let mut records: Vec<_> = stops.map(|(it, _)| Record::Grant(it, Grant::Stopped)).collect();
-        if let Some(last) = lost {
+        if let Some(last) = awaited {
             let is_known = ledgers.iter().flatten().filter(|it| it.is_whole).count() >= enough;
-            for ((period, pass), most) in issued.into_iter().filter(|it| is_known && it.0.0 <= last)
-            {
-                let tokens = most.saturating_sub(state.issued(period, pass));
-                records.push(Record::Drawn { period, pass, tokens, draws: Vec::new() });
+            for ((period, pass), most) in issued.into_iter().filter(|it| it.0.0 <= last) {
+                let lacking = most.saturating_sub(state.issued(period, pass));
+                if is_lost && lacking > 0 {
+                    records.push(Record::Drawn {
+                        period,
+                        pass,
+                        tokens: lacking,
+                        draws: Vec::new(),
+                    });
+                } else if most > state.drawn(period, pass) {
+                    records.push(Record::Inherited { period, pass, tokens: most });
+                }
             }
             if is_known || last < self.oldest_period() {
                 records.push(Record::Counts(Counts::Whole));
@@ -142,7 +156,7 @@ impl Mint {
         if !records.is_empty() {
             self.save(&mut ledger, records).await;
         }
-        ledger.state().lost_through().is_none()
+        ledger.state().awaited_through().is_none()
     }
 
     async fn page(&self, ask: AskLedger) -> LedgerPage {
@@ -152,7 +166,7 @@ impl Mint {
         let grants = state.grants.range((start, Bound::Unbounded));
         let grants = grants.filter(|(_, grant)| !ask.only_stopped || **grant == Grant::Stopped);
         let rows = grants.take(ask.rows_max.min(ROWS_MAX).into()).map(|(&pass, grant)| {
-            let issued = state.keys.keys().map(|period| (*period, state.issued(*period, pass)));
+            let issued = state.keys.keys().map(|period| (*period, state.drawn(*period, pass)));
             let issued = issued.filter(|(_, tokens)| *tokens > 0 && !ask.only_stopped).collect();
             Row { pass, is_stopped: *grant == Grant::Stopped, issued }
         });

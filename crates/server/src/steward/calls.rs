@@ -43,7 +43,15 @@ impl Shared {
         if peer == self.id || self.directory.knows(&peer) {
             self.host.spawn(Pool::Work, router.serve(self.host.clone(), accepted.stream, peer));
         } else {
-            visitors.serve(&self.host, accepted.stream, peer);
+            // A steward to be must call again once it is one, or it would stay a visitor.
+            let directory = self.directory.clone();
+            let joined = async move {
+                let mut generation = directory.generation();
+                while directory.network().steward(&peer).is_none() {
+                    generation = directory.changed(generation).await;
+                }
+            };
+            visitors.serve_until(&self.host, accepted.stream, peer, joined);
         }
     }
 

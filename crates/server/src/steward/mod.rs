@@ -104,6 +104,8 @@ struct Shared {
     probes: Mutex<Probes>,
     caught_up: AtomicBool,
     started_blank: bool,
+    /// Until then we list no new token keys, so nobody draws from a ledger that knows nothing.
+    has_compared_ledgers: AtomicBool,
     /// What the other stewards last said of themselves, while we catch up.
     memories: Mutex<BTreeMap<ServerId, Memory>>,
     records: Mutex<Records>,
@@ -124,6 +126,7 @@ impl Steward {
             probes: Mutex::default(),
             caught_up: AtomicBool::new(false),
             started_blank: is_blank,
+            has_compared_ledgers: AtomicBool::new(false),
             memories: Mutex::default(),
             records: Mutex::new(records),
             save_records: tokio::sync::Mutex::new(save_records),
@@ -234,7 +237,7 @@ impl Shared {
     async fn publish_token_keys(self: Arc<Self>) {
         let mut was_failing = false;
         loop {
-            let is_ready = self.caught_up.load(Ordering::Acquire) && self.mint.check_ledger().await;
+            let is_ready = self.has_compared_ledgers.load(Ordering::Acquire);
             let renewed = self.mint.renew_keys().await;
             if let (Err(error), false) = (&renewed, was_failing) {
                 log::error!("cannot make the keys for reporters' tokens: {error}");
@@ -253,12 +256,12 @@ impl Shared {
     /// Keeps the ledger level with the other stewards'.
     async fn compare_ledgers(self: Arc<Self>) {
         loop {
-            let is_ready = self.caught_up.load(Ordering::Acquire) && self.mint.check_ledger().await;
-            let pause = match is_ready {
-                true if self.mint.compare_ledgers(&self.peers).await => LEDGER_GAP,
-                true => RECOVERY_GAP,
-                false => detector::TICK,
-            };
+            let mut pause = detector::TICK;
+            if self.caught_up.load(Ordering::Acquire) && self.mint.check_ledger().await {
+                let is_level = self.mint.compare_ledgers(&self.peers).await;
+                self.has_compared_ledgers.store(true, Ordering::Release);
+                pause = if is_level { LEDGER_GAP } else { RECOVERY_GAP };
+            }
             sleep(pause.min(self.directory.network().grace)).await;
         }
     }

@@ -116,6 +116,26 @@ fn the_fingerprint_shows_a_forged_inherited_roster() {
     assert_ne!(read.network.fingerprint(), world.file.network.fingerprint());
 }
 
+#[test]
+fn a_file_that_is_given_out_while_a_new_steward_is_awaited_keeps_the_fingerprint() {
+    let world = World::new(12);
+    change(&world.directory, &[0, 1], &[0, 3, 4]);
+    let (saved, given) = (world.directory.to_file(), world.directory.to_file().signed_only());
+    assert_eq!(given.network.fingerprint(), world.file.network.fingerprint());
+    assert!(given.directory().current().is_empty());
+    assert_eq!(given.merged_with(saved).directory().current().len(), 12);
+}
+
+#[test]
+fn a_change_of_stewards_that_would_switch_the_network_back_counts_as_a_change() {
+    let World { stewards, file, members, .. } = World::new(3);
+    let old = found_from(Draft::first(NOW), file.network, &stewards, &members, pass(1)).unwrap();
+    let world = World { directory: old.directory(), file: old, stewards, members };
+    world.amend(&[0, 1], |draft| draft.switch_over().unwrap());
+    let changes = |next: &[u8]| Ballots::of(&world.directory).changes_under(&council(next));
+    assert_eq!([changes(&[0, 2]), changes(&[0, 1]), changes(&[0, 2, 3])], [1, 0, 0]);
+}
+
 /// Stewards back rival changes, change their minds and hear of each other late. Then one dies, and
 /// the other two must still be able to agree.
 #[test]

@@ -96,10 +96,8 @@ fn nine_publishes_give_nine_keys_at_whichever_step_a_steward_is_replaced() {
     }
 }
 
-/// A new steward must sign a home's tokens again, and cannot tell them from new ones.
-#[test]
-#[should_panic(expected = "B39:")]
-fn known_bug_b39_replacing_two_stewards_gives_a_new_home_no_second_allowance() {
+/// A pass spends its two tokens, two stewards are replaced, and its allowance becomes `tokens`.
+fn drawn_by_a_new_home_from_new_stewards(tokens: u32) -> u32 {
     World::run(8, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let [ann, bo, _] = &cluster.stewards[..] else { unreachable!() };
@@ -107,21 +105,30 @@ fn known_bug_b39_replacing_two_stewards_gives_a_new_home_no_second_allowance() {
         let home = Home::new(&cluster, &pass).await;
         assert_eq!(home.spend_all(&cluster).await, 2);
         home.stop();
-        let (di, ed) = (candidate(&cluster, &pass, 2).await, candidate(&cluster, &pass, 2).await);
+        grant(ann, &pass, tokens).await;
+        let di = candidate(&cluster, &pass, tokens).await;
         change([ann, bo, &di]).await;
-        sleep(30 * SECOND).await;
+        let ed = candidate(&cluster, &pass, tokens).await;
         change([ann, &di, &ed]).await;
-        sleep(30 * SECOND).await;
-        let home = Home::launch_with(
-            &cluster,
-            &pass,
-            Lane::Desk,
-            Vec::new(),
-            ann.directory().to_file().directory(),
-        );
+        sleep(10 * SECOND).await;
+        let lists = ann.directory().to_file().directory();
+        let home = Home::launch_with(&cluster, &pass, Lane::Desk, Vec::new(), lists);
         sleep(TEN_MINUTES).await;
-        assert_eq!(home.unspent(), 0, "B39: a spent allowance was issued again");
-    });
+        home.unspent()
+    })
+}
+
+#[test]
+fn replacing_two_stewards_gives_a_new_home_no_second_allowance() {
+    assert_eq!(drawn_by_a_new_home_from_new_stewards(2), 0);
+}
+
+/// A new steward must sign a home's tokens again, and cannot tell them from new ones.
+#[test]
+#[should_panic(expected = "B39:")]
+fn known_bug_b39_two_new_stewards_issue_only_what_a_raise_adds() {
+    let drawn = drawn_by_a_new_home_from_new_stewards(3);
+    assert_eq!(drawn, 1, "B39: a spent allowance was issued again");
 }
 
 #[test]
