@@ -1,0 +1,22 @@
+# B39 and B106: new ledgers brought back stopped passes and spent allowances
+
+**Found by** the operators tester, a model: after restores a stopped pass published, and another stored 8 stripes on an allowance of 4. The upgrade tester, a model, got the same 8 by replacing two stewards (B106).
+
+**Cause.** A new ledger counted from zero, and knew only the stops in the list that it was given.
+
+**Fix** (`mint/recovery.rs`). Token keys in a steward's own list that its ledger did not start with show that a ledger was lost. It then signs nothing for those periods until it has the counts of enough stewards to include one of
+every majority, and it takes every stop. Every steward takes over a stop that is in force. Token keys now follow from the steward's key, so reporters' tokens outlast a restore with no new signatures.
+If a lost key was one of 0.4's random ones, its public half stays listed.
+
+A new steward copies the counts too, and reports them, so a client draws only what is left.
+
+**Still open.** A new steward must sign a home's unspent tokens again, and blind tokens cannot be told from new ones. So once a majority are new in one period, an altered client can draw the allowance again, and so can
+a new home whose pass has any left, as after a raise. Refusing would destroy good tokens (R24), and showing them would link them. `known_bug_b39_two_new_stewards_issue_only_what_a_raise_adds` shows it.
+
+**Cost.** Call 92, and two new records in `passes.ledger`, which 0.4 cannot read. A restored steward signs no tokens in that period if too few others remember, or if 0.4 made its key.
+Whoever steals `identity.key` has the token keys too, but could already list keys of their own.
+
+**Tests.** `passes::restores`, two of which fail if the loss goes unnoticed, and `passes::stewards::replacing_two_stewards_gives_a_new_home_no_second_allowance`.
+
+**What failed.** The first fix for new stewards passed in the simulator and not on real processes. The newcomer still used the connection that it had opened as an outsider, on which its question was refused for 30 s.
+That connection now ends when it joins, and it lists no keys before it has asked.
