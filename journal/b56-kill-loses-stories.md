@@ -13,3 +13,4 @@ A follow before the passphrase is still not kept if version 0.3 wrote the file l
 **Cost.** A client that keeps follows writes up to 2.8 GB a day, where it wrote 40 MB. On a full disk whose file of stories is full too, a new follow is reported as not saved.
 
 **Tests.** End to end, `keeping::a_client_that_has_run_for_long_still_saves_every_few_seconds`. In the SDK, `a_full_disk_takes_only_pages_that_hold_no_story`.
+What is left is shown by `known_bug_b56_…` and `known_bug_k49_…`, beside the first.

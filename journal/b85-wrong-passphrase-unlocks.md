@@ -12,3 +12,4 @@ Changing it unasked is not safe: the first input that opens such a home may be a
 **Cost.** A passphrase in a legacy encoding must be typed, or saved as UTF-8.
 
 **Test.** End to end, `keeping::a_passphrase_that_has_lost_letters_is_refused_but_opens_what_was_kept_under_it`, with a file that version 0.4 wrote.
+`known_bug_b85_…` shows that other words still open that file, which holds nothing that could tell them apart.

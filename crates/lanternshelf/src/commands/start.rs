@@ -269,6 +269,10 @@ fn wait_until(
                 ensure!(waited - since < BUSY_PATIENCE, "{}\n{OPTIONS}", status.trouble());
             }
             Ok(status) => trouble = Some(status.trouble()),
+            Err(_) if is_late && child.is_none() => bail!(
+                "an app, or a client that does not answer, is running in this home. Close it, or \
+                 choose another --home"
+            ),
             Err(error) if is_late => return Err(error),
             _ => {}
         }

@@ -8,10 +8,13 @@ use shelf_sdk::{FeedSecret, FileKey, Machine, Service, feeds::Post};
 
 use crate::{
     feeds::{FLAGS, assert_shows_none, create, post, ready_stories},
-    support::{Home, Net, Run, eventually, kill, program, proxy::Proxy, timed},
+    support::{Home, Net, Run, embedded, eventually, kill, program, proxy::Proxy, timed},
 };
 
 const PASSPHRASE: &str = "correct horse battery";
+/// Two words in Windows-1251, and a file that version 0.4 kept under them.
+const GARBLED: &[u8] = b"\xf2\xe0\xe9\xed\xfb\xe9 \xef\xe0\xf0\xee\xeb\xfc\r\n";
+const KEPT_UNDER_GARBLED: &[u8] = include_bytes!("stored/garbled-kept-follows");
 
 fn keep(home: &Home, flags: &str) {
     home.run(&format!("keep {flags}")).input(PASSPHRASE).ok();
@@ -20,6 +23,12 @@ fn keep(home: &Home, flags: &str) {
 fn restart(home: &Home, flags: &str) {
     home.run("client stop").ok();
     home.start(flags).ok();
+}
+
+fn restart_with_follows(home: &Home, file: &[u8]) {
+    home.run("client stop").ok();
+    fs::write(home.path.join("kept-follows"), file).unwrap();
+    home.start("--offline").ok();
 }
 
 fn followed(home: &Home) -> Vec<String> {
@@ -197,8 +206,6 @@ fn the_first_entries_of_a_kept_feed_are_new_unless_it_was_never_checked() {
 
 #[test]
 fn a_passphrase_that_has_lost_letters_is_refused_but_opens_what_was_kept_under_it() {
-    // Two words in Windows-1251.
-    const GARBLED: &[u8] = b"\xf2\xe0\xe9\xed\xfb\xe9 \xef\xe0\xf0\xee\xeb\xfc\r\n";
     let net = Net::shared();
     let reader = net.reader("--offline");
     for passphrase in [GARBLED, b"?????? ??????"] {
@@ -206,10 +213,7 @@ fn a_passphrase_that_has_lost_letters_is_refused_but_opens_what_was_kept_under_i
         assert!(!reader.path.join("kept-follows").exists());
     }
 
-    reader.run("client stop").ok();
-    let kept_by_0_4 = include_bytes!("stored/garbled-kept-follows");
-    fs::write(reader.path.join("kept-follows"), kept_by_0_4).unwrap();
-    reader.start("--offline").ok();
+    restart_with_follows(&reader, KEPT_UNDER_GARBLED);
     assert!(messages(reader.run("keep").input(GARBLED)).contains("keep --forget"));
     reader.run("keep --forget").ok();
     reader.run("keep --size 0").input("тайный пароль").ok();
@@ -217,6 +221,56 @@ fn a_passphrase_that_has_lost_letters_is_refused_but_opens_what_was_kept_under_i
     reader.run("keep").input(GARBLED).fails_with(&["wrong"]);
     reader.run("keep").input("тайный пароль").ok();
     assert_eq!(followed(&reader).len(), 1);
+}
+
+#[test]
+#[should_panic(expected = "B85:")]
+fn known_bug_b85_what_0_4_kept_under_lost_letters_opens_with_no_other_words() {
+    let net = Net::shared();
+    let reader = net.reader("--offline");
+    restart_with_follows(&reader, KEPT_UNDER_GARBLED);
+    let other = reader.run("keep").input(b"\xe0\xe0\xe0\xe0\xe0\xe0 \xe0\xe0\xe0\xe0\xe0\xe0");
+    assert!(!other.output().status.success(), "B85: other words of the same lengths open it");
+}
+
+#[test]
+#[should_panic(expected = "K49:")]
+fn known_bug_k49_a_follow_is_kept_while_a_file_of_version_0_3_is_locked() {
+    let net = Net::shared();
+    let reader = net.reader("--offline");
+    let [address] = addresses(&reader);
+    // Of a locked file, only the version is read.
+    restart_with_follows(&reader, &[1; 1000]);
+    reader.run("follow").input(address).ok();
+    assert!(reader.path.join("kept-changes").exists(), "K49: the follow is only in memory");
+}
+
+#[test]
+#[should_panic(expected = "B56:")]
+fn known_bug_b56_a_story_that_has_just_become_ready_outlasts_a_kill() {
+    let net = Net::up(FLAGS);
+    let (reporter, reader) = (net.publisher("--lane desk"), net.reader("--lane desk"));
+    let (feed, key) = (reporter.at("feed"), reporter.publish(net.file(3000)));
+    reader.run("follow").input(create(&feed, "Lantern")).ok();
+    keep(&reader, "--size 1MiB");
+    // It ends without a last save, and before its first timed one.
+    embedded(reader.hand_over(), async |service| {
+        service.keep_follows(PASSPHRASE, None).await.unwrap();
+        let (posting, feeds) = (post(&reporter, &feed, "Memo", &key), service.feeds().clone());
+        let arrival = move || {
+            posting.ok();
+            eventually("the story is ready", || feeds.stories().iter().any(|it| it.ready));
+        };
+        tokio::task::spawn_blocking(arrival).await.unwrap();
+        tokio::select! {
+            biased;
+            () = tokio::time::sleep(Duration::from_secs(1)) => {}
+            () = service.maintain() => {}
+        }
+    });
+    reader.start("--offline").ok();
+    keep(&reader, "");
+    assert!(reader.run("stories").json()[0]["ready"] == true, "B56: the story is gone");
 }
 
 #[tokio::test]
