@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 use shelf_net::{
     identity::ServerId,
     placement::{COPIES, HOLDER_HOUSES},
-    roster::{House, Member, Roster},
+    roster::{Member, Roster},
 };
 use shelf_server::holder::REPAIR_RESERVE_PERCENT;
 use shelf_store::{FileDisk, SLOT_BYTES, Store, StoreKey, disk_bytes_for};
@@ -45,8 +45,8 @@ pub fn check(folder: &Folder) -> Result<()> {
     let store =
         open().with_context(|| format!("cannot read the block store {}", path.display()))?;
     ensure!(
-        me.house != House::Guard || !store.is_empty(),
-        "this guard has no blocks to judge by. Run the check on a middle or courier"
+        !store.is_empty(),
+        "this server has no blocks to judge by. Run the check on a middle or courier that has them"
     );
 
     let holders = || HOLDER_HOUSES.iter().flat_map(|house| roster.house(*house));

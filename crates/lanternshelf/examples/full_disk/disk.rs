@@ -131,8 +131,10 @@ impl MadeUpDisk {
                     .flat_map(|it| it.to_le_bytes())
                     .collect()
             } else {
-                let slots = self.slots[(offset as usize / PAGE - 1) * SLOTS_PER_PAGE..]
+                let slots = self
+                    .slots
                     .iter()
+                    .skip((offset as usize / PAGE - 1) * SLOTS_PER_PAGE)
                     .take(SLOTS_PER_PAGE);
                 let position =
                     |block| if block == FREE { 0 } else { address(&self.names, block).position() };
