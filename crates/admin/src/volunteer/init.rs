@@ -74,6 +74,8 @@ pub fn run(folder: &Folder, args: Args) -> Result<()> {
         let identity = kept.unwrap_or_else(|| Identity::from_seed(shelf_runtime::random()));
         // Find a port in use before the disk is filled, which can take many minutes.
         drop(machine.server_host(&identity, settings.listen, Reach::default())?);
+        // The listener's task must see that, and free the port, before it is needed again.
+        tokio::task::yield_now().await;
         files::create_private_dir(folder.path())?;
         files::write_public(&folder.network_path(), network.to_toml())?;
         match settings.capacity {
