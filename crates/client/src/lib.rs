@@ -11,6 +11,7 @@ pub mod wallet;
 pub use feeds::Feeds;
 pub use shelf_format::layout::{About, Kind};
 pub use transfer::{
-    Checkpoint, Checkpoints, CheckpointsInMemory, Client, Cost, Draft, FetchError, Health, Meter,
-    PUBLISH_BYTES_MAX, Plan, Progress, Publication, PublishError, Sink, Ticket, Work,
+    CHECKPOINT_HEADER_BYTES, Checkpoint, Checkpoints, CheckpointsInMemory, Client, Cost, Draft,
+    FetchError, Health, Meter, PUBLISH_BYTES_MAX, Plan, Progress, Publication, PublishError, Sink,
+    Ticket, Work,
 };

@@ -52,7 +52,8 @@ impl Allowance {
 
 impl fmt::Display for Allowance {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Balance { allowance, unspent, copied, .. } = self.balance;
+        let Balance { allowance, copied, .. } = self.balance;
+        let unspent = self.balance.ready();
         if allowance == 0 && unspent == 0 {
             return f.write_str("nothing has been drawn for this period");
         }
@@ -61,20 +62,22 @@ impl fmt::Display for Allowance {
         let (left, total) = (Amount(self.balance.left()), Amount(allowance));
         let bound = if copied > 0 && unspent > 0 { "at most " } else { "" };
         write!(f, "{bound}{left} of {total} is left until {}", &renewal[.."2000-01-01".len()])?;
-        match left.0 - unspent {
+        if left.0 > unspent {
+            write!(f, ", and {} of that is still being drawn", Amount(left.0 - unspent))?;
+        }
+        match self.balance.in_doubt {
             0 => Ok(()),
-            coming => write!(f, ", and {} of that is still being drawn", Amount(coming)),
+            held => write!(f, ". Another {} is held for unfinished publishing", Amount(held)),
         }
     }
 }
 
 impl Service {
-    /// Asks the stewards now whether the allowance has been raised, and waits to hear.
+    /// Asks the stewards now whether the allowance has been raised, and waits to hear. If too few
+    /// answer, the allowance's `supply` is [`DrawState::Unreachable`] afterwards.
     pub async fn refresh_allowance(&self) {
-        let Some(wallet) = self.client().wallet() else { return };
-        wallet.refresh();
-        let heard =
-            wallet.wait_for(|balance| balance.supply != DrawState::Drawing || balance.coming > 0);
-        let _ = tokio::time::timeout(REFRESH_WAIT, heard).await;
+        if let Some(wallet) = self.client().wallet() {
+            wallet.refresh_within(REFRESH_WAIT).await;
+        }
     }
 }

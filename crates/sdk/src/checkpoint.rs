@@ -6,13 +6,14 @@
 use std::{
     fs,
     io::{self, Read},
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use parking_lot::Mutex;
-use shelf_client::{Checkpoints, Ticket};
+use shelf_client::{CHECKPOINT_HEADER_BYTES, Checkpoints, Ticket};
+use shelf_net::roster::Directory;
 use shelf_runtime::{
     disk::{self, private_options},
     files, process,
@@ -24,13 +25,12 @@ use crate::{home::Home, service::derive};
 const VERSION: u8 = 1;
 /// A period of the allowance and a day, so that a publish can wait for a renewal.
 const AGE_MAX: Duration = Duration::from_secs(31 * 24 * 3600);
-/// A post with the most copies has about 60.
-const COUNT_MAX: usize = 256;
 
 /// A home's checkpoints, one file for each ticket.
 pub struct Journals {
     folder: PathBuf,
     secret: Zeroizing<[u8; 32]>,
+    directory: Directory,
     /// With tokens at stake, a note must be on the disk before its stripe is paid for. Without,
     /// a publish goes ahead even if the home cannot be written.
     guards_tokens: bool,
@@ -45,9 +45,9 @@ struct Journal {
 }
 
 impl Journals {
-    pub fn new(home: &Home, secret: &[u8; 32], guards_tokens: bool) -> Self {
+    pub fn new(home: &Home, secret: &[u8; 32], directory: Directory, guards_tokens: bool) -> Self {
         let (folder, secret) = (home.checkpoints_path(), Zeroizing::new(*secret));
-        Self { folder, secret, guards_tokens, turn: Mutex::default() }
+        Self { folder, secret, directory, guards_tokens, turn: Mutex::default() }
     }
 
     fn of(&self, ticket: &Ticket) -> Journal {
@@ -77,7 +77,9 @@ impl Checkpoints for Journals {
                 private_options().create(true).append(true).open(&journal.path)?;
                 disk::flush_folder(&self.folder)?;
             }
-            journal.append(bytes, self.guards_tokens)
+            journal.append(bytes, self.guards_tokens)?;
+            let _ = date_no_earlier(&journal.path, self.directory.signed_at());
+            Ok(())
         };
         self.if_it_matters(append())
     }
@@ -135,30 +137,81 @@ impl Journal {
     }
 }
 
-/// When the newest checkpoint was written.
-pub fn last_written(home: &Home) -> Option<SystemTime> {
-    let entries = home.checkpoints_path().read_dir().ok()?.flatten();
-    entries.filter_map(|entry| entry.metadata().ok()?.modified().ok()).max()
+/// When the newest checkpoint was written, of those that got beyond their header.
+pub fn last_written(folder: &Path) -> Option<SystemTime> {
+    let bare = (4 + NONCE_LEN + CHECKPOINT_HEADER_BYTES + AES_256_GCM.tag_len()) as u64;
+    let files = folder.read_dir().ok()?.flatten().filter_map(|entry| entry.metadata().ok());
+    files.filter(|file| file.len() != bare).filter_map(|file| file.modified().ok()).max()
 }
 
-/// Removes the checkpoints of publishes that nobody came back to.
-pub fn expire(home: &Home) {
-    let Ok(entries) = home.checkpoints_path().read_dir() else { return };
-    let age = |entry: &fs::DirEntry| entry.metadata().ok()?.modified().ok()?.elapsed().ok();
-    let mut found: Vec<_> =
-        entries.flatten().map(|entry| (age(&entry).unwrap_or_default(), entry.path())).collect();
-    found.sort();
-    for (rank, (age, path)) in found.into_iter().enumerate() {
-        if rank >= COUNT_MAX || age > AGE_MAX {
-            let _ = fs::remove_file(path);
-        }
+/// Removes the checkpoints of publishes that nobody came back to. Their age goes by the stewards'
+/// lists too, which were `signed_at`, so that a wrong clock alone removes none.
+pub fn expire(home: &Home, signed_at: Duration) {
+    expire_in(&home.checkpoints_path(), signed_at);
+}
+
+fn expire_in(folder: &Path, signed_at: Duration) {
+    let Ok(entries) = folder.read_dir() else { return };
+    let now = SystemTime::now().min(SystemTime::UNIX_EPOCH + signed_at);
+    let age = |it: &fs::DirEntry| now.duration_since(it.metadata().ok()?.modified().ok()?).ok();
+    for entry in entries.flatten().filter(|it| age(it).is_some_and(|age| age > AGE_MAX)) {
+        let _ = fs::remove_file(entry.path());
     }
-    let _ = fs::remove_dir(home.checkpoints_path());
+    let _ = fs::remove_dir(folder);
+}
+
+/// Dates a file that a slow clock has just written, or it would look old once the clock is set.
+fn date_no_earlier(path: &Path, signed_at: Duration) -> io::Result<()> {
+    let signed_at = SystemTime::UNIX_EPOCH + signed_at;
+    if SystemTime::now() >= signed_at {
+        return Ok(());
+    }
+    private_options().write(true).open(path)?.set_modified(signed_at)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const DAY: Duration = Duration::from_secs(24 * 3600);
+
+    fn now() -> Duration {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap()
+    }
+
+    #[test]
+    fn neither_a_wrong_clock_nor_other_checkpoints_remove_one_before_its_time() {
+        let home = tempfile::tempdir().unwrap();
+        let folder = home.path().join("checkpoints");
+        fs::create_dir(&folder).unwrap();
+        // By this clock it is 40 days old. By the stewards' it is new.
+        let (paid, written) = (folder.join("paid"), now() - 40 * DAY);
+        fs::File::create(&paid).unwrap().set_modified(SystemTime::UNIX_EPOCH + written).unwrap();
+        (0..300).for_each(|name| fs::write(folder.join(name.to_string()), []).unwrap());
+        expire_in(&folder, written + DAY);
+        assert!(paid.exists());
+        expire_in(&folder, now());
+        assert_eq!((paid.exists(), folder.read_dir().unwrap().count()), (false, 300));
+    }
+
+    #[test]
+    fn a_clock_that_is_behind_does_not_date_a_checkpoint() {
+        let (file, signed_at) = (tempfile::NamedTempFile::new().unwrap(), now() + 40 * DAY);
+        date_no_earlier(file.path(), signed_at).unwrap();
+        let written = file.path().metadata().unwrap().modified().unwrap();
+        assert!(written > SystemTime::now() + 39 * DAY);
+    }
+
+    #[test]
+    fn a_publish_that_was_refused_at_its_start_is_not_unfinished() {
+        let folder = tempfile::tempdir().unwrap();
+        let journal = Journal::at(folder.path().join("journal"), &[1; 32]);
+        fs::write(&journal.path, []).unwrap();
+        for is_unfinished in [false, true] {
+            journal.append(&[3; CHECKPOINT_HEADER_BYTES], false).unwrap();
+            assert_eq!(last_written(folder.path()).is_some(), is_unfinished);
+        }
+    }
 
     #[test]
     fn a_torn_tail_is_cut_off_and_nothing_is_readable_without_the_ticket() {

@@ -118,8 +118,8 @@ impl Service {
     /// When a publish or a post that has not finished last got further. `None` if there is none,
     /// or while one is running.
     pub async fn unfinished_publishing(&self) -> Option<SystemTime> {
-        let home = self.home().clone();
-        let written = self.host().blocking(move || checkpoint::last_written(&home)).await;
+        let folder = self.home().checkpoints_path();
+        let written = self.host().blocking(move || checkpoint::last_written(&folder)).await;
         written.filter(|_| !self.client().is_publishing())
     }
 

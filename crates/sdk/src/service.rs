@@ -72,7 +72,8 @@ impl Service {
             }
             pass => Client::start(host, carrier, pass),
         };
-        let journals = checkpoint::Journals::new(&home, &secret, client.wallet().is_some());
+        let (directory, is_rationed) = (client.carrier().directory(), client.wallet().is_some());
+        let journals = checkpoint::Journals::new(&home, &secret, directory.clone(), is_rationed);
         client.keep_checkpoints_in(Arc::new(journals));
         // A full disk must not stop a reader. It is tried again every minute.
         if let Err(error) = guard_list::save(&home, &settings, client.carrier().guards()) {
@@ -114,8 +115,9 @@ impl Service {
             let (home, revision) = (self.home.clone(), directory.revision());
             let news = (revision != saved).then(|| directory.to_file());
             let (settings, guards) = (self.settings.clone(), self.client.carrier().guards());
+            let signed_at = directory.signed_at();
             let tidy = self.host().blocking(move || {
-                checkpoint::expire(&home);
+                checkpoint::expire(&home, signed_at);
                 news.map_or(Ok(()), |network| home.save_network(&network))?;
                 guard_list::save(&home, &settings, guards)
             });

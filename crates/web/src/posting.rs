@@ -116,8 +116,11 @@ impl Draft {
 async fn read(site: &Site, path: &Path) -> Result<FeedSecret, Refusal> {
     let path = path.to_owned();
     let read = move || {
-        let parse =
-            || -> Result<_> { Ok(FeedSecret::parse(&shelf_runtime::files::read_text(&path)?)?) };
+        let parse = || -> Result<_> {
+            // A named pipe would keep the page waiting.
+            anyhow::ensure!(!path.metadata().is_ok_and(|it| !it.is_file()), "it is not a file");
+            Ok(FeedSecret::parse(&shelf_runtime::files::read_text(&path)?)?)
+        };
         parse().with_context(|| format!("cannot use {} as the feed", printable_path(&path)))
     };
     site.service.host().blocking(read).await.map_err(|error| site.refusal(error))

@@ -147,6 +147,11 @@ impl Copies {
         6 * seen >= 5 * COLUMNS * COPIES
     }
 
+    /// Whether three quarters of its holders answered.
+    pub(super) fn few_are_silent(&self) -> bool {
+        4 * self.0.0.iter().map(|it| usize::from(it.unknown)).sum::<usize>() <= COLUMNS * COPIES
+    }
+
     fn find(&self, is_enough: impl Fn([u8; COLUMNS]) -> bool) -> Finding {
         if is_enough(self.seen()) {
             Finding::Yes

@@ -31,8 +31,8 @@ pub use self::{
     fetch::{FetchError, Publication, Sink},
     progress::Progress,
     publish::{
-        Checkpoint, Checkpoints, CheckpointsInMemory, Cost, Draft, Meter, PUBLISH_BYTES_MAX, Plan,
-        PublishError, Ticket, Work,
+        CHECKPOINT_HEADER_BYTES, Checkpoint, Checkpoints, CheckpointsInMemory, Cost, Draft, Meter,
+        PUBLISH_BYTES_MAX, Plan, PublishError, Ticket, Work,
     },
 };
 use self::{
@@ -77,7 +77,7 @@ impl Client {
         let (wallet, drawing) = Wallet::start(carrier.clone(), pass, file);
         Self::with_payer(
             carrier,
-            Some((Payer::Rationed { wallet, may_stand_out: false }, vec![drawing])),
+            Some((Payer::Rationed { wallet, may_stand_out: false, purpose: None }, vec![drawing])),
         )
     }
 
@@ -157,10 +157,11 @@ impl Client {
         }
     }
 
-    /// What `plan` would cost and leave, or `None` if the pass has no limit. It asks nobody.
+    /// What `plan` would cost and leave, or `None` if the pass has no limit. It spends nothing.
     pub async fn cost(&self, plan: &Plan) -> Result<Option<Cost>, PublishError> {
-        let Some(wallet) = self.wallet() else { return self.publisher().map(|_| None) };
-        self.publisher()?.cost(wallet, plan).await.map(Some)
+        let publisher = self.publisher()?;
+        let Some(wallet) = publisher.payer.wallet() else { return Ok(None) };
+        publisher.cost(wallet, plan).await.map(Some)
     }
 
     /// Checks that the pass can pay for all of `plan`. Everything that is paid for starts here.
@@ -211,8 +212,13 @@ impl Client {
     /// Removes what would let the publish with this ticket be repeated at no cost.
     pub async fn remove_checkpoint(&self, ticket: Ticket) {
         if let Ok(publisher) = self.publisher() {
-            publisher.tickets.remove(ticket).await;
+            publisher.forget(ticket).await;
         }
+    }
+
+    /// Whether a publish with this ticket would go on from an earlier one.
+    pub async fn has_checkpoint(&self, ticket: Ticket) -> Result<bool, PublishError> {
+        Ok(!self.publisher()?.tickets.load(ticket).await?.is_empty())
     }
 
     /// Stores `count` stripes of noise, for the first files of a network to be stacked on.

@@ -11,9 +11,12 @@ use shelf_net::token::TOKEN_BYTES;
 pub struct Balance {
     /// What the stewards grant for each period; 0 if they grant nothing, or have not said yet.
     pub allowance: u32,
-    /// Ready to be spent.
+    /// Not known to be spent.
     pub unspent: u32,
-    /// The part of `unspent` that a courier could tell from other reporters' tokens.
+    /// The part of `unspent` that publishes which did not end may have spent. Their repeats use it.
+    #[serde(default)]
+    pub in_doubt: u32,
+    /// The part of the rest that a courier could tell from other reporters' tokens.
     pub standing_out: u32,
     /// Granted, and waiting for the stewards' signatures.
     pub coming: u32,
@@ -54,9 +57,14 @@ pub enum DrawState {
 pub struct Amount(pub u32);
 
 impl Balance {
+    /// What can be spent now.
+    pub fn ready(&self) -> u32 {
+        self.unspent - self.in_doubt
+    }
+
     /// What can be spent now, or as soon as the draw that is under way brings it.
     pub fn left(&self) -> u32 {
-        self.unspent + if self.supply == DrawState::Drawing { self.coming } else { 0 }
+        self.ready() + if self.supply == DrawState::Drawing { self.coming } else { 0 }
     }
 
     /// About how many bytes [`Self::left`] pays for.
@@ -88,15 +96,15 @@ impl Balance {
 
     /// How many of the next `cost` tokens would stand out.
     pub(super) fn marked(&self, cost: u32) -> u32 {
-        cost.min(self.unspent).saturating_sub(self.unspent - self.standing_out)
+        cost.min(self.ready()).saturating_sub(self.ready() - self.standing_out)
     }
 
     /// Why `needed` tokens cannot be spent.
     pub(super) fn explain_shortfall(&self, needed: u32, pass: &PassKey) -> String {
         let (left, cost) = (Amount(self.left()), Amount(needed));
-        let is_past_all = self.allowance > 0 && needed > self.unspent + self.coming;
+        let is_past_all = self.allowance > 0 && needed > self.ready() + self.coming;
         let cause = match (self.supply, self.obstacle()) {
-            _ if needed <= self.unspent => {
+            _ if needed <= self.ready() => {
                 return "other publishes that are running need the rest of the allowance".into();
             }
             (DrawState::NotGranted | DrawState::Unsaved, Some(obstacle)) => obstacle,
@@ -116,7 +124,13 @@ impl Balance {
         };
         let (first, rest) = cause.split_at(1);
         let first = first.to_uppercase();
-        format!("the pass has {left} of its allowance left, and this needs {cost}. {first}{rest}")
+        let held = match self.in_doubt {
+            0 => String::new(),
+            held => format!("Another {} went to publishing that did not end. ", Amount(held)),
+        };
+        format!(
+            "the pass has {left} of its allowance left, and this needs {cost}. {held}{first}{rest}"
+        )
     }
 
     /// What keeps the wallet from drawing.

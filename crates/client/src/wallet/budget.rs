@@ -7,7 +7,7 @@ use shelf_format::PassKey;
 use shelf_net::awake::timeout;
 use tokio::time::Instant;
 
-use super::{Balance, DrawState, Wallet, balance::STANDS_OUT};
+use super::{Balance, DrawState, Purpose, Wallet, balance::STANDS_OUT};
 
 /// A draw that is under way changes the balance sooner than this, even on the slowest lane.
 const DRAW_PATIENCE: Duration = Duration::from_secs(300);
@@ -22,11 +22,13 @@ pub struct Budget {
     state: Mutex<State>,
 }
 
+#[derive(Default)]
 struct State {
     /// Its stripes that are paid for.
     paid: u32,
     /// Its part of [`Wallet::earmarked`].
     earmarked: u32,
+    purposes: Vec<Purpose>,
 }
 
 /// Why a wallet cannot pay.
@@ -61,7 +63,13 @@ impl From<io::Error> for WalletError {
 
 impl Budget {
     pub(crate) fn new(wallet: Arc<Wallet>, may_stand_out: bool) -> Self {
-        Self { wallet, may_stand_out, state: Mutex::new(State { paid: 0, earmarked: 0 }) }
+        Self { wallet, may_stand_out, state: Mutex::default() }
+    }
+
+    /// Counts what earlier tries of this work offered as left, for as long as it runs.
+    pub(crate) fn adopt(&self, purposes: &[Purpose]) {
+        self.state.lock().purposes.extend(purposes);
+        self.wallet.change_offers(|offers| offers.begin(purposes));
     }
 
     /// Returns once this many stripes in all can be paid for. It waits only for a draw under way.
@@ -79,6 +87,10 @@ impl Budget {
             fits || needed <= state.earmarked
         };
         loop {
+            if !earmark(&self.wallet.balance()) {
+                let more = needed().saturating_sub(self.state.lock().earmarked);
+                self.wallet.clear_doubts(more, &[]).await;
+            }
             self.wallet.wait_until(needed(), earmark).await?;
             if !self.may_stand_out && needed() > 0 {
                 self.wallet.wait_for_unmarked(|| *self.wallet.earmarked.lock()).await?;
@@ -97,6 +109,7 @@ impl Budget {
 
     /// Counts a token that this publish has just spent.
     pub(crate) fn spend(&self) {
+        self.wallet.keep_asking_the_absent();
         let mut state = self.state.lock();
         let earmarked = state.earmarked.min(1);
         *self.wallet.earmarked.lock() -= earmarked;
@@ -111,6 +124,8 @@ impl Budget {
 
 impl Drop for Budget {
     fn drop(&mut self) {
+        let purposes = std::mem::take(&mut self.state.lock().purposes);
+        self.wallet.change_offers(|offers| offers.end(&purposes));
         self.release();
         if *self.wallet.earmarked.lock() == 0 {
             self.wallet.looked_up.lock().clear();
@@ -121,9 +136,31 @@ impl Drop for Budget {
 impl Wallet {
     /// Why `cost` tokens cannot be spent now, if they cannot. It asks nobody.
     pub fn shortfall(&self, cost: u32) -> Option<WalletError> {
-        let balance = self.balance();
-        let is_short = cost > balance.left().saturating_sub(*self.earmarked.lock());
-        is_short.then(|| self.too_little(cost, balance))
+        self.shortfall_of(cost, self.balance())
+    }
+
+    pub(crate) fn shortfall_of(&self, cost: u32, balance: Balance) -> Option<WalletError> {
+        (cost > self.left_beside_others(&balance)).then(|| self.too_little(cost, balance))
+    }
+
+    /// What `balance` has left once the publishes that are running have what they need.
+    pub(crate) fn left_beside_others(&self, balance: &Balance) -> u32 {
+        balance.left().saturating_sub(*self.earmarked.lock())
+    }
+
+    /// The balance for work with these `purposes`, which is about to spend `cost` tokens. The
+    /// network is asked only about what has been assumed and would make a difference.
+    pub(crate) async fn appraise(self: &Arc<Self>, cost: u32, purposes: &[Purpose]) -> Balance {
+        if cost > 0 {
+            tokio::join!(self.ask_the_absent(), self.clear_doubts(cost, purposes));
+        }
+        self.balance_for(purposes)
+    }
+
+    pub(super) fn balance_for(&self, purposes: &[Purpose]) -> Balance {
+        let (offers, mut balance) = (self.offers.lock(), self.balance());
+        offers.apply(&mut balance, purposes);
+        balance
     }
 
     /// Returns once the wallet can be saved and has this period's permit key.
@@ -152,7 +189,7 @@ impl Wallet {
                 since = Instant::now();
             }
             let could_help = balance.allowance == 0
-                || (balance.coming > 0 && needed <= balance.unspent + balance.coming);
+                || (balance.coming > 0 && needed <= balance.ready() + balance.coming);
             let patience = match balance.supply {
                 DrawState::Drawing if balance.coming > 0 => DRAW_PATIENCE,
                 DrawState::Drawing => RETRY_PATIENCE,

@@ -26,6 +26,8 @@ pub struct Contents {
     pub(super) accounts: BTreeMap<(PassKey, KeyId), Account>,
     /// The keys that each steward last said it sees.
     pub(super) views: BTreeMap<(Period, ServerId), Vec<Fingerprint>>,
+    /// The stewards that a majority last said are down, and that have not answered since.
+    pub(super) down: Vec<ServerId>,
     /// The pass of the latest account that was read.
     last_pass: Option<PassKey>,
 }
@@ -39,6 +41,9 @@ pub struct Batch {
     /// The pass that drew it. It is saved as a record of its own.
     #[serde(skip)]
     pub owner: Option<PassKey>,
+    /// Whether version 0.3 drew it, which asked for no views. It is saved as a record of its own.
+    #[serde(skip)]
+    pub predates_views: bool,
 }
 
 /// One token.
@@ -52,6 +57,13 @@ pub struct Slot {
     /// `None` while it is fresh, and if version 0.3 offered it. It is saved as a record of its own.
     #[serde(skip)]
     pub salt: Option<Salt>,
+    /// The work that last offered it. It is saved as a record of its own.
+    #[serde(skip)]
+    pub purpose: Option<Tag>,
+    /// Of an erased token, what the stewards who have yet to sign its batch were or will be sent.
+    /// They count a draw once only if it is repeated exactly. Each is saved as a record of its own.
+    #[serde(skip)]
+    pub blinded: BTreeMap<KeyId, Bytes>,
 }
 
 /// How far a token has been used.
@@ -95,6 +107,10 @@ pub enum Record {
     Owner(u32, PassKey),
     View(Period, ServerId, Vec<Fingerprint>),
     Salt(Place, Salt),
+    Purpose(Place, Tag),
+    Down(Vec<ServerId>),
+    Blinded(Place, KeyId, Bytes),
+    PredatesViews(u32),
 }
 
 impl Tag {
@@ -123,11 +139,16 @@ impl Usage {
 
 impl Slot {
     pub fn new(seed: [u8; 32], usage: Usage) -> Self {
-        Self { seed: seed.into(), signatures: Vec::new(), usage, salt: None }
+        let (signatures, salt, purpose, blinded) = Default::default();
+        Self { seed: seed.into(), signatures, usage, salt, purpose, blinded }
     }
 }
 
 impl Batch {
+    pub fn new(period: Period, tokens: Vec<Slot>) -> Self {
+        Self { period, signers: Vec::new(), tokens, owner: None, predates_views: false }
+    }
+
     /// How many of `keys` have signed it.
     pub fn votes(&self, keys: &[KeyId]) -> usize {
         keys.iter().filter(|key| self.signers.contains(key)).count()
@@ -157,34 +178,27 @@ impl Contents {
     /// Cuts up the batches that have more than `size` tokens. It changes every token's place.
     pub(super) fn split_batches(&mut self, size: usize) {
         let batches = std::mem::take(&mut self.batches).into_values();
-        for Batch { period, signers, tokens, owner } in batches {
-            for tokens in tokens.chunks(size).map(<[_]>::to_vec) {
-                let piece = Batch { period, signers: signers.clone(), tokens, owner };
-                self.batches.insert(self.next_number(), piece);
+        for mut batch in batches {
+            for tokens in std::mem::take(&mut batch.tokens).chunks(size).map(<[_]>::to_vec) {
+                self.batches.insert(self.next_number(), Batch { tokens, ..batch.clone() });
             }
         }
     }
 
-    /// Overwrites the tokens for which `pick` gives a new usage, so that the home no longer ties
-    /// its owner to them.
-    pub(super) fn erase(
-        &mut self,
-        mut random: impl FnMut() -> [u8; 32],
-        pick: impl Fn(Place, Usage) -> Option<Usage>,
-    ) {
-        for (number, batch) in &mut self.batches {
-            for (index, slot) in batch.tokens.iter_mut().enumerate() {
-                if let Some(usage) = pick((*number, index), slot.usage) {
-                    *slot = Slot::new(random(), usage);
-                }
-            }
-        }
+    /// Every token, with its place.
+    pub(super) fn slots(&self) -> impl Iterator<Item = (Place, &Slot)> + Clone {
+        self.batches.iter().flat_map(|(number, batch)| {
+            batch.tokens.iter().enumerate().map(|(index, slot)| ((*number, index), slot))
+        })
+    }
+
+    pub(super) fn slot_mut(&mut self, (batch, index): Place) -> Option<&mut Slot> {
+        self.batches.get_mut(&batch)?.tokens.get_mut(index)
     }
 
     /// Changes a token, unless it has been erased.
-    fn edit(&mut self, (batch, index): Place, change: impl FnOnce(&mut Slot)) {
-        let slot = self.batches.get_mut(&batch).and_then(|it| it.tokens.get_mut(index));
-        if let Some(slot) = slot.filter(|slot| !slot.usage.is_erased()) {
+    fn edit(&mut self, place: Place, change: impl FnOnce(&mut Slot)) {
+        if let Some(slot) = self.slot_mut(place).filter(|slot| !slot.usage.is_erased()) {
             change(slot);
         }
     }
@@ -202,10 +216,16 @@ impl State for Contents {
     fn apply(&mut self, record: Record) {
         match record {
             Record::Batch(number, batch) => {
-                self.batches.insert(number, Batch { owner: self.last_pass, ..batch });
+                self.batches
+                    .insert(number, Batch { owner: self.last_pass, predates_views: true, ..batch });
             }
             Record::Owner(number, pass) => {
-                self.batches.entry(number).and_modify(|batch| batch.owner = Some(pass));
+                self.batches
+                    .entry(number)
+                    .and_modify(|batch| (batch.owner, batch.predates_views) = (Some(pass), false));
+            }
+            Record::PredatesViews(number) => {
+                self.batches.entry(number).and_modify(|batch| batch.predates_views = true);
             }
             Record::View(period, steward, keys) => drop(self.views.insert((period, steward), keys)),
             Record::Signed { batch, signer, signatures } => {
@@ -213,10 +233,16 @@ impl State for Contents {
                 batch.signers.push(signer);
                 for (slot, signature) in batch.tokens.iter_mut().zip(signatures) {
                     slot.signatures.extend((!slot.usage.is_erased()).then_some(signature));
+                    slot.blinded.remove(&signer);
                 }
             }
             Record::Used(place, usage) => self.edit(place, |slot| slot.usage = usage),
             Record::Salt(place, salt) => self.edit(place, |slot| slot.salt = Some(salt)),
+            Record::Purpose(place, tag) => self.edit(place, |slot| slot.purpose = Some(tag)),
+            Record::Down(stewards) => self.down = stewards,
+            Record::Blinded(place, signer, message) => {
+                drop(self.slot_mut(place).map(|slot| slot.blinded.insert(signer, message)));
+            }
             Record::Account(signer, account) => {
                 for batch in self.batches.values_mut().filter(|it| it.period == account.period) {
                     batch.owner.get_or_insert(account.pass);
@@ -234,11 +260,17 @@ impl State for Contents {
         let views =
             self.views.iter().map(|((period, id), it)| Record::View(*period, *id, it.clone()));
         let owners = owners.map(|(number, pass)| Record::Owner(number, pass));
-        let salts = self.batches.iter().flat_map(|(number, batch)| {
-            let slots = batch.tokens.iter().enumerate();
-            slots.filter_map(|(index, slot)| Some(Record::Salt((*number, index), slot.salt?)))
+        let old = self.batches.iter().filter(|(_, batch)| batch.predates_views);
+        let owners = owners.chain(old.map(|(number, _)| Record::PredatesViews(*number)));
+        let details = self.slots().flat_map(|(place, slot)| {
+            let salt = slot.salt.map(|salt| Record::Salt(place, salt));
+            let purpose = slot.purpose.map(|tag| Record::Purpose(place, tag));
+            let blinded = slot.blinded.iter();
+            let blinded = blinded.map(move |(id, it)| Record::Blinded(place, *id, it.clone()));
+            blinded.chain(salt).chain(purpose)
         });
-        batches.chain(owners).chain(salts).chain(accounts).chain(views).collect()
+        let down = (!self.down.is_empty()).then(|| Record::Down(self.down.clone()));
+        batches.chain(owners).chain(details).chain(accounts).chain(views).chain(down).collect()
     }
 }
 
@@ -260,7 +292,7 @@ mod tests {
 
     fn batch(number: u32, size: u8) -> Record {
         let tokens = (0..size).map(|seed| Slot::new([seed; 32], Usage::Fresh)).collect();
-        Record::Batch(number, Batch { period: PERIOD, signers: Vec::new(), tokens, owner: None })
+        Record::Batch(number, Batch::new(PERIOD, tokens))
     }
 
     fn read(records: Vec<Record>) -> Contents {
@@ -300,6 +332,20 @@ mod tests {
     }
 
     #[test]
+    fn the_records_that_version_0_5_added_keep_their_bytes() {
+        let (steward, key) = (wire::decode(&[2; 32]).unwrap(), wire::decode(&[1; 8]).unwrap());
+        let pinned: [(Record, &[&[u8]]); 4] = [
+            (Record::PredatesViews(3), &[&[10, 3]]),
+            (Record::Purpose((3, 9), Tag([7; 16])), &[&[7, 3, 9], &[7; 16]]),
+            (Record::Down(vec![steward]), &[&[8, 1], &[2; 32]]),
+            (Record::Blinded((3, 9), key, vec![5].into()), &[&[9, 3, 9], &[1; 8], &[1, 5]]),
+        ];
+        for (record, bytes) in pinned {
+            assert_eq!(wire::encode(&record), bytes.concat());
+        }
+    }
+
+    #[test]
     fn a_salt_stays_with_its_token_until_that_is_erased() {
         let salts = |contents: &Contents| {
             let batches = read(contents.records()).batches.into_values();
@@ -308,7 +354,7 @@ mod tests {
         let mut contents = read(vec![batch(0, 3), Record::Salt((0, 2), [7; 16])]);
         contents.split_batches(2);
         assert_eq!(salts(&contents), [None, None, Some([7; 16])]);
-        contents.erase(|| [0; 32], |_, _| Some(Usage::Erased));
+        *contents.slot_mut((1, 0)).unwrap() = Slot::new([0; 32], Usage::Erased);
         assert_eq!(salts(&contents), [None; 3]);
     }
 }

@@ -4,7 +4,6 @@ use std::{sync::Arc, time::Duration};
 
 use shelf_format::{Pass, PassKey};
 use shelf_net::{
-    identity::ServerId,
     roster::Roster,
     token::{self, Fingerprint, Issuer, KeyId, Period},
 };
@@ -12,6 +11,7 @@ use shelf_net::{
 use super::{
     Balance, DrawState,
     contents::{Account, Batch, Contents, Place, Usage},
+    offers::Offer,
 };
 
 /// The stewards who issue one period's tokens.
@@ -31,6 +31,8 @@ pub(super) struct Holdings<'a> {
     pub confirmed: Vec<KeyId>,
     /// Whether our keys are all confirmed, and a majority see no others.
     pub has_common_keys: bool,
+    /// Whether some steward sees other keys than ours.
+    has_dissent: bool,
     /// The keys of the stewards that any reporter can draw from now.
     on_offer: Vec<KeyId>,
 }
@@ -56,7 +58,7 @@ pub(super) fn agreed<T: Ord>(values: impl Iterator<Item = T>, majority: usize) -
 }
 
 impl<'a> Holdings<'a> {
-    pub fn new(contents: &'a Contents, pass: PassKey, issuers: Issuers, down: &[ServerId]) -> Self {
+    pub fn new(contents: &'a Contents, pass: PassKey, issuers: Issuers) -> Self {
         let ours: Vec<_> = issuers.all.iter().map(Issuer::fingerprint).collect();
         let view = |it: &Issuer| contents.views.get(&(issuers.period, it.contact.id));
         let views: Vec<_> = issuers.all.iter().map(view).collect();
@@ -72,9 +74,12 @@ impl<'a> Holdings<'a> {
         let mut seen = views.iter().flatten().copied().flatten();
         let has_common_keys =
             confirmed.len() == ours.len() && !seen.any(|key| !ours.contains(key) && is_common(key));
-        let up = issuers.all.iter().filter(|it| !down.contains(&it.contact.id));
+        let differs =
+            |view: &Vec<_>| view.len() != ours.len() || ours.iter().any(|key| !view.contains(key));
+        let has_dissent = views.iter().flatten().copied().any(differs);
+        let up = issuers.all.iter().filter(|it| !contents.down.contains(&it.contact.id));
         let on_offer = up.map(Issuer::key_id).collect();
-        Self { contents, pass, issuers, confirmed, has_common_keys, on_offer }
+        Self { contents, pass, issuers, confirmed, has_common_keys, has_dissent, on_offer }
     }
 
     /// Whether a majority of the stewards have given all that they owe.
@@ -92,6 +97,22 @@ impl<'a> Holdings<'a> {
     /// The tokens that the network would take.
     pub fn spendable(&self) -> impl Iterator<Item = (Place, Usage)> + Clone {
         self.signed().flat_map(tokens)
+    }
+
+    /// The tokens that were offered, and have not been seen to pay.
+    pub fn offers(&self) -> Vec<Offer> {
+        let offer = |(place, usage): (Place, Usage)| {
+            let Usage::Offered(stripe) = usage else { return None };
+            let purpose = self.contents.batches[&place.0].tokens[place.1].purpose;
+            Some(Offer { place, stripe, purpose, stands_out: self.is_marked(place) })
+        };
+        self.spendable().filter_map(offer).collect()
+    }
+
+    /// The stewards whose signature some token lacks, and is not missed only because they are down.
+    pub fn excused(&self) -> Vec<Issuer> {
+        let missing = self.missing_signers().into_iter().map(|it| &self.issuers.all[it]);
+        missing.filter(|it| self.contents.down.contains(&it.contact.id)).cloned().collect()
     }
 
     /// The fresh tokens that `filter` lets through, without those that stand out if there are others.
@@ -131,6 +152,7 @@ impl<'a> Holdings<'a> {
         Balance {
             allowance: self.allowance(),
             unspent: count(Usage::is_unspent),
+            in_doubt: 0,
             standing_out: marked.map(|(_, batch)| batch.count(Usage::is_unspent)).sum(),
             coming,
             resumable: count(|usage| matches!(usage, Usage::Paid(_))),
@@ -169,7 +191,9 @@ impl<'a> Holdings<'a> {
     /// Other reporters' tokens show any majority of the common keys, and this batch's cannot.
     /// Nobody can draw from a steward that is down, so its signature is not missed (R4).
     fn stands_out(&self, batch: &Batch) -> bool {
-        !self.has_common_keys || batch.votes(&self.on_offer) < self.on_offer.len()
+        // An upgrade while too few stewards can give their views must not hide good tokens.
+        let has_good_keys = self.has_common_keys || batch.predates_views && !self.has_dissent;
+        !has_good_keys || batch.votes(&self.on_offer) < self.on_offer.len()
     }
 
     fn is_signed(&self, batch: &Batch) -> bool {

@@ -17,11 +17,11 @@ use shelf_net::{
     token::witness::TokenId,
     wire,
 };
-use tokio::time::sleep;
+use tokio::time::{sleep, sleep_until};
 
 use super::{
-    Wallet, WalletError,
-    contents::{Place, Usage},
+    Purpose, Wallet, WalletError,
+    contents::{Contents, Place, Usage},
 };
 use crate::carrier::{Failure, Route};
 
@@ -42,6 +42,35 @@ impl Wallet {
         let (work, outcome) = self.clone().look_up_here().remote_handle();
         self.host().spawn(Pool::Work, work);
         outcome.await
+    }
+
+    /// Looks up the tokens that are in doubt, if work with these `purposes` needs them for `cost`.
+    pub(super) async fn clear_doubts(self: &Arc<Self>, cost: u32, purposes: &[Purpose]) {
+        let lack = cost.saturating_sub(self.left_beside_others(&self.balance_for(purposes)));
+        if !(1..=self.offers.lock().to_look_up(purposes).len()).contains(&(lack as usize)) {
+            return;
+        }
+        let (wallet, purposes) = (self.clone(), purposes.to_vec());
+        let (work, done) = async move { wallet.look_up_offers(&purposes).await }.remote_handle();
+        self.host().spawn(Pool::Work, work);
+        done.await;
+    }
+
+    async fn look_up_offers(&self, purposes: &[Purpose]) {
+        let places = self.offers.lock().to_look_up(purposes);
+        let settled_at = self.offers.lock().settled_at();
+        sleep_until(settled_at).await;
+        let tokens = with_ids(self.saved.lock().await.state(), &places);
+        for tokens in tokens.chunks(LOOK_UP_TOKENS_MAX) {
+            let Ok(spent) = timeout(PATIENCE, self.spent(tokens)).await else { return };
+            self.change_offers(|offers| {
+                // Its own work may have begun again meanwhile.
+                let idle = offers.to_look_up(purposes);
+                for token in tokens.iter().filter(|(place, _)| idle.contains(place)) {
+                    offers.note(token.0, Some(spent.contains(token)));
+                }
+            });
+        }
     }
 
     async fn look_up_here(self: Arc<Self>) -> Result<bool, WalletError> {
@@ -78,22 +107,19 @@ impl Wallet {
         let holdings = self.holdings(saved.state(), self.period());
         let (wanted, balance) = (*self.earmarked.lock() as usize, self.balance());
         let looked_up = self.looked_up.lock();
-        // An offered token may be spent on the very stripe that it will be offered for again.
+        // An offered token that is not in doubt is known to be free, or pays for its own stripe.
         let is_settled = |(place, usage): &(Place, Usage)| {
             usage.is_unspent() && (*usage != Usage::Fresh || looked_up.contains(place))
         };
-        let mut count = wanted.saturating_sub(holdings.spendable().filter(is_settled).count());
+        let settled = holdings.spendable().filter(is_settled).count();
+        let mut count = wanted.saturating_sub(settled.saturating_sub(balance.in_doubt as usize));
         if balance.copied == 0 {
             let enough = sample_size(wanted, balance.left() as usize);
             count = count.min(enough.saturating_sub(looked_up.len()));
         }
         let count = count.min(ERRANDS_AT_ONCE * LOOK_UP_TOKENS_MAX);
         let unknown = holdings.best_fresh(|place| !looked_up.contains(place));
-        let with_id = |place: &Place| {
-            let slot = &holdings.contents.batches[&place.0].tokens[place.1];
-            (*place, TokenId::of(&Pass::from_seed(*slot.seed).key()))
-        };
-        unknown.choose_multiple(&mut self.host().rng(), count).map(with_id).collect()
+        with_ids(holdings.contents, unknown.choose_multiple(&mut self.host().rng(), count))
     }
 
     /// A token counts as spent only when two couriers say so, or one could empty a wallet.
@@ -130,6 +156,14 @@ impl Wallet {
             sleep(RETRY_WAIT).await;
         }
     }
+}
+
+fn with_ids<'a>(contents: &Contents, places: impl IntoIterator<Item = &'a Place>) -> Sample {
+    let with_id = |place: &Place| {
+        let slot = contents.batches.get(&place.0)?.tokens.get(place.1)?;
+        Some((*place, TokenId::of(&Pass::from_seed(*slot.seed).key())))
+    };
+    places.into_iter().filter_map(with_id).collect()
 }
 
 /// How many of `left` tokens must all be good to show that `wanted` of them are.

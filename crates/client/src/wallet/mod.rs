@@ -9,6 +9,7 @@ mod contents;
 mod drawing;
 mod holdings;
 mod lookup;
+mod offers;
 mod round;
 mod spending;
 mod views;
@@ -20,7 +21,6 @@ use rand::seq::IndexedRandom;
 use shelf_format::{Pass, PassKey};
 use shelf_net::{
     host::{Host, Pool, Task},
-    identity::ServerId,
     lane::Lane,
     records::{RecordFile, Saved},
     token::{
@@ -28,16 +28,20 @@ use shelf_net::{
         draw::{DRAW_TOKENS_MAX, PIECE_TOKENS},
     },
 };
-use tokio::sync::{Notify, watch};
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, timeout},
+};
 
 pub use self::{
     balance::{Amount, Balance, DrawState},
     budget::WalletError,
 };
-pub(crate) use self::{budget::Budget, spending::PendingToken};
+pub(crate) use self::{budget::Budget, contents::Tag, offers::Purpose, spending::PendingToken};
 use self::{
     contents::{Contents, Place, Record},
     holdings::{Holdings, Issuers},
+    offers::Offers,
     spending::Losses,
 };
 use crate::carrier::Carrier;
@@ -61,8 +65,7 @@ pub struct Wallet {
     looking_up: tokio::sync::Mutex<()>,
     losses: Mutex<Losses>,
     news: Mutex<News>,
-    /// The stewards that a majority last said are down.
-    down: Mutex<Vec<ServerId>>,
+    offers: Mutex<Offers>,
     balance: watch::Sender<Balance>,
     refresh: Notify,
 }
@@ -76,6 +79,8 @@ struct News {
     is_unsaved: bool,
     /// How far the clock was ahead of the stewards' clocks.
     clock_ahead: Duration,
+    /// When the stewards that are down were last asked whether they still are.
+    absent_asked_at: Option<Instant>,
 }
 
 impl WalletFile {
@@ -100,7 +105,7 @@ impl Wallet {
             looking_up: tokio::sync::Mutex::default(),
             losses: Mutex::default(),
             news: Mutex::default(),
-            down: Mutex::default(),
+            offers: Mutex::new(Offers::new()),
             balance: watch::Sender::default(),
             refresh: Notify::new(),
             carrier,
@@ -125,6 +130,16 @@ impl Wallet {
         self.news.lock().supply = DrawState::Drawing;
         self.balance.send_modify(|balance| balance.supply = DrawState::Drawing);
         self.refresh.notify_one();
+    }
+
+    /// Refreshes, and waits for the stewards' word. With none, the supply is `Unreachable`.
+    pub async fn refresh_within(&self, patience: Duration) -> Balance {
+        self.refresh();
+        let heard = self.wait_for(|it| it.supply != DrawState::Drawing || it.coming > 0);
+        if timeout(patience, heard).await.is_err() {
+            self.report(DrawState::Unreachable).await;
+        }
+        self.balance()
     }
 
     /// How the stewards know the pass.
@@ -162,7 +177,7 @@ impl Wallet {
     }
 
     fn holdings<'a>(&self, contents: &'a Contents, period: Period) -> Holdings<'a> {
-        Holdings::new(contents, self.pass.key(), self.issuers(period), &self.down.lock())
+        Holdings::new(contents, self.pass.key(), self.issuers(period))
     }
 
     async fn record(&self, saved: &mut Saved<Contents>, records: Vec<Record>) -> io::Result<()> {
@@ -205,7 +220,18 @@ impl Wallet {
     fn recount(&self, contents: &Contents) {
         let holdings = self.holdings(contents, self.period());
         *self.permit_keys.lock() = holdings.permit_keys();
-        self.balance.send_replace(holdings.balance(self.supply(&holdings), self.clock_ahead()));
+        let mut balance = holdings.balance(self.supply(&holdings), self.clock_ahead());
+        let mut offers = self.offers.lock();
+        offers.update(holdings.offers(), &balance);
+        offers.apply(&mut balance, &[]);
+        self.balance.send_replace(balance);
+    }
+
+    /// Changes what is known of the offers, and the balance with it.
+    fn change_offers(&self, change: impl FnOnce(&mut Offers)) {
+        let mut offers = self.offers.lock();
+        change(&mut offers);
+        self.balance.send_modify(|balance| offers.apply(balance, &[]));
     }
 }
 

@@ -4,7 +4,11 @@ use std::{collections::BTreeSet, io};
 
 use bytes::Bytes;
 use shelf_format::Pass;
-use shelf_net::token::draw::{self, DRAW_TOKENS_MAX, Draw, Reply};
+use shelf_net::token::{
+    Issuer,
+    blind::Blinded,
+    draw::{self, DRAW_TOKENS_MAX, Draw, Reply},
+};
 
 use super::{
     DrawState, Wallet, batch_tokens,
@@ -97,7 +101,7 @@ impl<'a> Round<'a> {
         let tokens = (0..size).map(|_| Slot::new(wallet.host().random(), Usage::Fresh)).collect();
         let mut saved = wallet.saved.lock().await;
         let number = saved.state().next_number();
-        let batch = Batch { period, signers: Vec::new(), tokens, owner: None };
+        let batch = Batch::new(period, tokens);
         let records = vec![Record::Batch(number, batch), Record::Owner(number, wallet.pass.key())];
         wallet.record(&mut saved, records).await?;
         Ok(number)
@@ -147,14 +151,12 @@ impl<'a> Round<'a> {
 
     async fn have_signed(&mut self, number: u32, batch: Batch, by: Vec<usize>) -> io::Result<()> {
         let (wallet, host) = (self.wallet, self.wallet.host());
-        let keys = by.iter().map(|it| (*it, self.issuers.all[*it].keys.tokens.clone()));
+        let keys = by.iter().map(|it| (*it, self.issuers.all[*it].clone()));
         let keys: Vec<_> = keys.collect();
         let blinding = host.blocking(move || {
-            let tokens =
-                || batch.tokens.iter().map(|it| (Pass::from_seed(*it.seed).key(), &*it.seed));
-            let blinded =
-                keys.iter().filter_map(|(steward, key)| Some((*steward, key.blind(tokens())?)));
-            blinded.collect::<Vec<_>>()
+            let blind =
+                |(steward, issuer): &(_, _)| Some((*steward, Request::new(&batch, issuer)?));
+            keys.iter().filter_map(blind).collect::<Vec<_>>()
         });
         let blinded = blinding.await;
         let replies = self.ask(blinded.iter().map(|(to, it)| (*to, it.messages())).collect()).await;
@@ -162,8 +164,9 @@ impl<'a> Round<'a> {
         by.iter().for_each(|steward| self.accounts[*steward] = None);
         for ((steward, blinded), reply) in blinded.into_iter().zip(replies) {
             let Some(mut account) = reply.flatten() else { continue };
-            let (count, signatures) = (blinded.count(), std::mem::take(&mut account.signatures));
-            match host.blocking(move || blinded.unblind(&signatures)).await {
+            let count = blinded.kept.len() as u32;
+            let signatures = std::mem::take(&mut account.signatures);
+            match host.blocking(move || blinded.unblind(signatures)).await {
                 Some(signatures) => {
                     let signer = self.issuers.ids[steward];
                     records.push(Record::Signed { batch: number, signer, signatures });
@@ -210,6 +213,39 @@ impl<'a> Round<'a> {
             reply.as_ref().is_none_or(is_listed).then_some(reply)
         };
         requests.iter().zip(answers).map(read).collect()
+    }
+}
+
+/// A batch, as one steward is asked to sign it.
+struct Request {
+    /// For each token, the message that was kept when it was erased, if one was.
+    kept: Vec<Option<Bytes>>,
+    others: Blinded,
+}
+
+impl Request {
+    fn new(batch: &Batch, issuer: &Issuer) -> Option<Self> {
+        let (id, slots) = (issuer.key_id(), batch.tokens.iter());
+        let others = slots.clone().filter(|it| !it.blinded.contains_key(&id));
+        let others = others.map(|it| (Pass::from_seed(*it.seed).key(), &*it.seed));
+        let kept = slots.map(|it| it.blinded.get(&id).cloned()).collect();
+        Some(Self { kept, others: issuer.keys.tokens.blind(others)? })
+    }
+
+    fn messages(&self) -> Vec<Bytes> {
+        self.merge(self.others.messages())
+    }
+
+    /// A signature for each token, or `None` unless all are right. An erased token's is of no use.
+    fn unblind(&self, signatures: Vec<Bytes>) -> Option<Vec<Bytes>> {
+        (signatures.len() == self.kept.len()).then_some(())?;
+        let others = signatures.into_iter().zip(&self.kept).filter(|(_, kept)| kept.is_none());
+        Some(self.merge(self.others.unblind(&Vec::from_iter(others.map(|it| it.0)))?))
+    }
+
+    fn merge(&self, others: Vec<Bytes>) -> Vec<Bytes> {
+        let mut others = others.into_iter();
+        self.kept.iter().filter_map(|kept| kept.clone().or_else(|| others.next())).collect()
     }
 }
 

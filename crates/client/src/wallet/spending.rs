@@ -4,12 +4,13 @@ use std::{collections::BTreeSet, time::Duration};
 
 use rand::seq::{IteratorRandom, SliceRandom};
 use shelf_format::{Pass, StripeName};
-use shelf_net::token::{Payment, Token, subject};
+use shelf_net::token::{Issuer, Payment, Token, subject};
 use tokio::time::Instant;
+use zeroize::Zeroizing;
 
 use super::{
-    Balance, DrawState, Wallet, WalletError,
-    contents::{Place, Record, Tag, Usage},
+    Balance, DrawState, Purpose, Wallet, WalletError,
+    contents::{Contents, Place, Record, Slot, Tag, Usage},
     holdings::Holdings,
 };
 
@@ -43,6 +44,7 @@ impl Wallet {
         &self,
         name: &StripeName,
         alias: &StripeName,
+        purpose: Purpose,
         avoid: &[PendingToken<'_>],
         may_stand_out: bool,
     ) -> Result<PendingToken<'_>, WalletError> {
@@ -69,6 +71,7 @@ impl Wallet {
                 continue;
             }
             self.in_use.lock().insert(place);
+            self.offers.lock().note(place, None);
             let new_salt = (usage == Usage::Fresh).then(|| self.host().random());
             let salt = new_salt.or(holdings.contents.batches[&place.0].tokens[place.1].salt);
             let token = self.make_out(&holdings, place, &subject(name, salt));
@@ -79,6 +82,7 @@ impl Wallet {
             let offer = PendingToken { wallet: self, place, tag, usage, payment };
             if usage.tag() != Some(tag) {
                 let mut records = Vec::from_iter(new_salt.map(|salt| Record::Salt(place, salt)));
+                records.extend(purpose.map(|purpose| Record::Purpose(place, purpose)));
                 records.push(Record::Used(place, Usage::Offered(tag)));
                 self.record(&mut saved, records).await?;
             }
@@ -122,9 +126,10 @@ impl Wallet {
             return None;
         }
         let (in_use, rng) = (self.in_use.lock(), &mut self.host().rng());
-        // A token whose earlier offer may have been taken comes last.
+        // A token that a courier has seen with another stripe comes last.
         let is_idle = |(place, usage): &(Place, Usage)| {
-            matches!(usage, Usage::Offered(_)) && !in_use.contains(place)
+            let is_free = || !in_use.contains(place) && self.offers.lock().is_free(place);
+            matches!(usage, Usage::Offered(_)) && is_free()
         };
         let (fresh, looked_up) = (holdings.best_fresh(is_allowed), self.looked_up.lock());
         let shown = fresh.iter().filter(|place| looked_up.contains(place)).choose(rng);
@@ -151,9 +156,43 @@ impl Wallet {
         }
     }
 
-    /// If the disk refuses, the file is written again as soon as it can be.
+    /// Overwrites the tokens for which `pick` gives a new usage, so that the home no longer ties
+    /// its owner to them. If the disk refuses, the file is written again as soon as it can be.
     pub(super) async fn erase(&self, pick: impl Fn(Place, Usage) -> Option<Usage>) {
-        let _ = self.rewrite(|it| it.erase(|| self.host().random(), pick)).await;
+        let (mut saved, mut picked) = (self.saved.lock().await, Vec::new());
+        for (number, batch) in &saved.state().batches {
+            let mut to_sign = self.issuers(batch.period).all;
+            to_sign.retain(|it| !batch.signers.contains(&it.key_id()));
+            for (index, slot) in batch.tokens.iter().enumerate() {
+                let Some(usage) = pick((*number, index), slot.usage) else { continue };
+                let erased = Slot::new(self.host().random(), usage);
+                picked.push(((*number, index), slot.seed.clone(), to_sign.clone(), erased));
+            }
+        }
+        if picked.is_empty() {
+            return;
+        }
+        // Without its seed, what was blinded says nothing about a token.
+        let keep_blinded = move || {
+            let keep =
+                |(place, seed, to_sign, mut erased): (_, Zeroizing<_>, Vec<Issuer>, Slot)| {
+                    let token = (Pass::from_seed(*seed).key(), &*seed);
+                    let blind = |it: &Issuer| {
+                        Some((it.key_id(), it.keys.tokens.blind([token])?.messages().pop()?))
+                    };
+                    erased.blinded = to_sign.iter().filter_map(blind).collect();
+                    (place, erased)
+                };
+            Vec::from_iter(picked.into_iter().map(keep))
+        };
+        let erased = self.host().blocking(keep_blinded).await;
+        let overwrite = |contents: &mut Contents| {
+            for (place, erased) in erased {
+                *contents.slot_mut(place).expect("the wallet has been locked") = erased;
+            }
+        };
+        let outcome = saved.rewrite(self.host(), overwrite).await;
+        let _ = self.note_write(saved.state(), outcome);
     }
 }
 

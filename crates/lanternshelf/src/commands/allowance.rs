@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 
 use anyhow::{Result, bail, ensure};
+use shelf_client::wallet::DrawState;
 
 use crate::{
     commands::HomeArg,
@@ -43,5 +44,7 @@ pub fn run(args: &Args) -> Result<()> {
     for warning in status.allowance.iter().flat_map(shelf_sdk::Allowance::warnings) {
         eprintln!("warning: {warning}");
     }
+    let is_unheard = status.allowance.is_some_and(|it| it.supply == DrawState::Unreachable);
+    ensure!(!(args.refresh && is_unheard), "too few stewards answered, so that may be out of date");
     Ok(())
 }

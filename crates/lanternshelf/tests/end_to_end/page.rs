@@ -112,6 +112,41 @@ fn the_page_lets_in_only_its_own_tab_and_serves_files_as_inert_ranges() {
 
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
+fn a_paused_publish_does_not_pay_again_for_a_file_that_has_been_published_since() {
+    let net = Net::up("--servers 12 --capacity 32MiB");
+    let (pass, home) = (net.fresh_path(), net.newcomer("home"));
+    net.testnet("pass --allowance 16MiB").flag("--output", &pass).ok();
+    home.start("--lane desk").flag("--pass", &pass).ok();
+    let mut site = Site::at(&home.run("open --no-browser").flag("--downloads", home.at("")).ok());
+    site.enter();
+    let rows = || site.call("state", json!({}))["transfers"].as_array().unwrap().clone();
+    let newest = || rows().pop().unwrap();
+    let steer =
+        |action: &str| site.call("steer", json!({ "transfer": newest()["id"], "action": action }));
+    let publish = || {
+        let place = home.at("film").into_os_string().into_encoded_bytes();
+        let review = site.call("review", json!({ "place": place, "hidden": false }));
+        site.call("publish", json!({ "id": review["id"] }));
+    };
+    fs::write(home.at("film"), noise(2_000_000, 1)).unwrap();
+
+    publish();
+    eventually("some has gone up", || newest()["done"] != 0);
+    steer("pause");
+    publish();
+    assert_eq!(rows().len(), 1, "the new row takes the old one's place");
+    eventually("it goes on", || newest()["done"] != 0);
+    steer("pause");
+    assert_eq!(newest()["phase"], "paused");
+    home.run("publish --yes").arg(home.at("film")).ok();
+    steer("resume");
+    eventually("it ends", || ["failed", "done"].contains(&newest()["phase"].as_str().unwrap()));
+    assert!(newest()["outdated"].is_object(), "{}", newest());
+    assert_eq!(home.status()["allowance"]["balance"]["unspent"], 32 - 4);
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn a_publish_whose_key_nobody_has_taken_is_not_paid_for_again_after_a_stop() {
     let (net, open) = (Net::up("--servers 12 --capacity 32MiB"), "open --no-browser");
     let (pass, home) = (net.fresh_path(), net.newcomer("home"));

@@ -152,8 +152,8 @@ pub fn bytes_held(file: &Metadata) -> u64 {
     file.len()
 }
 
-pub fn identity(file: &Metadata) -> u64 {
-    file.creation_time()
+pub fn identity(file: &File) -> io::Result<u64> {
+    Ok(file.metadata()?.creation_time())
 }
 
 pub fn place_of(_: &Metadata) -> Option<(u64, u64)> {

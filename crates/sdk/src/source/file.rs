@@ -44,7 +44,8 @@ impl Snapshot {
         if hasher.count() != found.len() {
             return Err(SourceError::Changed(path.into()));
         }
-        let (modified, identity) = (found.modified().ok(), identity(&found));
+        let (modified, identity) =
+            (found.modified().ok(), identity(file.get_ref()).map_err(unreadable(path))?);
         Ok(Self { size: found.len(), modified, identity, hash: hasher.finalize() })
     }
 

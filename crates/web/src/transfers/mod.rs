@@ -66,7 +66,9 @@ impl Transfers {
 
     /// Lists and starts a job, and returns its id.
     pub fn add(&self, site: &Arc<Site>, job: Job, size: u64) -> Result<String, Refusal> {
-        let mut list = self.0.lock();
+        let (ticket, mut list) = (job.ticket(), self.0.lock());
+        // The new row goes on from a stopped one of the same source, which would then pay again.
+        list.retain(|it| !(it.is_stopped() && ticket.is_some() && it.job.ticket() == ticket));
         if list.len() >= TRANSFERS_MAX {
             // Never a publish, whose key may be nowhere else.
             let saved = list.iter().position(|it| matches!(it.phase, Phase::Saved { .. }));

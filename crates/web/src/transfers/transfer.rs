@@ -23,6 +23,8 @@ use crate::{Site, names, picker::Place, random_id, unix_seconds};
 
 /// A hostile folder can have a million names to change, and the list goes out with every poll.
 const RENAMED_MAX: usize = 1000;
+const OVERTAKEN: &str = "This has been published or forgotten since it stopped, so going on would \
+    pay for all of it again. Review it again if you want that.";
 
 #[derive(Clone)]
 pub enum Job {
@@ -94,6 +96,10 @@ impl Transfer {
         matches!(self.phase, Phase::Saved { .. } | Phase::Published { .. } | Phase::Posted(_))
     }
 
+    pub fn is_stopped(&self) -> bool {
+        matches!(self.phase, Phase::Paused | Phase::Failed { .. })
+    }
+
     pub fn unfinished_save(&self) -> Option<&Save> {
         match &self.job {
             Job::Save(save) if !self.is_finished() => Some(save),
@@ -127,14 +133,16 @@ impl Transfer {
     }
 
     pub fn resume(&mut self, site: &Arc<Site>) {
-        if !matches!(self.phase, Phase::Paused | Phase::Failed { .. }) {
+        if !self.is_stopped() {
             return;
         }
         (self.reached, self.progress) = (self.done(), Progress::default());
         let (id, job, progress) = (self.id.clone(), self.job.clone(), self.progress.clone());
+        let has_begun = self.reached > 0;
         let (host, site) = (site.service.host(), site.clone());
         let _task = host.spawn_owned(Pool::Work, async move {
-            let phase = job.run(&site, &progress).await.unwrap_or_else(|error| Phase::Failed {
+            let outcome = job.run(&site, &progress, has_begun).await;
+            let phase = outcome.unwrap_or_else(|error| Phase::Failed {
                 is_outdated: matches!(
                     error.downcast_ref(),
                     Some(Error::Source(SourceError::Changed(_) | SourceError::Removed(_)))
@@ -197,7 +205,12 @@ impl Transfer {
 }
 
 impl Job {
-    async fn run(self, site: &Site, progress: &Progress) -> anyhow::Result<Phase> {
+    /// The ticket of a publish.
+    pub fn ticket(&self) -> Option<Ticket> {
+        if let Self::Publish { source, .. } = self { source.ticket() } else { None }
+    }
+
+    async fn run(self, site: &Site, progress: &Progress, has_begun: bool) -> anyhow::Result<Phase> {
         match self {
             Self::Save(save) => {
                 let Save { key, name, to } = *save;
@@ -212,7 +225,12 @@ impl Job {
                 Ok(Phase::Saved { renamed: lines.chain(more).collect() })
             }
             Self::Publish { source, stand_out, .. } => {
-                let checkpoint = source.ticket();
+                let (checkpoint, client) = (source.ticket(), site.service.client());
+                if let Some(ticket) = checkpoint.filter(|_| has_begun && client.wallet().is_some())
+                    && !client.has_checkpoint(ticket).await?
+                {
+                    return Ok(Phase::Failed { message: OVERTAKEN.into(), is_outdated: true });
+                }
                 let key =
                     site.service.publish_source_keeping_checkpoint(source, stand_out, progress);
                 Ok(Phase::Published { key: key.await?, checkpoint })

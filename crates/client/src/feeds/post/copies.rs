@@ -78,22 +78,26 @@ impl Pages {
         Self(page_tickets(secret, posts, base.last(), count))
     }
 
-    /// Adds a stripe for each copy, and a voucher for each share of room that the feed will need
-    /// beyond the `held` that it has. `any` is any key, as they are all as long.
-    pub(super) fn plan(
-        &self,
-        plan: &mut Plan,
-        secret: &FeedSecret,
-        (base, held): (&Pointer, u8),
-        any: &FileKey,
-    ) -> Result<(), PostError> {
+    /// Adds a stripe for each copy.
+    pub(super) fn plan(&self, plan: &mut Plan) {
         self.0.iter().for_each(|ticket| plan.add(1, Some(*ticket)));
+    }
+
+    pub(super) fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    /// The shares of room that the feed will need. `any` is any key, as they are all as long.
+    pub(super) fn shares(
+        &self,
+        secret: &FeedSecret,
+        base: &Pointer,
+        any: &FileKey,
+    ) -> Result<u8, PostError> {
         let keys = Keys::new(vec![any.clone(); self.0.len()]).ok_or(PostError::Copies)?;
         let number = base.last() + PAGE_ENTRIES_MAX as u64;
         let next = base.advanced(Link { number, edition: u32::MAX.into(), keys });
-        let notice = secret.notice(Ballot { round: 0, draw: [0; 8] }, 0, None, &next);
-        (held..notice.shares()).for_each(|share| plan.add_voucher(room_ticket(secret, share)));
-        Ok(())
+        Ok(secret.notice(Ballot { round: 0, draw: [0; 8] }, 0, None, &next).shares())
     }
 
     pub(super) async fn keys(

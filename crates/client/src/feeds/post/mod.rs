@@ -92,6 +92,11 @@ pub enum PostError {
     Unread,
     #[error("too many machines are posting to this feed, so nothing was posted. Try again")]
     Contended,
+    #[error(
+        "another machine has just posted to this feed, and after that this post costs more than \
+         was said, so nothing was posted. Post it again: what it has paid for still counts"
+    )]
+    Dearer,
     #[error("the servers have no room for another feed. Tell a steward")]
     Full,
     #[error(
@@ -327,6 +332,7 @@ impl<'a> Attempts<'a> {
         }
         let (placed, entries) = self.paid.as_ref().expect("it has just been paid for");
         check_corrections(entries.iter().map(|entry| entry.replaces), pointer.last())?;
+        placed.check_cost(newest)?;
         // If the newest page cannot be found, the new one only links to it. Otherwise whoever
         // took that page's holders would stop the feed for good.
         let page = Page::after(self.secret.name(), pointer, self.history.newest.clone(), entries);

@@ -1,6 +1,9 @@
 //! All that a post pays for: copies of its stories, copies of its page, and the feed's room (R24).
 
+use std::{collections::BTreeSet, ops::Range};
+
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 use shelf_format::feed::{FeedSecret, Keys, Notice, Page, Pointer};
 use shelf_net::{notices::feed_subject, token::witness::Voucher};
 
@@ -17,6 +20,8 @@ pub(super) struct PlannedPosts<'a> {
     posts: &'a [Post],
     stories: Vec<Story>,
     plan: Plan,
+    /// The tokens that the plan has for pages and room.
+    for_feed: usize,
 }
 
 /// What a reporter should see before a post. Its texts are not yet safe for a page or a terminal.
@@ -33,6 +38,8 @@ pub struct Preview {
 pub(super) struct Placed<'a> {
     order: PlannedPosts<'a>,
     work: Work,
+    /// The shares of room that it has paid for.
+    shares: Mutex<BTreeSet<u8>>,
 }
 
 impl<'a> PlannedPosts<'a> {
@@ -46,10 +53,11 @@ impl<'a> PlannedPosts<'a> {
         let stories = posts.iter().map(|it| Story::open(client, secret, it.key.clone(), it.copies));
         let (stories, mut plan) = (try_join_all(stories).await?, Plan::default());
         stories.iter().for_each(|story| story.plan(&mut plan));
-        let base = newest.and_then(|it| it.open(&secret.address()).ok()).unwrap_or_default();
-        let held = newest.map_or(0, Notice::shares);
-        Pages::new(secret, posts, &base).plan(&mut plan, secret, (&base, held), &posts[0].key)?;
-        Ok(Self { client, secret, posts, stories, plan })
+        let (pages, shares) = needs(secret, posts, newest)?;
+        let for_feed = pages.count() + shares.len();
+        pages.plan(&mut plan);
+        shares.for_each(|share| plan.add_voucher(room_ticket(secret, share)));
+        Ok(Self { client, secret, posts, stories, plan, for_feed })
     }
 
     /// Of the first post, without the title that it corrects.
@@ -58,7 +66,11 @@ impl<'a> PlannedPosts<'a> {
     }
 
     pub(super) async fn place(self) -> Result<Placed<'a>, PostError> {
-        Ok(Placed { work: self.client.begin(&self.plan).await?, order: self })
+        Ok(Placed {
+            work: self.client.begin(&self.plan).await?,
+            order: self,
+            shares: Mutex::default(),
+        })
     }
 }
 
@@ -68,6 +80,17 @@ impl Placed<'_> {
         let copy = async |story: &Story| Ok((story.keys(&self.work).await?, story.about().size));
         let copies: Vec<_> = self.order.stories.iter().map(copy).collect();
         try_join_all(copies).await
+    }
+
+    /// Refuses to go on if the posts cost more after `newest` than was planned, as they do
+    /// after another machine's post with more copies.
+    pub(super) fn check_cost(&self, newest: Option<&Notice>) -> Result<(), PostError> {
+        let PlannedPosts { client, secret, posts, for_feed, .. } = self.order;
+        let (pages, needed) = needs(secret, posts, newest)?;
+        let mut shares = self.shares.lock().clone();
+        shares.extend(needed);
+        let is_dearer = client.wallet().is_some() && pages.count() + shares.len() > for_feed;
+        if is_dearer { Err(PostError::Dearer) } else { Ok(()) }
     }
 
     /// Publishes the copies of the page that adds the posts to `base`.
@@ -80,8 +103,21 @@ impl Placed<'_> {
     pub(super) async fn voucher(&self, share: u8) -> Result<Voucher, PostError> {
         let secret = self.order.secret;
         let subject = feed_subject(secret.address().id(), share);
+        self.shares.lock().insert(share);
         Ok(self.work.voucher(subject, room_ticket(secret, share)).await?)
     }
+}
+
+/// The pages that add `posts` after `newest`, and the shares of room that the feed lacks for that.
+fn needs(
+    secret: &FeedSecret,
+    posts: &[Post],
+    newest: Option<&Notice>,
+) -> Result<(Pages, Range<u8>), PostError> {
+    let base = newest.and_then(|it| it.open(&secret.address()).ok()).unwrap_or_default();
+    let pages = Pages::new(secret, posts, &base);
+    let shares = pages.shares(secret, &base, &posts[0].key)?;
+    Ok((pages, newest.map_or(0, Notice::shares)..shares))
 }
 
 /// Removes the checkpoints of `posts`, once they are confirmed from entry `number` on. They need no

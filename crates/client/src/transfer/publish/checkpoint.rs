@@ -15,7 +15,8 @@ use parking_lot::Mutex;
 use shelf_format::{Stack, StripeName, layout::COMPRESSOR};
 use shelf_net::host::Host;
 
-use super::PublishError;
+use super::{PublishError, Ticket, tickets::voucher_alias};
+use crate::wallet::{Purpose, Tag};
 
 const VERSION: u8 = 3;
 /// Up to this version, a publish had a short root.
@@ -27,6 +28,8 @@ pub(super) const TAG_BYTES: usize = 16;
 /// A stack, and then which of its stripes was new.
 const PLAIN_BYTES: usize = Stack::BYTES + 1;
 const RECORD_BYTES: usize = TAG_BYTES + NONCE_LEN + PLAIN_BYTES + 16;
+/// A checkpoint of this length is of a publish that has uploaded and paid nothing.
+pub const CHECKPOINT_HEADER_BYTES: usize = RECORD_BYTES;
 /// More than the largest publish writes.
 const RECORDS_MAX: usize = 1 << 18;
 
@@ -67,6 +70,10 @@ pub(super) struct Earlier {
     /// Of an unfinished publish, only those that may be paid for.
     stacks: u32,
     was_saved: bool,
+    /// What the wallet notes its offers under, once it has a checkpoint.
+    purpose: Option<Tag>,
+    /// Whether a token may have been offered.
+    has_begun: bool,
 }
 
 /// What finds and opens the record of one load.
@@ -102,6 +109,10 @@ impl Log {
 
     pub(super) fn has_short_root(&self) -> bool {
         self.header[0] <= VERSION_WITH_SHORT_ROOT
+    }
+
+    pub(super) fn purpose(&self) -> Tag {
+        purpose(&self.header)
     }
 
     pub(super) fn earlier(&self) -> Earlier {
@@ -187,8 +198,10 @@ impl Earlier {
     }
 
     /// A voucher's checkpoint is empty, then [`VOUCHER_ASKED`], and then the voucher.
-    pub(super) fn of_voucher(saved: &[u8]) -> Self {
-        Self { stacks: (!saved.is_empty()).into(), was_saved: saved.len() > VOUCHER_ASKED.len() }
+    pub(super) fn of_voucher(ticket: Ticket, saved: &[u8]) -> Self {
+        let (has_begun, was_saved) = (!saved.is_empty(), saved.len() > VOUCHER_ASKED.len());
+        let purpose = Some(Tag::of(&voucher_alias(ticket)));
+        Self { stacks: has_begun.into(), was_saved, purpose, has_begun }
     }
 
     fn of(mut tags: BTreeSet<&[u8; TAG_BYTES]>, header: &[u8]) -> Self {
@@ -196,7 +209,14 @@ impl Earlier {
         let paid = tags.iter().filter(|stack| tags.contains(&paid_tag(stack))).count();
         let counts_all = was_saved || header[0] == VERSION_WITHOUT_PAYMENTS;
         let stacks = if counts_all { tags.len() - paid } else { paid };
-        Self { stacks: stacks as u32, was_saved }
+        let (purpose, has_begun) = (Some(purpose(header)), !tags.is_empty());
+        Self { stacks: stacks as u32, was_saved, purpose, has_begun }
+    }
+
+    /// Whose offers this work can use. Version 0.4 did not note whose they are.
+    pub(super) fn purposes(self) -> Vec<Purpose> {
+        let unnoted = (self.has_begun && !self.was_saved).then_some(None);
+        self.purpose.map(Some).into_iter().chain(unnoted).collect()
     }
 
     /// How many stripes need no new token. The wallet may be another by now, so an unfinished
@@ -214,6 +234,10 @@ impl Earlier {
 /// The tag and the rest of each record after the header.
 fn records(saved: &[u8]) -> impl Iterator<Item = (&[u8; TAG_BYTES], &[u8])> {
     saved.chunks_exact(RECORD_BYTES).skip(1).take(RECORDS_MAX).filter_map(<[u8]>::split_first_chunk)
+}
+
+fn purpose(header: &[u8]) -> Tag {
+    Tag::of(&StripeName(blake3::derive_key("lanternshelf 5 purpose", header)))
 }
 
 fn saved_tag(header: &[u8]) -> [u8; TAG_BYTES] {

@@ -36,7 +36,7 @@ use tokio::{sync::Semaphore, time::Instant};
 
 pub(crate) use self::payer::Payer;
 pub use self::{
-    checkpoint::Checkpoint,
+    checkpoint::{CHECKPOINT_HEADER_BYTES, Checkpoint},
     meter::Meter,
     plan::{Cost, Plan},
     tickets::{Checkpoints, CheckpointsInMemory, Ticket},
@@ -48,7 +48,7 @@ use self::{
     source::{Reader, Source},
     staging::Staging,
     stock::Stock,
-    tickets::Tickets,
+    tickets::{Tickets, voucher_alias},
 };
 use super::{
     progress::Progress,
@@ -130,7 +130,10 @@ pub enum PublishError {
     NoWitnesses,
     #[error("seeding takes a pass that has no limit, which only stewards have")]
     Rationed,
-    #[error("the network is full: its servers have no room for this. Tell a steward")]
+    #[error(
+        "the network is full: its servers have no room for this. Tell a steward. Any part that \
+         went up has been paid for, which counts only if you publish the same file again"
+    )]
     NetworkFull,
     #[error("part of the upload is gone, as the network is short of room. Publish it again")]
     Reclaimed,
@@ -200,6 +203,12 @@ impl Publisher {
         self.stock.clone().keep_full()
     }
 
+    /// Removes a checkpoint, and erases the token if it is a voucher's.
+    pub(super) async fn forget(&self, ticket: Ticket) {
+        self.payer.settle(&[voucher_alias(ticket)]).await;
+        self.tickets.remove(ticket).await;
+    }
+
     /// One try at a publish. Only [`Work::publish`] calls it.
     async fn run(
         &self,
@@ -216,7 +225,8 @@ impl Publisher {
         let (room, began) = (Room::new(&self.carrier, self.payer.clone()), Instant::now());
         let bill = work.bill(log.earlier());
         source.size_up(&room, bill.as_ref()).await?;
-        let staging = Staging::new(self, &work.payer, &log, avoid, &room, bill.as_ref(), progress);
+        let payer = work.payer.on_behalf_of(log.purpose());
+        let staging = Staging::new(self, &payer, &log, avoid, &room, bill.as_ref(), progress);
         let (key, stripes) = tokio::select! {
             biased;
             staged = staging.run(&mut source) => staged?,

@@ -13,8 +13,11 @@ use tokio::time::Instant;
 use super::PublishError;
 use crate::{
     carrier::Failure,
-    transfer::session::{Session, Tries, Trouble},
-    wallet::{PendingToken, Wallet},
+    transfer::{
+        check::Copies,
+        session::{Session, Tries, Trouble},
+    },
+    wallet::{PendingToken, Purpose, Tag, Wallet},
 };
 
 /// The refusals that blame the token.
@@ -26,7 +29,7 @@ const UNWITNESSED_MAX: usize = 4;
 #[derive(Clone)]
 pub(crate) enum Payer {
     Unlimited(Arc<Pass>),
-    Rationed { wallet: Arc<Wallet>, may_stand_out: bool },
+    Rationed { wallet: Arc<Wallet>, may_stand_out: bool, purpose: Purpose },
 }
 
 impl Payer {
@@ -40,9 +43,20 @@ impl Payer {
 
     /// The same payer, for work whose reporter has or has not agreed to tokens that stand out.
     pub(in crate::transfer) fn standing_out(&self, may_stand_out: bool) -> Self {
-        let rationed =
-            |wallet: &Arc<Wallet>| Self::Rationed { wallet: wallet.clone(), may_stand_out };
-        self.wallet().map_or_else(|| self.clone(), rationed)
+        let mut payer = self.clone();
+        if let Self::Rationed { may_stand_out: own, .. } = &mut payer {
+            *own = may_stand_out;
+        }
+        payer
+    }
+
+    /// The same payer, whose offers the wallet keeps for the work that `tag` names.
+    pub(super) fn on_behalf_of(&self, tag: Tag) -> Self {
+        let mut payer = self.clone();
+        if let Self::Rationed { purpose, .. } = &mut payer {
+            *purpose = Some(tag);
+        }
+        payer
     }
 
     /// The wallet of a rationed pass.
@@ -63,7 +77,7 @@ impl Payer {
         name: StripeName,
         alias: StripeName,
     ) -> Result<(Voucher, bool), PublishError> {
-        let paid = OnceLock::new();
+        let (paid, payer) = (OnceLock::new(), self.on_behalf_of(Tag::of(&alias)));
         let send = |payment: Payment, mut tries: Tries<'a>| {
             let (paid, errand) = (&paid, Errand::Pay { name, payment });
             async move {
@@ -80,7 +94,7 @@ impl Payer {
             }
         };
         let cost_a_token =
-            self.permitted(session, |_| self.pay_once(session, name, alias, &send)).await?;
+            self.permitted(session, |_| payer.pay_once(session, name, alias, &send)).await?;
         Ok((paid.into_inner().expect("a payment ends only with a voucher"), cost_a_token))
     }
 
@@ -110,14 +124,14 @@ impl Payer {
         alias: StripeName,
         send: impl Fn(Payment, Tries<'a>) -> F,
     ) -> Result<bool, PublishError> {
-        let (wallet, may_stand_out) = match self {
-            Self::Rationed { wallet, may_stand_out } => (wallet, *may_stand_out),
+        let (wallet, may_stand_out, purpose) = match self {
+            Self::Rationed { wallet, may_stand_out, purpose } => (wallet, *may_stand_out, *purpose),
             Self::Unlimited(pass) => {
                 send(Payment::Unlimited(pass.stamp(&name)), session.tries_to_write()).await?;
                 return Ok(false);
             }
         };
-        let mut pending = wallet.offer(&name, &alias, &[], may_stand_out).await?;
+        let mut pending = wallet.offer(&name, &alias, purpose, &[], may_stand_out).await?;
         let tries = session.tries_to_write().ending_at(BAD_TOKEN);
         match send(pending.payment.clone(), tries).await {
             Err(Trouble::Refused(refusal)) if BAD_TOKEN.contains(&refusal) => {}
@@ -134,7 +148,7 @@ impl Payer {
                 _ if unwitnessed.len() == UNWITNESSED_MAX => return Err(PublishError::NoWitnesses),
                 _ => unwitnessed.push(pending),
             }
-            pending = wallet.offer(&name, &alias, &unwitnessed, may_stand_out).await?;
+            pending = wallet.offer(&name, &alias, purpose, &unwitnessed, may_stand_out).await?;
         }
         send(pending.payment.clone(), session.tries_to_write()).await?;
         Ok(pending.paid().await?)
@@ -157,7 +171,8 @@ async fn try_token(
             && let Some((earlier, other)) = last.replace((refusal, courier))
             && earlier == refusal
             && other != courier
-            && (refusal == Refusal::Spent || pending.may_abandon(started))
+            && (refusal == Refusal::Spent
+                || pending.may_abandon(started) && few_are_down(session).await?)
         {
             return Ok(Some(refusal));
         }
@@ -172,4 +187,9 @@ async fn try_token(
         }
         tries.failed(Trouble::Wrong, delivered.couriers).await?;
     }
+}
+
+/// Whether most holders answer. If not, another token would fare no better, and be lost as well.
+async fn few_are_down(session: &Session) -> Result<bool, Trouble> {
+    Ok(Copies::of(session, StripeName(session.host().random())).await?.few_are_silent())
 }

@@ -1,11 +1,11 @@
 //! What a paid action will cost, worked out before any of it begins (R24).
 
-use std::fmt;
+use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use super::{PublishError, Publisher, checkpoint::Earlier, tickets::Ticket};
-use crate::wallet::{Amount, Wallet};
+use super::{PublishError, Publisher, checkpoint::Earlier, tickets::Ticket, work::LOCK_PATIENCE};
+use crate::wallet::{Amount, Purpose, Wallet};
 
 /// All that one action will pay for: a file, or a post with its copies, pages and room.
 #[derive(Clone, Default)]
@@ -24,7 +24,7 @@ pub struct Cost {
     pub due: u32,
     /// Paid by an earlier try, and not part of `due`.
     pub paid: u32,
-    /// Before the plan is carried out. `None` if no client is running to say.
+    /// Before the plan is carried out, less what running work needs. `None` if no client is running to say.
     pub left: Option<u32>,
     /// Why it cannot be paid now, if it cannot.
     pub shortfall: Option<String>,
@@ -49,15 +49,48 @@ impl Plan {
     }
 }
 
+/// A plan, set against its checkpoints. Amounts are in tokens.
+#[derive(Default)]
+pub(super) struct Reckoning {
+    pub(super) due: u32,
+    paid: u32,
+    pub(super) purposes: Vec<Purpose>,
+}
+
 impl Publisher {
-    /// It asks nobody, and writes nothing.
+    /// It spends nothing.
     pub(in crate::transfer) async fn cost(
+        &self,
+        wallet: &Arc<Wallet>,
+        plan: &Plan,
+    ) -> Result<Cost, PublishError> {
+        for part in &plan.0 {
+            // What a running publish has paid is no credit, since it will remove its checkpoint.
+            if let Part::Stripes(_, Some(ticket)) = *part
+                && self.tickets.stays_in_use(ticket, LOCK_PATIENCE).await
+            {
+                let whole =
+                    |part: &Part| if let Part::Stripes(count, _) = part { *count } else { 1 };
+                let due = plan.0.iter().map(whole).fold(0, u32::saturating_add);
+                let left = Some(wallet.left_beside_others(&wallet.balance()));
+                let shortfall = Some(PublishError::UnderWay.to_string());
+                return Ok(Cost { due, paid: 0, left, shortfall, caution: None });
+            }
+        }
+        let Reckoning { due, paid, purposes } = self.reckon(wallet, plan).await?;
+        let balance = wallet.appraise(due, &purposes).await;
+        let shortfall = wallet.shortfall_of(due, balance).map(|why| why.to_string());
+        let left = wallet.left_beside_others(&balance);
+        let caution = balance.caution(due).filter(|_| shortfall.is_none());
+        Ok(Cost { due, paid, left: Some(left), shortfall, caution })
+    }
+
+    pub(super) async fn reckon(
         &self,
         wallet: &Wallet,
         plan: &Plan,
-    ) -> Result<Cost, PublishError> {
-        let balance = wallet.balance();
-        let (mut cost, mut paid, mut resumable) = (0u32, 0, balance.resumable);
+    ) -> Result<Reckoning, PublishError> {
+        let (mut all, mut resumable) = (Reckoning::default(), wallet.balance().resumable);
         for part in &plan.0 {
             let (whole, earlier) = match *part {
                 Part::Stripes(stripes, None) => (stripes, Earlier::default()),
@@ -65,15 +98,14 @@ impl Publisher {
                     (stripes, Earlier::in_file(&self.tickets.load(ticket).await?))
                 }
                 Part::Voucher(ticket) => {
-                    (1, Earlier::of_voucher(&self.tickets.load(ticket).await?))
+                    (1, Earlier::of_voucher(ticket, &self.tickets.load(ticket).await?))
                 }
             };
             let credit = earlier.credit(&mut resumable).min(whole);
-            (cost, paid) = (cost.saturating_add(whole - credit), paid + credit);
+            (all.due, all.paid) = (all.due.saturating_add(whole - credit), all.paid + credit);
+            all.purposes.extend(earlier.purposes());
         }
-        let shortfall = wallet.shortfall(cost).map(|why| why.to_string());
-        let caution = balance.caution(cost).filter(|_| shortfall.is_none());
-        Ok(Cost { due: cost, paid, left: Some(balance.left()), shortfall, caution })
+        Ok(all)
     }
 }
 

@@ -8,6 +8,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use shelf_format::StripeName;
 use shelf_net::host::Host;
 use tokio::time::{Instant, sleep};
 
@@ -19,6 +20,11 @@ const LOCK_PAUSE: Duration = Duration::from_millis(20);
 /// Names exactly one thing to pay for. It unlocks the checkpoint, so it must be impossible to
 /// guess from what is published.
 pub type Ticket = [u8; 32];
+
+/// What the wallet notes a voucher's token under.
+pub(super) fn voucher_alias(ticket: Ticket) -> StripeName {
+    StripeName(blake3::derive_key("lanternshelf 4 voucher alias", &ticket))
+}
 
 /// Files that only grow, one for each ticket. Their methods may block.
 pub trait Checkpoints: Send + Sync {
@@ -75,6 +81,11 @@ impl Tickets {
         }
         let (store, in_use) = (self.store.lock().clone(), self.in_use.clone());
         Some(Arc::new(Locked { store, in_use, ticket }))
+    }
+
+    /// Whether a publish still has the checkpoint after `patience`.
+    pub(super) async fn stays_in_use(&self, ticket: Ticket, patience: Duration) -> bool {
+        self.lock(ticket, patience).await.is_none()
     }
 
     pub(super) async fn load(&self, ticket: Ticket) -> Result<Vec<u8>, PublishError> {

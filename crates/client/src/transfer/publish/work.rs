@@ -17,7 +17,8 @@ use tokio::io::AsyncRead;
 use super::{
     Checkpoint, Draft, Payer, Plan, PublishError, Publisher,
     checkpoint::{Earlier, InMemory, VOUCHER_ASKED},
-    tickets::Ticket,
+    plan::Reckoning,
+    tickets::{Ticket, voucher_alias},
 };
 use crate::{
     carrier::SteadyPace,
@@ -28,7 +29,7 @@ use crate::{
 /// How often content is uploaded, when other publishes keep taking its room.
 const RUNS_MAX: usize = 3;
 /// A killed command's publish lets go of its checkpoint well within this.
-const LOCK_PATIENCE: Duration = Duration::from_secs(10);
+pub(super) const LOCK_PATIENCE: Duration = Duration::from_secs(10);
 /// With no tokens at stake, a publish soon goes ahead without its checkpoint.
 const UNLIMITED_LOCK_PATIENCE: Duration = Duration::from_millis(500);
 
@@ -65,8 +66,11 @@ impl Work {
         let mut budget = None;
         if let Some(wallet) = publisher.payer.wallet() {
             publisher.carrier.directory().current().require_switched_over()?;
-            let due = publisher.cost(wallet, plan).await?.due;
-            budget.insert(Budget::new(wallet.clone(), may_stand_out)).ensure(due as usize).await?;
+            let Reckoning { due, purposes, .. } = publisher.reckon(wallet, plan).await?;
+            wallet.ask_the_absent().await;
+            let budget = budget.insert(Budget::new(wallet.clone(), may_stand_out));
+            budget.adopt(&purposes);
+            budget.ensure(due as usize).await?;
         }
         let payer = publisher.payer.standing_out(may_stand_out);
         Ok(Self {
@@ -108,16 +112,18 @@ impl Work {
     }
 
     /// Pays for `subject` as for a stripe, unless a good voucher for it is kept under `ticket`.
+    ///
+    /// A voucher lapses when one of its signers leaves. Its token is kept until the work is
+    /// finished, and then gets another for nothing.
     pub async fn voucher(
         &self,
         subject: StripeName,
         ticket: Ticket,
     ) -> Result<Voucher, PublishError> {
         let (Publisher { carrier, tickets, .. }, payer) = (&*self.publisher, &self.payer);
-        let alias = StripeName(blake3::derive_key("lanternshelf 4 voucher alias", &ticket));
-        let session = Session::new(carrier);
+        let (alias, session) = (voucher_alias(ticket), Session::new(carrier));
         let kept = tickets.load(ticket).await?;
-        let Some(bill) = self.bill(Earlier::of_voucher(&kept)) else {
+        let Some(bill) = self.bill(Earlier::of_voucher(ticket, &kept)) else {
             return Ok(payer.voucher(&session, subject, alias).await?.0);
         };
         self.tickets.lock().insert(ticket);
@@ -135,7 +141,6 @@ impl Work {
                 voucher
             }
         };
-        payer.settle(&[alias]).await;
         Ok(voucher)
     }
 
@@ -143,15 +148,16 @@ impl Work {
     pub async fn finish(&self) {
         let tickets = std::mem::take(&mut *self.tickets.lock());
         for ticket in tickets {
-            self.publisher.tickets.remove(ticket).await;
+            self.publisher.forget(ticket).await;
         }
     }
 
     /// `None` with a pass that has no limit.
     pub(super) fn bill(&self, earlier: Earlier) -> Option<Bill<'_>> {
         let mut resumable = self.publisher.payer.wallet()?.balance().resumable;
-        let paid = AtomicU32::new(earlier.credit(&mut resumable));
-        Some(Bill { budget: self.budget.as_ref()?, spent_by_work: &self.spent, paid })
+        let (budget, paid) = (self.budget.as_ref()?, earlier.credit(&mut resumable).into());
+        budget.adopt(&earlier.purposes());
+        Some(Bill { budget, spent_by_work: &self.spent, paid })
     }
 
     async fn lock(&self, ticket: Ticket) -> Result<Option<Arc<dyn Checkpoint>>, PublishError> {

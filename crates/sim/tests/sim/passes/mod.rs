@@ -1,5 +1,6 @@
 //! Rationed passes (R22): what a reporter gets, what a thief gets, and what the stewards learn.
 
+mod absences;
 mod circuits;
 mod homes;
 mod linking;

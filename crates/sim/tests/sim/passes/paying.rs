@@ -1,5 +1,7 @@
 //! Allowance is spent only on what is stored, once each, and only after the whole cost is checked (R24).
 
+mod setbacks;
+
 use bytes::Bytes;
 use futures::FutureExt;
 use shelf_client::{

@@ -1,0 +1,133 @@
+//! A steward that is away for a draw, and what the tokens are worth meanwhile and afterwards.
+
+use futures::FutureExt;
+use shelf_client::Plan;
+use shelf_net::{
+    errand::{Errand, Refusal},
+    identity::ServerId,
+    roster::House,
+    wire,
+};
+use shelf_sim::{ClusterSpec, World, cluster::Lie};
+use tokio::time::timeout;
+
+use super::*;
+
+const TEN_MINUTES: Duration = Duration::from_secs(600);
+
+/// A home that has drawn while the last steward was down, and has heard that it is.
+async fn drawn_without_one(cluster: &Cluster, pass: &Pass) -> Home {
+    cluster.stewards[2].machine.kill();
+    let home = Home::new(cluster, pass).await;
+    home.wallet().wait_for(|it| it.standing_out == 0).await;
+    home
+}
+
+/// The steward counts and signs what is sent to it, but the signatures do not arrive.
+fn lose_signatures_of(cluster: &Cluster, lost: Option<ServerId>) {
+    let lie: Lie = Arc::new(move |honest, errand| {
+        let is_lost = matches!(&errand, Errand::Draw { steward, draw }
+            if Some(*steward) == lost && wire::encode(draw).len() > 1000);
+        async move {
+            let answer = honest.answer(errand).await;
+            if is_lost { Err(Refusal::Unreachable) } else { answer }
+        }
+        .boxed()
+    });
+    cluster.house(House::Courier).for_each(|it| it.set_courier_lie(Some(lie.clone())));
+}
+
+#[test]
+fn tokens_stand_out_as_soon_as_the_steward_whose_signature_they_lack_is_back() {
+    World::run(1, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let home = drawn_without_one(&cluster, &new_pass(&cluster, 8).await).await;
+        sleep(TEN_MINUTES).await;
+        home.memo(&cluster).await.unwrap();
+
+        lose_signatures_of(&cluster, Some(cluster.stewards[2].machine.contact().id));
+        cluster.stewards[2].restart();
+        sleep(SECOND).await;
+        let cost = home.client.cost(&Plan::of(1, None)).await.unwrap().unwrap();
+        assert!(cost.caution.is_some(), "{cost}");
+        assert!(home.memo(&cluster).await.unwrap_err().to_string().contains("--stand-out"));
+
+        lose_signatures_of(&cluster, None);
+        sleep(TEN_MINUTES).await;
+        home.memo(&cluster).await.unwrap();
+        assert_eq!(home.unspent(), 6);
+    });
+}
+
+#[test]
+fn a_restarted_client_remembers_that_a_steward_is_down_when_too_few_are_up_to_say_so() {
+    World::run(3, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let pass = new_pass(&cluster, 8).await;
+        let wallet = drawn_without_one(&cluster, &pass).await.stop();
+        cluster.stewards[1].machine.kill();
+        Home::open(&cluster, &pass, wallet).await.memo(&cluster).await.unwrap();
+    });
+}
+
+#[test]
+fn a_steward_that_counted_a_draw_signs_it_later_although_some_of_it_is_spent() {
+    World::run(4, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let pass = new_pass(&cluster, 20).await;
+        // The first steward would be asked alone, and the others after it.
+        let roster = cluster.stewards[0].directory().current();
+        let (last, _) = shelf_net::token::published(&roster).last().unwrap();
+        lose_signatures_of(&cluster, Some(last.id));
+        let mut home = Home::new(&cluster, &pass).await;
+        home.client = home.client.standing_out(true);
+        home.file(&cluster, 2).await.unwrap();
+        let wallet = home.stop();
+
+        lose_signatures_of(&cluster, None);
+        let home = Home::open(&cluster, &pass, wallet).await;
+        let signed = home.wallet().wait_for(|it| it.standing_out == 0);
+        assert_eq!(timeout(TEN_MINUTES, signed).await.expect("it never signs").unspent, 18);
+        home.file(&cluster, 2).await.unwrap();
+    });
+}
+
+#[test]
+fn a_refresh_that_reaches_nobody_says_so() {
+    World::run(5, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let home = Home::new(&cluster, &new_pass(&cluster, 4).await).await;
+        home.machine.isolate();
+        let balance = home.wallet().refresh_within(150 * SECOND).await;
+        assert_eq!((balance.supply, balance.left()), (DrawState::Unreachable, 4));
+        assert!(home.warnings().contains("too few stewards have answered"));
+        world.heal();
+        let drawn = home.wallet().wait_for(|it| it.supply == DrawState::Drawn);
+        timeout(TEN_MINUTES, drawn).await.unwrap();
+    });
+}
+
+/// The wallet's file without the records that version 0.3 did not write.
+fn as_of_version_0_3(wallet: &[u8]) -> Vec<u8> {
+    let (mut old, mut rest) = (wallet[..1].to_vec(), &wallet[1..]);
+    while let Some(length) = rest.first_chunk() {
+        let record = rest.split_off(..4 + u32::from_le_bytes(*length) as usize + 8).unwrap();
+        old.extend(if record[4] <= 3 { record } else { &[] });
+    }
+    old
+}
+
+#[test]
+fn a_home_of_version_0_3_publishes_after_an_upgrade_while_two_stewards_are_down() {
+    World::run(6, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let pass = new_pass(&cluster, 4).await;
+        let mut wallet = as_of_version_0_3(&Home::new(&cluster, &pass).await.stop());
+        cluster.stewards[1..].iter().for_each(|it| it.machine.kill());
+        for _ in 0..2 {
+            let home = Home::open(&cluster, &pass, wallet).await;
+            home.memo(&cluster).await.unwrap();
+            wallet = home.stop();
+        }
+    });
+}

@@ -1,0 +1,167 @@
+//! Cancelled work, outages and other machines' posts change no cost that was given.
+
+use shelf_net::token::witness::Voucher;
+use tokio::time::timeout;
+
+use super::*;
+
+/// Leaves a publish whose uploads all failed, before or after the witnesses signed for them.
+async fn cancel(cluster: &Cluster, reporter: &Reporter, content: &[u8], is_witnessed: bool) {
+    let lie: Lie = Arc::new(move |honest, errand| match errand {
+        Errand::Store { name, payment, .. } => async move {
+            if is_witnessed {
+                honest.answer(Errand::Pay { name, payment }).await?;
+            }
+            Err(Refusal::Busy)
+        }
+        .boxed(),
+        errand => async move { honest.answer(errand).await }.boxed(),
+    });
+    set_lie(cluster, Some(lie));
+    assert!(timeout(20 * SECOND, reporter.publish(content)).await.is_err());
+    set_lie(cluster, None);
+}
+
+fn file(world: &World, stripes: usize) -> Bytes {
+    world.random_bytes((stripes - 1) * STRIPE + 1000)
+}
+
+#[test]
+fn tokens_that_a_cancelled_publish_spent_are_not_left_for_another_but_pay_for_its_repeat() {
+    for restarts in [false, true] {
+        World::run(1, async move |world| {
+            let cluster = patient(&world, 12);
+            let (mut reporter, first) = (Reporter::new(&cluster, 6).await, file(&world, 2));
+            cancel(&cluster, &reporter, &first, true).await;
+            if restarts {
+                reporter = reporter.restart(&cluster).await;
+            }
+            let too_large = file(&world, 5);
+            let refused = reporter.publish(&too_large).await.unwrap_err().to_string();
+            assert!(new_stripes(&cluster).is_empty(), "it spent first: {refused}");
+            assert!(
+                refused.contains("has 2.0 MiB") && refused.contains("did not end"),
+                "{refused}"
+            );
+            assert_eq!(reporter.home.wallet().balance().left(), 4);
+
+            reporter.publish(&file(&world, 4)).await.unwrap();
+            let cost = reporter.home.client.cost(&draft(&first).plan()).await.unwrap().unwrap();
+            assert_eq!((cost.due, cost.leaves_bytes()), (2, Some(0)));
+            let key = reporter.publish(&first).await.unwrap();
+            assert_eq!(cluster.fetch(&key).await.unwrap(), first);
+        });
+    }
+}
+
+#[test]
+fn tokens_that_a_cancelled_publish_did_not_spend_pay_for_another() {
+    World::run(2, async |world| {
+        let cluster = patient(&world, 12);
+        let reporter = Reporter::new(&cluster, 4).await;
+        cancel(&cluster, &reporter, &file(&world, 2), false).await;
+        let second = file(&world, 4);
+        let cost = reporter.home.client.cost(&draft(&second).plan()).await.unwrap().unwrap();
+        assert_eq!((cost.due, cost.leaves_bytes(), cost.fits()), (4, Some(0), true));
+        reporter.publish(&second).await.unwrap();
+    });
+}
+
+#[test]
+fn a_cost_allows_for_a_publish_that_is_running() {
+    World::run(3, async |world| {
+        let cluster = patient(&world, 12);
+        let (reporter, running) = (Reporter::new(&cluster, 8).await, file(&world, 3));
+        let cost = async |content: &[u8]| {
+            reporter.home.client.cost(&draft(content).plan()).await.unwrap().unwrap()
+        };
+        let ask = async {
+            sleep(5 * SECOND).await;
+            assert_eq!(cost(&file(&world, 1)).await.leaves_bytes(), Some(4 * STRIPE as u64));
+            assert!(cost(&running).await.to_string().contains("being published already"));
+        };
+        tokio::join!(cancel(&cluster, &reporter, &running, false), ask);
+    });
+}
+
+#[test]
+fn a_memo_that_is_tried_while_half_the_holders_are_down_costs_one_token() {
+    World::run(4, async |world| {
+        let cluster = patient(&world, 18);
+        let (reporter, memo) = (Reporter::new(&cluster, 8).await, file(&world, 1));
+        sleep(30 * SECOND).await;
+        let paths = reporter.home.client.carrier().paths().concat();
+        let down = Vec::from_iter(holders(&cluster).filter(|it| !paths.contains(&it.id())).take(6));
+        down.iter().for_each(|it| it.kill());
+        reporter.publish(&memo).await.unwrap_err();
+        down.iter().for_each(|it| it.restart());
+        sleep(60 * SECOND).await;
+        reporter.publish(&memo).await.unwrap();
+        assert_eq!(reporter.home.unspent(), 7);
+    });
+}
+
+#[test]
+fn a_post_that_has_become_dearer_while_it_waited_is_refused_before_it_pays() {
+    World::run(5, async |world| {
+        let cluster = patient(&world, 12);
+        let [ahead, behind] = [Reporter::new(&cluster, 9).await, Reporter::new(&cluster, 9).await];
+        let feed = FeedSecret::new([1; 32], "Lantern").unwrap();
+        let key = ahead.home.memo(&cluster).await.unwrap();
+        let titled =
+            |title: &str, copies| feeds::Post { title: title.into(), ..post(&key, copies) };
+        let (first, second) = (ahead.feeds(), behind.feeds());
+        first.post(&feed, titled("One", 1)).await.unwrap();
+
+        // The second machine reads the feed once the first has the turn and has paid for a page.
+        let late = async {
+            ahead.home.wallet().wait_for(|it| it.unspent <= 4).await;
+            let preview = second.preview_post(&feed, &titled("Three", 1)).await.unwrap();
+            (behind.due(&preview.plan).await, second.post(&feed, titled("Three", 1)).await)
+        };
+        let (mirrored, (due, posted)) = tokio::join!(first.post(&feed, titled("Two", 2)), late);
+        assert_eq!((mirrored.unwrap().number, due, behind.home.unspent()), (2, 1, 9));
+        assert!(posted.unwrap_err().to_string().contains("costs more"));
+        assert_eq!(second.post(&feed, titled("Three", 1)).await.unwrap().number, 3);
+    });
+}
+
+#[test]
+fn a_feeds_room_is_paid_for_once_although_a_witness_of_its_voucher_is_lost() {
+    World::run(6, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { servers: 18, ..ClusterSpec::default() });
+        let reporter = Reporter::new(&cluster, 8).await;
+        let key = reporter.home.memo(&cluster).await.unwrap();
+        let (feeds, feed) = (reporter.feeds(), FeedSecret::new([1; 32], "Lantern").unwrap());
+        let signer = Arc::new(Mutex::new(None));
+        let noted = signer.clone();
+        let spy: Lie = Arc::new(move |honest, errand| {
+            let (noted, is_payment) = (noted.clone(), matches!(errand, Errand::Pay { .. }));
+            async move {
+                // The voucher comes, and goes no further.
+                if noted.lock().is_some() {
+                    return Err(Refusal::Busy);
+                }
+                let answer = honest.answer(errand).await?;
+                if is_payment && let Ok(Voucher::Witnessed(_, _, by)) = wire::decode(&answer) {
+                    *noted.lock() = Some(by[0].0);
+                }
+                Ok(answer)
+            }
+            .boxed()
+        });
+        set_lie(&cluster, Some(spy));
+        let paid = reporter.home.wallet().wait_for(|it| it.unspent == 6).then(|_| sleep(SECOND));
+        tokio::select! {
+            biased;
+            () = paid => {}
+            outcome = feeds.post(&feed, post(&key, 1)) => panic!("{outcome:?}"),
+        }
+        set_lie(&cluster, None);
+        cluster.server(&signer.lock().unwrap()).kill();
+        sleep(200 * SECOND).await;
+        feeds.post(&feed, post(&key, 1)).await.unwrap();
+        let balance = reporter.home.wallet().balance();
+        assert_eq!((balance.unspent, balance.resumable), (5, 0));
+    });
+}
