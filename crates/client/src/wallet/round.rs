@@ -48,6 +48,7 @@ impl<'a> Round<'a> {
         }
         let mut tokens = self.complete_all().await?;
         while self.is_current() {
+            self.level().await;
             let size = self.left().min(batch_tokens(self.wallet.carrier.lane()) as u32);
             tokens += size;
             if size == 0 || tokens > TOKENS_MAX + DRAW_TOKENS_MAX as u32 {
@@ -95,13 +96,50 @@ impl<'a> Round<'a> {
         self.issuers.agreed(self.accounts.iter().flatten().map(unissued))
     }
 
+    /// While a steward is missing, has the others all count what other homes drew before this one
+    /// draws more. Or a later majority could lack every steward that knows the sum.
+    async fn level(&mut self) {
+        while self.left() > 0 && self.accounts.iter().any(Option::is_none) {
+            let others = self.issued_to_others().await;
+            let mut counts: Vec<_> = others.iter().map(|(_, count)| *count).collect();
+            counts.sort_unstable();
+            let level = counts[self.issuers.majority - 1].min(TOKENS_MAX);
+            let Some(&(steward, count)) = others.iter().find(|(_, count)| *count < level) else {
+                return;
+            };
+            let size = (level - count).min(batch_tokens(self.wallet.carrier.lane()) as u32);
+            let (batch, issuer) = (self.random_batch(size), self.issuers.all[steward].clone());
+            let waste = move || Request::new(&batch, &issuer).map(|it| it.messages());
+            let waste = self.wallet.host().blocking(waste).await.unwrap_or_default();
+            let before = self.accounts[steward].take().map_or(0, |it| it.issued);
+            let account = self.ask(vec![(steward, waste)]).await.pop().flatten().flatten();
+            self.accounts[steward] = account.filter(|it| it.issued > before);
+        }
+    }
+
+    /// For each steward that answers, how many tokens it has counted that are not ours.
+    async fn issued_to_others(&self) -> Vec<(usize, u32)> {
+        let saved = self.wallet.saved.lock().await;
+        let batches = saved.state().batches_of(self.wallet.pass.key(), self.issuers.period);
+        let count = |(steward, account): (usize, &Option<draw::Account>)| {
+            let own =
+                batches.clone().filter(|(_, it)| it.signers.contains(&self.issuers.ids[steward]));
+            let own: u32 = own.map(|(_, it)| it.count(|_| true)).sum();
+            Some((steward, account.as_ref()?.issued.saturating_sub(own)))
+        };
+        self.accounts.iter().enumerate().filter_map(count).collect()
+    }
+
+    fn random_batch(&self, size: u32) -> Batch {
+        let tokens = (0..size).map(|_| Slot::new(self.wallet.host().random(), Usage::Fresh));
+        Batch::new(self.issuers.period, tokens.collect())
+    }
+
     /// Saved before it is sent, so that a draw whose reply is lost can be repeated exactly.
     async fn new_batch(&self, size: u32) -> io::Result<u32> {
-        let (wallet, period) = (self.wallet, self.issuers.period);
-        let tokens = (0..size).map(|_| Slot::new(wallet.host().random(), Usage::Fresh)).collect();
+        let (wallet, batch) = (self.wallet, self.random_batch(size));
         let mut saved = wallet.saved.lock().await;
         let number = saved.state().next_number();
-        let batch = Batch::new(period, tokens);
         let records = vec![Record::Batch(number, batch), Record::Owner(number, wallet.pass.key())];
         wallet.record(&mut saved, records).await?;
         Ok(number)

@@ -128,7 +128,7 @@ fn a_paused_publish_does_not_pay_again_for_a_file_that_has_been_published_since(
         let review = site.call("review", json!({ "place": place, "hidden": false }));
         site.call("publish", json!({ "id": review["id"] }));
     };
-    fs::write(home.at("film"), noise(2_000_000, 1)).unwrap();
+    fs::write(home.at("film"), crate::support::noise(2_000_000, 1)).unwrap();
 
     publish();
     eventually("some has gone up", || newest()["done"] != 0);

@@ -88,7 +88,7 @@ impl Tickets {
         self.lock(ticket, patience).await.is_none()
     }
 
-    pub(super) async fn load(&self, ticket: Ticket) -> Result<Vec<u8>, PublishError> {
+    pub(in crate::transfer) async fn load(&self, ticket: Ticket) -> Result<Vec<u8>, PublishError> {
         let store = self.store.lock().clone();
         self.host.blocking(move || store.load(&ticket)).await.map_err(PublishError::Checkpoint)
     }

@@ -131,3 +131,21 @@ fn a_home_of_version_0_3_publishes_after_an_upgrade_while_two_stewards_are_down(
         }
     });
 }
+
+#[test]
+fn homes_that_each_draw_while_another_steward_is_down_share_one_allowance() {
+    World::run(7, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let (pass, mut drawn) = (new_pass(&cluster, 8).await, Vec::new());
+        for (steward, allowance) in cluster.stewards.iter().zip([8, 16, 16]) {
+            set_grant(&cluster, &pass, Grant::Tokens(allowance)).await;
+            steward.machine.kill();
+            let home = Home::new(&cluster, &pass).await;
+            drawn.push(home.unspent());
+            home.stop();
+            steward.restart();
+            sleep(30 * SECOND).await;
+        }
+        assert_eq!(drawn, [8, 8, 0]);
+    });
+}

@@ -1,6 +1,6 @@
 //! Cancelled work, outages and other machines' posts change no cost that was given.
 
-use shelf_net::token::witness::Voucher;
+use shelf_net::token::{Payment, witness::Voucher};
 use tokio::time::timeout;
 
 use super::*;
@@ -163,5 +163,109 @@ fn a_feeds_room_is_paid_for_once_although_a_witness_of_its_voucher_is_lost() {
         feeds.post(&feed, post(&key, 1)).await.unwrap();
         let balance = reporter.home.wallet().balance();
         assert_eq!((balance.unspent, balance.resumable), (5, 0));
+    });
+}
+
+#[test]
+#[should_panic(expected = "B65:")]
+fn known_bug_b65_a_backup_from_before_the_draw_gets_the_allowance_back() {
+    World::run(7, async |world| {
+        let cluster = patient(&world, 12);
+        let pass = new_pass(&cluster, 4).await;
+        let home = Home::launch(&cluster, &pass, Lane::Desk, Vec::new());
+        let backup = home.file.lock().clone();
+        assert_eq!(home.drawn().await.unspent, 4);
+        home.stop();
+        let restored = Home::open(&cluster, &pass, backup).await;
+        assert_eq!(restored.unspent(), 4, "B65: the period's allowance is lost");
+    });
+}
+
+#[test]
+#[should_panic(expected = "K18:")]
+fn known_bug_k18_a_token_whose_witnesses_were_silent_is_not_lost() {
+    World::run(8, async |world| {
+        let cluster = patient(&world, 12);
+        let (reporter, first) = (Reporter::new(&cluster, 4).await, Mutex::new(None));
+        let lie: Lie = Arc::new(move |honest, errand| {
+            if let Errand::Store { payment, .. } | Errand::Pay { payment, .. } = &errand
+                && let Payment::SaltedToken(_, salt) = payment
+                && first.lock().get_or_insert(*salt) == salt
+            {
+                return async { Err(Refusal::Unwitnessed) }.boxed();
+            }
+            async move { honest.answer(errand).await }.boxed()
+        });
+        set_lie(&cluster, Some(lie));
+        reporter.publish(&file(&world, 1)).await.unwrap();
+        assert_eq!(reporter.home.unspent(), 3, "K18: one stripe took two tokens");
+    });
+}
+
+#[test]
+#[should_panic(expected = "K41:")]
+fn known_bug_k41_a_stripe_is_paid_for_once_although_its_randomizer_is_lost() {
+    World::run(4, async |world| {
+        let cluster = patient(&world, 12);
+        let (reporter, content) = (Reporter::new(&cluster, 8).await, file(&world, 2));
+        reporter.upload_only(&cluster, &content).await;
+        let asked = Mutex::new(BTreeSet::new());
+        let lie = denying(move |name| {
+            let mut asked = asked.lock();
+            asked.contains(name) || asked.len() < 3 && asked.insert(*name)
+        });
+        set_lie(&cluster, Some(lie));
+        reporter.publish(&content).await.unwrap();
+        assert_eq!(reporter.home.unspent(), 6, "K41: the repeat paid again");
+    });
+}
+
+#[test]
+#[should_panic(expected = "K62:")]
+fn known_bug_k62_a_post_that_loses_its_turn_pays_for_one_page() {
+    World::run(9, async |world| {
+        let cluster = patient(&world, 12);
+        let [loser, winner] = [Reporter::new(&cluster, 4).await, Reporter::new(&cluster, 9).await];
+        let feed = FeedSecret::new([1; 32], "Lantern").unwrap();
+        let key = winner.home.memo(&cluster).await.unwrap();
+        let titled = |title: &str| feeds::Post { title: title.into(), ..post(&key, 1) };
+        let (slow, quick) = (loser.feeds(), winner.feeds());
+        quick.post(&feed, titled("One")).await.unwrap();
+        tokio::select! {
+            biased;
+            _ = loser.home.wallet().wait_for(|it| it.resumable == 1) => {}
+            outcome = slow.post(&feed, titled("Three")) => panic!("{outcome:?}"),
+        }
+        assert_eq!(quick.post(&feed, titled("Two")).await.unwrap().number, 2);
+        assert_eq!(slow.post(&feed, titled("Three")).await.unwrap().number, 3);
+        assert_eq!(loser.home.unspent(), 3, "K62: it paid for a second page");
+    });
+}
+
+#[test]
+#[should_panic(expected = "K47:")]
+fn known_bug_k47_a_copy_of_a_home_cannot_tell_that_its_owner_has_published() {
+    World::run(10, async |world| {
+        let cluster = patient(&world, 12);
+        let reporter = Reporter::new(&cluster, 3).await;
+        let copy = reporter.home.file.lock().clone();
+        reporter.publish(&file(&world, 1)).await.unwrap();
+        let copy = Home::open(&cluster, &reporter.pass, copy).await;
+        // It asks about its tokens, and spends none.
+        let _ = copy.client.begin(&shelf_client::Plan::of(3, None)).await;
+        assert_eq!(copy.wallet().balance().copied, 0, "K47: the witnesses told the copy");
+    });
+}
+
+#[test]
+#[should_panic(expected = "K48:")]
+fn known_bug_k48_a_home_and_the_source_do_not_confirm_an_unfinished_publish() {
+    World::run(11, async |world| {
+        let cluster = patient(&world, 12);
+        let (reporter, source) = (Reporter::new(&cluster, 3).await, file(&world, 1));
+        reporter.upload_only(&cluster, &source).await;
+        let seized = reporter.restart(&cluster).await;
+        let cost = seized.home.client.cost(&draft(&source).plan()).await.unwrap().unwrap();
+        assert_eq!(cost.paid, 0, "K48: the home knows the file");
     });
 }

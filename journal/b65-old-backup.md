@@ -1,0 +1,16 @@
+# B65: a backup from before the draw loses that period (open)
+
+**Found by** the feeds tester, a model.
+
+**How it showed.** A home drew its allowance, and was replaced by a backup from before that. It had nothing until the next period.
+
+**Cause.** Tokens' keys are random, and the stewards count a draw once.
+
+**Why it has no fix within the other promises.** The restored home must get either new tokens or the same ones.
+
+- New ones would double the allowance (PASS1). Stewards signed blind, so they can neither cancel the old ones nor learn whether those were spent.
+- The same ones must follow from what the backup holds. Then whoever has any old backup can work out the ids of all later tokens, ask the witnesses about them, and learn when the reporter publishes, with no trace and for good (R22). Today that ends with the period of the copy.
+
+A steward can raise the pass, which the restored home then draws. The client names the loss.
+
+**Test.** `setbacks::known_bug_b65_a_backup_from_before_the_draw_gets_the_allowance_back`.

@@ -1,0 +1,15 @@
+# B83: three unaltered homes stored 1.5 times their shared pass's allowance
+
+**Found by** the core tester, a model.
+
+**How it showed.** Each home drew while another steward was down, and the pass was raised once. They stored 24 stripes on an allowance of 16.
+
+**Cause.** Each steward counts only what it signed. After draws from A and B, and then B and C, neither A nor C knows the sum.
+
+**Fix.** While a steward is missing, a client that is about to draw first has the stewards that lag sign throwaway tokens, until they have counted what other homes drew. So a majority always knows the sum, and no message changes. A pass with one home never needs it.
+
+**Cost.** A steward that was levelled may have no room left to sign the first home's tokens, which then stand out. Homes that draw at the same time while a steward is down may get less than the allowance in all. With one of three stewards down, a second that lies about its count can use up the third's.
+
+**Left over.** A steward that dies in the middle of a second home's draw can leave one batch uncounted by a majority. Altered clients are not bound by any of this.
+
+**Test.** `absences::homes_that_each_draw_while_another_steward_is_down_share_one_allowance`.
