@@ -106,6 +106,9 @@ struct SaveFolders {
 pub struct Settings {
     version: u32,
     pub lane: Lane,
+    // Off, since it needs a proxy that the user trusts. It hides the client's address from its
+    // guards and passes a block: turn it on if either matters. The gain was not measured
+    // (journal/fair-guards.md).
     pub socks5: Option<String>,
     /// Whether to follow the feed that the network names as its front page.
     #[serde(default = "yes")]

@@ -53,6 +53,8 @@ enum Command {
         /// How long a server may be silent before repair starts
         #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
         grace: Duration,
+        // Off, or an applicant could have servers dial into their own networks. Turn it on for a
+        // network inside one site. There is no gain to measure (journal/roster.md).
         /// Allow loopback and private addresses, for a network inside one site
         #[arg(long)]
         private: bool,

@@ -66,6 +66,8 @@ pub struct Issue {
     /// Make this many, each in a file that is named by its id
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=PASSES_MAX as i64))]
     count: Option<u32>,
+    // Off, since such a pass can fill the network. It needs no tokens: turn it on only for
+    // seeding. The gain was not measured (journal/rationed-passes.md).
     /// Make a pass with no limit, for seeding. Whoever has it can fill the network
     #[arg(long, conflicts_with_all = ["allowance", "count"])]
     unlimited: bool,

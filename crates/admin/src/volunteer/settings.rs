@@ -40,9 +40,13 @@ pub struct Settings {
     /// Bytes for everything that the server writes. A guard, which holds no blocks, needs none.
     #[serde(default, deserialize_with = "amounts::some_size")]
     pub capacity: Option<u64>,
+    // No cap by default, since only the volunteer knows the line. Set one on a shared or metered
+    // line. What it gains was not measured (journal/uneven-fleet.md).
     /// Bytes sent each second.
     #[serde(default, deserialize_with = "amounts::rate")]
     pub bandwidth: Option<u64>,
+    // No cap by default, since one slows repair: losing a tenth is 800 s of work at the target's.
+    // Set one if repair crowds out other traffic (journal/repair.md).
     #[serde(default, deserialize_with = "amounts::rate")]
     pub repair_rate: Option<u64>,
     pub clients_max: usize,
@@ -51,6 +55,8 @@ pub struct Settings {
     /// Relative to the server's folder, as is `blocks`.
     pub network: PathBuf,
     pub blocks: PathBuf,
+    // Off, since metrics show when the server is busy. Turn them on to alert on alarms. The gain
+    // was not measured (journal/privacy-measurements.md).
     pub metrics: Option<SocketAddr>,
     pub log_level: LevelFilter,
     pub paced_threads: Option<usize>,

@@ -62,6 +62,8 @@ pub struct Settings {
     pub secret: [u8; 32],
     /// What [`Carrier::guards`] last gave, if anything. Guards stay for as long as they are admitted.
     pub guards: Vec<ServerId>,
+    // Off, since a guard that sees the same address knows the last visit anyway. A home turns it
+    // on once it has used a proxy. It hides only 64 s (journal/b69-last-visit.md).
     /// Whether to tell guards only roughly how old our roster is. The exact age could match this
     /// client to the one that last left from the same home under another secret.
     pub hides_last_visit: bool,

@@ -41,6 +41,9 @@ pub struct Args {
     /// Publish without the summary and the question
     #[arg(long, short)]
     yes: bool,
+    // Off, since a server could link what such tokens pay for. It saves the wait for a missing
+    // signature, up to ten minutes once its steward is back: turn it on only when that wait is
+    // worse (journal/wallet-state.md).
     /// Spend allowance even if a server could tell it from other reporters'
     #[arg(long)]
     stand_out: bool,
@@ -53,6 +56,8 @@ pub struct Args {
     /// The name that readers see [default: the last part of PATH]
     #[arg(long)]
     name: Option<String>,
+    // Off, since hidden files often name their owner. Turn it on if they are part of the leak.
+    // There is no gain to measure (journal/what-gets-published.md).
     /// Take in a folder's hidden files
     #[arg(long)]
     hidden: bool,

@@ -16,6 +16,10 @@ use crate::{
 
 const PASSPHRASE_BYTES_MAX: usize = 4096;
 
+// Keeping is off until asked for, since a seized home then shows that something is kept, and takes
+// 128 MiB. It gains follows that outlast a stop, and offline reading: turn it on where the
+// passphrase cannot be forced from the reader. The gain was not measured
+// (journal/kept-stories.md).
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]

@@ -48,6 +48,9 @@ pub enum Command {
         /// The number of an earlier entry that this one corrects
         #[arg(long, value_name = "N")]
         replaces: Option<u64>,
+        // One by default, since each copy costs the story's size again. Eight outlast an aimed
+        // tenth of 1,000 servers, where 27 servers hide one: raise it for a story that a censor
+        // may go for (journal/finding-entries.md).
         /// Publish the story again until it has this many independent copies, up to 24, so that
         /// taking some servers cannot hide it
         #[arg(long, value_name = "N", default_value_t = 1)]
@@ -55,6 +58,8 @@ pub enum Command {
         /// Say what would be posted and what it would cost, and post nothing
         #[arg(long)]
         dry_run: bool,
+        // As for `publish`: it gains a post before a steward has signed, at the price of linking
+        // it (journal/wallet-state.md).
         /// Spend allowance even if a server could tell it from other reporters'
         #[arg(long)]
         stand_out: bool,

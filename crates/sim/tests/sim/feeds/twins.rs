@@ -162,6 +162,15 @@ fn an_idle_and_a_busy_client_look_alike_through_the_end_of_a_fast_start() {
 }
 
 #[test]
+#[ignore = "K22: it shows in about one pair of sixteen, and any change to the client moves which"]
+#[should_panic(expected = "K22:")]
+fn known_bug_k22_twins_send_the_same_frames_on_every_seed() {
+    for (seed, lane) in (2..34).flat_map(|seed| [(seed, Lane::Reader), (seed, Lane::Pocket)]) {
+        assert_eq!(compare(seed, lane, 30, Twin::Busy), [true; 2], "K22: seed {seed}, {lane}");
+    }
+}
+
+#[test]
 fn twins_that_differ_are_told_apart() {
     let with = |bug| compare(1, Lane::Pocket, 10, bug);
     assert!(!with(Twin::Redials)[0] && !with(Twin::PathsFollowFeeds)[1]);

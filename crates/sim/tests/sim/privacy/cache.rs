@@ -290,3 +290,12 @@ fn reply_times_over_many_trials() {
     }
     assert!(leaks.is_empty(), "{leaks:?}");
 }
+
+#[test]
+#[ignore = "K20: a score of 0.62 needs thousands of trials to show"]
+#[should_panic(expected = "K20:")]
+fn known_bug_k20_reply_times_show_nothing_on_a_narrow_lossy_line() {
+    let setting = settings().into_iter().find(|it| it.name == "20 Mbit/s, lossy").unwrap();
+    let scores = Vec::from_iter(measure(&setting, 1..9, 400, false).iter().map(|it| it.value));
+    assert!(scores.iter().all(|it| (it - 0.5).abs() <= 0.05), "K20: {scores:?}");
+}

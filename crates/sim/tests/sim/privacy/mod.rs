@@ -9,6 +9,7 @@ mod passes;
 mod paths;
 mod seizure;
 mod shelf;
+mod starts;
 mod views;
 
 use std::time::Duration;

@@ -157,6 +157,31 @@ fn made_up_names_do_not_keep_a_publish_from_reusing_the_few_real_stripes() {
 }
 
 #[test]
+#[should_panic(expected = "K60:")]
+fn known_bug_k60_made_up_names_make_no_publish_repeat_a_randomizer() {
+    World::run(1, async |world| {
+        let (rig, names) = (Rig::new(&world, 30, 600), world.clone());
+        let baits = rig.cluster.seed_stripes[..2].to_vec();
+        // Lying holders put a made-up name, or one of the same two, before each honest offer.
+        rig.meddle(move |_, errand, answer| {
+            let Errand::Pick { .. } = errand else { return answer };
+            let mut offer: Vec<StripeName> = wire::decode(&answer?).unwrap();
+            let noise: [u8; 32] = rand::Rng::random(&mut names.rng());
+            offer.insert(
+                0,
+                baits.get(usize::from(noise[0] % 4)).copied().unwrap_or(StripeName(noise)),
+            );
+            Ok(wire::encode(&offer).into())
+        });
+        let publisher = rig.publisher(Lane::Desk).await;
+        let key = publisher.publish_bytes("file", world.random_bytes(4_000_000)).await.unwrap();
+        let stacks = stacks(&publisher, &key).await;
+        let stripes = BTreeSet::from_iter(stacks.iter().flat_map(|it| *it.stripes()));
+        assert_eq!(stripes.len(), 3 * stacks.len(), "K60: some stripes serve twice");
+    });
+}
+
+#[test]
 fn replayed_receipts_give_no_key() {
     World::run(4, async |world| {
         let rig = Rig::new(&world, 4, 400);

@@ -1,0 +1,62 @@
+//! What a client's start tells its first servers.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use shelf_client::{Feeds, feeds};
+use shelf_net::{errand::Errand, notices::FeedErrand, roster::House, wire};
+use shelf_sim::{ClusterSpec, World};
+use tokio::time::{Instant, sleep};
+
+use super::*;
+
+/// Only a client that has just started asks for checklists. At the target, 46 start each second and
+/// a middle leaves 16 guards of 1,000, so a crowd of ten needs the start to be unknown by 14 s.
+#[test]
+#[should_panic(expected = "B111:")]
+fn known_bug_b111_a_courier_cannot_tell_when_a_steady_client_started() {
+    World::run(1, async |world| {
+        let (cluster, first) =
+            (Cluster::start(&world, ClusterSpec::default()), Arc::new(Mutex::new(None)));
+        for courier in cluster.house(House::Courier) {
+            let first = first.clone();
+            courier.set_courier_lie(Some(Arc::new(move |honest, errand| {
+                if matches!(errand, Errand::Feed(FeedErrand::Checklist(_))) {
+                    first.lock().get_or_insert_with(Instant::now);
+                }
+                async move { honest.answer(errand).await }.boxed()
+            })));
+        }
+        let mut delays = Vec::new();
+        for secret in 0..12 {
+            let (started, (machine, client)) =
+                (Instant::now(), client(&cluster, Lane::Reader, [secret; 32], None));
+            let _feeds = Feeds::start(&client, feeds::Settings::for_lane(Lane::Reader));
+            sleep(40 * SECOND).await;
+            machine.kill();
+            delays.push(first.lock().take().expect("it asks for checklists") - started);
+        }
+        delays.sort();
+        assert!(
+            delays[11] - delays[0] >= 14 * SECOND,
+            "B111: the first request came after {delays:?}"
+        );
+    });
+}
+
+#[test]
+#[should_panic(expected = "B69:")]
+fn known_bug_b69_a_link_does_not_say_which_roster_the_client_last_had() {
+    World::run(2, async |world| {
+        let (cluster, machine) =
+            (Cluster::start(&world, ClusterSpec::default()), world.machine(None));
+        let (directory, id) = (cluster.network.directory(), machine.id());
+        let to_the_minute = wire::encode(&directory.versions().rounded_down(64));
+        let told = world.record(move |it| it.from == id && contains(&it.bytes, &to_the_minute));
+        let settings =
+            Settings { hides_last_visit: true, ..Settings::new(Lane::Reader, directory, [1; 32]) };
+        Client::start(machine.host(), settings, None).carrier().ready().await;
+        assert!(told.take().is_empty(), "B69: its guard was told, to within 64 s");
+    });
+}
