@@ -50,7 +50,7 @@ pub enum Command {
         replaces: Option<u64>,
         // One by default, since each copy costs the story's size again. Eight outlast an aimed
         // tenth of 1,000 servers, where 27 servers hide one: raise it for a story that a censor
-        // may go for (journal/finding-entries.md).
+        // may go for (journal/measurements-0.3.md).
         /// Publish the story again until it has this many independent copies, up to 24, so that
         /// taking some servers cannot hide it
         #[arg(long, value_name = "N", default_value_t = 1)]
