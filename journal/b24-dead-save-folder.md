@@ -8,6 +8,8 @@
 
 **Fix.** Each folder is listed on a thread of its own, one at most, and is passed over once that has taken 8 s.
 
-**Cost.** The first fetch after a disk dies waits 8 s. Pieces on a disk that is slower than that are fetched again. A fetch *to* a dead disk still waits for it, and holds one of the eight threads.
+**Cost.** The first fetch after a disk dies waits 8 s. Pieces on a disk that is slower than that are fetched again.
 
-**Test.** `delivery::a_dead_folder_that_the_page_once_saved_in_holds_up_no_save`.
+**Still open.** A fetch *to* a dead disk waits for it without end, and holds one of the eight threads. Eight of them hold up all other work on disks.
+
+**Tests.** `delivery::a_dead_folder_that_the_page_once_saved_in_holds_up_no_save`, and `delivery::known_bug_b24_saves_to_a_dead_disk_hold_up_no_save_to_another`, which is expected to fail.

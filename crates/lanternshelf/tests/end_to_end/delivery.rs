@@ -210,9 +210,36 @@ fn a_dead_folder_that_the_page_once_saved_in_holds_up_no_save() {
                 (Destination::new(root.join(number.to_string())), Progress::default());
             let save =
                 tokio::time::timeout(Duration::from_secs(120), service.save(&key, to, &progress));
-            save.await.expect("it hangs").unwrap();
+            let saved = save.await.inspect_err(|_| disk.lock().dead_folder = None);
+            saved.expect("it hangs").unwrap();
         }
         assert!(service.unfinished().await.is_empty());
+        disk.lock().dead_folder = None;
+    });
+}
+
+#[test]
+#[should_panic(expected = "B24:")]
+fn known_bug_b24_saves_to_a_dead_disk_hold_up_no_save_to_another() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    client.write("memo", "text");
+    let key = FileKey::find(&client.publish("memo")).unwrap();
+    on_failing_disk(&client, async |service, root, disk| {
+        let (share, progress) = (root.canonicalize().unwrap().join("share"), Progress::default());
+        fs::create_dir(&share).unwrap();
+        disk.lock().dead_folder = Some(share.clone());
+        let save = |path| service.save(&key, Destination::new(path), &progress);
+        let stuck = futures::future::join_all((0..16).map(|it| save(share.join(it.to_string()))));
+        let healthy = async {
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            let saved =
+                tokio::time::timeout(Duration::from_secs(20), save(root.join("copy"))).await;
+            disk.lock().dead_folder = None;
+            saved
+        };
+        let (_, saved) = tokio::join!(stuck, healthy);
+        saved.expect("B24: a save to a healthy disk waits for the dead one").unwrap();
     });
 }
 

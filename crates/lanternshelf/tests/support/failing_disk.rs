@@ -56,7 +56,7 @@ pub struct Disk {
     pub fault: Option<(Call, usize)>,
     /// As on exFAT: it has no links, and every rename replaces. Renames are slow too.
     pub is_simple: bool,
-    /// A folder whose listing never ends, as on a share that has stopped answering.
+    /// A folder whose listings do not end while it is named here, as on a share that has stopped answering.
     pub dead_folder: Option<PathBuf>,
     /// The writes that await a flush, by inode and offset, with the descriptors that were open then.
     /// `syncfs` tells only of errors that came after its descriptor was opened.
@@ -172,7 +172,7 @@ fn watch_this_thread() -> OwnedFd {
 }
 
 /// Answers until the last watched thread has ended.
-fn supervise(listener: OwnedFd, root: PathBuf, disk: &Mutex<Disk>) {
+fn supervise(listener: OwnedFd, root: PathBuf, shared: &Arc<Mutex<Disk>>) {
     let listener = Arc::new(listener);
     loop {
         let mut waiting =
@@ -189,10 +189,17 @@ fn supervise(listener: OwnedFd, root: PathBuf, disk: &Mutex<Disk>) {
             }
             notice
         };
-        let (number, mut disk) = (notice.data.nr.into(), disk.lock());
+        let (number, mut disk) = (notice.data.nr.into(), shared.lock());
         let listed = || fs::read_link(format!("/proc/self/fd/{}", notice.data.args[0] as i32)).ok();
         if number == libc::SYS_getdents64 && listed().is_some_and(|it| Some(it) == disk.dead_folder)
         {
+            let (listener, shared) = (listener.clone(), shared.clone());
+            thread::spawn(move || {
+                while shared.lock().dead_folder.is_some() {
+                    thread::sleep(Duration::from_millis(50));
+                }
+                answer(&listener, notice.id, None);
+            });
             continue;
         }
         let error = disk.judge(&root, number, notice.data.args);
