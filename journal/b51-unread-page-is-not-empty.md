@@ -5,7 +5,7 @@
 **Cause.** A page that gave no answer counted as having no entries, and was not read again while the feed's pointer stayed the same.
 
 **Fix.** A page is read, absent or unanswered. A post waits 60 s for an unanswered one, and then fails before it pays. An absent page is still passed over,
-or whoever took its holders would stop the feed for good. Absent means that every try at every copy was answered "not found", which [B44](README.md) keeps apart from "unreachable".
+or whoever took its holders would stop the feed for good. Absent means that every try at every copy was answered "not found", which [B44](b44-couriers-that-cannot-dial-out.md) keeps apart from "unreachable".
 
 **Cost.** While a page's holders are down and not yet dropped, the feed cannot be posted to. If both couriers lie that a page is not found, a repeat can still be added twice.
 

@@ -19,7 +19,10 @@ Looking for the same mistake found that `C:\Users\jroe` with no closing backslas
 
 **Counts,** with [B68](b68-details-left-unread.md), on 1,344 test files of ExifTool, exif-samples and Apache Tika, without their fuzzing and security cases:
 
-COUNTS
+| | Checked | Partly | Not checked | Details listed | Missed against exiftool 12.57: checked, partly |
+|---|---|---|---|---|---|
+| 0.4 | 421 | 398 | 525 | 7,827 | 0, 18 |
+| Now | 421 | 398 | 525 | 8,379 | 0, 17 |
 
 **Cost.** A path that ends in a file name with a space may show the name's first word.
 

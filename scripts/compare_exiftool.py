@@ -87,7 +87,7 @@ def traces(path: Path) -> Iterator[tuple[str, str, str]]:
                     found.update(
                         ("".join(groups), part) for groups in TRACE.findall(text)
                     )
-    except (zipfile.BadZipFile, RuntimeError, zlib.error):
+    except (zipfile.BadZipFile, OSError, RuntimeError, zlib.error):
         pass
     yield from (("trace", part, html.unescape(value)) for value, part in found.items())
 

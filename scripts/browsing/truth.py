@@ -54,6 +54,8 @@ def a_question_never_takes_over_another(desk: Desk) -> None:
 def the_next_story_does_not_inherit_a_correction(desk: Desk) -> None:
     tab, feed = desk.tab, Feed(desk, "Dock News")
     key = feed.post("First", "text")
+    desk.review(desk.write("other.txt", b"another story"))
+    other = desk.confirm()
     tab.click("#post-tab")
     desk.pick("#choose-feed", feed.file)
     for field, text in [("title", "Better"), ("key", key)]:
@@ -64,7 +66,8 @@ def the_next_story_does_not_inherit_a_correction(desk: Desk) -> None:
     tab.click("#question-yes")
     tab.shows("#question", "Post this?")
     desk.start("#question-yes")
-    tab.value("import('/post.js').then(({draftPost}) => draftPost('another key'))")
+    tab.click("#transfers .to-feed")
+    assert tab.value(f"{query('#post-key')}.value") == other
     assert tab.value(f"{query('#post-replaces')}.value") == ""
 
 
