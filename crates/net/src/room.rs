@@ -19,6 +19,9 @@ use crate::{
 const SAMPLE_MAX: usize = 48;
 /// The last slots lie with too few holders to be used.
 const USABLE_PERCENT: u64 = 99;
+/// With more of the ring on full holders, too many blocks of a stripe reach none of their rightful
+/// holders, and its receipts fall short.
+const FULL_RING_PERCENT_MAX: u64 = 60;
 /// No publish is larger than this, 32 GiB.
 const AMPLE_STRIPES: u32 = 1 << 16;
 /// Publishes take turns once uploads under way have one part in this many of the room.
@@ -90,6 +93,7 @@ impl Vacancy {
         let houses = HouseRoom::all(roster, answers);
         let fitting = |count: fn(&Slots) -> u64| {
             let limits = houses.iter().map(|house| house.stripes(count));
+            let limits = limits.chain([stripes_well_placed(answers, points, count)]);
             limits.fold(stripes(answers, points, count), u32::min)
         };
         let (usable, free) = (fitting(|it| it.usable), fitting(|it| it.free.min(it.usable)));
@@ -211,6 +215,24 @@ fn stripes(answers: &[(Member, Slots)], points: u64, count: fn(&Slots) -> u64) -
         |largest: usize| rooms.iter().skip(largest).sum::<u128>() / (COPIES - largest) as u128;
     let blocks = (0..COPIES).map(without).min().unwrap_or(0);
     scale(blocks, answers, points)
+}
+
+/// How many stripes fit before too much of the ring is full, whatever room the rest has.
+fn stripes_well_placed(answers: &[(Member, Slots)], points: u64, count: fn(&Slots) -> u64) -> u32 {
+    // Each holder's points, and how many copies the whole ring takes until that holder is full.
+    let lasts = |(holder, slots): &(Member, Slots)| {
+        let own = u64::from(holder.points.max(1));
+        (count(slots).saturating_mul(points) / own, own)
+    };
+    let mut holders: Vec<_> = answers.iter().map(lasts).collect();
+    holders.sort_unstable();
+    let (sampled, mut full) = (holders.iter().map(|(_, own)| own).sum::<u64>(), 0);
+    let last = holders.into_iter().find(|(_, own)| {
+        full += own;
+        100 * full > FULL_RING_PERCENT_MAX * sampled
+    });
+    let copies = last.map_or(0, |(copies, _)| copies);
+    (copies / (COPIES * COLUMNS) as u64).try_into().unwrap_or(u32::MAX)
 }
 
 /// The stripes that fit on holders with `points` in all, if `blocks` fit on those that answered.

@@ -67,6 +67,7 @@ impl Holder {
 
     async fn commit(&self, group: Vec<Write>) {
         let (mut batch, mut accepted) = (Batch::default(), Vec::new());
+        self.unsaved.lock().begin_commit(self.store.room());
         for write in group {
             match self.make_room(&write, &mut batch) {
                 Ok(()) => accepted.push(write),
@@ -78,7 +79,7 @@ impl Holder {
             let _ = write.done.send(Err(Refusal::Busy));
         }
         if accepted.is_empty() {
-            return;
+            return self.unsaved.lock().end_commit();
         }
         // Before the disk lists them, and after the plan, which must not evict what it adds.
         for Write { block, stage, .. } in

@@ -128,8 +128,7 @@ impl Holder {
         if !self.takes_writes() {
             return 0;
         }
-        let unsaved = self.unsaved.lock().len();
-        (self.store.room() + unsaved).saturating_sub(self.reserve(space))
+        self.unsaved.lock().usable(self.store.room()).saturating_sub(self.reserve(space))
     }
 
     /// Whether the copy at `position` may still give way, so that nobody may count on it.

@@ -29,6 +29,8 @@ pub struct Unsaved {
     leaving: BTreeSet<u64>,
     /// How many of the marked copies are still being written.
     arriving: usize,
+    /// What [`Self::usable`] was before the commit that is under way.
+    usable_before: Option<usize>,
 }
 
 impl Unsaved {
@@ -82,10 +84,21 @@ impl Unsaved {
         self.evict(1, due.unwrap_or_else(Instant::now))
     }
 
+    /// Call before a commit changes anything, with the disk's empty slots.
+    pub fn begin_commit(&mut self, empty: usize) {
+        self.usable_before = Some(empty + self.len());
+    }
+
     /// Call once the evicted copies are off the disk, and the marked ones are on it.
     pub fn end_commit(&mut self) {
         self.leaving.clear();
-        self.arriving = 0;
+        (self.arriving, self.usable_before) = (0, None);
+    }
+
+    /// The `empty` slots and those of marked copies. The two change at different moments of a
+    /// commit, and a dip in their sum would show an upload to anyone who asks for the room.
+    pub fn usable(&self, empty: usize) -> usize {
+        self.usable_before.unwrap_or(empty + self.len())
     }
 
     /// Whether the copy at `position` is being erased.
@@ -139,6 +152,17 @@ mod tests {
 
     fn block(column: u8) -> BlockAddress {
         BlockAddress { stripe: StripeName([1; 32]), column }
+    }
+
+    #[test]
+    fn an_upload_never_changes_the_usable_room() {
+        let mut unsaved = Unsaved::default();
+        unsaved.begin_commit(10);
+        unsaved.mark(block(0), Instant::now());
+        // The disk lists the copy some time before the commit ends.
+        assert_eq!([10, 9].map(|empty| unsaved.usable(empty)), [10, 10]);
+        unsaved.end_commit();
+        assert_eq!(unsaved.usable(9), 10);
     }
 
     #[test]

@@ -9,7 +9,7 @@ use std::{
     future::ready,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -49,6 +49,8 @@ pub struct Drainer {
     started: Mutex<Instant>,
     left: AtomicUsize,
     without_room: AtomicUsize,
+    /// Set while no holder would take any of the blocks that are left.
+    is_stalled: AtomicBool,
 }
 
 /// How far a guard's drain has come.
@@ -80,16 +82,12 @@ impl Drainer {
     pub fn start(node: Arc<Node>, store: Arc<Store>, router: &mut Router) -> Arc<Self> {
         let (started, left) = (Instant::now(), store.len().into());
         let cap = Mutex::new(Cap::new(started, node.limits.repair_budget()));
-        let drainer = Arc::new(Self {
-            node,
-            store,
-            cap,
-            started: started.into(),
-            left,
-            without_room: 0.into(),
-        });
+        let (started, (without_room, is_stalled)) = (started.into(), Default::default());
+        let drainer = Arc::new(Self { node, store, cap, started, left, without_room, is_stalled });
         let own = drainer.clone();
-        router.route::<IsDraining>(move |_, _| ready(!own.store.is_empty()));
+        // Holders hold some repair back during a drain, so one that waits for silent holders is none.
+        let is_draining = move || !own.store.is_empty() && !own.is_stalled.load(Relaxed);
+        router.route::<IsDraining>(move |_, _| ready(is_draining()));
         drainer.node.host.spawn(Pool::Work, drainer.clone().run());
         drainer
     }
@@ -132,6 +130,7 @@ impl Drainer {
         log::info!("this guard still has blocks, and is handing them to the holders");
         *self.started.lock() = Instant::now();
         self.left.store(self.store.len(), Relaxed);
+        self.is_stalled.store(false, Relaxed);
         let mut left = self.blocking(|store| store.positions(..)).await;
         let (grace, mut tries) = (self.node.directory.network().grace, 0);
         let mut remains_since = None;
@@ -148,8 +147,10 @@ impl Drainer {
                 }
             }
             tries = if left.len() < before { 0 } else { tries + 1 };
-            // Seen for a whole grace period, in case the holders were being refilled.
-            if tries == 0 || !self.are_remains(left.clone()).await {
+            let fates = if tries > 0 { self.fates(left.clone()).await } else { None };
+            self.is_stalled.store(fates.is_some(), Relaxed);
+            // Every holder must answer, and for a whole grace period, in case they were being refilled.
+            if fates.is_none_or(|fates| fates.contains(&Fate::Unknown)) {
                 remains_since = None;
             } else if remains_since.get_or_insert_with(Instant::now).elapsed() >= grace {
                 log::info!("{} blocks are of stripes that the network does not have", left.len());
@@ -169,8 +170,7 @@ impl Drainer {
         }
     }
 
-    /// Whether every holder has answered, and none can use or will take any of these blocks.
-    async fn are_remains(&self, positions: Vec<u64>) -> bool {
+    async fn fates(&self, positions: Vec<u64>) -> Option<Vec<Fate>> {
         let ask = async |holder: Member, addresses: Vec<BlockAddress>| {
             let prove = Prove { addresses, nonce: self.node.host.random() };
             let (call, peers) = (Drain { blocks: Vec::new(), prove }, self.node.peers.background());
@@ -180,10 +180,9 @@ impl Drainer {
             )
         };
         if !self.is_guard() {
-            return false;
+            return None;
         }
-        let fates = remains::fates(&self.node, &self.store, positions, ask).await;
-        fates.is_some_and(|fates| !fates.contains(&Fate::Unknown))
+        remains::fates(&self.node, &self.store, positions, ask).await
     }
 
     /// Tries each block once, and returns those that still lack three holders.

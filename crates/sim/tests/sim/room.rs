@@ -189,6 +189,18 @@ fn a_mix_of_sizes_fills_nine_tenths_of_the_room_or_leaves_too_little_for_the_ref
 }
 
 #[test]
+#[should_panic(expected = "K1:")]
+fn known_bug_k1_a_file_that_fits_is_not_refused_for_a_rival_that_never_finishes() {
+    World::run(15, async |world| {
+        let cluster = with_room(&world, 12, 12_500_000, 20);
+        let client = cluster.client(Lane::Newsroom).await;
+        killed_publish(&cluster, &world.random_bytes(11 * MB), Arc::default()).await;
+        let saved = try_publish(&client, &world.random_bytes(5 * MB)).await;
+        assert!(saved.is_some(), "K1: a file was told that a network with no file is full");
+    });
+}
+
+#[test]
 fn a_burst_of_publishes_hears_full_only_when_the_network_is() {
     World::run(6, async |world| {
         let cluster = with_room(&world, 30, 40 * MB, 300);
@@ -310,14 +322,17 @@ fn a_size_that_is_known_ahead_spares_the_upload_of_a_slow_source() {
     });
 }
 
-/// What someone with a pass hears who asks for the room, and for a reservation of `stripes`.
-async fn ask_for_free(cluster: &Cluster, serial: u32, stripes: u32) -> (Vacancy, Answer) {
+async fn measure(cluster: &Cluster) -> Vacancy {
     let (courier, nonce) = (cluster.courier(), cluster.world.rng().random());
     let signed = courier.answer(Errand::measure(nonce, &cluster.pass)).await.unwrap();
     let signed: Vec<SignedSlots> = wire::decode(&signed).unwrap();
-    let vacancy = Vacancy::proved(&cluster.servers[0].directory().current(), &nonce, &signed);
+    Vacancy::proved(&cluster.servers[0].directory().current(), &nonce, &signed).unwrap()
+}
+
+/// What someone with a pass hears who asks for the room, and for a reservation of `stripes`.
+async fn ask_for_free(cluster: &Cluster, serial: u32, stripes: u32) -> (Vacancy, Answer) {
     let request = RoomRequest { ticket: [1; 16], serial, stripes };
-    (vacancy.unwrap(), courier.answer(Errand::room(request, &cluster.pass)).await)
+    (measure(cluster).await, cluster.courier().answer(Errand::room(request, &cluster.pass)).await)
 }
 
 #[test]
@@ -332,8 +347,8 @@ fn asking_for_the_last_room_neither_shows_a_publish_starting_nor_stops_it() {
             let watch = async {
                 for serial in 3.. {
                     let heard = ask_for_free(&cluster, serial, all).await;
-                    // A seal takes room for good, and so must show.
-                    has_shown |= heard != idle && heard.0.usable == all;
+                    // A seal takes room for good, and so must show. It may come between the two questions.
+                    has_shown |= heard != idle && measure(&cluster).await.usable == all;
                     sleep(SECOND / 4).await;
                 }
             };

@@ -34,7 +34,8 @@ const LAST_STRIPES: u32 = 256;
 /// Those who began to upload together with a publish show in the room after this long.
 const RIVALS_SHOW_AFTER: Duration = Duration::from_secs(1);
 /// Others may finish, or be refused more, and give their reservations back. A publish waits for
-/// that until it is this old, and at least for the second time.
+/// that until it is this old, and at least for the second time. While the room has not shrunk,
+/// nobody has finished, so a third of that will do.
 const TAKEN_UNTIL: Duration = Duration::from_millis(4500);
 const TAKEN_WAIT_MIN: Duration = Duration::from_millis(1500);
 /// Those who lose their turn take this long to learn it, and to abandon their uploads.
@@ -72,6 +73,8 @@ struct State {
     is_short: bool,
     /// Whether many holders were ever full, so that copies went to fallbacks.
     was_tight: bool,
+    /// The most room that the holders have signed for.
+    usable_max: Option<u32>,
     is_sealed: bool,
     uploads: Vec<StripeName>,
     /// How many of them have arrived.
@@ -241,7 +244,9 @@ impl Room {
                     && !reservation.take(carrier, &*self.payer.permit_key().await, needed).await;
                 if is_behind && self.has_rivals(&vacancy) {
                     let waited = carrier.awake_since(*taken_since.get_or_insert(asked_at));
-                    if waited >= TAKEN_WAIT_MIN && self.began.elapsed() >= TAKEN_UNTIL {
+                    let has_room_shrunk = Some(vacancy.usable) < self.state.lock().usable_max;
+                    let wait = if has_room_shrunk { TAKEN_WAIT_MIN } else { TAKEN_WAIT_MIN / 3 };
+                    if waited >= wait && self.began.elapsed() >= TAKEN_UNTIL {
                         return Err(Trouble::Refused(Refusal::Full));
                     }
                     self.state.lock().hold_back();
@@ -289,6 +294,7 @@ impl Room {
             let mut state = self.state.lock();
             let spare = vacancy.map(|it| (it.usable - it.uploading).saturating_sub(state.needed));
             state.is_short |= spare.is_some_and(|it| it < SHORT_STRIPES);
+            state.usable_max = state.usable_max.max(vacancy.map(|it| it.usable));
             state.was_tight |= vacancy.is_some_and(|it| it.is_tight);
             return Ok(vacancy);
         }

@@ -2,12 +2,13 @@
 
 use bytes::Bytes;
 use futures::future::join_all;
+use shelf_client::PublishError;
 use shelf_format::FileKey;
 use shelf_net::{
     lane::Lane,
     roster::{Member, POINTS_MAX},
 };
-use shelf_server::steward::Order;
+use shelf_server::{Limits, steward::Order};
 use tokio::time::timeout;
 
 use super::*;
@@ -66,6 +67,25 @@ fn a_file_is_saved_with_randomizers_that_have_not_moved_yet() {
         let content = world.random_bytes(10_000);
         let key = cluster.publish(&content).await.unwrap();
         assert!(cluster.fetch(&key).await.unwrap() == content);
+    });
+}
+
+#[test]
+fn a_publish_is_refused_before_it_pays_while_most_of_the_ring_is_on_full_founders() {
+    World::run(5, async |world| {
+        let limits = Limits { repair_rate: Some(SLOW / 8), ..Limits::default() };
+        let plan = ClusterSpec { servers: 30, newcomers: 12, slots: 300, ..ClusterSpec::default() };
+        let cluster = settled(&world, ClusterSpec { seed_stripes: 58, limits, ..plan }).await;
+        for newcomer in all_holders(&cluster).iter().skip(20) {
+            assert_eq!(cluster.order(Order::Admit(newcomer.member)).await, 3);
+        }
+        sleep(PROMPT).await;
+        // The newcomers have the slots for it, but too few blocks would reach a rightful holder.
+        let client = cluster.client(Lane::Desk).await;
+        let outcome = client.publish_bytes("file", world.random_bytes(14_000_000)).await;
+        assert!(matches!(outcome, Err(PublishError::NetworkFull)), "{outcome:?}");
+        assert_eq!(cluster.metric("holder_published_blocks"), 0.0);
+        client.publish_bytes("file", world.random_bytes(3_000_000)).await.unwrap();
     });
 }
 

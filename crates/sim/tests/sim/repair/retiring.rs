@@ -11,12 +11,13 @@ use super::*;
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Uploads a stripe, and never seals it.
-async fn upload(cluster: &Cluster) {
+async fn upload(cluster: &Cluster) -> StripeName {
     let filler = cluster.world.rng().random();
     let name = Stripe::padded(&[], &filler).name();
     let payment = Payment::Unlimited(cluster.pass.stamp(&name));
     let store = Errand::Store { name, payment, filler, nonce: [0; 16], used: Default::default() };
     cluster.courier().answer(store).await.unwrap();
+    name
 }
 
 fn waiting(server: &SimServer) -> usize {
@@ -160,5 +161,23 @@ fn a_holder_stops_sending_the_remains_that_a_restart_made_permanent() {
         assert_eq!(cluster.metric("repair_blocks_sent"), sent);
         assert!(sent <= 10.0 * remains, "{sent} blocks for {remains} copies");
         assert_eq!(restarted.store().len(), held);
+    });
+}
+
+#[test]
+#[should_panic(expected = "K30:")]
+fn known_bug_k30_a_block_has_three_copies_while_its_signers_are_unharmed() {
+    World::run(7, async |world| {
+        let cluster = settled(&world, ClusterSpec::default()).await;
+        // Fallbacks sign for one stripe of a long publish, and hand their copies to the holder.
+        let heir = &cluster.servers[1];
+        heir.kill();
+        let name = upload(&cluster).await;
+        cluster.courier().answer(Errand::seal(name, [0; 16], &cluster.pass)).await.unwrap();
+        heir.restart();
+        sleep(cluster.plan.grace + PROMPT).await;
+        heir.wipe();
+        let short = addresses(name).filter(|it| holders(&cluster, it).len() < 3).count();
+        assert_eq!(short, 0, "K30: a key that came now would have blocks with two copies");
     });
 }

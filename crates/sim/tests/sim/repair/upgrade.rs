@@ -2,8 +2,8 @@
 
 use rand::Rng;
 use shelf_format::{BLOCK_BYTES, Stripe};
-use shelf_net::roster::Member;
-use shelf_server::{holder::REPAIR_RESERVE_PERCENT, steward::Order};
+use shelf_net::{roster::Member, rpc::Peers};
+use shelf_server::{holder::REPAIR_RESERVE_PERCENT, repair::calls::IsDraining, steward::Order};
 
 use super::*;
 
@@ -197,5 +197,23 @@ fn a_guard_that_is_made_a_holder_again_during_its_drain_keeps_its_store() {
             assert!(server.store().len() >= held);
         }
         assert_in_place(&cluster);
+    });
+}
+
+#[test]
+fn a_guard_keeps_a_stripe_that_only_a_silent_holder_could_know_and_holds_up_no_repair() {
+    World::run(7, async |world| {
+        let cluster = upgraded(&world, ClusterSpec { servers: 36, ..ClusterSpec::default() }, 1);
+        let (guard, silent) = (&cluster.servers[0], &cluster.servers[1]);
+        let stripe = Stripe::padded(&[], &world.rng().random());
+        guard.store().put(&[stripe.block(0, cluster.pass.stamp(&stripe.name()))]).unwrap();
+        guard.restart();
+        silent.kill();
+        sleep(6 * cluster.plan.grace).await;
+        let peers = Peers::new(cluster.servers[2].machine.host(), cluster.servers[2].id());
+        assert_eq!(peers.call(&guard.member.contact, &IsDraining, PROMPT).await, Ok(false));
+        assert!(!guard.store().is_empty());
+        silent.restart();
+        drains_within(&cluster, 4 * cluster.plan.grace).await;
     });
 }
