@@ -9,7 +9,7 @@ use futures::{FutureExt, StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
 use shelf_format::{Pass, StripeName};
 use shelf_net::{
-    errand::{Errand, ROOM_RESERVED_FOR, Refusal},
+    errand::{Errand, ROOM_RESERVED_FOR, Refusal, RoomAnswer, RoomRequest},
     host::Pool,
     room::{CONTESTED_PARTS, SignedSlots, Vacancy},
 };
@@ -98,7 +98,7 @@ impl Room {
     /// Learns whether room is short, and asks for none.
     pub(super) async fn probe(&self) -> Result<bool, Trouble> {
         self.measure(Route::Any).await?;
-        Ok(self.is_short())
+        Ok(self.is_short() || !self.can_measure())
     }
 
     /// Returns once another upload may start, and all that is known to be needed fits.
@@ -252,11 +252,45 @@ impl Room {
                     self.state.lock().hold_back();
                     continue;
                 }
+            } else if !self.can_measure() {
+                return self.ask_couriers(reservation, needed).await;
             }
             let usable = vacancy.map_or(u32::MAX, |it| it.usable);
             self.state.lock().grant(needed, usable, reservation.reserved() >= needed.max(1));
             return Ok(());
         }
+    }
+
+    /// Asks as version 0.3 did, on the couriers' unsigned word.
+    async fn ask_couriers(
+        &self,
+        reservation: &mut Reservation,
+        needed: u32,
+    ) -> Result<(), Trouble> {
+        let (session, key) = (&self.session, self.payer.permit_key().await);
+        reservation.take(&session.carrier, &key, needed).await;
+        if reservation.is_too_large() {
+            // Other couriers must agree. Each gets a ticket of its own, which links no circuits.
+            let mut tries = session.tries_to_write();
+            loop {
+                let request =
+                    RoomRequest { ticket: session.host().random(), serial: 1, stripes: needed };
+                let route = tries.route();
+                if tries.ask::<RoomAnswer>(Errand::room(request, &key), route).await?.is_some() {
+                    break;
+                }
+            }
+        }
+        let mut state = self.state.lock();
+        // Nothing tells how much is left, so the publish asks again as it grows, and cleans up.
+        state.grant(needed, needed, true);
+        state.is_short = true;
+        Ok(())
+    }
+
+    /// A courier of version 0.3 would never answer a request for the holders' signed word.
+    fn can_measure(&self) -> bool {
+        self.session.carrier.directory().current().is_switched_over()
     }
 
     /// Whether others have really uploaded. A reservation costs nothing, so alone it stops nobody.
@@ -267,8 +301,7 @@ impl Room {
 
     /// The room that the holders have signed for. `None` if it is ample, or too few of them have.
     async fn measure(&self, route: Route) -> Result<Option<Vacancy>, Trouble> {
-        // A courier of version 0.3 would never answer.
-        if !self.session.carrier.directory().current().is_switched_over() {
+        if !self.can_measure() {
             return Ok(None);
         }
         self.payer.permitted(&self.session, |key| self.measure_with(key, route.clone())).await
