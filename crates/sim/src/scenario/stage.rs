@@ -56,7 +56,7 @@ pub struct Stage {
     pub cluster: Cluster,
     /// Whether every connection can carry the highest tier of a fast start.
     pub has_wide_lines: bool,
-    bug: Option<Bug>,
+    pub(super) bug: Option<Bug>,
     links: Arc<Mutex<steady::Watch>>,
     guard_faults: Arc<Mutex<GuardFaults>>,
     copies: Arc<Mutex<kept::Watch>>,

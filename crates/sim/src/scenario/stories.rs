@@ -6,7 +6,7 @@ use futures::future::{join, join_all, join3, join4};
 use rand::{Rng, seq::IndexedRandom};
 use shelf_client::{Draft, Kind, Progress, PublishError};
 use shelf_format::{BLOCK_BYTES, COLUMNS, STRIPE_DATA_BYTES};
-use shelf_net::{fast_start, lane::Lane};
+use shelf_net::{fast_start, lane::Lane, roster::House};
 use shelf_server::{Server, steward::Order};
 use tokio::{
     io::AsyncReadExt,
@@ -14,6 +14,7 @@ use tokio::{
 };
 
 use super::{
+    Bug,
     faults::{self, Fault},
     one_of,
     stage::{Must, STARTING, Stage},
@@ -280,7 +281,11 @@ async fn leave_remains(stage: &Stage) {
 /// Takes a tenth of the running servers for good.
 fn raid(stage: &Stage) {
     let cluster = &stage.cluster;
-    for victim in cluster.pick((cluster.running().count() / 10).max(1)) {
+    let mut victims = cluster.pick(cluster.servers.len());
+    // Losing only guards would need no repair, and so could not show this bug.
+    victims.retain(|it| stage.bug != Some(Bug::NeverRepairs) || it.member.house != House::Guard);
+    victims.truncate((cluster.running().count() / 10).max(1));
+    for victim in victims {
         faults::lose_for_good(stage, victim);
     }
 }
