@@ -113,7 +113,8 @@ impl Bug {
                 }));
             }
             Self::NeverRepairs => {
-                return Some(world.tap(|packet| packet.reset = is_call::<Pull>(packet)));
+                // A pull may share its packet with an earlier call.
+                return Some(world.tap(|it| it.reset = it.calls::<Pull>().count() > 0));
             }
             Self::SealsInNameOnly => cluster
                 .house(House::Courier)

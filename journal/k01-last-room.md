@@ -1,0 +1,21 @@
+# K1 to K3: crowds at the last room
+
+**Found by** earlier runs of the `room` tests on other seeds ([last-room.md](last-room.md)).
+
+**K3 was the test's fault.** It asked for the room and then for a reservation, and took a change in the second answer for a leak unless the first showed a seal. On a few seeds the seal came between the two.
+It now measures afterwards, and holds on 30 fresh seeds. The first guess was a dip in a holder's usable room between its disk listing a copy and the end of the commit. That dip is real by reading, and is gone
+(`an_upload_never_changes_the_usable_room`), but removing it changed nothing here.
+
+**K1 and K2 are open.** One cause of late refusals is smaller: a publish that lost its turn waited 1.5 s for reservations to return even when nobody had finished, and now waits 0.5 s then.
+
+| Crowd, in the simulator | Fresh seeds that passed | Failures |
+|---|---|---|
+| Twenty reporters | 56 of 60 | A publish with a reservation failed after 19 to 31 s |
+| Mixed sizes on 12 servers | 57 of 60 | A file of one stack was refused with 5 to 9 left |
+
+In the two failures that were traced, the last publish had reserved all that the estimate allowed. Its last stripe then found room with only two operators, or in one house, while smaller files had been refused for its sake.
+Stale counts of the room at the keepers also let a stripe or two too many be reserved.
+
+A wider margin would make reservations safer, but by calculation refuses more files that fit, which the same tests forbid. It was not built. A longer wait for losers breaks the limit of 10 s.
+
+**Test.** `room::known_bug_k1_a_file_that_fits_is_not_refused_for_a_rival_that_never_finishes` shows the form that needs no luck.
