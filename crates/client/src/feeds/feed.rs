@@ -92,12 +92,11 @@ impl Feed {
     /// has just been announced, and not if the feed is only catching up.
     pub(super) fn hear(&mut self, notice: &Notice, heard_at: Option<Instant>) -> bool {
         // Only a thief and a lying courier together can show a closing with other content.
-        if self
-            .notice
-            .as_ref()
-            .is_some_and(|known| notice.contradicts(known) && known.contradicts(notice))
+        // Version 0.3 encrypted the same content afresh.
+        if let Some(known) = self.notice.as_ref().filter(|known| known.rivals(notice))
+            && let Ok(pointer) = notice.open(&self.address)
         {
-            self.forked |= notice.open(&self.address).is_ok();
+            self.forked |= known.open(&self.address).is_ok_and(|it| it != pointer);
         }
         if self.notice.as_ref().is_some_and(|known| known.rank() >= notice.rank()) {
             return false;

@@ -151,6 +151,16 @@ impl Notice {
         self.closed.is_some() && earlier.closed.is_some() && !is_alike && !withdraws
     }
 
+    /// Whether it closes the feed as `closing` does, after the same entry or an earlier one.
+    pub fn closes_as(&self, closing: &Self) -> bool {
+        self.closed.is_some() && self.closed <= closing.closed && !self.contradicts(closing)
+    }
+
+    /// Whether both are closings, and neither may follow the other.
+    pub fn rivals(&self, other: &Self) -> bool {
+        self.contradicts(other) && other.contradicts(self)
+    }
+
     /// Checks the notice against `address`, and decrypts it.
     pub fn open(&self, address: &Address) -> Result<Pointer, OpenError> {
         if self.feed() != address.id() || !self.is_signed() {

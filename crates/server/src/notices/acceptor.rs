@@ -25,7 +25,7 @@ use crate::Node;
 /// picks the same one, and a turn that ends at a moment passes on at once.
 const GATHER: Duration = Duration::from_millis(400);
 /// How long a holder in the sample waits for the notice to reach it.
-const SPREAD_WAIT: Duration = Duration::from_secs(3);
+pub(super) const SPREAD_WAIT: Duration = Duration::from_secs(3);
 const SPREAD_CHECK: Duration = Duration::from_millis(50);
 
 /// Asks an acceptor for its vote.
@@ -93,7 +93,7 @@ impl Notices {
         Ok(Vote::sign(&self.node.identity, VoterRole::Acceptor, &proposal, verdict))
     }
 
-    async fn carry_out(&self, proposal: &Proposal) -> Result<Outcome, Refusal> {
+    async fn carry_out(self: &Arc<Self>, proposal: &Proposal) -> Result<Outcome, Refusal> {
         let (feed, moment) = (proposal.feed(), proposal.moment);
         let editions = Editions::of(&self.node.directory.network(), feed);
         match &proposal.step {
@@ -113,7 +113,11 @@ impl Notices {
         }
         let _writing = self.writing.lock().await;
         let Some(record) = self.decide(proposal, editions) else { return Ok(Outcome::Refused) };
-        let outcome = self.keep(record).await?;
+        let is_new = !self.node.board.lock().holds(&record);
+        let outcome = self.keep(record.clone()).await?;
+        if let (Outcome::Agreed, true, Record::Pledge(pledge)) = (outcome, is_new, record) {
+            self.follow_up(pledge);
+        }
         if let (Outcome::Agreed, Step::Announce { poster, .. }) = (outcome, &proposal.step) {
             self.lines.lock().leave(&feed, poster, moment);
         }
@@ -124,9 +128,10 @@ impl Notices {
     fn decide(&self, proposal: &Proposal, editions: Editions) -> Option<Record> {
         let (board, feed, now) = (self.node.board.lock(), proposal.feed(), self.now());
         let (newest, promised) = (board.newest(&feed), board.promised(&feed));
-        let is_open_after = |ballot: Option<Ballot>| {
-            newest.is_none_or(|it| it.closed.is_none() && Some(it.ballot) <= ballot)
-        };
+        let pledge = board.pledge(&feed);
+        let is_open = pledge.is_none() && newest.is_none_or(|it| it.closed.is_none());
+        let is_open_after =
+            |ballot: Option<Ballot>| is_open && newest.map(|it| it.ballot) <= ballot;
         let edition = editions.next(proposal.moment);
         let take = |notice| self.rations.lock().take(notice, proposal.moment);
         let (notice, agrees) = match &proposal.step {
@@ -134,11 +139,14 @@ impl Notices {
             Step::Claim { ballot, place } => {
                 let agrees = self.lines.lock().take_turn(&feed, &place.poster, now)
                     && promised <= Some(*ballot)
-                    && newest.is_none_or(|it| it.closed.is_none() && it.ballot < *ballot);
+                    && is_open
+                    && newest.is_none_or(|it| it.ballot < *ballot);
                 return agrees.then(|| Record::Promise(BallotPromise::new(feed, *ballot, now)));
             }
             // It may have come from another acceptor first. A promise since then stands.
-            Step::Announce { notice, .. } if newest == Some(notice) => (notice, promised.is_none()),
+            Step::Announce { notice, .. } if newest == Some(notice) => {
+                (notice, is_open && promised.is_none())
+            }
             Step::Close(notice) if newest == Some(notice) => (notice, true),
             // Plain Paxos would take any ballot from the promise up. Asking for the very promise, and
             // for no notice in between, also holds when acceptors have lost their disks.
@@ -146,7 +154,16 @@ impl Notices {
                 let follows = promised == Some(notice.ballot) && is_open_after(*after);
                 (notice, follows && notice.edition == edition && take(notice))
             }
-            Step::Close(notice) => (notice, may_close(&board, notice, edition) && take(notice)),
+            Step::Close(notice) if pledge.is_some_and(|it| it.notice == *notice) => {
+                return pledge.cloned().map(Record::Pledge);
+            }
+            Step::Close(notice) => {
+                // It was held up on its way, and its owner may have given it up and posted since.
+                let is_overtaken = self.rations.lock().has_post(feed, proposal.moment + 1..=now);
+                let agrees = !is_overtaken && may_close(&board, notice, edition) && take(notice);
+                let pledge = Stamped { notice: notice.clone(), stamp: proposal.stamp };
+                return agrees.then_some(Record::Pledge(pledge));
+            }
         };
         let known = board.newest_stamped(&feed).filter(|it| it.notice == *notice).cloned();
         let new = || Stamped { notice: notice.clone(), stamp: proposal.stamp };
@@ -159,10 +176,7 @@ impl Notices {
             |it: &&Stamped| it.notice.rank() >= notice.rank() && !it.notice.contradicts(notice);
         let held =
             || self.node.board.lock().newest_stamped(&notice.feed()).filter(has_reached).cloned();
-        let deadline = Instant::now() + SPREAD_WAIT;
-        while held().is_none() && Instant::now() < deadline {
-            sleep(SPREAD_CHECK).await;
-        }
+        comes_true(|| held().is_some()).await;
         // A notice from another holder is shown even if writing it failed.
         let _writing = self.writing.lock().await;
         let outcome = match held() {
@@ -174,13 +188,13 @@ impl Notices {
 
     /// Makes `record` durable, unless it is already. The caller holds `writing`.
     async fn keep(&self, record: Record) -> Result<Outcome, Refusal> {
-        let is_new = !self.node.board.lock().holds(&record);
+        let is_new = !self.node.board.lock().is_written(&record);
         if is_new && !self.has_room(&record, NEW_FEEDS_PERCENT, &mut 0) {
             return Ok(Outcome::Full);
         }
-        let records = vec![record];
+        let records = [record];
         match self.write(&records).await {
-            Ok(()) => self.add(records, true),
+            Ok(()) => self.add(&records, true, true),
             Err(StoreError::Full) => return Ok(Outcome::Full),
             Err(_) => return Err(Refusal::Unreachable),
         }
@@ -202,7 +216,18 @@ impl Notices {
 
 fn may_close(board: &Board, closing: &Notice, edition: u64) -> bool {
     let may_follow = |it: &Notice| it.rank() < closing.rank() && !closing.contradicts(it);
-    closing.edition == edition && board.newest(&closing.feed()).is_none_or(may_follow)
+    closing.edition == edition
+        && board.newest(&closing.feed()).is_none_or(may_follow)
+        && board.pledge(&closing.feed()).is_none_or(|it| closing.closes_as(&it.notice))
+}
+
+/// Gives a notice that is on its way the time to make `holds` true.
+pub(super) async fn comes_true(holds: impl Fn() -> bool) -> bool {
+    let deadline = Instant::now() + SPREAD_WAIT;
+    while !holds() && Instant::now() < deadline {
+        sleep(SPREAD_CHECK).await;
+    }
+    holds()
 }
 
 /// The shares of room that `feed` has paid for.

@@ -1,6 +1,9 @@
 //! The notices that one server knows. It touches no disk or socket, and reads no clock.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, VecDeque},
+};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -44,10 +47,11 @@ pub struct BallotPromise {
 
 /// What is kept on the disk.
 #[derive(Clone, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "nearly all are notices")]
 pub enum Record {
     Notice(Stamped),
     Promise(BallotPromise),
+    /// A closing that this acceptor has voted for, and that is not known to have a quorum.
+    Pledge(Stamped),
 }
 
 /// The start of a notice's digest.
@@ -66,6 +70,9 @@ pub struct Board {
     /// The digests of the buckets that have not changed since they were last asked for.
     digests: BTreeMap<u8, ShortDigest>,
     bytes: usize,
+    /// Records that are only in memory, and their size.
+    unwritten: BTreeSet<RecordId>,
+    unwritten_bytes: usize,
     /// Records that the disk need not keep.
     outdated: Vec<RecordId>,
     /// New notices that have not been passed on.
@@ -80,12 +87,13 @@ struct Feed {
     /// Rising in both rank and edition.
     waiting: Vec<Stamped>,
     promise: Option<BallotPromise>,
+    pledge: Option<Stamped>,
 }
 
 impl Record {
     pub fn feed(&self) -> FeedId {
         match self {
-            Self::Notice(stamped) => stamped.notice.feed(),
+            Self::Notice(stamped) | Self::Pledge(stamped) => stamped.notice.feed(),
             Self::Promise(promise) => promise.feed,
         }
     }
@@ -93,6 +101,17 @@ impl Record {
     pub fn encode(&self) -> Bytes {
         wire::encode(self).into()
     }
+}
+
+/// Orders what a disk holds, outdated records included, so that a board takes what it last had:
+/// of two rival closings it keeps the first, and of two pledges the second.
+pub fn in_loading_order(mut records: Vec<Record>) -> Vec<Record> {
+    records.sort_by_key(|record| match record {
+        Record::Notice(it) => (Some(Reverse((it.notice.edition, it.notice.rank()))), None),
+        Record::Pledge(it) => (None, Some((it.notice.edition, it.notice.rank()))),
+        Record::Promise(_) => (None, None),
+    });
+    records
 }
 
 impl Stamped {
@@ -107,12 +126,38 @@ impl Board {
         self.bytes
     }
 
+    /// The size of those that are on the disk.
+    pub fn written_bytes(&self) -> usize {
+        self.bytes - self.unwritten_bytes
+    }
+
     pub fn feeds(&self) -> usize {
         self.feeds.len()
     }
 
     pub fn knows(&self, feed: &FeedId) -> bool {
         self.feeds.contains_key(feed)
+    }
+
+    /// Whether any record of `feed` is on the disk.
+    pub fn has_written(&self, feed: &FeedId) -> bool {
+        let mut records = self.feeds.get(feed).into_iter().flat_map(Feed::records);
+        records.any(|it| self.is_written(&it))
+    }
+
+    pub fn is_written(&self, record: &Record) -> bool {
+        self.holds(record) && !self.unwritten.contains(&RecordId::of(&record.encode()))
+    }
+
+    /// Notes whether a record that it holds is on the disk. A new one is taken to be.
+    pub fn set_written(&mut self, record: &Record, is_written: bool) {
+        let encoded = record.encode();
+        let id = RecordId::of(&encoded);
+        if is_written && self.unwritten.remove(&id) {
+            self.unwritten_bytes -= encoded.len();
+        } else if !is_written && self.holds(record) && self.unwritten.insert(id) {
+            self.unwritten_bytes += encoded.len();
+        }
     }
 
     /// The notice that anyone may see.
@@ -136,20 +181,44 @@ impl Board {
     }
 
     pub fn holds(&self, record: &Record) -> bool {
-        self.feeds.get(&record.feed()).is_some_and(|feed| feed.holds(&record.encode()))
+        let encoded = record.encode();
+        let mut records = self.feeds.get(&record.feed()).into_iter().flat_map(Feed::records);
+        records.any(|it| it.encode() == encoded)
     }
 
     pub fn promised(&self, feed: &FeedId) -> Option<Ballot> {
         Some(self.feeds.get(feed)?.promise?.ballot)
     }
 
+    pub fn pledge(&self, feed: &FeedId) -> Option<&Stamped> {
+        self.feeds.get(feed)?.pledge.as_ref()
+    }
+
+    pub fn pledges(&self) -> Vec<Stamped> {
+        self.feeds.values().filter_map(|feed| feed.pledge.clone()).collect()
+    }
+
+    pub fn drop_pledge(&mut self, id: FeedId, now: u64) {
+        if let Some(pledge) = self.feeds.get_mut(&id).and_then(|feed| feed.pledge.take()) {
+            self.discard(Record::Pledge(pledge));
+            self.settle(id, now, true);
+        }
+    }
+
     /// Whether `notice` outranks everything that appears as soon as it does, and changes nothing
     /// that a closing has fixed.
     pub fn wants(&self, notice: &Notice) -> bool {
-        let Some(feed) = self.feeds.get(&notice.feed()) else { return true };
-        let as_soon = feed.waiting.iter().filter(|it| it.notice.edition <= notice.edition);
-        feed.shown.iter().chain(as_soon).all(|it| it.notice.rank() < notice.rank())
-            && !feed.notices().any(|it| notice.contradicts(&it.notice))
+        self.feeds.get(&notice.feed()).is_none_or(|feed| feed.wants(notice))
+    }
+
+    /// Drops the closings that keep `winner` out.
+    pub fn make_way_for(&mut self, winner: &Notice) {
+        let Some(feed) = self.feeds.get_mut(&winner.feed()) else { return };
+        let loses = |it: &mut Stamped| it.notice.rivals(winner);
+        let mut losers = Vec::from_iter(feed.shown.take_if(loses));
+        losers.extend(feed.waiting.extract_if(.., loses));
+        self.digests.remove(&winner.feed().0[0]);
+        losers.into_iter().for_each(|it| self.discard(Record::Notice(it)));
     }
 
     /// Takes a checked record. If `is_news`, a notice is passed on, and listed when it appears.
@@ -180,6 +249,13 @@ impl Board {
                     self.discard(Record::Promise(old));
                 }
                 new.feed
+            }
+            Record::Pledge(new) => {
+                let id = new.notice.feed();
+                if let Some(old) = self.feeds.entry(id).or_default().pledge.replace(new) {
+                    self.discard(Record::Pledge(old));
+                }
+                id
             }
         };
         self.settle(id, now, is_news);
@@ -281,7 +357,11 @@ impl Board {
             self.due.remove(&(promise.lapses_at, id));
             self.discard(Record::Promise(promise));
         }
-        if newest.is_some() || feed.promise.is_some() {
+        let is_spent = feed.pledge.as_ref().is_some_and(|it| !feed.wants(&it.notice));
+        if let Some(pledge) = feed.pledge.take_if(|_| is_spent) {
+            self.discard(Record::Pledge(pledge));
+        }
+        if newest.is_some() || feed.promise.is_some() || feed.pledge.is_some() {
             self.feeds.insert(id, feed);
         }
     }
@@ -302,6 +382,7 @@ impl Board {
     }
 
     fn discard(&mut self, record: Record) {
+        self.set_written(&record, true);
         let record = record.encode();
         self.bytes -= record.len();
         self.outdated.push(RecordId::of(&record));
@@ -313,9 +394,16 @@ impl Feed {
         self.shown.iter().chain(&self.waiting)
     }
 
-    fn holds(&self, encoded: &Bytes) -> bool {
+    fn records(&self) -> impl Iterator<Item = Record> {
         let notices = self.notices().cloned().map(Record::Notice);
-        notices.chain(self.promise.map(Record::Promise)).any(|it| it.encode() == *encoded)
+        let votes = [self.promise.map(Record::Promise), self.pledge.clone().map(Record::Pledge)];
+        notices.chain(votes.into_iter().flatten())
+    }
+
+    fn wants(&self, notice: &Notice) -> bool {
+        let as_soon = self.waiting.iter().filter(|it| it.notice.edition <= notice.edition);
+        self.shown.iter().chain(as_soon).all(|it| it.notice.rank() < notice.rank())
+            && !self.notices().any(|it| notice.contradicts(&it.notice))
     }
 }
 

@@ -1,11 +1,13 @@
 //! The notices of feeds, which every holder keeps (R19). `docs/reference/feeds.md` specifies the calls.
 //!
-//! [`board`] is what this server knows, [`acceptor`] votes on posts, [`spread`] exchanges notices
-//! with other holders, [`errands`] answers followers, and [`forwarder`] serves posters.
+//! [`board`] is what this server knows, [`acceptor`] votes on posts, [`closings`] finds out which
+//! closings stand, [`spread`] exchanges notices with other holders, [`errands`] answers followers,
+//! and [`forwarder`] serves posters.
 
 mod acceptor;
 mod board;
 mod checklists;
+mod closings;
 mod errands;
 mod forwarder;
 mod line;
@@ -40,13 +42,20 @@ pub use self::{
 pub(crate) use self::{
     board::Board, checklists::Checklists, errands::answer, forwarder::Forwarder,
 };
-use self::{board::Record, line::Lines, ration::Rations};
+use self::{
+    board::{Record, in_loading_order},
+    line::Lines,
+    ration::Rations,
+};
 use crate::{Node, expiring::Expiring};
 
 /// An acceptor takes no new feed past this share of its room, so that known ones can go on.
 const NEW_FEEDS_PERCENT: usize = 80;
 /// The same for feeds that others pass on. It is higher, since acceptors have promised those.
 const PASSED_ON_PERCENT: usize = 90;
+/// Notices that the disk has no room for stay in memory. This is more than the largest file takes,
+/// so a small holder knows every feed that the large ones have let in.
+const BOARD_BYTES_MAX: usize = 32 << 20;
 /// Room for all that a new server is offered while it catches up.
 const OFFERS_MAX: usize = 1 << 17;
 const OFFERS_KEPT_FOR: Duration = Duration::from_secs(3600);
@@ -85,9 +94,14 @@ pub fn start(node: &Arc<Node>, records: Records, router: &mut Router, registry: 
         refused: Counter::default(),
     });
     registry.register("feeds", "Feeds whose notices this server keeps", notices.feeds.clone());
-    registry.register("notices_refused", "Notices that found no room", notices.refused.clone());
-    notices.add(stored, false);
+    registry.register(
+        "notices_refused",
+        "Notices that found no room on the disk",
+        notices.refused.clone(),
+    );
+    notices.add(&in_loading_order(stored), false, true);
     acceptor::routes(&notices, router);
+    closings::start(&notices, router);
     spread::routes(&notices, router);
     node.host.spawn(Pool::Work, notices.clone().push());
     node.host.spawn(Pool::Work, notices.reconcile());
@@ -102,7 +116,7 @@ impl Notices {
         Editions::period(&self.node.directory.network())
     }
 
-    /// Checks and keeps notices from another holder. Those that cannot be written are still shown.
+    /// Checks and keeps notices from another holder.
     async fn take_in(self: &Arc<Self>, mut offered: Vec<Stamped>, from: ServerId, is_news: bool) {
         offered.retain(|stamped| self.node.board.lock().wants(&stamped.notice));
         if offered.is_empty() {
@@ -113,14 +127,41 @@ impl Notices {
         let genuine: Vec<Stamped> = self.node.host.blocking(check).await;
 
         let _writing = self.writing.lock().await;
+        self.adopt(genuine, is_news).await;
+    }
+
+    /// Keeps those of the checked `notices` that it wants. Those that cannot be written are still
+    /// shown. The caller holds `writing`.
+    async fn adopt(&self, mut notices: Vec<Stamped>, is_news: bool) {
+        notices.retain(|it| self.node.board.lock().wants(&it.notice));
         let mut added_bytes = 0;
-        let wanted = genuine.into_iter().filter(|it| self.node.board.lock().wants(&it.notice));
         let fits = |record: &Record| self.has_room(record, PASSED_ON_PERCENT, &mut added_bytes);
-        let records: Vec<_> = wanted.map(Record::Notice).filter(fits).collect();
-        if self.write(&records).await.is_err() {
-            self.refused.inc_by(records.len() as u64);
+        let (fitting, mut others): (Vec<_>, _) =
+            notices.into_iter().map(Record::Notice).partition(fits);
+        let is_written = self.write(&fitting).await.is_ok();
+        if !is_written {
+            self.refused.inc_by(fitting.len() as u64);
         }
-        self.add(records, is_news);
+        self.add(&fitting, is_news, is_written);
+        others.retain(|record| {
+            let board = self.node.board.lock();
+            let percent = if board.knows(&record.feed()) { 100 } else { PASSED_ON_PERCENT };
+            board.bytes() <= BOARD_BYTES_MAX * percent / 100
+        });
+        self.add(&others, is_news, false);
+    }
+
+    /// Replaces the rivals of `winner` in one step, so that no follower finds the feed without a
+    /// notice. The caller holds `writing`.
+    async fn overrule_with(&self, winner: Stamped) {
+        let record = Record::Notice(winner.clone());
+        let is_written = self.has_room(&record, PASSED_ON_PERCENT, &mut 0)
+            && self.write(std::slice::from_ref(&record)).await.is_ok();
+        let mut board = self.node.board.lock();
+        board.make_way_for(&winner.notice);
+        board.insert(record.clone(), self.now(), true);
+        board.set_written(&record, is_written);
+        self.changed.notify_one();
     }
 
     fn is_genuine(&self, stamped: &Stamped, from: &ServerId) -> bool {
@@ -156,11 +197,18 @@ impl Notices {
         is_seconded
     }
 
-    /// Whether `record` fits beside `added_bytes` that are not on the board yet, which it joins.
+    /// Whether the disk may have had no room for some notices.
+    fn is_full(&self) -> bool {
+        self.node.board.lock().written_bytes() >= self.capacity_bytes * NEW_FEEDS_PERCENT / 100
+    }
+
+    /// Whether `record` fits on the disk beside `added_bytes` that are not on the board yet, which
+    /// it joins.
     fn has_room(&self, record: &Record, new_percent: usize, added_bytes: &mut usize) -> bool {
         let (board, bytes) = (self.node.board.lock(), record.encode().len());
-        let percent = if board.knows(&record.feed()) { 100 } else { new_percent };
-        let fits = board.bytes() + *added_bytes + bytes <= self.capacity_bytes * percent / 100;
+        let percent = if board.has_written(&record.feed()) { 100 } else { new_percent };
+        let fits =
+            board.written_bytes() + *added_bytes + bytes <= self.capacity_bytes * percent / 100;
         *added_bytes += bytes * usize::from(fits);
         self.refused.inc_by((!fits).into());
         fits
@@ -179,12 +227,13 @@ impl Notices {
     }
 
     /// Puts checked records on the board. A notice of a recent edition is always news.
-    fn add(&self, records: Vec<Record>, is_news: bool) {
+    fn add(&self, records: &[Record], is_news: bool, is_written: bool) {
         let (mut board, now) = (self.node.board.lock(), self.now());
         for record in records {
-            let is_recent = matches!(&record, Record::Notice(it)
+            let is_recent = matches!(record, Record::Notice(it)
                 if it.notice.edition.saturating_add(NEWS_WINDOW.as_secs()) >= now);
-            board.insert(record, now, is_news || is_recent);
+            board.insert(record.clone(), now, is_news || is_recent);
+            board.set_written(record, is_written);
         }
         self.feeds.set(board.feeds() as i64);
         self.changed.notify_one();

@@ -2,6 +2,8 @@
 //!
 //! Every notice that it takes goes to every holder, so a feed must not bring them any faster.
 
+use std::ops::RangeInclusive;
+
 use shelf_format::feed::{Ballot, FeedId, Notice};
 use shelf_net::notices::SKEW_MAX;
 
@@ -33,6 +35,11 @@ impl Rations {
                 if (*number, closing.ballot) <= (closing.closed, *ballot) => {}
             _ => self.0.insert(key, Ration::KeptFor(closing.closed, closing.ballot)),
         }
+    }
+
+    /// Whether a post to `feed` was taken at any of `moments`.
+    pub(super) fn has_post(&mut self, feed: FeedId, mut moments: RangeInclusive<u64>) -> bool {
+        moments.any(|moment| self.0.get(&(feed, moment, false)).is_some())
     }
 
     /// Whether `notice` may have the ration of `moment`, which it then has.

@@ -17,6 +17,7 @@ use shelf_net::{
     host::Pool,
     identity::{Contact, ServerId},
     notices::holders,
+    placement::HOLDER_HOUSES,
     roster::House,
     rpc::{Call, CallError, Router},
 };
@@ -44,6 +45,8 @@ const CATCH_UP_PEERS: usize = 3;
 const SEARCH_PEERS: usize = 48;
 const CATCH_UP_RETRY: Duration = Duration::from_millis(500);
 const PULLS_AT_ONCE: usize = 4;
+/// Rival closings that one comparison looks into.
+const DISPUTES_MAX: usize = 16;
 /// In one call. A bucket of the fullest board has about 220.
 const NOTICES_MAX: usize = 512;
 
@@ -146,19 +149,28 @@ impl Notices {
                 self.node.directory.changed(generation).await;
                 continue;
             }
-            let needed = CATCH_UP_PEERS.min(others.len());
             others.shuffle(&mut rng);
             others.truncate(SEARCH_PEERS);
+            // Other full disks may lack what this one does, but most holders have every notice.
+            let needed = match self.is_full() {
+                true => others.len() / 2 + 1,
+                false => CATCH_UP_PEERS.min(others.len()),
+            };
             others.retain(|peer| heard.get(&peer.id) != Some(&true));
             let pull = |peer: Contact| async move { (peer.id, self.pull_from(&peer).await) };
             // A few more than needed, so that one silent server does not hold up the start.
-            let mut pulls = stream::iter(others).map(pull).buffer_unordered(2 * needed);
-            while heard.values().filter(|has_compared| **has_compared).count() < needed
+            let mut pulls = stream::iter(others).map(pull).buffer_unordered(2 * CATCH_UP_PEERS);
+            let compared = |heard: &BTreeMap<_, bool>| heard.values().filter(|it| **it).count();
+            while compared(&heard) < needed
                 && let Some((peer, outcome)) = pulls.next().await
             {
                 heard.extend(outcome.map(|has_compared| (peer, has_compared)));
             }
-            if heard.len() >= needed {
+            // Silent holders count too: those that answer may all have lost their disks.
+            let roster = self.node.directory.current();
+            let admitted = HOLDER_HOUSES.iter().flat_map(|house| roster.admitted_in(*house));
+            let most = admitted.count().min(SEARCH_PEERS) / 2;
+            if compared(&heard) >= needed || heard.len() >= needed.max(most) {
                 return;
             }
             sleep(CATCH_UP_RETRY).await;
@@ -178,6 +190,7 @@ impl Notices {
         let ours = board.lock().summary();
         let differing: Vec<u8> =
             (0..=u8::MAX).filter(|at| ours[usize::from(*at)] != theirs[usize::from(*at)]).collect();
+        let mut rivals = Vec::new();
         for buckets in differing.chunks(PULLS_AT_ONCE) {
             let pull = |bucket: &u8| {
                 let known = board.lock().bucket(*bucket).map(Stamped::digest).collect();
@@ -188,9 +201,15 @@ impl Notices {
             for reply in join_all(buckets.iter().map(pull)).await {
                 found.extend(reply?.into_iter().take(NOTICES_MAX));
             }
+            rivals.extend(found.iter().filter(|it| self.rival_of(&it.notice).is_some()).cloned());
+            if rivals.len() > DISPUTES_MAX {
+                rivals.shuffle(&mut self.node.host.rng());
+                rivals.truncate(DISPUTES_MAX);
+            }
             let is_news = board.lock().is_caught_up;
             self.take_in(found, peer.id, is_news).await;
         }
+        join_all(rivals.into_iter().map(|rival| self.dispute(rival, peer.id))).await;
         Ok(true)
     }
 
@@ -210,7 +229,7 @@ impl Notices {
     }
 
     /// The other present holders. A guard calls none (R10).
-    fn others(&self) -> Vec<Contact> {
+    pub(super) fn others(&self) -> Vec<Contact> {
         let roster = self.node.directory.current();
         let is_holder = roster.admitted(&self.node.id).is_some_and(|me| me.house != House::Guard);
         let all = holders(&roster).into_iter().map(|member| member.contact);
