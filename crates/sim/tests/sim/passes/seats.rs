@@ -130,6 +130,34 @@ fn one_witness_cannot_fill_the_others_disks_with_made_up_tokens() {
 }
 
 #[test]
+#[should_panic(expected = "K43:")]
+fn known_bug_k43_two_witnesses_cannot_fill_the_others_disks_with_made_up_tokens() {
+    World::run(8, async |world| {
+        let cluster = Cluster::start(&world, plan(12));
+        let (spender, holders) = (Spender::new(&cluster, 1).await, holders(&cluster));
+        holders[..2].iter().for_each(|it| restart_with_made_up_tokens(it, 6000));
+        for holder in &holders[2..] {
+            holder.restart();
+            sleep(2 * SECOND).await;
+        }
+        assert_eq!(spender.offer(1, Ok(())).await, holders.len(), "K43: witnesses sign nothing");
+    });
+}
+
+#[test]
+#[should_panic(expected = "K44:")]
+fn known_bug_k44_a_group_that_loses_half_its_seats_goes_on() {
+    World::run(3, async |world| {
+        let cluster = Cluster::start(&world, plan(36));
+        let spender = Spender::new(&cluster, 1).await;
+        spender.spend_quietly().await[..6].iter().for_each(|it| it.lose_power());
+        sleep(6 * GRACE).await;
+        assert_eq!(spender.0.roster().len(), 30);
+        assert_eq!(spender.offer(1, Ok(())).await, 12, "K44: the new seats never get ready");
+    });
+}
+
+#[test]
 fn a_token_stays_spent_when_only_one_who_signed_for_it_keeps_its_disk() {
     World::run(9, async |world| {
         let cluster = Cluster::start(&world, plan(36));

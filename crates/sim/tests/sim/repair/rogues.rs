@@ -316,6 +316,32 @@ fn known_bug_k31_a_server_that_proves_blocks_by_fetching_them_is_replaced() {
 }
 
 #[test]
+#[should_panic(expected = "K42:")]
+fn known_bug_k42_two_operators_together_store_nothing_without_a_pass() {
+    World::run(15, async |world| {
+        let cluster = settled(&world, ClusterSpec::default()).await;
+        let stripe = Stripe::padded(&[], &world.rng().random());
+        let columns = (0..COLUMNS as u8).map(|it| stripe.block(it, shelf_format::Stamp::NONE));
+        let invented = Vec::from_iter(columns.map(|it| it.into_inner()));
+        for rogue in &cluster.servers[1..3] {
+            let (store, invented) = (rogue.store(), invented.clone());
+            rogue.restart_answering(|node, router| {
+                answer_surveys(router, move |position| store.contains_at(position));
+                let offers = invented.iter().map(|it| (it.address.position(), Need::SecondCopy));
+                pester(node, Duration::from_secs(1), Supply(offers.collect()));
+                router.route::<Pull>(move |_, pull| {
+                    let find = |at: &u64| invented.iter().find(|it| it.address.position() == *at);
+                    ready(pull.positions.iter().map(|at| find(at).cloned()).collect())
+                });
+            });
+        }
+        sleep(3 * cluster.plan.grace).await;
+        let stored = invented.iter().filter(|it| !holders(&cluster, &it.address).is_empty());
+        assert_eq!(stored.count(), 0, "K42: each seconds the other's offers");
+    });
+}
+
+#[test]
 fn a_server_with_the_pass_cannot_fill_the_repair_reserve() {
     World::run(13, async |world| {
         let cluster = settled(&world, ClusterSpec { slots: 200, ..ClusterSpec::default() }).await;
