@@ -327,3 +327,18 @@ fn the_first_page_names_the_attachments() {
         |page| Vec::from_iter(file.draw(page).0.unwrap().notes.into_iter().map(|it| it.text));
     assert!(names(0).contains(&"annex.txt".into()) && !names(1).contains(&"annex.txt".into()));
 }
+
+#[test]
+#[cfg(debug_assertions)]
+#[should_panic(expected = "K24:")]
+fn known_bug_k24_a_font_with_a_huge_character_code_causes_no_panic() {
+    let mut file = File::sample();
+    let encoding = "/Encoding<</Differences[9223372036854775807/a/b]>>";
+    file.end_with_table()
+        .object(4, &format!("<</Type/Font/Subtype/Type1/BaseFont/Helvetica{encoding}>>"));
+    let file = &*file.end_with_table();
+    assert!(
+        std::panic::catch_unwind(|| file.draw(0).0.is_ok()).is_ok(),
+        "K24: hayro-font overflowed"
+    );
+}
