@@ -22,6 +22,11 @@ impl TokenBucket {
         Self { per_second: per_second.max(1), burst, paid_at: now }
     }
 
+    /// Changes the rate from now on. What was taken is paid for at the old one.
+    pub fn set_rate(&mut self, per_second: u64) {
+        self.per_second = per_second.max(1);
+    }
+
     /// How long it takes to gain this many tokens.
     pub fn time_for(&self, tokens: usize) -> Duration {
         let nanos = (tokens as u128 * 1_000_000_000).div_ceil(self.per_second.into());

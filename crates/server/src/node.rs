@@ -12,6 +12,7 @@ use shelf_net::{
 };
 
 use crate::{
+    courier::SpareReads,
     displaced::Displaced,
     notices::{Board, Checklists},
     throttle::Throttle,
@@ -23,6 +24,8 @@ const LANE_PERCENT: u64 = 70;
 const GUARD_LANE_PERCENT: u64 = 90;
 const OPENING_PERCENT: u64 = 5;
 const REPAIR_PERCENT: u64 = 25;
+/// What lanes and calls may take together, while lanes leave some of their share to calls.
+const SHARED_PERCENT: u64 = 98;
 
 pub struct Node {
     pub host: Host,
@@ -35,12 +38,24 @@ pub struct Node {
     pub circuits: Gauge,
     /// Whether it is a courier that can call too few holders to take circuits.
     pub(crate) is_cut_off: AtomicBool,
-    /// Holds all calls, outgoing and answered, to [`Limits::call_budget`].
+    pub(crate) lane_rates: LaneRates,
+    pub(crate) spare_reads: Arc<SpareReads>,
+    /// Holds all calls, outgoing and answered, to [`Limits::call_rate`].
     pub(crate) throttle: Throttle,
     /// The notices of feeds, which the holder keeps and the courier reads.
     pub(crate) board: Mutex<Board>,
     pub(crate) checklists: Checklists,
     pub(crate) displaced: Displaced,
+}
+
+/// What a server's links send, in bytes a second. None of it follows demand (R7).
+#[derive(Clone, Default)]
+pub(crate) struct LaneRates {
+    pub allotted: Gauge,
+    /// To fast starts.
+    pub lent: Gauge,
+    /// What links between relays send beyond what their circuits were granted. It may be negative.
+    pub padding: Gauge,
 }
 
 /// What the volunteer allows. Rates are bytes sent each second, and `None` is no limit.
@@ -63,7 +78,13 @@ impl Node {
         limits: Limits,
     ) -> Arc<Self> {
         let id = ServerId::of(&identity);
-        let throttle = Throttle::new(limits.call_budget());
+        let lane_rates = LaneRates::default();
+        let booked = lane_rates.clone();
+        let call_rate = move || limits.call_rate(booked.total());
+        let throttle = match call_rate() {
+            Some(_) => Throttle::following(move || call_rate().unwrap_or(u64::MAX)),
+            None => Throttle::new(None),
+        };
         let peers = Peers::new(throttle.host(&host), id);
         Arc::new(Self {
             host,
@@ -74,6 +95,8 @@ impl Node {
             limits,
             circuits: Gauge::default(),
             is_cut_off: AtomicBool::new(false),
+            lane_rates,
+            spare_reads: Arc::default(),
             throttle,
             board: Mutex::default(),
             checklists: Checklists::default(),
@@ -102,6 +125,12 @@ impl Node {
     }
 }
 
+impl LaneRates {
+    pub fn total(&self) -> u64 {
+        (self.allotted.get() + self.lent.get() + self.padding.get()).max(0) as u64
+    }
+}
+
 impl Limits {
     /// For padded links. It is a fixed share, since their rate must never follow demand (R7).
     pub fn lane_budget(&self, house: House) -> Option<u64> {
@@ -113,9 +142,15 @@ impl Limits {
         self.share(OPENING_PERCENT)
     }
 
-    /// For all calls between servers, those of repair included.
+    /// What calls between servers always have, those of repair included.
     pub fn call_budget(&self) -> Option<u64> {
         self.share(100 - LANE_PERCENT)
+    }
+
+    /// What calls have while lanes take `lane_rate`. A read takes three bytes from holders for each
+    /// that it brings, so busy readers need more than [`Self::call_budget`].
+    pub fn call_rate(&self, lane_rate: u64) -> Option<u64> {
+        self.call_budget().max(self.share(SHARED_PERCENT).map(|it| it.saturating_sub(lane_rate)))
     }
 
     /// The part of [`Self::call_budget`] that repair may take.

@@ -52,6 +52,11 @@ impl FetchMemory {
         }
     }
 
+    /// Whether `held_bytes` of it include shared memory, of which over half is taken.
+    pub(super) fn is_in_the_way(&self, held_bytes: usize) -> bool {
+        held_bytes > RESERVE_BYTES && self.shared.available_permits() < SHARED_BYTES / 2
+    }
+
     pub(super) fn spare_room(&self, bytes: u32) -> Option<HeldMemory> {
         self.shared.clone().try_acquire_many_owned(bytes).ok()
     }

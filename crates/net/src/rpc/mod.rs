@@ -12,7 +12,7 @@ use std::time::Duration;
 
 pub use frame::BODY_BYTES_MAX;
 pub use peers::{BACKGROUND_CONNECTIONS_MAX, CONNECTIONS_MAX, Peers};
-pub use router::{Handler, Router};
+pub use router::{Busy, Handler, Router};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Calls that one connection may have unanswered.

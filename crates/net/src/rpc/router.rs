@@ -76,6 +76,9 @@ where
     type Answer = A;
 }
 
+/// A handler has no time for a call. Its caller gets [`super::CallError::Busy`].
+pub struct Busy;
+
 type Route = Box<dyn Fn(ServerId, &[u8]) -> Option<BoxFuture<'static, Frame>> + Send + Sync>;
 
 type Filter = Box<dyn Fn(&ServerId, u8) -> bool + Send + Sync>;
@@ -101,9 +104,22 @@ impl Router {
     }
 
     pub fn route<C: Call>(&mut self, handler: impl Handler<C>) -> &mut Self {
+        self.route_unless_busy(move |peer, call| handler(peer, call).map(Ok))
+    }
+
+    /// Like [`Self::route`], for a handler that may decline a call as the router does when full.
+    pub fn route_unless_busy<C: Call, A>(
+        &mut self,
+        handler: impl Fn(ServerId, C) -> A + Send + Sync + 'static,
+    ) -> &mut Self
+    where
+        A: Future<Output = Result<C::Reply, Busy>> + Send + 'static,
+    {
         let route: Route = Box::new(move |peer, body| {
-            let reply = handler(peer, wire::decode(body).ok()?).map(|reply| {
-                Frame::new(frame::DONE, &reply).unwrap_or_else(|| Frame::empty(frame::TOO_LARGE))
+            let reply = handler(peer, wire::decode(body).ok()?).map(|reply| match reply {
+                Ok(reply) => Frame::new(frame::DONE, &reply)
+                    .unwrap_or_else(|| Frame::empty(frame::TOO_LARGE)),
+                Err(Busy) => Frame::empty(frame::BUSY),
             });
             Some(reply.boxed())
         });

@@ -34,6 +34,7 @@ const SCOUT_COLUMNS: usize = PARITY_COLUMNS + 1;
 const SPARE_COLUMNS: usize = 2;
 const REBUILDS_MAX: usize = 64;
 const CHEATS_MAX: usize = 4096;
+const LATE_FOR: Duration = Duration::from_millis(500);
 const CHEAT_FOR: Duration = Duration::from_secs(300);
 
 /// Reads from holders, and learns from each read whom to ask and how long to wait.
@@ -52,6 +53,8 @@ pub(super) struct PeerStats {
     /// They sent a wrong block or a false receipt. They are asked last, but never shunned,
     /// because one may hold the only copy.
     cheats: Mutex<Expiring<ServerId, ()>>,
+    /// Their last reply waited in a line, or was refused.
+    late: Mutex<Expiring<ServerId, ()>>,
     rebuilds: Semaphore,
 }
 
@@ -89,6 +92,15 @@ impl PeerStats {
         self.cheats.lock().insert(id, ());
     }
 
+    pub fn note_reply(&self, id: ServerId, is_late: bool) {
+        let mut late = self.late.lock();
+        if is_late { late.insert(id, ()) } else { _ = late.remove(&id) }
+    }
+
+    pub fn is_late(&self, id: &ServerId) -> bool {
+        self.late.lock().get(id).is_some()
+    }
+
     pub fn is_cheat(&self, id: &ServerId) -> bool {
         self.cheats.lock().get(id).is_some()
     }
@@ -117,6 +129,7 @@ impl Gatherer {
             budget: HedgeBudget::default(),
             metrics,
             cheats: Mutex::new(Expiring::new(CHEATS_MAX, CHEAT_FOR)),
+            late: Mutex::new(Expiring::new(CHEATS_MAX, LATE_FOR)),
             rebuilds: Semaphore::new(REBUILDS_MAX),
         };
         Self { node, peers, stats: Arc::new(stats) }
@@ -143,7 +156,7 @@ impl Gatherer {
         };
         let failed = self.collect(stripe, cache, &mut found).await;
         if found.len() < DATA_COLUMNS {
-            let busy = failed.iter().filter(|search| search.busy).count();
+            let busy = failed.iter().filter(|search| search.met_busy()).count();
             let denials = Vec::from_iter(failed.iter().map(|search| search.lacking.len()));
             let refusal = match () {
                 () if is_denied(&denials, found.len()) => Refusal::NotFound,

@@ -12,6 +12,7 @@ mod read;
 mod room;
 mod search;
 mod second_pick;
+mod spare_reads;
 mod survey;
 mod write;
 
@@ -34,14 +35,16 @@ use tokio::{
     time::{Instant, timeout},
 };
 
+pub(crate) use self::spare_reads::SpareReads;
 use self::{cache::Cache, metrics::Metrics, read::Reader, write::Writer};
 pub use self::{
     cache::REPLY_STEP,
     gather::{Gatherer, Rebuilt, Shortage},
 };
 use crate::{
-    node::Node,
+    node::{Limits, Node},
     notices,
+    throttle::Throttle,
     witness::{look_up, redeem},
 };
 
@@ -92,7 +95,7 @@ impl Courier {
             gatherer,
             metrics,
             reads: Semaphore::new(4096),
-            stores: Queue::of_stores(node.throttle.time_for(write::STORE_BYTES)),
+            stores: Queue::of_stores(store_time(&node.limits)),
             seals: Queue::new(32, 512),
             deposits: Queue::new(128, 512),
             draws: Semaphore::new(64),
@@ -169,6 +172,11 @@ impl Courier {
     }
 }
 
+/// How long a stripe's copies take to send when lanes have all of their share.
+fn store_time(limits: &Limits) -> Duration {
+    Throttle::new(limits.call_budget()).time_for(write::STORE_BYTES)
+}
+
 impl Queue {
     fn new(running_max: usize, admitted_max: usize) -> Self {
         let (running, admitted) = (Semaphore::new(running_max), Semaphore::new(admitted_max));
@@ -199,14 +207,12 @@ mod tests {
     use shelf_net::errand::STORING_BANDWIDTH_MIN;
 
     use super::*;
-    use crate::{Limits, throttle::Throttle};
 
     #[test]
     fn stores_are_admitted_from_the_bandwidth_at_which_clients_send_them() {
         let admits = |bandwidth| {
             let limits = Limits { bandwidth: Some(bandwidth), ..Limits::default() };
-            let each = Throttle::new(limits.call_budget()).time_for(write::STORE_BYTES);
-            Queue::of_stores(each).admitted.available_permits() > 0
+            Queue::of_stores(store_time(&limits)).admitted.available_permits() > 0
         };
         assert!(admits(STORING_BANDWIDTH_MIN) && !admits(STORING_BANDWIDTH_MIN * 98 / 100));
     }

@@ -29,11 +29,19 @@ pub struct Reader {
     gatherer: Gatherer,
     cache: Arc<Cache>,
     write_backs: Arc<Semaphore>,
+    /// Rebuilds of blocks whose holders are only busy. One gets round a holder that merely says
+    /// so, and more would add to the load that caused them.
+    detours: Semaphore,
 }
 
 impl Reader {
     pub fn new(gatherer: Gatherer, cache: Arc<Cache>) -> Self {
-        Self { gatherer, cache, write_backs: Arc::new(Semaphore::new(WRITE_BACKS_MAX)) }
+        Self {
+            gatherer,
+            cache,
+            write_backs: Arc::new(Semaphore::new(WRITE_BACKS_MAX)),
+            detours: Semaphore::new(1),
+        }
     }
 
     pub async fn read(&self, stripes: &[StripeName], column: u8, offset: u32, len: u32) -> Answer {
@@ -67,6 +75,8 @@ impl Reader {
         address: BlockAddress,
         mut search: Search<'_>,
     ) -> Result<CheckedBlock, Refusal> {
+        let detour = search.met_busy().then(|| self.detours.try_acquire()).transpose();
+        let Ok(_detour) = detour else { return search.settle().await.ok_or(Refusal::Busy) };
         if let Some(block) = search.near().await {
             return Ok(block);
         }

@@ -9,7 +9,7 @@ use shelf_net::{
     placement::{self, COPIES, Placement},
     roster::Roster,
 };
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::{
     cache::Cache,
@@ -23,6 +23,10 @@ const NEAR_DEPTH: usize = COPIES + 3;
 const REBUILD_PRICE: usize = 8;
 /// How long a search stays with slow holders when going on would only add to their load.
 const UNHURRIED: Duration = Duration::from_secs(1);
+/// For how long busy holders are asked again. They have the block, and a rebuild would take
+/// sixteen times the bandwidth.
+const INSIST_FOR: Duration = Duration::from_secs(3);
+const INSIST_EVERY: Duration = Duration::from_millis(150);
 /// A holder with under half of one chance in this many is never asked first.
 const CHANCES_MAX: u64 = 32;
 
@@ -44,8 +48,8 @@ pub struct Search<'a> {
     replies: FuturesUnordered<BoxFuture<'a, (Holder, Loaded)>>,
     /// Rightful holders that say they lack the block.
     pub lacking: Vec<Contact>,
-    /// Some holder was too busy to look.
-    pub busy: bool,
+    /// Holders that were too busy to send it, when last asked.
+    busy: Vec<Holder>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -74,7 +78,7 @@ impl<'a> Search<'a> {
             awaited: Vec::new(),
             replies: FuturesUnordered::new(),
             lacking: Vec::new(),
-            busy: false,
+            busy: Vec::new(),
         }
     }
 
@@ -83,10 +87,26 @@ impl<'a> Search<'a> {
     pub async fn first(&mut self) -> Option<CheckedBlock> {
         let mut holders = self.widen(COPIES);
         spread_load(&mut holders, |it| it.ease, self.gatherer.node.host.random::<1>()[0]);
-        for holder in holders {
-            if let Some(block) = self.wave(vec![holder]).await {
+        // Our own copy takes nobody's bandwidth.
+        let Gatherer { node, stats, .. } = self.gatherer;
+        let is_free = |id| id == node.id && node.limits.bandwidth.is_some();
+        holders.sort_by_cached_key(|it| (!is_free(it.contact.id), stats.is_late(&it.contact.id)));
+        let end = Instant::now() + INSIST_FOR;
+        loop {
+            for holder in holders {
+                if let Some(block) = self.wave(vec![holder]).await {
+                    return Some(block);
+                }
+            }
+            if self.busy.is_empty() || Instant::now() >= end {
+                break;
+            }
+            let again = Instant::now() + INSIST_EVERY;
+            if let Some(block) = self.wait(&self.awaited.clone(), INSIST_EVERY).await {
                 return Some(block);
             }
+            sleep_until(again).await;
+            holders = mem::take(&mut self.busy);
         }
         if 2 * self.lacking.len() <= COPIES {
             return None;
@@ -98,6 +118,11 @@ impl<'a> Search<'a> {
         }
         let holders = self.add_displaced();
         self.wave(holders).await
+    }
+
+    /// Whether a holder that may have the block was too busy to send it.
+    pub fn met_busy(&self) -> bool {
+        !self.busy.is_empty()
     }
 
     /// Asks the first few fallbacks. It gives up only when a rebuild is worth its many calls:
@@ -256,7 +281,7 @@ impl<'a> Search<'a> {
             match loaded {
                 Ok(block) => return Some(block),
                 Err(Lack::Absent) if holder.rank < COPIES => self.lacking.push(holder.contact),
-                Err(Lack::Busy) => self.busy = true,
+                Err(Lack::Busy) => self.busy.push(holder),
                 Err(Lack::Absent | Lack::Failed) => {}
             }
         }

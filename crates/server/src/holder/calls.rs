@@ -61,6 +61,10 @@ pub struct Has {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Holdings(pub Vec<BlockAddress>);
 
+/// Waits for the holder's bandwidth as a [`Get`] does, and uses none. False if that would be refused.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MimicGet;
+
 /// A holder's word on one block. It proves nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Held {
@@ -137,6 +141,11 @@ impl Call for Has {
 impl Call for Holdings {
     const KIND: u8 = 78;
     type Reply = Vec<Held>;
+}
+
+impl Call for MimicGet {
+    const KIND: u8 = 73;
+    type Reply = bool;
 }
 
 impl Call for PickRandomizers {

@@ -9,15 +9,15 @@ use shelf_net::{
     permit::{Action, Permit},
     receipt::{Receipt, Stage},
     room::{SignedSlots, Slots},
-    rpc::Router,
+    rpc::{Busy, Router},
 };
 use tokio::time::Instant;
 
 use super::{
     Holder, Space,
     calls::{
-        Abandon, AskToWriteBack, Confirm, Get, HOLDINGS_MAX, Has, Held, Holdings, PickRandomizers,
-        Put, RANDOMIZERS_MAX, ReserveRoom, SignedSpare, Spare,
+        Abandon, AskToWriteBack, Confirm, Get, HOLDINGS_MAX, Has, Held, Holdings, MimicGet,
+        PickRandomizers, Put, RANDOMIZERS_MAX, ReserveRoom, SignedSpare, Spare,
     },
     shares::DiskWork,
 };
@@ -30,7 +30,9 @@ impl Holder {
     /// Adds the holder's calls. The door keeps guards away from them (R10).
     pub fn routes(self: &Arc<Self>, router: &mut Router) {
         let holder = self.clone();
-        router.route::<Get>(move |peer, call| holder.clone().get(peer, call));
+        router.route_unless_busy::<Get, _>(move |peer, call| holder.clone().get(peer, call));
+        let holder = self.clone();
+        router.route::<MimicGet>(move |peer, MimicGet| holder.clone().mimic_get(peer));
         let holder = self.clone();
         router.route::<Put>(move |peer, call| holder.clone().put(peer, call));
         let holder = self.clone();
@@ -60,10 +62,23 @@ impl Holder {
         });
     }
 
-    async fn get(self: Arc<Self>, peer: ServerId, Get { address }: Get) -> Option<Block> {
-        let block = self.read(peer, DiskWork::Read, address).await?;
+    async fn get(
+        self: Arc<Self>,
+        peer: ServerId,
+        Get { address }: Get,
+    ) -> Result<Option<Block>, Busy> {
+        let is_sent = peer != self.node.id && self.store.contains(&address);
+        let place = is_sent.then(|| self.node.throttle.join_read_line(peer)).transpose()?;
+        let Some(block) = self.read(peer, DiskWork::Read, address).await else { return Ok(None) };
+        if let Some(place) = place {
+            place.turn().await;
+        }
         self.metrics.served.inc();
-        Some(block.into_inner())
+        Ok(Some(block.into_inner()))
+    }
+
+    async fn mimic_get(self: Arc<Self>, peer: ServerId) -> bool {
+        peer == self.node.id || self.node.throttle.mimic_read_line(peer).await.is_ok()
     }
 
     /// Takes as long as a [`Get`], less the disk's own time: a courier asks this in its place

@@ -73,7 +73,7 @@ impl Admission {
                 circuits,
                 node.circuits.clone(),
             ),
-            bandwidth: Bandwidth::default(),
+            bandwidth: Bandwidth::new(node),
             backlog,
             openings: Quota::new(node.limits.opening_budget().unwrap_or(u64::MAX)),
             refusals: Counter::default(),

@@ -20,7 +20,7 @@ use shelf_net::{
 };
 
 use super::spare::{Borrower, Ceiling, Loan, Spare};
-use crate::{Limits, Node};
+use crate::{Limits, Node, node::LaneRates};
 
 /// The share of a house that newcomers leave free: a tenth, and some for uneven luck.
 const RESERVE: f64 = 0.15;
@@ -88,6 +88,12 @@ pub struct Allotment {
 }
 
 impl Bandwidth {
+    /// Empty books, whose totals `node` can see.
+    pub fn new(node: &Node) -> Self {
+        let LaneRates { allotted, lent, .. } = node.lane_rates.clone();
+        Self { allotted, spare: Spare::new(lent), ..Self::default() }
+    }
+
     /// Allots `rate` to a client of `lane`, if there is room for its priority.
     pub fn grant(&self, node: &Node, lane: Lane, rate: u64, priority: Priority) -> Option<Grant> {
         if lane.is_spare() {

@@ -25,6 +25,7 @@ use super::{
     admission::Share,
     bandwidth::{Grant, Priority},
     errands::Errands,
+    headroom::Headroom,
     hop::End,
     pace::Pace,
 };
@@ -58,9 +59,9 @@ struct Running {
 impl CourierLink {
     pub fn new(relay: Arc<Relay>, lane: Lane) -> Self {
         Self {
+            pace: Pace::new(lane, Direction::Down, 1, Headroom::new(&relay.node)),
             relay,
             lane,
-            pace: Pace::new(lane, Direction::Down, 1),
             outbox: Outbox::default(),
             circuits: BTreeMap::new(),
             due_order: VecDeque::new(),

@@ -26,7 +26,7 @@ use tokio::{
 };
 
 use super::{Relay, hop::End, meter::Meter};
-use crate::courier::Courier;
+use crate::courier::{Courier, SpareReads};
 
 /// Errands queue by class, so that neither a burst of seals nor fetching ahead delays a reader.
 const RUNNING_MAX: [usize; 3] = [64, 32, 32];
@@ -43,6 +43,9 @@ const STARTS_AHEAD: Duration = Duration::from_secs(2);
 pub trait Answers: Send + Sync {
     fn answer(&self, errand: Errand) -> BoxFuture<'_, Answer>;
 }
+
+/// A courier as the circuits of a fast start have it: their reads give way to all others.
+struct ForFastStart(Arc<dyn Answers>, Arc<SpareReads>);
 
 /// The link's side. A circuit that has only carried cover has no task.
 pub struct Errands {
@@ -81,6 +84,18 @@ impl Answers for Courier {
     }
 }
 
+impl Answers for ForFastStart {
+    fn answer(&self, errand: Errand) -> BoxFuture<'_, Answer> {
+        Box::pin(async move {
+            let _turn = match errand {
+                Errand::Read { .. } => Some(self.1.turn().await.ok_or(Refusal::Busy)?),
+                _ => None,
+            };
+            self.0.answer(errand).await
+        })
+    }
+}
+
 impl Errands {
     pub fn new(lane: Lane) -> Self {
         Self { lane, answers: Arc::default(), worker: None }
@@ -93,7 +108,11 @@ impl Errands {
         let (cells, _) = self.worker.get_or_insert_with(|| {
             let (cells, inbox) =
                 mpsc::channel(2 * self.lane.ticks_in(round_trip_max(self.lane)) as usize);
-            let worker = Worker::new(self.lane, relay.courier.clone(), self.answers.clone());
+            let mut courier = relay.courier.clone();
+            if self.lane.is_spare() {
+                courier = Arc::new(ForFastStart(courier, relay.node.spare_reads.clone()));
+            }
+            let worker = Worker::new(self.lane, courier, self.answers.clone());
             (cells, relay.node.host.spawn_owned(Pool::Work, worker.run(inbox).map(drop)))
         });
         cells.try_send(fragments.to_vec()).map_err(|_| End::Broken)
@@ -178,14 +197,16 @@ impl Worker {
         self.partial.len() + waiting + self.running.len() + self.answers.lock().queued_messages()
     }
 
-    /// Idle answers leave last, so they hold up only other idle errands.
+    /// Idle answers leave last, so they hold up only other idle errands. Reads can fill their own
+    /// room for as long as they like, so other errands have more.
     fn has_room(&self, queue: usize) -> bool {
         let answers = self.answers.lock();
         let ahead = match queue {
             IDLE => answers.idle_bytes() + self.reading_bytes[IDLE],
             _ => answers.queued_bytes() - answers.idle_bytes() + self.reading_bytes[READS],
         };
-        ahead < self.lane.circuit_bytes_in(Direction::Down, ANSWERS_AHEAD).max(2 * BLOCK_BYTES)
+        let room = self.lane.circuit_bytes_in(Direction::Down, ANSWERS_AHEAD).max(2 * BLOCK_BYTES);
+        ahead < if queue == SLOWER { room + 2 * BLOCK_BYTES } else { room }
     }
 
     fn start_some(&mut self) {

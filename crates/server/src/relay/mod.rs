@@ -8,6 +8,7 @@ mod courier_link;
 mod entrance;
 mod errands;
 mod fast_link;
+mod headroom;
 mod hop;
 mod meter;
 mod pace;
@@ -146,7 +147,12 @@ impl Relay {
         };
         if let Ok(Ok(stream)) = timeout(DIAL_TIMEOUT, dial).await {
             let layers = if self.house() == Some(House::Guard) { 2 } else { 1 };
-            link::run(stream, &mut RelayLink::outbound(port.clone(), layers), &port.waker).await;
+            link::run(
+                stream,
+                &mut RelayLink::outbound(&self.node, port.clone(), layers),
+                &port.waker,
+            )
+            .await;
         }
         self.onward.lock().remove(&(contact.id, port.lane));
         port.close();

@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use shelf_net::{
     lane::{Direction, Lane},
-    link::{LinkError, Outbox, frame},
+    link::{LinkError, Outbox, frame, schedule::Beat},
 };
 use tokio::time::Instant;
+
+use super::headroom::Headroom;
 
 /// A neighbour that is silent for this long is reported to the clients that use it.
 pub const STALLED_AFTER: Duration = Duration::from_millis(400);
@@ -24,8 +26,8 @@ const STEP_BITS: u32 = 7;
 /// Room beyond the running circuits, so that queues drain: a hundredth of each, up to this many.
 /// A busier link gets enough from its rate falling late.
 const SLACK_HUNDREDTHS_MAX: usize = 50;
-/// A `pocket` link has room for this many more circuits than it runs. Without them, a cell could
-/// wait most of the lane's long tick at each hop.
+/// A `pocket` link has room for this many more circuits than it runs, if the server's bandwidth
+/// allows. Without them, a cell could wait most of the lane's long tick at each hop.
 const POCKET_SPARE_CIRCUITS: usize = 6;
 /// One more reader's cell in each batch going up. Where a link has few circuits, cells that arrive
 /// together would otherwise queue for most of a tick.
@@ -46,12 +48,14 @@ pub struct Pace {
     period_end: Instant,
     /// Set until the batch that was hurried has gone, so that a blocked link does not spin.
     hurried: bool,
+    spare_circuits: usize,
+    headroom: Headroom,
 }
 
 impl Pace {
-    pub fn new(lane: Lane, direction: Direction, layers: usize) -> Self {
+    pub fn new(lane: Lane, direction: Direction, layers: usize, headroom: Headroom) -> Self {
         let frame_bytes = frame::HEADER_BYTES + lane.cell_bytes(direction, layers);
-        Self {
+        let mut pace = Self {
             lane,
             direction,
             batches: 0,
@@ -59,7 +63,11 @@ impl Pace {
             peaks: [0; 2],
             period_end: Instant::now() + PERIOD,
             hurried: false,
-        }
+            spare_circuits: 0,
+            headroom,
+        };
+        pace.book(0);
+        pace
     }
 
     fn is_idle(&self) -> bool {
@@ -90,7 +98,23 @@ impl Pace {
             (self.peaks, self.period_end) = ([self.peaks[1], 0], now + PERIOD);
         }
         self.reserve(running);
+        self.book(running);
         Ok(())
+    }
+
+    /// Books what the link sends beyond the grants of its `running` circuits. It gives up its spare
+    /// circuits while they do not fit.
+    fn book(&mut self, running: usize) {
+        let granted = running as u64 * self.lane.relay_rate(self.direction);
+        let beyond = |pace: &Self| {
+            let tick = pace.interval_for(pace.circuits().max(1));
+            Beat { tick, bytes: pace.room_in(tick) }.rate() as i64 - granted as i64
+        };
+        self.spare_circuits = if self.lane == Lane::Pocket { POCKET_SPARE_CIRCUITS } else { 0 };
+        if self.spare_circuits > 0 && !self.headroom.fits(beyond(self)) {
+            self.spare_circuits = 0;
+        }
+        self.headroom.book(if self.is_idle() { 0 } else { beyond(self) });
     }
 
     /// An idle link sends handshakes and notices at once, since it has no rhythm to protect.
@@ -112,22 +136,22 @@ impl Pace {
 
     /// One cell's share of the lane's tick: faster would only cut cells in pieces.
     fn interval_for(&self, circuits: usize) -> Duration {
-        let share = self.lane.tick() / (circuits + self.spare_circuits()) as u32;
+        let share = self.lane.tick() / (circuits + self.spare_circuits) as u32;
         share.max(TICK_MIN).max(self.lane.tick() / BATCHES_PER_TICK_MAX)
-    }
-
-    fn spare_circuits(&self) -> usize {
-        if self.lane == Lane::Pocket { POCKET_SPARE_CIRCUITS } else { 0 }
     }
 
     /// The part of each batch that is for cells.
     pub fn cell_room(&self) -> usize {
+        self.room_in(self.interval())
+    }
+
+    fn room_in(&self, interval: Duration) -> usize {
         let circuits = self.circuits();
         let hundredths = (circuits * 100 + circuits.min(SLACK_HUNDREDTHS_MAX))
-            .max((circuits + self.spare_circuits()) * 100);
+            .max((circuits + self.spare_circuits) * 100);
         let step = 1 << (usize::BITS - hundredths.leading_zeros()).saturating_sub(STEP_BITS);
         let per_lane_tick = hundredths.next_multiple_of(step) * self.frame_bytes / 100;
-        let share = per_lane_tick as u128 * self.interval().as_micros();
+        let share = per_lane_tick as u128 * interval.as_micros();
         let extra = if self.direction == Direction::Up { UP_SLACK_BYTES } else { 0 };
         share.div_ceil(self.lane.tick().as_micros()) as usize + extra
     }
@@ -161,11 +185,11 @@ mod tests {
     fn a_link_has_room_for_its_circuits_and_little_more() {
         for lane in Lane::ALL {
             for running in 1..700 {
-                let mut pace = Pace::new(lane, Direction::Down, 2);
+                let mut pace = Pace::new(lane, Direction::Down, 2, Headroom::default());
                 pace.reserve(running);
                 let offered = pace.cell_room() as f64 / pace.interval().as_secs_f64();
                 let needed = (running * pace.frame_bytes) as f64 / lane.tick().as_secs_f64();
-                let most = 1.05 * (running + pace.spare_circuits()) as f64 / running as f64;
+                let most = 1.05 * (running + pace.spare_circuits) as f64 / running as f64;
                 assert!((1.0..most).contains(&(offered / needed)), "{lane} with {running}");
             }
         }

@@ -13,10 +13,12 @@ use tokio::time::Instant;
 
 use super::{
     Relay,
+    headroom::Headroom,
     hop::Hop,
     pace::{Pace, STALLED_AFTER},
     port::Port,
 };
+use crate::Node;
 
 /// The side that dialled hangs up after this long without a circuit.
 const UNUSED_AFTER: Duration = Duration::from_secs(20);
@@ -34,12 +36,12 @@ pub struct RelayLink {
 
 impl RelayLink {
     pub fn inbound(relay: Arc<Relay>, port: Arc<Port>) -> Self {
-        let pace = Pace::new(port.lane, Direction::Down, 2);
+        let pace = Pace::new(port.lane, Direction::Down, 2, Headroom::new(&relay.node));
         Self { inbound: Some(relay), phase: pace.lone_interval() * 6 / 10, ..Self::new(port, pace) }
     }
 
-    pub fn outbound(port: Arc<Port>, layers: usize) -> Self {
-        let pace = Pace::new(port.lane, Direction::Up, layers);
+    pub fn outbound(node: &Node, port: Arc<Port>, layers: usize) -> Self {
+        let pace = Pace::new(port.lane, Direction::Up, layers, Headroom::new(node));
         Self::new(port, pace)
     }
 

@@ -104,6 +104,11 @@ pub struct Ticket {
 }
 
 impl Spare {
+    /// Keeps the total of its loans in `lent`.
+    pub fn new(lent: Gauge) -> Self {
+        Self { lent, ..Self::default() }
+    }
+
     pub fn register(&self, registry: &mut Registry) {
         let help = "Bytes a second lent to fast starts";
         registry.register("fast_start_rate_bytes", help, self.lent.clone());

@@ -467,12 +467,19 @@ fn replies_stay_within_the_bandwidth_limit() {
         let callers: Vec<_> = callers.collect();
         let (holder, get) = (&caller.holder.member.contact, Get { address: block.address });
         let start = Instant::now();
-        let replies =
-            callers.iter().cycle().take(240).map(|peers| peers.call(holder, &get, PATIENCE));
-        let replies = join_all(replies).await.into_iter();
-        let bytes: usize = replies.map(|reply| reply.unwrap().unwrap().data.len()).sum();
+        let insist = async |peers: &Peers| loop {
+            let asked = Instant::now();
+            let reply = peers.call(holder, &get, PATIENCE).await;
+            assert!(asked.elapsed() < Duration::from_millis(1200), "{:?}", asked.elapsed());
+            match reply {
+                Err(CallError::Busy) => sleep(Duration::from_millis(300)).await,
+                reply => return reply.unwrap().unwrap().data.len(),
+            }
+        };
+        let bytes: usize =
+            join_all(callers.iter().cycle().take(720).map(insist)).await.iter().sum();
         let share =
-            bytes as f64 / start.elapsed().as_secs_f64() / limits.call_budget().unwrap() as f64;
+            bytes as f64 / start.elapsed().as_secs_f64() / limits.call_rate(0).unwrap() as f64;
         assert!((0.85..=1.01).contains(&share), "{share}");
     });
 }

@@ -2,6 +2,7 @@
 //! each would wait for its slowest test.
 
 mod capacity;
+mod capped_holders;
 mod carrier;
 mod cluster;
 mod courier;

@@ -12,10 +12,11 @@ use shelf_format::{
     Span, Stack,
     layout::{FANOUT, Head, Node, OpenError, PIECE_BYTES, Piece},
 };
+use tokio::sync::Semaphore;
 
-use super::{FetchError, Publication, Sink};
+use super::{FetchError, Publication, Sink, pausing};
 use crate::transfer::{
-    memory::{FetchMemory, HeldMemory, RESERVE_BYTES},
+    memory::{FetchMemory, HeldMemory, RESERVE_BYTES, acquire},
     progress::Progress,
     reading::ReadAhead,
     session::Session,
@@ -24,10 +25,13 @@ use crate::transfer::{
 /// Reads are queued this far ahead, so that the lane stays full across a slow answer.
 const WINDOW_SECONDS: u64 = 4;
 const WINDOW_BYTES_MAX: u64 = 48 << 20;
-/// A stream's reader may pause for hours, and its window stays in memory meanwhile.
+/// A stream's reader may be far slower than the lane.
 const STREAM_WINDOW_BYTES_MAX: u64 = 12 << 20;
 /// Well-compressed pieces are read together, because each request costs uplink.
 const BATCH_PIECES_MAX: usize = 4;
+/// With fewer batches in its queue, the carrier takes a fetch to be near its end. It then cuts each
+/// block between two couriers, which doubles what holders send.
+const WHOLE_BLOCKS_WINDOW: usize = 6;
 const WRITE_BATCHES_MAX: usize = 128;
 
 const _: () = assert!(BATCH_PIECES_MAX * PIECE_BYTES <= RESERVE_BYTES);
@@ -54,7 +58,7 @@ struct Part {
     bytes: Bytes,
     /// The sink has these bytes from an earlier fetch.
     kept: bool,
-    _room: HeldMemory,
+    _room: [HeldMemory; 2],
 }
 
 impl Job {
@@ -69,12 +73,17 @@ impl Job {
 
     pub(super) fn read_in_order(self: Arc<Self>, wanted: Range<u64>) -> Results<Bytes> {
         let window = self.window(STREAM_WINDOW_BYTES_MAX);
-        let parts = self.parts(wanted, window, None).try_buffered(window);
-        // Nothing may follow an error, or a careless reader would see a file with a hole.
-        stream::try_unfold(parts, async |mut parts| {
-            Ok(parts.try_next().await?.map(|part| (part.bytes, parts)))
-        })
-        .boxed()
+        let limit = Arc::new(Semaphore::new(STREAM_WINDOW_BYTES_MAX as usize));
+        let (job, left) = (self.clone(), limit.clone());
+        let is_in_the_way = move || {
+            job.memory.is_in_the_way(STREAM_WINDOW_BYTES_MAX as usize - left.available_permits())
+        };
+        let host = self.session.host().clone();
+        let open = move |wanted| {
+            let parts = self.clone().parts(wanted, window, limit.clone(), None);
+            parts.try_buffered(window).map_ok(|part| part.bytes).boxed()
+        };
+        pausing::stream(&host, wanted, open, is_in_the_way)
     }
 
     /// Takes answers as they come, so that one slow block does not hold up the window.
@@ -91,10 +100,11 @@ impl Job {
         host.blocking(move || starting.begin(&about)).await.map_err(FetchError::Output)?;
 
         let window = self.window(WINDOW_BYTES_MAX);
+        let limit = Arc::new(Semaphore::new(WINDOW_BYTES_MAX as usize));
         let earlier = sink.resumes().then(|| sink.clone());
         let parts: Vec<_> = ranges
             .into_iter()
-            .map(|range| self.clone().parts(range, window, earlier.clone()))
+            .map(|range| self.clone().parts(range, window, limit.clone(), earlier.clone()))
             .collect();
         let parts: Results<Part> =
             stream::iter(parts).flatten().try_buffer_unordered(window).boxed();
@@ -137,14 +147,19 @@ impl Job {
     /// How many batches to have on their way.
     fn window(&self, bytes_max: u64) -> usize {
         let bytes = bytes_max.min(self.session.flow.peak_rate() * WINDOW_SECONDS);
-        (bytes as usize / PIECE_BYTES).max(2)
+        match bytes as usize / PIECE_BYTES {
+            few @ ..4 => few.max(2),
+            batches => batches.max(WHOLE_BLOCKS_WINDOW),
+        }
     }
 
     /// A future for each part of `wanted`, given out only when there is memory for it.
+    /// `limit` counts content, of which a well-compressed batch has four times its stored bytes.
     fn parts(
         self: Arc<Self>,
         wanted: Range<u64>,
         window: usize,
+        limit: Arc<Semaphore>,
         earlier: Option<Arc<dyn Sink>>,
     ) -> Results<BoxFuture<'static, Result<Part, FetchError>>> {
         // A node's read queues behind a whole window, so it has to be asked for that early.
@@ -152,8 +167,9 @@ impl Job {
         let batches = self.batches_under(self.head().top(), wanted.clone(), nodes_ahead);
         let admit = move |batch: Batch| {
             let (job, wanted, earlier) = (self.clone(), wanted.clone(), earlier.clone());
+            let (limit, bytes) = (limit.clone(), batch.memory_bytes());
             async move {
-                let room = job.memory.room(batch.memory_bytes()).await;
+                let room = [acquire(&limit, bytes).await, job.memory.room(bytes).await];
                 Ok(job.part(Arc::new(batch), wanted, earlier, room).boxed())
             }
         };
@@ -196,7 +212,7 @@ impl Job {
         batch: Arc<Batch>,
         wanted: Range<u64>,
         earlier: Option<Arc<dyn Sink>>,
-        room: HeldMemory,
+        room: [HeldMemory; 2],
     ) -> Result<Part, FetchError> {
         let mut content = None;
         if let Some(sink) = earlier {

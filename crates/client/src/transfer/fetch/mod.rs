@@ -2,6 +2,7 @@
 
 mod ahead;
 mod job;
+mod pausing;
 mod sink;
 
 use std::{io, num::NonZeroUsize, ops::Range, sync::Arc};

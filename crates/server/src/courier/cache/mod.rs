@@ -16,6 +16,7 @@ use shelf_net::{
     errand::{Answer, Refusal},
     host::{Pool, Task},
     identity::Contact,
+    rpc::CallError,
 };
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -27,7 +28,7 @@ use self::{
 use super::gather::{Gatherer, Lack, Loaded, Shortage};
 use crate::{
     expiring::Expiring,
-    holder::calls::{Has, Held},
+    holder::calls::{Has, Held, MimicGet},
     node::Node,
 };
 
@@ -35,6 +36,8 @@ use crate::{
 pub const REPLY_STEP: Duration = Duration::from_millis(20);
 /// A vain search makes many calls. Holding its answer back limits how many one circuit can start.
 const NOT_FOUND_AFTER: Duration = Duration::from_millis(400);
+/// A reply that takes this much longer than a handshake did has waited in a line.
+const LATE_AFTER: Duration = Duration::from_millis(150);
 const SWEEP_EVERY: Duration = Duration::from_secs(4);
 /// After this many hits a block is *popular*, and its holders are asked only now and then.
 /// Otherwise a story that everyone reads would send all its calls to the same few holders.
@@ -92,7 +95,14 @@ impl Cache {
                 Lookup::Busy => Err(Lack::Busy),
             }
         };
-        from.timed(holder, get).await
+        let (started, dial_time) = (Instant::now(), from.peers.dial_time(&holder.id));
+        let loaded = from.timed(holder, get).await;
+        if let (Some(dial_time), Ok(_) | Err(Lack::Busy)) = (dial_time, &loaded) {
+            let is_late = loaded.is_err() || started.elapsed() > dial_time + LATE_AFTER;
+            from.stats.note_reply(holder.id, is_late);
+            from.node.spare_reads.note_reply(is_late);
+        }
+        loaded
     }
 
     /// The block at `address`, from enough of its siblings. Readers share the decoding.
@@ -150,9 +160,19 @@ impl Cache {
             None => {
                 let (started, was_connected) =
                     (Instant::now(), from.peers.is_connected(&holder.id));
-                if from.ask(holder, &Has { address: at }).await? == Held::No {
-                    self.hits.lock().remove(&at);
-                    return Err(Lack::Absent);
+                let has = async {
+                    if from.ask(holder, &Has { address: at }).await? == Held::No {
+                        self.hits.lock().remove(&at);
+                        return Err(Lack::Absent);
+                    }
+                    Ok(())
+                };
+                let wait = async { Ok(from.ask(holder, &MimicGet).await) };
+                match futures::try_join!(has, wait)?.1 {
+                    // A holder of version 0.4 makes `Has` wait instead.
+                    Ok(true) | Err(CallError::Unsupported) => {}
+                    Ok(false) => return Err(Lack::Busy),
+                    Err(error) => return Err(error.into()),
                 }
                 if was_connected {
                     self.lags.note(call, started.elapsed());

@@ -166,6 +166,41 @@ fn paused_streams_and_a_crowd_of_fetches_stop_nobody() {
 }
 
 #[test]
+fn paused_streams_do_not_slow_another_fetch_and_resume_where_they_stopped() {
+    World::run(8, async |world| {
+        let rig = Rig::new(&world, 4, 1200);
+        let rows = (0..3_000_000u32)
+            .flat_map(|row| [row.to_le_bytes(), *b"paid", *b"EUR\n", *b"\0\0\0\0"]);
+        let (table, video) = (Bytes::from_iter(rows.flatten()), world.random_bytes(8 << 20));
+        let keys = [rig.published(&table).await, rig.published(&video).await];
+        let reader = rig.client(Lane::Newsroom, None).await;
+        let time_of_video = async || {
+            let began = Instant::now();
+            assert!(reader.fetch_bytes(&keys[1]).await.unwrap() == video);
+            began.elapsed()
+        };
+        let alone = time_of_video().await;
+        let publication = reader.open(&keys[0]).await.unwrap();
+        let mut paused = Vec::new();
+        for _ in 0..8 {
+            let (mut stream, mut got) = (publication.read(5..u64::MAX), Vec::new());
+            while got.len() < 2 << 20 {
+                got.extend(stream.next().await.unwrap().unwrap());
+            }
+            paused.push((stream, got));
+        }
+        sleep(Duration::from_secs(20)).await;
+        let beside = time_of_video().await;
+        assert!(beside < alone * 2, "{beside:?} against {alone:?}");
+        let (mut stream, mut got) = paused.swap_remove(0);
+        while let Some(part) = stream.next().await {
+            got.extend(part.unwrap());
+        }
+        assert!(got == table[5..]);
+    });
+}
+
+#[test]
 fn check_tells_whole_from_degraded_and_unreadable() {
     World::run(9, async |world| {
         let rig = Rig::new(&world, 8, 400);

@@ -1,5 +1,7 @@
 //! A limit on the bytes that a group of connections sends.
 
+mod read_line;
+
 use std::{
     io,
     pin::Pin,
@@ -9,7 +11,7 @@ use std::{
 };
 
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use shelf_net::{
     host::{Accepted, Host, Platform, Pool, Stream},
     identity::Contact,
@@ -19,10 +21,13 @@ use tokio::{
     time::{Instant, Sleep, sleep_until},
 };
 
+use self::read_line::ReadLine;
 use crate::bucket::TokenBucket;
 
 /// Connections take turns of this size, so that a bulk transfer delays a small reply little.
 const TURN_BYTES: usize = 16 * 1024;
+/// A write this small may run two turns ahead, so that a ping or a refusal does not wait for a block.
+const SMALL_BYTES: usize = 256;
 /// What TLS adds to each write, and its handshake to each connection.
 const RECORD_BYTES: usize = 22;
 const HANDSHAKE_BYTES: usize = 2048;
@@ -34,7 +39,9 @@ const BURST: Duration = Duration::from_millis(100);
 pub struct Throttle(Option<Arc<RateCap>>);
 
 struct RateCap {
+    rate: Box<dyn Fn() -> u64 + Send + Sync>,
     bucket: Mutex<TokenBucket>,
+    reads: ReadLine,
     /// Bytes that [`Throttle::pay_ahead`] has paid for, and that no stream has sent yet.
     prepaid: Mutex<usize>,
     /// Those who pay ahead share one place among the streams, so they delay a reply little.
@@ -43,15 +50,23 @@ struct RateCap {
 
 impl Throttle {
     pub fn new(bytes_per_second: Option<u64>) -> Self {
-        Self(bytes_per_second.map(|rate| {
-            let bucket = Mutex::new(TokenBucket::new(rate, BURST, Instant::now()));
-            Arc::new(RateCap { bucket, prepaid: Mutex::new(0), payers: Default::default() })
-        }))
+        bytes_per_second.map_or(Self(None), |rate| Self::following(move || rate))
     }
 
-    /// How long it takes to send `bytes`, if nothing else is sent.
+    /// A cap of whatever `rate` gives at the time, in bytes a second.
+    pub fn following(rate: impl Fn() -> u64 + Send + Sync + 'static) -> Self {
+        Self(Some(Arc::new(RateCap {
+            bucket: Mutex::new(TokenBucket::new(rate(), BURST, Instant::now())),
+            rate: Box::new(rate),
+            reads: ReadLine::default(),
+            prepaid: Mutex::new(0),
+            payers: Default::default(),
+        })))
+    }
+
+    /// How long it takes to send `bytes` now, if nothing else is sent.
     pub fn time_for(&self, bytes: usize) -> Duration {
-        self.0.as_ref().map_or(Duration::ZERO, |it| it.bucket.lock().time_for(bytes))
+        self.0.as_ref().map_or(Duration::ZERO, |it| it.bucket().time_for(bytes))
     }
 
     /// Waits, in the order of asking, until `bytes` can be sent at once.
@@ -60,15 +75,7 @@ impl Throttle {
     pub async fn pay_ahead(&self, bytes: usize) {
         let Some(cap) = &self.0 else { return };
         let _first = cap.payers.lock().await;
-        let (paid_at, burst) = {
-            let mut bucket = cap.bucket.lock();
-            (bucket.take(Instant::now(), bytes), bucket.tokens_in(BURST))
-        };
-        if paid_at > Instant::now() {
-            sleep_until(paid_at).await;
-        }
-        let mut prepaid = cap.prepaid.lock();
-        *prepaid = bytes + burst.min(*prepaid);
+        cap.pay_ahead(bytes).await;
     }
 
     pub fn stream(&self, stream: Box<dyn Stream>) -> Box<dyn Stream> {
@@ -100,6 +107,24 @@ impl Throttle {
 }
 
 impl RateCap {
+    fn bucket(&self) -> MutexGuard<'_, TokenBucket> {
+        let mut bucket = self.bucket.lock();
+        bucket.set_rate((self.rate)());
+        bucket
+    }
+
+    async fn pay_ahead(&self, bytes: usize) {
+        let (paid_at, burst) = {
+            let mut bucket = self.bucket();
+            (bucket.take(Instant::now(), bytes), bucket.tokens_in(BURST))
+        };
+        if paid_at > Instant::now() {
+            sleep_until(paid_at).await;
+        }
+        let mut prepaid = self.prepaid.lock();
+        *prepaid = bytes + burst.min(*prepaid);
+    }
+
     /// What is left to pay of `bytes`.
     fn less_prepaid(&self, bytes: usize) -> usize {
         let mut prepaid = self.prepaid.lock();
@@ -125,7 +150,7 @@ impl Drop for Throttled {
     /// Gives back a turn that never came, or callers that hang up could run up any debt.
     fn drop(&mut self) {
         if self.waits && self.turn.deadline() > Instant::now() {
-            self.cap.bucket.lock().refund(self.turn_cost);
+            self.cap.bucket().refund(self.turn_cost);
         }
     }
 }
@@ -142,7 +167,12 @@ impl AsyncWrite for Throttled {
             self.turn_cost = self.cap.less_prepaid(self.booked + overhead);
             let at = match self.turn_cost {
                 0 => Instant::now(),
-                cost => self.cap.bucket.lock().take(Instant::now(), cost),
+                cost => {
+                    let mut bucket = self.cap.bucket();
+                    let ahead = if cost <= SMALL_BYTES { 2 * TURN_BYTES } else { 0 };
+                    let at = bucket.take(Instant::now(), cost);
+                    at.checked_sub(bucket.time_for(ahead)).unwrap_or(at)
+                }
             };
             self.turn.as_mut().reset(at);
         }

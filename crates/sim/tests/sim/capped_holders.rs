@@ -1,0 +1,151 @@
+//! Readers who are all busy at once, on holders that keep to a `bandwidth`.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use rand::Rng;
+use shelf_format::FileKey;
+use shelf_net::lane::Lane;
+use shelf_sim::{Cluster, ClusterSpec, World, cluster::SimClient};
+use tokio::time::{Instant, sleep};
+
+const SECOND: Duration = Duration::from_secs(1);
+const SERVERS: usize = 18;
+
+type File = (FileKey, Bytes);
+
+/// Publishes files of these sizes, and then limits each server to `bandwidth` and a small cache.
+async fn capped(world: &World, bandwidth: u64, sizes: &[usize]) -> (Cluster, Vec<File>) {
+    let slots = 400 + sizes.iter().sum::<usize>() / 50_000;
+    let cluster =
+        Cluster::start(world, ClusterSpec { servers: SERVERS, slots, ..ClusterSpec::default() });
+    let (reporter, mut files) = (cluster.client(Lane::Newsroom).await, Vec::new());
+    for size in sizes {
+        let content = world.random_bytes(*size);
+        files.push((reporter.publish_bytes("file", content.clone()).await.unwrap(), content));
+    }
+    reporter.machine.kill();
+    for server in &cluster.servers {
+        server.limits.lock().bandwidth = Some(bandwidth);
+        server.limits.lock().cache_bytes = 1 << 20;
+        server.restart();
+    }
+    (cluster, files)
+}
+
+async fn readers(cluster: &Cluster, count: usize) -> Vec<SimClient> {
+    let mut readers = Vec::new();
+    for _ in 0..count {
+        readers.push(cluster.reader());
+        sleep(SECOND / 4).await;
+    }
+    sleep(10 * SECOND).await;
+    assert!(readers.iter().all(|it| it.carrier().status().circuits == 2));
+    readers
+}
+
+/// The share of its lane that a steady reader got for `file`.
+async fn share_of_lane(reader: &SimClient, (key, content): &File) -> f64 {
+    let began = Instant::now();
+    assert!(reader.fetch_bytes(key).await.unwrap() == content);
+    content.len() as f64 / Lane::Reader.down_rate() as f64 / began.elapsed().as_secs_f64()
+}
+
+/// Runs `work`, and checks that no server sends more than its bandwidth in any 5 s of it.
+async fn within_bandwidth<T>(cluster: &Cluster, work: impl Future<Output = T>) -> T {
+    let sent = Arc::new(Mutex::new(BTreeMap::<_, u64>::new()));
+    let noted = sent.clone();
+    let _tap = cluster.world.tap(move |packet| {
+        *noted.lock().entry((packet.from, packet.at.as_secs() / 5)).or_default() +=
+            packet.bytes.len() as u64;
+    });
+    let outcome = work.await;
+    for server in &cluster.servers {
+        let (sent, bandwidth) = (sent.lock(), server.limits.lock().bandwidth.unwrap());
+        let own = sent.iter().filter(|((from, _), _)| *from == server.machine.id());
+        let most = own.map(|(_, bytes)| *bytes).max().unwrap();
+        assert!(most <= 5 * bandwidth, "a {} sent {most} bytes in 5 s", server.member.house);
+    }
+    outcome
+}
+
+/// Has each of `readers` fetch one of `files`. Returns their shares of the lane, least first.
+async fn all_fetch(cluster: &Cluster, readers: &[SimClient], files: &[File]) -> Vec<f64> {
+    let fetches = readers.iter().zip(files.iter().cycle());
+    let fetches = join_all(fetches.map(|(reader, file)| share_of_lane(reader, file)));
+    let mut shares = within_bandwidth(cluster, fetches).await;
+    shares.sort_by(f64::total_cmp);
+    let counts = ["holder_served_blocks", "courier_hits", "courier_hedges", "courier_rebuilds"];
+    println!("{shares:.2?}\n{:?}", counts.map(|name| (name, cluster.metric(name))));
+    shares
+}
+
+#[test]
+fn busy_readers_keep_their_lanes_where_the_ports_can_carry_them() {
+    World::run(1, async |world| {
+        let (cluster, files) = capped(&world, 500_000, &[2_000_000; 8]).await;
+        let shares = all_fetch(&cluster, &readers(&cluster, 36).await, &files).await;
+        assert!(shares[0] >= 0.9);
+    });
+}
+
+#[test]
+fn readers_who_ask_for_more_than_the_ports_carry_all_slow_down_and_then_recover() {
+    World::run(2, async |world| {
+        let (cluster, files) = capped(&world, 400_000, &[1_000_000; 36]).await;
+        let readers = readers(&cluster, 36).await;
+        // Three blocks for each one read, in what the lanes leave of the twelve holders' ports.
+        let room = 12.0 * 400_000.0 - cluster.metric("lane_rate_bytes") * 2.0 / 3.0;
+        let possible = room / (3.0 * 36.0 * Lane::Reader.down_rate() as f64);
+        let shares = all_fetch(&cluster, &readers, &files).await;
+        assert!(possible < 0.7 && shares[0] >= possible * 0.6, "{possible}");
+        // Couriers take some seconds to forget how slow the holders were.
+        for (file, least) in files[1..].iter().zip([0.75, 0.9]) {
+            let share = share_of_lane(&readers[0], file).await;
+            assert!(share >= least, "{share}");
+        }
+    });
+}
+
+#[test]
+fn fast_starts_leave_a_steady_reader_its_lane() {
+    World::run(3, async |world| {
+        let sizes = [[1_000_000].as_slice(), &[12_000_000; 6]].concat();
+        let (cluster, files) = capped(&world, 3_000_000, &sizes).await;
+        let steady = readers(&cluster, 1).await;
+        let visit = async |first: usize| {
+            let secret = world.rng().random();
+            let visitor = cluster.visitor(world.machine(None), Lane::Reader, None, secret);
+            for (key, content) in files[1..].iter().cycle().skip(first) {
+                assert!(visitor.fetch_bytes(key).await.unwrap() == content);
+            }
+        };
+        tokio::select! {
+            _ = join_all((0..10).map(visit)) => unreachable!("they fetch without end"),
+            shares = async {
+                sleep(10 * SECOND).await;
+                assert!(cluster.metric("fast_start_rate_bytes") > 20e6);
+                all_fetch(&cluster, &steady, &files).await
+            } => assert!(shares[0] >= 0.9),
+        }
+    });
+}
+
+#[test]
+fn idle_pocket_clients_take_no_relay_past_its_bandwidth() {
+    World::run(4, async |world| {
+        let plan =
+            ClusterSpec { servers: 30, seed_stripes: 0, slots: 40, ..ClusterSpec::default() };
+        let cluster = Cluster::start_uneven(&world, plan, |_| Some(125_000));
+        let mut clients = Vec::new();
+        for _ in 0..60 {
+            clients.push(cluster.start_client(world.machine(None), Lane::Pocket, None));
+            sleep(SECOND / 2).await;
+        }
+        sleep(20 * SECOND).await;
+        within_bandwidth(&cluster, sleep(30 * SECOND)).await;
+        assert!(clients.iter().all(|it| it.carrier().status().circuits == 2));
+    });
+}
