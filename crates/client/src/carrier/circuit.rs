@@ -53,6 +53,8 @@ struct Running {
     /// Cells that have come since it was last aged.
     new_cells: u32,
     deficit: Duration,
+    /// Distrust can bring `retire_at` forward, but not this.
+    due_at: Instant,
     retire_at: Instant,
     distrust_delay: Duration,
     /// Once it is retired: how many more cells it may bring.
@@ -165,6 +167,7 @@ impl Circuit {
             has_served: false,
             new_cells: 0,
             deficit: Duration::ZERO,
+            due_at: retire_at,
             retire_at,
             distrust_delay: rng.random_range(DISTRUST_DELAY),
             draining: None,
@@ -229,6 +232,12 @@ impl Circuit {
             self.probed_at = Some(now);
             outbox.push(Kind::Probe, id, &[]);
         }
+    }
+
+    /// Whether it is a short-lived circuit that still runs although its timer has ended.
+    pub fn has_had_its_turn(&self, now: Instant) -> bool {
+        let is_due = |it: &Running| it.role == CircuitRole::ShortLived && now >= it.due_at;
+        self.is_serving() && self.running.as_ref().is_some_and(is_due)
     }
 
     /// Whether its timer, or distrust of its courier, says to replace it.

@@ -1,6 +1,9 @@
 //! What a transfer sees of the carrier: it asks, and gets an answer or a refusal.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::AtomicU64},
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -20,6 +23,8 @@ use super::{
 
 /// Tags 1 to this are for small errands. Uploads take the rest, so that no read waits behind one.
 const SMALL_TAGS: u8 = 127;
+/// All fetches share this tag during a publish, which so gets every other turn.
+const FETCHES_TAG: FlowTag = 2 * SMALL_TAGS + 1;
 
 /// One transfer's fair share of the lane. Errands that a lost circuit took with it are asked
 /// again for as long as it takes, and dropping a future cancels its errand.
@@ -70,6 +75,8 @@ pub struct FlowState {
     pub serial: Serial,
     pub idle: bool,
     pub reach: Reach,
+    /// When it was last given room for an errand, as the dispatcher counts those.
+    pub last_turn: AtomicU64,
     last_progress: Mutex<Instant>,
 }
 
@@ -221,18 +228,31 @@ impl Nature {
             is_upload: stores || matches!(errand, Errand::Deposit { .. }),
             stores,
             names_own_stripe: stores
-                || matches!(errand, Errand::Seal { .. } | Errand::Abandon { .. }),
+                || matches!(
+                    errand,
+                    Errand::Seal { .. } | Errand::Abandon { .. } | Errand::Check { .. }
+                ),
         }
     }
 }
 
 impl FlowState {
     pub fn new(serial: Serial, idle: bool, reach: Reach) -> Arc<Self> {
-        Arc::new(Self { serial, idle, reach, last_progress: Mutex::new(Instant::now()) })
+        Arc::new(Self {
+            serial,
+            idle,
+            reach,
+            last_turn: AtomicU64::new(0),
+            last_progress: Mutex::new(Instant::now()),
+        })
     }
 
     pub fn is_pinned(&self) -> bool {
         matches!(self.reach, Reach::Only(_))
+    }
+
+    pub fn is_fetch(&self) -> bool {
+        self.reach == Reach::Fastest
     }
 
     pub fn last_progress(&self) -> Instant {
@@ -241,6 +261,14 @@ impl FlowState {
 
     pub fn progressed(&self, now: Instant) {
         *self.last_progress.lock() = now;
+    }
+
+    /// The message for a read, while a publish runs or not.
+    pub fn encode_read(&self, read: &Errand, is_publishing: bool) -> Bytes {
+        match is_publishing && self.is_fetch() {
+            true => shelf_net::wire::encode(&(FETCHES_TAG, read)).into(),
+            false => self.encode(read, false),
+        }
     }
 
     /// The message for `errand`. Its first byte is its flow tag.

@@ -26,7 +26,8 @@ use super::{
     pipe,
     shortage::Shortage,
     slots::{Slot, Slots},
-    timing::{self, DEAD_AFTER, FIRST_TICK, REBUILD_WITH_ENOUGH},
+    throughput::Throughput,
+    timing::{self, DEAD_AFTER, FIRST_TICK, LINE_PAUSE, REBUILD_WITH_ENOUGH},
 };
 
 /// Every path has a circuit, so that no working one is found out only when it is needed. With
@@ -54,6 +55,7 @@ pub struct GuardLink {
     should_hurry: bool,
     liveness: Liveness,
     shortage: Shortage,
+    throughput: Throughput,
     circuits: BTreeMap<CircuitId, Circuit>,
     last_id: CircuitId,
     slots: Slots,
@@ -80,6 +82,7 @@ impl GuardLink {
             should_hurry: false,
             liveness: Liveness::new(lane, now),
             shortage: Shortage::new(lane),
+            throughput: Throughput::new(lane, now),
             circuits: BTreeMap::new(),
             last_id: NO_CIRCUIT,
             slots: Slots::default(),
@@ -110,6 +113,7 @@ impl GuardLink {
         }
         self.liveness.set_mode(mode, now);
         self.shortage = Shortage::new(self.shared.lane);
+        self.throughput = Throughput::new(self.shared.lane, now);
         self.close_where(now, false, |it| it.is_sending() || it.is_draining());
         self.circuits.values_mut().for_each(Circuit::restart_clock);
         let body = match mode {
@@ -157,8 +161,8 @@ impl GuardLink {
             guards.circuit_patience.observe(gap, now);
             guards.circuit_patience.limit(guards.round_trip)
         };
-        let (timeout, has_spare) =
-            (timing::handshake_timeout(&self.schedule), self.count(Circuit::is_spare) > 0);
+        let timeout = timing::handshake_timeout(&self.schedule);
+        let has_spare = self.count(|it| it.is_spare() && !self.is_running(&it.path)) > 0;
         self.close_where(now, true, |circuit| circuit.has_failed(timeout, patience, has_spare));
         self.retire_one(now);
         self.run_spares(now);
@@ -207,7 +211,8 @@ impl GuardLink {
             let fits = |path: &Path| path.courier != courier && !self.slots.was_full(path, now);
             Some((id, self.best_spare(fits, now)?))
         });
-        let Some((old, new)) = swap.or_else(|| self.swap_for_uploads(now)) else {
+        let swap = swap.or_else(|| self.swap_for_uploads(now));
+        let Some((old, new)) = swap.or_else(|| self.swap_in_place(now)) else {
             if are_twins && let Some(id) = self.spare_in_the_way(now) {
                 self.close(id, now, false);
             }
@@ -236,6 +241,26 @@ impl GuardLink {
                 && !self.slots.is_distrusted(path, now)
         };
         Some((*old, self.best_spare(fits, now)?))
+    }
+
+    /// The short-lived circuit whose time is up, if every path that does not run has failed. It then
+    /// gets a successor on its own path, or it would keep its one feed for good (R20).
+    fn stranded(&self, now: Instant) -> Option<(CircuitId, Path)> {
+        let (id, circuit) = self.circuits.iter().find(|(_, it)| it.has_had_its_turn(now))?;
+        let is_out = |slot: &Slot| slot.failures > 0 || self.is_running(&slot.path);
+        // With one circuit, a change would only put off the verdict on the guard (R9).
+        let is_whole = self.count(Circuit::is_serving) == CIRCUITS_PER_LINK;
+        (is_whole && self.slots.iter().all(is_out)).then_some((*id, circuit.path))
+    }
+
+    fn swap_in_place(&self, now: Instant) -> Option<(CircuitId, CircuitId)> {
+        let (old, path) = self.stranded(now)?;
+        let (new, _) = self.circuits.iter().find(|(_, it)| it.is_spare() && it.path == path)?;
+        Some((old, *new))
+    }
+
+    fn is_running(&self, path: &Path) -> bool {
+        self.count(|it| it.is_running() && it.path == *path) > 0
     }
 
     /// After an outage every circuit may end at one courier, which leaves no room to build another.
@@ -283,6 +308,8 @@ impl GuardLink {
     }
 
     fn best_spare(&self, fits: impl Fn(&Path) -> bool, now: Instant) -> Option<CircuitId> {
+        // Two circuits on one path would hide that the guard leaves us only one (R9).
+        let fits = |path: &Path| fits(path) && !self.is_running(path);
         let spares = self.circuits.iter().filter(|(_, it)| it.is_spare() && fits(&it.path));
         spares.min_by_key(|(_, spare)| self.objections(&spare.path, now)).map(|(id, _)| *id)
     }
@@ -337,7 +364,10 @@ impl GuardLink {
             let distrust = (!is_short).then_some(slot.distrusted_until.max(now));
             (distrust, retry_at(slot), sharing)
         });
-        let path = best?.path;
+        let stranded = self.stranded(now).map(|(_, path)| path).filter(|path| {
+            self.count(|it| it.path == *path) == 1 && self.count(Circuit::is_spare) == 0
+        });
+        let path = stranded.or(best.map(|slot| slot.path))?;
         let id = self.last_id.checked_add(1).unwrap_or(1);
         self.last_id = id;
         (!self.circuits.contains_key(&id) && self.circuits.len() < PATHS_PER_GUARD).then(|| {
@@ -356,6 +386,17 @@ impl GuardLink {
             }
         });
         self.shortage.observe(serving, failures, now);
+    }
+
+    fn judge_throughput(&mut self, now: Instant) {
+        let mut guards = self.shared.guards.lock();
+        if guards.crowded_until > Some(now) {
+            self.throughput = Throughput::new(self.shared.lane, now);
+        }
+        let lacks_room = guards.refused_lately(now) && self.count(Circuit::is_serving) == 0;
+        if self.throughput.is_too_low(lacks_room, now) {
+            guards.unfit(&self.guard, lacks_room, now);
+        }
     }
 
     /// What [`LinkHealth`] counts for `role`, which the link may not have taken up yet.
@@ -454,6 +495,9 @@ impl Endpoint for GuardLink {
 
     fn handle_frame(&mut self, now: Instant, frame: Frame<'_>) -> Result<(), LinkError> {
         let id = frame.circuit;
+        if frame.kind == Kind::Cell {
+            self.throughput.count_cell();
+        }
         if frame.kind == Kind::Close && frame.flag() {
             self.shared.guards.lock().refused(now);
             if let Some(circuit) = self.circuits.get(&id) {
@@ -485,6 +529,7 @@ impl Endpoint for GuardLink {
 
     fn handle_bytes(&mut self, now: Instant, count: usize) -> Result<(), LinkError> {
         self.unjudged_bytes += count;
+        self.throughput.count_bytes(count);
         let mut guards = self.shared.guards.lock();
         if let Some(delay) = self.liveness.heard(now) {
             guards.link_patience.observe(delay, now);
@@ -495,6 +540,9 @@ impl Endpoint for GuardLink {
 
     fn handle_pause(&mut self, pause: Duration) {
         self.liveness.excuse(pause);
+        if pause > LINE_PAUSE {
+            self.throughput = Throughput::new(self.shared.lane, Instant::now());
+        }
     }
 
     /// Reports the link's health. Halfway through the patience, the warm links are pinged, so that
@@ -503,6 +551,7 @@ impl Endpoint for GuardLink {
         self.judge_circuits(now);
         if self.is_active() {
             self.judge_paths(now);
+            self.judge_throughput(now);
         }
         let mut guards = self.shared.guards.lock();
         let round_trip = timing::round_trip_through(self.shared.lane, self.round_trip);

@@ -18,6 +18,7 @@ mod pipe;
 mod shortage;
 mod slots;
 mod status;
+mod throughput;
 pub(crate) mod timing;
 mod wakefulness;
 mod weights;

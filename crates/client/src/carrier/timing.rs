@@ -101,6 +101,11 @@ pub fn deficit_max(lane: Lane) -> Duration {
     round_trip_max(lane) * 4 / 3
 }
 
+/// What a link brings is judged over periods of this length.
+pub fn throughput_period(lane: Lane) -> Duration {
+    lane.longer_of(LINE_PAUSE * 4, 24)
+}
+
 // Guards.
 
 /// Generous, because a SOCKS5 proxy may have to build a circuit of its own first.
@@ -124,7 +129,8 @@ pub const NO_CIRCUIT_TIMEOUT: Duration = DIAL_TIMEOUT;
 /// A better guard gets its place back once it has answered for this long. The faults of middles
 /// and couriers do not start the count again (R7).
 pub const RETURN_AFTER: Duration = tenths(MEMORY, 20);
-/// A guard that had no room gets no place back for this long, since each try interrupts the lane.
+/// A guard that had no room, or could not carry the lane, gets no place back for this long, since
+/// each try interrupts the lane.
 pub const RETURN_AFTER_REFUSAL: Duration = tenths(MEMORY, 600);
 /// For this long after its last cell, a client counts as one whose guard has failed.
 pub const SERVED_FOR: Duration = tenths(MEMORY, 40);

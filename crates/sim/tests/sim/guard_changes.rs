@@ -13,7 +13,11 @@ use shelf_net::{
     },
     roster::House,
 };
-use shelf_sim::{Cluster, ClusterSpec, Conditions, World, cluster::SimClient};
+use shelf_sim::{
+    Cluster, ClusterSpec, Conditions, World,
+    cluster::SimClient,
+    world::{MachineId, Tap},
+};
 use tokio::time::{Instant, sleep};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -201,4 +205,86 @@ fn a_guard_that_denies_every_path_is_left() {
             });
         }
     }
+}
+
+/// Has what `from` picks reach `client` no faster than `share` of its link's rate, through one queue.
+fn narrow_line(
+    world: &World,
+    client: &SimClient,
+    share: f64,
+    from: impl Fn(MachineId) -> bool + Send + 'static,
+) -> Tap {
+    let rate = client.carrier().lane().link_rate(Direction::Down) as f64 * share;
+    let (me, mut free_at) = (client.machine.id(), Duration::ZERO);
+    world.tap(move |packet| {
+        if packet.to == me && from(packet.from) {
+            packet.delay = free_at.saturating_sub(packet.at);
+            packet.drip = Duration::from_secs_f64(packet.bytes.len() as f64 / rate);
+            free_at = packet.at + packet.delay + packet.drip;
+        }
+    })
+}
+
+#[test]
+fn a_guard_whose_line_cannot_carry_the_lane_is_left_and_not_soon_tried_again() {
+    let cases = [(Lane::Reader, 0.9, 45), (Lane::Reader, 0.97, 60), (Lane::Pocket, 0.9, 90)];
+    crate::in_parallel(cases, |&(lane, share, limit)| {
+        World::run(1, async |world| {
+            let (cluster, client, guard) = start(&world, lane).await;
+            let slow = cluster.server(&guard).machine.id();
+            let _tap = narrow_line(&world, &client, share, move |from| from == slow);
+            sleep(limit * SECOND).await;
+            for _ in 0..150 {
+                let paths = client.carrier().paths();
+                assert!(
+                    paths.len() >= 2 && paths[0][0] != guard,
+                    "{lane} at {share}: {:?}",
+                    client.carrier().guard_changes()
+                );
+                sleep(SECOND).await;
+            }
+        });
+    });
+}
+
+#[test]
+fn a_guard_whose_line_just_carries_the_lane_is_kept() {
+    World::run(1, async |world| {
+        let (_cluster, client, _) = start(&world, Lane::Reader).await;
+        let _tap = narrow_line(&world, &client, 1.05, |_| true);
+        sleep(120 * SECOND).await;
+        assert_eq!(client.carrier().guard_changes(), GuardChanges::default());
+    });
+}
+
+#[test]
+fn a_guard_that_has_no_room_for_any_circuit_to_run_is_left() {
+    World::run(1, async |world| {
+        let (cluster, client, guard) = start(&world, Lane::Reader).await;
+        let from = cluster.server(&guard).machine.id();
+        // Each run is spoilt on its way to the middle, and each close then says "no room".
+        let _tap = world.tap(move |packet| {
+            let (kind, rest, offset, value) = match packet.purpose {
+                _ if packet.from != from => return,
+                Some(Purpose::RelayLink) => (Kind::Run, &[0; 4][..], 0, Kind::Cell as u8),
+                Some(Purpose::ClientLink) => (Kind::Close, &[0, 1, 0, 0, 0][..], HEADER_BYTES, 1),
+                _ => return,
+            };
+            let is_wanted = |it: &[u8]| it[0] == kind as u8 && it[2..] == *rest;
+            while let Some(at) = packet.bytes.windows(2 + rest.len()).position(is_wanted) {
+                packet.bytes[at + offset] = value;
+            }
+        });
+        restart_middles(&cluster).await;
+        sleep(45 * SECOND).await;
+        for _ in 0..120 {
+            let paths = client.carrier().paths();
+            assert!(paths.len() >= 2 && paths[0][0] != guard, "{:?}", client.carrier().status());
+            sleep(SECOND).await;
+        }
+        assert_eq!(
+            client.carrier().guard_changes(),
+            GuardChanges { full: 1, ..Default::default() }
+        );
+    });
 }

@@ -4,7 +4,7 @@
 //! blocks would leave half of a reader's lane idle for up to two seconds at the end of each file.
 //! For the same reason a flow uses only its fastest circuits, unless something speaks against them.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{cmp::Reverse, collections::BTreeMap, sync::atomic::Ordering::Relaxed};
 
 use shelf_net::{errand::Errand, lane::Direction};
 use tokio::time::Instant;
@@ -28,19 +28,28 @@ impl Dispatcher {
         let is_pace_steady = self.mailbox.is_pace_steady();
         self.circuits.values_mut().for_each(|load| load.is_pace_steady = is_pace_steady);
         let mut turns: Vec<Serial> = self.queues.keys().copied().collect();
-        let first = turns.partition_point(|flow| *flow <= self.last_served);
-        turns.rotate_left(first);
+        // Whoever has waited longest goes first, and so a new flow before all others.
+        turns.sort_by_cached_key(|flow| self.queues[flow].flow.last_turn.load(Relaxed));
         let reading = self.circuits.values().map(Load::flows).max().unwrap_or(0);
         let waiting = self.queues.values().filter(|queue| !queue.flow.idle).count();
         let flows = waiting.max(reading).max(1) as u32;
+        // To any other flow, all fetches together count as one.
+        let others = self.queues.values().filter(|it| !it.flow.idle && !it.flow.is_fetch()).count();
+        let others = self.circuits.values_mut().map(Load::take_stock).fold(others, usize::max);
         for flow in turns {
             let Some(mut queue) = self.queues.remove(&flow) else { continue };
             self.assign_calls(&mut queue, now);
+            let flows = if queue.flow.is_fetch() { flows } else { flows.min(others as u32 + 1) };
             self.assign_reads(&mut queue, flows);
             if !queue.reads.is_empty() || !queue.calls.is_empty() {
                 self.queues.insert(flow, queue);
             }
         }
+    }
+
+    fn note_turn(&mut self, flow: &FlowState) {
+        self.turns += 1;
+        flow.last_turn.store(self.turns, Relaxed);
     }
 
     fn assign_calls(&mut self, queue: &mut Queue, now: Instant) {
@@ -70,7 +79,7 @@ impl Dispatcher {
                 Some(load) => {
                     load.send(&queue.flow, part.clone(), message.clone(), false);
                     queue.calls.remove(index);
-                    self.last_served = queue.flow.serial;
+                    self.note_turn(&queue.flow);
                 }
                 None if *route == Route::Any => return,
                 None => index += 1,
@@ -110,7 +119,9 @@ impl Dispatcher {
             let has_room = |load: &Load| {
                 let (level, window) = (level(load), window(load));
                 let slice_min = if level == window { part.range.len().min(window / 3) } else { 1 };
-                load.has_room_for_read() && load.reading(flow) + slice_min <= level
+                load.has_room_for_read()
+                    && (!flow.is_fetch() || load.has_room_for_fetch())
+                    && load.reading(flow) + slice_min <= level
             };
             let best = eligible(&mut self.circuits, flow, route, part, |_| ())
                 .filter(|load| has_room(load))
@@ -136,8 +147,8 @@ impl Dispatcher {
             let read = Errand::Read { stripes: stripes.clone(), column: *column, offset, len };
             let slice = Part { range: offset..offset + len, ..part.clone() };
             let may_move = !flow.is_pinned() && !matches!(route, Route::Via(_));
-            load.send(flow, slice, flow.encode(&read, false), may_move);
-            self.last_served = flow.serial;
+            load.send(flow, slice, flow.encode_read(&read, load.is_pace_steady), may_move);
+            self.note_turn(flow);
             part.range.start += len;
             if part.range.is_empty() {
                 queue.reads.remove(index);

@@ -3,7 +3,11 @@
 //! Its clocks count the cells that arrive. Wall time would let a guard slow the circuit down and
 //! learn, from the client's reaction, that it was busy.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use shelf_format::BLOCK_BYTES;
@@ -24,6 +28,8 @@ use crate::carrier::{
 const READS_ROOM_BYTES: usize = 16 * 1024;
 /// Every errand but an upload is shorter.
 const SMALL_BYTES_MAX: usize = 128;
+/// So few flows keep a circuit's queue short by their own windows.
+const FEW_FLOWS: usize = 3;
 const DOUBLINGS_MAX: u32 = 5;
 
 pub struct Load {
@@ -36,6 +42,8 @@ pub struct Load {
     message_bytes: usize,
     /// Bytes of reads that are still to come, for each flow: ordinary ones, then idle ones.
     reading: [BTreeMap<Serial, usize>; 2],
+    /// The part of that which is for fetches.
+    fetching: usize,
     /// Reads that were asked again elsewhere, and that this courier still owes.
     overdue: usize,
     /// The distrusts that it has been shunned for, and the age at which that ends.
@@ -85,6 +93,7 @@ pub struct Sent {
     order: u64,
     flow: Serial,
     pub is_idle: bool,
+    is_fetch: bool,
     /// Whether it is a read that a key circuit could answer.
     may_go_fast: bool,
     message_bytes: usize,
@@ -110,6 +119,7 @@ impl Load {
             sent_count: 0,
             message_bytes: 0,
             reading: Default::default(),
+            fetching: 0,
             overdue: 0,
             distrusts: 0,
             shuns: 0,
@@ -157,6 +167,22 @@ impl Load {
         self.reading[0].len()
     }
 
+    /// Counts what fetches are still owed. Returns how many other ordinary flows are reading.
+    pub fn take_stock(&mut self) -> usize {
+        let reads = || self.sent.values().filter(|sent| sent.reading > 0 && !sent.is_idle);
+        let others = BTreeSet::from_iter(reads().filter(|it| !it.is_fetch).map(|it| it.flow));
+        self.fetching = reads().filter(|sent| sent.is_fetch).map(|sent| sent.reading).sum();
+        others.len()
+    }
+
+    /// Whether a fetch may ask for more. However many there are, together they ask only so far
+    /// ahead, since whatever else is read waits behind them at the courier.
+    pub fn has_room_for_fetch(&self) -> bool {
+        let ahead = timing::lane_ahead(self.lane) / (1 + u32::from(self.is_pace_steady));
+        self.flows() <= FEW_FLOWS
+            || self.fetching < self.lane.circuit_bytes_in(Direction::Down, ahead)
+    }
+
     pub fn message_bytes(&self) -> usize {
         self.message_bytes
     }
@@ -187,7 +213,8 @@ impl Load {
             }
         };
         let (tag, message_bytes, reading) = (message[0], message.len(), part.range.len());
-        let may_go_fast = may_move && flow.reach == Reach::Fastest;
+        let (is_fetch, may_go_fast) = (flow.is_fetch(), may_move && flow.is_fetch());
+        self.fetching += if is_fetch { reading } else { 0 };
         let (class, is_idle, flow) = (usize::from(flow.idle), flow.idle, flow.serial);
         self.message_bytes += message_bytes;
         self.queued_bytes += message_bytes;
@@ -202,6 +229,7 @@ impl Load {
             order: self.sent_count,
             flow,
             is_idle,
+            is_fetch,
             may_go_fast,
             message_bytes,
             reading,

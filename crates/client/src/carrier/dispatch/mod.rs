@@ -44,8 +44,8 @@ pub struct Dispatcher {
     draining: BTreeMap<Serial, Load>,
     queues: BTreeMap<Serial, Queue>,
     jobs: BTreeMap<Serial, Pending>,
-    /// The flow that was last given room for an errand, so that flows take turns.
-    last_served: Serial,
+    /// Counts the errands that were given room, so that flows take turns.
+    turns: u64,
     /// Flows that wait for a private circuit.
     reserving: VecDeque<(Serial, oneshot::Sender<Serial>)>,
 }
@@ -86,7 +86,7 @@ impl Dispatcher {
             draining: BTreeMap::new(),
             queues: BTreeMap::new(),
             jobs: BTreeMap::new(),
-            last_served: 0,
+            turns: 0,
             reserving: VecDeque::new(),
         }
     }

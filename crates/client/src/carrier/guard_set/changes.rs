@@ -6,11 +6,11 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct GuardChanges {
-    /// Its batches stopped, while another guard still answered.
+    /// Its batches stopped or fell behind, while another guard still answered.
     pub silent: u32,
     /// Its link broke, or it left the roster.
     pub closed: u32,
-    /// It had no room.
+    /// It had no room, or no path through it had.
     pub full: u32,
     /// Too few of the paths through it worked.
     pub no_paths: u32,

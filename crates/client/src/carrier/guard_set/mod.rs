@@ -55,6 +55,8 @@ struct Entry {
     failures: u32,
     /// Why its last link or dial ended, and when.
     last_loss: Option<(Loss, Instant)>,
+    /// Why it could not carry the lane over a link that stayed up, and when.
+    unfit: Option<(Reason, Instant)>,
 }
 
 /// Why a link ended, or could not be made.
@@ -142,6 +144,7 @@ impl GuardSet {
                     state: Connection::Down { retry_at: now },
                     failures: 0,
                     last_loss: None,
+                    unfit: None,
                 },
             }
         }));
@@ -285,6 +288,15 @@ impl GuardSet {
         }
     }
 
+    /// Notes that an active guard cannot carry the lane. It gives way only to one of which that is
+    /// not known, so a client whose own line is to blame soon stays where it is.
+    pub fn unfit(&mut self, guard: &Guard, lacks_room: bool, now: Instant) {
+        if let Some(entry) = self.entry(guard) {
+            entry.unfit = Some((if lacks_room { Reason::Full } else { Reason::Silent }, now));
+        }
+        self.assign_roles(now);
+    }
+
     /// When the newest link was opened.
     pub fn last_opened(&self) -> Option<Instant> {
         self.entries.iter().filter_map(|entry| Some(entry.link()?.opened_at)).max()
@@ -391,12 +403,15 @@ impl GuardSet {
             self.set_role(rank, LinkRole::Active, true, now);
         }
         while let Some((active, warm)) = self.next_to_swap(now) {
-            let is_failover = !self.entries[active].link().is_some_and(Link::is_sound);
-            self.changes.count(match self.entries[active].link() {
+            let reason = match self.entries[active].link() {
                 Some(link) if link.health.silent => Reason::Silent,
-                _ if is_failover => Reason::NoPaths,
-                _ => Reason::Returned,
-            });
+                Some(link) if link.is_sound() => {
+                    self.entries[active].unfit_now(now).unwrap_or(Reason::Returned)
+                }
+                _ => Reason::NoPaths,
+            };
+            let is_failover = reason != Reason::Returned;
+            self.changes.count(reason);
             self.set_role(active, LinkRole::Warm, is_failover, now);
             self.set_role(warm, LinkRole::Active, is_failover, now);
         }
@@ -427,7 +442,10 @@ impl GuardSet {
             let should_replace = |rank: usize, warm: &Link| {
                 let is_preferred = rank < active_rank && !self.entries[rank].was_full_lately(now);
                 let is_excused = active.health.silent && self.crowded_until > Some(now);
+                let is_unfit = |rank: usize| self.entries[rank].was_unfit_lately(now);
                 match active.is_sound() {
+                    true if is_unfit(rank) => false,
+                    true if self.entries[active_rank].unfit_now(now).is_some() => warm.is_sound(),
                     true => is_preferred && active.gives_back_to(warm, now),
                     false => {
                         warm.health.circuits == best.health.circuits
@@ -450,6 +468,15 @@ impl GuardSet {
 impl Entry {
     fn was_full_lately(&self, now: Instant) -> bool {
         matches!(self.last_loss, Some((Loss::Full, at)) if now - at < RETURN_AFTER_REFUSAL)
+    }
+
+    fn was_unfit_lately(&self, now: Instant) -> bool {
+        self.unfit.is_some_and(|(_, at)| now - at < RETURN_AFTER_REFUSAL)
+    }
+
+    /// Its link says so again in each period, for as long as it is true.
+    fn unfit_now(&self, now: Instant) -> Option<Reason> {
+        self.unfit.filter(|(_, at)| *at == now).map(|(reason, _)| reason)
     }
 
     fn has_head_start(&self, now: Instant) -> bool {

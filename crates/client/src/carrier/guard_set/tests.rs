@@ -191,3 +191,15 @@ fn a_guard_that_had_no_room_is_not_returned_to_for_half_an_hour_and_then_as_a_ne
     guards.dial(later);
     assert!(active(&mut guards) == [0] && !guards.is_failover(&guard(0), later));
 }
+
+#[test]
+fn a_client_that_finds_every_guard_unfit_tries_its_warm_ones_once_and_stays() {
+    let (mut guards, mut now) = settled();
+    for (unfit, then) in [(0, 1), (1, 2), (2, 2), (2, 2)] {
+        now += 2 * RETURN_AFTER;
+        guards.unfit(&guard(unfit), false, now);
+        assert!(guards.dial(now).is_empty());
+        assert_eq!(active(&mut guards), [then]);
+    }
+    assert_eq!(guards.changes, GuardChanges { silent: 2, ..GuardChanges::default() });
+}

@@ -15,6 +15,7 @@ mod lone_courier;
 mod own_guard;
 mod posting;
 mod repeats;
+mod starved;
 mod twins;
 mod visits;
 

@@ -1,0 +1,75 @@
+//! A client that is online hears news, checks and publishes, however little room it has for that.
+
+use futures::future::join_all;
+use shelf_client::carrier::GuardChanges;
+use tokio::time::timeout;
+
+use super::*;
+
+#[test]
+fn a_follower_with_only_two_working_paths_hears_all_its_feeds() {
+    World::run(1, async |world| {
+        let plan = ClusterSpec { servers: 60, grace: 900 * SECOND, ..ClusterSpec::default() };
+        let cluster = Cluster::start(&world, plan);
+        let (reporter, reader) =
+            (User::reporter(&cluster, Lane::Desk).await, User::reader(&cluster).await);
+        let key = reporter.publish(&world, 1000).await;
+        let guard = cluster.server(&reader.client.carrier().paths()[0][0]);
+        let feeds = ["One", "Two", "Three"].map(|name| new_feed(&world, name));
+        let mut posted = Vec::new();
+        for feed in &feeds {
+            posted.push(reporter.post(feed, "News", &key).await);
+        }
+        let paths = reader.client.paths_through(guard);
+        paths[..4].iter().for_each(|path| cluster.server(&path.middle).kill());
+        reader.wait_for_edition(posted[2]).await;
+        sleep(30 * SECOND).await;
+        feeds.iter().for_each(|feed| reader.follow(feed));
+        wait_for("three stories", (60 + 3 * 18) * SECOND, || reader.ready().len() == 3).await;
+        assert_eq!(reader.client.carrier().guard_changes(), GuardChanges::default());
+
+        // Two circuits on one path must not pass for two paths (R9).
+        let long_lived = reader.client.carrier().long_lived()[0].path();
+        cluster.server(&long_lived[1]).kill();
+        let has_left = || reader.client.carrier().guard_changes().no_paths == 1;
+        wait_for("another guard", 30 * SECOND, has_left).await;
+    });
+}
+
+#[test]
+fn news_a_check_and_a_publish_get_through_beside_many_fetches() {
+    crate::in_parallel([4, 40, 200], |&fetches| {
+        World::run(2, async |world| {
+            let (cluster, feed) = (start(&world, 18), new_feed(&world, "Lantern"));
+            let reporter = User::reporter(&cluster, Lane::Newsroom).await;
+            let (big, small) =
+                (reporter.publish(&world, 8 << 20).await, reporter.publish(&world, 1000).await);
+            let posted = reporter.post(&feed, "News", &small).await;
+            reporter.client.machine.kill();
+            let user = User::reporter(&cluster, Lane::Reader).await;
+            user.wait_for_edition(posted).await;
+            let long_lived = user.client.carrier().long_lived()[0].serial();
+            // The stock would have its randomizers by now.
+            for _ in 0..3 {
+                user.client.publish_bytes("memo", world.random_bytes(100)).await.unwrap();
+            }
+            let errands = async {
+                sleep(40 * SECOND).await;
+                let check = timeout(20 * SECOND, user.client.check(&small)).await;
+                assert_eq!(check.expect("a check").unwrap().unchecked, 0);
+                user.follow(&feed);
+                wait_for("the title", 78 * SECOND, || user.titles() == ["News"]).await;
+                // Its two randomizers take 64 s on half of the lane.
+                let publish = user.client.publish_bytes("memo", world.random_bytes(1000));
+                timeout(120 * SECOND, publish).await.expect("a publish").unwrap();
+            };
+            let fetch = async |_| drop(user.client.fetch_bytes(&big).await.unwrap());
+            tokio::select! {
+                biased;
+                _ = join_all((0..fetches).map(fetch)) => unreachable!("they take far longer"),
+                () = errands => {}
+            }
+            assert_eq!(user.client.carrier().long_lived()[0].serial(), long_lived);
+        });
+    });
+}
