@@ -10,6 +10,7 @@ mod grants;
 mod holders;
 mod keeping;
 mod ledger;
+mod limits;
 mod linking;
 mod lone_courier;
 mod own_guard;
