@@ -142,4 +142,16 @@ mod tests {
         }
         assert!(parcels.kept.count() < before, "a cull shows that a parcel has come");
     }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "K52:")]
+    async fn known_bug_k52_a_flood_of_parcels_does_not_push_out_an_upload_under_way() {
+        let (mut parcels, mut rng) = (Parcels::new(), StdRng::seed_from_u64(1));
+        let id = |secret, number| Shipment::new([secret; 32], 0).id(number);
+        parcels.culled(|| &mut rng).insert(id(0, 0), Bytes::new());
+        for number in 0..PARCELS_MAX as u16 {
+            parcels.culled(|| &mut rng).insert(id(1, number), Bytes::new());
+        }
+        assert!(parcels.kept.get(&id(0, 0)).is_some(), "K52: another upload's parcel is gone");
+    }
 }

@@ -288,3 +288,29 @@ fn a_guard_that_has_no_room_for_any_circuit_to_run_is_left() {
         );
     });
 }
+
+#[test]
+#[should_panic(expected = "K15:")]
+fn known_bug_k15_a_sound_guard_is_kept_when_five_of_its_paths_fail() {
+    World::run(1, async |world| {
+        let (cluster, client, guard) = start(&world, Lane::Reader).await;
+        let paths = client.paths_through(cluster.server(&guard));
+        paths[..5].iter().for_each(|path| cluster.server(&path.courier).kill());
+        sleep(45 * SECOND).await;
+        assert!(client.carrier().paths()[0][0] == guard, "K15: its relays' faults moved the link");
+    });
+}
+
+#[test]
+#[should_panic(expected = "K38:")]
+fn known_bug_k38_a_client_whose_eight_guards_are_down_gets_back_online() {
+    World::run(1, async |world| {
+        let plan = ClusterSpec { servers: 81, seed_stripes: 0, slots: 4, ..ClusterSpec::default() };
+        let cluster = Cluster::start(&world, plan);
+        let client = cluster.start_client(world.machine(None), Lane::Reader, None);
+        client.carrier().ready().await;
+        client.carrier().guards().iter().for_each(|guard| cluster.server(guard).kill());
+        sleep(60 * SECOND).await;
+        assert!(client.carrier().status().ready, "K38: under a tenth of the servers are down");
+    });
+}

@@ -84,3 +84,15 @@ fn uploads_pass_by_couriers_that_are_too_slow_to_store() {
         assert!(longest < Duration::from_secs(30), "{longest:?}");
     });
 }
+
+#[test]
+#[should_panic(expected = "K12:")]
+fn known_bug_k12_slow_couriers_alone_only_slow_a_publish() {
+    World::run(3, async |world| {
+        let is_courier = |index: usize| index % 3 == House::Courier.index();
+        let bandwidth = |index| is_courier(index).then_some(8 * 125_000);
+        let cluster = Cluster::start_uneven(&world, ClusterSpec::default(), bandwidth);
+        let outcome = cluster.client(Lane::Reader).await.publish_bytes("", "memo".into()).await;
+        assert!(outcome.is_ok(), "K12: {:?}", outcome.err());
+    });
+}

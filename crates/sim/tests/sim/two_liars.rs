@@ -71,3 +71,16 @@ fn a_pass_that_the_roster_accepts_is_not_given_up_on_their_word() {
         client.publish_bytes("file", "memo".into()).await.unwrap();
     });
 }
+
+#[test]
+#[should_panic(expected = "K14:")]
+fn known_bug_k14_a_pocket_fetch_outlasts_two_couriers_that_refuse_on_purpose() {
+    World::run(1, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { servers: 30, ..ClusterSpec::default() });
+        let key = cluster.publish(&"memo".into()).await.unwrap();
+        let client = cluster.client(Lane::Pocket).await;
+        client.carrier().couriers().iter().for_each(|id| refuse_everything(&cluster, id));
+        let fetched = timeout(60 * SECOND, client.fetch_bytes(&key)).await;
+        assert!(fetched.is_ok_and(|it| it.is_ok()), "K14: the file did not come within 60 s");
+    });
+}

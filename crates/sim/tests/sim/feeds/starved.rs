@@ -73,3 +73,22 @@ fn news_a_check_and_a_publish_get_through_beside_many_fetches() {
         });
     });
 }
+
+#[test]
+#[should_panic(expected = "K27:")]
+fn known_bug_k27_a_story_is_ready_in_time_while_fetches_fill_the_lane() {
+    World::run(3, async |world| {
+        let (cluster, feed) = (start(&world, 18), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Newsroom).await;
+        let (big, story) =
+            (reporter.publish(&world, 8 << 20).await, reporter.publish(&world, 200_000).await);
+        let posted = reporter.post(&feed, "News", &story).await;
+        reporter.client.machine.kill();
+        let reader = User::reader(&cluster).await;
+        reader.wait_for_edition(posted).await;
+        reader.follow(&feed);
+        assert!(timeout(78 * SECOND, reader.client.fetch_bytes(&big)).await.is_err());
+        assert_eq!(reader.titles(), ["News"]);
+        assert!(reader.ready().len() == 1, "K27: only its title has come");
+    });
+}

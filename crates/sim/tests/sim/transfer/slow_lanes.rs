@@ -73,9 +73,20 @@ async fn disturb(cluster: &Cluster, client: &SimClient, meanwhile: Meanwhile, fi
 
 /// `None` if it takes longer than `limit` seconds.
 fn publish(seed: u64, lane: Lane, bytes: usize, meanwhile: Meanwhile, limit: u64) -> Option<Times> {
+    // Depots forget when they are killed, so a long run needs more than a few.
+    publish_on(if bytes > 100_000 { 60 } else { 18 }, seed, lane, bytes, meanwhile, limit)
+}
+
+fn publish_on(
+    servers: usize,
+    seed: u64,
+    lane: Lane,
+    bytes: usize,
+    meanwhile: Meanwhile,
+    limit: u64,
+) -> Option<Times> {
     World::run(seed, async |world| {
-        // Depots forget when they are killed, so a long run needs more than a few.
-        let cluster = start(&world, if bytes > 100_000 { 60 } else { 18 });
+        let cluster = start(&world, servers);
         let other = cluster.publish(&world.random_bytes(300_000)).await.unwrap();
         let (client, content) = (cluster.client(lane).await, world.random_bytes(bytes));
         let (progress, began, mut standstill) = (Progress::default(), Instant::now(), 0);
@@ -249,4 +260,19 @@ fn ten_times_the_size_takes_ten_times_as_long_whatever_fails_each_minute() {
         let Times { whole, standstill } = publish(1, lane, 1_000_000, meanwhile, limit).unwrap();
         println!("{lane}, {meanwhile:?}: {whole} s, at a standstill for {standstill} s at most");
     });
+}
+
+#[test]
+#[should_panic(expected = "K11:")]
+fn known_bug_k11_a_pocket_publish_beside_fetches_never_stands_still_for_a_minute() {
+    let times = publish(1, Lane::Pocket, 10_000, Meanwhile::ThreeFetches, 1200).unwrap();
+    assert!(times.standstill < 60, "K11: {times:?}");
+}
+
+#[test]
+#[should_panic(expected = "K10:")]
+#[ignore = "K10: it takes minutes"]
+fn known_bug_k10_a_pocket_megabyte_goes_up_while_a_middle_is_killed_each_minute() {
+    let times = publish_on(18, 1, Lane::Pocket, 1_000_000, Meanwhile::Kills(MIDDLE), 8000);
+    assert!(times.is_some(), "K10: it had not ended after 8,000 s");
 }
