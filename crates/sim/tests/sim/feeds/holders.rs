@@ -21,6 +21,12 @@ fn holders(cluster: &Cluster) -> Vec<&SimServer> {
     cluster.servers.iter().filter(|it| it.member.house != House::Guard).collect()
 }
 
+/// Goes through the courier of server 2, which is a holder too.
+fn by_hand<'a>(cluster: &'a Cluster, feed: &'a FeedSecret) -> ByHand<'a> {
+    let courier = cluster.servers[2].with(|it| it.courier().clone()).unwrap();
+    ByHand { courier, ..ByHand::new(cluster, feed) }
+}
+
 async fn look_up(holder: &SimServer, feed: &FeedSecret) -> Answer {
     let courier = holder.with(|it| it.courier().clone()).unwrap();
     courier.answer(Errand::Feed(FeedErrand::Lookup(feed.address().id()))).await
@@ -134,11 +140,7 @@ fn a_closing_that_was_stranded_with_its_courier_overrules_nothing() {
 
             courier.machine.isolate();
             let close = |edition| Step::Close(feed.closing(ballot, edition, 1, &seen));
-            let hand = || {
-                let own = courier.with(|it| it.courier().clone()).unwrap();
-                ByHand { courier: own, ..ByHand::new(&cluster, &feed) }
-            };
-            assert!(hand().put(close).await.is_err());
+            assert!(by_hand(&cluster, &feed).put(close).await.is_err());
             assert_eq!(owner.post(&feed, "Farewell", &key).await.number, 2);
             if closes_again {
                 assert_eq!(owner.feeds.close(&feed, None).await.unwrap().number, 2);
@@ -156,7 +158,7 @@ fn a_closing_that_was_stranded_with_its_courier_overrules_nothing() {
                 let others = holders(&cluster).into_iter().filter(|it| it.id() != courier.id());
                 cluster.stewards.iter().for_each(|it| it.machine.kill());
                 others.take(6).for_each(SimServer::kill);
-                hand().overwrite(&Pointer::default()).await;
+                by_hand(&cluster, &feed).overwrite(&Pointer::default()).await;
             }
         });
     }
@@ -175,8 +177,7 @@ fn holders_whose_disks_are_full_still_know_every_feed() {
         sleep(5 * SECOND).await;
         let feeds = [(); 16].map(|()| new_feed(&world, "Lantern"));
         for _ in 0..2 {
-            let post =
-                async |feed| ByHand::new(&cluster, feed).overwrite(&Pointer::default()).await;
+            let post = async |feed| by_hand(&cluster, feed).overwrite(&Pointer::default()).await;
             join_all(feeds.iter().map(post)).await;
             sleep(cluster.plan.grace).await;
         }
@@ -198,7 +199,7 @@ fn wiped_holders_that_reach_only_each_other_do_not_say_that_a_feed_is_unknown() 
         let (cluster, feed) = (start(&world, 30), new_feed(&world, "Lantern"));
         sleep(5 * SECOND).await;
         let close = |edition| Step::Close(closing(&feed, edition, 0));
-        assert_eq!(ByHand::new(&cluster, &feed).put(close).await, Ok(Outcome::Agreed));
+        assert_eq!(by_hand(&cluster, &feed).put(close).await, Ok(Outcome::Agreed));
         let all = holders(&cluster);
         let (wiped, others) = all.split_at(4);
         others.iter().for_each(|it| it.kill());
