@@ -61,9 +61,11 @@ pub struct Has {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Holdings(pub Vec<BlockAddress>);
 
-/// Waits for the holder's bandwidth as a [`Get`] does, and uses none. False if that would be refused.
+/// A [`Has`] that also waits for the holder's bandwidth, or is refused, as a [`Get`] would be.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct MimicGet;
+pub struct MimicGet {
+    pub address: BlockAddress,
+}
 
 /// A holder's word on one block. It proves nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -145,7 +147,7 @@ impl Call for Holdings {
 
 impl Call for MimicGet {
     const KIND: u8 = 73;
-    type Reply = bool;
+    type Reply = Held;
 }
 
 impl Call for PickRandomizers {

@@ -32,7 +32,9 @@ impl Holder {
         let holder = self.clone();
         router.route_unless_busy::<Get, _>(move |peer, call| holder.clone().get(peer, call));
         let holder = self.clone();
-        router.route::<MimicGet>(move |peer, MimicGet| holder.clone().mimic_get(peer));
+        router.route_unless_busy::<MimicGet, _>(move |peer, call| {
+            holder.clone().mimic_get(peer, call)
+        });
         let holder = self.clone();
         router.route::<Put>(move |peer, call| holder.clone().put(peer, call));
         let holder = self.clone();
@@ -70,15 +72,23 @@ impl Holder {
         let is_sent = peer != self.node.id && self.store.contains(&address);
         let place = is_sent.then(|| self.node.throttle.join_read_line(peer)).transpose()?;
         let Some(block) = self.read(peer, DiskWork::Read, address).await else { return Ok(None) };
-        if let Some(place) = place {
+        if let Some(place) = place.flatten() {
             place.turn().await;
         }
         self.metrics.served.inc();
         Ok(Some(block.into_inner()))
     }
 
-    async fn mimic_get(self: Arc<Self>, peer: ServerId) -> bool {
-        peer == self.node.id || self.node.throttle.mimic_read_line(peer).await.is_ok()
+    async fn mimic_get(
+        self: Arc<Self>,
+        peer: ServerId,
+        MimicGet { address }: MimicGet,
+    ) -> Result<Held, Busy> {
+        let held = self.clone().has(peer, Has { address }).await;
+        if held != Held::No && peer != self.node.id {
+            self.node.throttle.mimic_read_line(peer).await?;
+        }
+        Ok(held)
     }
 
     /// Takes as long as a [`Get`], less the disk's own time: a courier asks this in its place

@@ -162,8 +162,11 @@ impl AsyncWrite for Throttled {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         if self.booked == 0 {
-            self.booked = bytes.len().min(TURN_BYTES);
-            let overhead = RECORD_BYTES + std::mem::take(&mut self.unpaid);
+            // What has had its turn leaves in one piece.
+            let prepaid = self.cap.prepaid.lock().saturating_sub(RECORD_BYTES);
+            self.booked = bytes.len().min(TURN_BYTES.max(prepaid));
+            let records = self.booked.div_ceil(TURN_BYTES).max(1);
+            let overhead = records * RECORD_BYTES + std::mem::take(&mut self.unpaid);
             self.turn_cost = self.cap.less_prepaid(self.booked + overhead);
             let at = match self.turn_cost {
                 0 => Instant::now(),

@@ -10,7 +10,8 @@ use shelf_format::BLOCK_BYTES;
 use shelf_net::{identity::ServerId, rpc::Busy};
 use tokio::time::{Instant, sleep_until};
 
-use super::{RateCap, Throttle};
+use super::{BURST, RateCap, Throttle};
+use crate::bucket::TokenBucket;
 
 /// A block with its proof and framing, and a little for the small replies that leave beside it.
 const REPLY_BYTES: usize = BLOCK_BYTES + 640;
@@ -18,54 +19,58 @@ const REPLY_BYTES: usize = BLOCK_BYTES + 640;
 const OPEN_UP_TO: Duration = Duration::from_millis(400);
 /// Up to this, only peers that have less than their share of it may. So one cannot keep it full.
 const LINE_MAX: Duration = Duration::from_millis(900);
-/// Without a bound, cached blocks could come no faster than their holders could send them.
-const MIMICKED_MAX: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct ReadLine {
-    places: Mutex<Places>,
+    blocks: Mutex<Places>,
     /// The whole line has one place among the streams, so it delays a small reply little.
     head: tokio::sync::Mutex<()>,
+    /// Those who wait as if for a block, and will get none. They hold up only each other.
+    mimics: Mutex<Places>,
+    mimic_bucket: Mutex<Option<TokenBucket>>,
 }
 
 #[derive(Default)]
 struct Places {
     by_peer: BTreeMap<ServerId, usize>,
     len: usize,
-    /// Those who wait as if for a block, and will get none.
-    mimics: usize,
 }
 
-/// A place in the line, left on drop.
-pub struct Place<'a>(Option<(&'a RateCap, ServerId)>);
+/// A place in a line, left on drop.
+pub struct Place<'a> {
+    cap: &'a RateCap,
+    line: &'a Mutex<Places>,
+    peer: ServerId,
+}
 
 impl Throttle {
-    /// A place for one block to `peer`.
-    pub fn join_read_line(&self, peer: ServerId) -> Result<Place<'_>, Busy> {
-        let Some(cap) = &self.0 else { return Ok(Place(None)) };
-        let mut places = cap.reads.places.lock();
-        places.check_room(cap, &peer)?;
-        *places.by_peer.entry(peer).or_default() += 1;
-        places.len += 1;
-        Ok(Place(Some((cap, peer))))
+    /// A place for one block to `peer`, unless there is no cap to wait for.
+    pub fn join_read_line(&self, peer: ServerId) -> Result<Option<Place<'_>>, Busy> {
+        self.0.as_ref().map(|cap| Place::take(cap, &cap.reads.blocks, peer)).transpose()
     }
 
     /// Ends as and when a place would have had its turn, and uses no bandwidth (R10).
     pub async fn mimic_read_line(&self, peer: ServerId) -> Result<(), Busy> {
         let Some(cap) = &self.0 else { return Ok(()) };
-        let turn = {
-            let mut places = cap.reads.places.lock();
-            places.check_room(cap, &peer)?;
-            let bucket = cap.bucket();
-            let mimicked = bucket.tokens_in(MIMICKED_MAX).min(places.mimics * REPLY_BYTES);
-            places.mimics += 1;
+        let (reads, now) = (&cap.reads, Instant::now());
+        let behind_blocks = {
+            let blocks = reads.blocks.lock();
+            blocks.check_room(cap, &peer)?;
             // The first in line has taken its tokens already.
-            bucket.ready_at(Instant::now(), places.len.max(1) * REPLY_BYTES + mimicked)
+            cap.bucket().ready_at(now, blocks.len.max(1) * REPLY_BYTES)
         };
-        if turn > Instant::now() {
+        let _place = Place::take(cap, &reads.mimics, peer)?;
+        let behind_mimics = {
+            let (mut bucket, rate) = (reads.mimic_bucket.lock(), (cap.rate)());
+            let full = || TokenBucket::new(rate, BURST, now.checked_sub(BURST).unwrap_or(now));
+            let bucket = bucket.get_or_insert_with(full);
+            bucket.set_rate(rate);
+            bucket.take(now, REPLY_BYTES)
+        };
+        let turn = behind_blocks.max(behind_mimics);
+        if turn > now {
             sleep_until(turn).await;
         }
-        cap.reads.places.lock().mimics -= 1;
         Ok(())
     }
 }
@@ -79,25 +84,30 @@ impl Places {
     }
 }
 
-impl Place<'_> {
+impl<'a> Place<'a> {
+    fn take(cap: &'a RateCap, line: &'a Mutex<Places>, peer: ServerId) -> Result<Self, Busy> {
+        let mut places = line.lock();
+        places.check_room(cap, &peer)?;
+        *places.by_peer.entry(peer).or_default() += 1;
+        places.len += 1;
+        Ok(Self { cap, line, peer })
+    }
+
     /// Waits until the block can be sent at once.
     pub async fn turn(self) {
-        if let Some((cap, _)) = self.0 {
-            let _first = cap.reads.head.lock().await;
-            cap.pay_ahead(REPLY_BYTES).await;
-        }
+        let _first = self.cap.reads.head.lock().await;
+        self.cap.pay_ahead(REPLY_BYTES).await;
     }
 }
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
-        let Some((cap, peer)) = self.0 else { return };
-        let Places { by_peer, len, .. } = &mut *cap.reads.places.lock();
+        let Places { by_peer, len } = &mut *self.line.lock();
         *len -= 1;
-        let own = by_peer.entry(peer).or_default();
+        let own = by_peer.entry(self.peer).or_default();
         *own -= 1;
         if *own == 0 {
-            by_peer.remove(&peer);
+            by_peer.remove(&self.peer);
         }
     }
 }

@@ -23,7 +23,7 @@ use shelf_net::{
     wire,
 };
 use shelf_server::{
-    holder::calls::{Get, Has},
+    holder::calls::{Get, MimicGet},
     repair::calls::Pull,
 };
 use shelf_store::Disk;
@@ -134,7 +134,7 @@ impl Bug {
                 let busy = AtomicBool::new(false);
                 return Some(world.tap(move |packet| {
                     busy.fetch_or(
-                        is_call::<Get>(packet) || is_call::<Has>(packet),
+                        is_call::<Get>(packet) || is_call::<MimicGet>(packet),
                         Ordering::Relaxed,
                     );
                     let is_up = packet.purpose == Some(Purpose::ClientLink) && packet.from_dialler;

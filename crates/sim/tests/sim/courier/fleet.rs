@@ -29,7 +29,7 @@ use shelf_server::{
     courier::Courier,
     holder::{
         Holder,
-        calls::{AskToWriteBack, Confirm, Get, Has, PickRandomizers, Put},
+        calls::{AskToWriteBack, Confirm, Get, Has, MimicGet, PickRandomizers, Put},
     },
 };
 use shelf_sim::{
@@ -252,6 +252,7 @@ impl Seat {
             None
         }
         self.pass_on::<Has>(&mut front, count_get, |_, _| ());
+        self.pass_on::<MimicGet>(&mut front, count_get, |_, _| ());
         self.pass_on::<Get>(&mut front, count_get, |conduct, reply| match (conduct, reply) {
             (Conduct::Garbles, Some(block)) => block.data = vec![0; BLOCK_BYTES].into(),
             (Conduct::Restamps, Some(block)) => block.stamp.pass = Pass::from_seed([0; 32]).key(),

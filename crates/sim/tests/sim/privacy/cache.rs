@@ -15,7 +15,7 @@ use prometheus_client::registry::Registry;
 use rand::{Rng, seq::IndexedRandom};
 use shelf_format::{DATA_COLUMNS, StripeName};
 use shelf_net::{errand::Errand, roster::House, rpc::Router};
-use shelf_server::{Node, courier::Courier, holder::Holder};
+use shelf_server::{Limits, Node, courier::Courier, holder::Holder};
 use shelf_sim::{
     Cluster, ClusterSpec, Conditions, World,
     cluster::SimServer,
@@ -45,6 +45,8 @@ struct Setting {
     loss: f64,
     /// Each connection's bytes a second. Without it, a block travels as fast as a ping.
     rate: Option<f64>,
+    /// What each server may send.
+    bandwidth: Option<u64>,
     /// Whether other reads have just used the courier's connections.
     busy: bool,
     /// Whether the spy's gap counts from the start of the victim's read, and not from its end.
@@ -70,6 +72,7 @@ fn settings() -> Vec<Setting> {
         columns: DATA_COLUMNS,
         loss: 0.0,
         rate: None,
+        bandwidth: None,
         busy: true,
         overlaps: false,
         gap: SECOND..25 * SECOND,
@@ -190,7 +193,8 @@ fn trials(setting: &Setting, seed: u64, count: usize, plain_cache: bool) -> Vec<
         let slots = 10 + 1080 / servers;
         let plan =
             ClusterSpec { servers, slots, seed_stripes: 9, stewards: 1, ..ClusterSpec::default() };
-        let cluster = Cluster::start(&world, plan);
+        let limits = Limits { bandwidth: setting.bandwidth, ..plan.limits };
+        let cluster = Cluster::start(&world, ClusterSpec { limits, ..plan });
         // It would drop the courier, which does not listen.
         cluster.stewards[0].machine.kill();
         let [file, others, warmers] = [0, 3, 6].map(|at| &cluster.seed_stripes[at..][..3]);
@@ -256,6 +260,16 @@ fn reply_times_do_not_show_what_was_just_read() {
         let aucs = measure(setting, 1..3, 20, false);
         report(setting, &aucs);
         assert!(aucs.iter().all(Auc::is_chance));
+    }
+}
+
+#[test]
+fn reply_times_show_nothing_whether_or_not_holders_keep_to_a_bandwidth() {
+    for bandwidth in [None, Some(500_000), Some(3_000_000)] {
+        let setting = Setting { bandwidth, ..settings().pop().unwrap() };
+        let aucs = measure(&setting, 1..3, 60, false);
+        report(&setting, &aucs);
+        assert!(aucs.iter().all(Auc::is_chance), "{bandwidth:?}");
     }
 }
 
