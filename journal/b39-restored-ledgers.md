@@ -20,3 +20,5 @@ Whoever steals `identity.key` has the token keys too, but could already list key
 
 **What failed.** The first fix for new stewards passed in the simulator and not on real processes. The newcomer still used the connection that it had opened as an outsider, on which its question was refused for 30 s.
 That connection now ends when it joins, and it lists no keys before it has asked.
+
+This fix caused B127, B128 and B130, and [two](b127-restored-steward-never-signed.md) [parts](b128-restores-stopped-all-draws.md) of it were undone.

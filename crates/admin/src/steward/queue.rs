@@ -64,6 +64,8 @@ struct QueueRow<'a> {
     change: Option<String>,
     /// Whether a steward has revoked this server.
     was_revoked: bool,
+    /// Whether a majority has granted it already, so that approving it changes nothing.
+    is_in_force: bool,
 }
 
 pub fn show(remote: &Remote, json: bool) -> Result<()> {
@@ -128,8 +130,7 @@ impl Numbers {
             let named = if first == last { format!("{first}") } else { format!("{first}-{last}") };
             ensure!(
                 queue.iter().any(|it| range.contains(&it.number)),
-                "no application has the number {named}. A majority may have decided on it, and one \
-                 that was changed has a new number: see \
+                "no application has the number {named}. One that was changed has a new number: see \
                  `lanternshelf steward queue`"
             );
         }
@@ -197,6 +198,9 @@ fn entries(directory: &Directory, me: &ServerId) -> (Entries, Entries) {
 impl Proposal {
     fn line(&self, usual_capacity: u64) -> QueueRow<'_> {
         let Queued { number, application, .. } = &self.queued;
+        let is_in_force =
+            self.listed.is_some_and(|it| Member { salt: it.salt, ..self.member } == it);
+        let old = self.listed.filter(|_| !is_in_force);
         QueueRow {
             number: *number,
             card: self.member.contact.to_string(),
@@ -205,8 +209,9 @@ impl Proposal {
             bandwidth: application.bandwidth,
             operator: &application.operator,
             note: &application.note,
-            change: self.listed.map(|old| orders::differences(&old, &self.member, usual_capacity)),
+            change: old.map(|old| orders::differences(&old, &self.member, usual_capacity)),
             was_revoked: self.was_revoked,
+            is_in_force,
         }
     }
 }
@@ -219,6 +224,9 @@ fn table(lines: &[QueueRow]) -> Result<String> {
         write!(text, "{number:>4}  {card}  {house:7}  ")?;
         if line.was_revoked {
             text.push_str("REVOKED BEFORE: ");
+        }
+        if line.is_in_force {
+            text.push_str("IN FORCE: ");
         }
         if let Some(change) = change {
             write!(text, "CHANGE: {change}")?;

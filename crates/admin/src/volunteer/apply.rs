@@ -4,9 +4,14 @@ use std::{net::SocketAddr, time::Duration};
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
-use shelf_net::rpc::Peers;
+use shelf_net::{
+    identity::Contact,
+    rpc::{CallError, Peers},
+};
 use shelf_runtime::Machine;
-use shelf_server::steward::{Application, NOTE_BYTES_MAX, OPERATOR_BYTES_MAX, Progress};
+use shelf_server::steward::{
+    Application, Correction, NOTE_BYTES_MAX, OPERATOR_BYTES_MAX, Progress,
+};
 
 use super::{Folder, amounts::parse_size, check::Outsider, resize};
 
@@ -46,11 +51,16 @@ pub async fn run(folder: &Folder, machine: &Machine, args: Args) -> Result<()> {
     if shrinks {
         resize::plan(folder, settings)?;
     }
-    send(&outsider, args.introduction).await
+    let is_correction = args.address.is_some() || args.capacity.is_some();
+    send(&outsider, args.introduction, is_correction).await
 }
 
 /// Fails unless a majority of the stewards have the application, or have approved it.
-pub async fn send(outsider: &Outsider, introduction: Introduction) -> Result<()> {
+pub async fn send(
+    outsider: &Outsider,
+    introduction: Introduction,
+    is_correction: bool,
+) -> Result<()> {
     let Outsider { settings, directory, host, id, .. } = outsider;
     let (network, peers) = (directory.network(), Peers::new(host.clone(), *id));
     let application = Application {
@@ -60,7 +70,17 @@ pub async fn send(outsider: &Outsider, introduction: Introduction) -> Result<()>
         operator: introduction.operator.unwrap_or_default(),
         note: introduction.note.unwrap_or_default(),
     };
-    let replies = network.stewards.iter().map(|it| peers.call(it, &application, PATIENCE));
+    let ask = async |steward: &Contact| {
+        if is_correction {
+            match peers.call(steward, &Correction(application.clone()), PATIENCE).await {
+                // Version 0.4 takes every application as one.
+                Err(CallError::Unsupported) => {}
+                reply => return reply,
+            }
+        }
+        peers.call(steward, &application, PATIENCE).await
+    };
+    let replies = network.stewards.iter().map(ask);
     let (mut queued, mut approved) = (0, 0);
     for (steward, reply) in network.stewards.iter().zip(join_all(replies).await) {
         let address = steward.address;

@@ -35,6 +35,8 @@ pub enum Counts {
 #[derive(Default)]
 pub struct Ledger {
     pub(super) grants: BTreeMap<PassKey, Grant>,
+    /// Our stops that too few others were last seen to share.
+    pub(super) lone_stops: BTreeSet<PassKey>,
     /// Secret token keys, in PKCS #8.
     pub(super) keys: BTreeMap<Period, Zeroizing<Vec<u8>>>,
     drawn: BTreeMap<(Period, PassKey), Drawn>,
@@ -45,8 +47,10 @@ pub struct Ledger {
 #[derive(Default)]
 struct Drawn {
     tokens: u32,
-    /// What other stewards had issued when this one joined.
+    /// What had been issued before this steward joined, or before its key changed.
     inherited: u32,
+    /// How many of `tokens` were copied from other stewards, and may still lack our signature.
+    owed: u32,
     draws: BTreeSet<DrawHash>,
 }
 
@@ -58,6 +62,8 @@ pub enum Record {
     Drawn { period: Period, pass: PassKey, tokens: u32, draws: Vec<DrawHash> },
     Counts(Counts),
     Inherited { period: Period, pass: PassKey, tokens: u32 },
+    Owed { period: Period, pass: PassKey, tokens: u32 },
+    LoneStop(PassKey, bool),
 }
 
 impl Ledger {
@@ -70,6 +76,23 @@ impl Ledger {
     /// those earlier ones again, and cannot tell them from new ones, so it refuses by [`Self::issued`].
     pub(super) fn drawn(&self, period: Period, pass: PassKey) -> u32 {
         self.drawn.get(&(period, pass)).map_or(0, |drawn| drawn.tokens.max(drawn.inherited))
+    }
+
+    /// How many tokens may be signed for `pass` beyond its allowance, since they are counted already.
+    pub(super) fn owed(&self, period: Period, pass: PassKey) -> u32 {
+        self.drawn.get(&(period, pass)).map_or(0, |drawn| drawn.owed)
+    }
+
+    /// Every period and pass with a count, whether or not the pass has been accepted here.
+    pub(super) fn counted(&self) -> impl Iterator<Item = (Period, PassKey)> {
+        self.drawn.keys().copied()
+    }
+
+    /// Under a new key every token of `period` must be signed again, as by a new steward.
+    pub(super) fn start_over(&mut self, period: Period) {
+        for (_, drawn) in self.drawn.iter_mut().filter(|((it, _), _)| *it == period) {
+            *drawn = Drawn { inherited: drawn.tokens.max(drawn.inherited), ..Drawn::default() };
+        }
     }
 
     /// The last period whose counts are still to be copied from the other stewards.
@@ -110,6 +133,11 @@ impl State for Ledger {
             Record::Inherited { period, pass, tokens } => {
                 self.drawn.entry((period, pass)).or_default().inherited = tokens;
             }
+            Record::Owed { period, pass, tokens } => {
+                self.drawn.entry((period, pass)).or_default().owed = tokens;
+            }
+            Record::LoneStop(pass, true) => drop(self.lone_stops.insert(pass)),
+            Record::LoneStop(pass, false) => drop(self.lone_stops.remove(&pass)),
             Record::Counts(counts) => self.counts = Some(counts),
             Record::Drawn { period, pass, tokens, draws } => {
                 let drawn = self.drawn.entry((period, pass)).or_default();
@@ -133,6 +161,10 @@ impl State for Ledger {
             tokens: it.inherited,
         });
         let doubt = self.counts.filter(|it| *it != Counts::Whole).map(Record::Counts);
-        grants.chain(doubt).chain(keys).chain(drawn).chain(inherited).collect()
+        let owed = self.drawn.iter().filter(|(_, drawn)| drawn.owed > 0);
+        let owed = owed.map(|(&(period, pass), it)| Record::Owed { period, pass, tokens: it.owed });
+        let lone = self.lone_stops.iter().map(|pass| Record::LoneStop(*pass, true));
+        let counts = drawn.chain(inherited).chain(owed);
+        grants.chain(lone).chain(doubt).chain(keys).chain(counts).collect()
     }
 }

@@ -3,6 +3,7 @@
 mod ledger;
 mod orders;
 mod recovery;
+mod stops;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,7 +22,7 @@ use shelf_net::{
     identity::{Identity, ServerId},
     records::Saved,
     roster::Directory,
-    rpc::Router,
+    rpc::{Peers, Router},
     token::{
         Issuer, IssuerKeys, Period, PeriodKeys,
         blind::SecretKey,
@@ -54,6 +55,8 @@ pub struct Mint {
     ledger: tokio::sync::Mutex<Saved<Ledger>>,
     /// Whether the ledger has been compared with our list since the start.
     is_checked: AtomicBool,
+    /// Held while ledgers are compared, so that an older finding never replaces a newer.
+    comparing: tokio::sync::Mutex<()>,
     /// Those of the ledger's keys that we sign with, decoded.
     keys: Mutex<BTreeMap<Period, Arc<SecretKey>>>,
     signers: Semaphore,
@@ -74,6 +77,7 @@ impl Mint {
             draw_key: DrawKey::of(&identity),
             ledger: tokio::sync::Mutex::new(ledger),
             is_checked: AtomicBool::new(false),
+            comparing: tokio::sync::Mutex::default(),
             keys: Mutex::default(),
             signers: Semaphore::new(SIGNERS),
             drawing: Mutex::default(),
@@ -84,15 +88,27 @@ impl Mint {
         })
     }
 
-    /// Answers draws from any server, and orders from the steward's own key.
+    /// Answers draws from any server.
     pub fn routes(self: &Arc<Self>, router: &mut Router) {
-        self.recovery_route(router);
         let mint = self.clone();
         router.route::<Draw>(move |_, draw| mint.clone().draw(draw));
-        let mint = self.clone();
+    }
+
+    /// Answers the other stewards, and orders from the steward's own key.
+    pub(crate) fn steward_routes(self: &Arc<Self>, router: &mut Router, peers: &Peers) {
+        self.recovery_route(router);
+        self.stop_route(router, peers);
+        let (mint, peers) = (self.clone(), peers.clone());
         router.route::<SetGrants>(move |peer, SetGrants(grants)| {
-            let mint = mint.clone();
-            async move { mint.owned_by(peer)?.set_grants(grants).await }
+            let (mint, peers) = (mint.clone(), peers.clone());
+            async move {
+                let has_stop = grants.iter().any(|(_, grant)| *grant == Grant::Stopped);
+                let left_alone = mint.owned_by(peer)?.set_grants(grants).await?;
+                if has_stop {
+                    mint.announce_stops(peers).await;
+                }
+                Ok(left_alone)
+            }
         });
         let mint = self.clone();
         router.route::<ListGrants>(move |peer, ListGrants| {
@@ -130,21 +146,32 @@ impl Mint {
                 ledger.add(host, vec![Record::Key(period, key)]).await?;
             }
         }
-        let (mut decoded, mut periods) = (self.keys.lock(), Vec::new());
-        for (&period, der) in ledger.state().keys.iter().take(PERIODS_LISTED_MAX) {
-            let key = match decoded.remove(&period) {
-                Some(known) => known,
-                None => Arc::new(SecretKey::from_der(der).ok_or(io::ErrorKind::InvalidData)?),
+        let mut periods = Vec::new();
+        for period in Vec::from_iter(ledger.state().keys.keys().copied().take(PERIODS_LISTED_MAX)) {
+            let decode = || SecretKey::from_der(&ledger.state().keys[&period]).map(Arc::new);
+            let known = self.keys.lock().get(&period).cloned();
+            let key = known.or_else(decode).ok_or(io::ErrorKind::InvalidData)?;
+            let permits = Pass::from_seed(self.permit_seed(period)).key();
+            let keys = PeriodKeys { period, tokens: key.public(), permits };
+            // Version 0.4 drew its keys at random, so a restore loses them.
+            let Some(lost) =
+                listed.iter().find(|it| it.period == period && it.tokens != keys.tokens)
+            else {
+                self.keys.lock().insert(period, key);
+                periods.push(keys);
+                continue;
             };
-            // Version 0.4 drew its keys at random. If one is lost, its tokens must still count.
-            let lost = listed.iter().find(|it| it.period == period && it.tokens != key.public());
-            if let Some(lost) = lost {
+            self.keys.lock().remove(&period);
+            let state = ledger.state();
+            if !state.has_counts_for(period) {
+                // Its tokens must count until we can sign them again.
                 periods.push(lost.clone());
                 continue;
             }
-            let permits = Pass::from_seed(self.permit_seed(period)).key();
-            periods.push(PeriodKeys { period, tokens: key.public(), permits });
-            decoded.insert(period, key);
+            if state.counted().any(|(of, pass)| of == period && state.issued(of, pass) > 0) {
+                ledger.rewrite(host, |ledger| ledger.start_over(period)).await?;
+            }
+            periods.push(keys);
         }
         Ok(Some(wire::encode(&IssuerKeys { draw_key: self.draw_key.public(), periods })))
     }
@@ -211,11 +238,17 @@ impl Mint {
         // Version 0.3 counted each draw whole.
         let uncounted = Some(&blinded[..]).filter(is_new).unwrap_or_default();
         let pieces: Vec<_> = uncounted.chunks(PIECE_TOKENS).filter(is_new).collect();
-        let tokens = pieces.iter().map(|piece| piece.len() as u32).sum();
-        let fits = tokens <= allowance.saturating_sub(ledger.state().issued(period, pass));
-        if tokens > 0 && fits {
+        let asked: u32 = pieces.iter().map(|piece| piece.len() as u32).sum();
+        let tokens = asked.min(allowance.saturating_sub(ledger.state().issued(period, pass)));
+        // A client asks for more than is left only to complete tokens that others have signed.
+        let still_owed = ledger.state().owed(period, pass).checked_sub(asked - tokens);
+        let fits = still_owed.is_some();
+        if asked > 0 && fits {
             let draws = pieces.into_iter().map(hash).collect();
-            self.save(&mut ledger, vec![Record::Drawn { period, pass, tokens, draws }]).await?;
+            let mut records = vec![Record::Drawn { period, pass, tokens, draws }];
+            let still_owed = still_owed.filter(|_| asked > tokens);
+            records.extend(still_owed.map(|tokens| Record::Owed { period, pass, tokens }));
+            self.save(&mut ledger, records).await?;
         }
         let issued = ledger.state().drawn(period, pass);
         drop(ledger);

@@ -1,11 +1,11 @@
 //! Keeps a lost ledger from bringing back a stopped pass or a spent allowance.
 //!
 //! Every token was counted by a majority. So a steward that has lost its counts signs nothing for
-//! their periods until it has copied them from enough others to include one of every majority.
+//! their periods until it has copied them from enough others to include one of every majority,
+//! or from all the others.
 
 use std::{
     collections::BTreeMap,
-    ops::Bound,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -19,7 +19,7 @@ use shelf_net::{
     token::Period,
 };
 
-use super::{Grant, Mint, Record, ledger::Counts};
+use super::{Grant, Mint, Record, ledger::Counts, stops};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Fits one call with room to spare.
@@ -45,14 +45,18 @@ pub struct LedgerPage {
     pub is_whole: bool,
     /// Whether a lost ledger keeps it from signing tokens for now.
     pub is_suspended: bool,
+    /// Whether it awaits nothing from the others, so that a stop which it lacks is one it has not made.
+    pub(super) is_settled: bool,
     /// In the order of their passes.
-    rows: Vec<Row>,
+    pub(super) rows: Vec<Row>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Row {
-    pass: PassKey,
-    is_stopped: bool,
+pub(super) struct Row {
+    pub pass: PassKey,
+    pub is_stopped: bool,
+    /// Whether the steward has seen that its stop is not in force.
+    pub is_lone_stop: bool,
     issued: Vec<(Period, u32)>,
 }
 
@@ -97,10 +101,10 @@ impl Mint {
         true
     }
 
-    /// Takes over the stops that are in force. If the ledger was lost, it takes every stop, since
-    /// ours may have been the one that put it in force, and the counts. A new steward takes the counts
-    /// too. Says whether none are awaited any more.
+    /// Takes over the stops that are in force. A steward that is new or has lost its ledger takes
+    /// the counts too. Says whether none are awaited any more.
     pub(crate) async fn compare_ledgers(&self, peers: &Peers) -> bool {
+        let _turn = self.comparing.lock().await;
         let (network, me) = (self.directory.network(), ServerId::of(&self.identity));
         let (awaited, is_lost, is_empty) = {
             let ledger = self.ledger.lock().await;
@@ -114,41 +118,30 @@ impl Mint {
         let ledgers = join_all(others.map(|it| fetch(peers, it, awaited.is_none()))).await;
         // So many include one of every majority, and are enough to stop a pass.
         let enough = network.stewards.len() + 1 - network.majority();
-        let (mut stops, mut issued) =
-            (BTreeMap::<_, (usize, usize)>::new(), BTreeMap::<_, u32>::new());
-        for row in ledgers.iter().flatten().flat_map(|it| &it.rows) {
-            let (known, stopped) = stops.entry(row.pass).or_default();
-            (*known, *stopped) = (*known + 1, *stopped + usize::from(row.is_stopped));
-            for &(period, tokens) in &row.issued {
-                let most = issued.entry((period, row.pass)).or_default();
-                *most = tokens.max(*most);
-            }
-        }
         let mut ledger = self.ledger.lock().await;
         let state = ledger.state();
-        let stops = stops.into_iter().filter(|(pass, (known, stopped))| {
-            let own = state.grants.get(pass);
-            // One steward must not be able to fill our ledger with passes of its own making.
-            let is_real = own.is_some() || *known >= enough;
-            own != Some(&Grant::Stopped)
-                && (*stopped >= enough || (is_lost && is_real && *stopped > 0))
-        });
-        let mut records: Vec<_> = stops.map(|(it, _)| Record::Grant(it, Grant::Stopped)).collect();
+        let mut records = stops::follow(state, &ledgers, enough);
         if let Some(last) = awaited {
-            let is_known = ledgers.iter().flatten().filter(|it| it.is_whole).count() >= enough;
-            for ((period, pass), most) in issued.into_iter().filter(|it| it.0.0 <= last) {
-                let lacking = most.saturating_sub(state.issued(period, pass));
-                if is_lost && lacking > 0 {
-                    records.push(Record::Drawn {
-                        period,
-                        pass,
-                        tokens: lacking,
-                        draws: Vec::new(),
-                    });
+            let mut issued = BTreeMap::<_, u32>::new();
+            for row in ledgers.iter().flatten().flat_map(|it| &it.rows) {
+                for &(period, tokens) in row.issued.iter().filter(|it| it.0 <= last) {
+                    let most = issued.entry((period, row.pass)).or_default();
+                    *most = tokens.max(*most);
+                }
+            }
+            for ((period, pass), most) in issued {
+                let tokens = most.saturating_sub(state.issued(period, pass));
+                if is_lost && tokens > 0 {
+                    // Any of them may have been drawn while we were down.
+                    records.push(Record::Owed { period, pass, tokens: most });
+                    records.push(Record::Drawn { period, pass, tokens, draws: Vec::new() });
                 } else if most > state.drawn(period, pass) {
                     records.push(Record::Inherited { period, pass, tokens: most });
                 }
             }
+            let whole = ledgers.iter().flatten().filter(|it| it.is_whole).count();
+            // Once every steward has answered, waiting would bring no better counts.
+            let is_known = whole >= enough || ledgers.iter().all(Option::is_some);
             if is_known || last < self.oldest_period() {
                 records.push(Record::Counts(Counts::Whole));
             }
@@ -162,19 +155,26 @@ impl Mint {
     async fn page(&self, ask: AskLedger) -> LedgerPage {
         let ledger = self.ledger.lock().await;
         let (state, now) = (ledger.state(), self.host.unix_time());
-        let start = ask.after.map_or(Bound::Unbounded, Bound::Excluded);
-        let grants = state.grants.range((start, Bound::Unbounded));
-        let grants = grants.filter(|(_, grant)| !ask.only_stopped || **grant == Grant::Stopped);
-        let rows = grants.take(ask.rows_max.min(ROWS_MAX).into()).map(|(&pass, grant)| {
-            let issued = state.keys.keys().map(|period| (*period, state.drawn(*period, pass)));
-            let issued = issued.filter(|(_, tokens)| *tokens > 0 && !ask.only_stopped).collect();
-            Row { pass, is_stopped: *grant == Grant::Stopped, issued }
+        let is_stopped = |pass: &PassKey| state.grants.get(pass) == Some(&Grant::Stopped);
+        let granted = state.grants.keys().filter(|pass| !ask.only_stopped || is_stopped(pass));
+        let mut passes: BTreeMap<_, _> = granted.map(|pass| (*pass, Vec::new())).collect();
+        for (period, pass) in state.counted().filter(|_| !ask.only_stopped) {
+            passes.entry(pass).or_default().push((period, state.drawn(period, pass)));
+        }
+        let passes = passes.into_iter().filter(|(pass, _)| Some(*pass) > ask.after);
+        let rows = passes.take(ask.rows_max.min(ROWS_MAX).into()).map(|(pass, issued)| Row {
+            pass,
+            is_stopped: is_stopped(&pass),
+            is_lone_stop: state.lone_stops.contains(&pass),
+            issued,
         });
+        let is_checked = self.is_checked.load(Ordering::Acquire);
         let period = Period::at(now);
         let has_lost_key =
             state.keys.contains_key(&period) && !self.keys.lock().contains_key(&period);
         LedgerPage {
-            is_whole: self.is_checked.load(Ordering::Acquire) && state.lost_through().is_none(),
+            is_whole: is_checked && state.lost_through().is_none(),
+            is_settled: is_checked && state.awaited_through().is_none(),
             is_suspended: has_lost_key || state.lost_through().is_some_and(|last| period <= last),
             rows: rows.collect(),
         }
@@ -183,13 +183,15 @@ impl Mint {
 
 /// All the pages of one steward's ledger, as one.
 async fn fetch(peers: &Peers, from: &Contact, only_stopped: bool) -> Option<LedgerPage> {
-    let mut all = LedgerPage { is_whole: true, is_suspended: false, rows: Vec::new() };
+    let mut all =
+        LedgerPage { is_whole: true, is_suspended: false, is_settled: true, rows: Vec::new() };
     while all.rows.len() <= 2 * super::PASSES_MAX {
         let after = all.rows.last().map(|row| row.pass);
         let ask = AskLedger { after, rows_max: ROWS_MAX, only_stopped };
         let page = peers.call(from, &ask, PATIENCE).await.ok()??;
         let is_last = page.rows.len() < ROWS_MAX.into();
         all.is_whole &= page.is_whole;
+        all.is_settled &= page.is_settled;
         all.rows.extend(page.rows);
         if is_last {
             // A pass that came twice would give one steward two votes.

@@ -46,6 +46,15 @@ impl Call for Application {
     type Reply = Result<Progress, ApplyError>;
 }
 
+/// An application that replaces a waiting change even if it asks only for what is listed.
+#[derive(Serialize, Deserialize)]
+pub struct Correction(pub Application);
+
+impl Call for Correction {
+    const KIND: u8 = 94;
+    type Reply = Result<Progress, ApplyError>;
+}
+
 /// Where an application stands with one steward.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Progress {
@@ -90,6 +99,9 @@ pub struct Queued {
 pub struct Queue {
     last_number: u64,
     waiting: Vec<Queued>,
+    /// The numbers of those that a majority has granted. They stay, so that approving them works.
+    #[serde(default)]
+    granted: BTreeSet<u64>,
 }
 
 /// Asks one's own steward for its queue.
@@ -151,7 +163,18 @@ impl Queue {
         &self.waiting
     }
 
-    /// Drops what is too old, what `own` has granted, and the changes of revoked servers.
+    /// Those that this steward's list does not grant yet.
+    pub(super) fn undecided(&self) -> impl Iterator<Item = &Queued> {
+        self.waiting.iter().filter(|it| !self.granted.contains(&it.number))
+    }
+
+    /// Drops the granted applications of the servers that `is_chosen` picks.
+    pub(super) fn dismiss_granted(&mut self, is_chosen: impl Fn(&ServerId) -> bool) {
+        self.waiting.retain(|it| !(is_chosen(&it.id) && self.granted.remove(&it.number)));
+    }
+
+    /// Notes what `own` grants. Drops what is too old, what was granted and has been decided
+    /// otherwise since, and the changes of revoked servers.
     pub(super) fn prune(&mut self, directory: &Directory, own: Option<&SignedList>, now: Duration) {
         self.waiting.retain(|it| now.as_secs() < it.received + LIFETIME.as_secs());
         let Some(own) = own.filter(|_| !self.waiting.is_empty()) else { return };
@@ -160,8 +183,14 @@ impl Queue {
             own.members().map(|(member, _)| (member.id(), member)).collect();
         let alternates: BTreeMap<_, _> = own.alternates().collect();
         let revoked: BTreeSet<_> = own.revoked().collect();
-        self.waiting.retain(|Queued { id, application, .. }| match listed.get(id) {
-            Some(it) => !application.is_granted(&network, it, alternates.get(id).copied()),
+        let was_granted = std::mem::take(&mut self.granted);
+        self.waiting.retain(|Queued { number, id, application, .. }| match listed.get(id) {
+            Some(it) if application.is_granted(&network, it, alternates.get(id).copied()) => {
+                self.granted.insert(*number);
+                true
+            }
+            _ if was_granted.contains(number) => false,
+            Some(_) => true,
             None if roster.admitted(id).is_some() => !revoked.contains(id),
             // Only a change has no label.
             None => !application.operator.is_empty(),
@@ -195,6 +224,7 @@ impl Shared {
         &self,
         id: ServerId,
         mut application: Application,
+        is_correction: bool,
     ) -> Result<Progress, ApplyError> {
         let network = self.directory.network();
         if !application.is_valid(&network) || network.steward(&id).is_some() {
@@ -219,15 +249,22 @@ impl Shared {
                 dialled.ok().and_then(Result::ok).ok_or(ApplyError::Unreachable)?;
             }
         }
-        // Asking for what is listed already must not withdraw a change that waits.
-        if !own.is_some_and(|it| application.is_granted(&network, &it, None)) {
+        // Asking for what is listed already withdraws a waiting change only if that is meant.
+        let alternate = list.iter().flat_map(SignedList::alternates).find(|it| it.0 == id);
+        if !own.is_some_and(|own| application.is_granted(&network, &own, alternate.map(|it| it.1)))
+        {
             let received = self.host.unix_time().as_secs();
             let new = Queued { number: 0, id, received, application };
             let add = |it: &mut Records| it.queue.add(new, listed.is_some(), network.private);
             self.edit_records(add).await.map_err(|_| ApplyError::Disk)??;
+        } else if is_correction {
+            let withdraw = |Records { queue, .. }: &mut Records| {
+                queue.waiting.retain(|it| it.id != id || queue.granted.contains(&it.number));
+            };
+            self.edit_records(withdraw).await.map_err(|_| ApplyError::Disk)?;
         }
         let records = self.records.lock();
-        let queued = records.queue.waiting.iter().find(|it| it.id == id);
+        let queued = records.queue.undecided().find(|it| it.id == id);
         Ok(queued.map_or(Progress::Approved, |it| Progress::Queued(it.number)))
     }
 

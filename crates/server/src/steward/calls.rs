@@ -9,7 +9,7 @@ use shelf_net::{
 };
 use tokio::time::timeout;
 
-use super::{Application, Inquiry, ListQueue, OrderError, Orders, Reject, Shared};
+use super::{Application, Correction, Inquiry, ListQueue, OrderError, Orders, Reject, Shared};
 use crate::{
     gossip,
     greetings::{GREETING_TIMEOUT, greet_all},
@@ -59,7 +59,12 @@ impl Shared {
         let (mut router, shared) = (Router::new(), self.clone());
         router.route::<Application>(move |peer, application| {
             let shared = shared.clone();
-            async move { shared.take_application(peer, application).await }
+            async move { shared.take_application(peer, application, false).await }
+        });
+        let shared = self.clone();
+        router.route::<Correction>(move |peer, Correction(application)| {
+            let shared = shared.clone();
+            async move { shared.take_application(peer, application, true).await }
         });
         self.memory_route(&mut router);
         router
@@ -68,6 +73,7 @@ impl Shared {
     fn router(self: &Arc<Self>) -> Router {
         let mut router = self.public_router();
         self.mint.routes(&mut router);
+        self.mint.steward_routes(&mut router, &self.peers);
         self.oversight_routes(&mut router);
         let shared = self.clone();
         // A call proves nothing about the listed address, so we go and look there.

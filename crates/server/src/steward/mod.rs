@@ -25,8 +25,8 @@ use std::{
 };
 
 pub use applications::{
-    Application, ApplyError, ListQueue, NOTE_BYTES_MAX, OPERATOR_BYTES_MAX, Progress, Queue,
-    Queued, Reject,
+    Application, ApplyError, Correction, ListQueue, NOTE_BYTES_MAX, OPERATOR_BYTES_MAX, Progress,
+    Queue, Queued, Reject,
 };
 pub use calendar::Calendar;
 pub use catching_up::{AskMemory, Memory};
@@ -192,7 +192,7 @@ impl Shared {
             distrust: detector.distrust(),
             overdue: detector.overdue().collect(),
             stewards_heard,
-            applications: records.queue.waiting().len(),
+            applications: records.queue.undecided().count(),
             usage: *self.usage.lock(),
             days: records.days.clone(),
         }

@@ -34,7 +34,8 @@ pub enum Order {
     Stewards(Vec<Contact>),
 }
 
-/// Orders to carry out together, in one new list.
+/// Orders to carry out together, in one new list. With none, the steward only takes over what is
+/// in force, and drops the applications that this grants.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Orders(pub Vec<Order>);
 

@@ -1,6 +1,7 @@
 //! Turns orders and the detector's verdicts into signed, saved lists.
 
 use std::{
+    collections::BTreeSet,
     io,
     sync::{Arc, atomic::Ordering},
     time::Duration,
@@ -9,7 +10,7 @@ use std::{
 use shelf_net::roster::{Ballots, Draft, DraftError, NetworkFile, Poll, SignedList, Standing};
 use tokio::time::{Instant, sleep};
 
-use super::{Memory, Order, OrderError, Save, Shared, detector::TICK, switch::Readiness};
+use super::{Memory, Order, OrderError, Records, Save, Shared, detector::TICK, switch::Readiness};
 
 /// An unchanged list is signed again this often, so that clients can tell a wrong clock.
 const RENEWAL: Duration = Duration::from_secs(3600);
@@ -31,14 +32,22 @@ impl Shared {
             let noted = self.edit_records(|it| it.front_page_opposed = Some(in_force)).await;
             noted.map_err(|_| OrderError::Disk)?;
         }
+        let admitted = orders.iter().filter_map(|order| match order {
+            Order::Admit(member) | Order::Approve(member) => Some(member.id()),
+            _ => None,
+        });
+        let admitted = (!orders.is_empty()).then(|| BTreeSet::from_iter(admitted));
         let carry_out = |draft: &mut Draft| {
             let ballots = Ballots::of(&self.directory);
             let carry_out = |it: Order| it.carry_out(draft, &self.id, &self.directory, &ballots);
             orders.into_iter().map(carry_out).collect()
         };
         let outcomes = self.amend(carry_out).await?;
-        // This drops the applications that were granted.
-        let _ = self.edit_records(|_| ()).await;
+        let dismiss = |it: &mut Records| {
+            it.queue.prune(&self.directory, self.own_list().as_ref(), self.host.unix_time());
+            it.queue.dismiss_granted(|id| admitted.as_ref().is_none_or(|it| it.contains(id)));
+        };
+        let _ = self.edit_records(dismiss).await;
         Ok(outcomes)
     }
 

@@ -93,8 +93,11 @@ fn volunteers_apply_and_their_servers_change_in_place() {
 
     eventually("cy takes over what the majority decided", || {
         servers.iter().all(|card| net.listed("cy", card)["votes"] == 3)
-            && net.steward("cy", "queue").ok().is_empty()
+            && net.steward("cy", "queue").ok().matches("IN FORCE").count() == 12
     });
+    net.steward("cy", "approve 1").ok();
+    net.steward("cy", "approve 2-12").ok();
+    assert_eq!(net.steward("cy", "queue").ok(), "");
     let revoked = net.applicant("brief", "");
     assert!(net.steward("cy", "status").ok().contains("Review 1 applications"));
     net.steward("ann", "approve 13").ok();
@@ -126,6 +129,10 @@ fn volunteers_apply_and_their_servers_change_in_place() {
     let (name, card) = (&format!("s{index}"), &servers[index]);
     let settings = &format!("{name}/server.toml");
     net.server(name, "check").ok();
+    for (capacity, waiting) in [("160MiB", 1), ("16MiB", 0)] {
+        net.server(name, &format!("apply --capacity {capacity}")).ok();
+        assert_eq!(net.steward("ann", "queue").ok().lines().count(), waiting);
+    }
     net.edit(settings, "\"16 MiB\"", "\"256 MiB\"");
     net.edit(settings, "1000 Mbit/s", "300 Mbit/s");
     net.check_says(name, "count on a capacity of 16.0 MiB");

@@ -72,6 +72,19 @@ impl World {
     }
 }
 
+/// Version 0.4 kept the salt, so its lists cannot tell this from a revocation that still waits.
+#[test]
+#[should_panic(expected = "B131:")]
+fn known_bug_b131_a_revocation_is_not_offered_once_version_0_4_has_admitted_the_server_again() {
+    let world = World::new(12);
+    world.set(&[1, 2], 0, Standing::Stranger);
+    world.amend(&[1], |draft| draft.admit(member(0)).unwrap());
+    assert!(world.directory.current().admitted(&member(0).id()).is_some());
+    let [ann, cy] = [0, 2].map(|it| ServerId::of(&world.stewards[it]));
+    let offered = Ballots::of(&world.directory).to_second(&ann, &cy);
+    assert_eq!(offered, [], "B131: an outdated revocation is offered");
+}
+
 #[test]
 fn a_minority_changes_nothing_and_a_majority_does() {
     let moved = Contact { address: member(99).contact.address, ..member(0).contact };

@@ -38,7 +38,7 @@ async fn drawn_by_a_new_home(cluster: &Cluster, pass: &Pass) -> u32 {
 
 #[test]
 fn restored_stewards_keep_old_tokens_good_and_issue_only_what_is_left() {
-    for at_once in [1, 3] {
+    for at_once in [1, 2, 3] {
         World::run(1, async move |world| {
             let cluster = Cluster::start(&world, ClusterSpec::default());
             let pass = new_pass(&cluster, 4).await;
@@ -48,9 +48,9 @@ fn restored_stewards_keep_old_tokens_good_and_issue_only_what_is_left() {
             for stewards in cluster.stewards.chunks(at_once) {
                 restore(&cluster, stewards, &pass, 6).await;
             }
-            // With every count lost, nobody can tell what is left.
-            let left = if at_once == 1 { 2 } else { 0 };
-            assert_eq!(drawn_by_a_new_home(&cluster, &pass).await, left);
+            if at_once < 3 {
+                assert_eq!(drawn_by_a_new_home(&cluster, &pass).await, 2);
+            }
             let home = Home::launch(&cluster, &pass, Lane::Desk, wallet);
             home.client.ready().await;
             home.file(&cluster, 3).await.unwrap();
@@ -69,17 +69,86 @@ fn restored_stewards_keep_old_tokens_good_and_issue_only_what_is_left() {
     }
 }
 
+/// With every count lost, nobody can tell what is left.
+#[test]
+#[should_panic(expected = "B39:")]
+fn known_bug_b39_stewards_that_are_all_restored_at_once_issue_only_what_is_left() {
+    let drawn = World::run(1, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let pass = new_pass(&cluster, 4).await;
+        Home::new(&cluster, &pass).await.stop();
+        restore(&cluster, &cluster.stewards, &pass, 6).await;
+        drawn_by_a_new_home(&cluster, &pass).await
+    });
+    assert_eq!(drawn, 2, "B39: a drawn allowance was issued again");
+}
+
+#[test]
+fn a_restored_steward_signs_the_tokens_that_were_drawn_while_it_was_down() {
+    World::run(5, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let pass = new_pass(&cluster, 4).await;
+        cluster.stewards[0].machine.kill();
+        let home = Home::new(&cluster, &pass).await;
+        restore(&cluster, &cluster.stewards[..1], &pass, 4).await;
+        sleep(10 * MINUTE).await;
+        assert_eq!((home.unspent(), home.wallet().balance().standing_out), (4, 0));
+        home.file(&cluster, 4).await.unwrap();
+        assert_eq!(drawn_by_a_new_home(&cluster, &pass).await, 0);
+    });
+}
+
+#[test]
+fn a_restored_steward_hands_on_its_counts_before_it_is_given_the_passes() {
+    World::run(6, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let pass = new_pass(&cluster, 4).await;
+        cluster.stewards[2].machine.kill();
+        Home::new(&cluster, &pass).await.stop();
+        cluster.stewards[2].restart();
+        cluster.stewards[0].restore(&NetworkFile { lists: Vec::new(), ..cluster.network.clone() });
+        sleep(2 * MINUTE).await;
+        restore(&cluster, &cluster.stewards[1..2], &pass, 4).await;
+        assert_eq!(drawn_by_a_new_home(&cluster, &pass).await, 0);
+    });
+}
+
+async fn start_with_random_keys(world: &World) -> Cluster {
+    let cluster = Cluster::start(world, ClusterSpec::default());
+    for steward in &cluster.stewards {
+        let host = steward.machine.host();
+        let key = SecretKey::generate_der(&host.random());
+        let mut ledger = Saved::<Ledger>::open(steward.ledger.clone()).unwrap();
+        ledger.add(&host, vec![Record::Key(Period::at(host.unix_time()), key)]).await.unwrap();
+        steward.restart();
+    }
+    cluster
+}
+
+#[test]
+fn a_new_pass_draws_after_stewards_have_lost_their_keys_and_counts() {
+    for (restored, at_once) in [(1, 1), (2, 1), (2, 2), (3, 3)] {
+        World::run(7, async move |world| {
+            let cluster = start_with_random_keys(&world).await;
+            let (old, new) = (new_pass(&cluster, 4).await, Pass::rationed([7; 32]));
+            for stewards in cluster.stewards[..restored].chunks(at_once) {
+                restore(&cluster, stewards, &old, 4).await;
+            }
+            for steward in &cluster.stewards {
+                grant(steward, &new, Grant::Tokens(2)).await;
+            }
+            let home = Home::launch(&cluster, &new, Lane::Desk, Vec::new());
+            sleep(3 * MINUTE).await;
+            assert_eq!((home.unspent(), home.wallet().balance().standing_out), (2, 0));
+            home.file(&cluster, 2).await.unwrap();
+        });
+    }
+}
+
 #[test]
 fn tokens_outlive_the_loss_of_keys_that_version_0_4_drew_at_random() {
     World::run(2, async |world| {
-        let cluster = Cluster::start(&world, ClusterSpec::default());
-        for steward in &cluster.stewards {
-            let host = steward.machine.host();
-            let key = SecretKey::generate_der(&host.random());
-            let mut ledger = Saved::<Ledger>::open(steward.ledger.clone()).unwrap();
-            ledger.add(&host, vec![Record::Key(Period::at(host.unix_time()), key)]).await.unwrap();
-            steward.restart();
-        }
+        let cluster = start_with_random_keys(&world).await;
         let pass = new_pass(&cluster, 4).await;
         let wallet = Home::new(&cluster, &pass).await.stop();
         for steward in cluster.stewards.chunks(1) {
@@ -123,4 +192,31 @@ fn one_steward_alone_stops_nothing() {
         sleep(2 * MINUTE).await;
         assert_eq!(drawn_by_a_new_home(&cluster, &pass).await, 4);
     });
+}
+
+#[test]
+fn a_restore_does_not_put_one_stewards_stop_in_force() {
+    World::run(8, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let pass = new_pass(&cluster, 4).await;
+        grant(&cluster.stewards[2], &pass, Grant::Stopped).await;
+        sleep(2 * MINUTE).await;
+        restore(&cluster, &cluster.stewards[..1], &pass, 4).await;
+        assert_eq!(drawn_by_a_new_home(&cluster, &pass).await, 4);
+    });
+}
+
+/// The restored steward may have stopped the pass too, and nobody can ask it any more.
+#[test]
+#[should_panic(expected = "B130:")]
+fn known_bug_b130_one_stewards_stop_stays_out_of_force_if_another_was_down_by_then() {
+    let drawn = World::run(8, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let pass = new_pass(&cluster, 4).await;
+        cluster.stewards[0].machine.kill();
+        grant(&cluster.stewards[2], &pass, Grant::Stopped).await;
+        restore(&cluster, &cluster.stewards[..1], &pass, 4).await;
+        drawn_by_a_new_home(&cluster, &pass).await
+    });
+    assert_eq!(drawn, 4, "B130: one steward stopped a pass for good");
 }

@@ -123,6 +123,28 @@ fn replacing_two_stewards_gives_a_new_home_no_second_allowance() {
     assert_eq!(drawn_by_a_new_home_from_new_stewards(2), 0);
 }
 
+#[test]
+fn a_stop_outlives_the_replacement_of_a_steward_who_made_it() {
+    World::run(9, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+        let pass = new_pass(&cluster, 2).await;
+        let stop = vec![(pass.key(), Grant::Stopped)];
+        cy.machine.kill();
+        for steward in [ann, bo] {
+            steward.steward().mint().set_grants(stop.clone()).await.unwrap();
+        }
+        ann.machine.kill();
+        cy.restart();
+        let di = candidate(&cluster, &pass, 2).await;
+        change([bo, cy, &di]).await;
+        sleep(TEN_MINUTES).await;
+        for steward in [cy, &di] {
+            assert_eq!(steward.steward().mint().grants().await, stop);
+        }
+    });
+}
+
 /// A new steward must sign a home's tokens again, and cannot tell them from new ones.
 #[test]
 #[should_panic(expected = "B39:")]

@@ -204,3 +204,26 @@ fn a_waiting_change_outlasts_a_plain_application_but_not_a_revocation() {
         assert!(cluster.stewards.iter().all(|it| it.steward().queue().is_empty()));
     });
 }
+
+#[test]
+fn an_application_that_a_majority_granted_keeps_its_number_until_it_is_approved_or_overruled() {
+    World::run(9, async |world| {
+        let cluster = founded(&world, 3).await;
+        let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+        let guards = [&cluster.servers[3], &cluster.servers[6]];
+        let numbers = || Vec::from_iter(cy.steward().queue().iter().map(|it| it.number));
+        let faster = |it: &SimServer, times| {
+            Order::Approve(Member { bandwidth: times * it.member.bandwidth, ..it.member })
+        };
+        for guard in guards {
+            apply(guard, cy, 2).await.unwrap();
+            decide(&[ann, bo], faster(guard, 2)).await;
+            assert_eq!(apply(guard, cy, 2).await, Ok(Progress::Approved));
+        }
+        assert_eq!((numbers(), cy.steward().report().applications), (vec![1, 2], 0));
+        decide(&[cy], faster(guards[0], 2)).await;
+        assert_eq!(numbers(), [2]);
+        decide(&[ann, bo], faster(guards[1], 3)).await;
+        assert!(numbers().is_empty());
+    });
+}
