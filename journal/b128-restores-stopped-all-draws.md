@@ -1,6 +1,6 @@
-# B128 and B132: restores stopped all draws, or lost counts
+# B128, B132 and B154: restores stopped all draws, or lost counts
 
-**Found by** the roster tester and the posting tester, both models. After an upgrade from 0.4, one restore made every draw stand out, and two stopped all draws for the period. So did two restores at once in any network.
+**Found by** the roster tester and the posting tester, both models. After an upgrade from 0.4, one restore made every draw stand out (B154), and two stopped all draws for the period. So did two restores at once in any network.
 [B39's fix](b39-restored-ledgers.md) caused it.
 
 **Cause.** A steward that had lost one of 0.4's random keys kept it listed and signed nothing. One that had lost its counts waited for stewards who had lost theirs too.

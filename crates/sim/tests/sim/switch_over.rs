@@ -8,7 +8,10 @@ use shelf_net::{
     roster::{House, Roster, Standing},
     rpc::Call,
 };
-use shelf_server::version::AskVersion;
+use shelf_server::{
+    steward::{Order, OrderError},
+    version::AskVersion,
+};
 use shelf_sim::{Cluster, ClusterSpec, World, cluster::SimServer};
 use tokio::time::{sleep, timeout};
 
@@ -66,6 +69,26 @@ fn a_network_switches_over_when_its_last_server_is_upgraded_and_a_late_old_one_s
         restart_old(late);
         sleep(3 * SECOND).await;
         assert_eq!(roster(&cluster).standing(&late.id()), Standing::Silent);
+    });
+}
+
+#[test]
+fn a_change_of_stewards_is_refused_for_as_long_as_it_would_switch_the_network_back() {
+    World::run(1, async |world| {
+        let cluster = old_network(&world, 30);
+        let [ann, bo, _] = &cluster.stewards[..] else { unreachable!() };
+        ann.machine.kill();
+        cluster.servers.iter().for_each(SimServer::restart);
+        sleep(GRACE).await;
+        assert!(roster(&cluster).is_switched_over());
+        let removal = Order::Stewards(vec![ann.machine.contact(), bo.machine.contact()]);
+        assert_eq!(bo.steward().order(removal.clone()).await, Err(OrderError::WouldDrop(1)));
+        ann.restart();
+        sleep(2 * GRACE).await;
+        assert!(cluster.order(removal).await >= 2);
+        sleep(2 * GRACE).await;
+        assert_eq!(cluster.servers[29].directory().network().stewards.len(), 2);
+        assert!(roster(&cluster).is_switched_over());
     });
 }
 

@@ -218,7 +218,7 @@ fn silent_witnesses_cost_no_token_at_first_and_then_one_every_ten_seconds() {
 #[test]
 fn a_draw_loses_nothing_to_kills_and_a_steward_that_was_down_or_lost_its_ledger_signs_later() {
     World::run(7, async |world| {
-        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let cluster = restores::start_with_random_keys(&world).await;
         let pass = new_pass(&cluster, 40).await;
         cluster.stewards[0].machine.kill();
         let mut wallet = Vec::new();
@@ -233,12 +233,15 @@ fn a_draw_loses_nothing_to_kills_and_a_steward_that_was_down_or_lost_its_ledger_
         assert_eq!(home.unspent(), 40);
         home.memo(&cluster).await.unwrap();
 
-        // The second steward loses its ledger.
+        // The second steward's signatures stop counting when it makes new keys.
+        let keys = || cluster.stewards[2].directory().lists()[1].issuer().to_vec();
+        let lost = keys();
         cluster.stewards[0].restart();
         cluster.stewards[1].ledger.lock().clear();
         cluster.stewards[1].restart();
         set_grant(&cluster, &pass, Grant::Tokens(40)).await;
         sleep(5 * SECOND).await;
+        assert!(keys() != lost);
         assert_eq!(home.drawn().await.unspent, 39);
         cluster.stewards.iter().for_each(|steward| steward.machine.kill());
         home.memo(&cluster).await.unwrap();

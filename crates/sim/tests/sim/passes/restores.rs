@@ -113,7 +113,8 @@ fn a_restored_steward_hands_on_its_counts_before_it_is_given_the_passes() {
     });
 }
 
-async fn start_with_random_keys(world: &World) -> Cluster {
+/// As version 0.4 made them, so that a steward who loses its ledger loses its key.
+pub(super) async fn start_with_random_keys(world: &World) -> Cluster {
     let cluster = Cluster::start(world, ClusterSpec::default());
     for steward in &cluster.stewards {
         let host = steward.machine.host();

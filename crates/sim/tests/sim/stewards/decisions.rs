@@ -227,3 +227,25 @@ fn an_application_that_a_majority_granted_keeps_its_number_until_it_is_approved_
         assert!(numbers().is_empty());
     });
 }
+
+#[test]
+fn a_second_address_is_backed_for_thirty_days() {
+    World::run(10, async |world| {
+        let cluster = founded(&world, 3).await;
+        let (all, member) = (Vec::from_iter(&cluster.stewards), cluster.servers[1].member);
+        let mut moved = member;
+        moved.contact.address.set_port(9);
+        decide(&all, Order::Approve(moved)).await;
+        for (days, backed) in [(29, 1), (2, 0)] {
+            all.iter().for_each(|it| it.machine.jump_clock(days * 24 * 3600));
+            // The month is counted by the dates of signed lists.
+            for steward in all.repeat(2) {
+                sign_with_wrong_date(steward, 0).await;
+            }
+            for list in all[0].directory().lists() {
+                assert_eq!(list.alternates().count(), backed);
+                assert_eq!(list.member(&member.id()), Some(&member));
+            }
+        }
+    });
+}
