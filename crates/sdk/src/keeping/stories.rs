@@ -121,7 +121,9 @@ impl StoryFile {
         }
         let (mut room, mut names, mut chosen) = (self.pages, BTreeSet::new(), Vec::new());
         for (name, bytes_max, encode) in stories {
-            if let Some(left) = room.checked_sub(bytes_max.div_ceil(PART_BYTES))
+            // The file may have been cut to just the pages that its stories take.
+            let pages = self.stories.get(&name).map_or(bytes_max.div_ceil(PART_BYTES), Vec::len);
+            if let Some(left) = room.checked_sub(pages)
                 && names.insert(name)
             {
                 room = left;
@@ -356,5 +358,18 @@ mod tests {
         let (mut file, _) = StoryFile::open(&home, &KEY).unwrap();
         while file.give_way() {}
         assert_eq!((file.bytes(), kept(&home)), (BYTES / 2, vec![4, 6]));
+    }
+
+    #[test]
+    fn a_file_that_was_cut_to_its_stories_keeps_them_at_the_next_save() {
+        let folder = tempfile::tempdir().unwrap();
+        let home = Home::at(folder.path()).unwrap();
+        save(&home, BYTES, &[6, 4]);
+        let (mut file, _) = StoryFile::open(&home, &KEY).unwrap();
+        while file.give_way() {}
+        // The most that each can take is a page more than it does.
+        let offered = [6, 4].map(|it| ([it; 16], story(it).len() + 10, move || story(it)));
+        file.save_encoded(file.bytes(), offered.into_iter()).unwrap();
+        assert_eq!(kept(&home), [4, 6]);
     }
 }
