@@ -204,7 +204,39 @@ impl Library {
             room = room.checked_sub(bytes)?;
             Some((time.0, index, place.0))
         });
-        fitting.collect()
+        self.sparing_newer(fitting.collect())
+    }
+
+    /// Leaves out the `wanted` stories that would take the room of newer ones which have arrived.
+    fn sparing_newer(&self, mut wanted: Vec<(u64, usize, Place)>) -> Vec<(u64, usize, Place)> {
+        let feeds = Vec::from_iter(self.feeds.values());
+        let listed = BTreeSet::from_iter(wanted.iter().map(|(_, index, place)| (*index, *place)));
+        let (mut room, mut leftovers) = (self.settings.memory_bytes, Vec::new());
+        for (time, index, place) in self.ready() {
+            let held = feeds[index].items[&place].copies.arrived().expect("it is ready");
+            let bytes = kept_bytes(held.encoded_bytes_max() as u64);
+            if listed.contains(&(index, place)) {
+                room = room.saturating_sub(bytes);
+            } else if feeds[index].closed().is_none_or(|trusted| place.0 <= trusted) {
+                leftovers.push((time, bytes));
+            }
+        }
+        let (mut leftovers, mut newer) = (leftovers.into_iter().peekable(), 0);
+        wanted.retain(|(time, index, place)| {
+            while let Some((_, bytes)) = leftovers.next_if(|(other, _)| other > time) {
+                newer += bytes;
+            }
+            let item = &feeds[*index].items[place];
+            if !item.is_ready() {
+                let bytes = memory_for(item.entry.size);
+                if newer > 0 && newer + bytes > room {
+                    return false;
+                }
+                room = room.saturating_sub(bytes);
+            }
+            true
+        });
+        wanted
     }
 
     /// Queues the stories that are [wanted](Self::wanted), and gives up fetching the rest.
@@ -235,19 +267,15 @@ impl Library {
         self.evict();
     }
 
-    /// The stories that have arrived, each with the index of its feed. The wanted ones come first,
-    /// and then the others, both newest first.
-    pub(super) fn ready(&self) -> Vec<(usize, Place)> {
+    /// The stories that have arrived, newest first, each with its time and the index of its feed.
+    pub(super) fn ready(&self) -> Vec<(u64, usize, Place)> {
         let mut ready = Vec::new();
         for (index, feed) in self.feeds.values().enumerate() {
             let items = feed.timeline().filter(|(.., item)| item.is_ready());
-            ready
-                .extend(items.map(|(time, place, it)| {
-                    (!it.is_wanted, Reverse(time), index, Reverse(place))
-                }));
+            ready.extend(items.map(|(time, place, _)| (time, index, place)));
         }
-        ready.sort_unstable();
-        ready.into_iter().map(|(.., index, place)| (index, place.0)).collect()
+        ready.sort_unstable_by_key(|&(time, index, place)| (Reverse(time), index, Reverse(place)));
+        ready
     }
 
     /// Frees the stories whose room others have taken. One that is only expected takes none, since
@@ -256,9 +284,10 @@ impl Library {
         if !std::mem::take(&mut self.has_leftovers) {
             return;
         }
-        let (ready, mut room) = (self.ready(), self.settings.memory_bytes);
+        let (mut ready, mut room) = (self.ready(), self.settings.memory_bytes);
         let (mut feeds, mut counted) = (Vec::from_iter(self.feeds.values_mut()), BTreeSet::new());
-        for (index, place) in ready {
+        ready.sort_by_key(|(_, index, place)| !feeds[*index].items[place].is_wanted);
+        for (_, index, place) in ready {
             let item = feeds[index].items.get_mut(&place).expect("it was just listed");
             let held = item.copies.arrived().expect("it is ready");
             // Several entries may share one story.

@@ -126,7 +126,7 @@ impl Library {
 
     pub(super) fn arrived(&self) -> Vec<Arrived> {
         let feeds: Vec<_> = self.feeds.values().collect();
-        let arrived = self.ready().into_iter().filter_map(|(index, place)| {
+        let arrived = self.ready().into_iter().filter_map(|(_, index, place)| {
             let (address, item) = (&feeds[index].address, &feeds[index].items[&place]);
             Some(Arrived { held: item.copies.arrived()?.clone(), name: name(address, item.key()) })
         });

@@ -52,6 +52,29 @@ fn a_second_feed_evicts_stories_only_as_its_own_arrive() {
 }
 
 #[test]
+fn an_older_story_of_a_second_feed_takes_only_room_that_is_free() {
+    World::run(6, async |world| {
+        let cluster = start(&world, 12);
+        let (news, archive) = (new_feed(&world, "News"), new_feed(&world, "Archive"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        post_sizes(&cluster, &reporter, &archive, &[100, 200_000]).await;
+        post_sizes(&cluster, &reporter, &news, &[200_000; 4]).await;
+        let reader = User::of(cluster.client(Lane::Desk).await, with_room(200_000, 980_000));
+        reader.follow(&news);
+        wait_for("four stories", 120 * SECOND, || reader.ready().len() == 4).await;
+        let before = reader.feeds.arrived();
+
+        reader.follow(&archive);
+        wait_for("the memo", 120 * SECOND, || ready_in(&reader, &archive).contains(&1)).await;
+        sleep(120 * SECOND).await;
+        assert_eq!(ready_in(&reader, &news), [4, 3, 2, 1]);
+        // A smaller file keeps the first of these.
+        let after = reader.feeds.arrived();
+        assert!(after[..4].iter().map(|it| it.name).eq(before.iter().map(|it| it.name)));
+    });
+}
+
+#[test]
 fn a_faster_lane_evicts_nothing_for_stories_that_have_not_come() {
     World::run(2, async |world| {
         let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
