@@ -117,7 +117,7 @@ fn erase_spares_what_is_not_the_clients() {
     let net = Net::shared();
     let client = net.newcomer("papers");
     client.write("papers/thesis", "years of work");
-    client.run("client erase").fails_with(&["nothing was erased"]);
+    client.run("client erase --yes").fails_with(&["not a client's home", "nothing was erased"]);
     client.start("").ok();
     client.run("client erase --yes").ok();
     assert_eq!(contents(&client.path).len(), 1);
