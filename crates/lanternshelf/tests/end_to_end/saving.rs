@@ -62,6 +62,28 @@ fn replacing_a_file_lets_in_nobody_whom_access_lists_kept_out() {
 }
 
 #[test]
+fn force_replaces_a_file_that_its_owner_may_not_read() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    client.write("memo", "new");
+    client.write("key", client.publish("memo"));
+    client.run("client stop").ok();
+    let is_root = rustix::process::geteuid().is_root();
+    let lesser = if is_root { "setpriv --bounding-set=-dac_override,-dac_read_search" } else { "" };
+    client.shell(&format!("{lesser} {}", client.shell_line("shelf client start"))).ok();
+    for mode in [0o200, 0o000] {
+        let set_mode =
+            |mode| fs::set_permissions(client.at("out"), PermissionsExt::from_mode(mode));
+        client.write("out", "old");
+        set_mode(mode).unwrap();
+        client.shell("umask 022; shelf fetch --force -o out <key").ok();
+        assert_eq!(client.at("out").metadata().unwrap().permissions().mode() & 0o777, mode);
+        set_mode(0o600).unwrap();
+        assert_eq!(client.read("out"), b"new");
+    }
+}
+
+#[test]
 fn only_takes_a_subfolder() {
     let net = Net::shared();
     let client = net.publisher("--lane newsroom");

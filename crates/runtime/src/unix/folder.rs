@@ -12,7 +12,9 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, chmodat, mkdirat, openat, renameat};
+use rustix::fs::{
+    AtFlags, CWD, FileType, Mode, OFlags, chmodat, mkdirat, openat, renameat, statat,
+};
 
 use super::{disk, marks, naming};
 
@@ -65,6 +67,12 @@ impl FolderLock {
 
     pub fn metadata(&self, name: &Path) -> io::Result<Metadata> {
         self.read(name)?.metadata()
+    }
+
+    /// Works also for an entry that its owner may not read.
+    pub fn is_file(&self, name: &Path) -> io::Result<bool> {
+        let found = statat(&self.folder, name, AtFlags::SYMLINK_NOFOLLOW)?;
+        Ok(FileType::from_raw_mode(found.st_mode as _) == FileType::RegularFile)
     }
 
     /// Makes a private subfolder.

@@ -50,6 +50,10 @@ impl FolderLock {
         File::options().create(true).truncate(false).write(true).open(self.path.join(name))
     }
 
+    pub fn is_file(&self, name: &Path) -> io::Result<bool> {
+        Ok(self.metadata(name)?.is_file())
+    }
+
     pub fn metadata(&self, name: &Path) -> io::Result<Metadata> {
         self.path.join(name).symlink_metadata()
     }

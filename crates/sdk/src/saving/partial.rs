@@ -104,7 +104,7 @@ impl Partial {
     /// Gives a finished and flushed file or folder its name, durably.
     pub fn deliver(&self, name: &Path) -> io::Result<()> {
         let (folder, output) = (self.folder(), &self.to.path);
-        let is_file = folder.metadata(name)?.is_file();
+        let is_file = folder.is_file(name)?;
         // A folder that cannot be written to cannot be moved.
         let is_held_open = !is_file && self.to.umask & OWNER_WRITES != 0;
         if is_held_open {
@@ -121,7 +121,7 @@ impl Partial {
                 ensure_free(output, self.to.replace && is_file)?;
                 // Disks refuse a name with many codes, but the folder and the file are there.
                 let is_name = matches!(error.kind(), NotFound | InvalidInput | InvalidFilename);
-                if is_name && folder.metadata(name).is_ok() && !self.is_gone() {
+                if is_name && folder.is_file(name).is_ok() && !self.is_gone() {
                     return Err(SaveError::BadName(output.clone()).into());
                 }
                 return Err(error);
