@@ -249,18 +249,20 @@ fn a_stripe_of_a_retired_pass_is_written_back_only_if_two_operators_have_it() {
                 server.directory().adopt(list.clone()).unwrap();
             }
         }
-        let stripe = caller.stripe();
-        let wanted = column(&stripe, 0, pass);
+        // Each case has its own stripe, or repair could hear of one from two operators in turn.
+        let fresh = || {
+            let stripe = caller.stripe();
+            let siblings: Vec<_> = (1..=23).map(|it| column(&stripe, it, pass)).collect();
+            (column(&stripe, 0, pass), siblings)
+        };
         // Neither the sender will do, nor one other operator, nor one column on every holder.
-        let (servers, all) =
-            (&caller.cluster.servers, (1..=23).map(|it| column(&stripe, it, pass)));
-        let siblings: Vec<_> = all.collect();
-        let addresses: Vec<_> = siblings.iter().map(|it| it.address).collect();
+        let servers = &caller.cluster.servers;
         for alone in [&servers[1], &servers[4], &servers[5]] {
+            let (wanted, siblings) = fresh();
             alone.store().put(&siblings).unwrap();
             assert_eq!(caller.put(&wanted, Reason::WriteBack).await, Err(Refusal::BadPass));
-            alone.store().remove_all(&addresses).unwrap();
         }
+        let (wanted, siblings) = fresh();
         let holders = servers.iter().filter(|it| it.member.house != House::Guard);
         holders.for_each(|server| server.store().put(&siblings[..1]).unwrap());
         assert_eq!(caller.put(&wanted, Reason::WriteBack).await, Err(Refusal::BadPass));
