@@ -11,6 +11,7 @@ use crate::{
     identity::{Identity, ServerId},
     placement::{COPIES, HOLDER_HOUSES},
     receipt::{Nonce, hint},
+    ring::DEPTH,
     roster::{Member, Roster},
     wire,
 };
@@ -22,6 +23,9 @@ const USABLE_PERCENT: u64 = 99;
 /// With more of the ring on full holders, too many blocks of a stripe reach none of their rightful
 /// holders, and its receipts fall short.
 const FULL_RING_PERCENT_MAX: u64 = 60;
+/// A block can go only to the first [`DEPTH`] of a house. The house is full once a block would find
+/// all of those full with a greater chance than this.
+const SHUT_OUT_CHANCE_MAX: f64 = 0.001;
 /// No publish is larger than this, 32 GiB.
 const AMPLE_STRIPES: u32 = 1 << 16;
 /// Publishes take turns once uploads under way have one part in this many of the room.
@@ -61,6 +65,7 @@ pub struct Vacancy {
 /// The answers from one house. Every block needs a place there, however much room the other has.
 struct HouseRoom {
     answers: Vec<(Member, Slots)>,
+    servers: usize,
     points: u64,
     /// How many of a block's copies go to this house on average, in hundredths.
     copies_percent: u64,
@@ -143,6 +148,7 @@ impl HouseRoom {
             let copies_percent = 100 + 100 * weight(members) / weights;
             (2 * answers.len() * total > members.len() * total.min(SAMPLE_MAX)).then(|| Self {
                 answers,
+                servers: members.len(),
                 points: points(members),
                 copies_percent,
             })
@@ -153,7 +159,26 @@ impl HouseRoom {
     /// How many stripes fit before the house is full.
     fn stripes(&self, count: fn(&Slots) -> u64) -> u32 {
         let slots: u128 = self.answers.iter().map(|(_, slots)| u128::from(count(slots))).sum();
-        scale(slots * 100 / u128::from(self.copies_percent), &self.answers, self.points)
+        let all = scale(slots * 100 / u128::from(self.copies_percent), &self.answers, self.points);
+        all.min(self.stripes_within_reach(count))
+    }
+
+    /// How many stripes fit before blocks find every candidate in the house full.
+    fn stripes_within_reach(&self, count: fn(&Slots) -> u64) -> u32 {
+        let holders = filling_order(&self.answers, self.points, count);
+        let sampled: u64 = holders.iter().map(|(_, own)| own).sum();
+        let (mut servers, mut share) = (0.0, 0.0);
+        let last = holders.iter().find(|(_, own)| {
+            servers += self.servers as f64 / holders.len() as f64;
+            share += *own as f64 / sampled as f64;
+            // Each full candidate takes its part of the ring out of the draw for the next.
+            let passed = (0..DEPTH).map(|candidates| share * candidates as f64 / servers);
+            let chance = passed.map(|it| (share - it) / (1.0 - it)).product::<f64>();
+            servers >= DEPTH as f64 && chance > SHUT_OUT_CHANCE_MAX
+        });
+        let Some((copies, _)) = last else { return u32::MAX };
+        let stripes = copies.saturating_mul(100) / self.copies_percent / COLUMNS as u64;
+        stripes.try_into().unwrap_or(u32::MAX)
     }
 }
 
@@ -219,13 +244,7 @@ fn stripes(answers: &[(Member, Slots)], points: u64, count: fn(&Slots) -> u64) -
 
 /// How many stripes fit before too much of the ring is full, whatever room the rest has.
 fn stripes_well_placed(answers: &[(Member, Slots)], points: u64, count: fn(&Slots) -> u64) -> u32 {
-    // Each holder's points, and how many copies the whole ring takes until that holder is full.
-    let lasts = |(holder, slots): &(Member, Slots)| {
-        let own = u64::from(holder.points.max(1));
-        (count(slots).saturating_mul(points) / own, own)
-    };
-    let mut holders: Vec<_> = answers.iter().map(lasts).collect();
-    holders.sort_unstable();
+    let holders = filling_order(answers, points, count);
     let (sampled, mut full) = (holders.iter().map(|(_, own)| own).sum::<u64>(), 0);
     let last = holders.into_iter().find(|(_, own)| {
         full += own;
@@ -235,9 +254,53 @@ fn stripes_well_placed(answers: &[(Member, Slots)], points: u64, count: fn(&Slot
     (copies / (COPIES * COLUMNS) as u64).try_into().unwrap_or(u32::MAX)
 }
 
+/// For each holder, how many copies a ring of `points` takes until it is full, and its own points.
+fn filling_order(
+    answers: &[(Member, Slots)],
+    points: u64,
+    count: fn(&Slots) -> u64,
+) -> Vec<(u64, u64)> {
+    let lasts = |(holder, slots): &(Member, Slots)| {
+        let own = u64::from(holder.points.max(1));
+        (count(slots).saturating_mul(points) / own, own)
+    };
+    let mut holders: Vec<_> = answers.iter().map(lasts).collect();
+    holders.sort_unstable();
+    holders
+}
+
 /// The stripes that fit on holders with `points` in all, if `blocks` fit on those that answered.
 fn scale(blocks: u128, answers: &[(Member, Slots)], points: u64) -> u32 {
     let sampled: u128 = answers.iter().map(|(member, _)| u128::from(member.points)).sum();
     let blocks = blocks * u128::from(points * USABLE_PERCENT) / (100 * sampled.max(1));
     (blocks / COLUMNS as u128).try_into().unwrap_or(u32::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use shelf_format::signing::PublicKey;
+
+    use super::*;
+    use crate::{identity::Contact, roster::House};
+
+    /// The room in a house of `full` servers with no slot and `roomy` ones with 24,000 each.
+    fn room(full: usize, roomy: usize) -> u32 {
+        let id = ServerId(PublicKey([0; 32]));
+        let contact = Contact { id, address: ([127, 0, 0, 1], 1).into() };
+        let member = Member { points: 64, ..Member::new(contact, House::Middle, [7; 8]) };
+        let (servers, slots) = (full + roomy, |it| if it < full { 0 } else { 24_000 });
+        let answer = |it| (member, Slots { free: slots(it), usable: slots(it) });
+        let (answers, points) = ((0..servers).map(answer).collect(), 64 * servers as u64);
+        HouseRoom { answers, servers, points, copies_percent: 100 }.stripes(|it| it.usable)
+    }
+
+    #[test]
+    fn a_house_is_full_once_blocks_may_find_all_their_candidates_in_it_full() {
+        for (full, roomy) in [(24, 1), (10, 1), (15, 5), (30, 18)] {
+            assert_eq!(room(full, roomy), 0, "{full} and {roomy}");
+        }
+        for (full, roomy) in [(0, 25), (3, 1), (9, 1), (10, 10), (20, 28)] {
+            assert_eq!(room(full, roomy), 990 * roomy as u32, "{full} and {roomy}");
+        }
+    }
 }
