@@ -34,6 +34,8 @@ pub struct Candidate {
     operator: Operator,
     house: House,
     pub answer: Answer,
+    /// Whether it runs version 0.4, if that has been asked.
+    pub is_old: Option<bool>,
 }
 
 /// What a candidate has said.
@@ -59,6 +61,8 @@ pub enum State {
 #[derive(Debug, PartialEq, Eq)]
 pub enum NextAction {
     Ask(Vec<usize>),
+    /// Find out whether this one [is old](Candidate::is_old).
+    AskVersion(usize),
     Offer(Vec<usize>, Need),
     /// It has fewer than three copies, and nothing more can be done for now.
     Short,
@@ -91,6 +95,7 @@ impl Group {
             operator: member.operator,
             house: member.house,
             answer: Answer::NotAsked,
+            is_old: None,
         });
         let (positions, candidates) = (positions.into(), candidates.collect());
         Self { range, positions, candidates, is_overdue: false }
@@ -112,7 +117,7 @@ impl Group {
         }
         let says = |it: &usize, said| self.state(*it, block) == Some(State::Said(said));
         let holders = self.holders(block);
-        let Some(&keepers) = holders.first_chunk() else {
+        let Some(&(mut keepers)) = holders.first_chunk() else {
             // A receiver that hears of every source can pick one that is not busy.
             let awaiting = walk.expected.iter().filter(|it| says(it, Possession::Awaits));
             let covered = self.one_per_operator(holders.iter().chain(&walk.expected).copied());
@@ -134,10 +139,25 @@ impl Group {
         let mut better = self.one_per_operator(best);
         better.truncate(COPIES);
         better.retain(|it| !holders.contains(it));
-        let moves: Vec<_> =
+        let mut moves: Vec<_> =
             better.iter().filter(|it| says(it, Possession::Lacks)).copied().collect();
+        // Version 0.4 knows no limit for a house, and gives up a copy that has three ahead of it.
+        // So the first three keep theirs until it is upgraded, or the block would go to and fro.
+        let mut firsts = holders.clone();
+        firsts.sort_unstable();
+        let (last, is_old) = (firsts[COPIES - 1], |it: usize| self.candidates[it].is_old);
+        let mut behind = keepers.iter().chain(&moves).filter(|it| **it > last);
+        if let Some(&unknown) = behind.find(|it| is_old(**it).is_none()) {
+            return NextAction::AskVersion(unknown);
+        }
+        let gives_up = |it: &usize| *it > last && is_old(*it) == Some(true);
+        let is_waiting = keepers.iter().any(gives_up);
+        if is_waiting {
+            keepers.copy_from_slice(&firsts[..COPIES]);
+        }
+        moves.retain(|it| !gives_up(it));
         if moves.is_empty() {
-            NextAction::Kept { keepers, is_moving: !better.is_empty() }
+            NextAction::Kept { keepers, is_moving: is_waiting || !better.is_empty() }
         } else {
             NextAction::Offer(moves, Need::Move)
         }
@@ -277,7 +297,13 @@ mod tests {
             };
             let operator = Operator([word.as_bytes()[0]; 4]);
             let house = if word < "7" { House::Middle } else { House::Courier };
-            Candidate { id: ServerId(PublicKey([0; 32])), operator, house, answer }
+            Candidate {
+                id: ServerId(PublicKey([0; 32])),
+                operator,
+                house,
+                answer,
+                is_old: Some(false),
+            }
         };
         Group {
             candidates: words.split(' ').map(candidate).collect(),
@@ -317,6 +343,24 @@ mod tests {
             ("1holds 2holds 7reserve 3holds 8reserve", kept([0, 1, 3])),
         ] {
             assert_eq!(group(answers).plan(0), plan, "{answers}");
+        }
+    }
+
+    #[test]
+    fn a_server_on_version_0_4_neither_gets_nor_replaces_a_copy_that_it_would_give_up() {
+        let waiting = || Kept { keepers: [0, 1, 3], is_moving: true };
+        for (answers, is_old, plan) in [
+            ("1holds 2holds 7reserve 3holds 8open", None, AskVersion(4)),
+            ("1holds 2holds 7reserve 3holds 8holds", None, AskVersion(4)),
+            ("1holds 2holds 7reserve 3holds 8open", Some(true), waiting()),
+            ("1holds 2holds 7reserve 3holds 8holds", Some(true), waiting()),
+            // With only two copies ahead of it, it keeps its own.
+            ("1holds 2holds 7closed 3closed 8open", Some(true), Offer(vec![4], ThirdCopy)),
+            ("1holds 2holds 7reserve 3reserve 8open 9holds", None, Offer(vec![4], Move)),
+        ] {
+            let mut group = group(answers);
+            group.candidates[4].is_old = is_old;
+            assert_eq!(group.plan(0), plan, "{answers}");
         }
     }
 

@@ -7,17 +7,17 @@ use std::{
 };
 
 use shelf_format::BlockAddress;
-use shelf_net::{identity::ServerId, placement::Placement};
+use shelf_net::{identity::ServerId, placement::Placement, rpc::CallError};
 use shelf_store::Summary;
 
 use super::{
-    Repair,
+    CALL_TIMEOUT, Repair,
     calls::{Digest, Intake, LIST_MAX, Need, Possession, RANGES_MAX, Supply, Which},
     each,
     machine::Event,
     plan::{Answer, Group, NextAction, State},
 };
-use crate::known::Whom;
+use crate::{holder::calls::Holdings, known::Whom};
 
 /// A digest of fewer blocks would save nothing over naming them.
 const DIGEST_MIN: usize = 4;
@@ -32,6 +32,8 @@ type Planner = fn(&Group, usize) -> NextAction;
 struct Request {
     questions: Vec<Question>,
     offers: Vec<Offer>,
+    /// The groups that need to know its version, each with its index among their candidates.
+    versions: BTreeSet<(usize, usize)>,
 }
 
 struct Question {
@@ -49,8 +51,8 @@ struct Offer {
     need: Need,
 }
 
-/// An answer to each question, and whether each offer was accepted.
-type Reply = (Vec<Answer>, Vec<bool>);
+/// An answer to each question, whether each offer was accepted, and whether the peer is old.
+type Reply = (Vec<Answer>, Vec<bool>, bool);
 
 impl Repair {
     /// Asks and offers until no plan calls for more. `groups` ascend and do not overlap.
@@ -127,7 +129,16 @@ impl Repair {
             let call = Supply(offers.iter().map(|it| (it.position, it.need)).collect());
             accepted.extend(self.call(peer, &call).await.filter(|it| it.len() == offers.len())?);
         }
-        Some((answers, accepted))
+        Some((answers, accepted, !request.versions.is_empty() && self.is_old(peer).await?))
+    }
+
+    /// Whether the peer runs version 0.4, which does not know [`Holdings`].
+    async fn is_old(&self, peer: ServerId) -> Option<bool> {
+        let contact = self.node.directory.current().admitted(&peer)?.contact;
+        match self.peers.call(&contact, &Holdings(Vec::new()), CALL_TIMEOUT).await {
+            Ok(_) => Some(false),
+            Err(error) => (error == CallError::Unsupported).then_some(true),
+        }
     }
 
     /// Compares digests, and names single blocks only where they differ.
@@ -178,6 +189,10 @@ fn next_requests(groups: &[Group], plan: Planner) -> BTreeMap<ServerId, Request>
         for run in group.runs() {
             match plan(group, run.start) {
                 NextAction::Ask(candidates) => to_ask.extend(candidates),
+                NextAction::AskVersion(candidate) => {
+                    let request = requests.entry(group.candidates[candidate].id).or_default();
+                    request.versions.insert((index, candidate));
+                }
                 NextAction::Offer(candidates, need) => {
                     for candidate in candidates {
                         let offer = |block| {
@@ -202,14 +217,18 @@ fn next_requests(groups: &[Group], plan: Planner) -> BTreeMap<ServerId, Request>
     requests
 }
 
-fn record(groups: &mut [Group], Request { questions, offers }: Request, reply: Option<Reply>) {
-    let Some((answers, accepted)) = reply else {
-        let asked = questions.iter().map(|it| (it.group, it.candidate));
+fn record(groups: &mut [Group], request: Request, reply: Option<Reply>) {
+    let Request { questions, offers, versions } = request;
+    let Some((answers, accepted, is_old)) = reply else {
+        let asked = questions.iter().map(|it| (it.group, it.candidate)).chain(versions);
         for (group, candidate) in asked.chain(offers.iter().map(|it| (it.group, it.candidate))) {
             groups[group].candidates[candidate].answer = Answer::Silent;
         }
         return;
     };
+    for (group, candidate) in versions {
+        groups[group].candidates[candidate].is_old = Some(is_old);
+    }
     for (question, answer) in questions.into_iter().zip(answers) {
         groups[question.group].candidates[question.candidate].answer = answer;
     }

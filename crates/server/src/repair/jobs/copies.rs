@@ -109,7 +109,7 @@ impl Repair {
         let answer = Answer::Given(self.room(), vec![State::Said(said); positions.len()]);
         let mut group = Group::new(range, positions, candidates);
         if let Some(me) = group.candidates.iter_mut().find(|it| it.id == self.node.id) {
-            me.answer = answer;
+            (me.answer, me.is_old) = (answer, Some(false));
         }
         group
     }
