@@ -14,7 +14,7 @@
 
 So "safe" needs positive evidence for each block that stays, and the last copy of a damaged stripe (K34) is no longer written off.
 
-The guard's middle row does rest on absence, but of every admitted holder. Nobody reads from a guard and no holder would take such a block, so keeping it could save no file.
+The guard's middle row rested on absence, and lost files. [B140](b140-guards-erased-saved-blocks.md) changed it.
 
 **Cost.** Remains whose other copies have given way cannot be proved, and neither can any where more operators are silent than hold the upload. The command then fails although nothing is at stake.
 Each unreadable stripe takes one call to every holder.

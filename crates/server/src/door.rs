@@ -25,9 +25,9 @@ const CALL_CONNECTIONS_MAX: usize = 8192;
 
 /// The kinds of the holder's calls, of repair's, and of those about notices, parcels and picks.
 const BLOCK_CALLS: [RangeInclusive<u8>; 4] = [10..=19, 50..=59, 60..=69, 70..=79];
-/// A guard hands in the blocks that it kept for version 0.2, and says whether it has any left.
+/// A guard hands in the blocks that it held before, and says whether it has any left, and which.
 const DRAIN: u8 = 57;
-const DRAINING: u8 = 58;
+const DRAINING: [u8; 2] = [58, 77];
 
 /// Whether this server answers a call of this kind from `peer`. Calls about blocks run between
 /// holders only, because a guard could match them to its clients (R10).
@@ -38,7 +38,7 @@ pub fn allows(node: &Node, peer: &ServerId, kind: u8) -> bool {
     let roster = node.directory.current();
     match [&node.id, peer].map(|id| roster.admitted(id).map(|member| member.house)) {
         [_, None] => false,
-        [Some(House::Guard), Some(house)] => kind == DRAINING && house != House::Guard,
+        [Some(House::Guard), Some(house)] => DRAINING.contains(&kind) && house != House::Guard,
         [_, Some(house)] => house != House::Guard || kind == DRAIN,
     }
 }

@@ -2,21 +2,28 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use futures::stream::BoxStream;
+use futures::{
+    StreamExt,
+    stream::{self, BoxStream, FuturesUnordered},
+};
 use shelf_format::BlockAddress;
 use shelf_net::{
     identity::ServerId,
     placement::{self, COPIES, HOLDER_HOUSES},
-    roster::House,
+    roster::{House, Member},
 };
 use tokio::time::Instant;
 
-use super::{CALL_TIMEOUT, Repair};
+use super::{CALL_TIMEOUT, Repair, calls::StillHas};
 use crate::{
     displaced,
     holder::calls::Held,
     known::{self, Claim, LookUp, Source, Whom},
 };
+
+/// Also asks the guards that have blocks left, since all the holders of a block may have become
+/// guards. Only a drain leads to that, so no guard learns of a read or a publish (R10).
+struct WithGuards<'a>(&'a Arc<Repair>);
 
 impl Repair {
     /// Those blocks that `source` may have invented. Each comes with another server that offered it.
@@ -36,10 +43,13 @@ impl Repair {
         let counts = |id| roster.admitted(&id).is_some_and(|it| it.operator != source.operator);
         let unseconded = blocks.into_iter().filter(|(_, other)| !other.is_some_and(counts));
         let unseconded: Vec<_> = unseconded.map(|it| it.0).collect();
+        if source.house == House::Guard {
+            return Source(source).invented(unseconded, &WithGuards(self), &self.secret).await;
+        }
         // Where the source's copy is displaced, the others are likely to be.
         let is_displaced =
             |it: &BlockAddress| !placement::allows(roster.ring(), it.position(), &source.id());
-        if source.house != House::Guard && unseconded.iter().any(is_displaced) {
+        if unseconded.iter().any(is_displaced) {
             displaced::refresh(&self.node).await;
         }
         Source(source).invented(unseconded, self, &self.secret).await
@@ -60,5 +70,31 @@ impl LookUp for Arc<Repair> {
 
     fn claims(&self, addresses: Vec<BlockAddress>) -> BoxStream<'_, Vec<Claim>> {
         known::claims(&self.node, &self.peers, addresses, Held::Saved, CALL_TIMEOUT)
+    }
+}
+
+impl LookUp for WithGuards<'_> {
+    async fn held(&self, addresses: Vec<BlockAddress>, whom: Whom) -> BTreeSet<BlockAddress> {
+        self.0.held(addresses, whom).await
+    }
+
+    fn claims(&self, addresses: Vec<BlockAddress>) -> BoxStream<'_, Vec<Claim>> {
+        let (roster, of_guards) = (self.0.node.directory.current(), FuturesUnordered::new());
+        for &guard in roster.house(House::Guard) {
+            if !addresses.is_empty() && !self.0.peers.is_suspect(&guard.id()) {
+                let addresses = addresses.clone();
+                of_guards.push(async move { self.ask(guard, addresses).await.unwrap_or_default() });
+            }
+        }
+        stream::select(self.0.claims(addresses), of_guards).boxed()
+    }
+}
+
+impl WithGuards<'_> {
+    async fn ask(&self, guard: Member, addresses: Vec<BlockAddress>) -> Option<Vec<Claim>> {
+        self.0.call(guard.id(), &StillHas(Vec::new())).await??;
+        let said = self.0.call(guard.id(), &StillHas(addresses.clone())).await??;
+        let held = addresses.into_iter().zip(said).filter(|(_, has)| *has);
+        Some(held.map(|(address, _)| (address, guard.operator)).collect())
     }
 }

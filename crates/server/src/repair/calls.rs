@@ -136,6 +136,10 @@ pub struct Drained {
 #[derive(Serialize, Deserialize)]
 pub struct IsDraining;
 
+/// Asks a guard which of these it has. One with no blocks says `None`, so ask about none first.
+#[derive(Serialize, Deserialize)]
+pub struct StillHas(pub Vec<BlockAddress>);
+
 /// Takes every byte of the block to make, and is worthless for another server or another time.
 pub fn proof(block: &CheckedBlock, prover: &ServerId, nonce: &[u8; 32]) -> [u8; 32] {
     let mut hasher = blake3::Hasher::new_derive_key("lanternshelf 1 proof of possession");
@@ -162,4 +166,5 @@ calls! {
     57: Drain => Drained;
     58: IsDraining => bool;
     59: Rebuild => Vec<bool>;
+    77: StillHas => Option<Vec<bool>>;
 }

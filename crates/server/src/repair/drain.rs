@@ -1,8 +1,8 @@
 //! Hands the blocks that a guard stored under version 0.2, or as a holder, to the holders.
 //!
 //! The guard does all the calling, at its own pace, so nothing that it sees follows a read or a
-//! publish (R10). It keeps every block until three holders have proved each saved one, and only
-//! then empties its store. A kill at any moment therefore costs only the time to ask again.
+//! publish (R10). It removes a block only once three holders have proved it, and only when no more
+//! can be handed over. A kill at any moment therefore costs only the time to ask again.
 
 use std::{
     collections::BTreeMap,
@@ -28,7 +28,7 @@ use shelf_store::{Store, StoreError};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
-    calls::{BLOCKS_MAX, Drain, IsDraining, PROOFS_MAX, Prove, proof},
+    calls::{BLOCKS_MAX, Drain, IsDraining, LIST_MAX, PROOFS_MAX, Prove, StillHas, proof},
     each,
     machine::{Cap, REPAIR_DEADLINE, back_off},
     remains::{self, Fate},
@@ -70,7 +70,9 @@ enum Standing {
     Wants,
     /// It is busy or silent, and worth waiting for.
     Later,
-    /// It has no room, or did not keep the block.
+    /// It has no room.
+    Full,
+    /// It did not keep the block.
     Refused,
 }
 
@@ -78,7 +80,7 @@ enum Standing {
 type Pending = (CheckedBlock, BTreeMap<ServerId, Standing>);
 
 impl Drainer {
-    /// Answers [`IsDraining`], and drains whenever this is a guard with anything to hand over.
+    /// Answers [`IsDraining`] and [`StillHas`], and drains whenever this is a guard with anything to hand over.
     pub fn start(node: Arc<Node>, store: Arc<Store>, router: &mut Router) -> Arc<Self> {
         let (started, left) = (Instant::now(), store.len().into());
         let cap = Mutex::new(Cap::new(started, node.limits.repair_budget()));
@@ -88,6 +90,11 @@ impl Drainer {
         // Holders hold some repair back during a drain, so one that waits for silent holders is none.
         let is_draining = move || !own.store.is_empty() && !own.is_stalled.load(Relaxed);
         router.route::<IsDraining>(move |_, _| ready(is_draining()));
+        let store = drainer.store.clone();
+        router.route::<StillHas>(move |_, StillHas(addresses)| {
+            let has = addresses.iter().take(LIST_MAX).map(|it| store.contains(it));
+            ready((!store.is_empty()).then(|| has.collect()))
+        });
         drainer.node.host.spawn(Pool::Work, drainer.clone().run());
         drainer
     }
@@ -133,7 +140,7 @@ impl Drainer {
         self.is_stalled.store(false, Relaxed);
         let mut left = self.blocking(|store| store.positions(..)).await;
         let (grace, mut tries) = (self.node.directory.network().grace, 0);
-        let mut remains_since = None;
+        let (mut absent_since, mut has_warned, mut kept) = (None, false, left.clone());
         while !left.is_empty() {
             let before = left.len();
             if self.is_guard() {
@@ -151,14 +158,23 @@ impl Drainer {
             self.is_stalled.store(fates.is_some(), Relaxed);
             // Every holder must answer, and for a whole grace period, in case they were being refilled.
             if fates.is_none_or(|fates| fates.contains(&Fate::Unknown)) {
-                remains_since = None;
-            } else if remains_since.get_or_insert_with(Instant::now).elapsed() >= grace {
-                log::info!("{} blocks are of stripes that the network does not have", left.len());
-                break;
+                absent_since = None;
+            } else if absent_since.get_or_insert_with(Instant::now).elapsed() >= grace {
+                // That nobody has their stripes does not show that these were never saved.
+                kept.retain(|position| left.binary_search(position).is_err());
+                self.remove(std::mem::replace(&mut kept, left.clone())).await;
+                if !std::mem::replace(&mut has_warned, true) {
+                    log::warn!(
+                        "no holder takes the last {} blocks, as the network has too little of their stripes. They may be of unfinished uploads, or the last copies of saved files, so this guard keeps them and tries again",
+                        left.len()
+                    );
+                }
             }
             // A pass reads all that is left, so a large store rests for long after one that did nothing.
             let rest = Duration::from_millis(if tries > 0 { left.len() as u64 * 10 } else { 0 });
-            sleep(back_off(grace, tries).max(rest.min(REPAIR_DEADLINE))).await;
+            // What nobody takes is offered ever more rarely.
+            let unwanted_for = absent_since.map_or(Duration::ZERO, |it| it.elapsed().min(PATIENCE));
+            sleep(back_off(grace, tries).max(rest.min(REPAIR_DEADLINE)).max(unwanted_for)).await;
         }
         match self.blocking(Store::clear).await {
             Ok(()) => {
@@ -167,6 +183,19 @@ impl Drainer {
             Err(error) => log::error!(
                 "every block has three holders, but the store could not be emptied: {error}"
             ),
+        }
+    }
+
+    /// Removes blocks that three holders have proved. Any that stay go when the store is emptied.
+    async fn remove(&self, positions: Vec<u64>) {
+        for batch in positions.chunks(BATCH_BLOCKS).map(<[u64]>::to_vec) {
+            let remove = move |store: &Store| {
+                let addresses = batch.iter().filter_map(|it| store.address_at(*it).ok()?);
+                store.remove_all(&Vec::from_iter(addresses))
+            };
+            if let Err(error) = self.blocking(remove).await {
+                return log::error!("blocks that have three holders could not be removed: {error}");
+            }
         }
     }
 
@@ -191,9 +220,9 @@ impl Drainer {
         for (done, batch) in positions.chunks(BATCH_BLOCKS).enumerate() {
             let batch = batch.to_vec();
             let blocks = self.blocking(move |store| read(store, &batch)).await?;
-            for (position, is_worth_waiting) in self.hand_over(blocks).await {
+            for (position, lacks_room) in self.hand_over(blocks).await {
                 left.push(position);
-                without_room += usize::from(!is_worth_waiting);
+                without_room += usize::from(lacks_room);
             }
             let untried = positions.len().saturating_sub((done + 1) * BATCH_BLOCKS);
             self.left.store(left.len() + untried, Relaxed);
@@ -203,18 +232,21 @@ impl Drainer {
                 "the holders have no room for {without_room} blocks. This guard keeps its store until room is added"
             );
         }
+        left.sort_unstable();
         left.dedup();
         Ok(left)
     }
 
-    /// Returns the blocks that lack three holders, and for each whether it has three to wait for.
+    /// Returns the blocks that lack three holders, and for each whether they lack the room.
     async fn hand_over(&self, blocks: Vec<CheckedBlock>) -> Vec<(u64, bool)> {
         let roster = self.node.directory.current();
         let mut pending: Vec<Pending> =
             blocks.into_iter().map(|it| (it, BTreeMap::new())).collect();
         let chosen = |(block, said): &Pending| {
             let placement = Placement::of(roster.ring(), block.address.position());
-            placement.choose(|it| said.get(&it.id()) != Some(&Standing::Refused))
+            placement.choose(|it| {
+                !matches!(said.get(&it.id()), Some(Standing::Full | Standing::Refused))
+            })
         };
         loop {
             let mut requests = BTreeMap::<_, (&Member, Vec<_>)>::new();
@@ -241,7 +273,9 @@ impl Drainer {
         let unfinished = |item: &Pending| {
             let chosen = chosen(item);
             let proofs = chosen.iter().filter(|it| item.1[&it.id()] == Standing::Proved).count();
-            (proofs < COPIES).then(|| (item.0.address.position(), chosen.len() == COPIES))
+            let lacks_room =
+                chosen.len() < COPIES && item.1.values().any(|it| *it == Standing::Full);
+            (proofs < COPIES).then(|| (item.0.address.position(), lacks_room))
         };
         pending.iter().filter_map(unfinished).collect()
     }
@@ -276,7 +310,7 @@ impl Drainer {
         let judge = |(index, block, is_sent): (usize, CheckedBlock, bool)| {
             let standing = match proofs.next().flatten() {
                 Some(given) if given == proof(&block, &holder.id(), &nonce) => Standing::Proved,
-                _ if !reply.has_room => Standing::Refused,
+                _ if !reply.has_room => Standing::Full,
                 _ if reply.is_busy => later,
                 _ if is_sent => Standing::Refused,
                 _ => Standing::Wants,

@@ -123,7 +123,7 @@ fn on_a_full_network_guards_keep_their_blocks_and_say_so_until_room_is_added() {
 }
 
 #[test]
-fn blocks_of_unfinished_stripes_do_not_hold_up_the_drain() {
+fn a_guard_keeps_only_the_blocks_that_no_holder_takes() {
     World::run(4, async |world| {
         let cluster = upgraded(&world, ClusterSpec::default(), 4);
         for guard in cluster.house(House::Guard).take(3) {
@@ -131,7 +131,18 @@ fn blocks_of_unfinished_stripes_do_not_hold_up_the_drain() {
             guard.store().put(&[stripe.block(0, cluster.pass.stamp(&stripe.name()))]).unwrap();
             guard.restart();
         }
-        drains_within(&cluster, 3 * cluster.plan.grace).await;
+        for _ in 0..2 {
+            let end = world.elapsed() + 3 * cluster.plan.grace;
+            while world.elapsed() < end {
+                sleep(Duration::from_millis(50)).await;
+                assert_three_copies(&cluster);
+            }
+            let held = cluster.house(House::Guard).map(|it| it.store().len());
+            assert_eq!(Vec::from_iter(held), [1, 1, 1, 0]);
+        }
+        let progress = cluster.servers[0].status().unwrap().drain.unwrap();
+        assert_eq!((progress.left, progress.without_room), (1, 0));
+        cluster.house(House::Guard).for_each(|it| it.store().clear().unwrap());
         assert_in_place(&cluster);
     });
 }
@@ -183,6 +194,26 @@ fn a_holder_that_started_empty_hands_its_blocks_over_each_time_it_is_made_a_guar
 }
 
 #[test]
+fn holders_that_are_all_made_guards_before_their_blocks_have_moved_lose_none() {
+    World::run(22, async |world| {
+        let cluster = settled(&world, ClusterSpec { newcomers: 12, ..Default::default() }).await;
+        let holders = all_holders(&cluster);
+        let (founders, newcomers) = holders.split_at(8);
+        newcomers.iter().for_each(|it| it.disk.set_read_only(true));
+        for newcomer in newcomers {
+            assert_eq!(cluster.order(Order::Admit(newcomer.member)).await, 3);
+        }
+        for founder in founders {
+            move_to(&cluster, founder, House::Guard).await;
+        }
+        assert!(newcomers.iter().all(|it| it.store().is_empty()));
+        newcomers.iter().for_each(|it| it.disk.set_read_only(false));
+        drains_within(&cluster, 4 * cluster.plan.grace).await;
+        heals_within(&cluster, PROMPT).await;
+    });
+}
+
+#[test]
 fn a_guard_that_is_made_a_holder_again_during_its_drain_keeps_its_store() {
     World::run(21, async |world| {
         let cluster = settled(&world, ClusterSpec { seed_stripes: 10, ..Default::default() }).await;
@@ -214,6 +245,8 @@ fn a_guard_keeps_a_stripe_that_only_a_silent_holder_could_know_and_holds_up_no_r
         assert_eq!(peers.call(&guard.member.contact, &IsDraining, PROMPT).await, Ok(false));
         assert!(!guard.store().is_empty());
         silent.restart();
-        drains_within(&cluster, 4 * cluster.plan.grace).await;
+        sleep(4 * cluster.plan.grace).await;
+        assert_three_copies(&cluster);
+        assert_eq!(cluster.house(House::Guard).map(|it| it.store().len()).sum::<usize>(), 1);
     });
 }
