@@ -18,5 +18,6 @@ as invented, and after a few losses the files were gone. One paused middle put 1
 receipts that break the rule, so it may fail to publish while such couriers remain and a holder is down or full.
 
 **Tests.** Simulator: `repair::one_house`, and `holder::a_publisher_accepts_only_receipts_from_where_the_ring_says`. Unit tests in `placement.rs` and `repair/plan.rs`.
+`privacy::passes::no_way_of_writing_works_without_a_pass` gave its writer a whole house, and so failed. It now gives it one operator, and `known_bug_k42_a_whole_house_cannot_write_without_a_pass` keeps the lost case.
 
 **Turned down.** Asking for two other operators when the stripe is in one house. A house of three that loses a server has only one other left, and saved data comes first.

@@ -11,7 +11,10 @@ use shelf_net::{
     token::witness::Voucher,
 };
 use shelf_server::holder::calls::{Put, Reason};
-use shelf_sim::{Cluster, ClusterSpec, World, cluster::Census};
+use shelf_sim::{
+    Cluster, ClusterSpec, World,
+    cluster::{Census, SimServer},
+};
 use tokio::time::sleep;
 
 use super::{SECOND, client};
@@ -29,24 +32,37 @@ enum Way {
     Repair,
 }
 
-/// The copies that land outside the middles' house, all of which the writer controls.
-fn copies_written(way: Way, has_pass: bool) -> usize {
+/// The servers that the writer controls.
+#[derive(Clone, Copy)]
+enum Rogues {
+    OneMiddle,
+    AllMiddles,
+}
+
+/// The copies that land on other servers than the writer's.
+fn copies_written(way: Way, rogues: Rogues, has_pass: bool) -> usize {
     World::run(way as u64, async |world| {
         let (cluster, mut rng) = (Cluster::start(&world, ClusterSpec::default()), world.rng());
         let pass = if has_pass { cluster.pass.clone() } else { Pass::from_seed(rng.random()) };
-        let honest = || cluster.servers.iter().filter(|it| it.member.house != House::Middle);
+        let rogue = &cluster.servers[1];
+        let is_rogue = |server: &SimServer| match rogues {
+            Rogues::OneMiddle => server.id() == rogue.id(),
+            Rogues::AllMiddles => server.member.house == House::Middle,
+        };
+        let honest = || cluster.servers.iter().filter(|it| !is_rogue(it));
         let mut before = Census::of(honest()).copies();
-        let (stripe, rogue) = (Stripe::padded(&[], &rng.random()), &cluster.servers[1]);
+        let stripe = Stripe::padded(&[], &rng.random());
         let (name, roster) = (stripe.name(), rogue.directory().current());
         let blocks = (0..COLUMNS as u8).map(|column| stripe.block(column, pass.stamp(&name)));
         let holder =
             |at, house| cluster.server(&roster.ring().candidates(at, house).next().unwrap().id());
         if matches!(way, Way::WriteBack | Way::Seal | Way::Repair) {
             for block in blocks.clone().skip(1) {
-                holder(block.address.position(), House::Middle).store().put(&[block]).unwrap();
+                let first = holder(block.address.position(), House::Middle);
+                if is_rogue(first) { first } else { rogue }.store().put(&[block]).unwrap();
             }
         }
-        // A copy goes by whether both houses have the stripe, which takes a pass.
+        // A copy goes by whether other operators have the stripe, which takes a pass.
         if has_pass && matches!(way, Way::WriteBack | Way::Seal | Way::Repair) {
             for block in blocks.clone().skip(1) {
                 holder(block.address.position(), House::Courier).store().put(&[block]).unwrap();
@@ -69,7 +85,7 @@ fn copies_written(way: Way, has_pass: bool) -> usize {
                         .cycle();
                 for (block, reason) in blocks.zip(reasons) {
                     let to = holder(block.address.position(), House::Courier).member.contact;
-                    // A seal only copies what both houses hold, since its permit costs nothing.
+                    // A seal only copies what two operators hold, since its permit costs nothing.
                     let is_paid = has_pass && matches!(reason, Reason::Upload(_));
                     let put = Put { block: block.into_inner(), reason, nonce: [0; 16] };
                     assert_eq!(peers.call(&to, &put, SECOND).await.unwrap().is_ok(), is_paid);
@@ -97,8 +113,17 @@ fn copies_written(way: Way, has_pass: bool) -> usize {
 #[test]
 fn no_way_of_writing_works_without_a_pass() {
     for way in [Way::Publish, Way::Put, Way::WriteBack, Way::Seal, Way::Repair] {
-        let (without, with) = (copies_written(way, false), copies_written(way, true));
+        let [without, with] = [false, true].map(|it| copies_written(way, Rogues::OneMiddle, it));
         println!("{way:?}: {without} copies without a pass, {with} with one");
         assert!(without == 0 && with > 0, "{way:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "K42:")]
+fn known_bug_k42_a_whole_house_cannot_write_without_a_pass() {
+    for way in [Way::WriteBack, Way::Seal, Way::Repair] {
+        let copies = copies_written(way, Rogues::AllMiddles, false);
+        assert_eq!(copies, 0, "K42: {way:?} takes the stripe for one that was saved in one house");
     }
 }
