@@ -176,9 +176,12 @@ impl HouseRoom {
             let chance = passed.map(|it| (share - it) / (1.0 - it)).product::<f64>();
             servers >= DEPTH as f64 && chance > SHUT_OUT_CHANCE_MAX
         });
-        let Some((copies, _)) = last else { return u32::MAX };
-        let stripes = copies.saturating_mul(100) / self.copies_percent / COLUMNS as u64;
-        stripes.try_into().unwrap_or(u32::MAX)
+        let Some((level, _)) = last else { return u32::MAX };
+        // What the full ones turn away goes to the rest, so only copies that find a slot count.
+        let taken = |(lasts, own): &(u64, u64)| u128::from(*lasts.min(level)) * u128::from(*own);
+        let copies = holders.iter().map(taken).sum::<u128>() / u128::from(sampled);
+        let blocks = copies * 100 / u128::from(self.copies_percent);
+        (blocks / COLUMNS as u128).try_into().unwrap_or(u32::MAX)
     }
 }
 
