@@ -23,3 +23,6 @@ where they could have read the odd block. A courier that refuses on purpose stil
 
 **A test that was wrong.** The pings shifted the timing of `many_homes_share_one_allowance_whether_they_copy_the_pass_or_the_whole_home`, and nothing was published.
 Four homes race to draw there. On 3 of 8 seeds the winner loses one steward to a rival, so its tokens stand out and are rightly held back. The thieves now agree to spend them.
+
+**A bug that it uncovered.** `a_fetch_that_began_on_the_steady_lane_moves_over_and_outlasts_a_fast_liar` began to fail on some builds, with 11.6 s in place of 2.7.
+When a wrong piece had come from both key circuits, the retry chose the first of them, even if that one was known to lie. The carrier avoided it, and used the steady lane. A distrusted courier is now chosen last.

@@ -182,12 +182,13 @@ impl Flow {
         }
     }
 
-    /// The couriers of the key circuits that it may use.
+    /// The couriers of the key circuits that it may use, with distrusted ones last.
     pub fn fast_couriers(&self) -> Vec<ServerId> {
         let may_use =
             self.state.reach == Reach::Fastest && !self.carrier.shared.mailbox.is_pace_steady();
-        let circuits = self.carrier.fast_circuits().into_iter();
-        circuits.filter(|_| may_use).map(|it| it.courier()).collect()
+        let mut circuits = self.carrier.fast_circuits();
+        circuits.sort_by_key(|it| it.pipe.distrusts());
+        circuits.iter().filter(|_| may_use).map(|it| it.courier()).collect()
     }
 
     /// The XOR of `range` of one column of each stripe.
