@@ -98,6 +98,17 @@ fn a_store_with_bad_headers_is_found_on_a_longer_disk_and_grows_whole() {
 }
 
 #[test]
+#[should_panic(expected = "B143:")]
+fn known_bug_b143_a_store_with_a_bad_header_opens_after_a_killed_growth_erased_its_table() {
+    let blocks = blocks(30);
+    let disk = SimDisk::new(store_with(SMALL, LARGE, &blocks), StdRng::seed_from_u64(0));
+    [0, 4096].into_iter().for_each(|offset| ruin_page(&disk, offset));
+    let is_found = !matches!(Store::open(disk.clone(), &key(), [1; 32]), Err(StoreError::NotOurs));
+    assert!(is_found, "B143: the spare header is looked for only at the disk's end");
+    assert_eq!(slots_if_whole(&disk, &blocks), SMALL);
+}
+
+#[test]
 fn a_store_whose_size_is_in_doubt_is_left_as_it_was() {
     let disk = SimDisk::new(store_with(SMALL, LARGE, &[]), StdRng::seed_from_u64(0));
     [0, disk_bytes_for(SMALL) - 4096].into_iter().for_each(|offset| ruin_page(&disk, offset));
