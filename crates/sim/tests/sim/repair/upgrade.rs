@@ -208,8 +208,12 @@ fn holders_that_are_all_made_guards_before_their_blocks_have_moved_lose_none() {
         }
         assert!(newcomers.iter().all(|it| it.store().is_empty()));
         newcomers.iter().for_each(|it| it.disk.set_read_only(false));
-        drains_within(&cluster, 4 * cluster.plan.grace).await;
-        heals_within(&cluster, PROMPT).await;
+        for _ in 0..40 {
+            sleep(cluster.plan.grace / 10).await;
+            assert_three_copies(&cluster);
+        }
+        assert!(founders.iter().all(|it| it.store().is_empty()));
+        assert_in_place(&cluster);
     });
 }
 
