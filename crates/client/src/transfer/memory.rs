@@ -52,9 +52,9 @@ impl FetchMemory {
         }
     }
 
-    /// Whether `held_bytes` of it include shared memory, of which over half is taken.
+    /// Whether `held_bytes` of it include shared memory, of which under a quarter is left.
     pub(super) fn is_in_the_way(&self, held_bytes: usize) -> bool {
-        held_bytes > RESERVE_BYTES && self.shared.available_permits() < SHARED_BYTES / 2
+        held_bytes > RESERVE_BYTES && self.shared.available_permits() < SHARED_BYTES / 4
     }
 
     pub(super) fn spare_room(&self, bytes: u32) -> Option<HeldMemory> {

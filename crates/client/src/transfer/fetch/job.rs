@@ -73,17 +73,13 @@ impl Job {
 
     pub(super) fn read_in_order(self: Arc<Self>, wanted: Range<u64>) -> Results<Bytes> {
         let window = self.window(STREAM_WINDOW_BYTES_MAX);
-        let limit = Arc::new(Semaphore::new(STREAM_WINDOW_BYTES_MAX as usize));
-        let (job, left) = (self.clone(), limit.clone());
-        let is_in_the_way = move || {
-            job.memory.is_in_the_way(STREAM_WINDOW_BYTES_MAX as usize - left.available_permits())
-        };
-        let host = self.session.host().clone();
-        let open = move |wanted| {
-            let parts = self.clone().parts(wanted, window, limit.clone(), None);
+        let (job, host) = (self.clone(), self.session.host().clone());
+        let open = move |wanted, limit| {
+            let parts = self.clone().parts(wanted, window, limit, None);
             parts.try_buffered(window).map_ok(|part| part.bytes).boxed()
         };
-        pausing::stream(&host, wanted, open, is_in_the_way)
+        let is_in_the_way = move |held_bytes| job.memory.is_in_the_way(held_bytes);
+        pausing::stream(&host, wanted, STREAM_WINDOW_BYTES_MAX as usize, open, is_in_the_way)
     }
 
     /// Takes answers as they come, so that one slow block does not hold up the window.

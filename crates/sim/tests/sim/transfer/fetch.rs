@@ -201,6 +201,33 @@ fn paused_streams_do_not_slow_another_fetch_and_resume_where_they_stopped() {
 }
 
 #[test]
+fn slow_streams_fetch_little_twice() {
+    World::run(8, async |world| {
+        let rig = Rig::new(&world, 4, 1200);
+        let video = world.random_bytes(24 << 20);
+        let key = rig.published(&video).await;
+        let publication = rig.client(Lane::Newsroom, None).await.open(&key).await.unwrap();
+        rig.heard();
+        let read_slowly = async |_| {
+            let (mut stream, mut got) = (publication.read(0..u64::MAX), Vec::new());
+            // Enough for a full window to arrive, and then as a slow socket takes it.
+            for burst in [12 << 20].into_iter().chain([1 << 19; 16]) {
+                let end = got.len() + burst;
+                while got.len() < end {
+                    got.extend(stream.next().await.unwrap().unwrap());
+                }
+                sleep(Duration::from_secs(3)).await;
+            }
+            assert!(got == video[..got.len()]);
+        };
+        join_all((0..6).map(read_slowly)).await;
+        // The file, one window more, and half of what was taken slowly.
+        let each = rig.bytes_read() / 6;
+        assert!(each < (24 + 12 + 4) << 20, "{each}");
+    });
+}
+
+#[test]
 fn check_tells_whole_from_degraded_and_unreadable() {
     World::run(9, async |world| {
         let rig = Rig::new(&world, 8, 400);

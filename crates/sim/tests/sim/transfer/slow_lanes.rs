@@ -271,7 +271,7 @@ fn known_bug_k11_a_pocket_publish_beside_fetches_never_stands_still_for_a_minute
 
 #[test]
 #[should_panic(expected = "K10:")]
-#[ignore = "K10: it takes minutes"]
+#[ignore = "K10: it turns on which depots are killed, so any change of timing can hide it"]
 fn known_bug_k10_a_pocket_megabyte_goes_up_while_a_middle_is_killed_each_minute() {
     let times = publish_on(18, 1, Lane::Pocket, 1_000_000, Meanwhile::Kills(MIDDLE), 8000);
     assert!(times.is_some(), "K10: it had not ended after 8,000 s");
