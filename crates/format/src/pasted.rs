@@ -55,7 +55,11 @@ pub(crate) fn list<const BYTES: usize>(
     prefix: Hrp,
     version: u8,
 ) -> Vec<Result<Zeroizing<[u8; BYTES]>, Flaw>> {
-    let (letters, chars) = (letters_and_digits(text), text_chars(prefix, BYTES));
+    let words =
+        text.split_inclusive(char::is_whitespace).filter(|word| !is_attachment(word.trim_end()));
+    let mut kept = Zeroizing::new(String::with_capacity(text.len()));
+    kept.extend(words);
+    let (letters, chars) = (letters_and_digits(&kept), text_chars(prefix, BYTES));
     let start = format!("{prefix}1");
     let (mut found, mut searched) = (Vec::new(), 0);
     for at in letters.match_indices(&start).map(|(at, _)| at).chain([letters.len()]) {
@@ -84,6 +88,14 @@ pub(crate) fn best<const BYTES: usize>(
     version: u8,
 ) -> Option<Result<Zeroizing<[u8; BYTES]>, Flaw>> {
     find(text, prefix, version).min_by_key(Result::is_err)
+}
+
+/// Whether `word` is a line of base 64. A secret has one case, and no line of it is so mixed.
+fn is_attachment(word: &str) -> bool {
+    let count = |is: fn(&u8) -> bool| word.bytes().filter(is).count();
+    word.len() >= 60
+        && word.bytes().all(|it| it.is_ascii_alphanumeric() || b"+/".contains(&it))
+        && count(u8::is_ascii_uppercase).min(count(u8::is_ascii_lowercase)) >= word.len() / 6
 }
 
 /// How many secrets of about `chars` letters lie in `letters`, going by their alphabet alone.

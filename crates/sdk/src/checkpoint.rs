@@ -51,9 +51,8 @@ impl Journals {
     }
 
     fn of(&self, ticket: &Ticket) -> Journal {
-        let name = derive(&self.secret, "lanternshelf 1 checkpoint name", &[ticket]).to_hex();
         let key = derive(&self.secret, "lanternshelf 1 checkpoint key", &[ticket]);
-        Journal::at(self.folder.join(&name[..32]), key.as_bytes())
+        Journal::at(self.folder.join(name(&self.secret, ticket)), key.as_bytes())
     }
 
     fn if_it_matters<T: Default>(&self, outcome: io::Result<T>) -> io::Result<T> {
@@ -135,6 +134,16 @@ impl Journal {
         let record = [&(sealed.len() as u32).to_le_bytes()[..], &nonce, &sealed].concat();
         files::append(&self.path, &record, flushes)
     }
+}
+
+pub(crate) fn name(secret: &[u8; 32], ticket: &Ticket) -> String {
+    derive(secret, "lanternshelf 1 checkpoint name", &[ticket]).to_hex()[..32].into()
+}
+
+/// Whether `home` has a checkpoint under `ticket`.
+pub(crate) fn exists(home: &Home, ticket: &Ticket) -> bool {
+    let folder = home.checkpoints_path();
+    folder.exists() && home.secret().is_ok_and(|secret| folder.join(name(&secret, ticket)).exists())
 }
 
 /// When the newest checkpoint was written, of those that got beyond their header.

@@ -139,7 +139,12 @@ impl Service {
 
     async fn draft_of(&self, source: &Arc<Source>) -> Result<Draft, SourceError> {
         let (source, is_rationed) = (source.clone(), self.client().wallet().is_some());
-        self.host().blocking(move || source.draft(is_rationed)).await
+        let home = self.home().clone();
+        let draft = move || {
+            source.resume_in(&home);
+            source.draft(is_rationed)
+        };
+        self.host().blocking(draft).await
     }
 }
 

@@ -96,7 +96,9 @@ impl Settings {
 #[derive(Clone)]
 pub struct Carrier {
     shared: Arc<Shared>,
-    _tasks: Arc<Vec<Task>>,
+    _dispatcher: Arc<Task>,
+    /// The tasks that keep its links.
+    links: Arc<Mutex<Vec<Task>>>,
 }
 
 struct Shared {
@@ -163,11 +165,16 @@ impl Carrier {
             tasks
                 .push(host.spawn_owned(Pool::Paced, guards::supervise(shared.clone(), generation)));
         }
-        tasks.push(host.spawn_owned(Pool::Work, Dispatcher::new(lane, mailbox).run(inbox)));
+        let dispatcher = host.spawn_owned(Pool::Work, Dispatcher::new(lane, mailbox).run(inbox));
         if fast_record.is_some() && !offline {
             tasks.push(host.spawn_owned(Pool::Paced, fast::supervise(shared.clone())));
         }
-        Self { shared, _tasks: Arc::new(tasks) }
+        Self { shared, _dispatcher: Arc::new(dispatcher), links: Arc::new(Mutex::new(tasks)) }
+    }
+
+    /// Ends every link for good, for a client that is stopping and may be slow to save.
+    pub fn hang_up(&self) {
+        self.links.lock().clear();
     }
 
     /// Waits until a fetch can run, and briefly for the rest of the lane. Never gives up.

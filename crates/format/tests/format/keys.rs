@@ -103,6 +103,15 @@ fn a_list_shows_keys_whose_prefix_is_damaged_and_no_others() {
 }
 
 #[test]
+fn an_attachment_holds_no_damaged_key() {
+    let (key, text) = key(1);
+    // Two lines that happen to lack the letters that no key has.
+    let line = "QpZrY9x8GfTvDw0s3JnKhCe6MuA7l2q5".repeat(3);
+    let mail = format!("{text}\r\n\r\n{0}\r\n{0}\r\n", &line[..76]);
+    assert_eq!(FileKey::find_all(&mail), [Ok(key)]);
+}
+
+#[test]
 fn a_right_checksum_does_not_excuse_wrong_fields() {
     let (hrp, sound): (Hrp, _) = bech32::decode(&key(1).1).unwrap();
     let with = |at: usize, byte| {

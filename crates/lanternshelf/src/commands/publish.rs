@@ -208,6 +208,7 @@ fn survey(args: &Args) -> Result<Source> {
     }
     ensure!(!secrets::are_in(source.name.as_bytes()), SourceError::Secret("the name".into()));
     summary::refuse_packed_secrets(&source)?;
+    source.resume_in(&args.home.locate()?);
     Ok(source)
 }
 

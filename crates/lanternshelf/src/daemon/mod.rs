@@ -40,6 +40,7 @@ pub fn run(home: Home, offline: bool) -> Result<()> {
             () = service.stop_requested() => {}
             _ = join3(service.ready(), commands, service.maintain()) => {}
         }
+        service.client().carrier().hang_up();
         let kept = service.save_follows().await;
         let saved = service.save_roster();
         kept.context(NOT_KEPT)?;

@@ -244,6 +244,29 @@ fn known_bug_b24_saves_to_a_dead_disk_hold_up_no_save_to_another() {
 }
 
 #[test]
+fn follows_are_saved_while_every_other_thread_waits_for_a_dead_disk() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    client.write("memo", "text");
+    let key = FileKey::find(&client.publish("memo")).unwrap();
+    on_failing_disk(&client, async |service, root, disk| {
+        let (share, progress) = (root.canonicalize().unwrap().join("share"), Progress::default());
+        fs::create_dir(&share).unwrap();
+        service.keep_follows("a long enough passphrase", Some(0)).await.unwrap();
+        disk.lock().dead_folder = Some(share.clone());
+        let save = |path| service.save(&key, Destination::new(path), &progress);
+        let stuck = futures::future::join_all((0..16).map(|it| save(share.join(it.to_string()))));
+        let keeping = async {
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            let kept = tokio::time::timeout(Duration::from_secs(60), service.save_follows()).await;
+            disk.lock().dead_folder = None;
+            kept
+        };
+        tokio::join!(stuck, keeping).1.expect("it waited for the dead disk").unwrap();
+    });
+}
+
+#[test]
 fn a_small_file_is_as_it_was_after_a_failed_write_close_or_flush() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("tokens");

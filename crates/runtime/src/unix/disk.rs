@@ -133,13 +133,18 @@ pub fn bytes_held(file: &Metadata) -> u64 {
     file.blocks() * 512
 }
 
-/// A number that tells a file from a copy of it, or 0 on a disk that keeps no such number.
+/// A number that tells a file from a copy of it.
 pub fn identity(file: &File) -> io::Result<u64> {
-    /// Linux's numbers for FAT, exFAT and FUSE, which number their files anew at each mount.
+    Ok(file.metadata()?.ino())
+}
+
+/// Whether the disk of `file` gives it a new [`identity`] at each mount.
+pub fn is_renumbered(file: &File) -> bool {
+    /// Linux's numbers for FAT, exFAT and FUSE.
     const RENUMBERING: [u32; 3] = [0x4d44, 0x2011_bab0, 0x6573_5546];
 
     let kind = rustix::fs::fstatfs(file).map(|disk| i128::from(disk.f_type) as u32);
-    Ok(if kind.is_ok_and(|it| RENUMBERING.contains(&it)) { 0 } else { file.metadata()?.ino() })
+    kind.is_ok_and(|it| RENUMBERING.contains(&it))
 }
 
 /// Numbers that are the same for one file or folder in every container, and differ for another.

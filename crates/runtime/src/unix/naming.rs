@@ -10,7 +10,7 @@ use std::{
 };
 
 use rustix::{
-    fs::{AtFlags, CWD, RenameFlags, linkat, renameat, renameat_with, statat, unlinkat},
+    fs::{AtFlags, CWD, FileType, RenameFlags, linkat, renameat, renameat_with, statat, unlinkat},
     io::Errno,
 };
 
@@ -47,6 +47,10 @@ fn in_one_step(folder: &File, from: &Path, base: BorrowedFd, to: &Path) -> Optio
 
 /// A link replaces nothing, whichever machine or program took the name. `false` if none was made.
 fn by_link(folder: &File, name: &Path, to: &Path) -> io::Result<bool> {
+    // A folder has no links, and a kill must not leave it under another name.
+    if FileType::from_raw_mode(statat(folder, name, AtFlags::SYMLINK_NOFOLLOW)?.st_mode).is_dir() {
+        return Ok(false);
+    }
     // After a kill, a resume must not find the output under the old name, and write to it.
     let leaving = Path::new("leaving");
     renameat(folder, name, folder, leaving)?;
@@ -76,4 +80,20 @@ fn wait_for_turn(folder: &Path) -> io::Result<FolderLock> {
         sleep(TURN_PAUSE);
     }
     Err(io::Error::other("another program keeps its folder locked"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_is_never_moved_aside_for_a_link() {
+        let root = tempfile::tempdir().unwrap();
+        // Any rename onto this would fail.
+        for path in ["tree", "leaving/full"] {
+            std::fs::create_dir_all(root.path().join(path)).unwrap();
+        }
+        let folder = File::open(root.path()).unwrap();
+        assert!(!by_link(&folder, "tree".as_ref(), &root.path().join("output")).unwrap());
+    }
 }

@@ -156,6 +156,10 @@ pub fn identity(file: &File) -> io::Result<u64> {
     Ok(file.metadata()?.creation_time())
 }
 
+pub fn is_renumbered(_: &File) -> bool {
+    false
+}
+
 pub fn place_of(_: &Metadata) -> Option<(u64, u64)> {
     None
 }

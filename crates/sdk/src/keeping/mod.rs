@@ -9,7 +9,7 @@ mod cipher;
 mod follows;
 mod stories;
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, sync::Arc, thread, time::Duration};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ use shelf_client::{
     feeds::{self, FollowError, Snapshot},
 };
 use shelf_format::feed::Address;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
@@ -180,9 +180,22 @@ impl Service {
         work: impl FnOnce(&Keeper) -> T + Send + 'static,
     ) -> T {
         let keeper = self.keeper.clone();
-        self.host().blocking(move || work(&keeper)).await
+        // The host's threads may all be waiting for a dead disk that a fetch was saving to.
+        let ((give, given), (done, outcome)) =
+            (std::sync::mpsc::channel::<Job>(), oneshot::channel());
+        let job: Job = Box::new(move || drop(done.send(work(&keeper))));
+        match thread::Builder::new()
+            .name("keeper".into())
+            .spawn(move || given.recv().map(|job| job()))
+        {
+            Ok(_) => give.send(job).expect("the thread waits for it"),
+            Err(_) => self.host().platform().spawn_blocking(job),
+        }
+        outcome.await.expect("the work does not panic")
     }
 }
+
+type Job = Box<dyn FnOnce() + Send>;
 
 impl Keeper {
     pub(crate) fn new(claim: Claim, feeds: &Feeds) -> Arc<Self> {

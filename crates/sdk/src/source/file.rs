@@ -8,7 +8,7 @@ use std::{
 };
 
 use shelf_format::secrets::Search;
-use shelf_runtime::disk::{identity, open_regular};
+use shelf_runtime::disk::{identity, is_renumbered, open_regular};
 
 use super::{CHUNK_BYTES, SourceError, unreadable};
 
@@ -19,6 +19,8 @@ pub(super) struct Snapshot {
     modified: Option<SystemTime>,
     /// What a reader of the published file cannot know, so that only this disk can make its ticket.
     identity: u64,
+    /// Whether `identity` lasts only until the disk is mounted again.
+    pub(super) is_renumbered: bool,
     hash: blake3::Hash,
 }
 
@@ -46,7 +48,8 @@ impl Snapshot {
         }
         let (modified, identity) =
             (found.modified().ok(), identity(file.get_ref()).map_err(unreadable(path))?);
-        Ok(Self { size: found.len(), modified, identity, hash: hasher.finalize() })
+        let is_renumbered = is_renumbered(file.get_ref());
+        Ok(Self { size: found.len(), modified, identity, is_renumbered, hash: hasher.finalize() })
     }
 
     /// Passes the file to `send`, and fails by its end unless it is the surveyed content.
@@ -86,9 +89,10 @@ impl Snapshot {
     }
 
     /// Adds this file to a source's ticket.
-    pub(super) fn add_to(&self, ticket: &mut blake3::Hasher) {
+    pub(super) fn add_to(&self, ticket: &mut blake3::Hasher, with_every_identity: bool) {
         let age = self.modified.and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
         ticket.update(&age.unwrap_or_default().as_nanos().to_le_bytes());
-        ticket.update(&self.identity.to_le_bytes()).update(self.hash.as_bytes());
+        let identity = if self.is_renumbered && !with_every_identity { 0 } else { self.identity };
+        ticket.update(&identity.to_le_bytes()).update(self.hash.as_bytes());
     }
 }

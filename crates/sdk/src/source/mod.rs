@@ -25,6 +25,8 @@ use shelf_client::PUBLISH_BYTES_MAX;
 pub use shelf_runtime::disk::open_regular as open_surveyed;
 pub use walk::{Skipped, Survey};
 
+use crate::{checkpoint, home::Home};
+
 /// The most that [`Source::read_chunks`] passes on at once.
 pub const CHUNK_BYTES: usize = 256 << 10;
 const UNTITLED: &str = "untitled";
@@ -37,6 +39,8 @@ pub struct Source {
     content: Content,
     /// Its stripes, and the length of the name that they were counted with.
     metered: OnceLock<(usize, u32)>,
+    /// Set if it goes on with a publish that version 0.4 began, whose ticket had every file's number.
+    has_earlier_ticket: OnceLock<()>,
 }
 
 enum Content {
@@ -90,7 +94,13 @@ impl Source {
     }
 
     fn untitled(path: PathBuf, content: Content) -> Self {
-        Self { name: UNTITLED.into(), path, content, metered: OnceLock::new() }
+        Self {
+            name: UNTITLED.into(),
+            path,
+            content,
+            metered: OnceLock::new(),
+            has_earlier_ticket: OnceLock::new(),
+        }
     }
 
     /// A folder's entries, and what was left out.
@@ -121,12 +131,24 @@ impl Source {
     /// Names this exact source for a resume. Once the source is gone or changed, nobody can work
     /// the ticket out again, not even from the published file.
     pub fn ticket(&self) -> Option<[u8; 32]> {
+        self.ticket_with(self.has_earlier_ticket.get().is_some())
+    }
+
+    /// Takes over the ticket of a publish from a card or a share that an older version left in `home`.
+    pub fn resume_in(&self, home: &Home) {
+        let is_renumbered = self.snapshots().any(|(_, file)| file.is_renumbered);
+        if is_renumbered && self.ticket_with(true).is_some_and(|it| checkpoint::exists(home, &it)) {
+            self.has_earlier_ticket.get_or_init(|| ());
+        }
+    }
+
+    fn ticket_with(&self, every_identity: bool) -> Option<[u8; 32]> {
         // Even one stack is resumed, since its token may have been spent.
         self.size()?;
         let mut ticket = blake3::Hasher::new_derive_key("lanternshelf 2 source ticket");
         ticket.update(self.path.as_os_str().as_encoded_bytes()).update(&[0]);
         ticket.update(self.folder().map_or(&[], |survey| survey.manifest.encoded()));
-        self.snapshots().for_each(|(_, file)| file.add_to(&mut ticket));
+        self.snapshots().for_each(|(_, file)| file.add_to(&mut ticket, every_identity));
         Some(ticket.update(self.name.as_bytes()).finalize().into())
     }
 
@@ -200,4 +222,30 @@ impl Source {
 
 fn unreadable(path: &Path) -> impl Fn(io::Error) -> SourceError {
     |cause| SourceError::Unreadable { path: path.into(), cause }
+}
+
+#[cfg(test)]
+mod ticket_tests {
+    use super::*;
+
+    #[test]
+    fn a_publish_that_0_4_began_from_a_card_keeps_its_ticket() {
+        let folder = tempfile::tempdir().unwrap();
+        let (home, path) =
+            (Home::at(&folder.path().join("home")).unwrap(), folder.path().join("a"));
+        home.create().unwrap();
+        std::fs::write(&path, "text").unwrap();
+        let mut source = Source::survey(&path, false).unwrap();
+        let earlier = source.ticket().unwrap();
+        let Content::File(file) = &mut source.content else { unreachable!() };
+        file.is_renumbered = true;
+        source.resume_in(&home);
+        assert_ne!(source.ticket(), Some(earlier));
+
+        std::fs::create_dir(home.checkpoints_path()).unwrap();
+        let name = checkpoint::name(&home.secret().unwrap(), &earlier);
+        std::fs::write(home.checkpoints_path().join(name), "notes").unwrap();
+        source.resume_in(&home);
+        assert_eq!(source.ticket(), Some(earlier));
+    }
 }

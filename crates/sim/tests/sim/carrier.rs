@@ -217,3 +217,17 @@ fn waiting_in_line_for_ones_own_lane_is_no_failure() {
         });
     }
 }
+
+#[test]
+fn a_client_that_has_hung_up_sends_nothing_more() {
+    shelf_sim::World::run(1, async |world| {
+        let cluster = shelf_sim::Cluster::start(&world, Default::default());
+        let client = cluster.client(Lane::Reader).await;
+        client.carrier().hang_up();
+        sleep(Duration::from_secs(1)).await;
+        let id = client.machine.id();
+        let sent = world.record(move |it| it.from == id);
+        sleep(Duration::from_secs(60)).await;
+        assert!(sent.take().is_empty());
+    });
+}

@@ -43,6 +43,8 @@ pub(in crate::transfer) struct Job {
     session: Session,
     memory: FetchMemory,
     ahead: Option<ReadAhead>,
+    /// Held while an earlier run's bytes are read, so that a dead disk takes only one thread.
+    rereading: tokio::sync::Mutex<()>,
 }
 
 /// Neighbouring pieces of content, stored in no more than one piece's length.
@@ -68,7 +70,7 @@ impl Job {
         memory: FetchMemory,
         ahead: Option<ReadAhead>,
     ) -> Arc<Self> {
-        Arc::new(Self { publication, session, memory, ahead })
+        Arc::new(Self { publication, session, memory, ahead, rereading: Default::default() })
     }
 
     pub(super) fn read_in_order(self: Arc<Self>, wanted: Range<u64>) -> Results<Bytes> {
@@ -212,7 +214,7 @@ impl Job {
     ) -> Result<Part, FetchError> {
         let mut content = None;
         if let Some(sink) = earlier {
-            let (job, batch) = (self.clone(), batch.clone());
+            let (job, batch, _turn) = (self.clone(), batch.clone(), self.rereading.lock().await);
             content = self.session.host().blocking(move || batch.kept_in(&*sink, job.head())).await;
         }
         let kept = content.is_some();
