@@ -53,7 +53,7 @@ pub struct Article {
     pub attributes: Attributes,
     /// Whether a script, a control, embedded content or some front matter was dropped.
     pub left_out: bool,
-    /// Whether it has style sheets, of which only a little is obeyed.
+    /// Whether it has styles, of which only a little is obeyed.
     pub unstyled: bool,
     /// Whether some bytes were not Unicode.
     pub garbled: bool,

@@ -42,9 +42,38 @@ pub fn to_html(text: &str) -> (String, bool) {
         events.extend([Event::Text(byline.into()), Event::InlineHtml("</small>".into())]);
         events.push(Event::End(TagEnd::Paragraph));
     }
-    events.extend(Body::events(body));
+    let body = with_speech_escaped(body);
+    events.extend(Body::events(&body));
     push_html(&mut html, events.into_iter());
     (html, matter.has_more)
+}
+
+/// CommonMark takes a line such as `[Witness]: No.` for a link's definition, and shows nothing.
+fn with_speech_escaped(text: &str) -> String {
+    let events = Parser::new_ext(text, EXTENSIONS).into_offset_iter();
+    let is_literal =
+        |event: &Event| matches!(event, Event::Start(Tag::CodeBlock(_) | Tag::HtmlBlock));
+    let mut literal =
+        events.filter(|(event, _)| is_literal(event)).map(|(_, range)| range).peekable();
+    let (mut escaped, mut end) = (String::new(), 0);
+    for line in text.split_inclusive('\n') {
+        end += line.len();
+        let content = line.trim_start_matches([' ', '>', '-', '*']);
+        let (lead, at) = (&line[..line.len() - content.len()], end - content.len());
+        while literal.next_if(|range| range.end <= at).is_some() {}
+        let said = content.strip_prefix('[').and_then(|it| it.split_once("]:"));
+        let is_speech = said.is_some_and(|(label, said)| {
+            let word = said.split_whitespace().next().unwrap_or("/");
+            let has_ending =
+                word.rsplit_once('.').is_some_and(|(_, it)| it.starts_with(char::is_alphabetic));
+            let is_address =
+                word.contains(['/', '#', ':']) || word.starts_with("shelf") || has_ending;
+            !label.starts_with('^') && !label.contains(']') && !is_address
+        });
+        let escapes = is_speech && literal.peek().is_none_or(|range| !range.contains(&at));
+        escaped.extend([lead, if escapes { "\\" } else { "" }, content]);
+    }
+    escaped
 }
 
 /// Puts back what CommonMark would drop or renumber.

@@ -71,13 +71,20 @@ impl Builder<'_> {
     fn node(&mut self, node: &Node, context: Context) -> Result<(), Error> {
         let Some(name) = &node.name else { return self.marked_text(&node.text, context) };
         let look = self.styles.look(node);
+        self.article.unstyled |= look.has_more;
         // A page may hide its whole self until a script has run.
         let is_whole =
             matches!(node.tag(), "html" | "body" | "head" | "style" | "script" | "title");
         if !is_whole
             && (look.is_hidden || node.attribute("hidden").is_some_and(|it| it != "until-found"))
         {
-            if !node.children.is_empty() {
+            // A notice would take a column of its own there.
+            if matches!(node.tag(), "td" | "th" | "tr" | "thead" | "tbody" | "tfoot") {
+                self.article.left_out = true;
+                if look.is_unseen && matches!(node.tag(), "td" | "th") {
+                    self.article.parts.extend([Part::Start(Tag::Td, attributes(node)), Part::End]);
+                }
+            } else if !node.children.is_empty() {
                 self.omit(Omission::Hidden);
             }
             return Ok(());

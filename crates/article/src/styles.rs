@@ -24,6 +24,10 @@ pub struct Look {
     /// `Sup` or `Sub`.
     pub shift: Option<Tag>,
     pub is_hidden: bool,
+    /// It is hidden, but still takes its place.
+    pub is_unseen: bool,
+    /// Whether its own `style` says more than that.
+    pub has_more: bool,
 }
 
 impl<'a> Styles<'a> {
@@ -37,8 +41,12 @@ impl<'a> Styles<'a> {
         for rule in &mut sheet.rules {
             rule.declarations.retain(|it| PROPERTIES.contains(&it.name));
         }
-        let hides_or_marks = |it: &Declaration| it.name != "display" || it.value == "none";
-        sheet.rules.retain(|rule| rule.declarations.iter().any(hides_or_marks));
+        // Without all the rules that show text, none may hide any.
+        let count = sheet.rules.iter().filter(|rule| !rule.declarations.is_empty()).count();
+        for rule in sheet.rules.iter_mut().filter(|_| count > RULES_MAX) {
+            rule.declarations.retain(|it| !matches!(it.name, "display" | "visibility"));
+        }
+        sheet.rules.retain(|rule| !rule.declarations.is_empty());
         sheet.rules.truncate(RULES_MAX);
         Self { nodes, sheet }
     }
@@ -46,10 +54,19 @@ impl<'a> Styles<'a> {
     pub fn look(&self, node: &Node) -> Look {
         let element = Styled { nodes: self.nodes, node };
         let rules = self.sheet.rules.iter().filter(|rule| rule.selector.matches(&element));
-        let of_sheets = rules.flat_map(|rule| rule.declarations.iter().map(|it| (*it, false)));
-        let own = DeclarationTokenizer::from(node.attribute("style").unwrap_or_default());
-        let mut look = Look::default();
-        for (Declaration { name, value, .. }, is_own) in of_sheets.chain(own.map(|it| (it, true))) {
+        let of_sheets = rules.flat_map(|rule| rule.declarations.iter().copied());
+        // One at a time, since the library stops at the first that it does not understand.
+        let own = node
+            .attribute("style")
+            .unwrap_or_default()
+            .split(';')
+            .filter(|it| !it.trim().is_empty());
+        let own = Vec::from_iter(own.map(|it| DeclarationTokenizer::from(it).next()));
+        let is_obeyed = |it: Declaration| it.name == "text-align" || PROPERTIES.contains(&it.name);
+        let mut look =
+            Look { has_more: !own.iter().all(|it| it.is_some_and(is_obeyed)), ..Look::default() };
+        let (mut is_gone, mut is_unseen) = (false, false);
+        for Declaration { name, value, .. } in of_sheets.chain(own.into_iter().flatten()) {
             let value = value.to_ascii_lowercase();
             match (&*name.to_ascii_lowercase(), &*value) {
                 ("text-decoration" | "text-decoration-line", _) => {
@@ -58,12 +75,12 @@ impl<'a> Styles<'a> {
                 ("vertical-align", "super") => look.shift = Some(Tag::Sup),
                 ("vertical-align", "sub") => look.shift = Some(Tag::Sub),
                 ("vertical-align", _) => look.shift = None,
-                ("display", "none") | ("visibility", "hidden") => look.is_hidden = true,
-                ("display" | "visibility", _) if is_own => look.is_hidden = false,
+                ("display", _) => is_gone = value == "none",
+                ("visibility", _) => is_unseen = value == "hidden",
                 _ => {}
             }
         }
-        look
+        Look { is_hidden: is_gone || is_unseen, is_unseen: is_unseen && !is_gone, ..look }
     }
 }
 

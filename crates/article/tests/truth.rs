@@ -38,12 +38,18 @@ fn lists_formulas_and_styles_keep_their_meaning() {
         ),
         ("$5<span style='color:red; vertical-align: super'>1</span>", "$5<Sup>1"),
         ("a<span style='display:none'>draft</span><p hidden=until-found>b", "a[Hidden]b"),
+        ("<table><tr><td hidden>1<td>2</table>", "2"),
+        ("<style>.a{display:none}.a.b{display:block}</style><p class='a b'>c", "c"),
+        ("<b style='font:12px/1.5 Arial;text-decoration:line-through'>not", "<S>not"),
         ("a<input value=25><svg><text>5</text></svg>b", "a[Control][Embedded]b"),
     ] {
         assert_eq!(read(Html, source).0, shown, "{source}");
     }
     assert!(read(Html, "<style>li:before{content:'b'}</style>").1.unstyled);
     assert_eq!(read(Markdown, "3. a\n7. b\n\nand\n\n1. c\n1. d").0, "a#7 bandcd");
+    assert!(read(Html, "<ol style='list-style-type:lower-alpha'>").1.unstyled);
+    assert_eq!(read(Markdown, "A?\n\n[W]: No.\n\nB?\n\n[W]: Yes.").0, "A?[W]: No.B?[W]: Yes.");
+    assert_eq!(read(Markdown, "[a]\n\n[a]: b.md\n\n```\n[W]: No.\n```").0, "a[W]: No.");
     let folded = "---\ntitle: >\n  A long\n  one\nauthor:\n  - Ann\n  - Bo\n---\n";
     assert_eq!(read(Markdown, folded).0, "A long oneAnn, Bo");
     assert!(read(Markdown, "---\ntitle: A\nupdate: none\n---\n").1.left_out);

@@ -39,7 +39,8 @@ pub fn kind_of(name: &str) -> Option<Kind> {
         | "softwareagent" | "xmptk" | "useragent" | "xmailer" => Software,
         "created" | "modified" | "date" | "createdate" | "creationdate" | "moddate"
         | "modifydate" | "metadatadate" | "datecreated" | "datetimeoriginal" | "creationtime"
-        | "lastprinted" | "printdate" | "when" => Time,
+        | "datetime" | "datetimedigitized" | "gpstimestamp" | "lastprinted" | "printdate"
+        | "when" => Time,
         "documentid" | "originaldocumentid" | "instanceid" | "imageuniqueid" | "identifier"
         | "messageid" | "documentancestors" => Id,
         _ => return None,
@@ -59,11 +60,16 @@ pub fn is_setting(name: &str, value: &str) -> bool {
 
 /// Whether programs write counts, sizes, geometry or their own version under this name.
 pub fn is_measure(name: &str) -> bool {
-    let ends = "version revision count pages words characters characterswithspaces lines paragraphs \
-                slides totaltime editingcycles width height length size dimension resolution \
-                tracknumber discnumber indices originx originy matrix viewbox";
-    let name = plain(name);
-    ends.split(' ').any(|end| name.ends_with(end)) || ["x", "y", "z"].contains(&&*name)
+    let words = "version revision count pages words characters characterswithspaces lines paragraphs \
+        slides totaltime editingcycles width height length size dimension resolution \
+        tracknumber discnumber indices x y z matrix viewbox";
+    // The name's last word starts after a sign, or at a capital that follows a small letter.
+    let pairs = name.char_indices().zip(name.chars().skip(1));
+    let starts = pairs.filter(|((_, this), next)| {
+        !this.is_alphanumeric() || this.is_lowercase() && next.is_uppercase()
+    });
+    let last = starts.last().map_or(name, |((at, this), _)| &name[at + this.len_utf8()..]);
+    [plain(name), plain(last)].iter().any(|name| words.split(' ').any(|word| word == name))
 }
 
 fn plain(name: &str) -> String {

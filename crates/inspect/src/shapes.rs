@@ -39,7 +39,7 @@ static SHAPES: LazyLock<Vec<(Kind, Regex, Judge)>> = LazyLock::new(|| {
     let mail = format!(
         r"(?:{word}(?:{word}|[.+'-])*|{unspaced}+[0-9._]*)@(?:(?:{word}(?:{word}|-)*|{unspaced}+)\.)+(?<end>xn--[a-z0-9]+|[a-z]{{2,}}|[A-Z]{{2,}}|{letter}{{2,}}|{unspaced}{{2,}})"
     );
-    let shapes: [(Kind, String, Judge); 10] = [
+    let shapes: [(Kind, String, Judge); 13] = [
         (Kind::MailAddress, mail, mail_address),
         // Windows, with a drive or a server.
         (Kind::Folder, format!(r"(?<root>[A-Za-z]:\\+)(?<folders>(?:{folder}+\\+)*){last}"), path),
@@ -62,6 +62,14 @@ static SHAPES: LazyLock<Vec<(Kind, Regex, Judge)>> = LazyLock::new(|| {
         ),
         (Kind::Folder, format!(r"(?-u:^|[^\w./:-])(/(?:{ROOTS})/(?:{folder}+/)+)"), first_group),
         (Kind::Folder, format!(r"((?:Users|{OLD_USERS})[\x03:\\]{folder}+)[\x03:]"), first_group),
+        // Larger sites keep users a level further down.
+        (Kind::Folder, format!(r"/(?:home[0-9]?|Volumes)/{folder}+/{folder}+/"), home),
+        (Kind::Folder, format!(r"(?-u:^|[^\w:\\])(\\Users\\{folder}+)\\"), first_group),
+        (
+            Kind::Folder,
+            format!(r"(?-u:^|[\s\x22'=])(//(?-u:[A-Za-z][\w-]+)/(?:{folder}+/){{2,}})"),
+            first_group,
+        ),
         // Windows, SharePoint, OneDrive and Exchange accounts.
         (
             Kind::Account,
@@ -118,9 +126,7 @@ fn path(found: &Captures, all: &[u8], source: Source) -> Option<String> {
         |name: &[u8]| name.iter().all(|it| it.is_ascii_alphanumeric() || b" _~.$-".contains(it));
     let stands_alone = !all[..found.get(0)?.start()].last().is_some_and(u8::is_ascii_alphanumeric);
     let is_plausible = match (source, &names[..]) {
-        (Source::Text, []) => {
-            stands_alone && !root[0].is_ascii_lowercase() && !last.is_empty() && !last.contains('.')
-        }
+        (Source::Text, []) => stands_alone && !root[0].is_ascii_lowercase() && !last.is_empty(),
         // Windows lets no name end in a space.
         (Source::Text, [first, ..]) => !first.ends_with(b" "),
         (Source::Data, []) => false,
@@ -136,7 +142,7 @@ fn path(found: &Captures, all: &[u8], source: Source) -> Option<String> {
             .iter()
             .any(|it| name.eq_ignore_ascii_case(it.as_bytes()))
     };
-    let is_folder = !last.contains('.') || names.last().is_some_and(is_home);
+    let is_folder = !last.contains('.') || names.last().is_none_or(is_home);
     is_plausible
         .then(|| [&*decode(root), &decode(folders), if is_folder { last } else { "" }].concat())
 }

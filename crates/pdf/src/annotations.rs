@@ -100,15 +100,26 @@ fn entry(widget: &Dict<'_>, is_drawn: bool) -> Option<Note> {
     if inherited("Ff").and_then(Object::into_i32).unwrap_or(0).cast_unsigned() & PASSWORD != 0 {
         return None;
     }
+    // A list may keep a code for the choice that it shows.
+    let options = inherited("Opt").and_then(Object::into_array);
+    let shown = |code: String| {
+        let pairs = options.iter().flat_map(Array::filter_iter::<Array<'_>>).take(NOTES_MAX);
+        let mut pairs = pairs.map(|pair| Vec::from_iter(pair.iter().take(2).filter_map(text_of)));
+        pairs.find(|pair| pair.first() == Some(&code)).and_then(|mut it| it.pop()).unwrap_or(code)
+    };
     let text = match inherited("V")? {
         // A box that is ticked.
         Object::Name(state) if !is_drawn && state.as_str() != "Off" => {
             format!("☑ {}", state.as_str())
         }
-        Object::Array(choices) => {
-            choices.iter().take(NOTES_MAX).filter_map(text_of).collect::<Vec<_>>().join(", ")
-        }
-        value => text_of(value)?,
+        Object::Array(choices) => choices
+            .iter()
+            .take(NOTES_MAX)
+            .filter_map(text_of)
+            .map(shown)
+            .collect::<Vec<_>>()
+            .join(", "),
+        value => shown(text_of(value)?),
     };
     Some(Note { label: inherited("T").and_then(text_of).unwrap_or_default(), text })
 }

@@ -160,7 +160,7 @@ impl ObjectRole {
             (Self::ResourceList, name) => (name.starts_with("Default")
                 || mentions.names.contains(&**key))
             .then_some(Self::Other),
-            (Self::Annotation | Self::Field, "Parent" | "V" | "T" | "Ff")
+            (Self::Annotation | Self::Field, "Parent" | "V" | "T" | "Ff" | "Opt")
             | (Self::Field, "Length" | "Filter" | "DecodeParms") => Some(Self::Field),
             (Self::Field, _) => None,
             (Self::Annotation, key) if UNSEEN_IN_ANNOTATION.contains(&key) => None,

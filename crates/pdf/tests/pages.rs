@@ -211,6 +211,7 @@ fn entries_and_comments_without_a_picture_are_listed() {
         ("/Subtype/FreeText/T(Ann)/Contents<feff674e>", "Ann: 李", true),
         (r"/Subtype/Widget/T(\225ukasz)/V(\200 \212\24090)", "Łukasz: • −€90", true),
         ("/Subtype/FreeText/Contents<efbbbfe282ac>", ": €", true),
+        ("/Subtype/Widget/T(Fines)/V(1)/Opt[[(1)(None)][(2)(One)]]", "Fines: None", true),
         ("/Subtype/Highlight", "", true),
         (&format!("/Subtype/Text/Contents(Untrue){drawn}"), ": Untrue", false),
         (&format!("/Subtype/Widget/V(a form){drawn}"), ": a form", false),

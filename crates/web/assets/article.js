@@ -43,7 +43,7 @@ export async function showArticle(place, file, note, actions, signal) {
   pictures.start();
 
   const missing = article.targets.filter(({ kind }) => kind === "missing").length;
-  if (article.leftOut) caption.append(" Scripts, controls, embedded content and notes for programs are left out of this view. The saved file has them.");
+  if (article.leftOut) caption.append(" Scripts, controls, embedded content, hidden cells and notes for programs are left out of this view. The saved file has them.");
   if (article.unstyled) caption.append(" Its own styles are not shown, apart from plain rules that strike, raise, lower or hide text. They can change numbering or meaning.");
   const warnings = [
     article.garbled && "This article is not in UTF-8, so some characters are wrong.",

@@ -124,15 +124,20 @@ async function player(file, note, signal) {
   return shown;
 }
 
-/** A browser draws the top of a JPEG or PNG whose end is missing, and reports nothing. */
+/** A browser draws the top of a picture whose end is missing, and reports nothing. */
 async function isCutShort(file, signal) {
   const letters = (content) => Array.from(content, (byte) => String.fromCharCode(byte)).join("");
-  const start = letters(await startOf(file, 4, signal));
+  const start = letters(await startOf(file, 12, signal));
+  const length = (at) => [...start.slice(at, at + 4)].reduceRight((sum, it) => sum * 256 + it.charCodeAt(), 0);
+  if (start.startsWith("RIFF")) return length(4) + 8 > file.size;
   const response = await fetch(addressOf(file), { headers: { Range: `bytes=${Math.max(file.size - PICTURE_END_BYTES, 0)}-` }, signal });
   if (!response.ok) return false;
   const end = letters(new Uint8Array(await response.arrayBuffer()));
-  if (start === "\x89PNG") return !end.includes("IEND");
-  return start.startsWith("\xff\xd8") && end.lastIndexOf("\xff\xd9") <= end.lastIndexOf("\xff\xda");
+  if (start.startsWith("\x89PNG")) return !end.includes("IEND");
+  if (start.startsWith("GIF8")) return !end.slice(-16).includes("\0;");
+  // A JPEG's own data never has these pairs, and a video that follows it has many.
+  const hasTrailer = end.length === PICTURE_END_BYTES && /\xff[\x01-\xbf]/.test(end.slice(-4096));
+  return start.startsWith("\xff\xd8") && !hasTrailer && end.lastIndexOf("\xff\xd9") <= end.lastIndexOf("\xff\xda");
 }
 
 function zoomable(photo, closed) {

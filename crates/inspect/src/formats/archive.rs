@@ -89,6 +89,7 @@ fn member(header: &tar::Header, mut body: Input, scan: &mut Scan) -> Result {
 
 /// Checks a gzip file.
 pub fn gzip(input: Input, scan: &mut Scan) -> Result {
+    date(input.after(4)?.le(4)?).into_iter().for_each(|time| scan.member_time(time));
     gzip_stream(input.reader(), scan)
 }
 

@@ -27,7 +27,7 @@ const MULTIPART_DEPTH_MAX: usize = 10;
 const TEXT_BYTES_MAX: u64 = 4 << 20;
 /// The starts of headers that hold only layout, signatures and ciphertext. They are only swept.
 const ROUTINE: &str = "content-type content-transfer-encoding content-disposition content-length \
-    mime-version dkim-signature domainkey-signature arc-seal arc-message-signature \
+    dkim-signature domainkey-signature arc-seal arc-message-signature \
     x-google-dkim-signature x-gm-message-state x-gm-gg x-google-smtp-source \
     x-microsoft-antispam-message-info x-ms-exchange-antispam-messagedata";
 
@@ -213,6 +213,9 @@ pub fn headers<'a>(raw: &'a [u8], scan: &mut Scan) -> Option<mail_parser::Messag
                 }
             }
 
+            (HeaderName::MimeVersion, _) if written.trim() == "1.0" => {}
+            // Exchange adds many to each message, which would crowd out the other text of a mailbox.
+            _ if is_exchanges_own(name) => scan.add(Id, &format!("{name}: {written}")),
             _ if ROUTINE.split(' ').any(|start| name.to_ascii_lowercase().starts_with(start)) => {}
             _ => {
                 // The library decodes encoded words only in the headers that it knows.
@@ -227,6 +230,14 @@ pub fn headers<'a>(raw: &'a [u8], scan: &mut Scan) -> Option<mail_parser::Messag
         time.into_iter().for_each(|time| scan.add(Time, time));
     }
     Some(head)
+}
+
+fn is_exchanges_own(name: &str) -> bool {
+    let name = name.to_ascii_lowercase();
+    let marks = ["message-id", "correlation", "latency", "diagnostic", "antispam", "processed-by"];
+    (name.starts_with("x-ms-") || name.starts_with("x-microsoft-"))
+        && !name.contains("antispam-message")
+        && marks.iter().any(|mark| name.contains(mark))
 }
 
 /// Decodes base 64 a piece at a time, so that a large attachment is in memory only once.

@@ -273,6 +273,7 @@ impl Context {
         let is_shown = kind == Some(Position)
             || !SETTINGS.contains(&prefix)
             || local.contains("Comment")
+            || local.ends_with("FileName")
             || local.contains("Description");
         Self {
             region: self.region,

@@ -41,6 +41,10 @@ fn paths_are_listed() {
         ("/run/media/jroe/STICK/a.png", "/media/jroe"),
         ("/mnt/c/Users/jroe/a.png", "/Users/jroe"),
         ("../../home/josé/a.png", "/home/josé"),
+        ("/home/CORP/jroe/a.png", "/home/CORP/jroe/"),
+        (r"\Users\jroe\Desktop\a.png", r"\Users\jroe"),
+        (r"H:\jane.roe", r"H:\jane.roe"),
+        ("//fs01/jroe/docs/a.png", "//fs01/jroe/docs/"),
         ("/scratch/jroe/a.png", "/scratch/jroe/"),
     ] {
         let found = values(&in_document(written), Kind::Folder);
@@ -103,6 +107,9 @@ fn numbers_are_listed() {
     for (file, detail) in [
         (comment("Comment", "12.34567, 45.67891"), "other text: Comment: 12.34567, 45.67891"),
         (comment("DeviceSerialNumber", "123"), "serial number: 123"),
+        (comment("BankAccount", "12345678"), "other text: BankAccount: 12345678"),
+        (comment("Keywords", "555 0100"), "other text: Keywords: 555 0100"),
+        (message("Mime-Version: 1.0 (Mail 16)"), "other text: MIME-Version: 1.0 (Mail 16)"),
         (comment("StaffNo", "47"), "other text: StaffNo: 47"),
         (message("X-Forward: 203.0.113.77"), "network address: 203.0.113.77"),
         (pdf("<</Producer(a)/EmployeeID 4471902>>"), "other text: EmployeeID: 4471902"),
@@ -189,6 +196,9 @@ fn times_are_listed() {
         (movie(&boxed(b"mdhd", &changed)), "2020-03-04T05:06:07Z"),
         (docx("word/a.xml", b"<w:ins w:date='2020-03-04T05:06:00Z'/>"), "2020-03-04T05:06:00Z"),
         (pdf("<</Rect[0 0 9 9]/Subtype/Text/M(D:20200304)>>"), "D:20200304"),
+        (pdf("<</Rect[0 0 9 9]/Subtype/Text/CreationDate(D:2020)>>"), "D:2020"),
+        (b"<svg><rdf:RDF><a exif:DateTimeDigitized='2020'/></rdf:RDF></svg>".into(), "2020"),
+        (join![&gzip(b"")[..4], le(1_583_298_367), &gzip(b"")[8..]], "2020-03-04T05:06:07Z"),
         (join![member.as_bytes(), [0; 1024]], "2020-03-04T05:06:07Z"),
         (zip.finish().unwrap().into_inner(), "2020-03-04 05:06:08"),
     ] {

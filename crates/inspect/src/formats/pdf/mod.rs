@@ -305,7 +305,10 @@ impl Document {
                 {
                     Some(Folder)
                 }
-                (b"M" | b"LastModified", NotRef(Object::String(_))) => Some(Time),
+                (
+                    b"M" | b"LastModified" | b"CreationDate" | b"ModDate",
+                    NotRef(Object::String(_)),
+                ) => Some(Time),
                 (b"Author", _) => Some(Author),
                 (b"Creator" | b"Producer", _) => Some(Software),
                 (b"T", _) if is_comment => Some(Commenter),

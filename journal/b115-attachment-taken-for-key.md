@@ -1,0 +1,9 @@
+# B115: `check` found damaged keys in a mail's attachment
+
+**Found by** the home tester, a model, while trying to break the fixes.
+
+**Cause.** The fix of B23 counts any 100 letters of a key's alphabet as a key with no prefix. Base 64 has such a run about once in 1.5 MB.
+
+**Fix.** Lines of base 64 in mixed case are passed over. Asking for a longer run would have missed a key that is damaged twice.
+
+**Shown by** `keys::an_attachment_holds_no_damaged_key`.

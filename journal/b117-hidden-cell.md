@@ -1,0 +1,9 @@
+# B117: a hidden cell put figures under the wrong heading
+
+**Found by** the viewer tester, a model, while trying to break the fixes.
+
+**Cause.** The fix of B72 put its notice straight into the row, where it took a column.
+
+**Fix.** Hidden cells and rows are dropped as a browser drops them, and the notice goes under the article. A cell that is only invisible keeps its place.
+
+**Shown by** `lists_formulas_and_styles_keep_their_meaning`.

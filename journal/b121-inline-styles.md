@@ -1,0 +1,9 @@
+# B121: inline styles were dropped with no notice
+
+**Found by** the viewer tester, a model, while trying to break the fixes.
+
+**Cause.** The library stops at the first declaration that it does not understand, and only style sheets brought a notice.
+
+**Fix.** Declarations are read one at a time, and any that is not obeyed brings the notice.
+
+**Shown by** `lists_formulas_and_styles_keep_their_meaning`.

@@ -1,0 +1,9 @@
+# B126: a whole motion photo was called cut, and a cut GIF or WebP was not
+
+**Found by** the viewer tester, a model, while trying to break the fixes.
+
+**Cause.** The fix of B74 read only a JPEG's last 64 KiB, and knew two formats.
+
+**Fix.** A tail with pairs of bytes that no JPEG's own data has is a trailer. A GIF must end in its end mark, and a WebP be as long as it says.
+
+**Shown by** the tester's script only.
