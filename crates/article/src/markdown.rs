@@ -20,7 +20,8 @@ const PAIRED: &str = "a abbr address article aside audio b bdi big blockquote bu
     sub summary sup svg table textarea tt u ul var video \
     annotation mfrac mi mn mo mroot mrow mspace msqrt mstyle msub msubsup msup mtext semantics";
 /// Attributes that need no value.
-const FLAGS: [&str; 5] = ["open", "controls", "reversed", "hidden", "/"];
+const FLAGS: &str = "/ open controls reversed hidden nowrap border compact noshade checked disabled selected \
+    readonly required multiple autoplay loop muted playsinline download itemscope allowfullscreen async defer";
 
 /// The HTML, and whether some of the front matter is left out of it.
 pub fn to_html(text: &str) -> (String, bool) {
@@ -182,7 +183,9 @@ impl<'a> Body<'a> {
         let is_among = |list: &str| list.split_whitespace().any(|it| it == name);
         let attributes = &tag[name.len()..];
         let is_prose = !attributes.contains('=')
-            && attributes.split_whitespace().any(|it| !FLAGS.contains(&it));
+            && attributes
+                .split_whitespace()
+                .any(|it| !FLAGS.split_whitespace().any(|flag| flag.eq_ignore_ascii_case(it)));
         let is_whole = attributes.matches('"').count().is_multiple_of(2);
         let is_known = is_among(OPEN_ENDED) || is_among(PAIRED) && self.ended.contains(&name);
         is_known && is_whole && !is_prose && !(is_inline && name == "style")

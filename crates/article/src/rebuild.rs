@@ -108,7 +108,8 @@ impl Builder<'_> {
             }
             "template" | "annotation" | "noembed" | "noframes" => return Ok(()),
             "script" | "datalist" | "svg" | "canvas" | "iframe" | "frameset" | "object"
-            | "embed" | "applet" | "input" | "button" | "select" | "textarea" | "dialog" => {
+            | "embed" | "applet" | "input" | "button" | "select" | "textarea" | "dialog"
+            | "meter" | "progress" => {
                 self.article.left_out = true;
                 omission(node).into_iter().for_each(|what| self.omit(what));
                 return Ok(());

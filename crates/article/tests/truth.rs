@@ -50,6 +50,7 @@ fn lists_formulas_and_styles_keep_their_meaning() {
     assert!(read(Html, "<ol style='list-style-type:lower-alpha'>").1.unstyled);
     assert_eq!(read(Markdown, "A?\n\n[W]: No.\n\nB?\n\n[W]: Yes.").0, "A?[W]: No.B?[W]: Yes.");
     assert_eq!(read(Markdown, "[a]\n\n[a]: b.md\n\n```\n[W]: No.\n```").0, "a[W]: No.");
+    assert_eq!(read(Markdown, "<table><tr><td nowrap>a<td>b</table>").0, "ab");
     let folded = "---\ntitle: >\n  A long\n  one\nauthor:\n  - Ann\n  - Bo\n---\n";
     assert_eq!(read(Markdown, folded).0, "A long oneAnn, Bo");
     assert!(read(Markdown, "---\ntitle: A\nupdate: none\n---\n").1.left_out);

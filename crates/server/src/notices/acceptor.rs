@@ -158,8 +158,8 @@ impl Notices {
                 return pledge.cloned().map(Record::Pledge);
             }
             Step::Close(notice) => {
-                // It was held up on its way, and its owner may have given it up and posted since.
-                let is_overtaken = self.rations.lock().has_post(feed, proposal.moment + 1..=now);
+                // It was held up on its way, and its owner may have given it up and gone on since.
+                let is_overtaken = self.rations.lock().has_taken(feed, proposal.moment + 1..=now);
                 let agrees = !is_overtaken && may_close(&board, notice, edition) && take(notice);
                 let pledge = Stamped { notice: notice.clone(), stamp: proposal.stamp };
                 return agrees.then_some(Record::Pledge(pledge));

@@ -37,9 +37,10 @@ impl Rations {
         }
     }
 
-    /// Whether a post to `feed` was taken at any of `moments`.
-    pub(super) fn has_post(&mut self, feed: FeedId, mut moments: RangeInclusive<u64>) -> bool {
-        moments.any(|moment| self.0.get(&(feed, moment, false)).is_some())
+    /// Whether a post or a closing of `feed` was taken at any of `moments`.
+    pub(super) fn has_taken(&mut self, feed: FeedId, mut moments: RangeInclusive<u64>) -> bool {
+        let mut is_taken = |key| self.0.get(&key) == Some(&Ration::Taken);
+        moments.any(|moment| is_taken((feed, moment, false)) || is_taken((feed, moment, true)))
     }
 
     /// Whether `notice` may have the ration of `moment`, which it then has.

@@ -165,6 +165,31 @@ fn a_closing_that_was_stranded_with_its_courier_overrules_nothing() {
 }
 
 #[test]
+fn a_stricter_closing_that_was_held_up_does_not_overrule_a_later_one() {
+    World::run(3, async |world| {
+        let (cluster, feed) = (start(&world, 21), new_feed(&world, "Lantern"));
+        let owner = User::reporter(&cluster, Lane::Desk).await;
+        let (key, courier) = (owner.publish(&world, 1000).await, &cluster.servers[2]);
+        owner.post(&feed, "First", &key).await;
+        owner.wait_for_edition(owner.post(&feed, "Second", &key).await).await;
+        sleep(SECOND).await;
+        let seen = shown(&cluster, &feed).await.remove(0).unwrap();
+        let ballot = Ballot { round: seen.ballot.round + 1, draw: [0; 8] };
+
+        // The courier takes the mistyped closing, and is frozen until the right one is confirmed.
+        let own = courier.with(|it| it.courier().clone()).unwrap();
+        let hand = ByHand { courier: own, ..ByHand::new(&cluster, &feed) };
+        let mistyped = hand.put(|edition| Step::Close(feed.closing(ballot, edition, 1, &seen)));
+        let _ = tokio::time::timeout(SECOND / 10, mistyped).await;
+        courier.machine.pause();
+        assert_eq!(owner.feeds.close(&feed, None).await.unwrap().number, 2);
+        courier.machine.resume();
+        sleep(200 * SECOND).await;
+        assert!(shown(&cluster, &feed).await.into_iter().all(|it| it.unwrap().closed == Some(2)));
+    });
+}
+
+#[test]
 fn holders_whose_disks_are_full_still_know_every_feed() {
     World::run(4, async |world| {
         let cluster = start(&world, 30);
