@@ -4,6 +4,6 @@
 
 **Cause.** The fix of B53 made a stop wait for the last save. That save shared eight threads with fetches, and one resumed fetch could take them all with reads of a dead disk.
 
-**Fix.** Kept follows are saved on a thread of their own. A resumed fetch rereads one batch at a time, which costs it some speed. A client ends its links before its last save, so a slow stop is never online.
+**Fix.** A save that has waited a second for a thread gets one of its own. Always giving it one broke a test whose paused clock only waits for tokio's threads. A resumed fetch rereads one batch at a time, which costs it some speed. A client ends its links before its last save, so a slow stop is never online.
 
 **Shown by** `delivery::follows_are_saved_while_every_other_thread_waits_for_a_dead_disk` and `carrier::a_client_that_has_hung_up_sends_nothing_more`.

@@ -128,7 +128,10 @@ impl Home<'_> {
 
 impl Drop for Home<'_> {
     fn drop(&mut self) {
-        self.run("client stop").output();
+        // An embedded client may still hold the home, and the stop would then end every test.
+        if shelf_runtime::process::running(&self.path) != Some(std::process::id()) {
+            self.run("client stop").output();
+        }
     }
 }
 

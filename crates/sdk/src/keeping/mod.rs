@@ -38,6 +38,8 @@ pub const KEPT_STORY_BYTES: u64 = feeds::MEMORY_BYTES;
 /// Kept stories are also in memory while the client runs.
 pub const KEPT_STORY_BYTES_MAX: u64 = 1 << 30;
 
+/// Past this, a save that has not begun gets a thread of its own.
+const THREAD_PATIENCE: Duration = Duration::from_secs(1);
 /// The files are written on a timer, changed or not. Their times would otherwise match an edition.
 /// A kill loses what has come since.
 const SAVE_INTERVAL: Duration = Duration::from_secs(10);
@@ -180,22 +182,22 @@ impl Service {
         work: impl FnOnce(&Keeper) -> T + Send + 'static,
     ) -> T {
         let keeper = self.keeper.clone();
-        // The host's threads may all be waiting for a dead disk that a fetch was saving to.
-        let ((give, given), (done, outcome)) =
-            (std::sync::mpsc::channel::<Job>(), oneshot::channel());
-        let job: Job = Box::new(move || drop(done.send(work(&keeper))));
-        match thread::Builder::new()
-            .name("keeper".into())
-            .spawn(move || given.recv().map(|job| job()))
-        {
-            Ok(_) => give.send(job).expect("the thread waits for it"),
-            Err(_) => self.host().platform().spawn_blocking(job),
+        let (done, outcome) = oneshot::channel();
+        let job = Arc::new(Mutex::new(Some((move || work(&keeper), done))));
+        let run = move || {
+            let Some((job, done)) = job.lock().take() else { return };
+            let _ = done.send(job());
+        };
+        self.host().platform().spawn_blocking(Box::new(run.clone()));
+        let mut outcome = std::pin::pin!(outcome);
+        if let Ok(result) = tokio::time::timeout(THREAD_PATIENCE, &mut outcome).await {
+            return result.expect("the work does not panic");
         }
+        // The host's threads may all be waiting for a dead disk that a fetch was saving to.
+        let _ = thread::Builder::new().name("keeper".into()).spawn(run);
         outcome.await.expect("the work does not panic")
     }
 }
-
-type Job = Box<dyn FnOnce() + Send>;
 
 impl Keeper {
     pub(crate) fn new(claim: Claim, feeds: &Feeds) -> Arc<Self> {
