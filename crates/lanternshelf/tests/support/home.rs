@@ -128,8 +128,9 @@ impl Home<'_> {
 
 impl Drop for Home<'_> {
     fn drop(&mut self) {
-        // An embedded client may still hold the home, and the stop would then end every test.
-        if shelf_runtime::process::running(&self.path) != Some(std::process::id()) {
+        // An embedded client of this process may still hold the home. It does not count as
+        // running here, and the stop would end every test.
+        if shelf_runtime::process::running(&self.path).is_some() {
             self.run("client stop").output();
         }
     }
