@@ -7,12 +7,14 @@ use shelf_format::PassKey;
 use shelf_net::awake::timeout;
 use tokio::time::Instant;
 
-use super::{Balance, DrawState, Purpose, Wallet, balance::STANDS_OUT};
+use super::{Balance, DrawState, Purpose, Wallet, balance::STANDS_OUT, drawing::RETRY_MAX};
 
 /// A draw that is under way changes the balance sooner than this, even on the slowest lane.
 const DRAW_PATIENCE: Duration = Duration::from_secs(300);
 /// Long enough for a draw that was broken off to be tried on two more circuits.
 const RETRY_PATIENCE: Duration = Duration::from_secs(90);
+/// Work that has begun to pay waits for the next retry of a draw, since a pipe cannot resume.
+pub(super) const TOP_UP_PATIENCE: Duration = RETRY_MAX.saturating_add(DRAW_PATIENCE);
 
 /// The tokens that one publish still needs. They are kept from other publishes until it is dropped.
 pub struct Budget {
@@ -93,7 +95,9 @@ impl Budget {
             }
             self.wallet.wait_until(needed(), earmark).await?;
             if !self.may_stand_out && needed() > 0 {
-                self.wallet.wait_for_unmarked(|| *self.wallet.earmarked.lock()).await?;
+                let has_paid = self.state.lock().paid > 0;
+                let patience = if has_paid { TOP_UP_PATIENCE } else { RETRY_PATIENCE };
+                self.wallet.wait_for_unmarked(|| *self.wallet.earmarked.lock(), patience).await?;
             }
             if !self.wallet.look_up().await? {
                 return Ok(());
@@ -203,15 +207,15 @@ impl Wallet {
         }
     }
 
-    /// Returns once none of the next `count` tokens stands out. A draw that is under way, or its
-    /// first retries, may bring what they lack.
+    /// Returns once none of the next `count` tokens stands out. A draw may bring what they lack.
     pub(super) async fn wait_for_unmarked(
         &self,
         count: impl Fn() -> u32,
+        patience: Duration,
     ) -> Result<(), WalletError> {
         let is_unmarked = |balance: &Balance| balance.marked(count()) == 0;
         let mut changes = self.balance.subscribe();
-        let mended = timeout(RETRY_PATIENCE, changes.wait_for(is_unmarked)).await;
+        let mended = timeout(patience, changes.wait_for(is_unmarked)).await;
         mended.map(drop).map_err(|_| WalletError::StandsOut)
     }
 

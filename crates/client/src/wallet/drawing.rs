@@ -17,7 +17,7 @@ const REWRITE_INTERVAL: Duration = Duration::from_secs(3600);
 /// On average. A check finds a raise, and compares the stewards' keys again.
 const CHECK_INTERVAL: Duration = Duration::from_secs(12 * 3600);
 /// With the wait for a circuit, a retry comes within ten minutes.
-const RETRY_MAX: Duration = Duration::from_secs(8 * 60);
+pub(super) const RETRY_MAX: Duration = Duration::from_secs(8 * 60);
 /// How long a client that is online waits for the stewards' newest lists.
 const LISTS_PATIENCE: Duration = Duration::from_secs(10);
 const LISTS_POLL: Duration = Duration::from_millis(100);

@@ -10,6 +10,7 @@ use zeroize::Zeroizing;
 
 use super::{
     Balance, DrawState, Purpose, Wallet, WalletError,
+    budget::TOP_UP_PATIENCE,
     contents::{Contents, Place, Record, Slot, Tag, Usage},
     holdings::Holdings,
 };
@@ -67,7 +68,7 @@ impl Wallet {
                 }
                 self.recount(saved.state());
                 drop(saved);
-                self.wait_for_unmarked(|| u32::MAX).await?;
+                self.wait_for_unmarked(|| u32::MAX, TOP_UP_PATIENCE).await?;
                 continue;
             }
             self.in_use.lock().insert(place);

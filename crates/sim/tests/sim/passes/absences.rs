@@ -60,6 +60,31 @@ fn tokens_stand_out_as_soon_as_the_steward_whose_signature_they_lack_is_back() {
 }
 
 #[test]
+fn a_publish_that_has_begun_to_pay_waits_for_the_signature_of_a_steward_that_is_back() {
+    World::run(2, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { slots: 2000, ..ClusterSpec::default() });
+        let home = drawn_without_one(&cluster, &new_pass(&cluster, 64).await).await;
+        sleep(TEN_MINUTES).await;
+        let steward_returns = async {
+            let begun = home.wallet().wait_for(|it| it.unspent < 64);
+            timeout(TEN_MINUTES, begun).await.expect("the publish did not begin");
+            lose_signatures_of(&cluster, Some(cluster.stewards[2].machine.contact().id));
+            cluster.stewards[2].restart();
+            let marked = home.wallet().wait_for(|it| it.standing_out > 0);
+            timeout(TEN_MINUTES, marked).await.expect("the publish ended too soon");
+            sleep(20 * SECOND).await;
+            let unspent = home.unspent();
+            sleep(100 * SECOND).await;
+            assert!(unspent > 4 && home.unspent() == unspent, "it must pause: {unspent}");
+            lose_signatures_of(&cluster, None);
+        };
+        let (published, ()) = tokio::join!(home.file(&cluster, 60), steward_returns);
+        published.unwrap();
+        assert_eq!(home.unspent(), 4);
+    });
+}
+
+#[test]
 fn a_restarted_client_remembers_that_a_steward_is_down_when_too_few_are_up_to_say_so() {
     World::run(3, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
