@@ -62,6 +62,9 @@ impl FetchMemory {
     }
 }
 
+/// It spends none of the task's budget. Reads that begin after that has run out are woken last
+/// first, so a window would be fetched backwards.
 pub(super) async fn acquire(semaphore: &Arc<Semaphore>, permits: u32) -> OwnedSemaphorePermit {
-    semaphore.clone().acquire_many_owned(permits).await.expect("our semaphores are never closed")
+    let permit = tokio::task::unconstrained(semaphore.clone().acquire_many_owned(permits));
+    permit.await.expect("our semaphores are never closed")
 }
