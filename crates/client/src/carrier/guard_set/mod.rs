@@ -445,7 +445,9 @@ impl GuardSet {
                 let is_unfit = |rank: usize| self.entries[rank].was_unfit_lately(now);
                 match active.is_sound() {
                     true if is_unfit(rank) => false,
-                    true if self.entries[active_rank].unfit_now(now).is_some() => warm.is_sound(),
+                    true if self.entries[active_rank].unfit_now(now).is_some() => {
+                        warm.is_sound() && !self.entries[rank].was_full_lately(now)
+                    }
                     true => is_preferred && active.gives_back_to(warm, now),
                     false => {
                         warm.health.circuits == best.health.circuits

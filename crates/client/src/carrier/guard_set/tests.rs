@@ -193,6 +193,18 @@ fn a_guard_that_had_no_room_is_not_returned_to_for_half_an_hour_and_then_as_a_ne
 }
 
 #[test]
+fn an_unfit_guard_does_not_give_way_again_and_again_to_a_full_one() {
+    let (mut guards, mut now) = settled();
+    for rank in [1, 2] {
+        guards.lost(&guard(rank), Loss::Full, 0.0, now);
+        link(&mut guards, rank, now + SECOND);
+    }
+    now += 2 * RETURN_AFTER;
+    guards.unfit(&guard(0), true, now);
+    assert_eq!(active(&mut guards), [0]);
+}
+
+#[test]
 fn a_client_that_finds_every_guard_unfit_tries_its_warm_ones_once_and_stays() {
     let (mut guards, mut now) = settled();
     for (unfit, then) in [(0, 1), (1, 2), (2, 2), (2, 2)] {
