@@ -114,9 +114,7 @@ fn stop(home: &Home) -> Result<()> {
         if !home.follows_path().exists() {
             return process::kill(&folder);
         }
-        eprintln!(
-            "Waiting for the client to save the follows and stories. It is online till then."
-        );
+        eprintln!("Waiting for the client to save the follows and stories.");
         if !process::ended(&folder, SAVE_PATIENCE) {
             process::kill(&folder)?;
             bail!("the client did not end and was killed, so {}. Check the disk", daemon::NOT_KEPT);
