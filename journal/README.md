@@ -32,6 +32,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [hedging](hedging.md): When a courier gives up on a holder.
 - [fair-guards](fair-guards.md): Share a full guard between addresses.
 - [uneven-fleet](uneven-fleet.md): Spread clients and reads by bandwidth, with room for a failure.
+- [small-files](small-files.md): Close and flush small files as carefully as fetched ones.
 - [large-store](large-store.md): A real store of 545,000 blocks, through a loss and a crash.
 - [crowds](crowds.md): Admit a crowd that arrives at once.
 - [cost-per-reader](cost-per-reader.md): Cut what an idle reader costs.
@@ -77,6 +78,7 @@ Each file records one decision: the problem, the options with their numbers, and
 
 - [roster](roster.md): Count signed lists, and send small updates.
 - [steward-chain](steward-chain.md): Change the stewards by a chain of amendments.
+- [stewards-follow-the-majority](stewards-follow-the-majority.md): Each steward takes over what a majority has decided.
 - [switch-over](switch-over.md): Change the rules for writing while the network runs.
 
 ## Testing and measurements
@@ -92,3 +94,152 @@ Each file records one decision: the problem, the options with their numbers, and
 - [baseline](baseline.md): The first measurements.
 - [measurements-0.2](measurements-0.2.md): The figures of 0.2.
 - [measurements-0.3](measurements-0.3.md): The figures of 0.3.
+
+## Bugs
+
+One file for each: who found it, its cause, the fix and its cost.
+
+- [B1](b01-one-full-house.md): stripes that were saved in one house were never repaired
+- [B2](b02-retire-without-proof.md): `server retire` said "safe to switch off" with the only copies
+- [B3](b03-reads-after-growth.md): saved files were "not found" after fast growth
+- [B4](b04-bad-header-growth.md): growing a store with a bad header destroyed its blocks
+- [B5](b05-hung-disk.md): a disk that hung was never repaired
+- [B6](b06-receiver-that-cannot-pull.md): a holder that could not dial out held up repair
+- [B7](b07-lost-writes.md): a disk that lost its writes stayed repair's target
+- [B8](b08-publishes-with-one-house-full.md): with one house full and one server down, publishes failed
+- [B9](b09-self-eviction.md): a lone publish evicted its own upload
+- [B10](b10-remains-sent-for-ever.md): a holder sent the same blocks without end
+- [B11](b11-blocks-stored-twice.md): blocks were stored twice on one disk, for good
+- [B12](b12-full-store-growth.md): a full store could not grow
+- [B13](b13-guard-made-holder.md): a guard that was made a holder had one slot, and nothing said so
+- [B14](b14-other-fetchs-file.md): a fetch delivered another fetch's unfinished file
+- [B15](b15-error-at-close.md): a folder arrived with empty and cut files
+- [B16](b16-shared-write-error.md): two folders shared one write error
+- [B17](b17-resume-after-failed-flush.md): a repeat after a failed flush gave a wrong file
+- [B18](b18-only-other-file.md): saving one entry gave another's bytes
+- [B19](b19-one-name.md): fetches to one name replaced each other
+- [B20](b20-secrets-published.md): a pass or a feed's secret was published
+- [B21](b21-key-lost.md): a key was lost
+- [B22](b22-access-lists.md): `--force` opened a file with an access list to others
+- [B23](b23-damaged-prefix.md): `check` passed over a key with a damaged prefix
+- [B24](b24-dead-save-folder.md): a dead disk that the page once saved to hung every fetch
+- [B25](b25-erase-beside-start.md): `client erase` beside a start left the pass
+- [B26](b26-deleted-home.md): a client whose home was deleted ran on, and wrote into the next one
+- [B27](b27-folder-changes.md): a folder that gained or lost an entry got a key
+- [B28](b28-folder-fetched-twice.md): a folder that had wholly arrived was fetched again
+- [B29](b29-sudo-and-inodes.md): a first start with `sudo` locked the user out, and a disk with no inodes stopped a start
+- [B30](b30-waiting-in-line.md): starts waited for each other, and commands past 1,024 failed
+- [B31](b31-restored-stewards.md): restored stewards signed empty lists
+- [B32](b32-forgotten-revocations.md): approving a server erased a revocation
+- [B33](b33-dates-ordered-decisions.md): `second` ordered decisions by dates
+- [B34 and B105](b34-bare-majority.md): a server that a bare majority admitted was never dropped
+- [B35](b35-roster-never-saved.md): holders that came from 0.3 never saved their roster
+- [B36](b36-restore-after-succession.md): a restored founder never rejoined
+- [B37, B101 and B104](b37-removal-undid-decisions.md): removing a steward undid decisions
+- [B38](b38-stale-change.md): a revoked server's waiting change brought it back
+- [B39 and B106](b39-restored-ledgers.md): new ledgers brought back stopped passes and spent allowances
+- [B40](b40-false-messages.md): "listed" after a revocation, and "approved" for a withdrawn move
+- [B41](b41-volunteer-commands.md): three commands that worked against the guide
+- [B42](b42-busy-readers-collapse-holders.md): busy readers collapsed holders that have a `bandwidth`
+- [B43](b43-strangers-memory.md): any stranger made a server hold 180 MiB a connection
+- [B44](b44-couriers-that-cannot-dial-out.md): couriers that cannot dial out kept their clients
+- [B45](b45-silence-counted-as-no-copy.md): a holder that did not answer was counted as one without the block
+- [B46](b46-no-spare-path.md): with only two working paths, a follower's feeds stopped
+- [B47](b47-fetches-starve-other-errands.md): many fetches starved every other errand
+- [B48 and K37](b48-slow-guard-not-left.md): a guard that answers, and cannot carry the lane, was never left
+- [B49](b49-threads-at-the-start.md): a server aborted when short of descriptors or threads
+- [B50](b50-pocket-padding-unbooked.md): idle `pocket` clients took small relays past their `bandwidth`
+- [B51](b51-unread-page-is-not-empty.md): a repeated post added a second entry if a page could not be read
+- [B52](b52-superseded-correction.md): a correction was reported as posted, and followers never got it
+- [B53](b53-kept-stories-lost.md): kept stories were lost in four ways
+- [B54](b54-cancelled-publish.md): a cancelled publish left the allowance overstated
+- [B55](b55-steward-is-back.md): tokens that stood out were spent without consent
+- [B56](b56-kill-loses-stories.md): a kill lost ten minutes of stories, and a full disk deleted them
+- [B57](b57-stopped-clock-misses-post.md): a follower whose clock stood still missed a post
+- [B58](b58-first-entries-not-new.md): `stories --new` omitted a kept feed's first entries
+- [B59 and B107](b59-stewards-down.md): a restarted or upgraded client could not publish with two stewards down
+- [B60](b60-counted-draw.md): a steward's crash during a draw marked the allowance for the period
+- [B61](b61-lost-checkpoints.md): checkpoints were lost to a clock, to other publishes and to a card
+- [B62](b62-dearer-post.md): a post cost more than it said, or paid for room twice
+- [B63](b63-outage-burns-tokens.md): an outage made a memo of one token cost five
+- [B64](b64-page-costs.md): the page paid twice from an old row, and stated false costs
+- [B65](b65-old-backup.md): a backup from before the draw loses that period (open)
+- [B65](b65-too-many-follows-lock-out.md): over 1,024 follows locked all kept ones out
+- [B66](b66-fast-start-by-choice.md): the fast start was the default, and let a courier with a watcher name the reader
+- [B67](b67-details-in-any-script.md): files were called "checked" with a path, address or number unlisted
+- [B68](b68-details-left-unread.md): files were called "checked" with information, long values, profiles or times unlisted
+- [B69](b69-last-visit.md): a client tells its guard when it was last online (open)
+- [B70](b70-date-steps.md): steps of the date started fast starts without limit
+- [B71](b71-pdf-notes.md): a filled PDF form was shown blank, and notes were dropped or cut
+- [B72](b72-articles-meaning.md): articles and texts changed numbers, or lost text, with no notice
+- [B73](b73-questions-take-turns.md): a story could be posted for good by mistake
+- [B74](b74-missing-tracks.md): a video's picture or sound was left out unsaid, and some dialogs were untrue
+- [B75](b75-browser-port.md): a browser's connection had closed before its suite began
+- [B79](b79-stranded-notice.md): an unconfirmed post came back with its courier, and erased confirmed ones
+- [B80](b80-stranded-closing.md): a failed closing came back and overruled confirmed posts
+- [B81](b81-full-holders.md): a full holder said that a feed does not exist
+- [B83](b83-shared-pass.md): three unaltered homes stored 1.5 times their shared pass's allowance
+- [B84](b84-paste-last-line.md): a paste at the prompt lost its last line
+- [B85](b85-wrong-passphrase-unlocks.md): a wrong passphrase unlocked kept follows
+- [B86 and B95](b86-other-network.md): another network's file destroyed a home's pass and paid work
+- [B87](b87-prose-hides-pass.md): words before a secret made it "damaged"
+- [B88](b88-process-namespace.md): commands in a container reported what they had not done
+- [B89](b89-fetch-lands-elsewhere.md): a fetch exited 0 and saved into the client's view of a path
+- [B90](b90-sdk-claims-home.md): an app on the SDK did not claim its home
+- [B91](b91-newer-network-file.md): a newer network file was thrown away while the client ran
+- [B92](b92-pipe-burns-allowance.md): a pipe that did not fit was refused only after spending
+- [B93](b93-paused-downloads.md): paused downloads slowed every other fetch
+- [B94](b94-faster-lane-erases-stories.md): a faster lane erased kept stories
+- [B96](b96-silent-refresh.md): a refresh that reached nobody looked like a success
+- [B97](b97-tokens-published.md): copies of a home's secret and tokens were published
+- [B98](b98-full-log.md): commands aborted when standard error was on a full disk
+- [B99](b99-erase-under-manager.md): `client erase` lost against a service manager
+- [B100](b100-revived-entries.md): the upgrade from 0.3 brought disowned entries back
+- [B102](b102-room-before-switch-over.md): before the switch-over, one publish that was too big filled the network
+- [B103](b103-drain-empties-live-holder.md): a drain emptied the store of a server that was a holder again
+- [B108](b108-guard-keeps-blocks.md): a holder that was made a guard kept all its blocks
+- [B109](b109-stale-roster-frees-disk.md): a new holder deleted the store that had just been made
+- [B110](b110-fingerprint.md): the fingerprint changed while a new steward was down
+- [B111](b111-first-circuits.md): a courier can tell when a steady client started (open)
+- [B112](b112-card-ticket.md): the upgrade lost a paid, unfinished publish from a card or share
+- [B113](b113-stop-behind-dead-share.md): `client stop` waited, online, behind a fetch to a dead share
+- [B114](b114-folder-moved-aside.md): a folder's fetch that was killed as it was named failed at every repeat
+- [B115](b115-attachment-taken-for-key.md): `check` found damaged keys in a mail's attachment
+- [B116](b116-account-taken-for-count.md): numbers under "Account" or "Keywords" were unlisted in a checked file
+- [B117](b117-hidden-cell.md): a hidden cell put figures under the wrong heading
+- [B118](b118-nested-homes.md): a user's name in a path was unlisted in a checked file
+- [B119](b119-transcripts.md): a Markdown transcript lost or moved one-word answers
+- [B120](b120-choice-codes.md): a PDF's drop-down was listed by its code
+- [B121](b121-inline-styles.md): inline styles were dropped with no notice
+- [B122](b122-more-times.md): some times and a mail program were unlisted in checked files
+- [B123](b123-shown-text-hidden.md): visible text was left out as hidden
+- [B124](b124-mailbox-noise.md): Exchange's routine headers crowded other text out of a large mailbox
+- [B125](b125-clipped-numbers.md): on a narrow screen, paragraph 1234 read 234
+- [B126](b126-cut-notice.md): a whole motion photo was called cut, and a cut GIF or WebP was not
+- [B127](b127-restored-steward-never-signed.md): a restored steward never signed what was drawn while it was down
+- [B128, B132 and B154](b128-restores-stopped-all-draws.md): restores stopped all draws, or lost counts
+- [B129 and B130](b129-stops-and-lost-stewards.md): a lost steward undid a stop, or made one
+- [B131](b131-readmitted-on-0-4.md): `second` offers a revocation that 0.4 had overruled
+- [B133](b133-change-not-withdrawn.md): a waiting change could not be withdrawn
+- [B138](b138-bare-attributes.md): in Markdown, `<td nowrap>` was taken for prose
+- [B139](b139-third-approval.md): a third steward's approval failed
+- [B140](b140-guards-erased-saved-blocks.md): holders that were made guards erased saved files
+- [B141](b141-moves-in-a-mixed-fleet.md): blocks went to and fro between new holders and those on 0.4
+- [B142](b142-mostly-full-house.md): with most of a house full, publishes paid and then failed
+- [B150](b150-late-closing.md): a cancelled `feed close --after` overruled a later, confirmed closing
+- [B151](b151-full-disk-deletes-story.md): a full disk still deleted a kept story
+- [B152](b152-older-story-erases-newer.md): a kept story gave way to an older one
+- [B153](b153-force-over-unreadable-file.md): `--force` failed over a file that its owner may not read
+- [B155](b155-return-ends-publish.md): a steward's return ended a running publish
+- [B156](b156-window-fetched-backwards.md): a fetch on `desk` arrived backwards
+- [B158](b158-guard-changes-without-end.md): a client that a full network shut out changed guard every five seconds
+- [B159 and B160](b159-one-circuit-cannot-publish.md): a reporter with one circuit cannot publish, and many fetches hold up a small one (open)
+- [K1 to K3](k01-last-room.md): crowds at the last room
+- [K16](k16-capped-repair.md): capped repair has little to spare
+- [K31](k31-proof-by-fetching.md): a holder can pass a proof by fetching the block (open)
+- [K32](k32-over-a-quarter-silent.md): nothing was repaired while over a quarter of the fleet was silent
+- [K35](k35-retiring-hangs.md): retiring hung although others had room
+- [K45](k45-rival-amendments.md): a steward who signs both sides can split the chain
+- [K46](k46-month-of-silence.md): one wrong date revoked servers, or kept them for ever
+- [K54](k54-failed-pipe.md): `publish -` gives a key for a pipe whose program failed
+- [K54](k54-seed-fills-network.md): `seed` could fill a network for good
