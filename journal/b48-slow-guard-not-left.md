@@ -9,6 +9,7 @@ A path that lacks room does not count as failed.
 Middles cannot cause the first sign, and a guard that only skips ticks does not cause the second. An unfit guard gives way to a warm one that is not unfit, and gets no place back for 30 minutes.
 
 **Wrong at first.** Two periods in a row with under half of the cells came too late. Each new circuit takes the queue for its shortest round trip, so the rate recovers for a while.
+And the load tester, a model, found that a client shut out of a full network changed guard every five seconds: a full guard refuses the lane, so it is never marked unfit. Those are now passed over too.
 
 **Cost.** A client whose own line is too narrow, or that a full network shuts out, changes guard twice in vain, among the three that it is linked to already.
 `guard_changes` counts a narrow line as `silent`. A guard whose line is short only towards it is not noticed.
