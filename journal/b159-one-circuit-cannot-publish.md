@@ -7,4 +7,4 @@ By reading, `Stock::second_courier` gives nobody if the circuit that is left is 
 
 **B160.** On `pocket`, 10 KB took 148 s beside 30 large fetches (82 s on 0.4), because fetches share the lane evenly.
 
-No fix has been tried, and neither has a test.
+No fix has been tried. B160 has the test `slow_lanes::known_bug_b160_a_small_pocket_fetch_takes_under_a_minute_beside_many_large_ones`, and B159 none.

@@ -40,14 +40,14 @@ fn each_block_is_written_three_times_and_a_seal_moves_none() {
 fn no_write_calls_a_guard_whatever_the_middles_do() {
     let faults: [fn(&Seat); 3] =
         [|it| it.behave(Conduct::Full), |it| it.behave(Conduct::Garbles), |it| it.machine.pause()];
-    for fault in faults {
+    for (fault, middles_can_sign) in faults.into_iter().zip([true, true, false]) {
         World::run(12, async |world| {
             let fleet = Fleet::new(&world, 30, 2 * MS);
             let old = fleet.publish(1).await.remove(0);
             fleet.house(House::Middle).for_each(fault);
             // The couriers alone may not have every copy.
             assert!(fleet.stage().await.is_err());
-            let _ = fleet.seal(&old).await;
+            assert_eq!(fleet.seal(&old).await.is_ok(), middles_can_sign);
             assert_eq!(fleet.guard_calls(), 0);
         });
     }

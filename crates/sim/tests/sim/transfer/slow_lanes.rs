@@ -276,3 +276,26 @@ fn known_bug_k10_a_pocket_megabyte_goes_up_while_a_middle_is_killed_each_minute(
     let times = publish_on(18, 1, Lane::Pocket, 1_000_000, Meanwhile::Kills(MIDDLE), 8000);
     assert!(times.is_some(), "K10: it had not ended after 8,000 s");
 }
+
+#[test]
+#[should_panic(expected = "B160:")]
+fn known_bug_b160_a_small_pocket_fetch_takes_under_a_minute_beside_many_large_ones() {
+    World::run(1, async |world| {
+        let cluster = start(&world, 18);
+        let large = cluster.publish(&world.random_bytes(700_000)).await.unwrap();
+        let small = cluster.publish(&world.random_bytes(10_000)).await.unwrap();
+        let client = cluster.client(Lane::Pocket).await;
+        let fetch_small = async {
+            sleep(2 * MINUTE).await;
+            let began = Instant::now();
+            client.fetch_bytes(&small).await.unwrap();
+            began.elapsed()
+        };
+        let took = tokio::select! {
+            biased;
+            took = fetch_small => took,
+            _ = join_all((0..30).map(|_| client.fetch_bytes(&large))) => unreachable!(),
+        };
+        assert!(took < MINUTE, "B160: {took:?}");
+    });
+}
