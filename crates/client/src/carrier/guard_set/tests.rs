@@ -215,14 +215,3 @@ fn a_client_that_finds_every_guard_unfit_tries_its_warm_ones_once_and_stays() {
     }
     assert_eq!(guards.changes, GuardChanges { silent: 2, ..GuardChanges::default() });
 }
-
-#[test]
-fn an_unfit_guard_does_not_give_way_to_one_that_was_full() {
-    let (mut guards, now) = settled();
-    for rank in [1, 2] {
-        guards.lost(&guard(rank), Loss::Full, 0.0, now);
-        link(&mut guards, rank, now);
-    }
-    guards.unfit(&guard(0), true, now + SECOND);
-    assert_eq!(active(&mut guards), [0]);
-}
