@@ -5,7 +5,7 @@
 //! can be handed over. A kill at any moment therefore costs only the time to ask again.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     future::ready,
     sync::{
         Arc,
@@ -141,7 +141,15 @@ impl Drainer {
         let mut left = self.blocking(|store| store.positions(..)).await;
         let (grace, mut tries) = (self.node.directory.network().grace, 0);
         let (mut absent_since, mut has_warned, mut kept) = (None, false, left.clone());
-        while !left.is_empty() {
+        let mut provers = BTreeSet::new();
+        loop {
+            if self.has_lost_holders(&mut provers) {
+                left = self.blocking(|store| store.positions(..)).await;
+                (kept, absent_since) = (left.clone(), None);
+            }
+            if left.is_empty() {
+                break;
+            }
             let before = left.len();
             if self.is_guard() {
                 match self.pass(&left).await {
@@ -184,6 +192,20 @@ impl Drainer {
                 "every block has three holders, but the store could not be emptied: {error}"
             ),
         }
+    }
+
+    /// Whether so many of `known` are holders no more that earlier proofs are void. It adds today's
+    /// holders to them, or starts afresh with those.
+    fn has_lost_holders(&self, known: &mut BTreeSet<ServerId>) -> bool {
+        let roster = self.node.directory.current();
+        let holders = [House::Middle, House::Courier].map(|house| roster.house(house));
+        let holders = BTreeSet::from_iter(holders.into_iter().flatten().map(Member::id));
+        let has_lost = known.difference(&holders).count() >= COPIES - 1;
+        if has_lost {
+            known.clear();
+        }
+        known.extend(holders);
+        has_lost
     }
 
     /// Removes blocks that three holders have proved. Any that stay go when the store is emptied.

@@ -254,3 +254,24 @@ fn a_guard_keeps_a_stripe_that_only_a_silent_holder_could_know_and_holds_up_no_r
         assert_eq!(cluster.house(House::Guard).map(|it| it.store().len()).sum::<usize>(), 1);
     });
 }
+
+#[test]
+fn a_guard_asks_again_for_proofs_that_revoked_holders_gave() {
+    World::run(3, async |world| {
+        let spec = ClusterSpec { slots: 175, newcomers: 24, ..ClusterSpec::default() };
+        let cluster = upgraded(&world, spec, 20);
+        sleep(10 * cluster.plan.grace).await;
+        let holders = all_holders(&cluster);
+        let (small, newcomers) = holders.split_at(8);
+        for holder in small {
+            holder.kill();
+            assert_eq!(cluster.order(Order::Revoke(holder.id())).await, 3);
+        }
+        for newcomer in newcomers {
+            assert_eq!(cluster.order(Order::Admit(newcomer.member)).await, 3);
+        }
+        drains_within(&cluster, 30 * cluster.plan.grace).await;
+        let copies = |it| newcomers.iter().filter(|holder| holder.store().contains(&it)).count();
+        assert!(blocks(&cluster).all(|it| copies(it) >= 3));
+    });
+}
