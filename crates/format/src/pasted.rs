@@ -55,12 +55,13 @@ pub(crate) fn list<const BYTES: usize>(
     prefix: Hrp,
     version: u8,
 ) -> Vec<Result<Zeroizing<[u8; BYTES]>, Flaw>> {
-    let words =
-        text.split_inclusive(char::is_whitespace).filter(|word| !is_attachment(word.trim_end()));
+    let start = format!("{prefix}1");
+    let is_noise =
+        |word: &str| is_attachment(word) && !word[..start.len()].eq_ignore_ascii_case(&start);
+    let words = text.split_inclusive(char::is_whitespace).filter(|word| !is_noise(word.trim_end()));
     let mut kept = Zeroizing::new(String::with_capacity(text.len()));
     kept.extend(words);
     let (letters, chars) = (letters_and_digits(&kept), text_chars(prefix, BYTES));
-    let start = format!("{prefix}1");
     let (mut found, mut searched) = (Vec::new(), 0);
     for at in letters.match_indices(&start).map(|(at, _)| at).chain([letters.len()]) {
         let unprefixed = count_unprefixed(&letters[searched.min(at)..at], chars);

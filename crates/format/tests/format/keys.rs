@@ -103,6 +103,13 @@ fn a_list_shows_keys_whose_prefix_is_damaged_and_no_others() {
 }
 
 #[test]
+fn a_key_in_mixed_case_is_no_attachment() {
+    let (key, text) = key(1);
+    let mixed = text[..40].to_uppercase() + &text[40..];
+    assert_eq!(FileKey::find_all(&mixed), [Ok(key)]);
+}
+
+#[test]
 fn an_attachment_holds_no_damaged_key() {
     let (key, text) = key(1);
     // Two lines that happen to lack the letters that no key has.
