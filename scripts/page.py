@@ -106,7 +106,7 @@ def check(arguments: argparse.Namespace) -> None:
     names = [arguments.browser] if arguments.browser else BROWSERS
     runs = [(name, suite) for suite in SUITES for name in names]
     with (
-        network(12, "--capacity", "192MiB") as net,
+        network(12, "--capacity", "288MiB") as net,
         starting.taken_ports(),
         ThreadPoolExecutor(3 * len(os.sched_getaffinity(0))) as pool,
     ):
