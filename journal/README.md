@@ -234,6 +234,10 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B156](b156-window-fetched-backwards.md): a fetch on `desk` arrived backwards
 - [B158](b158-guard-changes-without-end.md): a client that a full network shut out changed guard every five seconds
 - [B159 and B160](b159-one-circuit-cannot-publish.md): a reporter with one circuit cannot publish, and many fetches hold up a small one (open)
+- [B161](b161-stale-proofs.md): a guard erased saved files on proofs from revoked holders
+- [B162 to B164](b162-stops-and-withdrawals.md): a stop that is undone, a withdrawal that is not, and a false reason (open)
+- [B165](b165-mixed-case-key.md): `check` skipped a key in mixed case, and exited 0
+- [B166](b166-reference-links.md): a link definition with a bare name breaks those below it (open)
 - [K1 to K3](k01-last-room.md): crowds at the last room
 - [K16](k16-capped-repair.md): capped repair has little to spare
 - [K31](k31-proof-by-fetching.md): a holder can pass a proof by fetching the block (open)

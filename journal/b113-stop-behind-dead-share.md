@@ -7,3 +7,5 @@
 **Fix.** A save that has waited a second for a thread gets one of its own. Always giving it one broke a test whose paused clock only waits for tokio's threads. A resumed fetch rereads one batch at a time, which costs it some speed. A client ends its links before its last save, so a slow stop is never online.
 
 **Shown by** `delivery::follows_are_saved_while_every_other_thread_waits_for_a_dead_disk` and `carrier::a_client_that_has_hung_up_sends_nothing_more`.
+
+**Still open,** as a tester of the client, a model, found. `client stop` saves and hangs up, but in 3 runs of 5 still waited, and so did the next `client start`. A thread that is stuck in the share probably keeps the lock, so unlock after the last save. That has no test.

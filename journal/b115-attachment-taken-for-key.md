@@ -7,3 +7,5 @@
 **Fix.** Lines of base 64 in mixed case are passed over. Asking for a longer run would have missed a key that is damaged twice.
 
 **Shown by** `keys::an_attachment_holds_no_damaged_key`.
+
+**Still open,** as a tester of the client, a model, found. Base 64 in a `data:` address, in JSON or after a bare `>` still gives false damaged keys. That has no test.

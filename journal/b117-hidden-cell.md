@@ -7,3 +7,5 @@
 **Fix.** Hidden cells and rows are dropped as a browser drops them, and the notice goes under the article. A cell that is only invisible keeps its place.
 
 **Shown by** `lists_formulas_and_styles_keep_their_meaning`.
+
+**Still open,** as a tester of the client, a model, found. A row or list item with `visibility:hidden` is dropped, which shifts the cells under a `rowspan`, or the numbers. 0.4 showed them. That has no test.

@@ -7,3 +7,5 @@
 **Fix.** Each has a shape now.
 
 **Shown by** `spellings::paths_are_listed`.
+
+**Still open,** as a tester of the client, a model, found. Eight more shapes of path, such as `//server/name/` and `/u/name/`, are not listed. That has no test.

@@ -7,3 +7,5 @@
 **Fix.** Such a line is escaped where it stands, unless its first word looks like an address. An unused definition of a real address still goes to the end.
 
 **Shown by** `lists_formulas_and_styles_keep_their_meaning`.
+
+**Still open,** as a tester of the client, a model, found. An answer with `:` or `/`, or in a numbered list, still vanishes or moves. That has no test.

@@ -7,3 +7,5 @@
 **Fix.** Declarations are read one at a time, and any that is not obeyed brings the notice.
 
 **Shown by** `lists_formulas_and_styles_keep_their_meaning`.
+
+**Still open,** as a tester of the client, a model, found. `vertical-align:5pt` and `display:block` change figures with no notice, since a style is judged by its name and not its value. That has no test.

@@ -7,3 +7,5 @@
 **Fix.** A tail with pairs of bytes that no JPEG's own data has is a trailer. A GIF must end in its end mark, and a WebP be as long as it says.
 
 **Shown by** the tester's script only.
+
+**Still open,** as a tester of the client, a model, found. The script still fails: a motion photo is called cut, since its video is looked for only in the last 4 KiB. The GIF is right. That has no test.
