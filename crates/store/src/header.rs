@@ -18,6 +18,8 @@ use crate::{
 const VERSION: u32 = 1;
 /// How many of the table's entries are looked for among the slots.
 const SAMPLES: usize = 8;
+/// How many slots are searched for a label, before the disk is taken for someone else's.
+const SLOTS_SEARCHED: usize = 4096;
 
 impl Layout {
     /// Reads either copy of the header. Without a spare, one bad sector would cost every block.
@@ -89,12 +91,23 @@ fn recover(largest: Volume, error: StoreError) -> Result<Layout, StoreError> {
     if has_spare(&layout) {
         return Ok(layout);
     }
-    if pages_seen == 0 {
+    if pages_seen == 0 && !has_sealed_page(largest) {
         return Err(error);
     }
     let is_empty = samples.is_empty() && pages_seen == layout.table_pages();
-    let spare = with_pages(pages_seen).find(has_spare);
-    spare.or(is_empty.then_some(layout)).ok_or(StoreError::SizeInDoubt)
+    let spare = (pages_seen > 0).then(|| with_pages(pages_seen).find(has_spare)).flatten();
+    // A growth erases the table while the spare is still at the old end, which may be anywhere.
+    let anywhere = || (1..layout.slots).rev().map(|slots| Layout { slots }).find(has_spare);
+    spare.or(is_empty.then_some(layout)).or_else(anywhere).ok_or(StoreError::SizeInDoubt)
+}
+
+/// Whether any page near the start was sealed with this key, however long the table is.
+fn has_sealed_page(Volume { disk, key, layout }: Volume) -> bool {
+    let end = layout.slot_offset(layout.slots.min(SLOTS_SEARCHED) as u32);
+    (0..end).step_by(PAGE_BYTES).any(|offset| {
+        let mut page = [0; PAGE_BYTES];
+        disk.read_at(offset, &mut page).is_ok() && key.open(offset, &mut page).is_some()
+    })
 }
 
 /// The table's length in pages: the one under which most of these slots hold these positions.

@@ -98,14 +98,38 @@ fn a_store_with_bad_headers_is_found_on_a_longer_disk_and_grows_whole() {
 }
 
 #[test]
-#[should_panic(expected = "B143:")]
-fn known_bug_b143_a_store_with_a_bad_header_opens_after_a_killed_growth_erased_its_table() {
+fn a_store_with_a_bad_header_opens_after_a_killed_growth_erased_its_table() {
     let blocks = blocks(30);
     let disk = SimDisk::new(store_with(SMALL, LARGE, &blocks), StdRng::seed_from_u64(0));
     [0, 4096].into_iter().for_each(|offset| ruin_page(&disk, offset));
-    let is_found = !matches!(Store::open(disk.clone(), &key(), [1; 32]), Err(StoreError::NotOurs));
-    assert!(is_found, "B143: the spare header is looked for only at the disk's end");
     assert_eq!(slots_if_whole(&disk, &blocks), SMALL);
+}
+
+#[test]
+fn a_killed_resize_keeps_every_block_although_the_first_header_then_goes_bad() {
+    // The last has two pages of table, of which a kill may leave either.
+    for (from, to, count) in
+        [(SMALL, LARGE, 30), (SMALL, LARGE, 0), (LARGE, SMALL, 30), (600, 5100, 2)]
+    {
+        let blocks = blocks(count);
+        let before = store_with(from, from.max(to), &blocks);
+        for (syncs, seed) in (0..7).flat_map(|syncs| (0..3).map(move |seed| (syncs, seed))) {
+            let disk = SimDisk::new(before.clone(), StdRng::seed_from_u64(10 * syncs + seed));
+            disk.lose_power_in_sync(syncs as usize, || ());
+            assert!(matches!(resize(&*disk, &key(), to, [seed as u8; 32]), Err(StoreError::Io(_))));
+            disk.power_on();
+            ruin_page(&disk, 0);
+            slots_if_whole(&disk, &blocks);
+        }
+    }
+}
+
+#[test]
+fn a_store_of_another_identity_is_left_as_it_was() {
+    let disk = SimDisk::new(store_with(SMALL, LARGE, &blocks(30)), StdRng::seed_from_u64(0));
+    let other = StoreKey::derive(&SigningKey::from_seed([3; 32]));
+    assert!(matches!(Store::open(disk.clone(), &other, [1; 32]), Err(StoreError::NotOurs)));
+    assert_eq!(disk.bytes_written(), 0);
 }
 
 #[test]
