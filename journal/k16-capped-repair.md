@@ -19,3 +19,9 @@ With the condition, and the other repair fixes of the time, they take 1,630 to 1
 **A second loss at the cap (open).** In `again`, the survivors' caps carry 47 copies a minute and 1,137 are missing. That is 1,450 s after a grace period of 300 s, and repair comes within 100 s of it.
 After the loss of two holders, three more need 1,900 s. No schedule can do that: the server would have to pass the volunteer's `repair_rate` (OPS1) or begin within the grace period (OPS6).
 `repair::capped::known_bug_k16_a_second_loss_heals_under_the_cap` shows it.
+
+## Why no schedule can fix the rest
+
+Each missing copy is a block that some survivor must receive. In the test, 3 of 18 holders go, so each of the other 15 must take a fifth of what it has, which is 22.2% of the data by which its cap was set.
+The cap moves that data in 7,200 s, so this takes 1,600 s, and the grace period leaves 1,500. Blocks are noise and do not compress, and a decode takes 16 times as much.
+Any cap has such a loss, so P4 can hold only where the volunteers' caps allow it. With no `repair_rate`, the cap is a share of `bandwidth`.

@@ -10,3 +10,15 @@ A real proof needs each copy encoded for its holder by a function that is slow t
 Each liar costs a block at most its own copy, and a block with none left is decoded from its stripe.
 
 **Test.** `repair::rogues::known_bug_k31_a_server_that_proves_blocks_by_fetching_them_is_replaced`.
+
+## Why no test of a holder can fix it
+
+A holder must give any block to any courier, and it may be a courier or ask one as a reader. So a liar can turn each read of its disk into a read of the network, and run the honest program on top.
+Every answer is then the honest one, to any question, and only its time and the reads elsewhere differ.
+
+- **Time.** A fetch takes milliseconds, and a disk that takes 20 s must start no repair (B5). Chaining many reads scales both alike.
+- **Reads elsewhere.** The asker could notice a `Get` for the block that it is asking about. That catches the test's liar, which asks the asker, and no other: it can ask the third holder, a courier's cache, or decode 16 other columns.
+  To watch all of those, 72 holders would have to report reads to each other, and any of them could frame an honest server by reading.
+- **Copies that differ.** If a holder can decode its copy to serve it, it can encode a fetched one. Only an encoding that takes longer than the slowest honest disk would show, and each of a stripe's 72 writes would pay that in processor time.
+
+I wrote no code, as each of these would at best turn the test green and leave the bug.

@@ -160,6 +160,6 @@ impl Parts {
 
     fn retire(&self) {
         self.holder.retire();
-        self.repair.hand_over_all();
+        self.repair.hand_over_all(self.drainer.clone());
     }
 }

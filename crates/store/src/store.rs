@@ -311,6 +311,15 @@ impl Store {
             .collect()
     }
 
+    /// The positions in `range` that are in more than one slot, sorted.
+    pub fn shared_positions(&self, range: impl RangeBounds<u64>) -> Vec<u64> {
+        let (index, mut last) = (self.index.read(), None);
+        let positions = index.range(range).map(|(position, _)| position);
+        let mut shared = Vec::from_iter(positions.filter(|it| last.replace(*it) == Some(*it)));
+        shared.dedup();
+        shared
+    }
+
     /// Summarises the positions held in `range`. Even the whole ring takes only microseconds.
     pub fn summary(&self, range: &RangeInclusive<u64>) -> Summary {
         self.index.read().summary(range)

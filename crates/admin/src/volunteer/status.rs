@@ -115,6 +115,8 @@ impl Folder {
             if std::mem::replace(&mut was_done, waiting == 0) && was_done {
                 return finish_retiring(&status);
             }
+            // A guard removes no block until it has handed over all that it can.
+            let waiting = status.drain.map_or(waiting, |it| it.left);
             let stranded = metrics.get("repair_stranded_blocks").and_then(|it| it.as_u64());
             if waiting > 0 && stranded >= Some(waiting as u64) {
                 bail!(

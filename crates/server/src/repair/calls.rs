@@ -112,6 +112,10 @@ pub struct Prove {
     pub nonce: [u8; 32],
 }
 
+/// Asks, for each of these blocks, for another that the server has at the same position.
+#[derive(Serialize, Deserialize)]
+pub struct Twins(pub Vec<BlockAddress>);
+
 /// From a guard that still has blocks from version 0.2: "store these, and then prove those".
 #[derive(Serialize, Deserialize)]
 pub struct Drain {
@@ -166,5 +170,6 @@ calls! {
     57: Drain => Drained;
     58: IsDraining => bool;
     59: Rebuild => Vec<bool>;
+    76: Twins => Vec<Option<BlockAddress>>;
     77: StillHas => Option<Vec<bool>>;
 }

@@ -49,6 +49,7 @@ pub struct Drainer {
     started: Mutex<Instant>,
     left: AtomicUsize,
     without_room: AtomicUsize,
+    refused: AtomicUsize,
     /// Set while no holder would take any of the blocks that are left.
     is_stalled: AtomicBool,
 }
@@ -76,6 +77,16 @@ enum Standing {
     Refused,
 }
 
+/// Why a block still lacks three holders.
+#[derive(Clone, Copy, PartialEq)]
+enum Obstacle {
+    NoRoom,
+    /// Every candidate has answered, and some would not keep it.
+    Refused,
+    /// Holders are busy, silent or too few.
+    Delay,
+}
+
 /// A block, and what its candidates have said.
 type Pending = (CheckedBlock, BTreeMap<ServerId, Standing>);
 
@@ -84,8 +95,9 @@ impl Drainer {
     pub fn start(node: Arc<Node>, store: Arc<Store>, router: &mut Router) -> Arc<Self> {
         let (started, left) = (Instant::now(), store.len().into());
         let cap = Mutex::new(Cap::new(started, node.limits.repair_budget()));
-        let (started, (without_room, is_stalled)) = (started.into(), Default::default());
-        let drainer = Arc::new(Self { node, store, cap, started, left, without_room, is_stalled });
+        let (started, (without_room, refused, is_stalled)) = (started.into(), Default::default());
+        let drainer =
+            Arc::new(Self { node, store, cap, started, left, without_room, refused, is_stalled });
         let own = drainer.clone();
         // Holders hold some repair back during a drain, so one that waits for silent holders is none.
         let is_draining = move || !own.store.is_empty() && !own.is_stalled.load(Relaxed);
@@ -103,6 +115,12 @@ impl Drainer {
     pub fn progress(&self) -> Option<DrainProgress> {
         let (left, without_room) = (self.left.load(Relaxed), self.without_room.load(Relaxed));
         (self.is_guard() && !self.store.is_empty()).then_some(DrainProgress { left, without_room })
+    }
+
+    /// How many blocks the holders turn down for want of their stripes, if this is a guard.
+    pub(super) fn refused(&self) -> Option<usize> {
+        let is_stalled = self.is_stalled.load(Relaxed);
+        self.is_guard().then(|| if is_stalled { self.refused.load(Relaxed) } else { 0 })
     }
 
     fn is_guard(&self) -> bool {
@@ -238,17 +256,19 @@ impl Drainer {
 
     /// Tries each block once, and returns those that still lack three holders.
     async fn pass(&self, positions: &[u64]) -> Result<Vec<u64>, StoreError> {
-        let (mut left, mut without_room) = (Vec::new(), 0);
+        let (mut left, mut without_room, mut refused) = (Vec::new(), 0, 0);
         for (done, batch) in positions.chunks(BATCH_BLOCKS).enumerate() {
             let batch = batch.to_vec();
             let blocks = self.blocking(move |store| read(store, &batch)).await?;
-            for (position, lacks_room) in self.hand_over(blocks).await {
+            for (position, obstacle) in self.hand_over(blocks).await {
                 left.push(position);
-                without_room += usize::from(lacks_room);
+                without_room += usize::from(obstacle == Obstacle::NoRoom);
+                refused += usize::from(obstacle == Obstacle::Refused);
             }
             let untried = positions.len().saturating_sub((done + 1) * BATCH_BLOCKS);
             self.left.store(left.len() + untried, Relaxed);
         }
+        self.refused.store(refused, Relaxed);
         if self.without_room.swap(without_room, Relaxed) == 0 && without_room > 0 {
             log::warn!(
                 "the holders have no room for {without_room} blocks. This guard keeps its store until room is added"
@@ -259,8 +279,8 @@ impl Drainer {
         Ok(left)
     }
 
-    /// Returns the blocks that lack three holders, and for each whether they lack the room.
-    async fn hand_over(&self, blocks: Vec<CheckedBlock>) -> Vec<(u64, bool)> {
+    /// Returns the blocks that lack three holders.
+    async fn hand_over(&self, blocks: Vec<CheckedBlock>) -> Vec<(u64, Obstacle)> {
         let roster = self.node.directory.current();
         let mut pending: Vec<Pending> =
             blocks.into_iter().map(|it| (it, BTreeMap::new())).collect();
@@ -295,9 +315,15 @@ impl Drainer {
         let unfinished = |item: &Pending| {
             let chosen = chosen(item);
             let proofs = chosen.iter().filter(|it| item.1[&it.id()] == Standing::Proved).count();
-            let lacks_room =
-                chosen.len() < COPIES && item.1.values().any(|it| *it == Standing::Full);
-            (proofs < COPIES).then(|| (item.0.address.position(), lacks_room))
+            let any = |standing| item.1.values().any(|it| *it == standing);
+            let obstacle = if chosen.len() < COPIES && any(Standing::Full) {
+                Obstacle::NoRoom
+            } else if any(Standing::Refused) && !any(Standing::Later) {
+                Obstacle::Refused
+            } else {
+                Obstacle::Delay
+            };
+            (proofs < COPIES).then(|| (item.0.address.position(), obstacle))
         };
         pending.iter().filter_map(unfinished).collect()
     }

@@ -14,6 +14,7 @@ mod plan;
 mod remains;
 mod serve;
 mod survey;
+mod twins;
 mod unwanted;
 
 use std::{
@@ -34,7 +35,7 @@ use prometheus_client::registry::Registry;
 use shelf_net::{
     host::Pool,
     identity::ServerId,
-    rpc::{Call, Peers, Router},
+    rpc::{Call, CallError, Peers, Router},
 };
 use shelf_store::{Store, Summary};
 use tokio::{
@@ -44,6 +45,7 @@ use tokio::{
 
 use self::{
     calls::{Intake, LIST_MAX, Need, Possession},
+    drain::Drainer,
     machine::{Event, Machine},
     metrics::Metrics,
     unwanted::Unwanted,
@@ -122,10 +124,10 @@ impl Repair {
 
     /// Hands over the blocks of a holder that is retiring. Each is removed once three other servers
     /// have proved that they hold it, so it is safe to switch off once only [`Self::remains`] are left.
-    pub fn hand_over_all(self: &Arc<Self>) {
+    pub fn hand_over_all(self: &Arc<Self>, drainer: Arc<Drainer>) {
         self.handle(Event::Check([0..=u64::MAX].into()));
         self.counting
-            .get_or_init(|| self.node.host.spawn(Pool::Work, self.clone().count_remains()));
+            .get_or_init(|| self.node.host.spawn(Pool::Work, self.clone().count_remains(drainer)));
     }
 
     /// How many of a retiring holder's blocks are known to be of uploads that were never finished.
@@ -187,7 +189,7 @@ impl Repair {
 
     async fn call<C: Call>(&self, peer: ServerId, call: &C) -> Option<C::Reply> {
         self.metrics.calls.inc();
-        self.call_within(peer, call, CALL_TIMEOUT).await
+        self.call_within(peer, call, CALL_TIMEOUT).await.ok()
     }
 
     async fn call_within<C: Call>(
@@ -195,9 +197,9 @@ impl Repair {
         peer: ServerId,
         call: &C,
         limit: Duration,
-    ) -> Option<C::Reply> {
-        let contact = self.node.directory.current().admitted(&peer)?.contact;
-        self.peers.call(&contact, call, limit).await.ok()
+    ) -> Result<C::Reply, CallError> {
+        let contact = self.node.directory.current().admitted(&peer).map(|it| it.contact);
+        self.peers.call(&contact.ok_or(CallError::Unreachable)?, call, limit).await
     }
 
     /// Whether a saved copy is here. Repair neither counts nor sends any other (R17).

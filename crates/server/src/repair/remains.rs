@@ -17,7 +17,7 @@ use shelf_net::{
 use shelf_store::Store;
 use tokio::time::{Instant, sleep};
 
-use super::{CALL_TIMEOUT, Repair, each};
+use super::{CALL_TIMEOUT, Repair, drain::Drainer, each};
 use crate::{
     Node,
     holder::calls::Held,
@@ -49,7 +49,7 @@ struct Findings {
 
 impl Repair {
     /// Keeps the counts of remains and of stranded blocks up to date, for a holder that is retiring.
-    pub(super) async fn count_remains(self: Arc<Self>) {
+    pub(super) async fn count_remains(self: Arc<Self>, drainer: Arc<Drainer>) {
         let peers = &self.peers;
         let ask = async |holder: Member, addresses: Vec<BlockAddress>| {
             known::holdings(peers, &holder, &addresses, CALL_TIMEOUT).await
@@ -59,13 +59,15 @@ impl Repair {
             let before = self.store.len();
             sleep(STALLED_AFTER).await;
             let mut left = Vec::new();
-            if self.store.len() == before {
+            // A guard keeps every block until its drain ends, and holders answer only the drain.
+            let refused = drainer.refused();
+            if self.store.len() == before && refused.is_none() {
                 let mut saved = self.work(|repair| repair.store.positions(..)).await;
                 saved.retain(|position| !self.holder.is_unsaved(*position));
                 left = fates(&self.node, &self.store, saved, ask).await.unwrap_or_default();
             }
             let remains = left.iter().filter(|it| **it == Fate::Unfinished).count();
-            let stranded = left.len() - remains;
+            let stranded = refused.unwrap_or(left.len() - remains);
             // Holders that are only restarting get time to return.
             stranded_since = stranded_since.or(Some(Instant::now())).filter(|_| stranded > 0);
             let grace = self.node.directory.network().grace;

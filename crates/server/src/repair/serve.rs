@@ -22,7 +22,7 @@ use super::{
     Repair,
     calls::{
         BLOCKS_MAX, Digest, Digests, Drain, Drained, LIST_MAX, Need, Nudge, PROOFS_MAX, Prove,
-        Pull, RANGES_MAX, Rebuild, Refill, Supply, Which, proof,
+        Pull, RANGES_MAX, Rebuild, Refill, Supply, Twins, Which, proof,
     },
     machine::{Capacity, Event, FetchQueue},
 };
@@ -75,6 +75,9 @@ pub fn add_routes(repair: &Arc<Repair>, router: &mut Router) {
         })
     });
     service.route(router, |repair, _, call| repair.prove(&call));
+    service.route(router, |repair, _, Twins(addresses)| {
+        at_most(&addresses, PROOFS_MAX).iter().map(|it| repair.twin_of(it)).collect()
+    });
     service.route(router, |repair, peer, Refill| {
         if repair.is_network_tiny() {
             repair.offer_all_again();
@@ -99,7 +102,8 @@ impl Service {
             let service = service.clone();
             async move {
                 let _turn = service.turns.wait(peer).await;
-                service.work(C::KIND == Prove::KIND, move |repair| answer(repair, peer, call)).await
+                let reads_disk = [Prove::KIND, Twins::KIND].contains(&C::KIND);
+                service.work(reads_disk, move |repair| answer(repair, peer, call)).await
             }
         });
     }

@@ -134,8 +134,7 @@ impl Repair {
 
     /// Whether the peer runs version 0.4, which does not know [`Holdings`].
     async fn is_old(&self, peer: ServerId) -> Option<bool> {
-        let contact = self.node.directory.current().admitted(&peer)?.contact;
-        match self.peers.call(&contact, &Holdings(Vec::new()), CALL_TIMEOUT).await {
+        match self.call_within(peer, &Holdings(Vec::new()), CALL_TIMEOUT).await {
             Ok(_) => Some(false),
             Err(error) => (error == CallError::Unsupported).then_some(true),
         }

@@ -2,7 +2,9 @@
 
 use std::{ops::RangeInclusive, sync::Arc};
 
+use shelf_format::CheckedBlock;
 use shelf_net::{
+    identity::ServerId,
     placement::{self, HOLDER_HOUSES, Placement},
     roster::{Member, Roster},
 };
@@ -57,14 +59,38 @@ impl Repair {
         let (groups, attempts): (Vec<_>, Vec<_>) = groups.into_iter().unzip();
         self.metrics.rounds.inc_by((!groups.is_empty()).into());
         let groups = self.survey(groups, Group::plan).await;
-        self.work(move |repair| {
-            let mut surveyed = Surveyed { postponed, ..Surveyed::default() };
+        let conclude = move |repair: &Self| {
+            let (mut surveyed, mut twins) =
+                (Surveyed { postponed, ..Surveyed::default() }, Vec::new());
             for (group, attempt) in groups.iter().zip(attempts) {
                 repair.conclude(group, attempt, &mut surveyed);
+                twins.extend(repair.kept_twins(group).into_iter().map(|it| (it, attempt)));
             }
-            surveyed
-        })
-        .await
+            (surveyed, twins)
+        };
+        let (mut surveyed, twins) = self.work(conclude).await;
+        for ((keeper, position, blocks), attempt) in twins {
+            if self.audit(keeper, &blocks).await.contains(&false) {
+                let range = position..=position;
+                surveyed.unsettled.push(Unsettled { range, attempt, is_short: false });
+            }
+        }
+        surveyed
+    }
+
+    /// Each other keeper of a position that has several blocks here. Its word covers only one.
+    fn kept_twins(&self, group: &Group) -> Vec<(ServerId, u64, Vec<CheckedBlock>)> {
+        let mut kept = Vec::new();
+        for (position, blocks) in self.twins_in(&group.range) {
+            if let Ok(block) = group.positions.binary_search(&position)
+                && let NextAction::Kept { keepers, .. } = group.plan(block)
+            {
+                let keepers = keepers.map(|it| group.candidates[it].id).into_iter();
+                let others = keepers.filter(|it| *it != self.node.id);
+                kept.extend(others.map(|keeper| (keeper, position, blocks.clone())));
+            }
+        }
+        kept
     }
 
     /// As many of the saved blocks in `due` as one survey takes, in ring order, and what is left.

@@ -43,7 +43,8 @@ impl Repair {
         let need = if fetch.is_overdue { Need::ThirdCopy } else { fetch.need };
         let patience_ms = fetch.patience.as_millis().try_into().unwrap_or(u32::MAX);
         let call = Pull { positions: fetch.positions.clone(), need, patience_ms };
-        let reply = self.call_within(fetch.source, &call, fetch.patience + TRANSFER_TIME).await?;
+        let reply =
+            self.call_within(fetch.source, &call, fetch.patience + TRANSFER_TIME).await.ok()?;
         let mut blocks = Vec::new();
         for (block, position) in reply.into_iter().zip(&fetch.positions) {
             blocks.push(match block {

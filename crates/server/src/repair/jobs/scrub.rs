@@ -2,14 +2,15 @@
 
 use shelf_net::placement;
 
-use crate::repair::{Repair, machine::Event};
-
-const STEP_BLOCKS: usize = 64;
+use crate::repair::{
+    Repair,
+    machine::{Event, SCRUB_STEP_BLOCKS},
+};
 
 impl Repair {
     pub(super) fn scrub(&self, from: u64) -> Event {
-        let mut positions = self.store.positions_after(from.., STEP_BLOCKS);
-        positions.extend(self.store.positions_after(..from, STEP_BLOCKS - positions.len()));
+        let mut positions = self.store.positions_after(from.., SCRUB_STEP_BLOCKS);
+        positions.extend(self.store.positions_after(..from, SCRUB_STEP_BLOCKS - positions.len()));
         self.metrics.scrubbed.inc_by(positions.len() as u64);
         // If the disk refuses, the next pass tries again.
         let _ = self.store.remove_duplicates(&positions);

@@ -10,22 +10,25 @@ use std::{
 };
 
 use shelf_format::{BlockAddress, COLUMNS, DATA_COLUMNS};
-use shelf_net::identity::ServerId;
+use shelf_net::{identity::ServerId, rpc::CallError};
 
 use crate::{
     holder::calls::Get,
     known::{Whom, columns},
     repair::{
-        Repair,
+        CALL_TIMEOUT, Repair,
         calls::{LIST_MAX, Rebuild},
         each,
-        machine::{Event, SearchStep},
+        machine::{Event, REPAIR_DEADLINE, SearchStep},
         plan::Group,
     },
 };
 
 /// Stripes whose columns are all looked up at once.
 const STRIPES_AT_ONCE: usize = 256;
+/// A holder that is too busy to show the last copy is believed for this long, as a decode would
+/// add 16 reads to the load. A liar can say it for ever, so there must be time left to decode.
+const BUSY_BELIEVED_FOR: Duration = Duration::from_secs(REPAIR_DEADLINE.as_secs() / 2);
 
 impl Repair {
     pub(super) fn search(&self, step: SearchStep) -> Event {
@@ -61,12 +64,23 @@ impl Repair {
         }
         // A copy that stays alone for so long may be a lie, so it has to be shown.
         let find = |(address, holder)| async move {
-            let block = self.call(holder, &Get { address }).await.flatten();
-            (address, block.is_some_and(|it| it.address == address && it.check().is_ok()))
+            self.metrics.calls.inc();
+            let block = self.call_within(holder, &Get { address }, CALL_TIMEOUT).await;
+            (
+                address,
+                block.map(|it| it.is_some_and(|it| it.address == address && it.check().is_ok())),
+            )
         };
+        let mut busy = BTreeSet::new();
         for (address, is_found) in each(unproven, find).await {
-            settled.extend(is_found.then_some(address));
-            lost.extend((!is_found).then_some(address));
+            match is_found {
+                Ok(true) => settled.push(address),
+                Err(CallError::Busy) => {
+                    busy.insert(address);
+                    lost.extend((waits[&address] >= BUSY_BELIEVED_FOR).then_some(address));
+                }
+                _ => _ = lost.insert(address),
+            }
         }
 
         let mut stripes: Vec<_> = lost.iter().map(|address| address.stripe).collect();
@@ -82,7 +96,7 @@ impl Repair {
                         || lost.contains(it) && graces(it) > 0 && group.holders(0).len() == 1
                 };
                 let gone: Vec<_> = columns(stripe).filter(is_gone).collect();
-                if gone.len() > COLUMNS - DATA_COLUMNS {
+                if gone.iter().filter(|it| !busy.contains(it)).count() > COLUMNS - DATA_COLUMNS {
                     // What is left of it stays (R6), since the missing servers may come back.
                     self.metrics.beyond_repair.inc();
                     settled.extend(gone);

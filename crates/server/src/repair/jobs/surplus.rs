@@ -81,12 +81,17 @@ impl Repair {
     /// Says which of `blocks` the peer proves, and reports it if it goes on listing one that it does not.
     ///
     /// An honest server stops listing a block that it fails to read, or is about to remove.
-    pub(super) async fn audit(&self, peer: ServerId, blocks: &[CheckedBlock]) -> Vec<bool> {
+    pub(super) async fn audit(
+        self: &Arc<Self>,
+        peer: ServerId,
+        blocks: &[CheckedBlock],
+    ) -> Vec<bool> {
         let proven = self.proven(peer, blocks).await;
         let mut unproven: Vec<_> =
             blocks.iter().zip(&proven).filter(|it| !it.1).map(|it| it.0.clone()).collect();
         // The block may come or go between two calls, so only a second failure counts.
         unproven = self.listed(peer, unproven).await;
+        unproven = self.send_twins(peer, unproven).await;
         if !unproven.is_empty() {
             let mut again = self.proven(peer, &unproven).await.into_iter();
             unproven.retain(|_| again.next() == Some(false));

@@ -33,7 +33,7 @@ pub use self::{
     losses::{Loss, Losses, Ranges, Risk, SearchStep},
     messages::*,
     queue::{Capacity, Delivery, Fetch, FetchQueue},
-    routines::{Sweep, Swept},
+    routines::{SCRUB_STEP_BLOCKS, Sweep, Swept},
     schedule::Attempt,
 };
 use self::{

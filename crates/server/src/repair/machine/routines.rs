@@ -13,6 +13,8 @@ const SWEEP_PAUSE: Duration = Duration::from_secs(120);
 const START_SWEEP_PAUSE: Duration = Duration::from_secs(5);
 /// Blocks held for other servers are surveyed once in this many steps of the sweep.
 const FALLBACKS_EVERY_STEPS: u32 = 16;
+/// The blocks that one step of the scrub reads.
+pub const SCRUB_STEP_BLOCKS: usize = 64;
 /// Between two steps of the scrub: 16 blocks a second, and 20 MB/s when hurried.
 pub const SCRUB_PAUSE: Duration = Duration::from_secs(4);
 pub const HURRIED_SCRUB_PAUSE: Duration = Duration::from_millis(100);
@@ -129,5 +131,24 @@ impl Scrub {
         } else {
             SCRUB_PAUSE
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{SeedableRng, rngs::StdRng};
+
+    use super::*;
+    use crate::repair::machine::REPAIR_DEADLINE;
+
+    /// Only the scrub finds one bad block that nobody reads, be it rot or a write that was lost late.
+    #[test]
+    #[should_panic(expected = "K33:")]
+    fn known_bug_k33_b7_one_bad_block_on_a_full_size_disk_is_found_in_time() {
+        let (held, rng) = (8_000_000, &mut StdRng::seed_from_u64(1));
+        let mut scrub = Scrub::first(Instant::now(), rng);
+        let step = |_| scrub.advance(SCRUB_STEP_BLOCKS, held, Duration::ZERO);
+        let pass: Duration = (0..held / SCRUB_STEP_BLOCKS).map(step).sum();
+        assert!(pass < REPAIR_DEADLINE, "K33: a pass takes {pass:?}");
     }
 }

@@ -1,5 +1,6 @@
 //! Repair with no reader and no key, over the real servers and stewards.
 
+mod busy;
 mod capped;
 mod failing;
 mod growth;
@@ -8,6 +9,7 @@ mod one_house;
 mod refilling;
 mod retiring;
 mod rogues;
+mod twins;
 mod upgrade;
 
 use std::time::Duration;

@@ -21,11 +21,16 @@ async fn lopsided(world: &World, slots: usize) -> Cluster {
 
 /// Saves a stripe on three middles for each block, as versions up to 0.4 did when the couriers were full.
 fn plant_on_middles(cluster: &mut Cluster) {
+    plant_copies_on_middles(cluster, 3);
+}
+
+fn plant_copies_on_middles(cluster: &mut Cluster, copies: usize) {
     let roster = cluster.servers[0].directory().current();
     let stripe = Stripe::padded(&[], &cluster.world.rng().random());
     let stamp = cluster.pass.stamp(&stripe.name());
     for block in (0..COLUMNS as u8).map(|column| stripe.block(column, stamp)) {
-        for middle in roster.ring().candidates(block.address.position(), House::Middle).take(3) {
+        for middle in roster.ring().candidates(block.address.position(), House::Middle).take(copies)
+        {
             cluster.server(&middle.id()).store().put(std::slice::from_ref(&block)).unwrap();
         }
     }
@@ -52,6 +57,25 @@ fn a_stripe_that_was_saved_in_one_house_is_repaired_and_moves_into_both() {
         heals_within(&cluster, cluster.plan.grace + PROMPT).await;
         sleep(3 * cluster.plan.grace).await;
         assert_in_place(&cluster);
+    });
+}
+
+/// Those versions never repaired it. These are also the disks of a house that made the stripe up.
+#[test]
+fn a_stripe_that_was_saved_in_one_house_heals_from_one_copy_of_each_block() {
+    World::run(6, async |world| {
+        let mut cluster = settled(&world, ClusterSpec::default()).await;
+        plant_copies_on_middles(&mut cluster, 1);
+        // Two middles are left, so only a courier can take a third copy.
+        [1, 4].iter().for_each(|it| _ = cluster.servers[*it].with(|server| server.retire()));
+        all_holders(&cluster)
+            .iter()
+            .filter(|it| !it.status().unwrap().retiring)
+            .for_each(|it| it.restart());
+        sleep(P4 / 6).await;
+        [1, 4].iter().for_each(|it| cluster.servers[*it].kill());
+        assert_eq!(cluster.census().copies(), all_copies(&cluster));
+        assert_eq!(short_of_copies(&cluster), 0);
     });
 }
 

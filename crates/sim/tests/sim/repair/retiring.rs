@@ -165,6 +165,23 @@ fn a_holder_stops_sending_the_remains_that_a_restart_made_permanent() {
 }
 
 #[test]
+#[should_panic(expected = "K36:")]
+fn known_bug_k36_unfinished_uploads_give_their_room_back_after_a_restart() {
+    World::run(8, async |world| {
+        let cluster = settled(&world, ClusterSpec::default()).await;
+        let holder = &cluster.servers[1];
+        let room = || holder.status().unwrap().publish_room;
+        let before = room();
+        upload(&cluster).await;
+        sleep(2 * SECOND).await;
+        assert_eq!(room(), before);
+        holder.restart();
+        sleep(2 * P4).await;
+        assert_eq!(room(), before, "K36: copies that nobody sealed no longer give way");
+    });
+}
+
+#[test]
 #[should_panic(expected = "K30:")]
 fn known_bug_k30_a_block_has_three_copies_while_its_signers_are_unharmed() {
     World::run(7, async |world| {

@@ -13,7 +13,8 @@ use shelf_server::{
     Limits, Node,
     holder::calls::{AskToWriteBack, Get, Put, Reason},
     repair::calls::{
-        Digest, Digests, Intake, Need, Possession, Prove, Pull, Rebuild, Supply, Which, proof,
+        Digest, Digests, Intake, Need, Possession, Prove, Pull, Rebuild, Supply, Twins, Which,
+        proof,
     },
 };
 
@@ -50,7 +51,7 @@ fn pester<C: Call + Sync>(node: &Arc<Node>, pause: Duration, call: C) {
     }
 }
 
-fn answer_surveys(router: &mut Router, holds: impl Fn(u64) -> bool + Send + Sync + 'static) {
+pub fn answer_surveys(router: &mut Router, holds: impl Fn(u64) -> bool + Send + Sync + 'static) {
     let state = move |at| if holds(at) { Possession::Holds } else { Possession::Lacks };
     router
         .route::<Digest>(|_, _| {
@@ -268,7 +269,12 @@ fn a_server_that_keeps_its_index_and_drops_its_data_is_replaced() {
                 .route::<Which>(move |_, it| {
                     ready((Intake::Open, it.0.into_iter().map(&state).collect()))
                 })
-                .route::<Prove>(|_, it| ready(vec![None; it.addresses.len()]));
+                .route::<Prove>(|_, it| ready(vec![None; it.addresses.len()]))
+                .route::<Twins>(|_, it| {
+                    let excuse =
+                        |it: BlockAddress| [it, it.next_column()][usize::from(it.column % 2)];
+                    ready(it.0.into_iter().map(excuse).map(Some).collect())
+                });
         });
         assert!(short_of_copies(&cluster) > 0);
         heals_within(&cluster, Duration::from_secs(240)).await;

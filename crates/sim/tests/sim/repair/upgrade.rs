@@ -41,6 +41,14 @@ fn assert_three_copies(cluster: &Cluster) {
     );
 }
 
+async fn keeps_three_copies_for(cluster: &Cluster, time: Duration) {
+    let end = cluster.world.elapsed() + time;
+    while cluster.world.elapsed() < end {
+        sleep(Duration::from_millis(50)).await;
+        assert_three_copies(cluster);
+    }
+}
+
 async fn drains_within(cluster: &Cluster, limit: Duration) {
     let start = cluster.world.elapsed();
     while !is_drained(cluster) {
@@ -132,11 +140,7 @@ fn a_guard_keeps_only_the_blocks_that_no_holder_takes() {
             guard.restart();
         }
         for _ in 0..2 {
-            let end = world.elapsed() + 3 * cluster.plan.grace;
-            while world.elapsed() < end {
-                sleep(Duration::from_millis(50)).await;
-                assert_three_copies(&cluster);
-            }
+            keeps_three_copies_for(&cluster, 3 * cluster.plan.grace).await;
             let held = cluster.house(House::Guard).map(|it| it.store().len());
             assert_eq!(Vec::from_iter(held), [1, 1, 1, 0]);
         }
@@ -244,13 +248,12 @@ fn a_guard_keeps_a_stripe_that_only_a_silent_holder_could_know_and_holds_up_no_r
         guard.store().put(&[stripe.block(0, cluster.pass.stamp(&stripe.name()))]).unwrap();
         guard.restart();
         silent.kill();
-        sleep(6 * cluster.plan.grace).await;
+        keeps_three_copies_for(&cluster, 6 * cluster.plan.grace).await;
         let peers = Peers::new(cluster.servers[2].machine.host(), cluster.servers[2].id());
         assert_eq!(peers.call(&guard.member.contact, &IsDraining, PROMPT).await, Ok(false));
         assert!(!guard.store().is_empty());
         silent.restart();
-        sleep(4 * cluster.plan.grace).await;
-        assert_three_copies(&cluster);
+        keeps_three_copies_for(&cluster, 4 * cluster.plan.grace).await;
         assert_eq!(cluster.house(House::Guard).map(|it| it.store().len()).sum::<usize>(), 1);
     });
 }
@@ -273,5 +276,27 @@ fn a_guard_asks_again_for_proofs_that_revoked_holders_gave() {
         drains_within(&cluster, 30 * cluster.plan.grace).await;
         let copies = |it| newcomers.iter().filter(|holder| holder.store().contains(&it)).count();
         assert!(blocks(&cluster).all(|it| copies(it) >= 3));
+    });
+}
+
+#[test]
+fn a_retiring_guard_calls_only_those_blocks_stranded_that_the_holders_refuse() {
+    World::run(8, async |world| {
+        let cluster = upgraded(&world, ClusterSpec::default(), 20);
+        let (guard, stripe) = (&cluster.servers[0], Stripe::padded(&[], &world.rng().random()));
+        guard.store().put(&[stripe.block(0, cluster.pass.stamp(&stripe.name()))]).unwrap();
+        for server in &cluster.servers {
+            server.limits.lock().repair_rate = Some(BLOCK_BYTES as u64 / 2);
+            server.restart();
+        }
+        guard.with(|server| server.retire());
+        let stranded = || guard.metric("repair_stranded_blocks");
+        while guard.status().unwrap().drain.unwrap().left > 1 {
+            assert!(world.elapsed() < P4 && stranded() == 0.0, "{} are stranded", stranded());
+            sleep(Duration::from_secs(1)).await;
+        }
+        assert!(world.elapsed() > 3 * cluster.plan.grace);
+        sleep(4 * cluster.plan.grace).await;
+        assert_eq!(stranded(), 1.0);
     });
 }
