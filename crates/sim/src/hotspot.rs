@@ -90,7 +90,9 @@ impl Hotspot {
             for (index, numbers) in batches.enumerate() {
                 run.read(numbers).await;
                 if index == 0 {
-                    let _ = repaired::wait(&run.cluster, &[destroyed.stripe].into(), since).await;
+                    let _ =
+                        repaired::wait(&run.cluster, &[destroyed.stripe].into(), since, |_| true)
+                            .await;
                     run.outcome.repair_took = since.elapsed();
                     run.outcome.copies_back = run.cluster.census().holders(&destroyed).count();
                     run.outcome.blocks_written = run.blocks_written() - written;

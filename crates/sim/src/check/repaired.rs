@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use super::Verdict;
 use crate::{
     Cluster,
-    cluster::{Census, addresses},
+    cluster::{Census, SimServer, addresses},
 };
 
 pub const DEADLINE: Duration = Duration::from_secs(30 * 60);
@@ -21,12 +21,18 @@ const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// Reading every disk is slow, and is needed again only when the indexes hide rot.
 const SCAN_EVERY: Duration = Duration::from_secs(20);
 
-/// Waits for the repair of what was lost at `since`. Only running servers count.
-pub async fn wait(cluster: &Cluster, stripes: &BTreeSet<StripeName>, since: Instant) -> Verdict {
+/// Waits for the repair of what was lost at `since`. Only sound servers that run count.
+pub async fn wait(
+    cluster: &Cluster,
+    stripes: &BTreeSet<StripeName>,
+    since: Instant,
+    is_sound: impl Fn(&SimServer) -> bool,
+) -> Verdict {
     let blocks = stripes.iter().copied().flat_map(addresses);
     let positions: Vec<_> = blocks.map(|address| address.position()).collect();
     loop {
-        let holders = || cluster.running().filter(|server| server.member.house != House::Guard);
+        let holders =
+            || cluster.running().filter(|it| it.member.house != House::Guard && is_sound(it));
         let stores: Vec<_> = holders().map(|server| server.store()).collect();
         let listed = |position| stores.iter().filter(|store| store.contains_at(position)).count();
         let is_late = since.elapsed() >= DEADLINE;

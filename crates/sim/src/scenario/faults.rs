@@ -39,10 +39,20 @@ pub enum Fault {
     Drip,
     Holder(HolderLie),
     Courier(CourierLie),
+    /// No call to the disk returns.
+    HungDisk,
+    /// The disk reports success for writes that it does not keep.
+    LostWrites,
+    /// Every read of the disk fails.
+    FailedReads,
+    /// Takes connections, and can make none.
+    NoDials,
+    /// Keeps to far less bandwidth than it was admitted with.
+    Capped,
 }
 
 impl Fault {
-    pub const ALL: [Self; 20] = [
+    pub const USUAL: [Self; 20] = [
         Self::Kill,
         Self::PowerCut,
         Self::PowerCutInWrite,
@@ -64,6 +74,10 @@ impl Fault {
         Self::Courier(CourierLie::Dawdles),
         Self::Courier(CourierLie::CheatsPublishers),
     ];
+
+    /// The server runs and answers, but cannot do all of its work.
+    pub const PARTIAL: [Self; 5] =
+        [Self::HungDisk, Self::LostWrites, Self::FailedReads, Self::NoDials, Self::Capped];
 
     pub fn suits(self, server: &SimServer) -> bool {
         !matches!(self, Self::Courier(_)) || server.member.house == House::Courier
@@ -107,6 +121,14 @@ impl Fault {
             Self::Drip => tap = Some(drip(cluster, victim)),
             Self::Holder(lie) => lie.start(victim),
             Self::Courier(lie) => lie.start(victim),
+            Self::HungDisk => machine.set_disk_hung(true),
+            Self::LostWrites => disk.set_losing_writes(true),
+            Self::FailedReads => disk.set_failing_reads(true),
+            Self::NoDials => machine.cut_dials(),
+            Self::Capped => {
+                victim.limits.lock().bandwidth = Some(one_of(rng, &[125_000, 500_000, 1_250_000]));
+                victim.restart();
+            }
         }
         sleep(lasting).await;
         drop(tap);
@@ -118,23 +140,33 @@ impl Fault {
         }
         disk.power_on();
         disk.set_read_only(false);
+        disk.set_losing_writes(false);
+        disk.set_failing_reads(false);
+        machine.set_disk_hung(false);
+        *victim.limits.lock() = cluster.plan.limits;
         machine.set_job_time(crate::world::JOB_TIME_USUAL);
         victim.set_courier_lie(None);
         machine.resume();
         machine.heal();
-        if !victim.is_running() || matches!(self, Self::Holder(_)) {
+        if !victim.is_running() || matches!(self, Self::Holder(_) | Self::Capped) {
             victim.restart();
         }
     }
 
     fn loses_blocks(self) -> bool {
-        matches!(self, Self::Wipe | Self::Rot | Self::Holder(HolderLie::SignsAndDrops))
+        use Fault::*;
+        matches!(self, Wipe | Rot | FailedReads | Holder(HolderLie::SignsAndDrops))
+    }
+
+    /// Whether the copies on such a server must be replaced, although it runs.
+    pub fn voids_copies(self) -> bool {
+        matches!(self, Self::HungDisk | Self::FailedReads | Self::NoDials)
     }
 
     /// Whether it is a fault of the server as a relay, and not only in what it answers.
     pub fn touches_links(self) -> bool {
         use Fault::*;
-        !matches!(self, ReadOnly | Rot | SlowDisk | Garbage | Drip | Courier(_))
+        !matches!(self, ReadOnly | Rot | SlowDisk | LostWrites | Garbage | Drip | Courier(_))
     }
 }
 

@@ -3,6 +3,7 @@
 mod faults;
 mod guard_faults;
 mod logs;
+mod partial;
 mod planted;
 mod rogue;
 mod stage;
@@ -23,6 +24,9 @@ pub use self::{
     stories::Story,
 };
 use crate::{Cluster, ClusterSpec, Conditions, World, check::Violation};
+
+/// Seeds from this one on tell the stories of [`Story::PARTIAL`].
+pub const FIRST_PARTIAL_SEED: u64 = 1_000_000_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Scenario {
@@ -57,9 +61,10 @@ pub struct Report {
 impl Scenario {
     pub fn from_seed(seed: u64) -> Self {
         let rng = &mut StdRng::seed_from_u64(!seed);
-        let story = one_of(rng, &Story::MIX);
+        let is_partial = seed >= FIRST_PARTIAL_SEED;
+        let story = one_of(rng, if is_partial { &Story::PARTIAL } else { &Story::MIX });
         let servers = one_of(rng, &[12, 12, 12, 12, 15, 15, 21, 21, 30, 30, 30, 60]);
-        let plan = ClusterSpec {
+        let mut plan = ClusterSpec {
             servers,
             newcomers: if story == Story::Turnover { rng.random_range(1..=4) } else { 0 },
             stewards: one_of(rng, &[1, 3, 3, 3, 5]),
@@ -73,6 +78,9 @@ impl Scenario {
             },
             ..ClusterSpec::default()
         };
+        if is_partial {
+            partial::adapt(&mut plan, story, rng);
+        }
         let ms = Duration::from_millis;
         let weather = Conditions {
             delay: ms(one_of(rng, &[1, 5, 20])),

@@ -315,8 +315,15 @@ impl Stage {
 
     /// Waits until everything saved has three copies on the running servers.
     pub async fn repaired(&self, since: Instant) {
+        self.repaired_on(since, |_| true).await;
+    }
+
+    /// Like [`Self::repaired`], counting only the copies of some servers.
+    pub async fn repaired_on(&self, since: Instant, counts: impl Fn(&SimServer) -> bool) {
         let stripes = self.notes.borrow().stripes.clone();
-        self.judge(Promise::P4, repaired::wait(&self.cluster, &stripes, since).await);
+        let is_sound =
+            |it: &SimServer| counts(it) && !self.fault_of(it).is_some_and(Fault::voids_copies);
+        self.judge(Promise::P4, repaired::wait(&self.cluster, &stripes, since, is_sound).await);
         self.say(format!("the wait for repair ends after {:.0?}", since.elapsed()));
         let slowest = &mut self.notes.borrow_mut().report.slowest_repair;
         *slowest = since.elapsed().max(*slowest);

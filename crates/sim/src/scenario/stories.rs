@@ -16,10 +16,13 @@ use tokio::{
 use super::{
     Bug,
     faults::{self, Fault},
-    one_of,
+    one_of, partial,
     stage::{Must, STARTING, Stage},
 };
-use crate::{check::Promise, cluster::SimClient};
+use crate::{
+    check::Promise,
+    cluster::{SimClient, SimServer},
+};
 
 const STRIPE_SLOTS: usize = 3 * COLUMNS;
 const FLOOD_STRIPES: usize = 22;
@@ -43,6 +46,12 @@ pub enum Story {
     /// Publishes are cancelled or killed amid faults. Others then offer twice the fleet's capacity,
     /// and a tenth of it is lost.
     Flood,
+    /// As `Churn`, with servers that answer and cannot do their work.
+    Limping,
+    /// A tenth of the servers stay like that until their copies have been replaced.
+    Decay,
+    /// The fleet grows up to fourfold at once, and founders retire, amid such faults.
+    Growth,
 }
 
 impl Story {
@@ -50,6 +59,8 @@ impl Story {
         use Story::*;
         [Churn, Churn, Churn, Churn, Turnover, Outage, Blackout, Blackout, Raids, Flood]
     };
+
+    pub const PARTIAL: [Self; 3] = [Self::Limping, Self::Decay, Self::Growth];
 
     /// The size of each disk, in a fleet of which two thirds are holders.
     pub fn slots(self, servers: usize) -> usize {
@@ -60,14 +71,20 @@ impl Story {
         let desk = stage.client(Lane::Desk).await;
         let len = stage.cluster.world.rng().random_range(1..SMALL_BYTES);
         stage.publish(&desk, len, Must::Succeed).await;
+        let kinds: &[_] =
+            if Self::PARTIAL.contains(&self) { &Fault::PARTIAL } else { &Fault::USUAL };
+        let churning = async |visitor: &SimClient| churn(stage, &desk, visitor, kinds).await;
         match self {
-            Self::Churn => {
-                with_visitor(stage, Must::Succeed, async |it| churn(stage, &desk, it).await).await
-            }
+            Self::Churn | Self::Limping => with_visitor(stage, Must::Succeed, churning).await,
             Self::Turnover => {
-                let plot = async |it: &_| join(churn(stage, &desk, it), turnover(stage)).await.0;
+                let plot = async |it: &_| join(churning(it), turnover(stage)).await.0;
                 with_visitor(stage, Must::Succeed, plot).await;
             }
+            Self::Growth => {
+                let plot = async |it: &_| join(churning(it), partial::growth(stage)).await.0;
+                with_visitor(stage, Must::Succeed, plot).await;
+            }
+            Self::Decay => return partial::decay(stage, desk).await,
             Self::Outage => {
                 with_visitor(stage, Must::Try, async |_| outage(stage, &desk).await).await
             }
@@ -84,7 +101,8 @@ impl Story {
             stage.publish(&desk, len, Must::Succeed).await;
         }
         desk.machine.kill();
-        stage.repaired(healed).await;
+        let is_staying = |it: &SimServer| it.status().is_some_and(|it| !it.retiring);
+        stage.repaired_on(healed, |it| self != Self::Growth || is_staying(it)).await;
     }
 }
 
@@ -115,14 +133,14 @@ async fn with_visitor(stage: &Stage, must: Must, plot: impl AsyncFnOnce(&SimClie
     visitor.machine.kill();
 }
 
-async fn churn(stage: &Stage, desk: &SimClient, visitor: &SimClient) {
+async fn churn(stage: &Stage, desk: &SimClient, visitor: &SimClient, kinds: &[Fault]) {
     let (cluster, reader) = (&stage.cluster, stage.client(Lane::Reader).await);
     let sleeper = stage.client(Lane::Reader).await;
     let rng = &mut cluster.world.rng();
     let end = Instant::now() + Duration::from_secs(rng.random_range(20..60));
     // A few kinds at a time reach deeper than a thin spread of all.
-    let kinds = rng.random_range(1..=4);
-    let mix: Vec<_> = Fault::ALL.choose_multiple(rng, kinds).copied().collect();
+    let count = rng.random_range(1..=4);
+    let mix: Vec<_> = kinds.choose_multiple(rng, count).copied().collect();
     let strike = async |_| {
         while wait_within(stage, 3, end).await {
             let rng = &mut cluster.world.rng();
@@ -175,10 +193,7 @@ async fn turnover(stage: &Stage) {
     let end = Instant::now() + Duration::from_secs(60);
     let joins = newcomers.iter().map(async |newcomer| {
         wait_within(stage, 30, end).await;
-        while cluster.order(Order::Admit(newcomer.member)).await < cluster.stewards.len() {
-            sleep(Duration::from_secs(1)).await;
-        }
-        stage.say(format!("server {} is admitted", newcomer.machine.id().0));
+        admit(stage, newcomer).await;
     });
     let retirement = async {
         wait_within(stage, 40, end).await;
@@ -187,6 +202,14 @@ async fn turnover(stage: &Stage) {
         leaver.with(Server::retire);
     };
     join(join_all(joins), retirement).await;
+}
+
+pub(super) async fn admit(stage: &Stage, newcomer: &SimServer) {
+    let cluster = &stage.cluster;
+    while cluster.order(Order::Admit(newcomer.member)).await < cluster.stewards.len() {
+        sleep(Duration::from_secs(1)).await;
+    }
+    stage.say(format!("server {} is admitted", newcomer.machine.id().0));
 }
 
 async fn outage(stage: &Stage, desk: &SimClient) {
@@ -290,12 +313,12 @@ fn raid(stage: &Stage) {
     }
 }
 
-async fn read_all(stage: &Stage, client: &SimClient) {
+pub(super) async fn read_all(stage: &Stage, client: &SimClient) {
     let files = stage.files();
     join_all(files.iter().map(|file| stage.fetch(client, file, Must::Succeed))).await;
 }
 
-async fn keep_fetching(stage: &Stage, client: &SimClient, end: Instant) {
+pub(super) async fn keep_fetching(stage: &Stage, client: &SimClient, end: Instant) {
     while wait_within(stage, 4, end).await {
         fetch_a_small_one(stage, client, Must::Succeed).await;
     }
@@ -312,14 +335,14 @@ async fn fetch_a_small_one(stage: &Stage, client: &SimClient, must: Must) {
 }
 
 /// Waits up to `seconds`, and says whether it is still before `end`.
-async fn wait_within(stage: &Stage, seconds: u64, end: Instant) -> bool {
+pub(super) async fn wait_within(stage: &Stage, seconds: u64, end: Instant) -> bool {
     let pause = Duration::from_millis(stage.cluster.world.rng().random_range(0..seconds * 1000));
     sleep(pause.min(end.saturating_duration_since(Instant::now()))).await;
     Instant::now() < end
 }
 
 /// Mostly documents, with the sizes at which the layout changes.
-fn any_size(stage: &Stage) -> usize {
+pub(super) fn any_size(stage: &Stage) -> usize {
     let rng = &mut stage.cluster.world.rng();
     match rng.random_range(0..10) {
         0 => one_of(rng, &[0, 1, BLOCK_BYTES, STRIPE_DATA_BYTES]),

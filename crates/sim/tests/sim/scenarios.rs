@@ -1,6 +1,6 @@
 //! A quick fixed set of seeds, and a planted bug for each checker.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use shelf_server::Server;
@@ -9,7 +9,7 @@ use shelf_sim::{
     Cluster, ClusterSpec, Conditions, World,
     check::{kept, reclaimed, saved},
     cluster::{SimServer, addresses},
-    scenario::{Bug, Scenario, Story},
+    scenario::{Bug, FIRST_PARTIAL_SEED, Scenario, Story},
 };
 
 use tokio::time::sleep;
@@ -20,7 +20,16 @@ const QUICK_SEEDS: u64 = 12;
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
-    let runs = in_parallel(0..QUICK_SEEDS, |&seed| {
+    keep_every_promise(0..QUICK_SEEDS, &Story::MIX);
+}
+
+#[test]
+fn the_first_seeds_with_partial_faults_keep_every_promise() {
+    keep_every_promise(FIRST_PARTIAL_SEED..FIRST_PARTIAL_SEED + QUICK_SEEDS / 2, &Story::PARTIAL);
+}
+
+fn keep_every_promise(seeds: Range<u64>, all: &[Story]) {
+    let runs = in_parallel(seeds.clone(), |&seed| {
         let scenario = Scenario::from_seed(seed);
         let report = scenario.run();
         assert_eq!(report.violations, [], "`cargo run -p shelf-sim -- replay {seed}` shows more");
@@ -28,8 +37,8 @@ fn the_first_seeds_keep_every_promise() {
         (scenario.story, report.fast_fetches as u64)
     });
     let (stories, fast_fetches): (BTreeSet<_>, Vec<_>) = runs.into_iter().unzip();
-    assert_eq!(stories, Story::MIX.into());
-    assert!(fast_fetches.iter().sum::<u64>() > QUICK_SEEDS);
+    assert_eq!(stories, all.iter().copied().collect());
+    assert!(fast_fetches.iter().sum::<u64>() > seeds.end - seeds.start);
 }
 
 #[test]
