@@ -1,6 +1,6 @@
 # B143: a store with a bad header did not open after a killed growth
 
-**Found by** a tester of B4's fix, a model. A growth was killed just after it had erased the table, and the first header was damaged too. The server said that the store was another identity's.
+**Found by** the repair tester, a model. A growth was killed just after it had erased the table, and the first header was damaged too. The server said that the store was another identity's.
 
 **Cause.** The second header was found only at the file's end, or by way of the table. Here it lay at the old end, and there was no table.
 
