@@ -8,4 +8,6 @@
 
 **Shown by** `lists_formulas_and_styles_keep_their_meaning`.
 
-**Still open,** as a tester of the client, a model, found. A row or list item with `visibility:hidden` is dropped, which shifts the cells under a `rowspan`, or the numbers. 0.4 showed them. That has no test.
+**That was not enough,** as a tester of the client, a model, found. A row or list item with `visibility:hidden` is dropped, which shifts the cells under a `rowspan`, or the numbers. 0.4 showed them.
+
+**Second fix.** An invisible element stays, as in a browser, and only its text gives way to a notice. Test: `styles_shift_no_figure`.

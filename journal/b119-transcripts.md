@@ -8,4 +8,6 @@
 
 **Shown by** `lists_formulas_and_styles_keep_their_meaning`.
 
-**Still open,** as a tester of the client, a model, found. An answer with `:` or `/`, or in a numbered list, still vanishes or moves. That has no test.
+**That was not enough,** as a tester of the client, a model, found. An answer with `:` or `/`, or in a numbered list, still vanishes or moves.
+
+**Second fix.** Guessing from a line's look was the mistake. The parser's events cover all of the source except definitions, so what lies between them is shown where it stands, unless a link uses it. A `[Witness]` that starts a line before a colon is no use. Tests: `a_transcript_keeps_each_answer_in_its_place`, and more shapes in `every_word_of_a_markdown_file_is_shown`.

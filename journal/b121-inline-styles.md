@@ -8,4 +8,6 @@
 
 **Shown by** `lists_formulas_and_styles_keep_their_meaning`.
 
-**Still open,** as a tester of the client, a model, found. `vertical-align:5pt` and `display:block` change figures with no notice, since a style is judged by its name and not its value. That has no test.
+**That was not enough,** as a tester of the client, a model, found. `vertical-align:5pt` and `display:block` change figures with no notice, since a style is judged by its name and not its value.
+
+**Second fix.** A style counts as obeyed only by name and value. A length raises or lowers text, `display:block` sets it apart, and `!important` wins. Test: `styles_shift_no_figure`.

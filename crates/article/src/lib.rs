@@ -3,6 +3,7 @@
 //! No markup is passed on. An [`Article`] is built anew from the parsed document, and its types
 //! have no way to hold a script, a style, a form or an address that a browser would load.
 
+mod definitions;
 mod direction;
 mod formula;
 mod front_matter;

@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use pulldown_cmark::{Event, Options, Parser, Tag, TagEnd, html::push_html};
+use pulldown_cmark::{Event, Options, Tag, TagEnd, html::push_html};
 
-use crate::front_matter::FrontMatter;
+use crate::{definitions, front_matter::FrontMatter};
 
 const EXTENSIONS: Options = Options::ENABLE_TABLES
     .union(Options::ENABLE_FOOTNOTES)
@@ -43,38 +43,9 @@ pub fn to_html(text: &str) -> (String, bool) {
         events.extend([Event::Text(byline.into()), Event::InlineHtml("</small>".into())]);
         events.push(Event::End(TagEnd::Paragraph));
     }
-    let body = with_speech_escaped(body);
-    events.extend(Body::events(&body));
+    events.extend(Body::events(body));
     push_html(&mut html, events.into_iter());
     (html, matter.has_more)
-}
-
-/// CommonMark takes a line such as `[Witness]: No.` for a link's definition, and shows nothing.
-fn with_speech_escaped(text: &str) -> String {
-    let events = Parser::new_ext(text, EXTENSIONS).into_offset_iter();
-    let is_literal =
-        |event: &Event| matches!(event, Event::Start(Tag::CodeBlock(_) | Tag::HtmlBlock));
-    let mut literal =
-        events.filter(|(event, _)| is_literal(event)).map(|(_, range)| range).peekable();
-    let (mut escaped, mut end) = (String::new(), 0);
-    for line in text.split_inclusive('\n') {
-        end += line.len();
-        let content = line.trim_start_matches([' ', '>', '-', '*']);
-        let (lead, at) = (&line[..line.len() - content.len()], end - content.len());
-        while literal.next_if(|range| range.end <= at).is_some() {}
-        let said = content.strip_prefix('[').and_then(|it| it.split_once("]:"));
-        let is_speech = said.is_some_and(|(label, said)| {
-            let word = said.split_whitespace().next().unwrap_or("/");
-            let has_ending =
-                word.rsplit_once('.').is_some_and(|(_, it)| it.starts_with(char::is_alphabetic));
-            let is_address =
-                word.contains(['/', '#', ':']) || word.starts_with("shelf") || has_ending;
-            !label.starts_with('^') && !label.contains(']') && !is_address
-        });
-        let escapes = is_speech && literal.peek().is_none_or(|range| !range.contains(&at));
-        escaped.extend([lead, if escapes { "\\" } else { "" }, content]);
-    }
-    escaped
 }
 
 /// Puts back what CommonMark would drop or renumber.
@@ -88,27 +59,14 @@ struct Body<'a> {
     numbers: Vec<Option<&'a str>>,
     block: String,
     cell_end: usize,
-    /// Where the definitions start that some link uses.
-    used: BTreeSet<usize>,
 }
 
 impl<'a> Body<'a> {
     fn events(source: &'a str) -> Vec<Event<'a>> {
         let ended = source.split("</").skip(1).map(tag_name).collect();
         let mut body = Self { source, ended, ..Self::default() };
-        let mut parser = Parser::new_ext(source, EXTENSIONS).into_offset_iter();
-        while let Some((event, range)) = parser.next() {
-            if let Event::Start(Tag::Link { id, .. } | Tag::Image { id, .. }) = &event {
-                body.used.extend(parser.reference_definitions().get(id).map(|it| it.span.start));
-            }
+        for (event, range) in definitions::kept_in_place(source, EXTENSIONS) {
             body.take(event, range);
-        }
-        let definitions = parser.reference_definitions().iter().map(|(_, it)| it.span.clone());
-        let mut unused = Vec::from_iter(definitions.filter(|it| !body.used.contains(&it.start)));
-        unused.sort_by_key(|span| span.start);
-        for span in unused {
-            let text = Event::Text(source[span].into());
-            body.events.extend([Event::Start(Tag::Paragraph), text, Event::End(TagEnd::Paragraph)]);
         }
         body.events
     }

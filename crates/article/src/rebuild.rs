@@ -19,6 +19,9 @@ const LETTERS_BEFORE_TITLE_MAX: usize = 200;
 const LANGUAGE_BYTES_MAX: usize = 35;
 /// On one letter, as in Unicode's stream-safe text. A browser takes seconds to stack thousands.
 const ACCENTS_MAX: usize = 30;
+/// Elements that share a line with their neighbours, unless a style sets them apart.
+const INLINE: &str = "a abbr b bdi big cite code data del dfn em font i ins kbd label mark output q s samp small \
+    span strike strong sub sup time tt u var";
 
 struct Builder<'a> {
     nodes: &'a [Node],
@@ -39,6 +42,7 @@ struct Context {
     is_directed: bool,
     /// What styles do to the text.
     is_struck: bool,
+    is_unseen: bool,
     shift: Option<Tag>,
 }
 
@@ -76,14 +80,11 @@ impl Builder<'_> {
         let is_whole =
             matches!(node.tag(), "html" | "body" | "head" | "style" | "script" | "title");
         if !is_whole
-            && (look.is_hidden || node.attribute("hidden").is_some_and(|it| it != "until-found"))
+            && (look.is_gone || node.attribute("hidden").is_some_and(|it| it != "until-found"))
         {
             // A notice would take a column of its own there.
             if matches!(node.tag(), "td" | "th" | "tr" | "thead" | "tbody" | "tfoot") {
                 self.article.left_out = true;
-                if look.is_unseen && matches!(node.tag(), "td" | "th") {
-                    self.article.parts.extend([Part::Start(Tag::Td, attributes(node)), Part::End]);
-                }
             } else if !node.children.is_empty() {
                 self.omit(Omission::Hidden);
             }
@@ -91,7 +92,16 @@ impl Builder<'_> {
         }
         let shift = look.shift.filter(|_| !matches!(node.tag(), "sup" | "sub" | "td" | "th"));
         let (is_struck, shift) = (look.is_struck || context.is_struck, shift.or(context.shift));
-        let context = Context { is_struck, shift, ..context };
+        let is_unseen = look.is_unseen.filter(|_| !is_whole).unwrap_or(context.is_unseen);
+        let context = Context { is_struck, is_unseen, shift, ..context };
+        let is_apart = look.is_block && INLINE.split_whitespace().any(|it| it == node.tag());
+        self.article.parts.extend(is_apart.then(|| Part::Start(Tag::Div, Attributes::default())));
+        self.content(node, name.ns == ns!(html), context)?;
+        self.article.parts.extend(is_apart.then_some(Part::End));
+        Ok(())
+    }
+
+    fn content(&mut self, node: &Node, is_html: bool, context: Context) -> Result<(), Error> {
         let anchor = node.attribute("id").or(node.attribute("name").filter(|_| node.tag() == "a"));
         self.article.parts.extend(anchor.map(|name| Part::Anchor(name.into())));
         let attributes = attributes(node);
@@ -114,6 +124,10 @@ impl Builder<'_> {
                 omission(node).into_iter().for_each(|what| self.omit(what));
                 return Ok(());
             }
+            "math" | "img" | "video" | "audio" if context.is_unseen => {
+                self.omit(Omission::Hidden);
+                return Ok(());
+            }
             "math" => {
                 match formula::parts(self.nodes, node) {
                     Some(parts) => self.article.parts.extend(parts),
@@ -121,7 +135,7 @@ impl Builder<'_> {
                 }
                 return Ok(());
             }
-            _ if name.ns != ns!(html) => return self.children(node, context),
+            _ if !is_html => return self.children(node, context),
             "html" | "body" => {
                 let whole = &mut self.article.attributes;
                 (whole.dir, whole.lang) =
@@ -134,6 +148,7 @@ impl Builder<'_> {
                 return Ok(());
             }
             "img" => return self.picture(node),
+            "a" if context.is_unseen => return self.children(node, context),
             "a" => return self.link(node.attribute("href"), |it| it.children(node, context)),
             "video" | "audio" => {
                 let sources = node.children.iter().map(|child| &self.nodes[*child]);
@@ -214,6 +229,10 @@ impl Builder<'_> {
 
     /// Styles mark the text itself, since a mark around a row or an item would break its table or list.
     fn marked_text(&mut self, text: &str, context: Context) -> Result<(), Error> {
+        if context.is_unseen && !text.trim().is_empty() {
+            self.omit(Omission::Hidden);
+            return Ok(());
+        }
         let marks = context.is_struck.then_some(Tag::S).into_iter().chain(context.shift);
         let marks = Vec::from_iter(marks.filter(|_| !text.trim().is_empty()));
         self.article.parts.extend(marks.iter().map(|tag| Part::Start(*tag, Attributes::default())));

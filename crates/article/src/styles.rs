@@ -1,4 +1,4 @@
-//! The few styles that change what a text says: struck, raised, lowered and hidden.
+//! The few styles that change what a text says: struck, raised, lowered, set apart and hidden.
 
 use simplecss::{
     AttributeOperator, Declaration, DeclarationTokenizer, Element, PseudoClass, StyleSheet,
@@ -10,6 +10,8 @@ use crate::{Tag, tree::Node};
 const RULES_MAX: usize = 200;
 const PROPERTIES: [&str; 5] =
     ["text-decoration", "text-decoration-line", "vertical-align", "display", "visibility"];
+/// The values of `display` that start a new line.
+const BLOCKS: [&str; 7] = ["block", "flex", "grid", "flow-root", "list-item", "table", "table-row"];
 
 /// A document's own style sheets.
 pub struct Styles<'a> {
@@ -23,9 +25,12 @@ pub struct Look {
     pub is_struck: bool,
     /// `Sup` or `Sub`.
     pub shift: Option<Tag>,
-    pub is_hidden: bool,
-    /// It is hidden, but still takes its place.
-    pub is_unseen: bool,
+    /// It is not shown, and takes no place.
+    pub is_gone: bool,
+    /// It keeps its place, but its text is hidden. If not set, it is as its parent.
+    pub is_unseen: Option<bool>,
+    /// It stands on lines of its own.
+    pub is_block: bool,
     /// Whether its own `style` says more than that.
     pub has_more: bool,
 }
@@ -62,25 +67,52 @@ impl<'a> Styles<'a> {
             .split(';')
             .filter(|it| !it.trim().is_empty());
         let own = Vec::from_iter(own.map(|it| DeclarationTokenizer::from(it).next()));
-        let is_obeyed = |it: Declaration| it.name == "text-align" || PROPERTIES.contains(&it.name);
-        let mut look =
-            Look { has_more: !own.iter().all(|it| it.is_some_and(is_obeyed)), ..Look::default() };
-        let (mut is_gone, mut is_unseen) = (false, false);
-        for Declaration { name, value, .. } in of_sheets.chain(own.into_iter().flatten()) {
+        let has_more = !own.iter().all(|it| it.is_some_and(is_obeyed));
+        let mut look = Look { has_more, ..Look::default() };
+        let mut declarations = Vec::from_iter(of_sheets.chain(own.into_iter().flatten()));
+        declarations.sort_by_key(|it| it.important);
+        for Declaration { name, value, .. } in declarations {
             let value = value.to_ascii_lowercase();
             match (&*name.to_ascii_lowercase(), &*value) {
                 ("text-decoration" | "text-decoration-line", _) => {
                     look.is_struck = value.contains("line-through");
                 }
-                ("vertical-align", "super") => look.shift = Some(Tag::Sup),
-                ("vertical-align", "sub") => look.shift = Some(Tag::Sub),
-                ("vertical-align", _) => look.shift = None,
-                ("display", _) => is_gone = value == "none",
-                ("visibility", _) => is_unseen = value == "hidden",
+                ("vertical-align", value) => look.shift = shift(value),
+                ("display", value) => {
+                    look.is_gone = value == "none";
+                    look.is_block = BLOCKS.contains(&value);
+                }
+                ("visibility", "hidden" | "collapse") => look.is_unseen = Some(true),
+                ("visibility", "visible") => look.is_unseen = Some(false),
+                ("visibility", _) => look.is_unseen = None,
                 _ => {}
             }
         }
-        Look { is_hidden: is_gone || is_unseen, is_unseen: is_unseen && !is_gone, ..look }
+        look
+    }
+}
+
+/// Whether an article shows all that `declaration` does to a text's meaning.
+fn is_obeyed(declaration: Declaration) -> bool {
+    let Declaration { name, value, .. } = declaration;
+    matches!(
+        (&*name.to_ascii_lowercase(), &*value.to_ascii_lowercase()),
+        ("text-align", _)
+            | ("text-decoration" | "text-decoration-line", "line-through" | "none")
+            | ("vertical-align", "super" | "sub" | "baseline")
+            | ("display", "none")
+            | ("visibility", "hidden" | "visible")
+    )
+}
+
+/// Which way a value of `vertical-align` moves text.
+fn shift(value: &str) -> Option<Tag> {
+    let length = value.trim_end_matches(|it: char| it.is_ascii_alphabetic() || it == '%');
+    match (value, length.parse::<f32>().unwrap_or_default()) {
+        ("super", _) => Some(Tag::Sup),
+        ("sub", _) => Some(Tag::Sub),
+        (_, length) if length > 0.0 => Some(Tag::Sup),
+        (_, length) => (length < 0.0).then_some(Tag::Sub),
     }
 }
 

@@ -57,6 +57,60 @@ fn lists_formulas_and_styles_keep_their_meaning() {
 }
 
 #[test]
+fn styles_shift_no_figure() {
+    for (source, shown) in [
+        ("10<span style='vertical-align:5pt'>6</span> mg", "10<Sup>6 mg"),
+        ("H<span style='vertical-align:-.3em'>2</span>", "H<Sub>2"),
+        ("<style>.x{display:block !important}</style><p class=x style='display:none'>all", "all"),
+        ("<p style='visibility:hidden'>a<b style='visibility:visible'>b</b>", "[Hidden]b"),
+    ] {
+        assert_eq!(read(Html, source).0, shown, "{source}");
+    }
+    let count = |source: &str, tag: Tag| {
+        let parts = read(Html, source).1.parts;
+        parts.iter().filter(|it| matches!(it, Part::Start(found, _) if *found == tag)).count()
+    };
+    assert_eq!(count("<ol><li>a<li style='visibility:hidden'>b<li>c</ol>", Tag::Li), 3);
+    let table = "<table><tr><td rowspan=2>a<td>1<tr style='visibility:hidden'><td>2<tr><td>b<td>3";
+    assert_eq!((count(table, Tag::Tr), count(table, Tag::Td)), (3, 5));
+    assert_eq!(read(Html, table).0, "a1[Hidden]b3");
+    assert_eq!(
+        count("<b style='display:block'>10</b><b style='display:block'>20</b>", Tag::Div),
+        2
+    );
+    for style in ["display:inline", "vertical-align:top", "text-decoration:overline"] {
+        assert!(read(Html, &format!("<p style='{style}'>a")).1.unstyled, "{style}");
+    }
+}
+
+#[test]
+fn a_transcript_keeps_each_answer_in_its_place() {
+    for lead in ["", "> ", "- ", "+ ", "1. ", "> 1. ", "[^1]: "] {
+        for (one, two) in [("9:15.", "10:30."), ("N/A", "U.S."), ("a.org", "Not at all, sir.")] {
+            let lines = ["A?", &format!("[W]: {one}"), "B?", &format!("[W]: {two}"), "C?"];
+            let source = lines.map(|line| format!("{lead}{line}\n\n")).concat();
+            let shown = read(Markdown, &source).0;
+            let mut rest = &*shown;
+            for line in lines {
+                rest = rest.split_once(line).unwrap_or_else(|| panic!("{source}\n{shown}")).1;
+            }
+        }
+    }
+    assert_eq!(
+        read(Markdown, "[W] sighs.\n\n[W]: No.\r[W]:\nYes.").0,
+        "[W] sighs.[W]: No.[W]:Yes."
+    );
+}
+
+#[test]
+fn an_unused_definition_breaks_no_link() {
+    let source =
+        "[x][a] [y][c]\n\n[a]: LICENSE\n[b]: unused\n[c]: https://example.org\n  'Title'\n";
+    let (shown, article) = read(Markdown, source);
+    assert_eq!((&*shown, article.targets.len()), ("x y[b]: unused", 2));
+}
+
+#[test]
 fn every_word_of_a_markdown_file_is_shown() {
     let pieces = [
         "---\nUpdate: @\n---",
@@ -75,6 +129,10 @@ fn every_word_of_a_markdown_file_is_shown() {
         "<div @",
         "<div>@ <@> @</div>",
         "[@]: @",
+        "[w]: @:1\n[w]: @",
+        "[w]: @ @ @",
+        "1. [w]: @\n2. [w]:\n   @",
+        "> [w]: @\n> @",
         "| @ |\n|---|\n| @ | @ | @ |",
         "- @\n- @",
         "> @ <xmp> @",
