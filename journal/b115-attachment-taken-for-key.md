@@ -8,4 +8,6 @@
 
 **Shown by** `keys::an_attachment_holds_no_damaged_key`.
 
-**Still open,** as a tester of the client, a model, found. Base 64 in a `data:` address, in JSON or after a bare `>` still gives false damaged keys. That has no test.
+**That was not enough,** as a tester of the client, a model, found. Base 64 in a `data:` address, in JSON or after a bare `>` still gives false damaged keys.
+
+**Second fix.** A run of base 64 ends at any other sign, not only at a space. The same test has those cases now.

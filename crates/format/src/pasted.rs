@@ -56,9 +56,12 @@ pub(crate) fn list<const BYTES: usize>(
     version: u8,
 ) -> Vec<Result<Zeroizing<[u8; BYTES]>, Flaw>> {
     let start = format!("{prefix}1");
-    let is_noise =
-        |word: &str| is_attachment(word) && !word[..start.len()].eq_ignore_ascii_case(&start);
-    let words = text.split_inclusive(char::is_whitespace).filter(|word| !is_noise(word.trim_end()));
+    let has_start = |word: &str| {
+        word.as_bytes().windows(start.len()).any(|it| it.eq_ignore_ascii_case(start.as_bytes()))
+    };
+    // JSON and web addresses escape some of base 64's signs.
+    let ends_word = |it: char| !it.is_ascii_alphanumeric() && !r"+/\%-_".contains(it);
+    let words = text.split_inclusive(ends_word).filter(|it| !is_attachment(it) || has_start(it));
     let mut kept = Zeroizing::new(String::with_capacity(text.len()));
     kept.extend(words);
     let (letters, chars) = (letters_and_digits(&kept), text_chars(prefix, BYTES));
@@ -91,11 +94,10 @@ pub(crate) fn best<const BYTES: usize>(
     find(text, prefix, version).min_by_key(Result::is_err)
 }
 
-/// Whether `word` is a line of base 64. A secret has one case, and no line of it is so mixed.
+/// Whether `word` is a run of base 64. A secret has one case, and no line of it is so mixed.
 fn is_attachment(word: &str) -> bool {
     let count = |is: fn(&u8) -> bool| word.bytes().filter(is).count();
     word.len() >= 60
-        && word.bytes().all(|it| it.is_ascii_alphanumeric() || b"+/".contains(&it))
         && count(u8::is_ascii_uppercase).min(count(u8::is_ascii_lowercase)) >= word.len() / 6
 }
 

@@ -115,7 +115,15 @@ fn an_attachment_holds_no_damaged_key() {
     // Two lines that happen to lack the letters that no key has.
     let line = "QpZrY9x8GfTvDw0s3JnKhCe6MuA7l2q5".repeat(3);
     let mail = format!("{text}\r\n\r\n{0}\r\n{0}\r\n", &line[..76]);
-    assert_eq!(FileKey::find_all(&mail), [Ok(key)]);
+    let picture = line.repeat(2);
+    for text in [
+        mail,
+        format!("{text} <img src='data:image/png;base64,{picture}=='>"),
+        format!(r#"{{"key":"{text}","data":"{0}\/{0}\n{0}"}}"#, &line[..40]),
+        format!(">{text}\n>{0}\n>{0}\n", &line[..76]),
+    ] {
+        assert_eq!(FileKey::find_all(&text), [Ok(key.clone())], "{text}");
+    }
 }
 
 #[test]
