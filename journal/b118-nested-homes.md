@@ -8,4 +8,6 @@
 
 **Shown by** `spellings::paths_are_listed`.
 
-**Still open,** as a tester of the client, a model, found. Eight more shapes of path, such as `//server/name/` and `/u/name/`, are not listed. That has no test.
+**That was not enough,** as a tester of the client, a model, found. Eight more shapes of path, such as `//server/name/` and `/u/name/`, are not listed.
+
+**Second fix.** Those shapes are listed, and are in the same test. `//host.example/a/b` as an attribute's value stays a web address. No list of shapes is complete, and the reference says which are sought.

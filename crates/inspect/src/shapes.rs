@@ -11,8 +11,7 @@ const OLD_USERS: &str = "Documents and Settings";
 /// The scripts that put no space between a name and the words around it.
 const UNSPACED: &str = r"\p{Han}\p{Hiragana}\p{Katakana}\p{Hangul}\p{Thai}";
 /// Other folders at the root of a Unix system that people work in.
-const ROOTS: &str =
-    "root|mnt|srv|scratch|data|work|nfs|afs|gpfs|lustre|export|storage|sdcard|cygdrive|tmp";
+const ROOTS: &str = "root|u|u[0-9]{1,2}|mnt|srv|scratch|data|work|nfs|afs|gpfs|lustre|export|storage|sdcard|cygdrive|tmp";
 /// How far back a path may still be part of a web address.
 const ADDRESS_BYTES_MAX: usize = 256;
 
@@ -30,6 +29,8 @@ type Judge = fn(&Captures, &[u8], Source) -> Option<String>;
 
 static SHAPES: LazyLock<Vec<(Kind, Regex, Judge)>> = LazyLock::new(|| {
     let folder = r#"(?-u:[^\x00-\x1f\x7f\\/:*?"<>|])"#;
+    // A folder that starts and ends as a name does, and so is not the prose after a path.
+    let name = r#"(?-u:[^\x00-\x20\x7f\\/:*?"<>|]+(?: [^\x00-\x20\x7f\\/:*?"<>|]+){0,3})"#;
     // A letter or digit, which may be one byte of an older encoding.
     let word = &format!(r"(?:[\w--[{UNSPACED}]]|(?-u:[\xc0-\xff]))");
     let unspaced = &format!("[{UNSPACED}]");
@@ -63,12 +64,12 @@ static SHAPES: LazyLock<Vec<(Kind, Regex, Judge)>> = LazyLock::new(|| {
         (Kind::Folder, format!(r"(?-u:^|[^\w./:-])(/(?:{ROOTS})/(?:{folder}+/)+)"), first_group),
         (Kind::Folder, format!(r"((?:Users|{OLD_USERS})[\x03:\\]{folder}+)[\x03:]"), first_group),
         // Larger sites keep users a level further down.
-        (Kind::Folder, format!(r"/(?:home[0-9]?|Volumes)/{folder}+/{folder}+/"), home),
-        (Kind::Folder, format!(r"(?-u:^|[^\w:\\])(\\Users\\{folder}+)\\"), first_group),
+        (Kind::Folder, format!(r"/(?:home[0-9]?|Users|Volumes)/(?:{name}/)+{last}"), deep_home),
+        (Kind::Folder, format!(r"(?-u:^|[^\w:\\])(\\[Uu]sers\\{folder}+)\\"), first_group),
         (
             Kind::Folder,
-            format!(r"(?-u:^|[\s\x22'=])(//(?-u:[A-Za-z][\w-]+)/(?:{folder}+/){{2,}})"),
-            first_group,
+            format!(r"(?-u:^|[\s\x22'=>])(//(?<host>(?-u:\w[\w.-]+))/(?:{folder}+/)+)"),
+            share,
         ),
         // Windows, SharePoint, OneDrive and Exchange accounts.
         (
@@ -145,6 +146,23 @@ fn path(found: &Captures, all: &[u8], source: Source) -> Option<String> {
     let is_folder = !last.contains('.') || names.last().is_none_or(is_home);
     is_plausible
         .then(|| [&*decode(root), &decode(folders), if is_folder { last } else { "" }].concat())
+}
+
+/// A path below the users' folders, without its last name if that is a file's.
+fn deep_home(found: &Captures, all: &[u8], source: Source) -> Option<String> {
+    let path = home(found, all, source)?;
+    let (folders, last) = path.trim_end_matches('.').rsplit_once('/')?;
+    let path = format!("{folders}/{}", if last.contains('.') { "" } else { last });
+    // The user's folder alone has a shape of its own.
+    (path.trim_end_matches('/').matches('/').count() > 2).then_some(path)
+}
+
+/// A server's share. Markup writes a web address in the same way, as in `src="//example.org/a/b"`.
+fn share(found: &Captures, all: &[u8], source: Source) -> Option<String> {
+    let is_domain =
+        found["host"].contains(&b'.') && found["host"].iter().any(u8::is_ascii_alphabetic);
+    let is_value = found[0].first().is_some_and(|it| b"\"'=".contains(it));
+    first_group(found, all, source).filter(|_| !(is_domain && is_value))
 }
 
 /// A user's folder, at any depth of a path that is not a web address.

@@ -46,6 +46,14 @@ fn paths_are_listed() {
         (r"H:\jane.roe", r"H:\jane.roe"),
         ("//fs01/jroe/docs/a.png", "//fs01/jroe/docs/"),
         ("/scratch/jroe/a.png", "/scratch/jroe/"),
+        ("It is in /home/CORP/jroe.", "/home/CORP/jroe"),
+        ("/home/users/j/jroe/a.png", "/home/users/j/jroe/"),
+        ("/Users/Shared/jroe/a.png", "/Users/Shared/jroe/"),
+        ("On //fs01.corp.example/jroe/docs/a.png", "//fs01.corp.example/jroe/docs/"),
+        ("On //10.0.0.5/jroe/a.png", "//10.0.0.5/jroe/"),
+        ("On //fs01/jroe/a.png", "//fs01/jroe/"),
+        (r"\users\jroe\a.png", r"\users\jroe"),
+        ("/u/jroe/a.png", "/u/jroe/"),
     ] {
         let found = values(&in_document(written), Kind::Folder);
         assert!(found.iter().any(|it| it == listed), "{written}: {found:?}");
@@ -59,6 +67,7 @@ fn links_and_a_documents_own_parts_are_no_paths() {
     for text in [
         "https://example.org/home/news",
         "example.org/en/home/news",
+        "src='//example.org/news/a.png'",
         "../media/image1.png",
         "/word/media/image1.png",
         "and/or, 1/2/3",
