@@ -8,4 +8,6 @@
 
 **Shown by** the tester's script only.
 
-**Still open,** as a tester of the client, a model, found. The script still fails: a motion photo is called cut, since its video is looked for only in the last 4 KiB. The GIF is right. That has no test.
+**That was not enough,** as a tester of the client, a model, found. The script still fails: a motion photo is called cut, since its video is looked for only in the last 4 KiB. The GIF is right.
+
+**Second fix.** No window of the tail can tell. A picture that does not end in its end mark is read whole and walked from its start, which costs a second read of such a file. Test: the browser case `only_a_picture_without_its_end_is_called_cut`.

@@ -9,6 +9,8 @@
 | The Stop dialog said that locked follows are forgotten | It tested for "not unlocked" | It tests for "not kept" |
 | Cancel deleted an earlier run's bytes unasked | It skipped the question if this run had brought nothing | A save always asks |
 
-**Not fixed.** A damaged key leaves the last file's card in view, under its own name. A right-to-left mark in a name is shown as an escape, which is what keeps a name from posing as another.
+A damaged key left the last file's card in view. It now closes it (`a_damaged_key_closes_the_last_card`).
+
+**Kept.** A right-to-left mark in a name is shown as an escape, which is what keeps a name from posing as another.
 
 **Test.** The browser case `a_cut_picture_and_a_missing_track_are_named`. The missing sound and the two dialogs have none.

@@ -37,6 +37,43 @@ def a_cut_picture_and_a_missing_track_are_named(desk: Desk) -> None:
     tab.shows("#viewer", "Only sound is played")
 
 
+def only_a_picture_without_its_end_is_called_cut(desk: Desk) -> None:
+    show(desk, "note.txt", b"any page will do")
+    verdicts = desk.tab.value("""import("/cut-short.js").then(async ({isCutShort}) => {
+      const canvas = Object.assign(document.createElement("canvas"), {width: 300, height: 300});
+      const pen = canvas.getContext("2d");
+      for (let at = 0; at < 300; at += 7) pen.strokeRect(at / 2, at / 3, at, at);
+      const drawn = async (type) =>
+        new Uint8Array(await (await new Promise((done) => canvas.toBlob(done, type))).arrayBuffer());
+      const gif = Uint8Array.from(atob("R0lGODlhAQABAIAAAP///wAAACH5BAEAAAAALAAAAAABAAEAAAICRAEAOw=="), (it) => it.charCodeAt());
+      const [real, verdicts] = [fetch, []];
+      for (const whole of [await drawn("image/jpeg"), await drawn("image/png"), gif]) {
+        const trailed = Uint8Array.from([...whole, ...new Uint8Array(100_000).fill(7)]);
+        for (const content of [whole, trailed, whole.slice(0, -9)]) {
+          window.fetch = async (address, options) => {
+            if (address !== "/picture") return real(address, options);
+            const [from, to] = options.headers.Range.match(/[0-9]+/g).map(Number);
+            return new Response(content.slice(from, to + 1));
+          };
+          verdicts.push(await isCutShort("/picture", content.length));
+        }
+      }
+      window.fetch = real;
+      return verdicts;
+    })""")
+    assert verdicts == [False, False, True] * 3, verdicts
+
+
+def a_damaged_key_closes_the_last_card(desk: Desk) -> None:
+    key = desk.publish(desk.write("last.txt", b"the last file"))
+    desk.look_up(key)
+    desk.tab.shows("#item-name", "last.txt")
+    desk.tab.fill("#key", key[:-9])
+    desk.tab.click("#look-up")
+    desk.tab.shows("#fetch-error", "key")
+    assert not desk.tab.sees("#item")
+
+
 def a_question_never_takes_over_another(desk: Desk) -> None:
     tab = desk.tab
     tab.value("""import("/question.js").then(({ask}) => {
@@ -77,6 +114,8 @@ SUITES = [
         [
             lines_and_lists_keep_their_numbers,
             a_cut_picture_and_a_missing_track_are_named,
+            only_a_picture_without_its_end_is_called_cut,
+            a_damaged_key_closes_the_last_card,
             a_question_never_takes_over_another,
             the_next_story_does_not_inherit_a_correction,
         ],

@@ -27,7 +27,12 @@ async function lookUp(pasted) {
     const find = (text) => call("find", { text }, { signal });
     const alone = pasted && pasted !== text && (await find(pasted).catch(() => null));
     if (alone) box.value = pending = pasted;
-    const { keys = [], damaged, address } = alone || (await find(text));
+    // The last file's card would pass for that of a damaged key.
+    const refuse = (error) => {
+      if (!signal.aborted) closeItem();
+      throw error;
+    };
+    const { keys = [], damaged, address } = alone || (await find(text).catch(refuse));
     offer(keys, damaged);
     if (address) offerToFollow(box.value);
     else if (keys.length > 1) closeItem();

@@ -2,6 +2,7 @@
 
 import { call, reasonOf } from "/api.js";
 import { Refused, showArticle } from "/article.js";
+import { isCutShort } from "/cut-short.js";
 import { bytes, sentence } from "/format.js";
 import { pdfReader } from "/pdf.js";
 import { button, byId, foreign, latest, make, relabel, setText } from "/view.js";
@@ -18,7 +19,6 @@ const UNKNOWN_ENCODING = "This text's encoding cannot be shown here, so some cha
 const NO_PICTURE = "Only sound is played. If the file has a picture, this browser cannot decode it: save the file, and open it in a player.";
 const NO_SOUND = "No sound is played. If the file has any, this browser cannot decode it: save the file, and open it in a player.";
 const CUT_PICTURE = "This file does not end as a picture does, so the picture may be cut short.";
-const PICTURE_END_BYTES = 65_536;
 
 const viewer = byId("viewer");
 const nextViewing = latest();
@@ -107,7 +107,7 @@ async function player(file, note, signal) {
   };
   element.onload = () => {
     warn("");
-    isCutShort(file, signal).then((isCut) => isCut && warn(CUT_PICTURE), () => {});
+    isCutShort(addressOf(file), file.size, signal).then((isCut) => isCut && warn(CUT_PICTURE), () => {});
   };
   element.onloadedmetadata = () => warn(file.viewer === "video" && element.videoWidth === 0 && NO_PICTURE);
   element.ontimeupdate = () => {
@@ -122,22 +122,6 @@ async function player(file, note, signal) {
   };
   element.src = addressOf(file);
   return shown;
-}
-
-/** A browser draws the top of a picture whose end is missing, and reports nothing. */
-async function isCutShort(file, signal) {
-  const letters = (content) => Array.from(content, (byte) => String.fromCharCode(byte)).join("");
-  const start = letters(await startOf(file, 12, signal));
-  const length = (at) => [...start.slice(at, at + 4)].reduceRight((sum, it) => sum * 256 + it.charCodeAt(), 0);
-  if (start.startsWith("RIFF")) return length(4) + 8 > file.size;
-  const response = await fetch(addressOf(file), { headers: { Range: `bytes=${Math.max(file.size - PICTURE_END_BYTES, 0)}-` }, signal });
-  if (!response.ok) return false;
-  const end = letters(new Uint8Array(await response.arrayBuffer()));
-  if (start.startsWith("\x89PNG")) return !end.includes("IEND");
-  if (start.startsWith("GIF8")) return !end.slice(-16).includes("\0;");
-  // A JPEG's own data never has these pairs, and a video that follows it has many.
-  const hasTrailer = end.length === PICTURE_END_BYTES && /\xff[\x01-\xbf]/.test(end.slice(-4096));
-  return start.startsWith("\xff\xd8") && !hasTrailer && end.lastIndexOf("\xff\xd9") <= end.lastIndexOf("\xff\xda");
 }
 
 function zoomable(photo, closed) {

@@ -11,7 +11,7 @@ pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
     let files = files!(
         "index.html" "page.css" "lantern.svg"
         "article.css" "article.html" "article.js" "article-links.js" "article-pictures.js"
-        "documents.css" "pdf-find.js" "pdf-text.js" "zoom.js"
+        "cut-short.js" "documents.css" "pdf-find.js" "pdf-text.js" "zoom.js"
         "back.js" "feeds.js" "following.js" "stories.css" "story-row.js" "waits.js"
         "allowance.js" "api.js" "format.js" "input.js" "item.js" "keeping.js" "key.js"
         "listing.js" "lookup.js" "main.js" "pdf.js" "picker.js" "post.js" "publish.js"
