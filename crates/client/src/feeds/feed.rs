@@ -43,6 +43,8 @@ pub(super) struct Feed {
     pub(super) queue: Vec<(Rank, Place)>,
     /// Entries after this one are new: the last of the kept ones, or else of the first page read.
     pub(super) known_through: Option<u64>,
+    /// Later editions are new too. It is set for a follow that was kept without its entries.
+    pub(super) followed_at: Option<u64>,
 }
 
 pub(super) struct Item {
@@ -85,6 +87,7 @@ impl Feed {
             lookups,
             queue: Vec::new(),
             known_through: None,
+            followed_at: None,
         }
     }
 
@@ -226,7 +229,8 @@ impl Feed {
             },
             is_coming: item.is_wanted && !item.is_ready() && !item.copies.is_failing(),
             is_failing: item.copies.is_failing(),
-            is_new: self.known_through.is_some_and(|known| number > known),
+            is_new: self.known_through.is_some_and(|known| number > known)
+                || self.followed_at.is_some_and(|time| edition > time),
             replaces: item.entry.replaces,
             replaced_by: corrections.get(&number).copied(),
             disowned: is_disowned(number),

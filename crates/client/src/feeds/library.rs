@@ -179,9 +179,9 @@ impl Library {
         stories
     }
 
-    /// The stories to fetch ahead, newest first, each with its time and the index of its feed.
-    /// While several feeds are followed, none gets over half, so one cannot push out all others.
-    fn wanted(&self) -> Vec<(u64, usize, Place)> {
+    /// The stories that have a claim to room, newest first, each with its time and the index of its
+    /// feed. While several feeds are followed, none gets over half, so one cannot push out all others.
+    fn planned(&self) -> Vec<(u64, usize, Place)> {
         let Settings { story_bytes_max, memory_bytes, .. } = self.settings;
         let share = memory_bytes / self.feeds.len().clamp(1, 2) as u64;
         let mut candidates = Vec::new();
@@ -204,15 +204,33 @@ impl Library {
             room = room.checked_sub(bytes)?;
             Some((time.0, index, place.0))
         });
-        self.sparing_newer(fitting.collect())
+        fitting.collect()
+    }
+
+    /// Frees those of the stories that came `early`, before the kept ones were restored, which would
+    /// not have been fetched beside them.
+    pub(super) fn spare_restored(&mut self, early: &BTreeSet<(usize, Place)>) {
+        let planned = self.planned();
+        let wanted = BTreeSet::from_iter(self.sparing_newer(planned.clone(), early));
+        let mut feeds = Vec::from_iter(self.feeds.values_mut());
+        for (_, index, place) in planned.into_iter().filter(|it| !wanted.contains(it)) {
+            feeds[index].items.get_mut(&place).expect("it was just listed").copies.release();
+        }
     }
 
     /// Leaves out the `wanted` stories that would take the room of newer ones which have arrived.
-    fn sparing_newer(&self, mut wanted: Vec<(u64, usize, Place)>) -> Vec<(u64, usize, Place)> {
+    /// Those in `early` are judged as if they had not.
+    fn sparing_newer(
+        &self,
+        mut wanted: Vec<(u64, usize, Place)>,
+        early: &BTreeSet<(usize, Place)>,
+    ) -> Vec<(u64, usize, Place)> {
         let feeds = Vec::from_iter(self.feeds.values());
         let listed = BTreeSet::from_iter(wanted.iter().map(|(_, index, place)| (*index, *place)));
         let (mut room, mut leftovers) = (self.settings.memory_bytes, Vec::new());
-        for (time, index, place) in self.ready() {
+        for (time, index, place) in
+            self.ready().into_iter().filter(|it| !early.contains(&(it.1, it.2)))
+        {
             let held = feeds[index].items[&place].copies.arrived().expect("it is ready");
             let bytes = kept_bytes(held.encoded_bytes_max() as u64);
             if listed.contains(&(index, place)) {
@@ -227,7 +245,7 @@ impl Library {
                 newer += bytes;
             }
             let item = &feeds[*index].items[place];
-            if !item.is_ready() {
+            if !item.is_ready() || early.contains(&(*index, *place)) {
                 let bytes = memory_for(item.entry.size);
                 if newer > 0 && newer + bytes > room {
                     return false;
@@ -239,9 +257,10 @@ impl Library {
         wanted
     }
 
-    /// Queues the stories that are [wanted](Self::wanted), and gives up fetching the rest.
+    /// Queues the stories that are [planned](Self::planned), and gives up fetching the rest.
     pub(super) fn allot_memory(&mut self) {
-        let (wanted, now) = (self.wanted(), self.client.carrier().host().unix_time());
+        let wanted = self.sparing_newer(self.planned(), &BTreeSet::new());
+        let now = self.client.carrier().host().unix_time();
         let mut feeds: Vec<_> = self.feeds.values_mut().collect();
         for feed in &mut feeds {
             feed.items.values_mut().for_each(|item| item.is_wanted = false);

@@ -35,6 +35,9 @@ pub struct Snapshot {
     /// version 0.4 must read too, leaves it out.
     #[serde(skip)]
     pub unchecked: BTreeSet<Address>,
+    /// When the feeds that [`Self::follow`] has added were followed, if that is known.
+    #[serde(skip)]
+    followed_at: BTreeMap<Address, u64>,
 }
 
 /// Names one feed's copy of a story.
@@ -64,11 +67,12 @@ impl Snapshot {
         Some(Self { follows: wire::decode(bytes).ok()?, ..Self::default() })
     }
 
-    /// Adds a follow, of which nothing is known yet.
-    pub fn follow(&mut self, address: Address) {
+    /// Adds a follow, of which at most the `time` is known, in seconds since 1970.
+    pub fn follow(&mut self, address: Address, time: Option<u64>) {
         if self.follows.iter().all(|kept| kept.address != address) {
             if self.front_page.as_ref().is_none_or(|kept| kept.address != address) {
                 self.unchecked.insert(address.clone());
+                self.followed_at.extend(time.map(|time| (address.clone(), time)));
             }
             self.follows.push(Kept {
                 address,
@@ -85,6 +89,7 @@ impl Snapshot {
     /// Removes a follow, if it has it.
     pub fn unfollow(&mut self, address: &Address) {
         self.follows.retain(|kept| kept.address != *address);
+        self.followed_at.remove(address);
     }
 }
 
@@ -121,7 +126,7 @@ impl Library {
             self.feeds.values().map(keep).partition(is_borrowed);
         let unchecked = self.feeds.values().filter(|feed| feed.known_through.is_none());
         let unchecked = unchecked.map(|feed| feed.address.clone()).collect();
-        Snapshot { follows, front_page: borrowed.pop(), unchecked }
+        Snapshot { follows, front_page: borrowed.pop(), unchecked, followed_at: BTreeMap::new() }
     }
 
     pub(super) fn arrived(&self) -> Vec<Arrived> {
@@ -145,8 +150,14 @@ impl Library {
             // The roster may name another front page by now.
             let Some(feed) = self.feeds.get_mut(&kept.address) else { continue };
             let was_checked = !snapshot.unchecked.contains(&kept.address);
+            feed.followed_at = snapshot.followed_at.get(&kept.address).copied();
             feed.restore(kept, was_checked);
         }
+        let feeds = Vec::from_iter(self.feeds.values());
+        let early = self.ready().into_iter().map(|(_, index, place)| (index, place));
+        let early = BTreeSet::from_iter(early.filter(|&(index, place)| {
+            !stories.contains_key(&name(&feeds[index].address, feeds[index].items[&place].key()))
+        }));
         for feed in self.feeds.values_mut() {
             // Several entries may list one story.
             let mut loaded = BTreeMap::new();
@@ -163,6 +174,7 @@ impl Library {
                 }
             }
         }
+        self.spare_restored(&early);
         self.allot_memory();
         self.weigh_checklists(|feed| addresses.iter().any(|address| address.id() == feed));
         Ok(())

@@ -205,6 +205,51 @@ fn the_first_entries_of_a_kept_feed_are_new_unless_it_was_never_checked() {
 }
 
 #[test]
+fn entries_are_new_since_a_follow_that_was_made_before_the_passphrase() {
+    let net = Net::up(FLAGS);
+    let (reporter, reader) = (net.publisher("--lane desk"), net.reader("--lane desk"));
+    let (feed, key) = (reporter.at("feed"), reporter.publish(net.file(3000)));
+    let address = create(&feed, "Lantern");
+    reporter.run("follow").input(&address).ok();
+    post(&reporter, &feed, "Before the follow", &key).ok();
+    ready_stories(&reporter, 1);
+    keep(&reader, "--size 0");
+    restart(&reader, "--offline");
+    reader.run("follow").input(address).ok();
+    reader.run("client stop").ok();
+
+    post(&reporter, &feed, "While away", &key).ok();
+    ready_stories(&reporter, 2);
+    reader.start("").ok();
+    keep(&reader, "");
+    ready_stories(&reader, 2);
+    let new = reader.run("stories --new").json();
+    assert!(new[0]["title"] == "While away" && new[1].is_null(), "{new}");
+}
+
+#[test]
+fn a_new_passphrase_keeps_the_size_for_stories() {
+    let net = Net::shared();
+    let reader = net.reader("--offline");
+    let size = || reader.path.join("kept-stories").metadata().unwrap().len();
+    keep(&reader, "--size 1MiB");
+    let chosen = size();
+    reader.run("keep --forget").ok();
+    reader.run("keep").input("another long passphrase").ok();
+    assert_eq!(size(), chosen);
+}
+
+#[test]
+fn a_home_that_was_named_through_another_folder_outlasts_that() {
+    let root = tempfile::tempdir().unwrap();
+    let [work, home] = ["work", "home"].map(|name| root.path().join(name));
+    [&work, &home].iter().for_each(|folder| fs::create_dir(folder).unwrap());
+    let named = shelf_sdk::home::Home::at(&work.join("../home")).unwrap();
+    fs::remove_dir(work).unwrap();
+    assert_eq!(named.path().canonicalize().unwrap(), home.canonicalize().unwrap());
+}
+
+#[test]
 fn a_passphrase_that_has_lost_letters_is_refused_but_opens_what_was_kept_under_it() {
     let net = Net::shared();
     let reader = net.reader("--offline");

@@ -2,8 +2,9 @@
 //!
 //! Each is sealed with HPKE (RFC 9180) to a public key whose private half only the passphrase
 //! opens. The file is a version byte and then the sealed changes, which all have one size.
+//! A change's padding begins with its time if that fits. Version 0.4 wrote zeros there.
 
-use std::{collections::BTreeSet, fs, io};
+use std::{collections::BTreeSet, fs, io, time::Duration};
 
 use anyhow::ensure;
 use rustls::crypto::{
@@ -40,7 +41,12 @@ pub(super) fn new_keys() -> (Vec<u8>, Zeroizing<Vec<u8>>) {
     (public.0, Zeroizing::new(private.secret_bytes().to_vec()))
 }
 
-pub(super) fn add(home: &Home, public_key: &[u8], change: &Change) -> anyhow::Result<()> {
+pub(super) fn add(
+    home: &Home,
+    public_key: &[u8],
+    change: &Change,
+    time: Duration,
+) -> anyhow::Result<()> {
     let (mut file, encoded) = (read(home)?, Zeroizing::new(wire::encode(change)));
     ensure!(
         file.len() < CHANGES_MAX * SEALED_BYTES && 4 + encoded.len() <= TEXT_BYTES,
@@ -48,6 +54,9 @@ pub(super) fn add(home: &Home, public_key: &[u8], change: &Change) -> anyhow::Re
     );
     let mut text = Zeroizing::new(Vec::with_capacity(TEXT_BYTES));
     text.extend((encoded.len() as u32).to_le_bytes().iter().chain(&*encoded));
+    if text.len() + size_of::<u64>() <= TEXT_BYTES {
+        text.extend(time.as_secs().to_le_bytes());
+    }
     text.resize(TEXT_BYTES, 0);
     let (share, sealed) = HPKE.seal(LABEL, &[], &text, &HpkePublicKey(public_key.to_vec()))?;
     file.truncate(file.len() / SEALED_BYTES * SEALED_BYTES);
@@ -61,11 +70,16 @@ pub(super) fn apply(home: &Home, key: &[u8], snapshot: &mut Snapshot) -> Result<
     let open = |sealed: &[u8]| {
         let (share, sealed) = sealed.split_at(SHARE_BYTES);
         let text = HPKE.open(&EncapsulatedSecret(share.to_vec()), LABEL, &[], sealed, &key);
-        wire::decode(unpad(&Zeroizing::new(text.ok()?))?).ok()
+        let text = Zeroizing::new(text.ok()?);
+        let encoded = unpad(&text)?;
+        let time = text[4 + encoded.len()..].first_chunk().map(|it| u64::from_le_bytes(*it));
+        Some((wire::decode(encoded).ok()?, time.filter(|time| *time > 0)))
     };
-    for change in read(home)?.chunks_exact(SEALED_BYTES).filter_map(open) {
+    for (change, time) in read(home)?.chunks_exact(SEALED_BYTES).filter_map(open) {
         match change {
-            Change::Follow(addresses) => addresses.into_iter().for_each(|it| snapshot.follow(it)),
+            Change::Follow(addresses) => {
+                addresses.into_iter().for_each(|it| snapshot.follow(it, time))
+            }
             Change::Unfollow(address) => snapshot.unfollow(&address),
         }
     }

@@ -9,7 +9,11 @@ mod cipher;
 mod follows;
 mod stories;
 
-use std::{io, sync::Arc, thread, time::Duration};
+use std::{
+    io,
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -18,7 +22,7 @@ use shelf_client::{
     feeds::{self, FollowError, Snapshot},
 };
 use shelf_format::feed::Address;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::watch;
 use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
@@ -38,8 +42,6 @@ pub const KEPT_STORY_BYTES: u64 = feeds::MEMORY_BYTES;
 /// Kept stories are also in memory while the client runs.
 pub const KEPT_STORY_BYTES_MAX: u64 = 1 << 30;
 
-/// Past this, a save that has not begun gets a thread of its own.
-const THREAD_PATIENCE: Duration = Duration::from_secs(1);
 /// The files are written on a timer, changed or not. Their times would otherwise match an edition.
 /// A kill loses what has come since.
 const SAVE_INTERVAL: Duration = Duration::from_secs(10);
@@ -109,6 +111,8 @@ pub(crate) struct Keeper {
     feeds: Feeds,
     /// Set once the passphrase has been given. Its lock also orders the writes.
     files: Mutex<Option<Files>>,
+    /// The size for stories of the last files that were forgotten. A new passphrase inherits it.
+    forgotten_size: Mutex<Option<u64>>,
     state: watch::Sender<Keeping>,
 }
 
@@ -182,20 +186,7 @@ impl Service {
         work: impl FnOnce(&Keeper) -> T + Send + 'static,
     ) -> T {
         let keeper = self.keeper.clone();
-        let (done, outcome) = oneshot::channel();
-        let job = Arc::new(Mutex::new(Some((move || work(&keeper), done))));
-        let run = move || {
-            let Some((job, done)) = job.lock().take() else { return };
-            let _ = done.send(job());
-        };
-        self.host().platform().spawn_blocking(Box::new(run.clone()));
-        let mut outcome = std::pin::pin!(outcome);
-        if let Ok(result) = tokio::time::timeout(THREAD_PATIENCE, &mut outcome).await {
-            return result.expect("the work does not panic");
-        }
-        // The host's threads may all be waiting for a dead disk that a fetch was saving to.
-        let _ = thread::Builder::new().name("keeper".into()).spawn(run);
-        outcome.await.expect("the work does not panic")
+        self.host().blocking(move || work(&keeper)).await
     }
 }
 
@@ -209,7 +200,8 @@ impl Keeper {
             false => Keeping::No,
         };
         let (home, feeds, state) = (home.clone(), feeds.clone(), watch::Sender::new(state));
-        Arc::new(Self { home, _claim: claim, feeds, files: Mutex::new(None), state })
+        let (files, forgotten_size) = Default::default();
+        Arc::new(Self { home, _claim: claim, feeds, files, forgotten_size, state })
     }
 
     fn follow(&self, addresses: Vec<Address>) -> Result<(), KeepError> {
@@ -240,7 +232,8 @@ impl Keeper {
             // The timer tries the stories again, and reports on them.
             return self.save(files).map(drop).map_err(unsaved);
         }
-        let add = |key: Vec<u8>| changes::add(&self.home, &key, change).map_err(unsaved);
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let add = |key: Vec<u8>| changes::add(&self.home, &key, change, now).map_err(unsaved);
         follows::public_key(&self.home).map_err(unsaved)?.map_or(Ok(()), add)
     }
 
@@ -251,6 +244,7 @@ impl Keeper {
         let mut files = self.files.lock();
         let is_new = !self.home.follows_path().try_exists().map_err(file_error)?;
         let (mut follows, mut snapshot) = FollowsFile::open(&self.home, passphrase)?;
+        let story_bytes = story_bytes.or(self.forgotten_size.lock().filter(|_| is_new));
         follows.secrets.story_bytes = story_bytes.unwrap_or(follows.secrets.story_bytes);
         self.feeds.set_memory_bytes(follows.secrets.story_bytes.max(feeds::MEMORY_BYTES));
         if is_new {
@@ -287,7 +281,9 @@ impl Keeper {
 
     fn forget(&self) -> Result<(), KeepError> {
         let mut files = self.files.lock();
-        *files = None;
+        if let Some(old) = files.take() {
+            *self.forgotten_size.lock() = Some(old.follows.secrets.story_bytes);
+        }
         // The follows have the keys of the other two files, so they go first.
         self.home.remove(home::FOLLOWS).map_err(file_error)?;
         self.state.send_replace(Keeping::No);

@@ -75,6 +75,30 @@ fn an_older_story_of_a_second_feed_takes_only_room_that_is_free() {
 }
 
 #[test]
+fn an_older_story_that_came_before_the_passphrase_erases_no_kept_one() {
+    World::run(6, async |world| {
+        let cluster = start(&world, 12);
+        let (news, archive) = (new_feed(&world, "News"), new_feed(&world, "Archive"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        post_sizes(&cluster, &reporter, &archive, &[100, 200_000]).await;
+        post_sizes(&cluster, &reporter, &news, &[200_000; 4]).await;
+        let before = User::of(cluster.client(Lane::Desk).await, with_room(200_000, 980_000));
+        before.follow(&news);
+        wait_for("four stories", 120 * SECOND, || before.ready().len() == 4).await;
+
+        let after = User::of(cluster.client(Lane::Desk).await, with_room(200_000, 980_000));
+        after.follow(&archive);
+        wait_for("the archive", 120 * SECOND, || after.ready().len() == 2).await;
+        after.feeds.restore(before.feeds.snapshot(), stories(&before)).unwrap();
+        sleep(60 * SECOND).await;
+        assert_eq!(
+            (ready_in(&after, &news), ready_in(&after, &archive)),
+            (vec![4, 3, 2, 1], vec![1])
+        );
+    });
+}
+
+#[test]
 fn a_faster_lane_evicts_nothing_for_stories_that_have_not_come() {
     World::run(2, async |world| {
         let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
@@ -112,7 +136,7 @@ fn all_that_is_ready_fits_a_file_of_the_same_size() {
 fn any_number_of_kept_follows_comes_back() {
     World::run(4, async |world| {
         let (reader, mut kept) = (User::reader(&start(&world, 12)).await, Snapshot::default());
-        (0..5 * FOLLOWS_MAX).for_each(|_| kept.follow(new_feed(&world, "Quiet").address()));
+        (0..5 * FOLLOWS_MAX).for_each(|_| kept.follow(new_feed(&world, "Quiet").address(), None));
         reader.feeds.restore(kept, BTreeMap::new()).unwrap();
         assert_eq!(reader.feeds.feeds().len(), 5 * FOLLOWS_MAX);
     });
