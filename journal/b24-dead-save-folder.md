@@ -10,6 +10,8 @@
 
 **Cost.** The first fetch after a disk dies waits 8 s. Pieces on a disk that is slower than that are fetched again.
 
-**Still open.** A fetch *to* a dead disk waits for it without end, and holds one of the eight threads. Eight of them hold up all other work on disks.
+**Second fix.** A fetch *to* a dead disk still waited without end, and eight of them held every thread. Now a job on the output's disk fails after 60 s, and a last flush after a further second for each 100 KB and each entry. A client's job that has waited a second behind stuck threads gets a thread of its own. Asking the disk for its free space, as a sign of life, was dropped: a frozen local disk answers that.
 
-**Tests.** `delivery::a_dead_folder_that_the_page_once_saved_in_holds_up_no_save`, and `delivery::known_bug_b24_saves_to_a_dead_disk_hold_up_no_save_to_another`, which is expected to fail.
+**Cost.** Each failed fetch leaves a thread until the disk answers. A flush that outlasts its limit may still deliver the right file after the error.
+
+**Tests.** In `delivery`: `a_dead_folder_that_the_page_once_saved_in_holds_up_no_save`, `saves_to_a_dead_disk_hold_up_no_save_to_another` and `a_save_to_a_dead_disk_fails_with_its_cause_and_can_be_repeated`.

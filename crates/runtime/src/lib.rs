@@ -5,6 +5,7 @@ pub mod files;
 pub mod logging;
 mod machine;
 mod memory;
+mod overflow;
 mod platform;
 pub mod process;
 mod reach;

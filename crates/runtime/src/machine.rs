@@ -25,7 +25,7 @@ use super::{
 };
 
 const SERVER_THREADS_MAX: usize = 4;
-const BLOCKING_THREADS_MAX: usize = 8;
+pub(super) const BLOCKING_THREADS_MAX: usize = 8;
 /// They never end: the system may have no room for a new one, and tokio panics if it has none at all.
 const BLOCKING_THREAD_IDLE: Duration = Duration::from_secs(u32::MAX as u64);
 

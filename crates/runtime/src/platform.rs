@@ -26,6 +26,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::{
     Machine, Reach, Traffic,
+    machine::BLOCKING_THREADS_MAX,
+    overflow::Overflow,
     socket::{Secured, Socket},
     timing::rank,
     tls,
@@ -45,6 +47,8 @@ struct RealPlatform {
     home: Option<IpAddr>,
     /// Each blocking job holds a clone.
     jobs: Arc<()>,
+    /// A server has none: strangers cause its jobs, so its threads have a limit.
+    overflow: Option<Overflow>,
     credentials: Option<Arc<CertifiedKey>>,
     incoming: Option<Arc<Mutex<mpsc::Receiver<Accepted>>>>,
 }
@@ -102,6 +106,7 @@ impl Machine {
             reach,
             home: None,
             jobs: Arc::default(),
+            overflow: credentials.is_none().then(Overflow::default),
             credentials,
             incoming: None,
         }
@@ -120,12 +125,17 @@ impl Platform for RealPlatform {
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
-        let running = self.jobs.clone();
-        self.machine.runtime(Pool::Work).spawn_blocking(move || {
+        let must_wait = Arc::strong_count(&self.jobs) > BLOCKING_THREADS_MAX;
+        let (running, runtime) = (self.jobs.clone(), self.machine.runtime(Pool::Work));
+        let job = move || {
             job();
             drop(running);
             rank::give_way();
-        });
+        };
+        match self.overflow.as_ref().filter(|_| must_wait) {
+            Some(overflow) => overflow.spawn(runtime, job),
+            None => drop(runtime.spawn_blocking(job)),
+        }
     }
 
     fn is_idle(&self) -> bool {

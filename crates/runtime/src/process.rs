@@ -4,7 +4,10 @@ use std::{
     io,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     thread::sleep,
     time::{Duration, Instant},
 };
@@ -94,7 +97,8 @@ impl PidFile {
 
     /// From now on, [`files`] writes below `folder` only while the claim on it holds.
     pub fn guard(self, folder: &Path) -> Arc<GuardedFolder> {
-        let guarded = Arc::new(GuardedFolder { folder: folder.into(), pid: self });
+        let is_released = AtomicBool::new(false);
+        let guarded = Arc::new(GuardedFolder { folder: folder.into(), pid: self, is_released });
         let mut all = GUARDED.lock();
         all.retain(|it| it.strong_count() > 0);
         all.push(Arc::downgrade(&guarded));
@@ -108,12 +112,19 @@ static GUARDED: Mutex<Vec<Weak<GuardedFolder>>> = Mutex::new(Vec::new());
 pub struct GuardedFolder {
     folder: PathBuf,
     pid: PidFile,
+    is_released: AtomicBool,
 }
 
 impl GuardedFolder {
     /// Whether its path is known to lead elsewhere or nowhere now. It reads the disk.
     pub fn is_lost(&self) -> bool {
-        is_claim_lost(&self.folder, &self.pid.claim)
+        self.is_released.load(SeqCst) || is_claim_lost(&self.folder, &self.pid.claim)
+    }
+
+    /// Ends the claim of a process that is about to end, and so its writes.
+    pub fn release(&self) {
+        self.is_released.store(true, SeqCst);
+        unlock(&self.pid.claim);
     }
 }
 

@@ -148,12 +148,23 @@ impl Claim {
     pub fn is_lost(&self) -> bool {
         self.folder.is_lost()
     }
+
+    /// Frees the home after the last save, just before this process ends. A thread that waits for
+    /// a dead disk would otherwise keep the process, and its claim.
+    pub fn release(&self) {
+        self.folder.release();
+    }
 }
 
 impl Home {
     /// The home in `path`, which need not exist yet.
     pub fn at(path: &Path) -> io::Result<Self> {
-        Ok(Self { path: std::path::absolute(path)? })
+        let path = std::path::absolute(path)?;
+        // A way through `..` lasts only as long as the folder that it leaves.
+        let detour = path.ancestors().find(|it| it.ends_with(".."));
+        let direct =
+            detour.and_then(|it| Some(it.canonicalize().ok()?.join(path.strip_prefix(it).ok()?)));
+        Ok(Self { path: direct.map_or(path, |it| it.components().collect()) })
     }
 
     /// Where this user's home is unless they name another.

@@ -44,7 +44,9 @@ pub fn run(home: Home, offline: bool) -> Result<()> {
         let kept = service.save_follows().await;
         let saved = service.save_roster();
         kept.context(NOT_KEPT)?;
-        Ok(saved?)
+        saved?;
+        claim.release();
+        Ok(())
     })
 }
 

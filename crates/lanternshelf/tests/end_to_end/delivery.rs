@@ -219,8 +219,7 @@ fn a_dead_folder_that_the_page_once_saved_in_holds_up_no_save() {
 }
 
 #[test]
-#[should_panic(expected = "B24:")]
-fn known_bug_b24_saves_to_a_dead_disk_hold_up_no_save_to_another() {
+fn saves_to_a_dead_disk_hold_up_no_save_to_another() {
     let net = Net::shared();
     let client = net.publisher("--lane newsroom");
     client.write("memo", "text");
@@ -239,8 +238,40 @@ fn known_bug_b24_saves_to_a_dead_disk_hold_up_no_save_to_another() {
             saved
         };
         let (_, saved) = tokio::join!(stuck, healthy);
-        saved.expect("B24: a save to a healthy disk waits for the dead one").unwrap();
+        saved.expect("a save to a healthy disk waits for the dead one").unwrap();
     });
+}
+
+#[test]
+fn a_save_to_a_dead_disk_fails_with_its_cause_and_can_be_repeated() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    client.write("memo", "text");
+    let key = FileKey::find(&client.publish("memo")).unwrap();
+    on_failing_disk(&client, async |service, root, disk| {
+        let (share, progress) = (root.canonicalize().unwrap().join("share"), Progress::default());
+        fs::create_dir(&share).unwrap();
+        disk.lock().dead_folder = Some(share.clone());
+        let save = || service.save(&key, Destination::new(share.join("copy")), &progress);
+        let first = tokio::time::timeout(Duration::from_secs(180), save()).await;
+        disk.lock().dead_folder = None;
+        let error = first.expect("it waits without end").unwrap_err().to_string();
+        assert!(error.contains("its disk does not answer"), "{error}");
+        save().await.unwrap();
+        assert_eq!(fs::read(share.join("copy")).unwrap(), b"text");
+    });
+}
+
+/// As when a thread that waits for a dead share keeps a stopped client's process from ending.
+#[test]
+fn a_released_home_takes_a_new_client_and_no_write_of_the_old() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    let home = client.hand_over();
+    let claim = home.claim().unwrap();
+    claim.release();
+    assert!(shelf_runtime::files::write_secret(&home.path().join("late"), "text").is_err());
+    client.run("client start").ok();
 }
 
 #[test]

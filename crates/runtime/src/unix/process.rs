@@ -83,6 +83,11 @@ impl Drop for Claim {
     }
 }
 
+/// Frees the folder for other processes. If that fails, the end of this one does it.
+pub(crate) fn unlock(claim: &Claim) {
+    let _ = claim.lock.as_ref().map(|lock| fcntl_lock(lock, FlockOperation::NonBlockingUnlock));
+}
+
 fn is_held(held: &BTreeSet<(u64, u64)>, lock: &Path) -> bool {
     lock.metadata().is_ok_and(|it| held.contains(&(it.dev(), it.ino())))
 }

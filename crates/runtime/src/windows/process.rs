@@ -76,6 +76,9 @@ pub(crate) fn claim(folder: &Path) -> anyhow::Result<Option<File>> {
     Ok(None)
 }
 
+/// The claim is an open file, which ends with the process.
+pub(crate) fn unlock(_: &File) {}
+
 /// Nobody can delete or move the open `pid`, nor so its folder.
 pub(crate) fn is_claim_lost(_: &Path, _: &File) -> bool {
     false

@@ -46,6 +46,12 @@ pub enum SaveError {
         printable_path(.0)
     )]
     FileTooLarge(PathBuf),
+    /// The disk has given no answer for a minute or more.
+    #[error(
+        "cannot save {}: its disk does not answer. Bring it back, or save on another disk",
+        printable_path(.0)
+    )]
+    Silent(PathBuf),
     /// Any other failure of the disk.
     #[error(
         "cannot save {}: {cause}. Save it in a folder that you can write to",
@@ -63,6 +69,7 @@ impl SaveError {
                 Self::DiskFull { output, cause }
             }
             io::ErrorKind::FileTooLarge => Self::FileTooLarge(output),
+            io::ErrorKind::TimedOut => Self::Silent(output),
             _ => Self::Disk { output, cause },
         })
     }
