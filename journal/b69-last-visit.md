@@ -1,12 +1,35 @@
-# B69: a client tells its guard when it was last online (open)
+# B69: a client told its guard when it was last online
 
 **Found by** the links tester, a model, who read the `Roster` frame from the memory of a guard.
 
-**Cause.** A link begins with the versions of the lists that the client holds, so that the guard sends only what is new. A version is the time of signing.
-Behind a proxy it is rounded to 64, which was meant as 64 signings and is 64 seconds.
+**Cause.** A link began with the versions of the lists that the client held, so that the guard sent only what was new. A version is the time of signing.
+Behind a proxy it was rounded to 64, which was meant as 64 signings and is 64 seconds.
 
-**Not fixed yet.** Any claim that saves bytes says something about the last visit. Wider rounding would pass the tester's script and still tell.
-A claim that depends only on the link's own time cannot be made by a client that has been away for longer, so a real fix sends whole lists at every link,
-which takes minutes on `pocket` at full size, or fetches them through a circuit, where a courier learns the same with no address. The second is the one to try.
+| Option | Verdict |
+|---|---|
+| Round more widely | It would pass the tester's script and still tell |
+| Fetch the lists through a circuit | Not built, though it was the first plan. A courier would learn the last visit, which names the client to a watcher of its line. And a client whose paths are all out of date has no circuit |
+| Whole lists at every link | 973 kB at full size. A client that left a minute ago would be deaf to news for half an hour on `reader` |
+| **Say nothing, and have the guard send everyone updates that reach ever further back** | Chosen |
 
-**Test.** `privacy::starts::known_bug_b69_a_link_does_not_say_which_roster_the_client_last_had`.
+**Fix.** The client sends empty versions. The guard sends news as before, and beside it a *recap*: for each list, updates with room for 128 bytes of changes, then three times as much, and so on up to the whole list.
+The steps follow from the list alone, with no clock. They are encoded once and shared by all links, and fill only what would be padding, so no cell or handshake waits for them.
+When a step ends, the news that overtook it is sent again, since a client that needed the step could not use that.
+
+**The same leak, a second way.** A bad update used to end the link, and an update was only checked if it was newer than the client's list and applied to it. So a guard could have found the version by halving, with forged updates.
+No update ends a link now, and none is checked on the paced thread, where the time that takes would show. A list that has diverged is mended by the next recap, not by a new link.
+
+**Cost.** No bytes: the recap replaces padding. A client that has been away catches up later (`cargo run --release --example roster_figures`, 3,000 servers and five stewards):
+
+| While it was away | Bytes until it has caught up: before | Now |
+|---|---|---|
+| The lists were renewed | 421 | 420 |
+| A tenth of the servers fell silent | 6,451 | 6,870 |
+
+In the worst case it takes about 4.5 times as many, and the test allows five.
+
+A guard from 0.4 takes empty versions for a client with no lists, and sends them whole at each link. At full size that takes half an hour on `reader` and hours on `pocket`, and news waits behind it, so upgrade guards first.
+
+**Left.** Until it has caught up, a client may ask for a middle that has since left. That bounds its last visit by a change among its guard's 16 neighbours. Only waiting for the whole recap before building a circuit would hide it.
+
+**Tests.** `privacy::last_visit`, `roster::tests::recap` and `relay::roster_feed::tests`. The tester's script looks for three versions, finds none, and says so. With its pattern widened to take an empty list too, it still fails on the old program, and passes on the new.

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use shelf_format::Pass;
 use shelf_net::{
     identity::{Contact, Identity, ServerId},
-    roster::{Directory, Draft, House, Member, Network, NetworkFile, Standing, found},
+    roster::{Directory, Draft, House, Member, Network, NetworkFile, Recap, Standing, found},
     wire,
 };
 
@@ -125,11 +125,23 @@ impl Fleet {
         bytes
     }
 
+    fn recap(&self, reader: &Directory) -> usize {
+        let (mut recap, mut bytes) = (Recap::default(), 0);
+        while reader.versions() != self.directory.versions() {
+            let update = recap.next(&self.directory).expect("it ends with whole lists");
+            let _ = reader.apply(wire::decode(&update).expect("just encoded"));
+            bytes += update.len();
+        }
+        bytes
+    }
+
     fn report(&self, what: &str, reader: &Directory) {
+        let recap = self.recap(&reader.to_file().directory());
         let start = Instant::now();
         let bytes = self.update(reader);
         black_box(reader.current().ring().bytes());
         println!("{what}: {bytes} bytes; {:.2?} to apply, ring included", start.elapsed());
+        println!("    {recap} bytes for a client that was offline meanwhile");
     }
 
     fn report_lookups(&mut self, reader: &Directory) {

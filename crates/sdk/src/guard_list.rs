@@ -28,7 +28,6 @@ pub(crate) fn carrier_settings(
     directory: Directory,
 ) -> Result<carrier::Settings, HomeError> {
     let (saved, secret) = (Saved::read(home)?, home.secret()?);
-    let hides_last_visit = settings.socks5.is_some() || !saved.proxied.is_empty();
     let (secret, guards) = match settings.socks5 {
         Some(_) => (
             Zeroizing::new(blake3::derive_key("lanternshelf 1 proxied secret", &*secret)),
@@ -42,7 +41,7 @@ pub(crate) fn carrier_settings(
     // A home that has always been steady needs no record of its visits.
     let steady = settings.steady;
     let fast_record = home.fast_record().or_else(|| (!steady).then(Default::default));
-    Ok(carrier::Settings { guards, hides_last_visit, fast_record, steady, ..fresh })
+    Ok(carrier::Settings { guards, fast_record, steady, ..fresh })
 }
 
 /// Saves the list of a client that runs with `settings`, if it has changed.

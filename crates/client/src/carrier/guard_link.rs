@@ -12,7 +12,7 @@ use shelf_net::{
         },
         schedule::{Mode, Schedule, relief_time},
     },
-    roster::UPDATE_BYTES_MAX,
+    roster::Versions,
     wire,
 };
 use tokio::time::Instant;
@@ -24,6 +24,7 @@ use super::{
     liveness::Liveness,
     paths::{self, Guard, PATHS_PER_GUARD, Path},
     pipe,
+    roster_intake::RosterIntake,
     shortage::Shortage,
     slots::{Slot, Slots},
     throughput::Throughput,
@@ -37,8 +38,6 @@ const CIRCUITS_ENOUGH: usize = 4;
 const BUILDING_MAX: usize = 2;
 /// Below this much slack in a batch, a handshake takes one cell's place.
 const HANDSHAKE_ROOM_MIN: usize = 128;
-/// Stewards sign at least hourly, so this hides up to a few days.
-const VERSION_STEP: u64 = 64;
 
 /// One link, warm or active.
 pub struct GuardLink {
@@ -64,14 +63,14 @@ pub struct GuardLink {
     batches: usize,
     /// What has come of the guard's batches since the circuits were last judged.
     unjudged_bytes: usize,
-    /// The pieces so far of a roster update.
-    update: Vec<u8>,
+    roster: RosterIntake,
 }
 
 impl GuardLink {
     pub fn new(shared: Arc<Shared>, guard: Guard, round_trip: Duration) -> Self {
         let (lane, now) = (shared.lane, Instant::now());
         let mut link = Self {
+            roster: RosterIntake::new(&shared.host, &shared.directory),
             shared,
             guard,
             round_trip,
@@ -89,13 +88,11 @@ impl GuardLink {
             drawn_for: None,
             batches: 0,
             unjudged_bytes: 0,
-            update: Vec::new(),
         };
         link.schedule.end_opening();
         link.rephase(now);
-        let step = if link.shared.hides_last_visit { VERSION_STEP } else { 1 };
-        let versions = link.shared.directory.versions().rounded_down(step);
-        link.outbox.push(Kind::Roster, NO_CIRCUIT, &[&wire::encode(&versions)]);
+        // No versions, since ours would say when we were last online. The guard sends a recap.
+        link.outbox.push(Kind::Roster, NO_CIRCUIT, &[&wire::encode(&Versions::default())]);
         link
     }
 
@@ -408,21 +405,6 @@ impl GuardLink {
             _ => self.count(Circuit::is_spare).min(CIRCUITS_PER_LINK),
         }
     }
-
-    /// A bad update ends the link, and the next link tells the guard afresh what we have.
-    fn take_roster_piece(&mut self, body: &[u8]) -> Result<(), LinkError> {
-        let (is_last, piece) = body.split_first().ok_or(LinkError::Violation)?;
-        self.update.extend(piece);
-        if self.update.len() > UPDATE_BYTES_MAX {
-            return Err(LinkError::Violation);
-        }
-        if *is_last == 1 {
-            let update = wire::decode(&std::mem::take(&mut self.update));
-            let update = update.map_err(|_| LinkError::Violation)?;
-            self.shared.directory.apply(update).map_err(|_| LinkError::Violation)?;
-        }
-        Ok(())
-    }
 }
 
 impl Endpoint for GuardLink {
@@ -512,7 +494,7 @@ impl Endpoint for GuardLink {
                 }
                 self.begin_opening(now);
             }
-            (Kind::Roster, _) => self.take_roster_piece(frame.body)?,
+            (Kind::Roster, _) => self.roster.take(frame.body)?,
             (kind, Some(circuit)) => {
                 if circuit.handle_frame(frame, &mut self.outbox, now).is_err() {
                     self.close(id, now, true);

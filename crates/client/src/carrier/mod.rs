@@ -15,6 +15,7 @@ mod liveness;
 pub mod paths;
 mod patience;
 mod pipe;
+mod roster_intake;
 mod shortage;
 mod slots;
 mod status;
@@ -63,11 +64,6 @@ pub struct Settings {
     pub secret: [u8; 32],
     /// What [`Carrier::guards`] last gave, if anything. Guards stay for as long as they are admitted.
     pub guards: Vec<ServerId>,
-    // Off, since a guard that sees the same address knows the last visit anyway. A home turns it
-    // on once it has used a proxy. It hides only 64 s (journal/b69-last-visit.md).
-    /// Whether to tell guards only roughly how old our roster is. The exact age could match this
-    /// client to the one that last left from the same home under another secret.
-    pub hides_last_visit: bool,
     /// What [`Carrier::fast_record`] last gave. Without one the client asks for no fast start.
     pub fast_record: Option<FastRecord>,
     /// Whether to ask for none even so. The record still notes its links, for a later start (R23).
@@ -84,7 +80,6 @@ impl Settings {
             directory,
             secret,
             guards: Vec::new(),
-            hides_last_visit: false,
             fast_record: None,
             steady: false,
             offline: false,
@@ -106,7 +101,6 @@ struct Shared {
     lane: Lane,
     directory: Directory,
     secret: Zeroizing<[u8; 32]>,
-    hides_last_visit: bool,
     offline: bool,
     guards: Mutex<GuardSet>,
     mailbox: Arc<Mailbox>,
@@ -140,15 +134,13 @@ impl Shared {
 impl Carrier {
     /// Starts to dial its guards, and does not wait for them.
     pub fn start(host: Host, settings: Settings) -> Self {
-        let Settings { lane, directory, secret, guards, hides_last_visit, .. } = settings;
-        let Settings { fast_record, steady, offline, .. } = settings;
+        let Settings { lane, directory, secret, guards, fast_record, steady, offline } = settings;
         let (mailbox, inbox) = Mailbox::new();
         let shared = Arc::new(Shared {
             host: host.clone(),
             lane,
             directory,
             secret: Zeroizing::new(secret),
-            hides_last_visit,
             offline,
             guards: Mutex::new(GuardSet::new(lane, Instant::now())),
             mailbox: mailbox.clone(),

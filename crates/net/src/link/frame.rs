@@ -17,6 +17,10 @@ pub const MODE_ACTIVE: &[u8] = &[1];
 pub const MODE_FAILOVER: &[u8] = &[2];
 /// The body of a guard's `Mode` that lets the link run one more circuit while it opens.
 pub const OPENS_WITH_RELIEF: &[u8] = &[1];
+/// Set in the first byte of a guard's `Roster` frame if that ends an update.
+pub const PIECE_IS_LAST: u8 = 1;
+/// Set there if the update is part of the recap, and not news.
+pub const PIECE_OF_RECAP: u8 = 2;
 
 const BUFFER_BYTES_MIN: usize = 1024;
 const READ_BYTES_MAX: usize = 64 * 1024;
@@ -42,7 +46,7 @@ pub enum Kind {
     Stalled,
     /// Client to guard: this link is now warm or active. Guard to client: its opening beat begins.
     Mode,
-    /// Client to guard: the list versions that it has. Guard to client: an update.
+    /// Client to guard: asks for updates. Guard to client: a piece of one.
     Roster,
     /// Part of a second stream of frames, which only uses room that cells leave.
     Bulk,

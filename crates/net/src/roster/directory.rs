@@ -16,6 +16,7 @@ use tokio::sync::Notify;
 
 use super::{
     Amendment, BadList, Draft, Network, NetworkFile, Poll, Roster, SignedList, Update,
+    recap::{self, Step},
     tally::{awaited, most_common},
     update::{Delta, News},
 };
@@ -65,17 +66,12 @@ struct Slot {
     /// an earlier version. We then ask for the whole list.
     diverged: bool,
     ready: BTreeMap<u64, Delta>,
+    steps: Option<Arc<[Step]>>,
 }
 
 impl Versions {
     fn of(&self, slot: usize) -> u64 {
         self.lists.get(slot).copied().unwrap_or(0)
-    }
-
-    /// Each list's version, rounded down to a multiple of `step`. Updates for that still apply.
-    pub fn rounded_down(mut self, step: u64) -> Self {
-        self.lists.iter_mut().for_each(|version| *version -= *version % step);
-        self
     }
 
     /// Whether `other` holds more of the chain, or a newer version of any list.
@@ -184,6 +180,13 @@ impl Directory {
         }
     }
 
+    /// Whether the encoded update that begins with `start` is known to hold nothing new.
+    pub fn has_update(&self, start: &[u8]) -> bool {
+        Update::peek(start).is_some_and(|(slot, version)| {
+            self.0.state.lock().slots.get(slot).is_some_and(|slot| version <= slot.version())
+        })
+    }
+
     /// Takes in a whole list, and says whether it was news.
     pub fn adopt(&self, list: SignedList) -> Result<bool, BadList> {
         list.check(&self.network())?;
@@ -280,6 +283,20 @@ impl Directory {
         shared.revision.fetch_add(1, Ordering::AcqRel);
         shared.news.notify_waiters();
         Ok(true)
+    }
+
+    /// What a [`super::Recap`] sends of one list.
+    pub(super) fn steps(&self, index: usize) -> Option<Arc<[Step]>> {
+        let list = match &self.0.state.lock().slots[index] {
+            Slot { steps: Some(steps), .. } => return Some(steps.clone()),
+            slot => slot.list.clone()?,
+        };
+        let steps = recap::steps(&list);
+        let slot = &mut self.0.state.lock().slots[index];
+        if slot.version() == list.version() {
+            slot.steps = Some(steps.clone());
+        }
+        Some(steps)
     }
 
     fn delta(&self, index: usize, base: u64) -> Option<Delta> {

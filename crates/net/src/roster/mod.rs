@@ -13,6 +13,7 @@ mod legacy;
 mod list;
 mod member;
 mod network;
+mod recap;
 mod switch;
 mod tally;
 #[cfg(test)]
@@ -32,6 +33,7 @@ pub use member::{
     Standing,
 };
 pub use network::{BadNetwork, Network, STEWARDS_MAX};
+pub use recap::Recap;
 pub use switch::NotSwitchedOver;
 pub use tally::{NEIGHBOURS, Roster};
 pub use update::{UPDATE_BYTES_MAX, Update};

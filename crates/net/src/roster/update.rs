@@ -70,6 +70,14 @@ impl Update {
         }
     }
 
+    /// The slot and version of an encoded update to a list, from its first bytes.
+    pub(super) fn peek(start: &[u8]) -> Option<(usize, u64)> {
+        match postcard::take_from_bytes::<(u32, u8, u64, u64)>(start).ok()?.0 {
+            (0, slot, _base, version) => Some((slot.into(), version)),
+            _ => None,
+        }
+    }
+
     pub(super) fn chain_since(network: &Network, after: usize) -> Option<Self> {
         let lacking = network.chain.amendments.get(after..).filter(|it| !it.is_empty())?;
         Some(Self::chain(after, lacking))

@@ -10,8 +10,8 @@ use shelf_net::{
     link::{
         Endpoint, LinkError,
         frame::{
-            BULK_PART_BYTES_MAX, Frame, Kind, MODE_ACTIVE, MODE_FAILOVER, MODE_WARM, NO_CIRCUIT,
-            OPENS_WITH_RELIEF,
+            BULK_PART_BYTES_MAX, Frame, HEADER_BYTES, Kind, MODE_ACTIVE, MODE_FAILOVER, MODE_WARM,
+            NO_CIRCUIT, OPENS_WITH_RELIEF,
         },
         schedule::{Beat, Mode, Schedule, relief_time},
     },
@@ -26,7 +26,7 @@ use super::{
     hop::Hop,
     meter::{Intake, Meter},
     port::Port,
-    roster_feed::RosterFeed,
+    roster_feed::{Piece, RosterFeed},
     sources::Place,
 };
 
@@ -62,7 +62,7 @@ pub struct ClientLink {
     new_phase: Option<Duration>,
     intake: Intake,
     pings: Meter,
-    /// `None` until the client has said which lists it has.
+    /// `None` until the client has asked for updates.
     roster: Option<RosterFeed>,
 }
 
@@ -182,18 +182,26 @@ impl ClientLink {
     }
 
     /// Adds as much of the roster as a batch of `size` has room for.
-    fn feed_roster(&mut self, size: usize) {
+    fn feed_roster(&mut self, size: usize, now: Instant) {
         let Some(feed) = &mut self.roster else { return };
+        let (directory, queue) = (&self.relay.node.directory, &self.port.queue);
         let has_room = || {
-            let outbox = &self.port.queue.lock().outbox;
+            let outbox = &queue.lock().outbox;
             let room = size.saturating_sub(outbox.queued_bytes());
             outbox.bulk_bytes() < room.min(BULK_PART_BYTES_MAX)
         };
         while has_room()
-            && let Some(piece) = feed.next_piece(&self.relay.node.directory)
+            && let Some(Piece { flags, bytes }) = feed.next_piece(directory)
         {
-            let parts = [&[piece.is_last.into()][..], &piece.bytes];
-            self.port.queue.lock().outbox.push_bulk(Kind::Roster, NO_CIRCUIT, &parts);
+            queue.lock().outbox.push_bulk(Kind::Roster, NO_CIRCUIT, &[&[flags], &bytes]);
+        }
+        // The recap takes only the place of this batch's padding, so nothing ever waits behind it.
+        let padding = || match &queue.lock().outbox {
+            outbox if outbox.bulk_bytes() > 0 => 0,
+            outbox => size.saturating_sub(outbox.queued_bytes() + HEADER_BYTES + 1),
+        };
+        while let Some(Piece { flags, bytes }) = feed.recap_piece(directory, padding(), now) {
+            queue.lock().outbox.push(Kind::Roster, NO_CIRCUIT, &[&[flags], &bytes]);
         }
     }
 }
@@ -254,7 +262,7 @@ impl Endpoint for ClientLink {
     fn fill(&mut self, now: Instant, batch: &mut Vec<u8>) {
         let size = self.schedule.beat(Direction::Down).bytes;
         self.port.queue.lock().release(now, size);
-        self.feed_roster(size);
+        self.feed_roster(size, now);
         self.port.queue.lock().outbox.fill(batch, size);
     }
 
@@ -276,7 +284,7 @@ impl Endpoint for ClientLink {
             Kind::Ping => self.answer_ping(now),
             Kind::Roster if self.roster.is_none() => {
                 let versions = wire::decode(frame.body).map_err(|_| LinkError::Violation)?;
-                self.roster = Some(RosterFeed::new(versions));
+                self.roster = Some(RosterFeed::new(versions, &self.relay.node.directory, now));
             }
             Kind::Create if self.port.circuits() < CIRCUITS_MAX => {
                 Hop::create_at_guard(&self.relay, &self.port, self.port.lane, frame);

@@ -1,14 +1,18 @@
-//! The roster updates that one client lacks, cut into pieces that no handshake waits long behind.
+//! The roster updates for one client, cut into pieces that no handshake waits long behind.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use shelf_net::{
-    roster::{Directory, Update, Versions},
+    link::frame::{PIECE_IS_LAST, PIECE_OF_RECAP},
+    roster::{Directory, Recap, Update, Versions},
     wire,
 };
+use tokio::time::Instant;
 
 const PIECE_BYTES_MAX: usize = 512;
+/// A client never says that an update did not fit, so the recap is repeated after this rest.
+const RECAP_REST: Duration = Duration::from_secs(60);
 
 pub struct RosterFeed {
     /// What the client will have once `updates` have arrived.
@@ -18,24 +22,67 @@ pub struct RosterFeed {
     updates: VecDeque<Update>,
     /// The rest of the update that is on its way.
     unsent: Bytes,
+    /// For a client that has not said which lists it has.
+    recap: Option<RecapFeed>,
+}
+
+struct RecapFeed {
+    recap: Recap,
+    rests_until: Instant,
+    unsent: Bytes,
+    /// The lists that `unsent` was made from.
+    made_from: Versions,
 }
 
 pub struct Piece {
-    pub is_last: bool,
+    pub flags: u8,
     pub bytes: Bytes,
 }
 
 impl RosterFeed {
-    pub fn new(versions: Versions) -> Self {
-        Self { versions, generation: None, updates: VecDeque::new(), unsent: Bytes::new() }
+    /// Clients up to version 0.4 say which `versions` they have. Later ones give none.
+    pub fn new(versions: Versions, directory: &Directory, now: Instant) -> Self {
+        let recap = (versions == Versions::default()).then(|| RecapFeed {
+            recap: Recap::default(),
+            rests_until: now,
+            unsent: Bytes::new(),
+            made_from: Versions::default(),
+        });
+        let versions = if recap.is_some() { directory.versions() } else { versions };
+        Self { versions, generation: None, updates: VecDeque::new(), unsent: Bytes::new(), recap }
     }
 
+    /// The next piece of what is new.
     pub fn next_piece(&mut self, directory: &Directory) -> Option<Piece> {
         if self.unsent.is_empty() {
             self.unsent = wire::encode(&self.next_update(directory)?).into();
         }
-        let bytes = self.unsent.split_to(self.unsent.len().min(PIECE_BYTES_MAX));
-        Some(Piece { is_last: self.unsent.is_empty(), bytes })
+        Some(Piece::cut(&mut self.unsent, PIECE_BYTES_MAX, 0))
+    }
+
+    /// Up to `room` bytes of the recap, unless news is waiting.
+    pub fn recap_piece(
+        &mut self,
+        directory: &Directory,
+        room: usize,
+        now: Instant,
+    ) -> Option<Piece> {
+        let is_free = room > 0 && self.unsent.is_empty() && self.updates.is_empty();
+        let feed = self.recap.as_mut().filter(|it| is_free && now >= it.rests_until)?;
+        if feed.unsent.is_empty() {
+            feed.made_from = directory.versions();
+            let Some(update) = feed.recap.next(directory) else {
+                (feed.recap, feed.rests_until) = (Recap::default(), now + RECAP_REST);
+                return None;
+            };
+            feed.unsent = update;
+        }
+        let piece = Piece::cut(&mut feed.unsent, room.min(PIECE_BYTES_MAX), PIECE_OF_RECAP);
+        if feed.unsent.is_empty() && feed.made_from != directory.versions() {
+            // A client that needed this update could not use the news that overtook it.
+            self.updates = directory.updates_since(&feed.made_from).into();
+        }
+        Some(piece)
     }
 
     fn next_update(&mut self, directory: &Directory) -> Option<Update> {
@@ -47,5 +94,62 @@ impl RosterFeed {
             (self.versions, self.generation) = (newest, generation);
         }
         self.updates.pop_front()
+    }
+}
+
+impl Piece {
+    fn cut(unsent: &mut Bytes, bytes_max: usize, flags: u8) -> Self {
+        let bytes = unsent.split_to(unsent.len().min(bytes_max));
+        Self { flags: if unsent.is_empty() { flags | PIECE_IS_LAST } else { flags }, bytes }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shelf_format::Pass;
+    use shelf_net::{
+        identity::{Contact, Identity, ServerId},
+        roster::{self, House, Member, Network, Standing},
+    };
+
+    use super::*;
+
+    fn contact(number: u8) -> Contact {
+        let id = ServerId::of(&Identity::from_seed([number; 32]));
+        Contact { id, address: ([127, 0, 0, 1], number.into()).into() }
+    }
+
+    #[test]
+    fn news_overtakes_the_recap_and_also_reaches_a_client_that_needs_all_of_that() {
+        let (steward, now) = (Identity::from_seed([0; 32]), Instant::now());
+        let network = Network::new(vec![contact(0)], Duration::from_secs(20), true);
+        let members =
+            Vec::from_iter((1..60).map(|n| Member::new(contact(n), House::Guard, [0; 8])));
+        let pass = Pass::from_seed([0; 32]).key();
+        let file = roster::found(network, [&steward], &members, pass, Duration::ZERO).unwrap();
+        let (guard, current) = (file.directory(), file.directory());
+        let empty = Directory::new(file.network.clone(), []);
+        let mut feed = RosterFeed::new(Versions::default(), &guard, now);
+        let mut partial = [Vec::new(), Vec::new()];
+        let mut send = |batches| {
+            for _ in 0..batches {
+                let piece = feed.next_piece(&guard).or_else(|| feed.recap_piece(&guard, 50, now));
+                let Some(Piece { flags, bytes }) = piece else { continue };
+                let update = &mut partial[usize::from(flags & PIECE_OF_RECAP != 0)];
+                update.extend(bytes);
+                if flags & PIECE_IS_LAST != 0 {
+                    let update: Update = wire::decode(&std::mem::take(update)).unwrap();
+                    let _ = [&current, &empty].map(|client| client.apply(update.clone()));
+                }
+            }
+        };
+        send(10);
+        let mut draft = file.lists[0].amend(Duration::ZERO);
+        draft.set_standing(&members[0].id(), Standing::Silent);
+        guard.adopt(draft.sign(&file.network, &steward).unwrap()).unwrap();
+        send(1);
+        assert!(current.lists() == guard.lists() && empty.lists().is_empty());
+        send(200);
+        assert_eq!(empty.lists(), guard.lists());
     }
 }

@@ -1,3 +1,4 @@
+mod recap;
 mod succession;
 
 use std::{collections::BTreeSet, net::SocketAddr, time::Duration};

@@ -4,6 +4,7 @@
 
 mod cache;
 mod cells;
+mod last_visit;
 mod own_guard;
 mod passes;
 mod paths;

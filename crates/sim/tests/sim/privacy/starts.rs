@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use shelf_client::{Feeds, feeds};
-use shelf_net::{errand::Errand, notices::FeedErrand, roster::House, wire};
+use shelf_net::{errand::Errand, notices::FeedErrand, roster::House};
 use shelf_sim::{ClusterSpec, World};
 use tokio::time::{Instant, sleep};
 
@@ -42,21 +42,5 @@ fn known_bug_b111_a_courier_cannot_tell_when_a_steady_client_started() {
             delays[11] - delays[0] >= 14 * SECOND,
             "B111: the first request came after {delays:?}"
         );
-    });
-}
-
-#[test]
-#[should_panic(expected = "B69:")]
-fn known_bug_b69_a_link_does_not_say_which_roster_the_client_last_had() {
-    World::run(2, async |world| {
-        let (cluster, machine) =
-            (Cluster::start(&world, ClusterSpec::default()), world.machine(None));
-        let (directory, id) = (cluster.network.directory(), machine.id());
-        let to_the_minute = wire::encode(&directory.versions().rounded_down(64));
-        let told = world.record(move |it| it.from == id && contains(&it.bytes, &to_the_minute));
-        let settings =
-            Settings { hides_last_visit: true, ..Settings::new(Lane::Reader, directory, [1; 32]) };
-        Client::start(machine.host(), settings, None).carrier().ready().await;
-        assert!(told.take().is_empty(), "B69: its guard was told, to within 64 s");
     });
 }
