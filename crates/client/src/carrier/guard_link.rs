@@ -215,6 +215,12 @@ impl GuardLink {
             }
             return;
         };
+        let path = self.circuits[&new].path;
+        if path == self.circuits[&old].path && self.slots.was_full(&path, now) {
+            // Its hops have no room for both, but the `Close` frees it just ahead of the `Run`.
+            self.close(old, now, false);
+            return self.run(new, now);
+        }
         let spare = self.circuits.get_mut(&new).expect("it was just found");
         if !spare.has_passed_probe(now) {
             return spare.probe(new, &mut self.outbox, now);
@@ -240,18 +246,24 @@ impl GuardLink {
         Some((*old, self.best_spare(fits, now)?))
     }
 
-    /// The short-lived circuit whose time is up, if every path that does not run has failed. It then
-    /// gets a successor on its own path, or it would keep its one feed for good (R20).
+    /// The short-lived circuit whose time is up, if every path that does not run has failed or was
+    /// full. It then gets a successor on its own path, or it would keep its one feed for good (R20).
     fn stranded(&self, now: Instant) -> Option<(CircuitId, Path)> {
         let (id, circuit) = self.circuits.iter().find(|(_, it)| it.has_had_its_turn(now))?;
-        let is_out = |slot: &Slot| slot.failures > 0 || self.is_running(&slot.path);
+        let is_out =
+            |slot: &Slot| slot.failures > 0 || slot.full_until > now || self.is_running(&slot.path);
         // With one circuit, a change would only put off the verdict on the guard (R9).
         let is_whole = self.count(Circuit::is_serving) == CIRCUITS_PER_LINK;
         (is_whole && self.slots.iter().all(is_out)).then_some((*id, circuit.path))
     }
 
+    /// If spares on full paths leave no place for that successor, one of them is tried again. It
+    /// either has room by now, or is refused and so makes way.
     fn swap_in_place(&self, now: Instant) -> Option<(CircuitId, CircuitId)> {
         let (old, path) = self.stranded(now)?;
+        if self.circuits.len() >= PATHS_PER_GUARD && self.count(|it| it.path == path) == 1 {
+            return Some((old, self.best_spare(|_| true, now)?));
+        }
         let (new, _) = self.circuits.iter().find(|(_, it)| it.is_spare() && it.path == path)?;
         Some((old, *new))
     }
@@ -362,7 +374,8 @@ impl GuardLink {
             (distrust, retry_at(slot), sharing)
         });
         let stranded = self.stranded(now).map(|(_, path)| path).filter(|path| {
-            self.count(|it| it.path == *path) == 1 && self.count(Circuit::is_spare) == 0
+            let has_room = |it: &Circuit| it.is_spare() && !self.slots.was_full(&it.path, now);
+            self.count(|it| it.path == *path) == 1 && self.count(has_room) == 0
         });
         let path = stranded.or(best.map(|slot| slot.path))?;
         let id = self.last_id.checked_add(1).unwrap_or(1);

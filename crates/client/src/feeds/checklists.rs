@@ -14,13 +14,11 @@ use shelf_net::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Shared, call, copies::Reply};
+use super::{COURIERS, Shared, call, copies::Reply};
 use crate::carrier::{Carrier, CircuitHandle};
 
-/// Each part is wanted from this many couriers, since one can hide a notice.
-const COURIERS: usize = 3;
 /// Past this many couriers, a part is no longer asked for. Those of version 0.3 refuse.
-const ASKED_MAX: usize = 8;
+const ASKED_MAX: usize = 2 * COURIERS;
 /// Feeds with news since the checklists. Past this many, the checklists are of no more use.
 const CHANGED_MAX: usize = 1 << 16;
 /// For this long, a fast start's one-feed circuits are left to the feeds.
@@ -58,7 +56,7 @@ pub(super) enum Finding {
     Unknown,
     /// All have it.
     Current,
-    /// Most have it.
+    /// Most have it, and at most one lacks it.
     Disputed,
     Outdated,
 }
@@ -84,7 +82,7 @@ impl Checklists {
             // One courier's word is not enough, if no other's will come.
             (1, 0) if answers.len() >= ASKED_MAX && !is_awaited => Finding::Disputed,
             (_, 0) => Finding::Current,
-            _ if having > lacking => Finding::Disputed,
+            (2.., 1) => Finding::Disputed,
             _ => Finding::Outdated,
         }
     }

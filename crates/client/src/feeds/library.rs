@@ -13,6 +13,7 @@ use shelf_format::{
     feed::{Address, FeedId, Notice},
     layout::PIECE_BYTES,
 };
+use shelf_net::identity::ServerId;
 use tokio::time::Instant;
 
 use super::{
@@ -25,7 +26,7 @@ use super::{
 };
 use crate::Client;
 
-/// A feed is looked up about this often, in case three couriers in a row hid its notice.
+/// A feed is looked up about this often, in case all couriers hid its notice.
 const RECHECK: Duration = Duration::from_secs(6 * 3600);
 
 pub(super) struct Library {
@@ -78,6 +79,8 @@ impl Library {
     /// A reader who unfollows the front page does not get the next one either.
     pub(super) fn unfollow(&mut self, address: &Address) -> bool {
         let was_followed = self.feeds.remove(address).is_some();
+        // What is forgotten here may be newer than the checklists.
+        self.checklists.outdate(address.id());
         self.settings.front_page &= !(was_followed && self.is_front_page(address));
         self.allot_memory();
         was_followed
@@ -111,12 +114,17 @@ impl Library {
         // Only followed feeds' notices are verified. Hundreds of forged ones for a single feed
         // would take long enough to show the courier that follow (R20).
         for notice in notices.iter().rev().filter(|notice| seen.insert(notice.feed())) {
-            self.checklists.outdate(notice.feed());
+            // A repeated or forged notice must not make the checklists worthless.
+            let mut is_old = false;
             for (_, feed) in self.feeds.range_mut(addresses(notice.feed())) {
-                if feed.hear(notice, Some(Instant::now())) {
+                is_old = !feed.hear(notice, Some(Instant::now()));
+                if !is_old {
                     feed.lookups.announced();
                     heard = true;
                 }
+            }
+            if !is_old {
+                self.checklists.outdate(notice.feed());
             }
         }
         if heard {
@@ -126,10 +134,15 @@ impl Library {
     }
 
     /// Takes a courier's answer to a lookup.
-    pub(super) fn looked_up(&mut self, address: &Address, found: Option<Notice>) {
+    pub(super) fn looked_up(
+        &mut self,
+        address: &Address,
+        found: Option<Notice>,
+        courier: ServerId,
+    ) {
         let recheck = self.recheck();
         let Some(feed) = self.feeds.get_mut(address) else { return };
-        feed.lookups.answered(Instant::now(), recheck);
+        feed.lookups.answered(courier, Instant::now(), recheck);
         match found {
             Some(notice) if feed.hear(&notice, None) => self.allot_memory(),
             None if feed.notice.is_none() => feed.known_through = Some(0),
@@ -261,6 +274,7 @@ impl Library {
     pub(super) fn allot_memory(&mut self) {
         let wanted = self.sparing_newer(self.planned(), &BTreeSet::new());
         let now = self.client.carrier().host().unix_time();
+        let lane = self.client.carrier().lane();
         let mut feeds: Vec<_> = self.feeds.values_mut().collect();
         for feed in &mut feeds {
             feed.items.values_mut().for_each(|item| item.is_wanted = false);
@@ -270,7 +284,7 @@ impl Library {
             let Feed { items, queue, .. } = &mut *feeds[index];
             let item = items.get_mut(&place).expect("it was just listed");
             item.is_wanted = true;
-            queue.extend((!item.is_ready()).then(|| (Rank::of(item, time, now), place)));
+            queue.extend((!item.is_ready()).then(|| (Rank::of(item, time, now, lane), place)));
         }
         for feed in feeds {
             feed.queue.sort_by_key(|(rank, _)| *rank);

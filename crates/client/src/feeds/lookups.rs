@@ -1,21 +1,24 @@
 //! When to ask a courier for one feed's notice. A lookup shows a follow, so it is the last resort.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
+use shelf_net::identity::ServerId;
 use tokio::time::Instant;
 
-use super::checklists::Finding;
+use super::{COURIERS, checklists::Finding, tasks::Circuit};
 
-/// A courier can hide a notice, so this many circuits are asked after a follow or an absence.
-const LOOKUPS: u8 = 3;
+/// Only so many couriers are asked if all checklists but one have the notice. More would show
+/// every follow to a courier that lies alone.
+const FEW: usize = 3;
 
 pub(super) struct Lookups {
-    /// `None` while the feed waits for a checklist.
+    /// `None` while the feed waits for a checklist, or needs no lookup.
     due_at: Option<Instant>,
     /// When the feed is looked up anyway, in case every courier so far hid its notice.
     recheck_at: Instant,
-    /// Answers that are still wanted, each from another circuit.
-    left: u8,
+    /// After a follow or an absence: the couriers that have answered, until they are enough.
+    heard: Option<BTreeSet<ServerId>>,
+    answers: usize,
     /// There is reason to think that the known notice is not the newest.
     is_behind: bool,
     /// The circuit that was asked last, and whether its answer is awaited.
@@ -25,8 +28,14 @@ pub(super) struct Lookups {
 impl Lookups {
     /// For a feed of which notices may have been missed.
     pub(super) fn new(now: Instant, recheck: Duration) -> Self {
-        let recheck_at = now + recheck;
-        Self { due_at: Some(now), recheck_at, left: LOOKUPS, is_behind: true, asked: None }
+        Self {
+            due_at: Some(now),
+            recheck_at: now + recheck,
+            heard: Some(BTreeSet::new()),
+            answers: 0,
+            is_behind: true,
+            asked: None,
+        }
     }
 
     pub(super) fn is_behind(&self) -> bool {
@@ -38,9 +47,11 @@ impl Lookups {
     }
 
     /// Since when a lookup has been due that `circuit` may make.
-    pub(super) fn due(&self, circuit: u64, now: Instant) -> Option<Instant> {
-        let is_free = self.asked.is_none_or(|(last, is_awaited)| !is_awaited && last != circuit);
-        self.due_at.filter(|due_at| is_free && *due_at <= now)
+    pub(super) fn due(&self, circuit: Circuit, now: Instant) -> Option<Instant> {
+        let is_free = self.asked.is_none_or(|(last, awaits)| !awaits && last != circuit.serial);
+        let has_answered = self.heard.as_ref().is_some_and(|it| it.contains(&circuit.courier));
+        let due_at = self.due_at.filter(|_| self.is_behind || !has_answered);
+        Some(due_at.unwrap_or(self.recheck_at)).filter(|due_at| is_free && *due_at <= now)
     }
 
     pub(super) fn ask(&mut self, circuit: u64) {
@@ -52,11 +63,13 @@ impl Lookups {
     }
 
     /// Counts an answer. After the last, the next is due in `recheck`.
-    pub(super) fn answered(&mut self, now: Instant, recheck: Duration) {
+    pub(super) fn answered(&mut self, courier: ServerId, now: Instant, recheck: Duration) {
         self.unanswered();
-        (self.left, self.is_behind) = (self.left.saturating_sub(1), false);
+        (self.answers, self.is_behind) = (self.answers + 1, false);
+        self.heard.iter_mut().for_each(|heard| heard.extend([courier]));
+        self.heard.take_if(|heard| heard.len() >= COURIERS || now >= self.recheck_at);
         self.recheck_at = now + recheck;
-        self.due_at = Some(if self.left == 0 { self.recheck_at } else { now });
+        self.due_at = self.heard.is_some().then_some(now);
     }
 
     /// A courier has just announced a notice of the feed, which is as good as a first answer.
@@ -66,16 +79,14 @@ impl Lookups {
 
     /// Takes what the checklists say of the known notice.
     pub(super) fn weigh(&mut self, finding: Finding, now: Instant) {
-        if self.left == 0 {
-            return;
-        }
-        let soon = Some(self.due_at.map_or(now, |due_at| due_at.min(now)));
+        let Some(heard) = &self.heard else { return };
+        let soon = Some(self.due_at.unwrap_or(now));
         (self.due_at, self.is_behind) = match finding {
             Finding::Awaited => (None, self.is_behind),
-            Finding::Unknown => (self.due_at.or(soon), self.is_behind),
-            Finding::Current => (Some(self.recheck_at), false),
-            Finding::Disputed => (soon, false),
-            Finding::Outdated => (soon, true),
+            Finding::Unknown => (soon, self.is_behind),
+            Finding::Current => (None, false),
+            Finding::Disputed => (soon.filter(|_| heard.len() < FEW), false),
+            Finding::Outdated => (soon, self.answers < FEW),
         };
     }
 }

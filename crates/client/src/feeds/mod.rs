@@ -42,7 +42,7 @@ pub use self::{
 };
 use crate::{
     Client,
-    carrier::{Delivered, Failure, Flow, Route},
+    carrier::{Delivered, Failure, Flow, Route, paths::PATHS_PER_GUARD},
 };
 
 /// The most feeds that one client follows. Each that has news needs a circuit of its own.
@@ -51,6 +51,8 @@ pub const FOLLOWS_MAX: usize = 256;
 pub const ENTRIES_MAX: usize = 1000;
 /// The default for [`Settings::memory_bytes`].
 pub const MEMORY_BYTES: u64 = 128 << 20;
+/// The couriers that short-lived circuits go round. Any of them can hide a notice, so all are asked.
+const COURIERS: usize = PATHS_PER_GUARD - 1;
 
 /// What to follow by default, and how much to fetch ahead.
 #[derive(Clone, Copy, Debug)]

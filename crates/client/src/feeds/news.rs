@@ -9,14 +9,12 @@ use shelf_net::{
 };
 use tokio::time::{Instant, sleep};
 
-use super::{Shared, ask, checklists};
+use super::{COURIERS, Shared, ask, checklists};
 use crate::carrier::CircuitHandle;
 
-/// Each moment's notices are asked of this many circuits in turn, since a courier can hide one.
-const OVERLAP: usize = 3;
 /// How far back a circuit's first request may reach, in seconds. An exact span would link the
 /// circuit to those before it.
-const SPANS: [u64; 3] = [80, 320, NEWS_WINDOW.as_secs()];
+const SPANS: [u64; 4] = [80, 160, 320, NEWS_WINDOW.as_secs()];
 const POLL_TICKS: u32 = 24;
 const POLL_INTERVAL_MIN: Duration = Duration::from_secs(2);
 const CIRCUIT_CHECK: Duration = Duration::from_millis(250);
@@ -26,7 +24,8 @@ pub(super) async fn listen(shared: Arc<Shared>) {
     let carrier = shared.client.carrier();
     // By the wall clock, which goes on while a laptop sleeps.
     let now = || carrier.host().unix_time().as_secs();
-    // When each of the last circuits that answered began to, and when one last did.
+    // When each of the last circuits that answered began to, and when one last did. So each moment's
+    // notices are asked of every courier in turn.
     let (mut starts, mut heard_at) = (VecDeque::from([now()]), now());
     // Both clocks may stand still, as in a suspended virtual machine. Its guards hang up meanwhile,
     // so a link that is newer than the last answer means a gap of unknown length.
@@ -51,7 +50,7 @@ pub(super) async fn listen(shared: Arc<Shared>) {
                 (start, cursor, linked_until) = (now(), None, Some(Instant::now()));
             }
             let needed = now().abs_diff(starts[0]);
-            let span = SPANS.into_iter().find(|span| *span >= needed).unwrap_or(SPANS[2]);
+            let span = SPANS.into_iter().find(|span| *span >= needed).unwrap_or(SPANS[3]);
             let since = cursor.map_or(Since::SecondsAgo(span as u32), Since::Cursor);
             if let Some(next) = poll(&shared, &circuit, since).await {
                 // The client may have slept while it waited for the answer.
@@ -61,7 +60,7 @@ pub(super) async fn listen(shared: Arc<Shared>) {
                 (heard_at, linked_until) = (now(), Some(Instant::now()));
                 if cursor.replace(next).is_none() {
                     starts.push_back(start);
-                    starts.drain(..starts.len().saturating_sub(OVERLAP - 1));
+                    starts.drain(..starts.len().saturating_sub(COURIERS - 1));
                 }
             }
             if circuit.is_running() {

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use shelf_format::feed::{Address, Link, PAGE_BYTES_MAX, Page};
-use shelf_net::{identity::ServerId, wire};
+use shelf_net::{identity::ServerId, lane::Lane, notices::NEWS_WINDOW, wire};
 use tokio::time::Instant;
 
 use super::{
@@ -23,6 +23,8 @@ const LOOKUP_OVERDUE: Duration = Duration::from_secs(30 * 60);
 const TITLES_FIRST: u64 = 200;
 /// Stories up to this size count as equally small. Each further class is four times as large.
 const SMALL_BYTES: u64 = 64 * 1024;
+/// One circuit cannot bring a story in time (R19) if the whole lane needs more seconds than this.
+const IN_TIME_SECONDS: u64 = 30;
 
 /// What to ask about next.
 pub(super) enum Task {
@@ -61,6 +63,8 @@ pub(super) enum Urgency {
 /// A story's place among all that are to be fetched.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Rank {
+    /// False for news that can be ready in time, which must not wait for the reader's fetches.
+    takes_padding: bool,
     is_old: bool,
     size_class: u32,
     age: Age,
@@ -77,7 +81,7 @@ pub(super) enum Age {
 impl Urgency {
     /// Whether it gets a share of the lane beside fetches. Old pages could take that for ever.
     pub(super) fn is_prompt(self) -> bool {
-        !matches!(self, Self::Story(_) | Self::OldPage(_))
+        !matches!(self, Self::Story(Rank { takes_padding: true, .. }) | Self::OldPage(_))
     }
 
     pub(super) fn can_wait(self) -> bool {
@@ -87,10 +91,13 @@ impl Urgency {
 
 impl Rank {
     /// The rank of a story of `edition`, at the time `now` since 1970.
-    pub(super) fn of(item: &Item, edition: u64, now: Duration) -> Self {
+    pub(super) fn of(item: &Item, edition: u64, now: Duration, lane: Lane) -> Self {
         let age = Age::of(item.heard_at, edition);
         let is_old = edition.saturating_add(OLD_AFTER.as_secs()) < now.as_secs();
+        let is_news = item.heard_at.is_some()
+            || edition.saturating_add(NEWS_WINDOW.as_secs()) >= now.as_secs();
         Self {
+            takes_padding: !is_news || item.entry.size > lane.down_rate() * IN_TIME_SECONDS,
             is_old: is_old && !matches!(age, Age::Fresh(_)),
             size_class: (item.entry.size / SMALL_BYTES).checked_ilog(4).map_or(0, |log| log + 1),
             age,
@@ -117,7 +124,7 @@ impl Request {
 impl Feed {
     /// The most urgent task that `circuit` may try.
     pub(super) fn next_task(&self, circuit: Circuit, now: Instant) -> Option<(Urgency, Task)> {
-        let lookup = self.lookups.due(circuit.serial, now).map(|due_at| match due_at {
+        let lookup = self.lookups.due(circuit, now).map(|due_at| match due_at {
             at if self.lookups.is_behind() => Urgency::FirstLookup(at),
             at if at + LOOKUP_OVERDUE <= now => Urgency::OverdueLookup(at),
             at => Urgency::Lookup(at),
@@ -225,7 +232,7 @@ impl Library {
         match request {
             Request::Lookup => match reply {
                 Reply::Answered(bytes) if let Ok(found) = wire::decode(&bytes) => {
-                    self.looked_up(address, found);
+                    self.looked_up(address, found, courier);
                 }
                 _ => feed.lookups.unanswered(),
             },

@@ -39,7 +39,7 @@ const STALL_ROUND_TRIPS: u32 = 12;
 struct Worker {
     handle: CircuitHandle,
     circuit: Circuit,
-    /// For lookups and recent pages, which are small and do not wait for padding (R19).
+    /// For lookups, recent pages and short news, which do not wait for padding (R19).
     prompt_flow: Flow,
     flow: Flow,
     lane: Lane,

@@ -1,26 +1,22 @@
 //! Where feeds still fall short of their promises.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::BTreeSet;
 
-use futures::{FutureExt, future::join_all};
+use futures::future::join_all;
 use shelf_format::{
     Pass,
-    feed::{Ballot, Notice, Pointer},
+    feed::{Ballot, Pointer},
 };
 use shelf_net::{
-    errand::Errand,
-    lane::Lane,
-    notices::FeedErrand,
     proposals::{Outcome, Step, acceptors},
     roster::{House, Member},
-    wire,
 };
 use shelf_server::steward::Order;
 use shelf_sim::World;
 use tokio::time::sleep;
 
 use super::{
-    SECOND, User,
+    SECOND,
     by_hand::{ByHand, claim},
     new_feed, start,
 };
@@ -86,33 +82,5 @@ fn known_bug_k50_one_pass_cannot_take_the_room_for_feeds_for_good() {
         sleep(2 * cluster.plan.grace).await;
         let outcome = open_feed(&other).await;
         assert_eq!(outcome, Outcome::Agreed, "K50: a retired pass's empty feeds keep the room");
-    });
-}
-
-#[test]
-#[should_panic(expected = "K51:")]
-fn known_bug_k51_three_lying_couriers_in_a_row_hide_an_entry_only_briefly() {
-    World::run(3, async |world| {
-        let (cluster, feed) = (start(&world, 30), new_feed(&world, "Lantern"));
-        let reporter = User::reporter(&cluster, Lane::Desk).await;
-        reporter.post(&feed, "Hidden", &reporter.publish(&world, 1000).await).await;
-        // Until it is no longer news.
-        sleep(400 * SECOND).await;
-        let lies = Arc::new(parking_lot::Mutex::new(0));
-        for courier in cluster.house(House::Courier) {
-            let lies = lies.clone();
-            courier.set_courier_lie(Some(Arc::new(move |honest, errand: Errand| {
-                if matches!(errand, Errand::Feed(FeedErrand::Lookup(_))) && *lies.lock() < 3 {
-                    *lies.lock() += 1;
-                    return async { Ok(wire::encode(&None::<Notice>).into()) }.boxed();
-                }
-                async move { honest.answer(errand).await }.boxed()
-            })));
-        }
-        let reader = User::reader(&cluster).await;
-        reader.follow(&feed);
-        sleep(900 * SECOND).await;
-        assert_eq!(*lies.lock(), 3);
-        assert_eq!(reader.titles(), ["Hidden"], "K51: no fourth courier is asked for hours");
     });
 }

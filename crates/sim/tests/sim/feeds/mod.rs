@@ -7,6 +7,7 @@ mod crowd;
 mod faults;
 mod following;
 mod grants;
+mod hiding;
 mod holders;
 mod keeping;
 mod ledger;

@@ -36,6 +36,41 @@ fn a_follower_with_only_two_working_paths_hears_all_its_feeds() {
     });
 }
 
+/// The two paths that are left have room for a second circuit each, or only for the one that runs.
+#[test]
+fn a_follower_whose_spare_paths_are_full_hears_all_its_feeds() {
+    crate::in_parallel([10_000_000, 50_000], |&bandwidth| {
+        World::run(1, async |world| {
+            let cluster = start(&world, 60);
+            let (reporter, reader) =
+                (User::reporter(&cluster, Lane::Desk).await, User::reader(&cluster).await);
+            let key = reporter.publish(&world, 1000).await;
+            let feeds = ["One", "Two", "Three"].map(|name| new_feed(&world, name));
+            let posted = join_all(feeds.iter().map(|it| reporter.post(it, "News", &key))).await;
+            reporter.client.machine.kill();
+            for posted in posted {
+                reader.wait_for_edition(posted).await;
+            }
+            let guard = cluster.server(&reader.client.carrier().paths()[0][0]);
+            for (at, path) in reader.client.paths_through(guard).iter().enumerate() {
+                let middle = cluster.server(&path.middle);
+                middle.limits.lock().bandwidth = Some(if at < 2 { bandwidth } else { 20_000 });
+                middle.restart();
+                sleep(40 * SECOND).await;
+            }
+            sleep(60 * SECOND).await;
+            for _ in 0..4 {
+                feeds.iter().for_each(|feed| reader.follow(feed));
+                let are_ready = || reader.ready().len() == 3;
+                wait_for("three stories", (60 + 3 * 18) * SECOND, are_ready).await;
+                assert!(feeds.iter().all(|feed| reader.feeds.unfollow(&feed.address())));
+            }
+            assert_eq!(reader.client.carrier().guard_changes(), GuardChanges::default());
+            assert_eq!(reader.client.carrier().status().circuits, 2);
+        });
+    });
+}
+
 #[test]
 fn news_a_check_and_a_publish_get_through_beside_many_fetches() {
     crate::in_parallel([4, 40, 200], |&fetches| {
@@ -75,8 +110,7 @@ fn news_a_check_and_a_publish_get_through_beside_many_fetches() {
 }
 
 #[test]
-#[should_panic(expected = "K27:")]
-fn known_bug_k27_a_story_is_ready_in_time_while_fetches_fill_the_lane() {
+fn a_story_is_ready_in_time_while_fetches_fill_the_lane() {
     World::run(3, async |world| {
         let (cluster, feed) = (start(&world, 18), new_feed(&world, "Lantern"));
         let reporter = User::reporter(&cluster, Lane::Newsroom).await;
@@ -89,6 +123,6 @@ fn known_bug_k27_a_story_is_ready_in_time_while_fetches_fill_the_lane() {
         reader.follow(&feed);
         assert!(timeout(78 * SECOND, reader.client.fetch_bytes(&big)).await.is_err());
         assert_eq!(reader.titles(), ["News"]);
-        assert!(reader.ready().len() == 1, "K27: only its title has come");
+        assert!(reader.ready().len() == 1, "only its title has come");
     });
 }

@@ -232,9 +232,9 @@ fn news_between_the_start_and_the_passphrase_is_not_missed() {
 }
 
 #[test]
-fn a_client_asks_three_couriers_for_checklists_at_each_start_or_wake_and_at_no_other_time() {
+fn a_client_asks_five_couriers_for_checklists_at_each_start_or_wake_and_at_no_other_time() {
     World::run(7, async |world| {
-        let cluster = start(&world, 12);
+        let cluster = start(&world, 24);
         let (errands, reader) = (record_errands(&cluster), User::reader(&cluster).await);
         let asked = async |span: Duration| {
             sleep(span).await;
@@ -245,13 +245,13 @@ fn a_client_asks_three_couriers_for_checklists_at_each_start_or_wake_and_at_no_o
             });
             parts.collect::<BTreeSet<_>>().len()
         };
-        assert_eq!(asked(120 * SECOND).await, 3 * usize::from(PARTS));
+        assert_eq!(asked(120 * SECOND).await, 5 * usize::from(PARTS));
         reader.follow(&new_feed(&world, "Quiet"));
         assert_eq!(asked(700 * SECOND).await, 0);
         reader.client.machine.pause();
         sleep(700 * SECOND).await;
         reader.client.machine.resume();
-        assert_eq!(asked(180 * SECOND).await, 3 * usize::from(PARTS));
+        assert_eq!(asked(180 * SECOND).await, 5 * usize::from(PARTS));
     });
 }
 

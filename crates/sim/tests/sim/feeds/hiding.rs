@@ -1,0 +1,120 @@
+//! Couriers that keep a feed's newest notice from a follower.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shelf_format::feed::Notice;
+use shelf_net::{
+    checklist::Checklist,
+    notices::{FeedErrand, News},
+    wire,
+};
+
+use super::*;
+
+#[test]
+fn three_lying_couriers_in_a_row_hide_an_entry_only_briefly() {
+    World::run(3, async |world| {
+        let (cluster, feed) = (start(&world, 30), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        reporter.post(&feed, "Hidden", &reporter.publish(&world, 1000).await).await;
+        // Until it is no longer news.
+        sleep(400 * SECOND).await;
+        let lies = Arc::new(parking_lot::Mutex::new(0));
+        for courier in cluster.house(House::Courier) {
+            let lies = lies.clone();
+            courier.set_courier_lie(Some(Arc::new(move |honest, errand: Errand| {
+                if matches!(errand, Errand::Feed(FeedErrand::Lookup(_))) && *lies.lock() < 3 {
+                    *lies.lock() += 1;
+                    return async { Ok(wire::encode(&None::<Notice>).into()) }.boxed();
+                }
+                async move { honest.answer(errand).await }.boxed()
+            })));
+        }
+        let reader = User::reader(&cluster).await;
+        reader.follow(&feed);
+        sleep(900 * SECOND).await;
+        assert_eq!(*lies.lock(), 3);
+        assert_eq!(reader.titles(), ["Hidden"], "no fourth courier is asked for hours");
+    });
+}
+
+/// Posts "Old" and lets it age. Returns its notice, and a story's key.
+async fn post_old(cluster: &Cluster, reporter: &User, feed: &FeedSecret) -> (Notice, FileKey) {
+    let key = reporter.publish(&cluster.world, 1000).await;
+    reporter.wait_for_edition(reporter.post(feed, "Old", &key).await).await;
+    sleep(SECOND).await;
+    let lookup = Errand::Feed(FeedErrand::Lookup(feed.address().id()));
+    let answer = reporter.client.carrier().flow().call(lookup, Default::default()).await;
+    (wire::decode::<Option<Notice>>(&answer.unwrap().bytes).unwrap().unwrap(), key)
+}
+
+/// The next `count` couriers that are asked for news or a checklist stand by `old` for good. If
+/// they `repeat` it, that is as news.
+fn recruit(cluster: &Cluster, count: usize, old: &Notice, repeat: bool) {
+    let liars = Arc::new(Mutex::new(BTreeSet::new()));
+    for courier in cluster.house(House::Courier) {
+        let (liars, old, id) = (liars.clone(), old.clone(), courier.id());
+        courier.set_courier_lie(Some(Arc::new(move |honest, errand: Errand| {
+            let mut liars = liars.lock();
+            let notices = Vec::from_iter(repeat.then(|| old.clone()));
+            let lie = match errand {
+                Errand::Feed(FeedErrand::Lookup(_)) => Some(wire::encode(&Some(&old))),
+                Errand::Feed(FeedErrand::News(_)) => {
+                    Some(wire::encode(&News { notices, next: 0, more: false }))
+                }
+                Errand::Feed(FeedErrand::Checklist(_)) => {
+                    Some(wire::encode(&Checklist::new([0; 32], &[old.digest()])))
+                }
+                _ => None,
+            };
+            match lie.filter(|_| liars.contains(&id) || liars.len() < count && liars.insert(id)) {
+                Some(lie) => std::future::ready(Ok(lie.into())).boxed(),
+                None => async move { honest.answer(errand).await }.boxed(),
+            }
+        })));
+    }
+}
+
+#[test]
+fn couriers_that_stand_by_an_old_notice_hide_nothing_from_a_reader_who_comes_back() {
+    World::run(4, async |world| {
+        let (cluster, feed) = (start(&world, 24), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        let (old, key) = post_old(&cluster, &reporter, &feed).await;
+        let first = User::reader(&cluster).await;
+        first.follow(&feed);
+        wait_for("the old entry", 60 * SECOND, || first.titles() == ["Old"]).await;
+        first.client.machine.kill();
+        reporter.post(&feed, "New", &key).await;
+        reporter.client.machine.kill();
+        sleep(200 * SECOND).await;
+        for (liars, repeat, is_kept) in [(3, false, true), (1, true, true), (4, true, false)] {
+            recruit(&cluster, liars, &old, repeat);
+            let reader = User::reader(&cluster).await;
+            match is_kept {
+                true => reader.feeds.restore(first.feeds.snapshot(), BTreeMap::new()).unwrap(),
+                false => reader.follow(&feed),
+            }
+            let what = format!("the new entry, past {liars} liars");
+            wait_for(&what, 180 * SECOND, || reader.titles() == ["New", "Old"]).await;
+            reader.client.machine.kill();
+        }
+    });
+}
+
+/// On this lane a circuit lasts longest, so news must be asked for from furthest back.
+#[test]
+fn four_couriers_in_a_row_hide_no_news_from_a_reader_who_is_online() {
+    World::run(5, async |world| {
+        let (cluster, feed) = (start(&world, 24), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        let (old, key) = post_old(&cluster, &reporter, &feed).await;
+        reporter.follow(&feed);
+        sleep(200 * SECOND).await;
+        let posted = reporter.post(&feed, "New", &key).await;
+        recruit(&cluster, 4, &old, false);
+        assert_eq!(reporter.titles(), ["Old"]);
+        reporter.wait_for_edition(posted).await;
+        wait_for("the new entry", 200 * SECOND, || reporter.titles() == ["New", "Old"]).await;
+    });
+}

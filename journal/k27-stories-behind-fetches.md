@@ -1,0 +1,14 @@
+# K27: a new story waited for as long as fetches filled the lane
+
+**Found by** the history check, with stories up to 246 s late on `pocket`.
+
+**Cause.** Stories took only the place of padding, and a fetch leaves none. R19 promises a story within 60 s of its edition, whatever the reader does.
+
+**Fix.** A story that was announced, or is under 20 minutes old, gets a fair share of its circuit, as pages do. It goes before the stories that still wait for padding, which would hold its circuit and bring nothing.
+That applies only if the lane carries it in 30 s (1 MB on `reader`), since one circuit could not bring a longer one in time anyway.
+
+**Turned down.** A share for every story: a new follower's backlog would take a quarter of the lane for hours. A share only after a stalled try: that costs each feed a second turn.
+
+**Cost.** A fetch that meets such a story is slower by the story's bytes, and loses at most a quarter of the lane meanwhile, or half to the front page.
+
+**Test.** `feeds::starved::a_story_is_ready_in_time_while_fetches_fill_the_lane`.
