@@ -13,7 +13,7 @@ use serde_json::json;
 use shelf_client::{
     Client, Feeds,
     carrier::{self, State},
-    feeds,
+    feeds::{self, Story},
 };
 use shelf_format::feed::Address;
 use shelf_net::{
@@ -37,7 +37,10 @@ use crate::bench::document::Document;
 const CENSUS_INTERVAL: Duration = Duration::from_secs(2);
 /// No ordinary fetch begins that would have less than this to spare at the end.
 const END_MARGIN: Duration = Duration::from_secs(30);
+/// A reader who has only just come online gets this long for the stories that it lists (R19).
+const STORY_TIME: Duration = Duration::from_secs(60);
 const LAG_PROBE: Duration = Duration::from_millis(50);
+const UNFINISHED: &str = "unfinished at the end";
 
 /// The flags of `bench readers`. Times are Unix times.
 #[derive(clap::Args)]
@@ -65,7 +68,8 @@ pub struct Args {
     /// Ordinary fetches begin between these
     #[arg(long, required = true, num_args = 2, value_name = "TIME")]
     fetch: Vec<f64>,
-    /// All leave at this time, and whatever is unfinished counts as failed
+    /// All leave at this time, and whatever is unfinished counts as failed. One who has been online
+    /// for under a minute gets the rest of it for the stories that it lists
     #[arg(long, value_name = "TIME")]
     end: f64,
 }
@@ -171,23 +175,31 @@ impl Audience {
     /// Opens each story as it becomes ready. Those that are listed but not ready at the end fail.
     async fn open_stories(&self, client: &Client, feeds: &Feeds) -> Result<()> {
         let (mut changes, mut opened) = (feeds.changes(), BTreeSet::new());
-        loop {
-            let unfinished = self.before_end(changes.changed()).await.err();
-            for story in feeds.stories() {
-                if (story.ready || unfinished.is_some()) && opened.insert(story.title.clone()) {
-                    let document = Document::titled(&story.title, story.key, story.size)?;
-                    let failure = match story.ready {
-                        true => document.fetch(client).await?.err().map(|it| it.to_string()),
-                        false => unfinished.clone(),
-                    };
-                    let lane = client.carrier().lane();
-                    record(Activity::Story, lane, story.size, story.edition as f64, failure);
-                }
+        let deadline = self.args.end.max(now() + STORY_TIME.as_secs_f64());
+        let mut open = async |story: Story| -> Result<()> {
+            if opened.insert(story.title.clone()) {
+                let document = Document::titled(&story.title, story.key, story.size)?;
+                let failure = match story.ready {
+                    true => document.fetch(client).await?.err().map(|it| it.to_string()),
+                    false => Some(UNFINISHED.into()),
+                };
+                let lane = client.carrier().lane();
+                record(Activity::Story, lane, story.size, story.edition as f64, failure);
             }
-            if unfinished.is_some() {
-                return Ok(());
+            Ok(())
+        };
+        while self.before_end(changes.changed()).await.is_ok() {
+            for story in feeds.stories().into_iter().filter(|it| it.ready) {
+                open(story).await?;
             }
         }
+        for mut story in feeds.stories() {
+            while !story.ready && before(deadline, changes.changed()).await.is_ok() {
+                story.ready = feeds.stories_with(&story.key).iter().any(|it| it.ready);
+            }
+            open(story).await?;
+        }
+        Ok(())
     }
 
     /// The error is for wrong bytes, and the text for any other failure.
@@ -199,11 +211,7 @@ impl Audience {
     }
 
     async fn before_end<T>(&self, work: impl Future<Output = T>) -> Result<T, String> {
-        tokio::select! {
-            biased;
-            () = sleep_until(self.args.end) => Err("unfinished at the end".into()),
-            outcome = work => Ok(outcome),
-        }
+        before(self.args.end, work).await
     }
 
     async fn keep_census(self: Arc<Self>) {
@@ -228,6 +236,14 @@ impl Audience {
             }
             events::print(&census);
         }
+    }
+}
+
+async fn before<T>(end: f64, work: impl Future<Output = T>) -> Result<T, String> {
+    tokio::select! {
+        biased;
+        () = sleep_until(end) => Err(UNFINISHED.into()),
+        outcome = work => Ok(outcome),
     }
 }
 
