@@ -4,7 +4,10 @@ use shelf_net::{
     errand::{Errand, Refusal},
     roster::{House, Member},
     seats::Group,
-    token::{Payment, Period, Token, witness::TokenId},
+    token::{
+        Payment, Period, Token,
+        witness::{TokenId, Voucher},
+    },
     wire,
 };
 use shelf_server::{
@@ -141,6 +144,31 @@ fn known_bug_k43_two_witnesses_cannot_fill_the_others_disks_with_made_up_tokens(
             sleep(2 * SECOND).await;
         }
         assert_eq!(spender.offer(1, Ok(())).await, holders.len(), "K43: witnesses sign nothing");
+    });
+}
+
+#[test]
+#[should_panic(expected = "K43:")]
+fn known_bug_k43_two_witnesses_cannot_make_a_token_pay_twice() {
+    World::run(8, async |world| {
+        let cluster = Cluster::start(&world, plan(24));
+        let spender = Spender::new(&cluster, 1).await;
+        let ((key, token), roster) = (&spender.0.tokens[0], spender.0.roster());
+        let (id, witnesses) = (TokenId::of(&key.key()), spender.witnesses(key));
+        let ((liars, honest), seats) = (witnesses.split_at(2), id.witnesses(&roster).id());
+        let mut paid = 0;
+        for (half, name) in honest.chunks(5).zip([1, 2].map(|it| StripeName([it; 32]))) {
+            let token = Token { stamp: key.stamp(&name), ..token.clone() };
+            let spend = Spend { name, salt: None, seats, token };
+            let lie = |it: &&SimServer| (it.id(), spend.spending().sign(&it.identity));
+            let mut signatures = Vec::from_iter(liars.iter().map(lie));
+            for witness in half {
+                let reply = spender.0.peers.call(&witness.member.contact, &spend, SECOND).await;
+                signatures.extend(reply.unwrap().map(|it| (witness.id(), it)));
+            }
+            paid += u32::from(Voucher::Witnessed(id, seats, signatures).covers(&roster, &name));
+        }
+        assert!(paid < 2, "K43: one token has paid for two stripes");
     });
 }
 
