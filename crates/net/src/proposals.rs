@@ -147,6 +147,11 @@ pub fn acceptors(roster: &Roster, feed: FeedId) -> Seats {
     Seats::of(roster, Group::of(&feed.0), ACCEPTORS)
 }
 
+/// Those and their deputies, in a network whose acceptors could otherwise spare none.
+pub fn acceptors_with_deputies(roster: &Roster, feed: FeedId) -> Option<Seats> {
+    acceptors(roster, feed).with_deputies(roster, Group::of(&feed.0))
+}
+
 /// How long a claim keeps its place in line. It is how long a poster that dies holds up the others.
 pub fn place_kept_for(editions: Editions) -> Duration {
     TURN_MIN.max(3 * editions.moment_gap())
@@ -156,12 +161,11 @@ impl Proposal {
     /// Signs `step` with the feed's key, and stamps it with `pass`. It has no vouchers yet.
     pub fn new(
         (secret, pass): (&FeedSecret, &Pass),
-        roster: &Roster,
+        seats: SeatsId,
         step: Step,
         moment: u64,
         nonce: [u8; 16],
     ) -> Self {
-        let seats = acceptors(roster, secret.address().id()).id();
         let statement = wire::encode(&(&step, moment, seats, nonce));
         let (author, stamp) = (secret.author(&statement), pass.stamp(&step.subject(&statement)));
         Self { step, moment, seats, nonce, author, stamp, vouchers: BTreeMap::new() }
@@ -185,10 +189,15 @@ impl Proposal {
 
     /// Who votes on it in `role`.
     pub fn voters(&self, role: VoterRole, roster: &Roster) -> Seats {
-        match role {
-            VoterRole::Acceptor => acceptors(roster, self.feed()),
-            VoterRole::Sample => Seats::of(roster, Group::of(&self.nonce), SAMPLE),
-        }
+        let (group, count) = match role {
+            VoterRole::Acceptor => (Group::of(&self.feed().0), ACCEPTORS),
+            VoterRole::Sample => (Group::of(&self.nonce), SAMPLE),
+        };
+        let seats = Seats::of(roster, group, count);
+        let is_for_deputies = |_: &Seats| {
+            acceptors_with_deputies(roster, self.feed()).is_some_and(|it| it.id() == self.seats)
+        };
+        seats.with_deputies(roster, group).filter(is_for_deputies).unwrap_or(seats)
     }
 
     fn statement(&self) -> Vec<u8> {

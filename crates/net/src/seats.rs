@@ -20,11 +20,12 @@ const GROUPS: u16 = 1024;
 #[serde(try_from = "u16")]
 pub struct Group(u16);
 
-/// The servers that decide for one group, best first, each of another operator.
+/// The servers that decide for one group, best first, each of another operator unless it is a deputy.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Seats {
     members: Vec<Member>,
     id: SeatsId,
+    quorum: usize,
 }
 
 /// Names one set of seats. A seat signs it with each vote, so that the votes of two sets never
@@ -68,6 +69,20 @@ impl Seats {
         Self::among(HOLDER_HOUSES.iter().flat_map(|house| roster.admitted_in(*house)), group, count)
     }
 
+    /// Of three seats, all must agree. This adds each operator's next holder, so that any one server
+    /// can be missing. Two quorums of these, or one of each kind, still share two operators.
+    /// `None` unless the holders have three operators, of whom two have a further holder.
+    pub fn with_deputies(&self, roster: &Roster, group: Group) -> Option<Self> {
+        if self.members.len() != 3 {
+            return None;
+        }
+        let holders = HOLDER_HOUSES.iter().flat_map(|house| roster.house(*house));
+        let deputies = Self::among(holders.filter(|it| !self.include(&it.id())), group, 3).members;
+        let members = [&self.members[..], &deputies].concat();
+        let (id, quorum) = (SeatsId::of("lanternshelf 5 deputies", &members), members.len() - 1);
+        (deputies.len() >= 2).then_some(Self { members, id, quorum })
+    }
+
     fn among<'a>(holders: impl Iterator<Item = &'a Member>, group: Group, count: usize) -> Self {
         let mut best: Vec<(u64, &Member)> = Vec::with_capacity(count + 1);
         for member in holders {
@@ -83,12 +98,9 @@ impl Seats {
             best.insert(best.partition_point(|(other, _)| *other <= rank), (rank, member));
             best.truncate(count);
         }
-        let ids: Vec<u8> = best.iter().flat_map(|(_, it)| *it.contact.id.as_bytes()).collect();
-        let hash = blake3::derive_key("lanternshelf 4 seats", &ids);
-        Self {
-            members: best.into_iter().map(|(_, member)| *member).collect(),
-            id: SeatsId(*hash.first_chunk().expect("a hash has 32 bytes")),
-        }
+        let members = Vec::from_iter(best.into_iter().map(|(_, member)| *member));
+        let quorum = ((members.len() + 3) / 2).min(members.len().max(1));
+        Self { id: SeatsId::of("lanternshelf 4 seats", &members), members, quorum }
     }
 
     pub fn members(&self) -> &[Member] {
@@ -104,10 +116,17 @@ impl Seats {
         self.members.iter().any(|member| member.id() == *server)
     }
 
-    /// How many must agree: the fewest of which any two sets share two servers, so that one liar
+    /// How many must agree: the fewest of which any two sets share two operators, so that one liar
     /// cannot make two decisions stand.
     pub fn quorum(&self) -> usize {
-        ((self.members.len() + 3) / 2).min(self.members.len().max(1))
+        self.quorum
+    }
+}
+
+impl SeatsId {
+    fn of(context: &str, members: &[Member]) -> Self {
+        let ids: Vec<u8> = members.iter().flat_map(|it| *it.contact.id.as_bytes()).collect();
+        Self(*blake3::derive_key(context, &ids).first_chunk().expect("a hash has 32 bytes"))
     }
 }
 

@@ -13,7 +13,7 @@ use shelf_net::{
     host::Pool,
     identity::ServerId,
     notices::SKEW_MAX,
-    proposals::{SAMPLE, acceptors},
+    proposals::{SAMPLE, acceptors, acceptors_with_deputies},
     roster::Member,
     rpc::{Call, Router},
     seats::{Group, Seats},
@@ -64,8 +64,7 @@ impl Notices {
                 || this.node.board.lock().pledge(&feed).is_some_and(|it| it.notice == closing);
             while stands() {
                 let is_over = started.elapsed() > VOTING_TIME;
-                let seats = acceptors(&this.node.directory.current(), feed);
-                let backing = this.is_backed(&closing, &seats, seats.quorum()).await;
+                let backing = this.has_quorum(&closing).await;
                 let writing = this.writing.lock().await;
                 match backing {
                     Some(true) => this.adopt(vec![pledge.clone()], true).await,
@@ -100,6 +99,22 @@ impl Notices {
                 self.overrule_with(offered).await;
             }
         }
+    }
+
+    /// Whether a quorum of the acceptors backs `closing`, with or without their deputies.
+    async fn has_quorum(&self, closing: &Notice) -> Option<bool> {
+        let (roster, feed) = (self.node.directory.current(), closing.feed());
+        let sets = [Some(acceptors(&roster, feed)), acceptors_with_deputies(&roster, feed)];
+        let asks = sets.iter().flatten().map(|it| self.is_backed(closing, it, it.quorum()));
+        let (mut backings, mut outcome) = (FuturesUnordered::from_iter(asks), Some(false));
+        while let Some(backing) = backings.next().await {
+            match backing {
+                Some(true) => return backing,
+                Some(false) => {}
+                None => outcome = None,
+            }
+        }
+        outcome
     }
 
     /// Whether `needed` of `seats` back `closing`. `None` if that hangs on those who do not answer.

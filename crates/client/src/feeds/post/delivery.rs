@@ -13,7 +13,11 @@ use shelf_net::{
     identity::ServerId,
     lane::Direction,
     notices::{Editions, FeedErrand},
-    proposals::{LEAD_MAX, PEEK, PostErrand, Proposal, Step, Tally, Verdict},
+    proposals::{
+        LEAD_MAX, PEEK, PostErrand, Proposal, Step, Tally, Verdict, acceptors,
+        acceptors_with_deputies,
+    },
+    seats::SeatsId,
     token::witness::Voucher,
     wire,
 };
@@ -53,6 +57,8 @@ pub(super) struct Delivery<'a> {
     clock: Option<(Duration, Instant)>,
     /// The courier of the last try, if that failed.
     failed: Option<ServerId>,
+    /// Whether to ask the acceptors' deputies too, if they have any. Those of version 0.4 refuse.
+    asks_deputies: bool,
 }
 
 /// Why a try brought no verdict: the courier's refusal, if it gave one.
@@ -71,6 +77,7 @@ impl<'a> Delivery<'a> {
             has_sent_notice: false,
             clock: None,
             failed: None,
+            asks_deputies: false,
         }
     }
 
@@ -111,9 +118,8 @@ impl<'a> Delivery<'a> {
             let lead = (self.upload_time(&make(0)) * (1 << (tries / 2).min(6))).min(LEAD_MAX);
             let Some((courier, moment, due)) = self.choose(lead).await else { break };
             let nonce = self.client.carrier().host().random();
-            let (keys, roster) =
-                ((self.secret, &*pass), self.client.carrier().directory().current());
-            let mut proposal = Proposal::new(keys, &roster, make(moment), moment, nonce);
+            let keys = (self.secret, &*pass);
+            let mut proposal = Proposal::new(keys, self.seats(), make(moment), moment, nonce);
             let needed = self.vouchers.range(..proposal.step.shares());
             proposal.vouchers = needed.map(|(share, it)| (*share, it.clone())).collect();
             self.has_sent_notice |= proposal.step.notice().is_some();
@@ -125,6 +131,8 @@ impl<'a> Delivery<'a> {
                 Err(miss) => miss,
             };
             (self.clock, self.failed, tries) = (None, Some(courier), tries + 1);
+            // Only a courier's word changes the seats, or a guard could mark its client's steps.
+            self.asks_deputies ^= miss == Some(Refusal::Unreachable);
             refusals = if miss == Some(Refusal::BadPass) { refusals + 1 } else { 0 };
             if refusals >= REFUSALS_MIN && self.client.wallet().is_none() {
                 break;
@@ -135,6 +143,13 @@ impl<'a> Delivery<'a> {
             true => PublishError::PassRefused.into(),
             false => self.silence(),
         })
+    }
+
+    fn seats(&self) -> SeatsId {
+        let (roster, feed) =
+            (self.client.carrier().directory().current(), self.secret.address().id());
+        let wider = acceptors_with_deputies(&roster, feed).filter(|_| self.asks_deputies);
+        wider.unwrap_or_else(|| acceptors(&roster, feed)).id()
     }
 
     /// A courier, the first moment that is `lead` away, and when that comes. It is the short-lived

@@ -10,7 +10,9 @@ use shelf_format::{
 use shelf_net::{
     errand::{Errand, Refusal},
     notices::{Editions, FeedErrand},
-    proposals::{Outcome, Place, PostErrand, Proposal, Step, Tally},
+    proposals::{
+        Outcome, Place, PostErrand, Proposal, Step, Tally, acceptors, acceptors_with_deputies,
+    },
     wire,
 };
 use shelf_server::courier::Courier;
@@ -24,6 +26,7 @@ pub struct ByHand<'a> {
     pub pass: &'a Pass,
     pub editions: Editions,
     pub courier: Arc<Courier>,
+    pub asks_deputies: bool,
 }
 
 pub fn claim(round: u64) -> Step {
@@ -36,7 +39,8 @@ pub fn claim(round: u64) -> Step {
 impl<'a> ByHand<'a> {
     pub fn new(cluster: &'a Cluster, feed: &'a FeedSecret) -> Self {
         let editions = Editions::of(&cluster.network.network, feed.address().id());
-        Self { cluster, feed, pass: &cluster.pass, editions, courier: cluster.courier() }
+        let (pass, courier) = (&cluster.pass, cluster.courier());
+        Self { cluster, feed, pass, editions, courier, asks_deputies: false }
     }
 
     pub fn now(&self) -> Duration {
@@ -52,7 +56,11 @@ impl<'a> ByHand<'a> {
         let (moment, nonce) = (self.next_moment(), self.cluster.world.rng().random());
         let step = make(self.editions.next(moment));
         let roster = self.cluster.servers[2].directory().current();
-        let proposal = Proposal::new((self.feed, self.pass), &roster, step, moment, nonce);
+        let seats = match self.asks_deputies {
+            true => acceptors_with_deputies(&roster, self.feed.address().id()).unwrap(),
+            false => acceptors(&roster, self.feed.address().id()),
+        };
+        let proposal = Proposal::new((self.feed, self.pass), seats.id(), step, moment, nonce);
         let ask = |errand| self.courier.answer(Errand::Feed(FeedErrand::Propose(errand)));
         ask(PostErrand::Submit(proposal.clone().into())).await?;
         sleep(Duration::from_secs(proposal.moment).saturating_sub(self.now())).await;

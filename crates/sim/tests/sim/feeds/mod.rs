@@ -5,6 +5,7 @@ mod censor;
 mod closing;
 mod crowd;
 mod faults;
+mod few_operators;
 mod following;
 mod grants;
 mod hiding;

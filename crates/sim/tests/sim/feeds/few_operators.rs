@@ -1,0 +1,107 @@
+//! Networks whose holders have so few operators that a feed has few acceptors.
+
+use std::collections::BTreeSet;
+
+use futures::future::join_all;
+use shelf_net::{
+    errand::Refusal,
+    proposals::{Outcome, acceptors, acceptors_with_deputies},
+    roster::Member,
+};
+use shelf_server::steward::Order;
+
+use super::{
+    by_hand::{ByHand, claim},
+    *,
+};
+
+/// The couriers have one operator, and the middles the rest. No steward is left to drop the dead.
+async fn start_with(world: &World, operators: usize) -> Cluster {
+    let cluster = start(world, 30);
+    sleep(5 * SECOND).await;
+    for (house, operators) in [(House::Middle, operators - 1), (House::Courier, 1)] {
+        let members = Vec::from_iter(cluster.house(house).map(|it| it.member));
+        for (at, member) in members.iter().enumerate() {
+            let operator = members[at % operators].operator;
+            assert_eq!(cluster.order(Order::Admit(Member { operator, ..*member })).await, 3);
+        }
+    }
+    sleep(cluster.plan.grace).await;
+    let roster = cluster.servers[2].directory().current();
+    let holders = roster.members().filter(|it| it.house != House::Guard);
+    assert_eq!(BTreeSet::from_iter(holders.map(|it| it.operator)).len(), operators);
+    cluster.stewards[..2].iter().for_each(|it| it.machine.kill());
+    cluster
+}
+
+fn by_hand<'a>(cluster: &'a Cluster, feed: &'a FeedSecret, asks_deputies: bool) -> ByHand<'a> {
+    let courier = cluster.servers[2].with(|it| it.courier().clone()).unwrap();
+    ByHand { courier, asks_deputies, ..ByHand::new(cluster, feed) }
+}
+
+/// The middles among the feed's acceptors.
+fn middles(cluster: &Cluster, feed: &FeedSecret) -> Vec<ServerId> {
+    let seats = acceptors(&cluster.servers[2].directory().current(), feed.address().id());
+    seats.members().iter().filter(|it| it.house == House::Middle).map(Member::id).collect()
+}
+
+#[test]
+fn posts_and_a_closing_survive_one_dead_holder_among_three_operators() {
+    World::run(1, async |world| {
+        let (cluster, feed) = (start_with(&world, 3).await, new_feed(&world, "Lantern"));
+        let one = User::reporter(&cluster, Lane::Desk).await;
+        let (other, key) =
+            (User::reporter(&cluster, Lane::Desk).await, one.publish(&world, 99).await);
+        one.post(&feed, "Before", &key).await;
+        let dead = cluster.server(&middles(&cluster, &feed)[0]);
+        dead.machine.pause();
+        let posts = [one.post(&feed, "One", &key), other.post(&feed, "Other", &key)];
+        let numbers = BTreeSet::from_iter(join_all(posts).await.iter().map(|it| it.number));
+        assert_eq!(numbers, [2, 3].into());
+        // Without deputies, as version 0.4 asks, the next post must still build on those.
+        dead.restart();
+        sleep(5 * SECOND).await;
+        assert_eq!(one.post(&feed, "After", &key).await.number, 4);
+        dead.kill();
+        assert_eq!(other.feeds.close(&feed, None).await.unwrap().number, 4);
+        one.follow(&feed);
+        let is_whole = || one.titles().len() == 4 && one.feeds.feeds()[0].closed;
+        wait_for("the entries and the closing", 90 * SECOND, is_whole).await;
+        assert!(!one.feeds.feeds()[0].forked);
+    });
+}
+
+#[test]
+fn deputies_cannot_overrule_a_promise_that_was_made_without_them() {
+    World::run(2, async |world| {
+        let (cluster, feed) = (start_with(&world, 3).await, new_feed(&world, "Lantern"));
+        let [plain, wider] = [false, true].map(|it| by_hand(&cluster, &feed, it));
+        let roster = cluster.servers[2].directory().current();
+        let seats = acceptors_with_deputies(&roster, feed.address().id()).unwrap();
+        assert_eq!((seats.members().len(), seats.quorum()), (6, 5));
+        assert_eq!(plain.put(|_| claim(5)).await, Ok(Outcome::Agreed));
+        let middles = middles(&cluster, &feed);
+        cluster.server(&middles[0]).kill();
+        // One more has forgotten its promise.
+        cluster.server(&middles[1]).wipe();
+        cluster.server(&middles[1]).restart();
+        sleep(5 * SECOND).await;
+        assert_eq!(wider.put(|_| claim(4)).await, Ok(Outcome::Refused));
+        assert_eq!(wider.put(|_| claim(6)).await, Ok(Outcome::Agreed));
+        assert_eq!(plain.put(|_| claim(7)).await, Err(Refusal::Unreachable));
+    });
+}
+
+#[test]
+#[should_panic(expected = "B82:")]
+fn known_bug_b82_a_post_survives_two_dead_holders_among_four_operators() {
+    World::run(1, async |world| {
+        let (cluster, feed) = (start_with(&world, 4).await, new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        let key = reporter.publish(&world, 99).await;
+        reporter.post(&feed, "Before", &key).await;
+        middles(&cluster, &feed)[..2].iter().for_each(|it| cluster.server(it).kill());
+        let posted = reporter.feeds.post(&feed, post("After", &key)).await;
+        assert!(posted.is_ok(), "B82: {posted:?}");
+    });
+}
