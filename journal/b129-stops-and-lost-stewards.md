@@ -12,3 +12,7 @@
 **Cost.** Call 93, and record 6 in `passes.ledger`. `pass stop` waits up to 3 s for a steward that hangs.
 
 **Tests.** `passes::stewards::a_stop_outlives_the_replacement_of_a_steward_who_made_it` and `passes::restores::a_restore_does_not_put_one_stewards_stop_in_force`. Only the tester's script covers call 93.
+
+## Replaced
+
+These notes caused B162. [Signed stops](b162-signed-stops.md) replace them, and fix B130.

@@ -11,10 +11,10 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use shelf_format::pass::{Pass, PassKey};
-use shelf_net::{identity::ServerId, roster::PassState, token::TOKEN_BYTES};
+use shelf_net::{identity::ServerId, roster::PassState, rpc::CallError, token::TOKEN_BYTES};
 use shelf_runtime::{disk, files};
 use shelf_server::{
-    mint::{Grant, ListGrants, PASSES_MAX, SetGrants},
+    mint::{Grant, ListGrants, PASSES_MAX, SetGrants, StopPass, StopState},
     steward::Order,
 };
 
@@ -102,17 +102,7 @@ pub fn run(remote: &Remote, command: PassCommand) -> Result<()> {
             Ok(())
         }
         PassCommand::Raise { .. } => bail!("that pass has no limit, and so no allowance to change"),
-        PassCommand::Retire { id: PassId::Reporter(key, _) } => {
-            remote.call(&SetGrants(vec![(key, Grant::Stopped)]))??;
-            let network = remote.directory()?.network();
-            let (all, needed) = (network.stewards.len(), network.majority());
-            eprintln!(
-                "Stopped here. It draws no more once {} of the {all} stewards have stopped it. What \
-                 it has drawn already can be spent until its period ends.",
-                all + 1 - needed
-            );
-            Ok(())
-        }
+        PassCommand::Retire { id: PassId::Reporter(key, _) } => stop(remote, key),
         PassCommand::Retire { id: PassId::Unlimited(key) } => retire(remote, key),
         PassCommand::List => {
             let grants = remote.call(&ListGrants)??;
@@ -226,6 +216,32 @@ fn why_all(remote: &Remote) -> Result<String> {
     Ok(format!(
         "It works once {needed} of the {all} have, but its tokens stand out until all have."
     ))
+}
+
+fn stop(remote: &Remote, key: PassKey) -> Result<()> {
+    let state = match remote.call(&StopPass(key)) {
+        // The steward that runs is still of version 0.4.
+        Err(error) if error.downcast_ref() == Some(&CallError::Unsupported) => {
+            remote.call(&SetGrants(vec![(key, Grant::Stopped)]))?.map(|_| StopState::Recorded)?
+        }
+        reply => reply??,
+    };
+    let network = remote.directory()?.network();
+    let (all, enough) = (network.stewards.len(), network.stewards.len() + 1 - network.majority());
+    let outcome = match state {
+        StopState::Unrecorded => bail!(
+            "stopped here, but too few other stewards have recorded it, so a restore of this one \
+             would undo it. Check that they run and know the pass, and run this again"
+        ),
+        StopState::Recorded => {
+            format!("It draws no more once {enough} of the {all} stewards have stopped it")
+        }
+        StopState::InForce => "Enough stewards have, so it draws no more".into(),
+    };
+    eprintln!(
+        "Stopped here. {outcome}. What it has drawn already can be spent until its period ends."
+    );
+    Ok(())
 }
 
 fn retire(remote: &Remote, key: PassKey) -> Result<()> {

@@ -50,6 +50,12 @@ impl Network {
         if self.amendments() == 0 { &self.stewards } else { &self.chain.founders }
     }
 
+    /// Every set of stewards that there has been, oldest first.
+    pub fn councils(&self) -> impl Iterator<Item = &[Contact]> {
+        let later = self.chain.amendments.iter().map(|it| &it.stewards[..]);
+        [self.founders()].into_iter().chain(later)
+    }
+
     /// The slot of a present steward: a small number that is that steward's alone, for ever.
     pub fn steward(&self, id: &ServerId) -> Option<usize> {
         let index = self.stewards.iter().position(|steward| steward.id == *id)?;

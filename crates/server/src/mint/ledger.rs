@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use shelf_format::PassKey;
-use shelf_net::{records::State, token::Period};
+use shelf_format::{PassKey, signing::Signature};
+use shelf_net::{identity::ServerId, records::State, token::Period};
 use zeroize::Zeroizing;
+
+use super::Stop;
 
 /// What a steward grants one pass.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,8 +37,10 @@ pub enum Counts {
 #[derive(Default)]
 pub struct Ledger {
     pub(super) grants: BTreeMap<PassKey, Grant>,
-    /// Our stops that too few others were last seen to share.
-    pub(super) lone_stops: BTreeSet<PassKey>,
+    /// Every steward's signed stops, ours too.
+    pub(super) stops: BTreeMap<PassKey, BTreeMap<ServerId, Signature>>,
+    /// Whether no steward can have a stop from version 0.4 that is not among them.
+    pub(super) has_all_stops: bool,
     /// Secret token keys, in PKCS #8.
     pub(super) keys: BTreeMap<Period, Zeroizing<Vec<u8>>>,
     drawn: BTreeMap<(Period, PassKey), Drawn>,
@@ -63,10 +67,26 @@ pub enum Record {
     Counts(Counts),
     Inherited { period: Period, pass: PassKey, tokens: u32 },
     Owed { period: Period, pass: PassKey, tokens: u32 },
-    LoneStop(PassKey, bool),
+    Unused(PassKey, bool),
+    Stop(Stop),
+    HasAllStops,
 }
 
 impl Ledger {
+    pub(super) fn is_stopped(&self, pass: &PassKey) -> bool {
+        self.grants.get(pass) == Some(&Grant::Stopped)
+    }
+
+    pub(super) fn stops_of(&self, pass: &PassKey) -> impl Iterator<Item = Stop> + use<'_> {
+        let (pass, stops) = (*pass, self.stops.get(pass).into_iter().flatten());
+        stops.map(move |(&by, &signature)| Stop { pass, by, signature })
+    }
+
+    /// The stewards whose stops of `pass` are recorded here.
+    pub(super) fn stoppers(&self, pass: &PassKey) -> BTreeSet<ServerId> {
+        self.stops_of(pass).map(|it| it.by).collect()
+    }
+
     /// How many tokens of `period` have been signed for `pass`.
     pub fn issued(&self, period: Period, pass: PassKey) -> u32 {
         self.drawn.get(&(period, pass)).map_or(0, |drawn| drawn.tokens)
@@ -136,8 +156,11 @@ impl State for Ledger {
             Record::Owed { period, pass, tokens } => {
                 self.drawn.entry((period, pass)).or_default().owed = tokens;
             }
-            Record::LoneStop(pass, true) => drop(self.lone_stops.insert(pass)),
-            Record::LoneStop(pass, false) => drop(self.lone_stops.remove(&pass)),
+            Record::Unused(..) => {}
+            Record::Stop(Stop { pass, by, signature }) => {
+                self.stops.entry(pass).or_default().insert(by, signature);
+            }
+            Record::HasAllStops => self.has_all_stops = true,
             Record::Counts(counts) => self.counts = Some(counts),
             Record::Drawn { period, pass, tokens, draws } => {
                 let drawn = self.drawn.entry((period, pass)).or_default();
@@ -163,8 +186,9 @@ impl State for Ledger {
         let doubt = self.counts.filter(|it| *it != Counts::Whole).map(Record::Counts);
         let owed = self.drawn.iter().filter(|(_, drawn)| drawn.owed > 0);
         let owed = owed.map(|(&(period, pass), it)| Record::Owed { period, pass, tokens: it.owed });
-        let lone = self.lone_stops.iter().map(|pass| Record::LoneStop(*pass, true));
+        let stops = self.stops.keys().flat_map(|pass| self.stops_of(pass)).map(Record::Stop);
+        let stops = stops.chain(self.has_all_stops.then_some(Record::HasAllStops));
         let counts = drawn.chain(inherited).chain(owed);
-        grants.chain(lone).chain(doubt).chain(keys).chain(counts).collect()
+        grants.chain(stops).chain(doubt).chain(keys).chain(counts).collect()
     }
 }

@@ -35,8 +35,9 @@ use tokio::sync::Semaphore;
 use self::ledger::DrawHash;
 pub use self::{
     ledger::{Counts, Grant, Ledger, Record},
-    orders::{ALLOWANCE_BYTES_MAX, GrantError, ListGrants, PASSES_MAX, SetGrants},
+    orders::{ALLOWANCE_BYTES_MAX, GrantError, ListGrants, PASSES_MAX, SetGrants, StopPass},
     recovery::{AskLedger, LedgerPage},
+    stops::{Stop, StopState},
 };
 
 /// Draws that are signed at once. The steward's other work must still get a processor.
@@ -51,12 +52,11 @@ pub struct Mint {
     host: Host,
     identity: Arc<Identity>,
     directory: Directory,
+    peers: Peers,
     draw_key: DrawKey,
     ledger: tokio::sync::Mutex<Saved<Ledger>>,
     /// Whether the ledger has been compared with our list since the start.
     is_checked: AtomicBool,
-    /// Held while ledgers are compared, so that an older finding never replaces a newer.
-    comparing: tokio::sync::Mutex<()>,
     /// Those of the ledger's keys that we sign with, decoded.
     keys: Mutex<BTreeMap<Period, Arc<SecretKey>>>,
     signers: Semaphore,
@@ -71,13 +71,13 @@ impl Mint {
         host: Host,
         identity: Arc<Identity>,
         directory: Directory,
+        peers: Peers,
         ledger: Saved<Ledger>,
     ) -> Arc<Self> {
         Arc::new(Self {
             draw_key: DrawKey::of(&identity),
             ledger: tokio::sync::Mutex::new(ledger),
             is_checked: AtomicBool::new(false),
-            comparing: tokio::sync::Mutex::default(),
             keys: Mutex::default(),
             signers: Semaphore::new(SIGNERS),
             drawing: Mutex::default(),
@@ -85,6 +85,7 @@ impl Mint {
             host,
             identity,
             directory,
+            peers,
         })
     }
 
@@ -95,20 +96,18 @@ impl Mint {
     }
 
     /// Answers the other stewards, and orders from the steward's own key.
-    pub(crate) fn steward_routes(self: &Arc<Self>, router: &mut Router, peers: &Peers) {
+    pub(crate) fn steward_routes(self: &Arc<Self>, router: &mut Router) {
         self.recovery_route(router);
-        self.stop_route(router, peers);
-        let (mint, peers) = (self.clone(), peers.clone());
+        self.stop_route(router);
+        let mint = self.clone();
         router.route::<SetGrants>(move |peer, SetGrants(grants)| {
-            let (mint, peers) = (mint.clone(), peers.clone());
-            async move {
-                let has_stop = grants.iter().any(|(_, grant)| *grant == Grant::Stopped);
-                let left_alone = mint.owned_by(peer)?.set_grants(grants).await?;
-                if has_stop {
-                    mint.announce_stops(peers).await;
-                }
-                Ok(left_alone)
-            }
+            let mint = mint.clone();
+            async move { mint.owned_by(peer)?.set_grants(grants).await }
+        });
+        let mint = self.clone();
+        router.route::<StopPass>(move |peer, StopPass(pass)| {
+            let mint = mint.clone();
+            async move { mint.owned_by(peer)?.stop(pass).await }
         });
         let mint = self.clone();
         router.route::<ListGrants>(move |peer, ListGrants| {
@@ -262,6 +261,9 @@ impl Mint {
     }
 
     async fn save(&self, ledger: &mut Saved<Ledger>, records: Vec<Record>) -> Option<()> {
+        if records.is_empty() {
+            return Some(());
+        }
         let saved = ledger.add(&self.host, records).await;
         saved.inspect_err(|error| log::error!("cannot save the ledger of passes: {error}")).ok()
     }

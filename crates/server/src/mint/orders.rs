@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use shelf_format::PassKey;
-use shelf_net::{rpc::Call, token::TOKEN_BYTES};
+use shelf_net::{identity::ServerId, rpc::Call, token::TOKEN_BYTES};
 
-use super::{Grant, Mint, Record};
+use super::{Grant, Mint, Record, StopState};
 
 /// The most passes that one steward keeps, stopped ones included. Their list fits one call.
 pub const PASSES_MAX: usize = 100_000;
@@ -18,6 +18,15 @@ pub struct SetGrants(pub Vec<(PassKey, Grant)>);
 impl Call for SetGrants {
     const KIND: u8 = 43;
     type Reply = Result<usize, GrantError>;
+}
+
+/// Stops one pass, and tells whether the other stewards have recorded that.
+#[derive(Serialize, Deserialize)]
+pub struct StopPass(pub PassKey);
+
+impl Call for StopPass {
+    const KIND: u8 = 95;
+    type Reply = Result<StopState, GrantError>;
 }
 
 /// Asks for every grant.
@@ -52,21 +61,43 @@ impl Grant {
 }
 
 impl Mint {
-    /// Carries out [`SetGrants`], and returns once they are saved.
+    /// Carries out [`SetGrants`], and returns once they are saved and the stops are passed on.
     pub async fn set_grants(&self, grants: Vec<(PassKey, Grant)>) -> Result<usize, GrantError> {
+        let stops = grants.iter().filter(|(_, grant)| *grant == Grant::Stopped);
+        let stops: Vec<_> = stops.map(|(pass, _)| *pass).collect();
+        let left_alone = self.save_grants(grants).await?;
+        if !stops.is_empty() {
+            self.share_stops(&stops).await;
+        }
+        Ok(left_alone)
+    }
+
+    /// Carries out [`StopPass`].
+    pub async fn stop(&self, pass: PassKey) -> Result<StopState, GrantError> {
+        self.save_grants(vec![(pass, Grant::Stopped)]).await?;
+        Ok(self.share_stops(&[pass]).await)
+    }
+
+    async fn save_grants(&self, grants: Vec<(PassKey, Grant)>) -> Result<usize, GrantError> {
         let mut ledger = self.ledger.lock().await;
         let known = &ledger.state().grants;
         let new = grants.iter().filter(|(pass, _)| !known.contains_key(pass)).count();
         if known.len() + new > PASSES_MAX {
             return Err(GrantError::TooMany);
         }
-        let (stopped, mut open): (Vec<_>, Vec<_>) =
-            grants.into_iter().partition(|(pass, _)| known.get(pass) == Some(&Grant::Stopped));
+        let (state, me) = (ledger.state(), ServerId::of(&self.identity));
+        let (stops, allowances): (Vec<_>, Vec<_>) =
+            grants.into_iter().partition(|(_, grant)| *grant == Grant::Stopped);
+        let (left_alone, open): (Vec<_>, Vec<_>) =
+            allowances.into_iter().partition(|(pass, _)| state.is_stopped(pass));
+        let mut records = Vec::from_iter(open.into_iter().map(|it| Record::Grant(it.0, it.1)));
         // A stop goes last, so that it wins if a pass is listed twice.
-        open.sort_by_key(|(_, grant)| *grant == Grant::Stopped);
-        let records = open.into_iter().map(|(pass, grant)| Record::Grant(pass, grant)).collect();
+        let unsigned = stops.into_iter().map(|it| it.0);
+        let unsigned = unsigned.filter(|pass| !state.stoppers(pass).contains(&me));
+        records.extend(self.sign_stops(unsigned.collect()).await);
+        records.extend(known.is_empty().then_some(Record::HasAllStops));
         self.save(&mut ledger, records).await.ok_or(GrantError::Disk)?;
-        Ok(stopped.iter().filter(|(_, grant)| *grant != Grant::Stopped).count())
+        Ok(left_alone.len())
     }
 
     /// Every pass that this steward knows.

@@ -12,18 +12,18 @@ use std::{
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use shelf_format::PassKey;
+use shelf_format::{PassKey, signing::Signature};
 use shelf_net::{
     identity::{Contact, ServerId},
     rpc::{Call, Peers, Router},
     token::Period,
 };
 
-use super::{Grant, Mint, Record, ledger::Counts, stops};
+use super::{Mint, Record, ledger::Counts, stops::enough_of};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Fits one call with room to spare.
-const ROWS_MAX: u16 = 10_000;
+pub(super) const ROWS_MAX: u16 = 2000;
 
 /// Asks a steward for a page of its ledger. It answers only stewards.
 #[derive(Serialize, Deserialize)]
@@ -31,6 +31,7 @@ pub struct AskLedger {
     /// The last pass of the page before.
     pub after: Option<PassKey>,
     pub rows_max: u16,
+    /// Leaves out the counts, and the passes that no steward has stopped.
     pub only_stopped: bool,
 }
 
@@ -47,6 +48,8 @@ pub struct LedgerPage {
     pub is_suspended: bool,
     /// Whether it awaits nothing from the others, so that a stop which it lacks is one it has not made.
     pub(super) is_settled: bool,
+    /// Whether it has heard of every stop from version 0.4.
+    pub(super) has_all_stops: bool,
     /// In the order of their passes.
     pub(super) rows: Vec<Row>,
 }
@@ -55,8 +58,7 @@ pub struct LedgerPage {
 pub(super) struct Row {
     pub pass: PassKey,
     pub is_stopped: bool,
-    /// Whether the steward has seen that its stop is not in force.
-    pub is_lone_stop: bool,
+    pub stops: Vec<(ServerId, Signature)>,
     issued: Vec<(Period, u32)>,
 }
 
@@ -92,9 +94,13 @@ impl Mint {
             }
             _ => is_unchecked.then_some(Counts::Whole),
         };
-        if let Some(counts) = counts
-            && self.save(&mut ledger, vec![Record::Counts(counts)]).await.is_none()
-        {
+        // Version 0.4 did not sign its stops.
+        let (state, me) = (ledger.state(), ServerId::of(&self.identity));
+        let is_unsigned = |it: &PassKey| state.is_stopped(it) && !state.stoppers(it).contains(&me);
+        let unsigned = state.grants.keys().copied().filter(is_unsigned).collect();
+        let mut records = self.sign_stops(unsigned).await;
+        records.extend(counts.map(Record::Counts));
+        if self.save(&mut ledger, records).await.is_none() {
             return false;
         }
         self.is_checked.store(true, Ordering::Release);
@@ -103,8 +109,7 @@ impl Mint {
 
     /// Takes over the stops that are in force. A steward that is new or has lost its ledger takes
     /// the counts too. Says whether none are awaited any more.
-    pub(crate) async fn compare_ledgers(&self, peers: &Peers) -> bool {
-        let _turn = self.comparing.lock().await;
+    pub(crate) async fn compare_ledgers(&self) -> bool {
         let (network, me) = (self.directory.network(), ServerId::of(&self.identity));
         let (awaited, is_lost, is_empty) = {
             let ledger = self.ledger.lock().await;
@@ -115,12 +120,13 @@ impl Mint {
             return true;
         }
         let others = network.stewards.iter().filter(|it| it.id != me);
-        let ledgers = join_all(others.map(|it| fetch(peers, it, awaited.is_none()))).await;
-        // So many include one of every majority, and are enough to stop a pass.
-        let enough = network.stewards.len() + 1 - network.majority();
+        let ledgers = join_all(others.map(|it| fetch(&self.peers, it, awaited.is_none()))).await;
+        if self.compare_stops(&ledgers).await.is_none() {
+            return awaited.is_none();
+        }
+        let enough = enough_of(network.stewards.len());
         let mut ledger = self.ledger.lock().await;
-        let state = ledger.state();
-        let mut records = stops::follow(state, &ledgers, enough);
+        let (state, mut records) = (ledger.state(), Vec::new());
         if let Some(last) = awaited {
             let mut issued = BTreeMap::<_, u32>::new();
             for row in ledgers.iter().flatten().flat_map(|it| &it.rows) {
@@ -146,26 +152,25 @@ impl Mint {
                 records.push(Record::Counts(Counts::Whole));
             }
         }
-        if !records.is_empty() {
-            self.save(&mut ledger, records).await;
-        }
+        self.save(&mut ledger, records).await;
         ledger.state().awaited_through().is_none()
     }
 
     async fn page(&self, ask: AskLedger) -> LedgerPage {
         let ledger = self.ledger.lock().await;
         let (state, now) = (ledger.state(), self.host.unix_time());
-        let is_stopped = |pass: &PassKey| state.grants.get(pass) == Some(&Grant::Stopped);
-        let granted = state.grants.keys().filter(|pass| !ask.only_stopped || is_stopped(pass));
-        let mut passes: BTreeMap<_, _> = granted.map(|pass| (*pass, Vec::new())).collect();
-        for (period, pass) in state.counted().filter(|_| !ask.only_stopped) {
+        let granted = state.grants.keys().filter(|_| !ask.only_stopped).chain(state.stops.keys());
+        let is_due = |pass: &PassKey| Some(*pass) > ask.after;
+        let mut passes: BTreeMap<_, _> =
+            granted.copied().filter(is_due).map(|pass| (pass, Vec::new())).collect();
+        for (period, pass) in state.counted().filter(|it| !ask.only_stopped && is_due(&it.1)) {
             passes.entry(pass).or_default().push((period, state.drawn(period, pass)));
         }
-        let passes = passes.into_iter().filter(|(pass, _)| Some(*pass) > ask.after);
+        let passes = passes.into_iter();
         let rows = passes.take(ask.rows_max.min(ROWS_MAX).into()).map(|(pass, issued)| Row {
             pass,
-            is_stopped: is_stopped(&pass),
-            is_lone_stop: state.lone_stops.contains(&pass),
+            is_stopped: state.is_stopped(&pass),
+            stops: state.stops_of(&pass).map(|it| (it.by, it.signature)).collect(),
             issued,
         });
         let is_checked = self.is_checked.load(Ordering::Acquire);
@@ -176,6 +181,7 @@ impl Mint {
             is_whole: is_checked && state.lost_through().is_none(),
             is_settled: is_checked && state.awaited_through().is_none(),
             is_suspended: has_lost_key || state.lost_through().is_some_and(|last| period <= last),
+            has_all_stops: state.has_all_stops,
             rows: rows.collect(),
         }
     }
@@ -183,8 +189,13 @@ impl Mint {
 
 /// All the pages of one steward's ledger, as one.
 async fn fetch(peers: &Peers, from: &Contact, only_stopped: bool) -> Option<LedgerPage> {
-    let mut all =
-        LedgerPage { is_whole: true, is_suspended: false, is_settled: true, rows: Vec::new() };
+    let mut all = LedgerPage {
+        is_whole: true,
+        is_suspended: false,
+        is_settled: true,
+        has_all_stops: true,
+        rows: Vec::new(),
+    };
     while all.rows.len() <= 2 * super::PASSES_MAX {
         let after = all.rows.last().map(|row| row.pass);
         let ask = AskLedger { after, rows_max: ROWS_MAX, only_stopped };
@@ -192,6 +203,7 @@ async fn fetch(peers: &Peers, from: &Contact, only_stopped: bool) -> Option<Ledg
         let is_last = page.rows.len() < ROWS_MAX.into();
         all.is_whole &= page.is_whole;
         all.is_settled &= page.is_settled;
+        all.has_all_stops &= page.has_all_stops;
         all.rows.extend(page.rows);
         if is_last {
             // A pass that came twice would give one steward two votes.

@@ -73,7 +73,7 @@ impl Shared {
     fn router(self: &Arc<Self>) -> Router {
         let mut router = self.public_router();
         self.mint.routes(&mut router);
-        self.mint.steward_routes(&mut router, &self.peers);
+        self.mint.steward_routes(&mut router);
         self.oversight_routes(&mut router);
         let shared = self.clone();
         // A call proves nothing about the listed address, so we go and look there.

@@ -119,8 +119,8 @@ impl Steward {
     pub fn start(host: Host, config: Config) -> Self {
         let Config { identity, directory, is_blank, save, records, save_records, ledger } = config;
         let id = ServerId::of(&identity);
+        let peers = Peers::new(host.clone(), id);
         let shared = Arc::new(Shared {
-            peers: Peers::new(host.clone(), id),
             detector: Mutex::new(FailureDetector::new(directory.network().grace, Instant::now())),
             save: tokio::sync::Mutex::new(save),
             probes: Mutex::default(),
@@ -131,7 +131,14 @@ impl Steward {
             records: Mutex::new(records),
             save_records: tokio::sync::Mutex::new(save_records),
             usage: Mutex::default(),
-            mint: Mint::new(host.clone(), identity.clone(), directory.clone(), ledger),
+            mint: Mint::new(
+                host.clone(),
+                identity.clone(),
+                directory.clone(),
+                peers.clone(),
+                ledger,
+            ),
+            peers,
             host,
             id,
             identity,
@@ -258,7 +265,7 @@ impl Shared {
         loop {
             let mut pause = detector::TICK;
             if self.caught_up.load(Ordering::Acquire) && self.mint.check_ledger().await {
-                let is_level = self.mint.compare_ledgers(&self.peers).await;
+                let is_level = self.mint.compare_ledgers().await;
                 self.has_compared_ledgers.store(true, Ordering::Release);
                 pause = if is_level { LEDGER_GAP } else { RECOVERY_GAP };
             }

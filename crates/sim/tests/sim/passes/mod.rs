@@ -11,6 +11,7 @@ mod reporters;
 mod restores;
 mod seats;
 mod stewards;
+mod stops;
 mod thieves;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};

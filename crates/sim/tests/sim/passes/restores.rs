@@ -12,14 +12,14 @@ use super::*;
 
 const MINUTE: Duration = Duration::from_secs(60);
 
-async fn grant(by: &SimSteward, pass: &Pass, grant: Grant) {
+pub(super) async fn grant(by: &SimSteward, pass: &Pass, grant: Grant) {
     let (steward, grants) = (by.steward(), vec![(pass.key(), grant)]);
     let outcome = by.machine.spawn(async move { steward.mint().set_grants(grants).await });
     assert!(matches!(outcome.await, Some(Ok(_))));
 }
 
 /// As the guide says, with a list in which `pass` has this many tokens.
-async fn restore(cluster: &Cluster, stewards: &[SimSteward], pass: &Pass, tokens: u32) {
+pub(super) async fn restore(cluster: &Cluster, stewards: &[SimSteward], pass: &Pass, tokens: u32) {
     let backup = NetworkFile { lists: Vec::new(), ..cluster.network.clone() };
     stewards.iter().for_each(|it| it.restore(&backup));
     for steward in stewards {
@@ -28,7 +28,7 @@ async fn restore(cluster: &Cluster, stewards: &[SimSteward], pass: &Pass, tokens
     sleep(2 * MINUTE).await;
 }
 
-async fn drawn_by_a_new_home(cluster: &Cluster, pass: &Pass) -> u32 {
+pub(super) async fn drawn_by_a_new_home(cluster: &Cluster, pass: &Pass) -> u32 {
     let home = Home::launch(cluster, pass, Lane::Desk, Vec::new());
     sleep(3 * MINUTE).await;
     let unspent = home.unspent();
@@ -160,64 +160,4 @@ fn tokens_outlive_the_loss_of_keys_that_version_0_4_drew_at_random() {
         home.client.ready().await;
         home.file(&cluster, 4).await.unwrap();
     });
-}
-
-#[test]
-fn a_stop_outlives_the_restore_of_the_stewards_who_made_it() {
-    for restored in [1, 2] {
-        World::run(3, async move |world| {
-            let cluster = Cluster::start(&world, ClusterSpec::default());
-            let pass = new_pass(&cluster, 4).await;
-            for steward in &cluster.stewards[..2] {
-                grant(steward, &pass, Grant::Stopped).await;
-            }
-            if restored == 2 {
-                // The third steward takes the stop over meanwhile.
-                sleep(MINUTE).await;
-            }
-            restore(&cluster, &cluster.stewards[..restored], &pass, 4).await;
-            for steward in &cluster.stewards {
-                assert_eq!(steward.steward().mint().grants().await, [(pass.key(), Grant::Stopped)]);
-            }
-            assert_eq!(drawn_by_a_new_home(&cluster, &pass).await, 0);
-        });
-    }
-}
-
-#[test]
-fn one_steward_alone_stops_nothing() {
-    World::run(4, async |world| {
-        let cluster = Cluster::start(&world, ClusterSpec::default());
-        let pass = new_pass(&cluster, 4).await;
-        grant(&cluster.stewards[0], &pass, Grant::Stopped).await;
-        sleep(2 * MINUTE).await;
-        assert_eq!(drawn_by_a_new_home(&cluster, &pass).await, 4);
-    });
-}
-
-#[test]
-fn a_restore_does_not_put_one_stewards_stop_in_force() {
-    World::run(8, async |world| {
-        let cluster = Cluster::start(&world, ClusterSpec::default());
-        let pass = new_pass(&cluster, 4).await;
-        grant(&cluster.stewards[2], &pass, Grant::Stopped).await;
-        sleep(2 * MINUTE).await;
-        restore(&cluster, &cluster.stewards[..1], &pass, 4).await;
-        assert_eq!(drawn_by_a_new_home(&cluster, &pass).await, 4);
-    });
-}
-
-/// The restored steward may have stopped the pass too, and nobody can ask it any more.
-#[test]
-#[should_panic(expected = "B130:")]
-fn known_bug_b130_one_stewards_stop_stays_out_of_force_if_another_was_down_by_then() {
-    let drawn = World::run(8, async |world| {
-        let cluster = Cluster::start(&world, ClusterSpec::default());
-        let pass = new_pass(&cluster, 4).await;
-        cluster.stewards[0].machine.kill();
-        grant(&cluster.stewards[2], &pass, Grant::Stopped).await;
-        restore(&cluster, &cluster.stewards[..1], &pass, 4).await;
-        drawn_by_a_new_home(&cluster, &pass).await
-    });
-    assert_eq!(drawn, 4, "B130: one steward stopped a pass for good");
 }

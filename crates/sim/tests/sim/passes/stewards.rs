@@ -27,7 +27,7 @@ use super::*;
 const TEN_MINUTES: Duration = Duration::from_secs(600);
 
 /// Starts a steward that grants `pass` this much, and waits to be added.
-async fn candidate(cluster: &Cluster, pass: &Pass, tokens: u32) -> SimSteward {
+pub(super) async fn candidate(cluster: &Cluster, pass: &Pass, tokens: u32) -> SimSteward {
     let identity = Arc::new(Identity::from_seed(cluster.world.rng().random()));
     let machine = cluster.world.machine(Some(ServerId::of(&identity)));
     let new = SimSteward::new(machine, identity, &cluster.network);
@@ -43,7 +43,7 @@ async fn grant(by: &SimSteward, pass: &Pass, tokens: u32) {
 }
 
 /// The first two vote for these three as the stewards.
-async fn change(to: [&SimSteward; 3]) {
+pub(super) async fn change(to: [&SimSteward; 3]) {
     let mut cards = to.map(|it| it.machine.contact()).to_vec();
     cards.sort_by_key(|card| card.id);
     for voter in &to[..2] {
@@ -340,15 +340,15 @@ fn a_key_that_a_steward_shows_to_one_reporter_alone_is_noticed_and_never_shown_t
         let mut ledger = Saved::open(Arc::new(Mutex::new(Vec::new()))).unwrap();
         let key = Record::Key(Period::at(host.unix_time()), SecretKey::generate_der(&[1; 32]));
         ledger.add(&host, vec![key]).await.unwrap();
-        let mint =
-            Mint::new(host.clone(), cheat.identity.clone(), cluster.network.directory(), ledger);
+        let (lists, peers) = (cluster.network.directory(), Peers::new(host.clone(), contact.id));
+        let mint = Mint::new(host.clone(), cheat.identity.clone(), lists, peers.clone(), ledger);
         mint.set_grants(vec![(pass.key(), Grant::Tokens(8))]).await.unwrap();
         let later = host.unix_time() + 3 * TEN_MINUTES;
         let mut list = cheat.directory().list_of(&contact.id).unwrap().amend(later);
         list.set_issuer(mint.renew_keys().await.unwrap().unwrap()).unwrap();
         let directory = cluster.network.directory();
         directory.adopt(list.sign(&directory.network(), &cheat.identity).unwrap()).unwrap();
-        let (mut router, peers) = (Router::new(), Peers::new(host.clone(), contact.id));
+        let mut router = Router::new();
         mint.routes(&mut router);
         let router = Arc::new(router);
         peers.set_local(router.clone());
