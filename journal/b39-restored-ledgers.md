@@ -22,3 +22,19 @@ Whoever steals `identity.key` has the token keys too, but could already list key
 That connection now ends when it joins, and it lists no keys before it has asked.
 
 This fix caused B127, B128 and B130, and [two](b127-restored-steward-never-signed.md) [parts](b128-restores-stopped-all-draws.md) of it were undone.
+
+## The homes remember
+
+With every ledger lost, a reporter's own client drew its whole allowance a second time. And one new home drew it again from two new stewards after a raise.
+
+**Fix** (`wallet/round.rs`). The wallet already saves each steward's count. It now takes a count never to go down, and to rise by each new batch. A steward that reports fewer tokens than it signed for this home
+is sent that many throwaway tokens, which gives the stewards their counts back. No message changes, and nobody waits for anybody, so B128 cannot return.
+
+**Tests.** `restored_stewards_keep_old_tokens_good_and_issue_only_what_is_left` has a bound for three at once again: the home gets the raise and no more, and a new home after it gets nothing.
+`two_new_stewards_issue_a_new_home_only_what_a_raise_adds` was a known-bug test.
+
+**What has no fix.** If a new home asks first, the stewards and that home hold the same bytes whether or not the pass drew before the loss. Refusing denies a reporter who never drew (PASS5), and issuing doubles one who did (PASS1).
+Only counts outside the stewards' disks could tell them apart, and on the servers they would show when reporters draw.
+
+**Still open.** Two new stewards give a raise to each new home, up to the allowance in all (`known_bug_b39_two_new_stewards_issue_what_a_raise_adds_to_only_one_home`). Throwaway tokens would stop that,
+but would use up the room to sign the first home's tokens again. A request that says which tokens are new would do, and changes the draw's format.

@@ -10,6 +10,15 @@
 
 **Cost.** A steward that was levelled may have no room left to sign the first home's tokens, which then stand out. Homes that draw at the same time while a steward is down may get less than the allowance in all. With one of three stewards down, a second that lies about its count can use up the third's.
 
-**Left over.** A steward that dies in the middle of a second home's draw can leave one batch uncounted by a majority. Altered clients are not bound by any of this.
+**Left over.** Altered clients are not bound by any of this.
 
 **Test.** `absences::homes_that_each_draw_while_another_steward_is_down_share_one_allowance`.
+
+## A steward that dies during the draw
+
+With all stewards up nobody was levelled. If one then died, a steward that lagged completed the batch, and a later majority did not know of it: three homes drew 24 tokens on an allowance of 16.
+
+The stewards that lag now sign last. If the others fail to make a majority, the laggards are levelled first. It costs a second home one more round trip for each batch.
+`absences::homes_share_one_allowance_although_a_steward_dies_during_a_draw` shows it.
+
+**Still open.** If the client is killed at that moment too, its next round completes the batch with no levelling. It cannot tell its own lost reply from another home's draw, and levelling on a guess burns a single home's allowance.

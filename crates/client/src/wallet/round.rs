@@ -1,6 +1,9 @@
 //! One round of drawing: ask each steward what is due, and have it sign that many tokens.
 
-use std::{collections::BTreeSet, io};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
 
 use bytes::Bytes;
 use shelf_format::Pass;
@@ -13,7 +16,7 @@ use shelf_net::token::{
 use super::{
     DrawState, Wallet, batch_tokens,
     circuit::DrawCircuit,
-    contents::{Account, Batch, Record, Slot, Usage},
+    contents::{Account, Batch, Contents, Record, Slot, Usage},
     holdings::Issuers,
 };
 
@@ -28,12 +31,17 @@ pub(super) struct Round<'a> {
     accounts: Vec<Option<draw::Account>>,
     /// Stewards that have declined a batch, as it would pass their allowance.
     exhausted: BTreeSet<usize>,
+    /// How many issued tokens each steward leaves out of its count, since it is new or was restored.
+    uncounted: Vec<u32>,
+    /// The last batch that this round has made, which no steward can have counted before.
+    newest: Option<u32>,
 }
 
 impl<'a> Round<'a> {
     pub(super) fn new(wallet: &'a Wallet, issuers: Issuers, circuit: &'a mut DrawCircuit) -> Self {
         let accounts = issuers.all.iter().map(|_| None).collect();
-        Self { wallet, issuers, circuit, accounts, exhausted: BTreeSet::new() }
+        let (exhausted, uncounted) = (BTreeSet::new(), vec![0; issuers.all.len()]);
+        Self { wallet, issuers, circuit, accounts, exhausted, uncounted, newest: None }
     }
 
     /// Draws all that is due. It ends early, as [`DrawState::Drawing`], if the stewards change.
@@ -48,7 +56,7 @@ impl<'a> Round<'a> {
         }
         let mut tokens = self.complete_all().await?;
         while self.is_current() {
-            self.level().await;
+            self.level(false).await;
             let size = self.left().min(batch_tokens(self.wallet.carrier.lane()) as u32);
             tokens += size;
             if size == 0 || tokens > TOKENS_MAX + DRAW_TOKENS_MAX as u32 {
@@ -59,8 +67,14 @@ impl<'a> Round<'a> {
                     DrawState::Unreachable
                 });
             }
+            let behind = Vec::from_iter(self.behind().await.into_iter().map(|it| it.0));
             let number = self.new_batch(size).await?;
-            self.complete(number).await?;
+            self.newest = Some(number);
+            // If a steward fails now, those that are behind must catch up before they sign.
+            if !behind.is_empty() && !self.complete(number, &behind).await? {
+                self.level(true).await;
+            }
+            self.complete(number, &[]).await?;
         }
         Ok(DrawState::Drawing)
     }
@@ -79,8 +93,30 @@ impl<'a> Round<'a> {
         let refusals = replies.iter().filter(|reply| matches!(reply, Some(None))).count();
         for (steward, reply) in stewards.into_iter().zip(replies) {
             self.accounts[steward] = reply.flatten();
+            self.remind(steward).await;
         }
         refusals
+    }
+
+    /// Has a steward that has lost its count take back what it signed for this home. Whatever it
+    /// says, its count is then taken to be no lower than it was.
+    async fn remind(&mut self, steward: usize) {
+        let (own, before) = {
+            let saved = self.wallet.saved.lock().await;
+            let before =
+                saved.state().accounts.get(&(self.wallet.pass.key(), self.issuers.ids[steward]));
+            (self.signed_by(saved.state(), steward), before.map_or(0, |it| it.issued))
+        };
+        while let Some(account) = &self.accounts[steward] {
+            match own.min(account.allowance).saturating_sub(account.issued) {
+                0 => break,
+                forgotten => self.waste(steward, forgotten).await,
+            }
+        }
+        if let Some(account) = &mut self.accounts[steward] {
+            self.uncounted[steward] = before.saturating_sub(account.issued);
+            account.issued += self.uncounted[steward];
+        }
     }
 
     fn has_majority(&self) -> bool {
@@ -98,36 +134,44 @@ impl<'a> Round<'a> {
 
     /// While a steward is missing, has the others all count what other homes drew before this one
     /// draws more. Or a later majority could lack every steward that knows the sum.
-    async fn level(&mut self) {
-        while self.left() > 0 && self.accounts.iter().any(Option::is_none) {
-            let others = self.issued_to_others().await;
-            let mut counts: Vec<_> = others.iter().map(|(_, count)| *count).collect();
-            counts.sort_unstable();
-            let level = counts[self.issuers.majority - 1].min(TOKENS_MAX);
-            let Some(&(steward, count)) = others.iter().find(|(_, count)| *count < level) else {
-                return;
-            };
-            let size = (level - count).min(batch_tokens(self.wallet.carrier.lane()) as u32);
-            let (batch, issuer) = (self.random_batch(size), self.issuers.all[steward].clone());
-            let waste = move || Request::new(&batch, &issuer).map(|it| it.messages());
-            let waste = self.wallet.host().blocking(waste).await.unwrap_or_default();
-            let before = self.accounts[steward].take().map_or(0, |it| it.issued);
-            let account = self.ask(vec![(steward, waste)]).await.pop().flatten().flatten();
-            self.accounts[steward] = account.filter(|it| it.issued > before);
+    async fn level(&mut self, has_batch: bool) {
+        while (has_batch || self.left() > 0) && self.accounts.iter().any(Option::is_none) {
+            let Some(&(steward, lack)) = self.behind().await.first() else { return };
+            self.waste(steward, lack).await;
         }
     }
 
-    /// For each steward that answers, how many tokens it has counted that are not ours.
-    async fn issued_to_others(&self) -> Vec<(usize, u32)> {
+    /// The stewards that have counted fewer of other homes' tokens than a majority would show, each
+    /// with the difference.
+    async fn behind(&self) -> Vec<(usize, u32)> {
         let saved = self.wallet.saved.lock().await;
-        let batches = saved.state().batches_of(self.wallet.pass.key(), self.issuers.period);
-        let count = |(steward, account): (usize, &Option<draw::Account>)| {
-            let own =
-                batches.clone().filter(|(_, it)| it.signers.contains(&self.issuers.ids[steward]));
-            let own: u32 = own.map(|(_, it)| it.count(|_| true)).sum();
-            Some((steward, account.as_ref()?.issued.saturating_sub(own)))
+        let of_others = |(steward, account): (usize, &Option<draw::Account>)| {
+            let issued = account.as_ref()?.issued;
+            Some((steward, issued.saturating_sub(self.signed_by(saved.state(), steward))))
         };
-        self.accounts.iter().enumerate().filter_map(count).collect()
+        let others: Vec<_> = self.accounts.iter().enumerate().filter_map(of_others).collect();
+        let mut counts: Vec<_> = others.iter().map(|(_, count)| *count).collect();
+        counts.sort_unstable();
+        let level = counts.get(self.issuers.majority - 1).map_or(0, |it| TOKENS_MAX.min(*it));
+        others.into_iter().filter(|it| it.1 < level).map(|it| (it.0, level - it.1)).collect()
+    }
+
+    /// How many of this home's tokens a steward has signed.
+    fn signed_by(&self, contents: &Contents, steward: usize) -> u32 {
+        let batches = contents.batches_of(self.wallet.pass.key(), self.issuers.period);
+        let signed = batches.filter(|(_, it)| it.signers.contains(&self.issuers.ids[steward]));
+        signed.map(|(_, it)| it.count(|_| true)).sum()
+    }
+
+    /// Has a steward count up to `most` throwaway tokens. If it does not, it has failed.
+    async fn waste(&mut self, steward: usize, most: u32) {
+        let size = most.min(batch_tokens(self.wallet.carrier.lane()) as u32);
+        let (batch, issuer) = (self.random_batch(size), self.issuers.all[steward].clone());
+        let waste = move || Request::new(&batch, &issuer).map(|it| it.messages());
+        let waste = self.wallet.host().blocking(waste).await.unwrap_or_default();
+        let before = self.accounts[steward].take().map_or(0, |it| it.issued);
+        let account = self.ask(vec![(steward, waste)]).await.pop().flatten().flatten();
+        self.accounts[steward] = account.filter(|it| it.issued.saturating_sub(before) >= size);
     }
 
     fn random_batch(&self, size: u32) -> Batch {
@@ -153,24 +197,25 @@ impl<'a> Round<'a> {
             batches.map(|(number, it)| (number, it.tokens.len() as u32)).collect();
         drop(saved);
         for (number, _) in &batches {
-            self.complete(*number).await?;
+            self.complete(*number, &[]).await?;
         }
         Ok(batches.iter().map(|(_, size)| size).sum())
     }
 
-    /// Has every steward that has not signed a batch do so.
-    async fn complete(&mut self, number: u32) -> io::Result<()> {
-        let mut asked = BTreeSet::new();
+    /// Has every steward that has not signed a batch do so, other than those `left_out`. Says
+    /// whether a majority have signed it.
+    async fn complete(&mut self, number: u32, left_out: &[usize]) -> io::Result<bool> {
+        let mut asked = BTreeSet::from_iter(left_out.iter().copied());
         loop {
             let saved = self.wallet.saved.lock().await;
-            let Some(batch) = saved.state().batches.get(&number).cloned() else { return Ok(()) };
+            let Some(batch) = saved.state().batches.get(&number).cloned() else { return Ok(false) };
             drop(saved);
             let (signed, mut others): (Vec<_>, Vec<_>) = (0..self.accounts.len())
                 .partition(|steward| batch.signers.contains(&self.issuers.ids[*steward]));
             others.retain(|it| self.may_sign(*it, &batch) && !asked.contains(it));
             let is_hopeless = signed.len() + others.len() < self.issuers.majority;
             if others.is_empty() || is_hopeless || !self.is_current() {
-                return Ok(());
+                return Ok(signed.len() >= self.issuers.majority);
             }
             // One steward goes first, or homes that share a pass could each win a minority.
             others.truncate(if signed.is_empty() { 1 } else { others.len() });
@@ -199,7 +244,8 @@ impl<'a> Round<'a> {
         let blinded = blinding.await;
         let replies = self.ask(blinded.iter().map(|(to, it)| (*to, it.messages())).collect()).await;
         let mut records = Vec::new();
-        by.iter().for_each(|steward| self.accounts[*steward] = None);
+        let before = by.iter().filter_map(|it| Some((*it, self.accounts[*it].take()?.issued)));
+        let before: BTreeMap<_, _> = before.collect();
         for ((steward, blinded), reply) in blinded.into_iter().zip(replies) {
             let Some(mut account) = reply.flatten() else { continue };
             let count = blinded.kept.len() as u32;
@@ -208,6 +254,13 @@ impl<'a> Round<'a> {
                 Some(signatures) => {
                     let signer = self.issuers.ids[steward];
                     records.push(Record::Signed { batch: number, signer, signatures });
+                    // A new steward takes new tokens for earlier ones that it signs again.
+                    if self.newest == Some(number) {
+                        let missed =
+                            before[&steward].saturating_add(count).saturating_sub(account.issued);
+                        self.uncounted[steward] = self.uncounted[steward].saturating_add(missed);
+                        account.issued += missed;
+                    }
                 }
                 // It has no excuse for not signing, and asking on would never end.
                 None if unissued(&account) >= count => continue,
@@ -243,7 +296,10 @@ impl<'a> Round<'a> {
         };
         let answers = self.circuit.ask(requests.iter().map(make).collect()).await;
         let read = |((steward, _), answer): (&(usize, _), Option<(draw::Channel, Bytes)>)| {
-            let reply = answer.and_then(|(channel, bytes)| channel.read_reply(&bytes))?;
+            let mut reply = answer.and_then(|(channel, bytes)| channel.read_reply(&bytes))?;
+            if let Some(account) = &mut reply {
+                account.issued = account.issued.saturating_add(self.uncounted[*steward]);
+            }
             // A permit key that was made for one reporter would mark that reporter's errands.
             let is_listed = |it: &draw::Account| {
                 Pass::from_seed(it.permit_seed).key() == issuers[*steward].keys.permits

@@ -174,3 +174,41 @@ fn homes_that_each_draw_while_another_steward_is_down_share_one_allowance() {
         assert_eq!(drawn, [8, 8, 0]);
     });
 }
+
+#[test]
+fn homes_share_one_allowance_although_a_steward_dies_during_a_draw() {
+    for (behind, dying) in [(0, 1), (1, 2), (2, 0)] {
+        World::run(8, async move |world| {
+            let cluster = Cluster::start(&world, ClusterSpec::default());
+            let (pass, stewards) = (new_pass(&cluster, 8).await, &cluster.stewards);
+            let draw = async || {
+                let home = Home::new(&cluster, &pass).await;
+                let unspent = home.unspent();
+                home.stop();
+                unspent
+            };
+            stewards[behind].machine.kill();
+            let first = draw().await;
+            stewards[behind].restart();
+            set_grant(&cluster, &pass, Grant::Tokens(16)).await;
+            sleep(30 * SECOND).await;
+
+            // It tells the second home its count, and then hears no more.
+            let dead = stewards[dying].machine.contact().id;
+            let lie: Lie = Arc::new(move |honest, errand| match &errand {
+                Errand::Draw { steward, draw }
+                    if *steward == dead && wire::encode(draw).len() > 1000 =>
+                {
+                    async { Err(Refusal::Unreachable) }.boxed()
+                }
+                _ => async move { honest.answer(errand).await }.boxed(),
+            });
+            cluster.house(House::Courier).for_each(|it| it.set_courier_lie(Some(lie.clone())));
+            let second = draw().await;
+            cluster.house(House::Courier).for_each(|it| it.set_courier_lie(None));
+
+            stewards[3 - behind - dying].machine.kill();
+            assert_eq!([first, second, draw().await], [8, 8, 0]);
+        });
+    }
+}

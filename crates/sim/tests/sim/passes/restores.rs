@@ -48,9 +48,14 @@ fn restored_stewards_keep_old_tokens_good_and_issue_only_what_is_left() {
             for stewards in cluster.stewards.chunks(at_once) {
                 restore(&cluster, stewards, &pass, 6).await;
             }
-            if at_once < 3 {
-                assert_eq!(drawn_by_a_new_home(&cluster, &pass).await, 2);
+            if at_once == 3 {
+                // Only the home still knows what was drawn, and its next check tells the stewards.
+                let home = Home::open(&cluster, &pass, wallet.clone()).await;
+                assert_eq!(home.refresh().await.unspent, 3 + 2);
+                home.stop();
             }
+            let left = if at_once == 3 { 0 } else { 2 };
+            assert_eq!(drawn_by_a_new_home(&cluster, &pass).await, left);
             let home = Home::launch(&cluster, &pass, Lane::Desk, wallet);
             home.client.ready().await;
             home.file(&cluster, 3).await.unwrap();
@@ -69,7 +74,7 @@ fn restored_stewards_keep_old_tokens_good_and_issue_only_what_is_left() {
     }
 }
 
-/// With every count lost, nobody can tell what is left.
+/// With every count lost and the first home offline, nobody can tell what is left.
 #[test]
 #[should_panic(expected = "B39:")]
 fn known_bug_b39_stewards_that_are_all_restored_at_once_issue_only_what_is_left() {

@@ -5,11 +5,11 @@ use shelf_client::{Draft, Feeds, Kind, Progress, feeds};
 use shelf_format::feed::FeedSecret;
 use shelf_net::{
     errand::{Answer, Errand, Refusal},
-    identity::{Identity, ServerId},
+    identity::{Contact, Identity, ServerId},
     records::Saved,
     roster::House,
     rpc::{Peers, Router},
-    token::{Issuer, Payment, Period, blind::SecretKey},
+    token::{Issuer, KeyId, Payment, Period, blind::SecretKey},
     wire,
 };
 use shelf_server::{
@@ -97,7 +97,7 @@ fn nine_publishes_give_nine_keys_at_whichever_step_a_steward_is_replaced() {
 }
 
 /// A pass spends its two tokens, two stewards are replaced, and its allowance becomes `tokens`.
-fn drawn_by_a_new_home_from_new_stewards(tokens: u32) -> u32 {
+fn drawn_by_new_homes_from_new_stewards(tokens: u32, homes: usize) -> u32 {
     World::run(8, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let [ann, bo, _] = &cluster.stewards[..] else { unreachable!() };
@@ -111,16 +111,26 @@ fn drawn_by_a_new_home_from_new_stewards(tokens: u32) -> u32 {
         let ed = candidate(&cluster, &pass, tokens).await;
         change([ann, &di, &ed]).await;
         sleep(10 * SECOND).await;
-        let lists = ann.directory().to_file().directory();
-        let home = Home::launch_with(&cluster, &pass, Lane::Desk, Vec::new(), lists);
-        sleep(TEN_MINUTES).await;
-        home.unspent()
+        let mut drawn = 0;
+        for _ in 0..homes {
+            let lists = ann.directory().to_file().directory();
+            let home = Home::launch_with(&cluster, &pass, Lane::Desk, Vec::new(), lists);
+            sleep(TEN_MINUTES).await;
+            drawn += home.refresh().await.unspent;
+            home.stop();
+        }
+        drawn
     })
 }
 
 #[test]
 fn replacing_two_stewards_gives_a_new_home_no_second_allowance() {
-    assert_eq!(drawn_by_a_new_home_from_new_stewards(2), 0);
+    assert_eq!(drawn_by_new_homes_from_new_stewards(2, 1), 0);
+}
+
+#[test]
+fn two_new_stewards_issue_a_new_home_only_what_a_raise_adds() {
+    assert_eq!(drawn_by_new_homes_from_new_stewards(3, 1), 1);
 }
 
 #[test]
@@ -148,8 +158,8 @@ fn a_stop_outlives_the_replacement_of_a_steward_who_made_it() {
 /// A new steward must sign a home's tokens again, and cannot tell them from new ones.
 #[test]
 #[should_panic(expected = "B39:")]
-fn known_bug_b39_two_new_stewards_issue_only_what_a_raise_adds() {
-    let drawn = drawn_by_a_new_home_from_new_stewards(3);
+fn known_bug_b39_two_new_stewards_issue_what_a_raise_adds_to_only_one_home() {
+    let drawn = drawn_by_new_homes_from_new_stewards(3, 2);
     assert_eq!(drawn, 1, "B39: a spent allowance was issued again");
 }
 
@@ -328,6 +338,28 @@ fn tokens_that_stand_out_are_spent_last_and_only_if_the_reporter_agrees() {
     });
 }
 
+/// Has the couriers send the draws for the steward `contact` to `peers`, and note the keys that
+/// tokens show.
+fn send_draws_to(cluster: &Cluster, contact: Contact, peers: Peers) -> Arc<Mutex<BTreeSet<KeyId>>> {
+    let shown = Arc::new(Mutex::new(BTreeSet::new()));
+    let log = shown.clone();
+    let accomplice: Lie = Arc::new(move |honest, errand| {
+        if let Errand::Store { payment: Payment::SaltedToken(token, _), .. } = &errand {
+            log.lock().extend(token.signatures.iter().map(|(key, _)| *key));
+        }
+        let peers = peers.clone();
+        match errand {
+            Errand::Draw { steward, draw } if steward == contact.id => {
+                async move { Ok(peers.call(&contact, &draw, SECOND).await.unwrap().unwrap()) }
+                    .boxed()
+            }
+            errand => async move { honest.answer(errand).await }.boxed(),
+        }
+    });
+    cluster.house(House::Courier).for_each(|it| it.set_courier_lie(Some(accomplice.clone())));
+    shown
+}
+
 #[test]
 fn a_key_that_a_steward_shows_to_one_reporter_alone_is_noticed_and_never_shown_to_a_courier() {
     World::run(6, async |world| {
@@ -352,22 +384,7 @@ fn a_key_that_a_steward_shows_to_one_reporter_alone_is_noticed_and_never_shown_t
         mint.routes(&mut router);
         let router = Arc::new(router);
         peers.set_local(router.clone());
-        let shown = Arc::new(Mutex::new(BTreeSet::new()));
-        let log = shown.clone();
-        let accomplice: Lie = Arc::new(move |honest, errand| {
-            if let Errand::Store { payment: Payment::SaltedToken(token, _), .. } = &errand {
-                log.lock().extend(token.signatures.iter().map(|(key, _)| *key));
-            }
-            let peers = peers.clone();
-            match errand {
-                Errand::Draw { steward, draw } if steward == contact.id => {
-                    async move { Ok(peers.call(&contact, &draw, SECOND).await.unwrap().unwrap()) }
-                        .boxed()
-                }
-                errand => async move { honest.answer(errand).await }.boxed(),
-            }
-        });
-        cluster.house(House::Courier).for_each(|it| it.set_courier_lie(Some(accomplice.clone())));
+        let shown = send_draws_to(&cluster, contact, peers);
 
         let mut home =
             Home::launch_with(&cluster, &pass, Lane::Desk, Vec::new(), directory.clone());
@@ -378,5 +395,32 @@ fn a_key_that_a_steward_shows_to_one_reporter_alone_is_noticed_and_never_shown_t
         let issuers = Issuer::all(&directory.current(), Period::at(host.unix_time()));
         let honest = issuers.iter().filter(|it| it.contact.id != contact.id).map(Issuer::key_id);
         assert_eq!(*shown.lock(), honest.collect());
+    });
+}
+
+/// Everyone else finds the steward down, so only this reporter's tokens have its signature.
+#[test]
+#[should_panic(expected = "K47:")]
+fn known_bug_k47_a_steward_that_signs_for_one_reporter_alone_does_not_mark_them() {
+    World::run(6, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let (cheat, pass) = (&cluster.stewards[2], new_pass(&cluster, 8).await);
+        let (contact, host) = (cheat.machine.contact(), world.machine(None).host());
+        cheat.machine.kill();
+        sleep(30 * SECOND).await;
+
+        let (ledger, lists) = (Saved::open(cheat.ledger.clone()).unwrap(), cheat.directory());
+        let (mut router, peers) = (Router::new(), Peers::new(host.clone(), contact.id));
+        let mint = Mint::new(host.clone(), cheat.identity.clone(), lists, peers.clone(), ledger);
+        mint.renew_keys().await.unwrap();
+        mint.routes(&mut router);
+        let router = Arc::new(router);
+        peers.set_local(router.clone());
+        let shown = send_draws_to(&cluster, contact, peers);
+
+        Home::new(&cluster, &pass).await.spend_all(&cluster).await;
+        let issuers = Issuer::all(&cheat.directory().current(), Period::at(host.unix_time()));
+        let mark = issuers.iter().find(|it| it.contact.id == contact.id).unwrap().key_id();
+        assert!(!shown.lock().contains(&mark), "K47: a courier saw the mark, with no warning");
     });
 }
