@@ -10,3 +10,17 @@
 
 **Tests.** `stewards::decisions::removing_a_steward_undoes_nothing_that_it_helped_to_decide`, which fails without either part, and
 `roster::tests::succession::a_change_of_stewards_that_would_switch_the_network_back_counts_as_a_change`.
+
+## Rival front pages
+
+Two stewards who named different new front pages left none, because a list has one vote and a proposal took it from the page in force.
+
+**Fix** (`roster/front_page.rs`). A steward whose vote is needed keeps it, and lists its proposal as a mark, as the switch-over does. All vote for a page once a majority name or propose it. A steward whose vote is not needed
+votes at once, as before, so that 0.4's stewards see it.
+
+**Cost.** Two proposals in the same second still leave no page for about a second. A steward on 0.4 does not count marks, and its `status` shows one as a `minority` pass.
+
+**Tests.** `stewards::front_page`. They replace a known-bug test that wrote the votes by hand, and so passed by the steward.
+
+**Still open.** While the third steward has been down since an admission, one of its two signers can revoke the server alone. A node sees the same lists as if that steward had never agreed, so no count can refuse it,
+and a dishonest steward always has that power. An honest one could hold its revocation back as a mark, but 0.4's `second` would then not offer it, and a seized server would stay in.

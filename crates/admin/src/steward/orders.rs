@@ -118,7 +118,8 @@ pub fn decide(remote: &Remote, verb: &str, decisions: Vec<(String, Order)>) -> R
 pub fn front_page(remote: &Remote, address: Option<&str>) -> Result<()> {
     let address = address.map(Address::find).transpose()?.map(|it| it.to_bytes().to_vec());
     remote.order(Order::FrontPage(address.clone()))?;
-    show_votes(&remote.directory()?, "Backed", |list| list.front_page() == address.as_deref());
+    let address = address.unwrap_or_default();
+    show_votes(&remote.directory()?, "Backed", |list| list.backs_front_page(&address));
     Ok(())
 }
 

@@ -173,6 +173,10 @@ fn propose(
             salt: shelf_runtime::random(),
             bandwidth: application.bandwidth,
         };
+        // Asking for what is in force is a change for a steward that lists something else.
+        let is_asked = |it: &Member| Member { salt: it.salt, ..member } == *it;
+        let ours = own.get(id).map(|(member, _)| *member);
+        let listed = ours.filter(|_| listed.as_ref().is_some_and(is_asked)).or(listed);
         houses.add(&member, !own.contains_key(id));
         let was_revoked = ballots.has_revocation(id);
         proposals.push(Proposal { queued, listed, member, was_revoked });

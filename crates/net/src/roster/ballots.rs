@@ -76,6 +76,18 @@ impl Ballots {
         self.entries(id).iter().any(Entry::is_revoked)
     }
 
+    /// An admitted server as the roster has it, with every address that a majority backs for it.
+    pub fn in_force(&self, id: &ServerId) -> Option<(Member, Vec<SocketAddr>)> {
+        let member = *self.roster.admitted(id)?;
+        let votes = self.entries(id).iter().filter(|it| !it.is_revoked() && self.is_in_force(it));
+        let all = votes.flat_map(Entry::addresses);
+        let is_backed = |address: &SocketAddr| {
+            *address == member.contact.address
+                || all.clone().filter(|it| it == address).count() >= self.network.majority()
+        };
+        Some((member, all.clone().filter(is_backed).collect()))
+    }
+
     /// How many decisions would be undone, or made, if `stewards` took over now.
     pub fn changes_under(&self, stewards: &[Contact]) -> usize {
         let empty = List::default();

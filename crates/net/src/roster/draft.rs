@@ -256,7 +256,7 @@ impl Draft {
         Ok(SignedList { steward: steward as u8, list: Arc::new(self.list), signature })
     }
 
-    fn edit_notes(&mut self, edit: impl FnOnce(&mut Notes)) {
+    pub(super) fn edit_notes(&mut self, edit: impl FnOnce(&mut Notes)) {
         let old = self.list.notes.clone();
         edit(&mut self.list.notes);
         if self.list.notes != old {

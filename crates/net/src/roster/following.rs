@@ -3,10 +3,10 @@
 //! Otherwise a decision would last only as long as every one of its signers ran, stayed a steward
 //! and kept their mind, and the others would not watch a server that they never admitted.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
 use super::{
-    Ballots, Draft, House, PassState, SERVERS_MAX, Standing,
+    Ballots, Draft, House, Member, PassState, SERVERS_MAX, Standing,
     list::{Entry, List},
 };
 use crate::identity::ServerId;
@@ -40,6 +40,25 @@ impl Draft {
         };
         let revoked = self.list.entries.iter().filter(|it| it.is_revoked());
         self.vacant = revoked.filter(is_settled).map(|it| it.member.id()).collect();
+    }
+
+    /// Gives a server the addresses, points and bandwidth that are in force, if `is_chosen` picks
+    /// the member and second address that the draft has for it.
+    pub fn take_back(
+        &mut self,
+        id: &ServerId,
+        ballots: &Ballots,
+        is_chosen: impl Fn(&Member, Option<SocketAddr>) -> bool,
+    ) {
+        let own = self.list.admitted().find(|it| it.member.id() == *id).copied();
+        let own = own.filter(|it| is_chosen(&it.member, it.alternate));
+        let Some((own, (agreed, addresses))) = own.zip(ballots.in_force(id)) else { return };
+        let Member { contact, points, bandwidth, .. } = agreed;
+        let entry =
+            Entry::new(Member { contact, points, bandwidth, ..own.member }, self.list.version);
+        let alternate = addresses.into_iter().find(|it| *it != contact.address);
+        // It has a place already.
+        let _ = self.put(Entry { alternate, standing: own.standing, ..entry });
     }
 
     /// A newcomer's copies are no new decisions, so they keep the versions of the originals.

@@ -81,7 +81,7 @@ impl Entry {
         self.standing == Standing::Stranger
     }
 
-    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> + Clone {
         [self.member.contact.address].into_iter().chain(self.alternate)
     }
 }

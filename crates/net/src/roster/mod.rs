@@ -9,6 +9,7 @@ mod directory;
 mod draft;
 mod file;
 mod following;
+mod front_page;
 mod legacy;
 mod list;
 mod member;
@@ -27,6 +28,7 @@ pub use chain::{Amendment, Chain};
 pub use directory::{Directory, Versions};
 pub use draft::{Draft, DraftError};
 pub use file::{NetworkFile, found, found_from};
+pub use front_page::FrontPageProposal;
 pub use list::{BadList, SERVERS_MAX, SignedList};
 pub use member::{
     BANDWIDTH_MAX, BANDWIDTH_USUAL, House, Member, Operator, POINTS_MAX, POINTS_USUAL, PassState,

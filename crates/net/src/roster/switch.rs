@@ -50,8 +50,9 @@ impl Notes {
         self.passes.iter().any(|(key, _)| *key == MARK)
     }
 
-    /// The passes without the mark, which is kept last.
+    /// The passes without the marks, which are kept last.
     pub(super) fn real_passes(&self) -> &[(PassKey, PassState)] {
-        self.passes.strip_suffix(&[(MARK, PassState::Unknown)]).unwrap_or(&self.passes)
+        let marks = self.passes.iter().rev().take_while(|it| it.1 == PassState::Unknown).count();
+        &self.passes[..self.passes.len() - marks]
     }
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use shelf_net::{
     host::Purpose,
     identity::{Contact, ServerId},
-    roster::{BANDWIDTH_MAX, Directory, House, Member, Network, SERVERS_MAX, SignedList},
+    roster::{BANDWIDTH_MAX, Ballots, Directory, House, Member, Network, SERVERS_MAX, SignedList},
     rpc::Call,
 };
 use tokio::time::timeout;
@@ -24,7 +24,7 @@ pub const NOTE_BYTES_MAX: usize = 200;
 const QUEUE_MAX: usize = SERVERS_MAX / 2;
 /// Applications from one IPv4 address or IPv6 /48, so that one stranger cannot fill the queue.
 const PER_SOURCE_MAX: usize = 8;
-const LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
+pub(super) const LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What a volunteer asks for. The server is the caller, whose key the connection proves.
@@ -249,19 +249,36 @@ impl Shared {
                 dialled.ok().and_then(Result::ok).ok_or(ApplyError::Unreachable)?;
             }
         }
-        // Asking for what is listed already withdraws a waiting change only if that is meant.
         let alternate = list.iter().flat_map(SignedList::alternates).find(|it| it.0 == id);
-        if !own.is_some_and(|own| application.is_granted(&network, &own, alternate.map(|it| it.1)))
-        {
-            let received = self.host.unix_time().as_secs();
-            let new = Queued { number: 0, id, received, application };
-            let add = |it: &mut Records| it.queue.add(new, listed.is_some(), network.private);
-            self.edit_records(add).await.map_err(|_| ApplyError::Disk)??;
-        } else if is_correction {
-            let withdraw = |Records { queue, .. }: &mut Records| {
-                queue.waiting.retain(|it| it.id != id || queue.granted.contains(&it.number));
+        let alternate = alternate.map(|it| it.1);
+        let is_granted = own.is_some_and(|own| application.is_granted(&network, &own, alternate));
+        let is_in_force = admitted.is_some_and(|it| application.is_granted(&network, &it, None));
+        let new = Queued { number: 0, id, received: self.host.unix_time().as_secs(), application };
+        // Asking for what is listed already withdraws a waiting change only if that is meant.
+        if is_correction || !(is_granted || (is_in_force && own.is_some())) {
+            let file = |Records { queue, changes, .. }: &mut Records| {
+                let mut takes_back = false;
+                if let Some(member) = &admitted {
+                    let waiting = queue.waiting.iter().filter(|it| it.id == id);
+                    waiting.for_each(|it| changes.note(member, it, &network));
+                    changes.withdraw(member, &new, &network);
+                    let ballots = Ballots::of(&self.directory);
+                    takes_back =
+                        own.is_some_and(|it| changes.is_withdrawn(&it, alternate, &ballots));
+                }
+                let is_listed = if takes_back { is_in_force } else { is_granted };
+                if is_listed {
+                    let is_kept = |it: &Queued| !takes_back && queue.granted.contains(&it.number);
+                    queue.waiting.retain(|it| it.id != id || is_kept(it));
+                    return Ok(takes_back);
+                }
+                admitted.iter().for_each(|member| changes.note(member, &new, &network));
+                queue.add(new, listed.is_some(), network.private).map(|()| takes_back)
             };
-            self.edit_records(withdraw).await.map_err(|_| ApplyError::Disk)?;
+            if self.edit_records(file).await.map_err(|_| ApplyError::Disk)?? {
+                // Every later list takes the vote back too.
+                let _ = self.amend(|_| ()).await;
+            }
         }
         let records = self.records.lock();
         let queued = records.queue.undecided().find(|it| it.id == id);

@@ -13,6 +13,7 @@ mod oversight;
 mod probes;
 mod signer;
 mod switch;
+mod withdrawals;
 
 use std::{
     collections::BTreeMap,
@@ -40,10 +41,11 @@ use shelf_net::{
     host::{Host, Pool, Task},
     identity::{Identity, ServerId},
     records::Saved,
-    roster::{Directory, NetworkFile, SignedList},
+    roster::{Ballots, Directory, NetworkFile, SignedList},
     rpc::Peers,
 };
 use tokio::time::{Instant, sleep};
+pub use withdrawals::Changes;
 
 use self::{detector::FailureDetector, probes::Probes};
 use crate::{
@@ -65,10 +67,15 @@ pub struct Records {
     pub days: Vec<FleetUsage>,
     #[serde(default)]
     pub calendar: Calendar,
+    #[serde(default)]
+    pub changes: Changes,
     /// The front page in force, empty for none, when this steward last named one. Until a majority
     /// decide on another, the steward's own choice is a proposal and is not out of date.
     #[serde(default)]
     pub front_page_opposed: Option<Vec<u8>>,
+    /// The one that it named then, empty for none.
+    #[serde(default)]
+    pub front_page_wanted: Option<Vec<u8>>,
 }
 
 /// What a steward starts from.
@@ -216,6 +223,7 @@ impl Shared {
         let outcome = edit(&mut records);
         let (now, own) = (self.host.unix_time(), self.own_list());
         records.queue.prune(&self.directory, own.as_ref(), now);
+        records.changes.prune(|| Ballots::of(&self.directory), now);
         if let Some(own) = own {
             records.calendar.note(now.max(self.directory.signed_at()), own.version());
         }

@@ -5,8 +5,8 @@ use shelf_format::pass::PassKey;
 use shelf_net::{
     identity::{Contact, ServerId},
     roster::{
-        Ballots, Bound, Decision, Directory, Draft, DraftError, Member, NetworkFile, PassState,
-        Poll, Standing,
+        Ballots, Bound, Decision, Directory, Draft, DraftError, FrontPageProposal, Member,
+        NetworkFile, PassState, Poll, Standing,
     },
     rpc::Call,
 };
@@ -80,6 +80,8 @@ pub enum OrderError {
     Draft(#[from] DraftError),
     #[error("the steward cannot save its list, so nothing changed; check its disk and log")]
     Disk,
+    #[error("the volunteer has withdrawn this change, or asked for another")]
+    Withdrawn,
 }
 
 /// Asks how the steward is doing.
@@ -159,7 +161,12 @@ impl Order {
                 }
                 draft.set_pass(key, PassState::Retired)?;
             }
-            Self::FrontPage(address) => draft.set_front_page(address.map(Into::into))?,
+            Self::FrontPage(address) => {
+                let roster = directory.current();
+                let opposed = roster.front_page().unwrap_or_default();
+                let proposal = FrontPageProposal { opposed, wanted: &address.unwrap_or_default() };
+                draft.follow_front_page(ballots, me, Some(proposal))?;
+            }
             Self::Stewards(mut stewards) => {
                 let NetworkFile { network, lists } = directory.to_file();
                 if stewards != network.stewards {

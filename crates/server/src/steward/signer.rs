@@ -7,7 +7,10 @@ use std::{
     time::Duration,
 };
 
-use shelf_net::roster::{Ballots, Draft, DraftError, NetworkFile, Poll, SignedList, Standing};
+use futures::future::join_all;
+use shelf_net::roster::{
+    Ballots, Draft, DraftError, FrontPageProposal, NetworkFile, Poll, SignedList, Standing,
+};
 use tokio::time::{Instant, sleep};
 
 use super::{Memory, Order, OrderError, Records, Save, Shared, detector::TICK, switch::Readiness};
@@ -26,12 +29,9 @@ impl Shared {
         &self,
         orders: Vec<Order>,
     ) -> Result<Vec<Result<(), OrderError>>, OrderError> {
-        if orders.iter().any(|order| matches!(order, Order::FrontPage(_))) {
-            self.require_caught_up()?;
-            let in_force = self.directory.current().front_page().unwrap_or_default().to_vec();
-            let noted = self.edit_records(|it| it.front_page_opposed = Some(in_force)).await;
-            noted.map_err(|_| OrderError::Disk)?;
-        }
+        self.require_caught_up()?;
+        self.note_orders(&orders).await.map_err(|_| OrderError::Disk)?;
+        let orders = join_all(orders.into_iter().map(|it| self.hold_back_if_old(it))).await;
         let admitted = orders.iter().filter_map(|order| match order {
             Order::Admit(member) | Order::Approve(member) => Some(member.id()),
             _ => None,
@@ -39,7 +39,13 @@ impl Shared {
         let admitted = (!orders.is_empty()).then(|| BTreeSet::from_iter(admitted));
         let carry_out = |draft: &mut Draft| {
             let ballots = Ballots::of(&self.directory);
-            let carry_out = |it: Order| it.carry_out(draft, &self.id, &self.directory, &ballots);
+            let changes = &self.records.lock().changes;
+            let carry_out = |order: Order| match order {
+                Order::Approve(it) if changes.is_withdrawn(&it, None, &ballots) => {
+                    Err(OrderError::Withdrawn)
+                }
+                _ => order.carry_out(draft, &self.id, &self.directory, &ballots),
+            };
             orders.into_iter().map(carry_out).collect()
         };
         let outcomes = self.amend(carry_out).await?;
@@ -49,6 +55,29 @@ impl Shared {
         };
         let _ = self.edit_records(dismiss).await;
         Ok(outcomes)
+    }
+
+    /// Saves what our later lists must know of these orders.
+    async fn note_orders(&self, orders: &[Order]) -> io::Result<()> {
+        let note = |records: &mut Records| {
+            for order in orders {
+                match order {
+                    Order::Admit(member) => records.changes.overrule(&member.id()),
+                    Order::FrontPage(wanted) => {
+                        let in_force = self.directory.current().front_page().map(Vec::from);
+                        records.front_page_opposed = Some(in_force.unwrap_or_default());
+                        records.front_page_wanted = Some(wanted.clone().unwrap_or_default());
+                    }
+                    _ => {}
+                }
+            }
+        };
+        let mut noted = self.records.lock().clone();
+        note(&mut noted);
+        if noted != *self.records.lock() {
+            self.edit_records(note).await?;
+        }
+        Ok(())
     }
 
     /// Lets `edit` change our list. A changed list is saved before anyone else sees it.
@@ -172,12 +201,11 @@ impl Shared {
         let (ballots, now) = (Ballots::of(&self.directory), self.host.unix_time());
         let mut draft = Draft::next(&ballots, &self.id, now);
         let records = self.records.lock();
-        if let Some(agreed) = self.directory.agreed_front_page()
-            && records.front_page_opposed.as_deref() != Some(agreed.as_deref().unwrap_or_default())
-        {
-            // It fits, since it comes from a sound list.
-            let _ = draft.set_front_page(agreed);
-        }
+        let proposal = records.front_page_opposed.as_ref().zip(records.front_page_wanted.as_ref());
+        let proposal = proposal.map(|(opposed, wanted)| FrontPageProposal { opposed, wanted });
+        // The order that made the proposal has reported any error.
+        let _ = draft.follow_front_page(&ballots, &self.id, proposal);
+        records.changes.take_back(&mut draft, &ballots);
         // Our own clock alone must not be able to end anything.
         let month_ago = records.calendar.month_ago(now.min(self.directory.signed_at()));
         drop(records);

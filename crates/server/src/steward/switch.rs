@@ -6,15 +6,17 @@ use shelf_net::{
     identity::ServerId,
     roster::{House, SignedList, Standing},
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
-use super::Shared;
+use super::{Order, Shared};
 use crate::version::Version;
 
 /// The share of a house that may be left behind. Files survive the loss of a tenth (P3).
 const LEFT_BEHIND_PERCENT: usize = 10;
 /// Those servers get this many grace periods to follow the rest: an hour by default.
 const WAIT_GRACES: u32 = 12;
+/// How long an admission waits to hear the server's version.
+const ADMIT_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Times how long the fleet has been nearly ready.
 #[derive(Default)]
@@ -50,6 +52,22 @@ impl Shared {
             && (roster.is_switched_over()
                 || readiness.is_ready(houses, grace, Instant::now())
                     && old.all(|id| own.member(&id).is_some()))
+    }
+
+    /// After the switch-over, a new server that has not shown that it is upgraded starts as silent.
+    pub(super) async fn hold_back_if_old(&self, order: Order) -> Order {
+        let Order::Admit(member) = order else { return order };
+        let (roster, own) = (self.directory.current(), self.own_list());
+        let is_new = roster.admitted(&member.id()).is_none()
+            && own.as_ref().is_none_or(|it| it.member(&member.id()).is_none());
+        let is_switched = roster.is_switched_over() || own.is_some_and(|it| it.is_switched_over());
+        if !(is_new && is_switched && self.directory.network().may_dial(member.contact.address)) {
+            return order;
+        }
+        match timeout(ADMIT_PATIENCE, Version::of(&member.contact, &self.peers)).await {
+            Ok(Some(Version::Upgraded(_))) => order,
+            _ => Order::Approve(member),
+        }
     }
 
     /// From our vote on, a server is present only once it has shown that it is upgraded.

@@ -243,3 +243,41 @@ fn a_new_steward_keeps_a_server_that_has_not_heard_of_it_yet() {
         assert!(dee.directory().list_of(&dee.machine.contact().id).is_some());
     });
 }
+
+/// Bo signs one change where only Ann can hear it, loses its disk, and is told to back another.
+fn stewards_after_bo_backs_a_rival(is_cut_off: bool) -> [Vec<Contact>; 2] {
+    World::run(9, async |world| {
+        let cluster = settled(&world, ClusterSpec::default()).await;
+        let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+        let [dee, eli] = &[(); 2].map(|()| candidate(&cluster));
+        let servers = cluster.servers.iter().map(|it| &it.machine);
+        for other in servers.chain([cy, dee, eli].map(|it| &it.machine)).filter(|_| is_cut_off) {
+            [ann, bo].iter().for_each(|it| world.cut(&it.machine, other));
+        }
+        change([ann, bo], &[ann, bo, dee]).await;
+        ann.machine.kill();
+        bo.restore(&cluster.network);
+        world.heal();
+        sleep(3 * GRACE).await;
+        for voter in [bo, cy] {
+            order(voter, Order::Stewards(cards(&[bo, cy, eli]))).await;
+        }
+        sleep(GRACE).await;
+        ann.restart();
+        sleep(3 * GRACE).await;
+        [ann, bo].map(|it| it.directory().network().stewards.clone())
+    })
+}
+
+#[test]
+fn a_restored_steward_signs_no_rival_of_a_change_that_the_servers_have_seen() {
+    let [one, other] = stewards_after_bo_backs_a_rival(false);
+    assert_eq!(one, other);
+}
+
+#[test]
+#[should_panic(expected = "K45:")]
+fn known_bug_k45_a_restored_steward_signs_no_rival_of_a_change_that_it_signed_while_cut_off() {
+    let [one, other] = stewards_after_bo_backs_a_rival(true);
+    assert_eq!(one, other, "K45: the chain has split");
+}

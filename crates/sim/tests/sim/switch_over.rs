@@ -142,3 +142,34 @@ fn a_pass_with_no_limit_publishes_through_couriers_of_version_0_3() {
         assert_eq!(cluster.fetch(&key).await.unwrap(), content);
     });
 }
+
+#[test]
+fn an_old_server_that_is_admitted_after_the_switch_over_is_never_present() {
+    for runs_by_then in [true, false] {
+        World::run(4, async move |world| {
+            let plan = ClusterSpec { newcomers: 1, grace: GRACE, ..ClusterSpec::default() };
+            let cluster = Cluster::start(&world, plan);
+            let (old, lists) = (cluster.servers.last().unwrap(), cluster.stewards[0].directory());
+            sleep(GRACE).await;
+            if runs_by_then {
+                restart_old(old)
+            } else {
+                old.kill()
+            }
+            let admit = async {
+                assert_eq!(cluster.order(Order::Admit(old.member)).await, 3);
+                restart_old(old);
+                sleep(4 * GRACE).await;
+            };
+            let is_present = async {
+                while lists.current().member(&old.id()).is_none() {
+                    lists.changed(lists.generation()).await;
+                }
+            };
+            tokio::select! { biased; () = is_present => panic!("it is present"), () = admit => {} }
+            old.restart();
+            sleep(GRACE).await;
+            assert!(lists.current().member(&old.id()).is_some());
+        });
+    }
+}

@@ -2,8 +2,10 @@
 
 mod council;
 mod decisions;
+mod front_page;
 mod model;
 mod restores;
+mod withdrawals;
 
 use std::time::Duration;
 

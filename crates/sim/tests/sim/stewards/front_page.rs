@@ -1,0 +1,61 @@
+//! The front page stays until a majority name another.
+
+use futures::future::join;
+
+use super::{council::*, *};
+
+fn name(page: &str) -> Order {
+    Order::FrontPage((!page.is_empty()).then(|| page.into()))
+}
+
+fn front_page(cluster: &Cluster) -> String {
+    let roster = cluster.servers[0].directory().current();
+    String::from_utf8_lossy(roster.front_page().unwrap_or_default()).into()
+}
+
+#[test]
+fn the_front_page_stays_while_two_stewards_propose_different_ones() {
+    for (at_once, other) in [(false, "other"), (true, "other"), (false, "")] {
+        World::run(1, async move |world| {
+            let cluster = founded(&world, 3).await;
+            let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+            decide(&[ann, bo], name("old")).await;
+            if at_once {
+                join(decide(&[ann], name("one")), decide(&[bo], name(other))).await;
+            } else {
+                let lists = cluster.servers[0].directory();
+                let generation = lists.generation();
+                decide(&[ann], name("one")).await;
+                decide(&[bo], name(other)).await;
+                assert_eq!(lists.generation(), generation);
+            }
+            bo.restart();
+            sleep(GRACE).await;
+            assert_eq!(front_page(&cluster), "old");
+            // Bo's proposal counts while Bo is down.
+            bo.machine.kill();
+            decide(&[cy], name(other)).await;
+            assert_eq!(front_page(&cluster), other);
+            bo.restart();
+            sleep(GRACE).await;
+            for list in ann.directory().lists() {
+                assert_eq!(list.front_page().unwrap_or_default(), other.as_bytes());
+                assert_eq!(list.passes(), [(cluster.pass.key(), PassState::Current)]);
+            }
+        });
+    }
+}
+
+#[test]
+fn one_of_a_bare_majority_cannot_end_its_front_page() {
+    World::run(2, async |world| {
+        let cluster = founded(&world, 3).await;
+        let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+        cy.machine.kill();
+        decide(&[ann, bo], name("old")).await;
+        decide(&[ann], name("new")).await;
+        assert_eq!(front_page(&cluster), "old");
+        decide(&[bo], name("new")).await;
+        assert_eq!(front_page(&cluster), "new");
+    });
+}

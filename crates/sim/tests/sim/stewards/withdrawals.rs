@@ -1,0 +1,98 @@
+//! A change that its volunteer has withdrawn does not take effect.
+
+use shelf_net::roster::Ballots;
+use shelf_server::steward::{Application, Correction, Progress};
+use shelf_sim::cluster::SimSteward;
+
+use super::{council::*, *};
+
+/// As `server apply` with flags that ask for `member`.
+async fn correct(server: &SimServer, to: &[&SimSteward], member: Member) -> Vec<Progress> {
+    let Member { contact, bandwidth, .. } = member;
+    let (operator, note) = Default::default();
+    let application =
+        Application { address: contact.address, capacity: None, bandwidth, operator, note };
+    let (peers, call) = (Peers::new(server.machine.host(), server.id()), Correction(application));
+    let mut replies = Vec::new();
+    for steward in to {
+        replies.push(peers.call(&steward.machine.contact(), &call, GRACE).await.unwrap().unwrap());
+    }
+    sleep(SPREAD).await;
+    replies
+}
+
+fn faster(member: Member, times: u64) -> Member {
+    Member { bandwidth: times * member.bandwidth, ..member }
+}
+
+fn listed(cluster: &Cluster, server: &SimServer) -> Member {
+    *cluster.servers[0].directory().current().admitted(&server.id()).unwrap()
+}
+
+#[test]
+fn a_steward_takes_back_its_approval_of_a_change_that_is_withdrawn_or_replaced() {
+    for (moves, times) in [(false, 1), (true, 1), (false, 3)] {
+        World::run(1, async move |world| {
+            let cluster = founded(&world, 3).await;
+            let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+            let (guard, all) = (&cluster.servers[3], [ann, bo, cy]);
+            let (mut mistake, wanted) = (faster(guard.member, 2), faster(guard.member, times));
+            if moves {
+                mistake = guard.member;
+                mistake.contact.address.set_port(9);
+            }
+            correct(guard, &all, mistake).await;
+            decide(&[ann], Order::Approve(mistake)).await;
+            ann.restart();
+            sleep(GRACE).await;
+            let replies = correct(guard, &all, wanted).await;
+            assert!(replies.iter().all(|it| (*it == Progress::Approved) == (times == 1)));
+            assert_eq!(second(bo, ann).await, []);
+            assert_eq!(listed(&cluster, guard), guard.member);
+            // It can be asked for again.
+            correct(guard, &all, mistake).await;
+            decide(&[ann], Order::Approve(mistake)).await;
+            assert_eq!(second(bo, ann).await.len(), 1);
+            assert_eq!(listed(&cluster, guard).bandwidth, mistake.bandwidth);
+        });
+    }
+}
+
+#[test]
+fn nobody_seconds_a_withdrawn_change_that_an_absent_steward_approved() {
+    World::run(2, async |world| {
+        let cluster = founded(&world, 3).await;
+        let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+        let guard = &cluster.servers[3];
+        let mistake = faster(guard.member, 2);
+        correct(guard, &[ann, bo, cy], mistake).await;
+        decide(&[ann], Order::Approve(mistake)).await;
+        ann.machine.kill();
+        correct(guard, &[bo, cy], guard.member).await;
+        for decision in Ballots::of(&bo.directory()).to_second(&id(bo), &id(ann)) {
+            assert!(try_order(bo, decision.into()).await.is_err());
+        }
+        assert_eq!(listed(&cluster, guard), guard.member);
+        // The stewards have the last word.
+        decide(&[bo], Order::Admit(mistake)).await;
+        assert_eq!(listed(&cluster, guard), mistake);
+    });
+}
+
+#[test]
+fn a_server_cannot_withdraw_what_a_majority_approved_or_a_steward_proposed() {
+    World::run(3, async |world| {
+        let cluster = founded(&world, 3).await;
+        let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+        let (guard, all) = (&cluster.servers[3], [ann, bo, cy]);
+        let [twice, thrice] = [2, 3].map(|times| faster(guard.member, times));
+        correct(guard, &all, twice).await;
+        decide(&[ann, bo], Order::Approve(twice)).await;
+        assert!(!correct(guard, &all, guard.member).await.contains(&Progress::Approved));
+        assert_eq!(listed(&cluster, guard), twice);
+        decide(&[ann], Order::Admit(thrice)).await;
+        correct(guard, &all, twice).await;
+        second(bo, ann).await;
+        assert_eq!(listed(&cluster, guard), thrice);
+    });
+}

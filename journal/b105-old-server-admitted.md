@@ -1,0 +1,13 @@
+# B105: a 0.3 server was present for a moment after `steward admit`
+
+**Found by** the upgrade tester, a model. The server got about 30 blocks before the stewards marked it silent.
+
+**Cause.** `admit` listed a new server as present before anyone had asked for its version.
+
+**Fix.** After the switch-over, `admit` asks first. A server that is old, or does not answer, starts as silent, as it does with `approve`.
+
+**Cost.** `admit` waits up to 2 s for a server that does not answer, and that server is used only once it does.
+
+**Left over.** A steward that still runs 0.3 lists the server as present. If it is one of a bare majority, the server is present until the third steward has asked for its version.
+
+**Test.** `switch_over::an_old_server_that_is_admitted_after_the_switch_over_is_never_present`.
