@@ -1,6 +1,11 @@
 //! `server resize`: gives the block store the capacity in the settings, and keeps its blocks.
 
-use std::{fs::OpenOptions, os::unix::fs::FileExt, path::Path, sync::Arc};
+use std::{
+    fs::{File, OpenOptions},
+    io::{self, Write},
+    path::Path,
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
@@ -94,15 +99,24 @@ pub(super) fn plan(folder: &Folder, settings: &Settings) -> Result<(usize, usize
 
 /// Extends the file with noise. An interrupted extension goes on where it stopped.
 fn extend(path: &Path, length: u64) -> Result<()> {
-    let file = OpenOptions::new().write(true).open(path)?;
+    let file = OpenOptions::new().append(true).open(path)?;
     let present = file.metadata()?.len();
     if present < length {
         folder::ensure_free_space(path, length - present)?;
         eprintln!("Filling {} with noise...", ByteSize(length - present));
-        let write = |offset, noise: &[u8]| file.write_all_at(noise, offset);
+        let write = |offset, noise: &[u8]| append(&file, offset, noise);
         shelf_store::write_noise(present..length, shelf_runtime::random(), write)?;
     }
     Ok(file.sync_all()?)
+}
+
+/// The server has the lock, and this process may sleep while another finishes the growth. So it
+/// writes only at the file's end, where no block can be.
+fn append(mut file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    if file.metadata()?.len() != offset {
+        return Err(io::Error::other("another process has changed its size. Run this again"));
+    }
+    file.write_all(bytes)
 }
 
 /// Brings the store within the capacity before the server starts. Its file may be longer after a

@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use rustix::process::{Pid, Signal, kill_process};
 use shelf_admin::volunteer::{Folder, Report};
 use shelf_format::{Pass, STRIPE_DATA_BYTES, Stripe};
 use shelf_net::{
@@ -264,6 +265,29 @@ fn a_store_with_a_bad_header_grows_with_its_blocks() {
     volunteer.set_capacity(200 << 20);
     assert!(volunteer.ok("resize").contains("all its blocks (1)"));
     assert!(volunteer.ok("audit").contains("1 intact"));
+}
+
+#[test]
+fn a_suspended_growth_overwrites_nothing_when_it_resumes() {
+    const LARGE: u64 = 400 << 20;
+    let volunteer = Volunteer::new();
+    let running = volunteer.start();
+    let length = || fs::metadata(volunteer.file("blocks")).unwrap().len();
+    let before = length();
+    volunteer.set_capacity(LARGE);
+    let mut job = Running(volunteer.command("resize").spawn().unwrap());
+    let pid = Pid::from_child(&job.0);
+    let signal = |signal| kill_process(pid, signal).unwrap();
+    while job.0.try_wait().unwrap().is_none() && length() == before {
+        std::thread::yield_now();
+    }
+    signal(Signal::STOP);
+    drop(running);
+    volunteer.ok("resize");
+    (1..9).for_each(|seed| volunteer.plant(&Stripe::padded(&[], &[seed; 32])));
+    signal(Signal::CONT);
+    job.0.wait().unwrap();
+    assert!(volunteer.ok("audit").contains("8 intact"));
 }
 
 #[test]
