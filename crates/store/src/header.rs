@@ -32,6 +32,12 @@ impl Layout {
             Err(error @ (StoreError::Io(_) | StoreError::NotOurs)) => {
                 recover(Volume { disk, key, layout: largest }, error)
             }
+            // A shrink has cut the file, and its write of this header never reached the device.
+            Err(StoreError::Truncated)
+                if largest.is_header_at(disk, key, largest.header_offsets()[1])? =>
+            {
+                Ok(largest)
+            }
             outcome => outcome,
         }
     }

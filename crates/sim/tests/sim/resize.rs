@@ -125,6 +125,25 @@ fn a_killed_resize_keeps_every_block_although_the_first_header_then_goes_bad() {
 }
 
 #[test]
+fn a_shrunk_store_opens_although_its_first_header_is_the_old_one() {
+    let blocks = blocks(30);
+    for from in [SMALL + 9, LARGE] {
+        let disk = SimDisk::new(store_with(from, from, &blocks), StdRng::seed_from_u64(0));
+        let old = disk.snapshot().to_vec();
+        let cut = |bytes: &[u8]| {
+            let length = disk_bytes_for(SMALL);
+            let cut = SimDisk::new(Snapshot::blank(length), StdRng::seed_from_u64(0));
+            cut.write_at(0, &bytes[..length as usize]).unwrap();
+            cut.write_at(0, &old[..4096]).and_then(|()| cut.sync()).unwrap();
+            cut
+        };
+        assert!(matches!(Store::open(cut(&old), &key(), [1; 32]), Err(StoreError::Truncated)));
+        resize(&*disk, &key(), SMALL, [1; 32]).unwrap();
+        assert_eq!(slots_if_whole(&cut(&disk.snapshot().to_vec()), &blocks), SMALL);
+    }
+}
+
+#[test]
 fn a_store_of_another_identity_is_left_as_it_was() {
     let disk = SimDisk::new(store_with(SMALL, LARGE, &blocks(30)), StdRng::seed_from_u64(0));
     let other = StoreKey::derive(&SigningKey::from_seed([3; 32]));
