@@ -6,12 +6,13 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use prometheus_client::{metrics::gauge::Gauge, registry::Registry};
 use rand::seq::IteratorRandom;
 use shelf_net::{
     host::{Pool, Purpose},
-    identity::Contact,
-    roster::House,
+    identity::{Contact, ServerId},
+    roster::{House, Member},
 };
 use tokio::{
     sync::watch,
@@ -20,11 +21,11 @@ use tokio::{
 
 use crate::{Node, holder::Holder};
 
-/// The name of the gauge that is 1 while a holder can dial nobody.
+/// The name of the gauge that is 1 while a holder can dial no other.
 pub const CUT_OFF: &str = "dial_alarm";
 const PERIOD_MAX: Duration = Duration::from_secs(60);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
-/// If one server cannot be dialled, the stewards and this many more are tried.
+/// If one holder cannot be dialled, this many more are tried, and then the stewards.
 const SERVERS_TRIED: usize = 8;
 
 pub(crate) struct Fitness {
@@ -32,21 +33,45 @@ pub(crate) struct Fitness {
     holder: Arc<Holder>,
     is_cut_off: watch::Sender<bool>,
     alarm: Gauge,
+    doubt: Mutex<Doubt>,
+}
+
+/// Holders that cannot be dialled may all be down. That one of them calls shows that they are not.
+#[derive(Clone, Copy)]
+enum Doubt {
+    None,
+    /// The last dials failed. This holder has called since then.
+    Open(Option<Contact>),
+    /// The fault is here, until a holder can be dialled.
+    Proved,
 }
 
 impl Fitness {
     pub fn start(node: Arc<Node>, holder: Arc<Holder>, registry: &mut Registry) -> Arc<Self> {
         let (is_cut_off, alarm) = (watch::Sender::new(false), Gauge::default());
-        registry.register(CUT_OFF, "1 while a holder can connect to nobody", alarm.clone());
-        let fitness = Arc::new(Self { node, holder, is_cut_off, alarm });
+        registry.register(CUT_OFF, "1 while a holder can connect to no other", alarm.clone());
+        let fitness =
+            Arc::new(Self { node, holder, is_cut_off, alarm, doubt: Mutex::new(Doubt::None) });
         fitness.node.host.spawn(Pool::Work, fitness.clone().keep_dialling());
         fitness
+    }
+
+    /// Notes that `peer` has made a call.
+    pub fn heard_from(&self, peer: &ServerId) {
+        if let Doubt::Open(caller @ None) = &mut *self.doubt.lock() {
+            let roster = self.node.directory.current();
+            let is_holder = |it: &&Member| it.house != House::Guard && *peer != self.node.id;
+            *caller = roster.member(peer).filter(is_holder).map(|it| it.contact);
+        }
     }
 
     /// Runs `serve`, which answers `steward`, for as long as this server can do its work.
     pub async fn while_fit(&self, steward: Contact, serve: impl Future) {
         // After an outage in both directions, the server must be back as soon as its line is.
-        if *self.is_cut_off.borrow() && self.reaches_any(vec![steward]).await {
+        if *self.is_cut_off.borrow()
+            && !matches!(*self.doubt.lock(), Doubt::Proved)
+            && self.reaches_any(vec![steward]).await
+        {
             self.set_cut_off(false);
         }
         let mut is_cut_off = self.is_cut_off.subscribe();
@@ -65,19 +90,36 @@ impl Fitness {
             let roster = directory.current();
             // A guard's clients judge it themselves, and each change of guard exposes them.
             if roster.admitted(id).is_none_or(|me| me.house == House::Guard) {
+                *self.doubt.lock() = Doubt::None;
                 self.set_cut_off(false);
                 continue;
             }
             let mut rng = host.rng();
-            let mut servers = |count| {
-                let others = roster.members().map(|it| it.contact).filter(|it| it.id != *id);
-                others.choose_multiple(&mut rng, count)
+            let mut holders = |count| {
+                let others =
+                    roster.members().filter(|it| it.house != House::Guard && it.id() != *id);
+                others.map(|it| it.contact).choose_multiple(&mut rng, count)
             };
-            let is_connected = self.reaches_any(servers(1)).await || {
-                let stewards = directory.network().stewards.clone();
-                self.reaches_any([stewards, servers(SERVERS_TRIED)].concat()).await
+            let (first, before) = (holders(1), *self.doubt.lock());
+            let caller = if let Doubt::Open(caller) = before { caller } else { None };
+            let is_alone = first.is_empty();
+            let reaches_holder = self.reaches_any(first).await
+                || self
+                    .reaches_any(holders(SERVERS_TRIED).into_iter().chain(caller).collect())
+                    .await;
+            let is_connected =
+                reaches_holder || self.reaches_any(directory.network().stewards.clone()).await;
+            let is_proved = caller.is_some() || matches!(before, Doubt::Proved);
+            let doubt = match () {
+                () if reaches_holder || is_alone || !is_connected => Doubt::None,
+                () if is_proved => Doubt::Proved,
+                () => Doubt::Open(None),
             };
-            self.set_cut_off(!is_connected);
+            // A call during these dials counts at the next ones.
+            if !matches!((before, doubt), (Doubt::Open(_), Doubt::Open(_))) {
+                *self.doubt.lock() = doubt;
+            }
+            self.set_cut_off(!is_connected || matches!(doubt, Doubt::Proved));
         }
     }
 
@@ -93,7 +135,7 @@ impl Fitness {
     fn set_cut_off(&self, is_cut_off: bool) {
         self.alarm.set(is_cut_off.into());
         match (self.is_cut_off.send_replace(is_cut_off), is_cut_off) {
-            (false, true) => log::error!("ALARM: this server can connect to no steward or server"),
+            (false, true) => log::error!("ALARM: this server cannot connect to the other servers"),
             (true, false) => log::info!("this server can connect to others again"),
             _ => {}
         }

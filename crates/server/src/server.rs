@@ -86,8 +86,10 @@ impl Server {
         courier.routes(&mut router);
         let (gatekeeper, calls) = (node.clone(), Counter::<u64>::default());
         registry.register("calls", "Calls of all kinds that came in", calls.clone());
+        let listener = fitness.clone();
         router.filter(move |peer, kind| {
             calls.inc();
+            listener.heard_from(peer);
             door::allows(&gatekeeper, peer, kind)
         });
 

@@ -24,7 +24,7 @@ pub struct Group {
     pub positions: Arc<[u64]>,
     /// In the order of the placement.
     pub candidates: Vec<Candidate>,
-    /// Whether a copy has been awaited for too long. One accepted offer or silence is then passed over.
+    /// Whether a copy has been awaited for too long. One accepted offer, or else all silence, is then passed over.
     pub is_overdue: bool,
 }
 
@@ -111,7 +111,19 @@ impl Group {
 
     /// What to do next for a block that this server holds.
     pub fn plan(&self, block: usize) -> NextAction {
-        let walk = self.walk(block);
+        match self.plan_along(self.walk(block), block) {
+            // Those that stay silent and on the roster may be out of this server's reach alone.
+            // It may also be on the small side of a partition, so this uses nobody's reserve.
+            NextAction::Short if self.is_overdue => {
+                let mut walk = self.walk_past(block, |it| matches!(it.answer, Answer::Silent));
+                walk.vacant.retain(|it| self.room(*it) == Some(Intake::Open));
+                self.plan_along(walk, block)
+            }
+            next => next,
+        }
+    }
+
+    fn plan_along(&self, walk: Walk, block: usize) -> NextAction {
         if !walk.unasked.is_empty() {
             return NextAction::Ask(walk.unasked);
         }
@@ -192,12 +204,19 @@ impl Group {
     /// Goes down the candidates until three operators, not all of one house, have a copy or would
     /// have taken one.
     fn walk(&self, block: usize) -> Walk {
+        self.walk_past(block, |_| false)
+    }
+
+    fn walk_past(&self, block: usize, is_skipped: fn(&Candidate) -> bool) -> Walk {
         let (mut walk, mut operators, mut counted) = (Walk::default(), Vec::new(), Vec::new());
         let mut may_pass_over = self.is_overdue;
         for (index, candidate) in self.candidates.iter().enumerate() {
             if counted.len() == COPIES {
                 break;
             } else if operators.contains(&candidate.operator) {
+                continue;
+            } else if is_skipped(candidate) {
+                may_pass_over = false;
                 continue;
             }
             match (&candidate.answer, self.state(index, block)) {
@@ -380,6 +399,19 @@ mod tests {
         {
             let group = Group { is_overdue: true, ..group(answers) };
             assert!(matches!(group.plan(0), Offer(to, _) if to[0] == offered && to.contains(&3)));
+        }
+    }
+
+    #[test]
+    fn an_overdue_copy_goes_past_all_silent_candidates_but_into_no_reserve() {
+        for (answers, plan) in [
+            ("1holds 2silent 7silent 8silent 3? 9?", Ask(vec![4, 5])),
+            ("1holds 2silent 7silent 8silent 3open 9open", Offer(vec![4, 5], SecondCopy)),
+            ("1holds 2holds 7silent 8silent 9open", Offer(vec![4], ThirdCopy)),
+            ("1holds 2holds 7silent 8silent 9reserve", Short),
+        ] {
+            assert_eq!(group(answers).plan(0), Short, "{answers}");
+            assert_eq!(Group { is_overdue: true, ..group(answers) }.plan(0), plan, "{answers}");
         }
     }
 

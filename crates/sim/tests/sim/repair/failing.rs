@@ -137,6 +137,51 @@ fn a_receiver_that_can_dial_only_stewards_holds_up_no_repair() {
     });
 }
 
+/// Two holders of a block die, and the third can dial only stewards, guards and `reach` other holders.
+fn the_last_holder_cannot_dial(reach: usize) -> bool {
+    World::run(11, async |world| {
+        let cluster = fleet(&world).await;
+        let trio = holders(&cluster, &first_block(cluster.seed_stripes[0]));
+        let others =
+            all_holders(&cluster).into_iter().filter(|it| trio.iter().all(|of| of.id() != it.id()));
+        let reached = others.take(reach).chain(cluster.house(House::Guard));
+        let mut reached = Vec::from_iter(reached.map(|it| it.member.contact));
+        reached.extend(&cluster.servers[0].directory().network().stewards);
+        trio[0].restart_as(trio[0].disk.clone(), |host, config| {
+            Some(Server::start(Host::new(Arc::new(DialsOnly(host, reached))), config))
+        });
+        trio[1..].iter().for_each(|it| it.kill());
+        heals_within(&cluster, P4).await;
+        trio[0].metric("dial_alarm") == 1.0
+    })
+}
+
+#[test]
+fn a_last_holder_that_can_dial_no_other_is_replaced() {
+    assert!(the_last_holder_cannot_dial(0));
+}
+
+#[test]
+fn a_last_holder_that_can_dial_few_others_gives_its_blocks_to_those() {
+    the_last_holder_cannot_dial(4);
+}
+
+#[test]
+fn a_holder_does_not_blame_its_own_line_when_all_others_are_down() {
+    World::run(12, async |world| {
+        let cluster = settled(&world, ClusterSpec::default()).await;
+        let all = all_holders(&cluster);
+        all[1..].iter().for_each(|it| it.kill());
+        for second in 0..400 {
+            if second == 200 {
+                all[1].restart();
+            }
+            sleep(Duration::from_secs(1)).await;
+            assert_eq!(all[0].metric("dial_alarm"), 0.0);
+        }
+    });
+}
+
 #[test]
 fn a_disk_that_loses_writes_is_passed_over() {
     World::run(7, async |world| {
