@@ -6,7 +6,7 @@ use futures::future::{join_all, join3};
 use rand::Rng;
 use shelf_net::{lane::Lane, roster::House};
 use shelf_server::Server;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::{
     Story,
@@ -15,7 +15,10 @@ use super::{
     stage::{Must, Stage},
     stories::{admit, any_size, keep_fetching, read_all, wait_within},
 };
-use crate::{ClusterSpec, cluster::SimClient};
+use crate::{
+    ClusterSpec,
+    cluster::{SimClient, SimServer},
+};
 
 /// Longer than any story.
 const FOR_GOOD: Duration = Duration::from_secs(24 * 3600);
@@ -72,6 +75,15 @@ pub async fn growth(stage: &Stage) {
     let end = Instant::now() + Duration::from_secs(60);
     wait_within(stage, 10, end).await;
     join_all(newcomers.iter().map(|it| admit(stage, it))).await;
+    // Until a majority of the stewards has signed for them, the founders are all the room there is.
+    let knows_all = |founder: &&SimServer| {
+        let roster = founder.directory().current();
+        newcomers.iter().all(|it| roster.admitted(&it.id()).is_some())
+    };
+    while 2 * founders.iter().filter(knows_all).count() <= founders.len() {
+        sleep(Duration::from_secs(1)).await;
+    }
+    stage.say("most founders know the newcomers".to_owned());
     wait_within(stage, 20, end).await;
     let count = cluster.world.rng().random_range(0..=founders.len());
     stage.say(format!("the first {count} servers retire"));
