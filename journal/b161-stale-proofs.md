@@ -9,3 +9,5 @@
 **Cost.** In a fleet that loses two holders during each pass, a guard keeps its store. A revocation during the pass that ends in removing some blocks is seen only afterwards.
 
 **Test.** `repair::upgrade::a_guard_asks_again_for_proofs_that_revoked_holders_gave`.
+
+[B212](b212-proofs-before-a-reset.md) replaced this rule.

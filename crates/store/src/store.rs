@@ -208,6 +208,33 @@ impl Store {
         Ok(self.release(&mut writer, &spare)?)
     }
 
+    /// Lists again each block that the disk would not read and now does. Returns their positions.
+    pub fn relist_readable(&self) -> Vec<u64> {
+        let mut slots = Vec::from_iter(self.writer.lock().unreadable.iter().copied());
+        slots.retain(|&(position, slot)| {
+            let mut writer = self.writer.lock();
+            let is_waiting = writer.unreadable.remove(&(position, slot));
+            is_waiting
+                && match self.read(position, slot) {
+                    Ok(_) => {
+                        self.index.write().list(slot);
+                        true
+                    }
+                    Err(error) => {
+                        self.set_aside(&mut writer, position, slot, &error);
+                        false
+                    }
+                }
+        });
+        slots.into_iter().map(|(position, _)| position).collect()
+    }
+
+    /// How many used slots are not listed: those that could not be read, and any that are changing.
+    pub fn unlisted(&self) -> usize {
+        let index = self.index.read();
+        self.slots().saturating_sub(index.free() + index.len())
+    }
+
     /// Reads the headers from the device, and mends a damaged one. Fails if neither can be read.
     pub fn probe(&self) -> io::Result<()> {
         let [first, spare] = self.layout.header_offsets().map(|offset| {
@@ -432,18 +459,22 @@ impl Store {
     ) -> Result<CheckedBlock, StoreError> {
         self.read(position, slot).inspect_err(|error| {
             self.index.write().unlist(slot);
-            // A slot that the disk would not read may be intact. It stays in the table, and gets
-            // another chance when its block is put again, and at the next start.
-            if matches!(error, StoreError::Damaged) {
-                let _ = self.release(writer, &[slot]);
-            } else {
-                writer.unreadable.insert((position, slot));
-            }
+            self.set_aside(writer, position, slot, error);
             let mut damage = self.damage.lock();
             if damage.len() < DAMAGE_REPORTS_MAX {
                 damage.push(position);
             }
         })
+    }
+
+    /// Frees a damaged slot. One that the disk would not read may be intact, so it stays in the
+    /// table, and gets another chance when its block is put again, and at the next start.
+    fn set_aside(&self, writer: &mut Writer, position: u64, slot: u32, error: &StoreError) {
+        if matches!(error, StoreError::Damaged) {
+            let _ = self.release(writer, &[slot]);
+        } else {
+            writer.unreadable.insert((position, slot));
+        }
     }
 
     /// Lists again each slot at `position` that can now be read.

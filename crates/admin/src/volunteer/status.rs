@@ -36,6 +36,8 @@ use super::{
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 const RETIRE_POLL: Duration = Duration::from_secs(1);
+/// The server tries such blocks again every 10 s.
+const UNREADABLE_WAIT: Duration = Duration::from_secs(60);
 const RETIRE_REPORT_INTERVAL: Duration = Duration::from_secs(10);
 
 /// What `server status --json` prints.
@@ -59,7 +61,7 @@ impl Report {
         let alarms = [
             (
                 is_set(CUT_OFF),
-                "it cannot connect to any steward or server, so it stays out of the roster. Allow \
+                "it cannot connect to the other servers, so it stays out of the roster. Allow \
                  outgoing TCP",
             ),
             (
@@ -103,7 +105,7 @@ impl Folder {
         }
         eprintln!("Handing blocks over. The server carries on if you press Ctrl-C.");
         let mut next_report = Instant::now();
-        let mut was_done = false;
+        let (mut was_done, mut give_up_at) = (false, Instant::now() + UNREADABLE_WAIT);
         loop {
             sleep(RETIRE_POLL).await;
             let Report { status, metrics, .. } = self.status(machine).await?;
@@ -111,13 +113,24 @@ impl Folder {
                 bail!("the server is no longer retiring. Run this command again");
             }
             let waiting = status.blocks.saturating_sub(status.remains);
+            let gauge = |name| metrics.get(name).and_then(|it| it.as_u64());
+            let unreadable = gauge("holder_unreadable_blocks").unwrap_or(0);
+            if waiting > 0 || unreadable == 0 {
+                give_up_at = Instant::now() + UNREADABLE_WAIT;
+            } else if give_up_at <= Instant::now() {
+                bail!(
+                    "the disk would not read {unreadable} blocks, which may be intact. All others \
+                     are handed over. The server keeps trying: if the disk can be mended, keep its \
+                     folder and run this again. If not, tell the stewards, and repair replaces them"
+                );
+            }
             // Twice, in case a write was already on its way to the disk.
-            if std::mem::replace(&mut was_done, waiting == 0) && was_done {
+            if std::mem::replace(&mut was_done, waiting == 0 && unreadable == 0) && was_done {
                 return finish_retiring(&status);
             }
             // A guard removes no block until it has handed over all that it can.
             let waiting = status.drain.map_or(waiting, |it| it.left);
-            let stranded = metrics.get("repair_stranded_blocks").and_then(|it| it.as_u64());
+            let stranded = gauge("repair_stranded_blocks");
             if waiting > 0 && stranded >= Some(waiting as u64) {
                 bail!(
                     "no other server takes the last {waiting} blocks, because those that answer \

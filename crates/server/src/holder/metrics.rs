@@ -15,6 +15,7 @@ pub struct Metrics {
     pub damaged: Counter,
     pub blocks: Gauge,
     pub unsaved: Gauge,
+    pub unreadable: Gauge,
     pub slots: Gauge,
     pub alarm: Gauge,
     published: Counter,
@@ -40,6 +41,7 @@ impl Metrics {
         for (name, help, gauge) in [
             ("blocks", "Blocks held", &metrics.blocks),
             ("unsaved_blocks", "Uploaded copies that no seal has vouched for", &metrics.unsaved),
+            ("unreadable_blocks", "Copies that the disk would not read", &metrics.unreadable),
             ("slots", "Blocks that fit", &metrics.slots),
             (
                 "disk_alarm",

@@ -204,6 +204,7 @@ impl Holder {
         }
         self.metrics.blocks.set(self.store.len() as i64);
         self.metrics.unsaved.set(self.unsaved.lock().len() as i64);
+        self.metrics.unreadable.set(self.store.unlisted() as i64);
         self.metrics.slots.set(self.store.slots() as i64);
         self.metrics.alarm.set((self.disk_state() != DiskState::Good).into());
     }

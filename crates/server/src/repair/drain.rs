@@ -1,11 +1,11 @@
 //! Hands the blocks that a guard stored under version 0.2, or as a holder, to the holders.
 //!
 //! The guard does all the calling, at its own pace, so nothing that it sees follows a read or a
-//! publish (R10). It removes a block only once three holders have proved it, and only when no more
+//! publish (R10). It removes a block only when three holders have just proved it, and only when no more
 //! can be handed over. A kill at any moment therefore costs only the time to ask again.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     future::ready,
     sync::{
         Arc,
@@ -40,6 +40,8 @@ const BATCH_BLOCKS: usize = 256;
 /// After this, a holder that is still silent or busy is passed over.
 const PATIENCE: Duration = Duration::from_secs(24 * 3600);
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// A batch whose proofs take longer, as when its blocks had to be sent again, is proved once more.
+const PROOFS_FRESH_FOR: Duration = Duration::from_secs(120);
 
 /// A guard's drain. It does nothing on a server of another house, or with an empty store.
 pub struct Drainer {
@@ -153,30 +155,32 @@ impl Drainer {
 
     async fn drain(&self) {
         log::info!("this guard still has blocks, and is handing them to the holders");
+        match self.empty_store().await {
+            Ok(()) => {
+                log::info!("every saved block has three holders, so this guard now stores none")
+            }
+            Err(error) => {
+                log::error!("ALARM: {error}. This guard keeps its blocks; restart it to try again")
+            }
+        }
+    }
+
+    async fn empty_store(&self) -> Result<(), StoreError> {
         *self.started.lock() = Instant::now();
         self.left.store(self.store.len(), Relaxed);
         self.is_stalled.store(false, Relaxed);
         let mut left = self.blocking(|store| store.positions(..)).await;
         let (grace, mut tries) = (self.node.directory.network().grace, 0);
-        let (mut absent_since, mut has_warned, mut kept) = (None, false, left.clone());
-        let mut provers = BTreeSet::new();
+        let (mut absent_since, mut has_warned) = (None, false);
         loop {
-            if self.has_lost_holders(&mut provers) {
-                left = self.blocking(|store| store.positions(..)).await;
-                (kept, absent_since) = (left.clone(), None);
-            }
-            if left.is_empty() {
-                break;
-            }
             let before = left.len();
             if self.is_guard() {
-                match self.pass(&left).await {
-                    Ok(rest) => left = rest,
-                    Err(error) => {
-                        return log::error!(
-                            "ALARM: {error}. This guard keeps its blocks; restart it to try again"
-                        );
-                    }
+                left = self.pass(&left).await?;
+                if left.is_empty() {
+                    left = self.remove_all_but(left).await?;
+                }
+                if left.is_empty() {
+                    return self.blocking(Store::clear).await;
                 }
             }
             tries = if left.len() < before { 0 } else { tries + 1 };
@@ -187,14 +191,13 @@ impl Drainer {
                 absent_since = None;
             } else if absent_since.get_or_insert_with(Instant::now).elapsed() >= grace {
                 // That nobody has their stripes does not show that these were never saved.
-                kept.retain(|position| left.binary_search(position).is_err());
-                self.remove(std::mem::replace(&mut kept, left.clone())).await;
                 if !std::mem::replace(&mut has_warned, true) {
                     log::warn!(
                         "no holder takes the last {} blocks, as the network has too little of their stripes. They may be of unfinished uploads, or the last copies of saved files, so this guard keeps them and tries again",
                         left.len()
                     );
                 }
+                left = self.remove_all_but(left).await?;
             }
             // A pass reads all that is left, so a large store rests for long after one that did nothing.
             let rest = Duration::from_millis(if tries > 0 { left.len() as u64 * 10 } else { 0 });
@@ -202,41 +205,27 @@ impl Drainer {
             let unwanted_for = absent_since.map_or(Duration::ZERO, |it| it.elapsed().min(PATIENCE));
             sleep(back_off(grace, tries).max(rest.min(REPAIR_DEADLINE)).max(unwanted_for)).await;
         }
-        match self.blocking(Store::clear).await {
-            Ok(()) => {
-                log::info!("every saved block has three holders, so this guard now stores none")
-            }
-            Err(error) => log::error!(
-                "every block has three holders, but the store could not be emptied: {error}"
-            ),
-        }
     }
 
-    /// Whether so many of `known` are holders no more that earlier proofs are void. It adds today's
-    /// holders to them, or starts afresh with those.
-    fn has_lost_holders(&self, known: &mut BTreeSet<ServerId>) -> bool {
-        let roster = self.node.directory.current();
-        let holders = [House::Middle, House::Courier].map(|house| roster.house(house));
-        let holders = BTreeSet::from_iter(holders.into_iter().flatten().map(Member::id));
-        let has_lost = known.difference(&holders).count() >= COPIES - 1;
-        if has_lost {
-            known.clear();
-        }
-        known.extend(holders);
-        has_lost
-    }
-
-    /// Removes blocks that three holders have proved. Any that stay go when the store is emptied.
-    async fn remove(&self, positions: Vec<u64>) {
-        for batch in positions.chunks(BATCH_BLOCKS).map(<[u64]>::to_vec) {
-            let remove = move |store: &Store| {
-                let addresses = batch.iter().filter_map(|it| store.address_at(*it).ok()?);
-                store.remove_all(&Vec::from_iter(addresses))
-            };
-            if let Err(error) = self.blocking(remove).await {
-                return log::error!("blocks that have three holders could not be removed: {error}");
+    /// Removes each block outside `left` that three holders prove now, and returns all that stay.
+    /// Their earlier proofs may be days old, and they may have lost their disks since.
+    async fn remove_all_but(&self, left: Vec<u64>) -> Result<Vec<u64>, StoreError> {
+        self.blocking(Store::relist_readable).await;
+        let mut handed_over = self.blocking(|store| store.positions(..)).await;
+        handed_over.retain(|position| left.binary_search(position).is_err());
+        for batch in handed_over.chunks(BATCH_BLOCKS).map(<[u64]>::to_vec) {
+            let blocks = self.blocking(move |store| read(store, &batch)).await?;
+            let mut proved = Vec::from_iter(blocks.iter().map(|it| it.address));
+            let asked_at = Instant::now();
+            let unproved = self.hand_over(blocks).await;
+            proved.retain(|it| unproved.iter().all(|(position, _)| *position != it.position()));
+            if asked_at.elapsed() <= PROOFS_FRESH_FOR {
+                self.blocking(move |store| store.remove_all(&proved)).await?;
             }
         }
+        let left = self.blocking(|store| store.positions(..)).await;
+        self.left.store(left.len(), Relaxed);
+        Ok(left)
     }
 
     async fn fates(&self, positions: Vec<u64>) -> Option<Vec<Fate>> {

@@ -17,7 +17,7 @@ use shelf_net::{
 use shelf_store::Store;
 use tokio::time::{Instant, sleep};
 
-use super::{CALL_TIMEOUT, Repair, drain::Drainer, each};
+use super::{CALL_TIMEOUT, Repair, drain::Drainer, each, machine::Event};
 use crate::{
     Node,
     holder::calls::Held,
@@ -58,6 +58,11 @@ impl Repair {
         loop {
             let before = self.store.len();
             sleep(STALLED_AFTER).await;
+            if self.store.len() == before && self.store.unlisted() > 0 {
+                let store = self.store.clone();
+                let readable = self.node.host.blocking(move || store.relist_readable()).await;
+                self.handle(Event::Check(readable.into_iter().map(|it| it..=it).collect()));
+            }
             let mut left = Vec::new();
             // A guard keeps every block until its drain ends, and holders answer only the drain.
             let refused = drainer.refused();

@@ -165,6 +165,28 @@ fn a_holder_stops_sending_the_remains_that_a_restart_made_permanent() {
 }
 
 #[test]
+fn blocks_that_could_not_be_read_for_a_while_are_still_handed_over() {
+    World::run(9, async |world| {
+        let cluster = settled(&world, ClusterSpec::default()).await;
+        let (retiring, store) = (&cluster.servers[1], cluster.servers[1].store());
+        let held = store.len();
+        retiring.disk.set_failing_reads(true);
+        retiring.with(|server| server.retire());
+        assert!(store.positions(..).into_iter().all(|it| store.get_at(it).is_err()));
+        // It has the last copies of some columns.
+        let last = Vec::from_iter(addresses(cluster.seed_stripes[0]));
+        let is_last = |it: &&BlockAddress| holders(&cluster, it).len() == 2;
+        let last = Vec::from_iter(last.iter().filter(is_last).copied());
+        all_holders(&cluster).iter().for_each(|it| it.store().remove_all(&last).unwrap());
+        sleep(PROMPT).await;
+        assert_eq!(retiring.metric("holder_unreadable_blocks"), held as f64);
+        retiring.disk.set_failing_reads(false);
+        sleep(3 * PROMPT).await;
+        assert_eq!((store.room(), short_of_copies(&cluster)), (store.slots(), 0));
+    });
+}
+
+#[test]
 #[should_panic(expected = "K36:")]
 fn known_bug_k36_unfinished_uploads_give_their_room_back_after_a_restart() {
     World::run(8, async |world| {

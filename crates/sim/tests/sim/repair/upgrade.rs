@@ -300,3 +300,22 @@ fn a_retiring_guard_calls_only_those_blocks_stranded_that_the_holders_refuse() {
         assert_eq!(stranded(), 1.0);
     });
 }
+
+#[test]
+fn a_guard_asks_again_for_proofs_that_holders_gave_before_they_were_reset() {
+    World::run(3, async |world| {
+        let spec = ClusterSpec { slots: 175, newcomers: 12, ..ClusterSpec::default() };
+        let cluster = upgraded(&world, spec, 20);
+        sleep(10 * cluster.plan.grace).await;
+        let holders = all_holders(&cluster);
+        let (small, newcomers) = holders.split_at(8);
+        small.iter().for_each(|it| it.wipe());
+        small.iter().for_each(|it| it.restart());
+        for newcomer in newcomers {
+            assert_eq!(cluster.order(Order::Admit(newcomer.member)).await, 3);
+        }
+        sleep(30 * cluster.plan.grace).await;
+        assert!(is_drained(&cluster));
+        assert_eq!(short_of_copies(&cluster), 0);
+    });
+}
