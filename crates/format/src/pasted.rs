@@ -34,18 +34,49 @@ pub(crate) fn find<const BYTES: usize>(
     version: u8,
 ) -> impl Iterator<Item = Result<Zeroizing<[u8; BYTES]>, Flaw>> {
     let letters = letters_and_digits(text);
-    let chars = text_chars(prefix, BYTES);
-    // Bech32 data holds no "1", so a prefix never matches inside a sound secret.
+    let starts = starts(&letters, prefix);
+    starts.into_iter().map(move |at| secret_at(&letters, at, prefix, version))
+}
+
+/// As [`find`], with the secrets whose prefix alone is damaged. Their checksum gives them away.
+pub(crate) fn find_short<const BYTES: usize>(
+    text: &str,
+    prefix: Hrp,
+    version: u8,
+) -> Vec<Result<Zeroizing<[u8; BYTES]>, Flaw>> {
+    let (letters, start) = (letters_and_digits(text), format!("{prefix}1"));
+    let data_chars = text_chars(prefix, BYTES) - start.len();
+    let is_data = |at: &usize| {
+        let data = letters.get(*at..at + data_chars).filter(|it| it.starts_with('q'));
+        let data = data.filter(|it| it.chars().all(|it| ALPHABET.contains(it)) && is_random(it));
+        data.is_some_and(|it| {
+            decode::<BYTES>(&Zeroizing::new([&start, it].concat()), version).is_ok()
+        })
+    };
+    let lost = (0..letters.len()).filter(is_data);
+    let mut found = Vec::from_iter(
+        lost.filter(|at| !letters[..*at].ends_with(&start)).map(|at| (at, Err(Flaw::Damaged))),
+    );
+    let whole = starts(&letters, prefix).into_iter();
+    found.extend(whole.map(|at| (at, secret_at(&letters, at, prefix, version))));
+    found.sort_by_key(|(at, _)| *at);
+    found.into_iter().map(|(_, secret)| secret).collect()
+}
+
+/// Bech32 data holds no "1", so a prefix never matches inside a sound secret.
+fn starts(letters: &str, prefix: Hrp) -> Vec<usize> {
     let start = format!("{prefix}1");
-    let mut searched = 0;
-    std::iter::from_fn(move || {
-        let mut starts = letters[searched..].match_indices(&start).map(|(at, _)| searched + at);
-        let at = starts.find(|&at| !is_prose(&letters, at, &start))?;
-        searched = at + start.len();
-        Some(
-            letters.get(at..at + chars).ok_or(Flaw::Damaged).and_then(|text| decode(text, version)),
-        )
-    })
+    let starts = letters.match_indices(&start).map(|(at, _)| at);
+    starts.filter(|&at| !is_prose(letters, at, &start)).collect()
+}
+
+fn secret_at<const BYTES: usize>(
+    letters: &str,
+    at: usize,
+    prefix: Hrp,
+    version: u8,
+) -> Result<Zeroizing<[u8; BYTES]>, Flaw> {
+    decode(letters.get(at..at + text_chars(prefix, BYTES)).ok_or(Flaw::Damaged)?, version)
 }
 
 /// As [`find`], for a list in which no damaged secret may go unnoticed. It also gives those whose
@@ -56,23 +87,29 @@ pub(crate) fn list<const BYTES: usize>(
     version: u8,
 ) -> Vec<Result<Zeroizing<[u8; BYTES]>, Flaw>> {
     let start = format!("{prefix}1");
-    let has_start = |word: &str| {
-        word.as_bytes().windows(start.len()).any(|it| it.eq_ignore_ascii_case(start.as_bytes()))
-    };
+    let chars = text_chars(prefix, BYTES);
     // JSON and web addresses escape some of base 64's signs.
     let ends_word = |it: char| !it.is_ascii_alphanumeric() && !r"+/\%-_".contains(it);
-    let words = text.split_inclusive(ends_word).filter(|it| !is_attachment(it) || has_start(it));
+    // How many letters may still belong to the last secret.
+    let mut rest = 0;
+    let words = text.split_inclusive(ends_word).filter(|word| {
+        let mut windows = word.as_bytes().windows(start.len());
+        let at = windows.rposition(|it| it.eq_ignore_ascii_case(start.as_bytes()));
+        let is_kept = at.is_some() || rest > 0 || !is_attachment(word);
+        let letters = word.bytes().skip(at.unwrap_or(0)).filter(u8::is_ascii_alphanumeric);
+        rest = at.map_or(rest, |_| chars).saturating_sub(letters.count());
+        is_kept
+    });
     let mut kept = Zeroizing::new(String::with_capacity(text.len()));
     kept.extend(words);
-    let (letters, chars) = (letters_and_digits(&kept), text_chars(prefix, BYTES));
+    let letters = letters_and_digits(&kept);
     let (mut found, mut searched) = (Vec::new(), 0);
     for at in letters.match_indices(&start).map(|(at, _)| at).chain([letters.len()]) {
         let unprefixed = count_unprefixed(&letters[searched.min(at)..at], chars);
         found.extend((0..unprefixed).map(|_| Err(Flaw::Damaged)));
         searched = at;
         if at < letters.len() && !is_prose(&letters, at, &start) {
-            let text = letters.get(at..at + chars).ok_or(Flaw::Damaged);
-            found.push(text.and_then(|text| decode(text, version)));
+            found.push(secret_at(&letters, at, prefix, version));
             searched += chars;
         }
     }
@@ -104,11 +141,13 @@ fn is_attachment(word: &str) -> bool {
 /// How many secrets of about `chars` letters lie in `letters`, going by their alphabet alone.
 fn count_unprefixed(letters: &str, chars: usize) -> usize {
     let runs = letters.split(|letter| !ALPHABET.contains(letter));
-    let is_random = |run: &&str| ALPHABET.chars().filter(|it| run.contains(*it)).count() > 20;
-    runs.filter(|run| run.len() >= RUN_CHARS_MIN)
-        .filter(is_random)
+    runs.filter(|run| run.len() >= RUN_CHARS_MIN && is_random(run))
         .map(|run| ((run.len() + chars / 2) / chars).max(1))
         .sum()
+}
+
+fn is_random(run: &str) -> bool {
+    ALPHABET.chars().filter(|it| run.contains(*it)).count() > (run.len() / 4).min(20)
 }
 
 fn text_chars(prefix: Hrp, body_bytes: usize) -> usize {

@@ -92,7 +92,8 @@ impl Address {
 
     /// Finds every address in `text`, in order, and says what is wrong with each damaged one.
     pub fn find_all(text: &str) -> impl Iterator<Item = Result<Self, AddressError>> {
-        pasted::find::<{ Self::BYTES }>(text, ADDRESS_PREFIX, VERSION).map(|found| match found {
+        let found = pasted::find_short::<{ Self::BYTES }>(text, ADDRESS_PREFIX, VERSION);
+        found.into_iter().map(|found| match found {
             Ok(bytes) => Ok(Self::from_bytes(&bytes)),
             Err(Flaw::Damaged) => Err(AddressError::Damaged),
             Err(Flaw::Newer) => Err(AddressError::Newer),

@@ -216,3 +216,12 @@ proptest! {
         prop_assert_eq!(mirrored.count(), entries.iter().filter(|it| it.keys.len() > 1).count());
     }
 }
+
+#[test]
+fn a_listed_address_whose_prefix_is_damaged_is_not_passed_over() {
+    let [first, second] = [1, 2].map(|seed| secret(seed).address().expose_text());
+    for damaged in [&second[1..], &second["shelffeed1".len()..], &second.replacen('1', "l", 1)] {
+        let found = Vec::from_iter(Address::find_all(&format!("{damaged}\n{}", *first)));
+        assert_eq!(found, [Err(AddressError::Damaged), Ok(secret(1).address())], "{damaged}");
+    }
+}

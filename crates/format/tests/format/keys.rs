@@ -176,3 +176,11 @@ fn words_that_run_together_into_a_prefix_hide_no_secret() {
     let list = format!("Lanternshelf feed 1: {}", *feed.address().expose_text());
     assert_eq!(Address::find_all(&list).collect::<Vec<_>>(), [Ok(feed.address())]);
 }
+
+#[test]
+fn a_wrapped_key_in_mixed_case_is_whole() {
+    let (key, text) = key(1);
+    let line = |at: usize| text[at..at + 38].to_uppercase() + &text[at + 38..at + 76];
+    let wrapped = format!("keys/{}\n{}\n{}", line(0), line(76), &text[152..]);
+    assert_eq!(FileKey::find_all(&wrapped), [Ok(key)]);
+}

@@ -58,6 +58,11 @@ pub fn read_all() -> Result<Zeroizing<String>> {
         bytes.len() as u64 <= INPUT_BYTES_MAX,
         "standard input is over 16 MiB. Give only the key, or the message that holds it"
     );
+    let is_cut = bytes.split(|byte| *byte == b'\n').any(|it| it.len() + 1 >= TERMINAL_LINE_BYTES);
+    ensure!(
+        !(cfg!(unix) && is_cut && io::stdin().is_terminal()),
+        "the terminal cut a long line short. Paste shorter lines, or pipe the text in"
+    );
     Ok(files::decode_text(&bytes))
 }
 
