@@ -13,6 +13,7 @@ mod receipts;
 mod reservation;
 mod resume;
 mod room;
+mod share;
 mod shipping;
 mod source;
 mod staging;
@@ -56,7 +57,7 @@ use super::{
 };
 use crate::{carrier::Carrier, wallet::WalletError};
 
-/// The most that a client has in publishing at once. Their indexes stay in memory: 50 MB for this.
+/// The most that one publish holds. Its index stays in memory: 50 MB for this.
 pub const PUBLISH_BYTES_MAX: u64 = 32 << 30;
 /// Further publishes wait for one of these to end, or for its source to stall.
 const RUNNING_MAX: usize = 12;
@@ -152,7 +153,7 @@ pub enum PublishError {
     TooFewReceipts,
     #[error("this is being published already. Wait for that to end, or cancel it")]
     UnderWay,
-    #[error("a client can publish 32 GiB at once. Publish smaller parts, one after another")]
+    #[error("a publication holds up to 32 GiB. Publish smaller parts")]
     TooLarge,
     #[error("the name is longer than {NAME_BYTES_MAX} bytes. Rename it")]
     NameTooLong,
@@ -170,8 +171,7 @@ pub(super) struct Publisher {
     stock: Arc<Stock>,
     running: Arc<Semaphore>,
     stacks: Arc<Semaphore>,
-    /// A permit for each [`source::CHUNK_BYTES`] of [`PUBLISH_BYTES_MAX`].
-    chunks: Arc<Semaphore>,
+    chunks: share::Chunks,
     loads_ahead: Arc<Semaphore>,
 }
 
@@ -186,7 +186,7 @@ impl Publisher {
             running: semaphore(RUNNING_MAX),
             stacks: semaphore(STACKS_MAX),
             loads_ahead: semaphore(LOADS_AHEAD_MAX),
-            chunks: semaphore((PUBLISH_BYTES_MAX / source::CHUNK_BYTES as u64) as usize),
+            chunks: share::Chunks::new((PUBLISH_BYTES_MAX / source::CHUNK_BYTES as u64) as usize),
         }
     }
 

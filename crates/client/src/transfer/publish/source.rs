@@ -37,8 +37,7 @@ pub(super) struct Source<'a> {
     ready: VecDeque<Bytes>,
     /// Whether every load of the current level has been made.
     level_ended: bool,
-    /// This publish's share of [`super::PUBLISH_BYTES_MAX`].
-    chunks: OwnedSemaphorePermit,
+    chunks: super::share::Share,
     /// Bytes of content that no load has been credited with yet.
     uncredited: u64,
     /// The loads made so far, of all levels.
@@ -84,7 +83,7 @@ impl<'a> Source<'a> {
             writer: Some(if log.has_short_root() { writer.with_short_root() } else { writer }),
             ready: VecDeque::new(),
             level_ended: false,
-            chunks: acquire(&publisher.chunks, 0).await,
+            chunks: publisher.chunks.share().await,
             uncredited: 0,
             loads: 0,
             stacks_expected,
@@ -160,8 +159,8 @@ impl<'a> Source<'a> {
 
     async fn take_in(&mut self, chunk: Vec<u8>) -> Result<(), PublishError> {
         if !chunk.is_empty() {
-            let permit = self.chunks.semaphore().clone().try_acquire_owned();
-            self.chunks.merge(permit.map_err(|_| PublishError::TooLarge)?);
+            // The publish that it waits for may need its place.
+            self.chunks.grow(|| self.input.place = None).await?;
         }
         let last = chunk.len() < CHUNK_BYTES;
         self.level_ended = last;
