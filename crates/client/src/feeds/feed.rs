@@ -207,9 +207,8 @@ impl Feed {
     pub(super) fn stories(&self, key: Option<&FileKey>) -> Vec<Story> {
         let is_disowned = |number: u64| self.closed().is_some_and(|trusted| number > trusted);
         let standing = self.items.iter().filter(|((number, _), _)| !is_disowned(*number));
-        let corrections: BTreeMap<u64, u64> = standing
-            .filter_map(|((number, _), item)| Some((item.entry.replaces?, *number)))
-            .collect();
+        let corrections =
+            super::replacements(standing.map(|((number, _), item)| (*number, item.entry.replaces)));
         let listed = self
             .timeline()
             .filter(|(.., item)| key.is_none_or(|key| item.entry.keys.contains(key)));

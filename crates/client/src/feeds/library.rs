@@ -37,6 +37,8 @@ pub(super) struct Library {
     pub(super) front_page: Option<Address>,
     /// The front page is followed only because the roster names it.
     pub(super) is_front_page_borrowed: bool,
+    /// The reader keeps follows and stories.
+    pub(super) is_kept: bool,
     pub(super) checklists: Checklists,
     /// Counts the downloads that have been started.
     pub(super) downloads: u64,
@@ -52,6 +54,7 @@ impl Library {
             feeds: BTreeMap::new(),
             front_page: None,
             is_front_page_borrowed: false,
+            is_kept: false,
             checklists: Checklists::default(),
             downloads: 0,
             has_leftovers: false,
@@ -86,7 +89,8 @@ impl Library {
         was_followed
     }
 
-    /// Follows the front page that the roster now names, in place of the last.
+    /// Follows the front page that the roster now names, in place of the last. A reader who keeps
+    /// stories goes on following that, so as to lose none.
     pub(super) fn update_front_page(&mut self) {
         let roster = self.client.carrier().directory().current();
         let named = roster.front_page().and_then(|bytes| bytes.try_into().ok());
@@ -95,7 +99,11 @@ impl Library {
             return;
         }
         let old = std::mem::replace(&mut self.front_page, named.clone());
-        if let Some(old) = old.filter(|_| self.is_front_page_borrowed) {
+        let stays =
+            |old| self.is_kept && self.feeds.get(old).is_some_and(|it| !it.items.is_empty());
+        if let Some(old) =
+            old.as_ref().filter(|old| self.is_front_page_borrowed && !stays(old)).cloned()
+        {
             self.feeds.remove(&old);
             self.allot_memory();
         }

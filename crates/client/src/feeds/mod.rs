@@ -7,6 +7,7 @@
 
 mod checklists;
 mod copies;
+mod corrections;
 mod couriers;
 mod download;
 mod feed;
@@ -37,6 +38,7 @@ use tokio::sync::watch;
 
 use self::{copies::Reply, library::Library, post::Poster};
 pub use self::{
+    corrections::replacements,
     post::{Closing, Post, PostError, Posted, Preview},
     snapshot::{Arrived, KEPT_PAGE_BYTES, KEPT_PART_BYTES, Snapshot, StoryName},
 };

@@ -143,11 +143,18 @@ impl Library {
         snapshot: Snapshot,
         mut stories: BTreeMap<StoryName, Vec<u8>>,
     ) -> Result<(), FollowError> {
-        let addresses: Vec<_> = snapshot.follows.iter().map(|kept| kept.address.clone()).collect();
+        self.is_kept = true;
+        // The roster may name another front page by now.
+        let former = snapshot.front_page.iter().filter(|kept| {
+            self.settings.front_page
+                && !self.is_front_page(&kept.address)
+                && !kept.entries.is_empty()
+        });
+        let addresses =
+            Vec::from_iter(snapshot.follows.iter().chain(former).map(|it| it.address.clone()));
         // Follows that were made before the passphrase must not lock the kept ones out.
         self.follow(&addresses, usize::MAX)?;
         for kept in snapshot.follows.into_iter().chain(snapshot.front_page) {
-            // The roster may name another front page by now.
             let Some(feed) = self.feeds.get_mut(&kept.address) else { continue };
             let was_checked = !snapshot.unchecked.contains(&kept.address);
             feed.followed_at = snapshot.followed_at.get(&kept.address).copied();

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use shelf_client::feeds::{FOLLOWS_MAX, Settings, Snapshot, StoryName};
 use shelf_format::feed::FeedSecret;
 use shelf_net::lane::Lane;
+use shelf_server::steward::Order;
 use shelf_sim::{Cluster, World};
 use tokio::time::sleep;
 
@@ -95,6 +96,29 @@ fn an_older_story_that_came_before_the_passphrase_erases_no_kept_one() {
             (ready_in(&after, &news), ready_in(&after, &archive)),
             (vec![4, 3, 2, 1], vec![1])
         );
+    });
+}
+
+#[test]
+fn a_new_front_page_erases_no_kept_story_of_the_last() {
+    World::run(7, async |world| {
+        let cluster = start(&world, 12);
+        let (front, next) = (new_feed(&world, "Front"), new_feed(&world, "Next"));
+        let name = |feed: &FeedSecret| Order::FrontPage(Some(feed.address().to_bytes().into()));
+        post_sizes(&cluster, &User::reporter(&cluster, Lane::Desk).await, &front, &[100]).await;
+        cluster.order(name(&front)).await;
+        let running = User::reader(&cluster).await;
+        running.feeds.restore(Snapshot::default(), BTreeMap::new()).unwrap();
+        wait_for("the story", 180 * SECOND, || running.ready().len() == 1).await;
+        let (snapshot, kept) = (running.feeds.snapshot(), stories(&running));
+
+        cluster.order(name(&next)).await;
+        let has_next =
+            |user: &User| user.feeds.feeds().iter().any(|it| it.address == next.address());
+        let restarted = User::reader(&cluster).await;
+        wait_for("the next", 180 * SECOND, || has_next(&running) && has_next(&restarted)).await;
+        restarted.feeds.restore(snapshot, kept.clone()).unwrap();
+        assert!(stories(&running) == kept && stories(&restarted) == kept);
     });
 }
 
