@@ -2,8 +2,11 @@
 
 from __future__ import annotations
 
+import os
+from functools import partial
+
 from .articles import INSIDE
-from .browser import query
+from .browser import query, wait_for
 from .desk import Desk, Suite
 from .samples import png, write_noise
 from .stories import Feed
@@ -74,6 +77,39 @@ def a_damaged_key_closes_the_last_card(desk: Desk) -> None:
     assert not desk.tab.sees("#item")
 
 
+def a_fourth_browser_download_is_refused_in_words(desk: Desk) -> None:
+    tab = desk.tab
+    desk.look_up(desk.publish(desk.write("film.bin", os.urandom(2_000_000))))
+
+    def is_counted(downloads: str) -> bool:
+        tab.click("#stop")
+        tab.shows("#question", "Stop")
+        question = tab.text("#question")
+        tab.click("#question-no")
+        return downloads in question
+
+    for downloads in ("1 download", "2 downloads", "3 downloads"):
+        tab.click("#download")
+        wait_for(partial(is_counted, downloads))
+    tab.click("#download")
+    tab.shows("#item-error", "Use Save")
+    tab.click("#stop")
+    tab.shows("#question", "3 downloads")
+    tab.click("#question-yes")
+    tab.shows("#locked", "has stopped")
+
+
+def a_correction_starts_from_the_title_as_written(desk: Desk) -> None:
+    tab, feed, title = desk.tab, Feed(desk, "Port News"), "a\\b \u200fc"
+    feed.post(title, "text")
+    tab.click("#post-tab")
+    desk.pick("#choose-feed", feed.file)
+    tab.click("#list-entries")
+    tab.click("#question-yes")
+    tab.click("#entries button")
+    assert tab.value(f"{query('#post-title')}.value") == title
+
+
 def a_question_never_takes_over_another(desk: Desk) -> None:
     tab = desk.tab
     tab.value("""import("/question.js").then(({ask}) => {
@@ -119,5 +155,7 @@ SUITES = [
             a_question_never_takes_over_another,
             the_next_story_does_not_inherit_a_correction,
         ],
-    )
+    ),
+    Suite("reader", [a_fourth_browser_download_is_refused_in_words]),
+    Suite("desk", [a_correction_starts_from_the_title_as_written]),
 ]

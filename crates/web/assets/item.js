@@ -15,6 +15,8 @@ import { fetchSeconds } from "/waits.js";
 const ADDED_SECONDS = 0.5;
 /** A story's text or picture of this size is shown before it has arrived. */
 const SMALL_BYTES_MAX = 1_000_000;
+/** A browser opens six connections to the client, and each download keeps one. */
+const BROWSER_DOWNLOADS_MAX = 3;
 
 /** The client's description, with the key and the options that it was opened with. */
 let item = null;
@@ -148,6 +150,12 @@ async function save({ item, entry, name }) {
   refresh();
 }
 
+async function download(href) {
+  const { browserDownloads } = await call("state");
+  if (browserDownloads >= BROWSER_DOWNLOADS_MAX) throw new Error(`${browserDownloads} downloads are running in the browser, and more would freeze this page. Use Save, or wait for one to end`);
+  make("a", { href, download: "" }).click();
+}
+
 onState(({ saveFolder, feeds }) => {
   setText(byId("save-folder"), saveFolder);
   if (item) showWait();
@@ -155,6 +163,10 @@ onState(({ saveFolder, feeds }) => {
 });
 byId("other-copy").onclick = () => replaceItem(item.copies[(item.copies.indexOf(item.key) + 1) % item.copies.length], item.copies);
 byId("save").onclick = () => inItem(() => save(item));
+byId("download").onclick = (event) => {
+  event.preventDefault();
+  inItem(() => download(byId("download").href));
+};
 byId("view").onclick = () => show(item.front);
 byId("save-in").onclick = () => inItem(pickSaveFolder);
 byId("close").onclick = () => {

@@ -109,7 +109,7 @@ function entryRow(entry) {
 
 /** Starts from the entry's title, key and copies, but leaves alone what the reporter has typed. */
 function correct(entry) {
-  const values = entry ? [entry.title, entry.key, entry.number, entry.copies].map(String) : fields.map((it) => it.defaultValue);
+  const values = entry ? [entry.written, entry.key, entry.number, entry.copies].map(String) : fields.map((it) => it.defaultValue);
   filledIn = fields.map((field, index) => {
     const isFree = field.id === "post-replaces" || [field.defaultValue, filledIn[index]].includes(field.value);
     return isFree ? (field.value = values[index]) : null;

@@ -14,6 +14,7 @@ use shelf_client::FetchError;
 use shelf_format::{layout::PIECE_BYTES, printable::is_unprintable};
 pub use shelf_pdf::serve as serve_as_worker;
 use shelf_pdf::{Chunk, Demand, Error, FETCH_BYTES_MAX, Page, Request, Task, WIDTH_MAX, Worker};
+use tokio::sync::Semaphore;
 
 use super::{
     api::{Answer, Refusal, Shared},
@@ -28,12 +29,16 @@ const PIECE: u64 = PIECE_BYTES as u64;
 const PIECES_KEPT: NonZeroUsize = NonZeroUsize::new(1024).expect("not zero");
 /// Separate reads that are on their way at once.
 const READS_MAX: usize = 8;
+/// Pages that may wait for the network at once.
+const FETCHING_MAX: usize = 2;
 const PLACES_KEPT: NonZeroUsize = NonZeroUsize::new(1000).expect("not zero");
 
 /// What the page's PDF readers share.
 pub struct Drawing {
-    /// One page is drawn at a time, which bounds the memory.
-    turn: tokio::sync::Mutex<()>,
+    /// For the one worker that needs no network. With `fetching`, it bounds the memory.
+    turn: Semaphore,
+    /// For the workers that may wait for the network, and so must hold up no other.
+    fetching: Semaphore,
     /// By item and piece number.
     pieces: Mutex<LruCache<(String, u64), Bytes>>,
     progress: Mutex<Fetched>,
@@ -41,7 +46,7 @@ pub struct Drawing {
     places: Mutex<LruCache<(blake3::Hash, Option<usize>), u32>>,
 }
 
-/// The bytes that the current page has taken from the network, of those known to be needed.
+/// The bytes that the current pages have taken from the network, of those known to be needed.
 #[derive(Clone, Copy, Default, Serialize)]
 pub struct Fetched {
     done: u64,
@@ -67,8 +72,11 @@ pub struct Searched {
 pub async fn page(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
     let item = site.shelf.find(&wanted.item)?;
     let file = item.part(wanted.entry)?.range;
-    let _turn = site.drawing.turn.lock().await;
-    *site.drawing.progress.lock() = Fetched::default();
+    let Drawing { turn, fetching, progress, .. } = &site.drawing;
+    if fetching.available_permits() == FETCHING_MAX {
+        *progress.lock() = Fetched::default();
+    }
+    let _turn = if item.publication.has_arrived() { turn } else { fetching }.acquire().await;
     let document = (blake3::hash(item.key.expose_text().as_bytes()), wanted.entry);
     let index = wanted.page.or(site.drawing.places.lock().get(&document).copied()).unwrap_or(0);
     let request = Request { file_bytes: file.end - file.start, page: index, width: wanted.width };
@@ -93,7 +101,7 @@ pub async fn page(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
 pub async fn texts(site: Shared, Json(searched): Json<Searched>) -> Answer {
     let item = site.shelf.find(&searched.item)?;
     let file = item.part(searched.entry)?.range;
-    let _turn = site.drawing.turn.lock().await;
+    let _turn = site.drawing.turn.acquire().await;
     let task = Task::Read { file_bytes: file.end - file.start, from: searched.from };
     let (mut worker, mut step) = Worker::start(worker_command()?, task).await?;
     while let Demand::Fetch(ranges) = step {
@@ -122,9 +130,10 @@ fn clean(text: &mut String) {
 
 impl Default for Drawing {
     fn default() -> Self {
-        let (turn, progress) = Default::default();
+        let (turn, fetching) = (Semaphore::new(1), Semaphore::new(FETCHING_MAX));
+        let progress = Mutex::default();
         let places = Mutex::new(LruCache::new(PLACES_KEPT));
-        Self { turn, pieces: Mutex::new(LruCache::new(PIECES_KEPT)), progress, places }
+        Self { turn, fetching, pieces: Mutex::new(LruCache::new(PIECES_KEPT)), progress, places }
     }
 }
 

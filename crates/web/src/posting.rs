@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use axum::Json;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use shelf_client::feeds::{Post, Preview};
+use shelf_client::feeds::{Post, Preview, replacements};
 use shelf_format::{
     FileKey,
     feed::FeedSecret,
@@ -65,12 +65,13 @@ pub async fn entries(site: Shared, Json(place): Json<Place>) -> Answer {
     let secret = read(&site, &place.into_path()).await?;
     let entries = site.service.feeds().own_entries(&secret).await;
     let entries = entries.map_err(|error| site.refusal(error))?;
+    let replaced = replacements(entries.iter().map(|(number, entry)| (*number, entry.replaces)));
     let views = entries.iter().rev().map(|(number, entry)| {
-        let correction = entries.iter().rfind(|(_, it)| it.replaces == Some(*number));
         json!({
             "number": number, "title": printable(&entry.title), "edition": entry.edition,
+            "written": entry.title,
             "key": entry.keys[0].expose_text(), "copies": entry.keys.len(),
-            "replaces": entry.replaces, "replacedBy": correction.map(|(number, _)| number),
+            "replaces": entry.replaces, "replacedBy": replaced.get(number),
         })
     });
     Ok(Json(views.collect()))

@@ -220,6 +220,42 @@ fn a_pdf_that_unpacks_without_end_costs_the_client_nothing() {
 }
 
 #[test]
+fn a_pdf_does_not_wait_for_one_whose_page_is_on_its_way() {
+    let net = Net::shared();
+    let (reporter, reader) = (net.publisher("--lane newsroom"), net.reader("--lane reader"));
+    let publish = |content: Vec<u8>| {
+        let head = format!(
+            "%PDF-1.4\n1 0 obj<</Type/Catalog/Pages 2 0 R>>endobj\n\
+             2 0 obj<</Type/Pages/Count 1/Kids[3 0 R]>>endobj\n\
+             3 0 obj<</Type/Page/Contents 4 0 R>>endobj\n4 0 obj<</Length {}>>stream\n",
+            content.len()
+        );
+        reporter.write("sample.pdf", [head.as_bytes(), &content, b"\nendstream endobj\n"].concat());
+        reporter.publish(reporter.at("sample.pdf"))
+    };
+    let keys = [crate::support::noise(4_000_000, 1), b" ".to_vec()].map(publish);
+    let mut site =
+        Site::at(&reader.run("open --no-browser").flag("--downloads", reader.at("")).ok());
+    site.enter();
+    let [scan, memo] = keys.map(|key| {
+        json!({ "item": site.call("open", json!({ "key": key }))["item"], "page": 0, "width": 100 })
+    });
+    let mut waiting = TcpStream::connect(&site.address).unwrap();
+    let (host, bearer, body) = (&site.address, site.bearer(), scan.to_string());
+    let head = format!("Host: {host}\r\n{bearer}Content-Type: application/json");
+    write!(
+        waiting,
+        "POST /api/pdf HTTP/1.1\r\n{head}\r\nContent-Length: {}\r\n\r\n{body}",
+        body.len()
+    )
+    .unwrap();
+    eventually("the scan is coming", || site.call("state", json!({}))["drawing"]["total"] != 0);
+    assert_eq!(site.call("pdf", memo)["count"], 1);
+    waiting.set_nonblocking(true).unwrap();
+    assert!(waiting.peek(&mut [0]).is_err(), "the memo came after the scan");
+}
+
+#[test]
 fn the_page_refuses_a_packed_pass() {
     let net = Net::shared();
     let home = net.publisher("--lane newsroom");
