@@ -219,7 +219,20 @@ impl Home {
             return Err(HomeError::NoNetwork);
         }
         disk::make_private(&self.path.join("pid")).context("cannot protect the home's pid")?;
+        self.close_to_others();
         Ok(Claim { home: self.clone(), folder: lock.guard(&self.path) })
+    }
+
+    /// A copy through another kind of disk opens every file. Such a disk itself refuses the change.
+    fn close_to_others(&self) {
+        // Root follows no path that a lesser user could turn into a link.
+        if disk::belongs_to_lesser_user(&self.path) {
+            return;
+        }
+        let own = OWN_FILES.iter().map(|name| self.path.join(name));
+        let is_plain =
+            |path: &PathBuf| path.symlink_metadata().is_ok_and(|it| it.is_file() || it.is_dir());
+        own.filter(is_plain).for_each(|path| drop(disk::make_private(&path)));
     }
 
     /// Makes a new or empty folder into a home, and mends one that a kill left half made.

@@ -1,7 +1,10 @@
 //! The `client` commands.
 
 use std::{
+    fs::File,
     io::{self, Write},
+    sync::mpsc,
+    thread,
     time::Duration,
 };
 
@@ -18,6 +21,8 @@ use crate::{commands::HomeArg, control, daemon};
 
 /// Enough to write the largest file of kept stories to a slow memory card.
 const SAVE_PATIENCE: Duration = Duration::from_secs(15 * 60);
+/// A client that has not answered by then gets a signal too.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -102,12 +107,29 @@ fn show(status: &Status, json: bool) -> Result<()> {
 
 fn stop(home: &Home) -> Result<()> {
     if home.running().is_none() {
+        let lock = File::open(home.path().join("lock"));
+        if let Some(error) = lock.err().filter(|it| it.kind() == io::ErrorKind::PermissionDenied) {
+            let path = home.path().display();
+            bail!("cannot tell whether a client runs in {path}: {error}. Do this as its owner");
+        }
         eprintln!("No client is running in {}.", home.path().display());
         return Ok(());
     }
     let folder = [home.path()];
-    // Windows has no signal that leaves a process time to save.
-    if !(cfg!(windows) && control::stop(home).is_ok()) {
+    if home.running() == Some(0) {
+        // It runs in another container, where it could not be made to end. This says so.
+        process::ask_to_stop(&folder)?;
+    }
+    // The answer tells how the last save went, which a full disk would keep out of the log.
+    let ((report, answer), asked) = (mpsc::channel(), home.clone());
+    thread::spawn(move || report.send(control::stop(&asked).map_err(|error| error.to_string())));
+    let early = answer.recv_timeout(ANSWER_PATIENCE).ok();
+    let needs_signal = match &early {
+        Some(answer) => answer.as_ref().is_err_and(|error| !error.contains(daemon::NOT_KEPT)),
+        // Windows has no signal that leaves a process time to save.
+        None => cfg!(unix),
+    };
+    if needs_signal {
         process::ask_to_stop(&folder)?;
     }
     if !process::ended(&folder, process::STOP_PATIENCE) {
@@ -120,10 +142,13 @@ fn stop(home: &Home) -> Result<()> {
             bail!("the client did not end and was killed, so {}. Check the disk", daemon::NOT_KEPT);
         }
     }
-    let last_words = process::last_words(&home.log_path());
-    if last_words.contains(daemon::NOT_KEPT) {
-        eprintln!("warning: {last_words}");
-    }
+    let answer = early.or_else(|| answer.recv_timeout(ANSWER_PATIENCE).ok());
+    let last_words = match answer {
+        Some(Ok(())) => return Ok(()),
+        Some(Err(error)) if error.contains(daemon::NOT_KEPT) => error,
+        _ => process::last_words(&home.log_path()),
+    };
+    ensure!(!last_words.contains(daemon::NOT_KEPT), "the client has stopped, but {last_words}");
     Ok(())
 }
 

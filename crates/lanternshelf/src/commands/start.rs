@@ -25,7 +25,7 @@ use crate::{
 const START_PATIENCE: Duration = Duration::from_secs(60);
 /// A client is busy only some seconds after a first refusal. With this, every guard has been asked.
 const BUSY_PATIENCE: Duration = Duration::from_secs(4);
-const DYING_FOR: Duration = Duration::from_secs(1);
+const DYING_FOR: Duration = Duration::from_secs(3);
 const OTHER_SETTINGS: &str =
     "the client is already running with other settings. Run `lanternshelf client stop` first";
 const OPTIONS: &str = "--lane sets the lane, and --socks5 a proxy";
@@ -187,7 +187,7 @@ fn is_running(home: &Home) -> Result<bool> {
     }
     match Connection::open(home, &Request::Status).map(|connection| connection.finish(drop)) {
         Ok(Ok(_)) => Ok(true),
-        // A client that has just been killed holds its home a moment longer.
+        // A client that has just been killed or moved holds its home a moment longer.
         _ if process::ended(&[home.path()], DYING_FOR) => Ok(false),
         // Waiting helps a client that does not listen yet, but not one of another version.
         Ok(Err(error)) => Err(error),

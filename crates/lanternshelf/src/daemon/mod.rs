@@ -4,7 +4,7 @@
 
 mod socket;
 
-use std::{future::pending, thread, time::Duration};
+use std::{future::pending, sync::Arc, thread, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use futures::future::join3;
@@ -14,8 +14,11 @@ use shelf_sdk::{
     home::{Claim, Home},
 };
 
-/// What `client stop` looks for in the log.
+/// What `client stop` looks for in an answer, and in the log.
 pub const NOT_KEPT: &str = "the latest follows and stories were not kept";
+const HOME_LOST: &str = "the client's home has been deleted or moved";
+/// For the answers to commands that have asked for the stop.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
 const HOME_CHECK: Duration = Duration::from_secs(1);
 
 /// Runs the client in this process until it is told to stop.
@@ -31,19 +34,26 @@ pub fn run(home: Home, offline: bool) -> Result<()> {
     shelf_runtime::run(Threads { paced: 1, work }, async |machine| {
         let listener = socket::bind(&home)?;
         let service = Service::start_claimed(&machine, claim.clone(), offline)?;
-        let commands = socket::serve(listener, service.clone());
+        let (page, last_save) = Default::default();
+        let daemon =
+            socket::Daemon { service: service.clone(), claim: claim.clone(), page, last_save };
+        let daemon = Arc::new(daemon);
+        let commands = socket::serve(listener, daemon.clone());
         tokio::select! {
             biased;
             // Nothing could find this client to stop it, and it has nowhere to save.
-            () = until_lost(claim.clone()) => bail!("the client's home has been deleted or moved"),
+            () = until_lost(claim.clone()) => bail!(HOME_LOST),
             stopped = process::stop_requested() => stopped?,
             () = service.stop_requested() => {}
             _ = join3(service.ready(), commands, service.maintain()) => {}
         }
         service.client().carrier().hang_up();
-        let kept = service.save_follows().await;
+        let kept = service.save_follows().await.context(NOT_KEPT);
         let saved = service.save_roster();
-        kept.context(NOT_KEPT)?;
+        let told = kept.as_ref().copied().map_err(|error| format!("{error:#}"));
+        daemon.last_save.send_replace(Some(told));
+        let _ = tokio::time::timeout(ANSWER_PATIENCE, daemon.last_save.closed()).await;
+        kept?;
         saved?;
         claim.release();
         Ok(())

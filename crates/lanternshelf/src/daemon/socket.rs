@@ -14,12 +14,12 @@ use shelf_runtime::{
 };
 use shelf_sdk::{
     Error, FetchError,
-    home::{Home, SOCKET},
-    saving::Destination,
+    home::{Claim, Home, SOCKET},
+    saving::{Destination, SaveError},
 };
 use tokio::{
     io::{AsyncRead, AsyncWriteExt, ReadHalf},
-    sync::{Mutex, Semaphore, mpsc},
+    sync::{Mutex, Semaphore, mpsc, watch},
     time::{sleep, timeout},
 };
 use tokio_util::io::StreamReader;
@@ -35,34 +35,49 @@ const REQUEST_PATIENCE: Duration = Duration::from_secs(60);
 /// Also how soon a killed command is noticed.
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
+/// A disk that takes longer is no proof that the home has gone.
+const HOME_PATIENCE: Duration = Duration::from_secs(1);
+
+/// How the last save went, once it is over.
+pub type LastSave = Option<Result<(), String>>;
+
+/// What the answers to all commands share.
+pub struct Daemon {
+    pub service: Arc<Service>,
+    pub claim: Claim,
+    pub page: Page,
+    /// A command that has asked for a stop listens until it has its answer.
+    pub last_save: watch::Sender<LastSave>,
+}
+
 pub fn bind(home: &Home) -> Result<Listener> {
     Listener::bind(home.path(), SOCKET).with_context(|| {
         format!("cannot make a socket in {}. Use another --home", home.path().display())
     })
 }
 
-pub async fn serve(mut listener: Listener, service: Arc<Service>) {
-    let page = Arc::new(Page::default());
+pub async fn serve(mut listener: Listener, daemon: Arc<Daemon>) {
     loop {
         let Ok(socket) = listener.accept().await else {
             sleep(REPORT_INTERVAL).await;
             continue;
         };
-        let answering = answer(socket, service.clone(), page.clone());
-        service.host().spawn(Pool::Work, async move {
+        let answering = answer(socket, daemon.clone());
+        daemon.service.host().spawn(Pool::Work, async move {
             let _ = answering.await;
         });
     }
 }
 
 /// Fails, and so drops the work, as soon as the command is gone.
-async fn answer(socket: Accepted, service: Arc<Service>, page: Arc<Page>) -> io::Result<()> {
+async fn answer(socket: Accepted, daemon: Arc<Daemon>) -> io::Result<()> {
+    let (service, mut stopping) = (&daemon.service, None);
     let (reader, mut writer) = tokio::io::split(socket);
     let progress = Progress::default();
     // A publish asks for its source again a few times at most.
     let (reply, mut replies) = mpsc::unbounded_channel();
     let work = async {
-        let result = perform(reader, &service, &page, &progress, &reply).await;
+        let result = perform(reader, &daemon, &mut stopping, &progress, &reply).await;
         let _ = reply.send(result.unwrap_or_else(|error| Reply::Failed(service.explain(&*error))));
         Ok(())
     };
@@ -87,20 +102,30 @@ async fn answer(socket: Accepted, service: Arc<Service>, page: Arc<Page>) -> io:
 
 async fn perform(
     mut reader: ReadHalf<Accepted>,
-    service: &Arc<Service>,
-    page: &Page,
+    daemon: &Daemon,
+    stopping: &mut Option<watch::Receiver<LastSave>>,
     progress: &Progress,
     interim: &mpsc::UnboundedSender<Reply>,
 ) -> Result<Reply> {
+    let Daemon { service, claim, page, last_save } = daemon;
     let body = awake::timeout(REQUEST_PATIENCE, control::receive(&mut reader, REQUEST_BYTES_MAX))
         .await??;
     let Some((&control::VERSION, request)) = body.split_first() else {
         bail!("the running client is another version of Lanternshelf. Stop it and start it again");
     };
     Ok(match control::decode(request)? {
-        Request::Status => Reply::Status(service.status()),
+        Request::Status => {
+            // The socket moves with the home, a moment before this client sees that and ends.
+            let claim = claim.clone();
+            let is_lost = timeout(HOME_PATIENCE, service.host().blocking(move || claim.is_lost()));
+            ensure!(is_lost.await != Ok(true), super::HOME_LOST);
+            Reply::Status(service.status())
+        }
         Request::Stop => {
+            let saved = stopping.insert(last_save.subscribe());
             service.request_stop();
+            let saved = saved.wait_for(Option::is_some).await?.clone();
+            saved.transpose().map_err(anyhow::Error::msg)?;
             Reply::Status(service.status())
         }
         Request::Network(text) => {
@@ -115,7 +140,10 @@ async fn perform(
         Request::Fetch { key, output, only, replace, umask, folder } => {
             let to = Destination { path: output.into(), only, replace, umask };
             let above = to.path.parent().unwrap_or(&to.path).to_owned();
-            let ours = service.host().blocking(move || above.metadata()).await;
+            let ours = service.host().on_disk(Duration::ZERO, move || above.metadata()).await;
+            if ours.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
+                bail!(SaveError::Silent(to.path));
+            }
             ensure!(
                 folder.is_none() || ours.ok().as_ref().and_then(disk::place_of) == folder,
                 "the client does not see the folder of {} as this command does, since one of them \
@@ -182,9 +210,11 @@ async fn fetch(
             let copies = "A followed feed lists other copies, in `lanternshelf stories --json`";
             format!("{}\n{copies}", service.explain(&error))
         }
+        Err(error @ Error::Save(SaveError::Silent(_))) => return Err(error.into()),
         Err(error) => service.explain(&error),
     };
-    if let Some(kept) = service.host().blocking(move || kept.exists().then_some(kept)).await {
+    let look = move || kept.metadata().map(|_| kept);
+    if let Ok(kept) = service.host().on_disk(Duration::ZERO, look).await {
         let kept = printable_path(&kept);
         reason +=
             &format!("\nWhat arrived is in {kept}. Repeat the command to resume, or delete that");

@@ -252,3 +252,73 @@ fn an_earlier_versions_secret_is_kept_and_marked() {
     assert_eq!(*home.secret().unwrap(), [0x20; 32]);
     assert!(shelf_format::secrets::are_in(&client.read("home/secret")));
 }
+
+#[test]
+fn a_stop_fails_if_the_follows_were_not_kept_whoever_started_the_client() {
+    let net = Net::shared();
+    let client = net.reader("--offline");
+    client.run("client stop").ok();
+    let mut managed = client.run("client run --offline").begin();
+    eventually("it answers", || client.run("client status").output().status.success());
+    client.run("keep --size 0").input("correct horse battery").ok();
+    // No file can take a folder's name.
+    fs::remove_file(client.path.join("kept-follows")).unwrap();
+    fs::create_dir(client.path.join("kept-follows")).unwrap();
+    client.run("follow").input(crate::feeds::create(&client.at("feed"), "Lantern")).output();
+    client.run("client stop").fails_with(&["has stopped", "not kept"]);
+    assert!(!managed.wait().unwrap().success());
+}
+
+#[test]
+fn a_user_who_cannot_enter_a_home_is_not_told_that_no_client_runs() {
+    let net = Net::shared();
+    let client = net.reader("--offline");
+    let is_root = rustix::process::geteuid().is_root();
+    let lesser = if is_root { "setpriv --bounding-set=-dac_override,-dac_read_search" } else { "" };
+    let stop = client.shell_line("shelf client stop");
+    let steps = format!(
+        "chmod 0 {0:?}; {lesser} {stop}; code=$?; chmod 700 {0:?}; exit $code",
+        client.path
+    );
+    client.shell(&steps).fails_with(&["cannot tell"]);
+}
+
+#[test]
+fn a_start_in_a_home_that_has_just_been_moved_leaves_a_client() {
+    let net = Net::shared();
+    let (client, moved) = (net.reader("--offline"), net.newcomer("moved"));
+    let old = client.pid();
+    fs::rename(&client.path, &moved.path).unwrap();
+    moved.run("client start --offline").ok();
+    assert_ne!(moved.pid(), old);
+}
+
+#[test]
+fn a_home_that_comes_back_with_open_modes_is_closed() {
+    use std::os::unix::fs::PermissionsExt;
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    client.run("client stop").ok();
+    client.shell(&format!("chmod -R a+rX {:?}", client.path)).ok();
+    client.run("client start --offline").ok();
+    for name in ["secret", "saved.pass"] {
+        assert_eq!(
+            client.path.join(name).metadata().unwrap().permissions().mode() & 0o077,
+            0,
+            "{name}"
+        );
+    }
+}
+
+#[test]
+fn check_refuses_a_line_that_the_terminal_has_cut() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    let key = client.publish(net.file(100));
+    let line = format!("{} {} {0}\n", key.trim(), "and so on ".repeat(500));
+    let script = format!("script --quiet --return --command {} /dev/null", "\"$INNER\"");
+    let run = client.shell(&script).env("INNER", client.shell_line("shelf check")).input(line);
+    let output = run.output();
+    let shown = String::from_utf8_lossy(&output.stdout);
+    assert!(!output.status.success() && shown.contains("cut a long line short"), "{shown}");
+}
