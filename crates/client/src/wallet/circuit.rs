@@ -42,19 +42,24 @@ impl DrawCircuit {
         }
     }
 
-    /// Sends the messages side by side. An answer is `None` if that steward gave none.
-    pub(super) async fn ask(
+    /// Sends a message for each subject, side by side. An answer is `None` if that steward gave none.
+    /// Each try is encrypted anew, or it would link two circuits (R20).
+    pub(super) async fn ask<T>(
         &mut self,
-        messages: Vec<Option<Message>>,
+        subjects: &[T],
+        encrypt: impl Fn(&T) -> Option<Message>,
     ) -> Vec<Option<(Channel, Bytes)>> {
-        let mut answers: Vec<_> = messages.iter().map(|_| Err(CircuitEnded)).collect();
+        let mut answers: Vec<_> = subjects.iter().map(|_| Err(CircuitEnded)).collect();
         let mut fruitless = 0;
         while fruitless < CIRCUITS_MAX {
             let flow = self.open().await;
-            let open = messages.iter().zip(&mut answers).filter(|(_, answer)| answer.is_err());
-            let ended = join_all(open.map(|(message, answer)| async move {
-                *answer = send(flow, message.as_ref()).await;
-                answer.is_ok()
+            let open = subjects.iter().zip(&mut answers).filter(|(_, answer)| answer.is_err());
+            let ended = join_all(open.map(|(subject, answer)| {
+                let message = encrypt(subject);
+                async move {
+                    *answer = send(flow, message).await;
+                    answer.is_ok()
+                }
             }));
             let ended = ended.await;
             if !ended.contains(&false) {
@@ -63,19 +68,18 @@ impl DrawCircuit {
             fruitless = if ended.contains(&true) { 0 } else { fruitless + 1 };
             self.circuit = None;
         }
-        let join = |(message, answer): (Option<Message>, Result<Option<_>, _>)| {
-            let (_, (_, channel)) = message?;
-            Some((channel, answer.ok()??))
-        };
-        messages.into_iter().zip(answers).map(join).collect()
+        answers.into_iter().map(|answer| answer.ok()?).collect()
     }
 }
 
-async fn send(flow: &Flow, message: Option<&Message>) -> Result<Option<Bytes>, CircuitEnded> {
-    let Some((steward, (draw, _))) = message else { return Ok(None) };
-    let errand = Errand::Draw { steward: *steward, draw: draw.clone() };
+async fn send(
+    flow: &Flow,
+    message: Option<Message>,
+) -> Result<Option<(Channel, Bytes)>, CircuitEnded> {
+    let Some((steward, (draw, channel))) = message else { return Ok(None) };
+    let errand = Errand::Draw { steward, draw };
     match timeout(CALL_PATIENCE, flow.call(errand, Route::Any)).await {
-        Ok(Ok(delivered)) => Ok(Some(delivered.bytes)),
+        Ok(Ok(delivered)) => Ok(Some((channel, delivered.bytes))),
         Ok(Err(Failure::Refused { .. })) => Ok(None),
         Ok(Err(Failure::CourierGone)) | Err(_) => Err(CircuitEnded),
     }

@@ -294,7 +294,7 @@ impl<'a> Round<'a> {
             let (issuer, seed) = (&issuers[*steward], wallet.host().random());
             Some((issuer.contact.id, Draw::new(issuer, &wallet.pass, blinded.clone(), &seed)?))
         };
-        let answers = self.circuit.ask(requests.iter().map(make).collect()).await;
+        let answers = self.circuit.ask(&requests, make).await;
         let read = |((steward, _), answer): (&(usize, _), Option<(draw::Channel, Bytes)>)| {
             let mut reply = answer.and_then(|(channel, bytes)| channel.read_reply(&bytes))?;
             if let Some(account) = &mut reply {

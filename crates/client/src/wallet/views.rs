@@ -52,10 +52,10 @@ impl Wallet {
         if stewards.is_empty() {
             return Ok(());
         }
-        let messages = stewards.iter().map(|(contact, keys)| {
+        let answers = circuit.ask(&stewards, |(contact, keys)| {
             Some((contact.id, Draw::for_view(&keys.draw_key, &self.host().random())?))
         });
-        let answers = circuit.ask(messages.collect()).await;
+        let answers = answers.await;
         let views = stewards.iter().zip(answers).filter_map(|((contact, _), answer)| {
             let (channel, bytes) = answer?;
             Some((contact.id, channel.read_view(&bytes)?))

@@ -110,9 +110,39 @@ fn on_a_slow_lane_one_courier_sees_the_new_stripe_and_no_parcel_links_two() {
         assert_eq!(couriers(&["store", "assemble", "seal"]), 1);
 
         let mut public: Vec<_> = other.iter().map(|(_, errand)| fields(errand)).collect();
+        // A pick is signed with one of the keys that all reporters share, and a few may miss one.
+        let busy = errands_of_a_reporter(&cluster, Lane::Desk, 6_000_000).await;
+        public.extend(busy.iter().filter(|it| it.1.kind() == "pick").map(|it| fields(&it.1)));
         let reads = own.iter().filter(|(_, errand)| errand.kind() == "read");
         public.extend(reads.flat_map(|(_, errand)| names(errand)).map(|it| it.0.to_vec()));
         assert_eq!(links(&own, &public), [].into(), "beside the names of randomizers");
+    });
+}
+
+#[test]
+fn a_draw_that_outlasts_its_circuit_is_not_repeated_word_for_word() {
+    World::run(5, async |world| {
+        let (cluster, seen) =
+            (Cluster::start(&world, ClusterSpec::default()), Arc::new(Mutex::new(Vec::new())));
+        for courier in cluster.house(House::Courier) {
+            let (seen, id) = (seen.clone(), courier.id());
+            courier.set_courier_lie(Some(Arc::new(move |honest, errand| {
+                if errand.kind() == "draw" {
+                    seen.lock().push((id, errand.clone()));
+                    if seen.lock()[0].0 == id {
+                        return std::future::pending().boxed();
+                    }
+                }
+                async move { honest.answer(errand).await }.boxed()
+            })));
+        }
+        let home = Home::new(&cluster, &new_pass(&cluster, 4).await).await;
+        assert_eq!(home.unspent(), 4);
+        let network = cluster.servers[0].directory().network();
+        let public = Vec::from_iter(network.stewards.iter().map(|it| it.id.as_bytes().to_vec()));
+        let seen = seen.lock();
+        assert!(seen.iter().any(|it| it.0 != seen[0].0));
+        assert_eq!(links(&seen, &public), [].into());
     });
 }
 
