@@ -91,7 +91,7 @@ impl Courier {
         Arc::new(Self {
             _reach: node.host.spawn_owned(Pool::Work, reach),
             reader: Reader::new(gatherer.clone(), Cache::new(&node)),
-            writer: Writer::new(gatherer.clone()),
+            writer: Writer::new(gatherer.clone(), is_slow(store_time(&node.limits))),
             gatherer,
             metrics,
             reads: Semaphore::new(4096),
@@ -177,21 +177,23 @@ fn store_time(limits: &Limits) -> Duration {
     Throttle::new(limits.call_budget()).time_for(write::STORE_BYTES)
 }
 
+/// Whether a store that takes `each` to send may need more than one errand.
+fn is_slow(each: Duration) -> bool {
+    each + STORE_SLACK > ANSWER_WITHIN
+}
+
 impl Queue {
     fn new(running_max: usize, admitted_max: usize) -> Self {
         let (running, admitted) = (Semaphore::new(running_max), Semaphore::new(admitted_max));
         Self { running, admitted, wait_max: ANSWER_WITHIN / 2 }
     }
 
-    /// Starts only the stores that can end in time, if the blocks of one take `each` to send.
+    /// Starts only the stores that can end in time, if the blocks of one take `each` to send. Where
+    /// none can, it runs one at a time.
     fn of_stores(each: Duration) -> Self {
         let running_max = (STORES_AHEAD.div_duration_f64(each) as usize).clamp(1, 16);
-        match ANSWER_WITHIN.checked_sub(each * running_max as u32 + STORE_SLACK) {
-            Some(left) => {
-                Self { wait_max: left.min(ANSWER_WITHIN / 2), ..Self::new(running_max, 64) }
-            }
-            None => Self::new(0, 0),
-        }
+        let left = ANSWER_WITHIN.saturating_sub(each * running_max as u32 + STORE_SLACK);
+        Self { wait_max: left.min(ANSWER_WITHIN / 2), ..Self::new(running_max, 64) }
     }
 
     async fn run<T: Serialize>(&self, work: impl Future<Output = Result<T, Refusal>>) -> Answer {
@@ -209,11 +211,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn stores_are_admitted_from_the_bandwidth_at_which_clients_send_them() {
-        let admits = |bandwidth| {
+    fn a_store_takes_one_errand_from_the_bandwidth_that_clients_prefer() {
+        let is_quick = |bandwidth| {
             let limits = Limits { bandwidth: Some(bandwidth), ..Limits::default() };
-            Queue::of_stores(store_time(&limits)).admitted.available_permits() > 0
+            !is_slow(store_time(&limits))
         };
-        assert!(admits(STORING_BANDWIDTH_MIN) && !admits(STORING_BANDWIDTH_MIN * 98 / 100));
+        assert!(is_quick(STORING_BANDWIDTH_MIN) && !is_quick(STORING_BANDWIDTH_MIN * 98 / 100));
     }
 }

@@ -65,6 +65,8 @@ const ABANDON_CALL_MAX: Duration = Duration::from_secs(1);
 pub struct Writer {
     gatherer: Gatherer,
     full: Mutex<Expiring<ServerId, ()>>,
+    /// Whether a store may take several errands. Each then sends only what holders still lack.
+    is_slow: bool,
 }
 
 /// One stripe on its way to its holders.
@@ -98,8 +100,8 @@ enum Failure {
 }
 
 impl Writer {
-    pub fn new(gatherer: Gatherer) -> Self {
-        Self { gatherer, full: Mutex::new(Expiring::new(FULL_MAX, FULL_FOR)) }
+    pub fn new(gatherer: Gatherer, is_slow: bool) -> Self {
+        Self { gatherer, is_slow, full: Mutex::new(Expiring::new(FULL_MAX, FULL_FOR)) }
     }
 
     /// Encodes a new stripe, and writes its unsaved copies.
@@ -319,7 +321,7 @@ impl StripeWrite<'_> {
         let is_full = self.writer.full.lock().get(&holder.id()).is_some();
         let seal = if let Reason::Seal(permit) = reason { Some(permit) } else { None };
         // A full holder can still sign for a block that it has.
-        if seal.is_some() || is_full {
+        if seal.is_some() || is_full || self.writer.is_slow {
             match self.call(holder, &Confirm { address, nonce, seal }).await {
                 Err(Refusal::NotFound) if is_full => return Err(Failure::Theirs(Refusal::Full)),
                 Err(Refusal::NotFound) => {}

@@ -86,13 +86,19 @@ fn uploads_pass_by_couriers_that_are_too_slow_to_store() {
 }
 
 #[test]
-#[should_panic(expected = "K12:")]
-fn known_bug_k12_slow_couriers_alone_only_slow_a_publish() {
-    World::run(3, async |world| {
-        let is_courier = |index: usize| index % 3 == House::Courier.index();
-        let bandwidth = |index| is_courier(index).then_some(8 * 125_000);
-        let cluster = Cluster::start_uneven(&world, ClusterSpec::default(), bandwidth);
-        let outcome = cluster.client(Lane::Reader).await.publish_bytes("", "memo".into()).await;
-        assert!(outcome.is_ok(), "K12: {:?}", outcome.err());
-    });
+fn slow_couriers_alone_only_slow_a_publish() {
+    for (mbit, lane, bytes) in
+        [(8, Lane::Reader, 4), (1, Lane::Reader, 20_000), (8, Lane::Desk, 2 * MB)]
+    {
+        World::run(3, async |world| {
+            let is_courier = |index: usize| index % 3 == House::Courier.index();
+            let bandwidth = |index| is_courier(index).then_some(mbit * 125_000);
+            let cluster = Cluster::start_uneven(&world, ClusterSpec::default(), bandwidth);
+            let content = world.random_bytes(bytes);
+            let key = cluster.client(lane).await.publish_bytes("", content.clone()).await.unwrap();
+            let copies = cluster.metric("holder_published_blocks") as usize;
+            assert!(copies < bytes.div_ceil(STRIPE_DATA_BYTES) * COLUMNS * 4, "{copies}");
+            assert!(cluster.client(Lane::Reader).await.fetch_bytes(&key).await.unwrap() == content);
+        });
+    }
 }
