@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use shelf_format::{STRIPE_DATA_BYTES, Stripe, StripeName, looks_random};
 use shelf_net::{
     errand::{Errand, PICK_COUNT_MAX, Refusal, SignedPick},
@@ -36,6 +36,8 @@ const VAIN_PICKS_MAX: u32 = 4;
 const DOWNLOAD_FAILURES_MAX: u32 = 3;
 /// Failures in a row, after which a courier's picks are given up on.
 const STRIKES: u32 = 3;
+/// Unused names of one wide offer that must all fail, before a used one is taken in their place.
+const SIFTED_MAX: usize = 8;
 
 /// A stored stripe that looks random, and that this client has re-encoded to its name (R3).
 #[derive(Clone)]
@@ -78,20 +80,6 @@ struct Drawn {
 struct Choice {
     name: StripeName,
     by: ServerId,
-}
-
-/// Which of the offered stripes will do.
-#[derive(Clone, Copy)]
-enum Wanted {
-    Unused,
-    /// Downloads keep failing. On a small store, the only unused names may be made up.
-    Any,
-}
-
-impl Wanted {
-    fn after(downloads: &Tries) -> Self {
-        if downloads.failures() < STRIKES { Self::Unused } else { Self::Any }
-    }
 }
 
 impl Picker {
@@ -162,9 +150,8 @@ impl Picker {
 
     pub(super) async fn download_pair(&self) -> Result<Pair, Trouble> {
         let mut tries = self.picking.tries();
-        loop {
-            let (turn, choices) =
-                futures::join!(self.turns.lock(), self.choose_two(Wanted::after(&tries)));
+        while tries.failures() < STRIKES {
+            let (turn, choices) = futures::join!(self.turns.lock(), self.choose_two());
             drop(turn);
             let (first, second) = choices?;
             match futures::try_join!(self.download(first), self.download(second))? {
@@ -175,22 +162,63 @@ impl Picker {
                 | (Err(why), Err(_)) => tries.failed(why, Vec::new()).await?,
             }
         }
+        loop {
+            match self.sift(tries.route(), None).await? {
+                (first, Ok(good)) => return self.complete(good, first).await,
+                (first, Err(why)) => tries.failed(why, vec![first.by]).await?,
+            }
+        }
     }
 
     /// Finds a partner for `good`, after the first one turned out bad.
     async fn complete(&self, good: Randomizer, other: Choice) -> Result<Pair, Trouble> {
         let mut tries = self.picking.tries();
         loop {
-            let repeat = self.repeat(&[], Some(other)).filter(|_| tries.failures() >= STRIKES);
-            let choice = match repeat {
-                Some(choice) => choice,
-                None => self.partnered(other, Wanted::after(&tries)).await?.1,
+            let (choice, tried) = if tries.failures() < STRIKES {
+                let choice = self.partnered(other).await?.1;
+                (choice, self.download(choice).await?)
+            } else {
+                self.sift(Route::Avoid(vec![other.by]), Some(other)).await?
             };
-            match self.download(choice).await? {
+            match tried {
                 Ok(partner) => return Ok([good, partner]),
                 Err(why) => tries.failed(why, vec![choice.by]).await?,
             }
             self.judge(&tries, other);
+        }
+    }
+
+    /// For when downloads keep failing. It goes through the widest offer in an order of its own, so
+    /// that made-up names cause a repeat only where the store has little else (R2).
+    async fn sift(
+        &self,
+        mut route: Route,
+        other: Option<Choice>,
+    ) -> Result<(Choice, Tried<Randomizer>), Trouble> {
+        let mut tries = self.picking.tries();
+        loop {
+            let (mut offer, by) = self.offer(PICK_COUNT_MAX, &mut route, other, &mut tries).await?;
+            offer.shuffle(&mut self.session.host().rng());
+            let mut failure = None;
+            for _ in 0..SIFTED_MAX {
+                let Some(choice) = self.claim_unused(&offer, true) else { break };
+                match self.download(choice).await? {
+                    Ok(good) => return Ok((choice, Ok(good))),
+                    Err(why) => failure = Some((choice, Err(why))),
+                }
+                offer.retain(|it| it.name != choice.name);
+            }
+            // A store that is used up offers the used names too.
+            offer.retain(|it| !self.drawn.lock().is_unused(&it.name));
+            if (failure.is_none() || !offer.is_empty())
+                && let Some(choice) = self.repeat(&offer, other)
+            {
+                return Ok((choice, self.download(choice).await?));
+            }
+            match failure {
+                Some(failure) => return Ok(failure),
+                None => tries.failed(Trouble::Refused(Refusal::NotFound), vec![by]).await?,
+            }
         }
     }
 
@@ -203,56 +231,31 @@ impl Picker {
         }
     }
 
-    async fn choose_two(&self, wanted: Wanted) -> Result<(Choice, Choice), Trouble> {
+    async fn choose_two(&self) -> Result<(Choice, Choice), Trouble> {
         let couriers = self.session.carrier.couriers();
         if couriers.len() < 2 {
-            return self.partnered(self.choose(Route::Any, None, wanted).await?, wanted).await;
+            return self.partnered(self.choose(Route::Any, None).await?).await;
         }
         let mut routes =
             couriers.choose_multiple(&mut self.session.host().rng(), 2).copied().map(Route::Via);
-        let mut choose = || self.choose(routes.next().unwrap_or_default(), None, wanted);
+        let mut choose = || self.choose(routes.next().unwrap_or_default(), None);
         let (first, second) = futures::future::try_join(choose(), choose()).await?;
         if second.goes_with(Some(first)) {
             return Ok((first, second));
         }
-        self.partnered(first, wanted).await
+        self.partnered(first).await
     }
 
-    async fn partnered(&self, first: Choice, wanted: Wanted) -> Result<(Choice, Choice), Trouble> {
-        Ok((first, self.choose(Route::Avoid(vec![first.by]), Some(first), wanted).await?))
+    async fn partnered(&self, first: Choice) -> Result<(Choice, Choice), Trouble> {
+        Ok((first, self.choose(Route::Avoid(vec![first.by]), Some(first)).await?))
     }
 
     /// A stripe that differs from `other`, from a courier that did not choose `other`.
-    async fn choose(
-        &self,
-        mut route: Route,
-        other: Option<Choice>,
-        wanted: Wanted,
-    ) -> Result<Choice, Trouble> {
+    async fn choose(&self, mut route: Route, other: Option<Choice>) -> Result<Choice, Trouble> {
         let (mut tries, mut count) = (self.picking.tries(), 1);
         loop {
-            match other {
-                _ if tries.failures() == 0 => {}
-                Some(other) => self.judge(&tries, other),
-                None => route = tries.route(),
-            }
-            let picked = match other.and_then(|other| self.stock.second_courier(other.by)) {
-                Some(second) => self.pick_via(second, count, &mut tries).await?,
-                None => self.pick(count, &route, &mut tries).await?,
-            };
-            let Some((names, couriers)) = picked else { continue };
-            let Some(by) = couriers.first().filter(|by| other.is_none_or(|other| other.by != **by))
-            else {
-                tries.failed(Trouble::Refused(Refusal::Busy), couriers).await?;
-                continue;
-            };
-            let offer = names.iter().take(count.into()).map(|name| Choice { name: *name, by: *by });
-            let offer: Vec<Choice> = offer.filter(|choice| choice.goes_with(other)).collect();
-            let choice = match wanted {
-                Wanted::Unused => self.claim_unused(&offer, count > 1),
-                Wanted::Any => self.claim_any(&offer),
-            };
-            if let Some(choice) = choice {
+            let (offer, by) = self.offer(count, &mut route, other, &mut tries).await?;
+            if let Some(choice) = self.claim_unused(&offer, count > 1) {
                 return Ok(choice);
             }
             if let Some(wider) = self.drawn.lock().wider_than(count) {
@@ -262,7 +265,37 @@ impl Picker {
             if let Some(choice) = self.repeat(&offer, other) {
                 return Ok(choice);
             }
-            tries.failed(Trouble::Refused(Refusal::NotFound), couriers).await?;
+            tries.failed(Trouble::Refused(Refusal::NotFound), vec![by]).await?;
+        }
+    }
+
+    /// Up to `count` stripes that go with `other`, and the courier that offers them.
+    async fn offer(
+        &self,
+        count: u8,
+        route: &mut Route,
+        other: Option<Choice>,
+        tries: &mut Tries<'_>,
+    ) -> Result<(Vec<Choice>, ServerId), Trouble> {
+        loop {
+            match other {
+                _ if tries.failures() == 0 => {}
+                Some(other) => self.judge(tries, other),
+                None => *route = tries.route(),
+            }
+            let picked = match other.and_then(|other| self.stock.second_courier(other.by)) {
+                Some(second) => self.pick_via(second, count, tries).await?,
+                None => self.pick(count, route, tries).await?,
+            };
+            let Some((names, couriers)) = picked else { continue };
+            let Some(&by) =
+                couriers.first().filter(|by| other.is_none_or(|other| other.by != **by))
+            else {
+                tries.failed(Trouble::Refused(Refusal::Busy), couriers).await?;
+                continue;
+            };
+            let offer = names.iter().take(count.into()).map(|name| Choice { name: *name, by });
+            return Ok((offer.filter(|choice| choice.goes_with(other)).collect(), by));
         }
     }
 
@@ -293,6 +326,7 @@ impl Picker {
         let nonce = self.session.host().random();
         let errand = Errand::PickVia { courier, count, nonce, permit };
         let Some((pick, senders)) = tries.ask::<SignedPick>(errand, Route::Any).await? else {
+            self.stock.pass_over(courier);
             return Ok(None);
         };
         match pick.names(&courier, &nonce) {
@@ -307,14 +341,6 @@ impl Picker {
         let unused = || offer.iter().filter(|choice| drawn.is_unused(&choice.name));
         let novel = unused().find(|choice| self.stock.note_choice(choice.name));
         let choice = *novel.or_else(|| unused().find(|_| last_chance))?;
-        drawn.used.insert(choice.name);
-        Some(choice)
-    }
-
-    fn claim_any(&self, offer: &[Choice]) -> Option<Choice> {
-        let mut drawn = self.drawn.lock();
-        let foreign = offer.iter().filter(|choice| !drawn.own.contains(&choice.name));
-        let choice = *foreign.choose(&mut self.session.host().rng())?;
         drawn.used.insert(choice.name);
         Some(choice)
     }

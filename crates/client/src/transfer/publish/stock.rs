@@ -31,6 +31,8 @@ const PAIRS: usize = 3;
 const RETRY_PAUSE: Duration = Duration::from_secs(10);
 /// Downloads that all publishes together may keep for repeating.
 const KEPT_MAX: usize = 32;
+/// The couriers that may pick through one circuit. A circuit meets more on the link's other paths.
+const SECONDS_MAX: usize = 3;
 
 type Download = Result<Pair, Trouble>;
 
@@ -45,8 +47,8 @@ pub(super) struct Stock {
     /// The download under way, unless a publish has adopted it.
     download: Mutex<Option<(Session, oneshot::Receiver<Download>)>>,
     kept: Arc<Semaphore>,
-    /// The last [`Self::second_courier`], and the circuit that it was drawn for.
-    second: Mutex<Option<(u64, ServerId)>>,
+    /// Those who may be the [`Self::second_courier`], in turn, and the circuit that they were drawn for.
+    seconds: Mutex<Option<(u64, VecDeque<ServerId>)>>,
 }
 
 impl Stock {
@@ -59,7 +61,7 @@ impl Stock {
             chosen: Mutex::default(),
             download: Mutex::default(),
             kept: Arc::new(Semaphore::new(KEPT_MAX)),
-            second: Mutex::default(),
+            seconds: Mutex::default(),
         }
     }
 
@@ -111,16 +113,17 @@ impl Stock {
 
     /// Whom to ask for a pick through `first`, if no circuit to another courier is free.
     ///
-    /// It stays for the circuit's life, or `first` could refuse until its partner came up (R9), and
-    /// no longer, or it would link two circuits (R20). It is never the courier of a draw.
+    /// A few are drawn for the circuit's life, or `first` could refuse until its partner came up
+    /// (R9), and no longer, or they would link two circuits (R20). None is the courier of a draw.
     pub(super) fn second_courier(&self, first: ServerId) -> Option<ServerId> {
-        let (roster, paths) = (self.carrier.directory().current(), self.carrier.paths());
-        if self.carrier.couriers() != [first] || !roster.is_switched_over() {
+        let carrier = &self.carrier;
+        let (roster, paths) = (carrier.directory().current(), carrier.paths());
+        if carrier.couriers() != [first] || !roster.is_switched_over() {
             return None;
         }
-        let (circuit, mut second) =
-            (self.carrier.long_lived().first()?.serial(), self.second.lock());
-        if second.is_none_or(|(drawn_for, _)| drawn_for != circuit) {
+        let circuits = [carrier.long_lived(), carrier.short_lived()].concat();
+        let (circuit, mut seconds) = (circuits.first()?.serial(), self.seconds.lock());
+        if seconds.as_ref().is_none_or(|(drawn_for, _)| *drawn_for != circuit) {
             let (operator, weights) = (
                 roster.admitted(&first)?.operator,
                 Weights::of(roster.admitted_in(House::Courier)),
@@ -128,12 +131,26 @@ impl Stock {
             let is_other = |it: &&Member| {
                 it.operator != operator && paths.iter().all(|path| !path.contains(&it.id()))
             };
-            let others = Vec::from_iter(roster.house(House::Courier).iter().filter(is_other));
-            let drawn =
-                others.choose_weighted(&mut self.carrier.host().rng(), |it| weights.weight(it));
-            *second = Some((circuit, drawn.ok()?.id()));
+            let mut others = Vec::from_iter(roster.house(House::Courier).iter().filter(is_other));
+            let mut rng = carrier.host().rng();
+            let draw = |_| {
+                let drawn = **others.choose_weighted(&mut rng, |it| weights.weight(it)).ok()?;
+                others.retain(|it| it.operator != drawn.operator);
+                Some(drawn.id())
+            };
+            let drawn = VecDeque::from_iter((0..SECONDS_MAX).map_while(draw));
+            *seconds = (!drawn.is_empty()).then_some((circuit, drawn));
         }
-        second.map(|(_, courier)| courier)
+        seconds.as_ref()?.1.front().copied()
+    }
+
+    /// Gives the next one its turn, after `second` has failed to pick.
+    pub(super) fn pass_over(&self, second: ServerId) {
+        if let Some((_, seconds)) = &mut *self.seconds.lock()
+            && seconds.front() == Some(&second)
+        {
+            seconds.rotate_left(1);
+        }
     }
 
     /// False if `name` was chosen lately.

@@ -157,8 +157,7 @@ fn made_up_names_do_not_keep_a_publish_from_reusing_the_few_real_stripes() {
 }
 
 #[test]
-#[should_panic(expected = "K60:")]
-fn known_bug_k60_made_up_names_make_no_publish_repeat_a_randomizer() {
+fn made_up_names_make_no_publish_repeat_a_randomizer() {
     World::run(1, async |world| {
         let (rig, names) = (Rig::new(&world, 30, 600), world.clone());
         let baits = rig.cluster.seed_stripes[..2].to_vec();
@@ -177,7 +176,7 @@ fn known_bug_k60_made_up_names_make_no_publish_repeat_a_randomizer() {
         let key = publisher.publish_bytes("file", world.random_bytes(4_000_000)).await.unwrap();
         let stacks = stacks(&publisher, &key).await;
         let stripes = BTreeSet::from_iter(stacks.iter().flat_map(|it| *it.stripes()));
-        assert_eq!(stripes.len(), 3 * stacks.len(), "K60: some stripes serve twice");
+        assert_eq!(stripes.len(), 3 * stacks.len(), "some stripes serve twice");
     });
 }
 

@@ -1,0 +1,65 @@
+//! Publishing with a single circuit, whose courier must pass the second pick on to another.
+
+use std::{collections::BTreeSet, future::ready, sync::Arc, time::Duration};
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use shelf_net::{
+    errand::{Errand, Refusal},
+    lane::Lane,
+    roster::House,
+};
+use shelf_sim::{Cluster, ClusterSpec, World, cluster::SimClient};
+use tokio::time::sleep;
+
+/// A client for which only its long-lived circuit's path works, or only the other's.
+async fn with_one_circuit(world: &World, is_long_lived: bool) -> (Cluster, SimClient) {
+    let spec = ClusterSpec { servers: 30, seed_stripes: 24, ..ClusterSpec::default() };
+    let cluster = Cluster::start(world, spec);
+    let client = cluster.client(Lane::Desk).await;
+    let carrier = client.carrier();
+    let kept = if is_long_lived { carrier.long_lived() } else { carrier.short_lived() }[0].path();
+    for guard in cluster.house(House::Guard) {
+        for middle in cluster.house(House::Middle).filter(|it| [guard.id(), it.id()] != kept[..2]) {
+            world.cut(&guard.machine, &middle.machine);
+        }
+    }
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!((carrier.paths(), !carrier.long_lived().is_empty()), (vec![kept], is_long_lived));
+    (cluster, client)
+}
+
+#[test]
+fn a_publish_outruns_its_stock_on_either_circuit_alone() {
+    for is_long_lived in [true, false] {
+        World::run(1, async |world| {
+            let (_cluster, client) = with_one_circuit(&world, is_long_lived).await;
+            let content = world.random_bytes(3_000_000);
+            let key = client.publish_bytes("file", content.clone()).await.unwrap();
+            assert!(client.fetch_bytes(&key).await.unwrap() == content);
+        });
+    }
+}
+
+#[test]
+fn a_second_courier_that_is_down_is_passed_over_but_the_first_gets_few_to_choose_from() {
+    for down in [2, usize::MAX] {
+        World::run(2, async |world| {
+            let (cluster, client) = with_one_circuit(&world, true).await;
+            let asked = Arc::new(Mutex::new(BTreeSet::new()));
+            let (first, refused) = (client.carrier().couriers()[0], asked.clone());
+            cluster.server(&first).set_courier_lie(Some(Arc::new(move |honest, errand| {
+                let mut refused = refused.lock();
+                if let Errand::PickVia { courier, .. } = errand
+                    && (refused.contains(&courier) || refused.len() < down)
+                {
+                    refused.insert(courier);
+                    return ready(Err(Refusal::Unreachable)).boxed();
+                }
+                async move { honest.answer(errand).await }.boxed()
+            })));
+            let outcome = client.publish_bytes("file", world.random_bytes(3_000_000)).await;
+            assert_eq!((outcome.is_ok(), asked.lock().len()), (down == 2, down.min(3)));
+        });
+    }
+}
