@@ -1,4 +1,4 @@
-# B159 and B160: a reporter with one circuit cannot publish, and many fetches hold up a small one (open)
+# B159 and B160: a reporter with one circuit cannot publish, and many fetches hold up a small one
 
 **Found by** the load tester, a model. Both are in 0.4 too.
 
@@ -7,4 +7,17 @@ By reading, `Stock::second_courier` gives nobody if the circuit that is left is 
 
 **B160.** On `pocket`, 10 KB took 148 s beside 30 large fetches (82 s on 0.4), because fetches share the lane evenly.
 
-No fix has been tried. B160 has the test `slow_lanes::known_bug_b160_a_small_pocket_fetch_takes_under_a_minute_beside_many_large_ones`, and B159 none.
+## Fixes
+
+**B159.** Both causes were real. The second courier is now drawn for whichever circuit is left. Three are drawn at once, of different operators, and one that fails goes to the back.
+Drawing again without limit would let the first courier refuse until its partner came up.
+
+*Cost.* A lone courier can choose its partner among three, where it had one. With two circuits it already meets those of five other paths. A client with no circuit at all still cannot publish.
+
+*Tests.* `transfer::one_circuit`, which also checks that no fourth is asked.
+
+**B160.** A new fetch went first for one slice of 4 KiB, and then waited a whole round for each further one. Now the fetch that has read least goes first, up to 64 KiB. Past that they take turns as before.
+
+*Cost.* Each new fetch can hold the older ones up by 64 KiB, which is 16 s on `pocket`.
+
+*Test.* `slow_lanes::a_small_pocket_fetch_takes_under_a_minute_beside_many_large_ones`.

@@ -3,21 +3,29 @@
 //! Anyone with a pass can leave parcels and ask which are left. If each new parcel pushed one out,
 //! that would be a live count of everyone's uploads, in which a guard could find its client's.
 //! So the oldest go in lumps of a random size, at a random count or time.
+//!
+//! A depot that restarts has forgotten its parcels, and asks the others to send them again.
 
 use std::{future::ready, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use rand::Rng;
+use rand::{Rng, seq::IndexedRandom};
 use serde::{Deserialize, Serialize};
 use shelf_net::{
     errand::Refusal,
-    parcel::{KEPT_FOR, PARCEL_BYTES_MAX, Parcel, ParcelId},
+    host::Pool,
+    identity::ServerId,
+    parcel::{COPIES, KEPT_FOR, PARCEL_BYTES_MAX, Parcel, ParcelId},
     permit::{Action, Permit},
     receipt::Receipt,
+    roster::House,
     rpc::{Call, Router},
 };
-use tokio::time::Instant;
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep},
+};
 
 use crate::{expiring::Expiring, node::Node};
 
@@ -27,9 +35,16 @@ const PARCELS_MAX: usize = 4096;
 const CULLED_TO: Range<usize> = PARCELS_MAX / 4..PARCELS_MAX / 2;
 /// A depot with more than it always keeps is culled within this time, even if no parcel comes.
 const CULL_WITHIN: Duration = Duration::from_secs(120);
+/// By then a server that has just started answers calls, and has caught up with the roster.
+const REFILL_AFTER: Duration = Duration::from_secs(5);
+/// Among more middles than this, all three depots of a parcel seldom restart during its upload.
+const REFILLERS_MAX: usize = 48;
+/// A middle is refilled once in this time at most.
+const REFILL_EVERY: Duration = Duration::from_secs(20);
+const CALL_MAX: Duration = Duration::from_secs(3);
 
 /// Keeps a parcel for a while.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct KeepParcel {
     pub parcel: Parcel,
     pub permit: Permit,
@@ -38,6 +53,10 @@ pub struct KeepParcel {
 /// The bytes of a parcel. It stays, since the store that needs it may have to be repeated.
 #[derive(Serialize, Deserialize)]
 pub struct GetParcel(pub ParcelId);
+
+/// Asks to be sent the parcels of which the caller is one of the first depots.
+#[derive(Serialize, Deserialize)]
+pub struct Refill;
 
 impl Call for KeepParcel {
     const KIND: u8 = 70;
@@ -49,13 +68,18 @@ impl Call for GetParcel {
     type Reply = Option<Bytes>;
 }
 
-struct Depot {
-    node: Arc<Node>,
-    parcels: Mutex<Parcels>,
+impl Call for Refill {
+    const KIND: u8 = 74;
+    type Reply = ();
 }
 
-struct Parcels {
-    kept: Expiring<ParcelId, Bytes>,
+struct Depot {
+    node: Arc<Node>,
+    parcels: Mutex<Parcels<KeepParcel>>,
+}
+
+struct Parcels<V> {
+    kept: Expiring<ParcelId, V>,
     /// The next cull comes at this time or this count, whichever is first.
     cull: Option<(Instant, usize)>,
 }
@@ -65,36 +89,84 @@ pub fn route(node: Arc<Node>, router: &mut Router) {
     let depot = Arc::new(Depot { node, parcels: Mutex::new(Parcels::new()) });
     let own = depot.clone();
     router.route::<KeepParcel>(move |_, call| ready(own.keep(call)));
-    router.route::<GetParcel>(move |_, GetParcel(id)| ready(depot.parcels().get(&id).cloned()));
+    let own = depot.clone();
+    router.route::<GetParcel>(move |_, GetParcel(id)| {
+        ready(own.parcels().get(&id).map(|it| it.parcel.bytes.clone()))
+    });
+    let (askers, queue) = mpsc::channel(REFILLERS_MAX);
+    router.route::<Refill>(move |peer, Refill| {
+        let _ = askers.try_send(peer);
+        ready(())
+    });
+    let host = depot.node.host.clone();
+    host.spawn(Pool::Work, ask_for_refill(depot.node.clone()));
+    host.spawn(Pool::Work, depot.serve_refills(queue));
+}
+
+async fn ask_for_refill(node: Arc<Node>) {
+    sleep(REFILL_AFTER).await;
+    let (roster, peers) = (node.directory.current(), node.peers.background());
+    if roster.admitted(&node.id).is_some_and(|it| it.house == House::Middle) {
+        let middles = roster.house(House::Middle);
+        let asked = Vec::from_iter(middles.choose_multiple(&mut node.host.rng(), REFILLERS_MAX));
+        for middle in asked.into_iter().filter(|it| it.id() != node.id) {
+            let _ = peers.call(&middle.contact, &Refill, CALL_MAX).await;
+        }
+    }
 }
 
 impl Depot {
-    fn keep(&self, KeepParcel { parcel, permit }: KeepParcel) -> Result<Receipt, Refusal> {
-        let Node { directory, host, identity, .. } = &*self.node;
-        permit.check(&directory.current(), host.unix_time(), Action::Deposit(&parcel.id))?;
+    fn keep(&self, call: KeepParcel) -> Result<Receipt, Refusal> {
+        let (Node { directory, host, identity, .. }, parcel) = (&*self.node, &call.parcel);
+        call.permit.check(&directory.current(), host.unix_time(), Action::Deposit(&parcel.id))?;
         let mut parcels = self.parcels();
         // The courier that brought a parcel knows its id, and must not be able to replace it.
-        let is_taken = parcels.get(&parcel.id).is_some_and(|kept| *kept != parcel.bytes);
+        let is_taken = parcels.get(&parcel.id).is_some_and(|it| it.parcel.bytes != parcel.bytes);
         if is_taken || parcel.bytes.len() > PARCEL_BYTES_MAX {
             return Err(Refusal::Malformed);
         }
-        parcels.insert(parcel.id, parcel.bytes.clone());
+        parcels.insert(parcel.id, call.clone());
         drop(parcels);
         Ok(parcel.receipt(identity))
     }
 
-    fn parcels(&self) -> MappedMutexGuard<'_, Expiring<ParcelId, Bytes>> {
+    /// One parcel at a time, so that asking can take little of the bandwidth.
+    async fn serve_refills(self: Arc<Self>, mut askers: mpsc::Receiver<ServerId>) {
+        let mut served = Expiring::new(REFILLERS_MAX, REFILL_EVERY);
+        while let Some(asker) = askers.recv().await {
+            if served.get(&asker).is_none() {
+                self.refill(asker).await;
+                served.insert(asker, ());
+            }
+        }
+    }
+
+    /// Only the newest are sent, as no depot is sure to keep more.
+    async fn refill(&self, asker: ServerId) {
+        let (roster, peers) = (self.node.directory.current(), self.node.peers.background());
+        let kept = Vec::from_iter(self.parcels().oldest_first().map(|(_, it)| it.clone()));
+        for call in &kept[kept.len().saturating_sub(CULLED_TO.start)..] {
+            let depots = call.parcel.id.depots(&roster);
+            if let Some(depot) = depots.iter().take(COPIES).find(|it| it.id() == asker)
+                && peers.call(&depot.contact, call, CALL_MAX).await.is_err()
+            {
+                return;
+            }
+        }
+    }
+
+    fn parcels(&self) -> MappedMutexGuard<'_, Expiring<ParcelId, KeepParcel>> {
         MutexGuard::map(self.parcels.lock(), |it| it.culled(|| self.node.host.rng()))
     }
 }
 
-impl Parcels {
+impl<V> Parcels<V> {
     fn new() -> Self {
         Self { kept: Expiring::new(PARCELS_MAX, KEPT_FOR), cull: None }
     }
 
     /// The parcels, after the cull that is due.
-    fn culled<R: Rng>(&mut self, rng: impl FnOnce() -> R) -> &mut Expiring<ParcelId, Bytes> {
+    fn culled<R: Rng>(&mut self, rng: impl FnOnce() -> R) -> &mut Expiring<ParcelId, V> {
         let (count, now) = (self.kept.count(), Instant::now());
         if count > CULLED_TO.start {
             let mut rng = rng();

@@ -2,7 +2,10 @@
 
 use std::{
     ops::Range,
-    sync::{Arc, atomic::AtomicU64},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
@@ -77,6 +80,8 @@ pub struct FlowState {
     pub reach: Reach,
     /// When it was last given room for an errand, as the dispatcher counts those.
     pub last_turn: AtomicU64,
+    /// The bytes that its reads have brought.
+    pub bytes_read: AtomicU64,
     last_progress: Mutex<Instant>,
 }
 
@@ -174,6 +179,11 @@ impl Flow {
         self.state.last_progress()
     }
 
+    /// The bytes that its reads have brought so far, unchecked.
+    pub fn bytes_read(&self) -> u64 {
+        self.state.bytes_read.load(Relaxed)
+    }
+
     /// The most file bytes a second that it may come to get.
     pub fn peak_rate(&self) -> u64 {
         match self.state.reach {
@@ -244,6 +254,7 @@ impl FlowState {
             idle,
             reach,
             last_turn: AtomicU64::new(0),
+            bytes_read: AtomicU64::new(0),
             last_progress: Mutex::new(Instant::now()),
         })
     }

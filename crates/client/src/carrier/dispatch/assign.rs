@@ -19,6 +19,8 @@ use crate::carrier::{
 
 /// Smaller slices would need more requests than a reader's uplink carries.
 const AHEAD_BYTES_MIN: usize = 4096;
+/// Up to this, the fetch that has read least goes first, so that large ones hold up no small one.
+const HEAD_START_BYTES: u64 = 64 * 1024;
 
 impl Dispatcher {
     pub(super) fn assign(&mut self, now: Instant) {
@@ -28,8 +30,12 @@ impl Dispatcher {
         let is_pace_steady = self.mailbox.is_pace_steady();
         self.circuits.values_mut().for_each(|load| load.is_pace_steady = is_pace_steady);
         let mut turns: Vec<Serial> = self.queues.keys().copied().collect();
-        // Whoever has waited longest goes first, and so a new flow before all others.
-        turns.sort_by_cached_key(|flow| self.queues[flow].flow.last_turn.load(Relaxed));
+        // After that, whoever has waited longest goes first, and so a new flow before all others.
+        turns.sort_by_cached_key(|flow| {
+            let flow = &self.queues[flow].flow;
+            let read = if flow.is_fetch() { flow.bytes_read.load(Relaxed) } else { 0 };
+            (read.min(HEAD_START_BYTES), flow.last_turn.load(Relaxed))
+        });
         let reading = self.circuits.values().map(Load::flows).max().unwrap_or(0);
         let waiting = self.queues.values().filter(|queue| !queue.flow.idle).count();
         let flows = waiting.max(reading).max(1) as u32;

@@ -8,7 +8,7 @@ mod tests;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -257,6 +257,7 @@ impl Dispatcher {
                 pending.bytes[at..at + count].copy_from_slice(&fragment.bytes[..count]);
                 part.range.start += count as u32;
                 pending.missing -= count;
+                pending.job.flow.bytes_read.fetch_add(count as u64, Relaxed);
                 pending.missing == 0
             }
             Question::Whole { .. } if pending.bytes.len() + count > ANSWER_BYTES_MAX => {

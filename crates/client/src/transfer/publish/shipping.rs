@@ -3,7 +3,12 @@
 //! Parcels fill both circuits, and a fault costs only those on their way. They need no randomizers,
 //! so they go up while those come down. A load that cannot be shipped is uploaded whole.
 
-use std::{collections::VecDeque, ops::Range, time::Duration};
+use std::{
+    collections::VecDeque,
+    ops::Range,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -22,10 +27,7 @@ use tokio::{
 use super::Payer;
 use crate::{
     carrier::{Carrier, CircuitHandle, Failure, Flow, Route, timing},
-    transfer::{
-        progress::Credit,
-        session::{PATIENCE, Trouble},
-    },
+    transfer::session::{PATIENCE, Trouble},
 };
 
 /// The next one leaves while the receipts for the last are on their way.
@@ -82,23 +84,22 @@ impl<'a> Shipper<'a> {
         !self.carrier.lane().is_fast() && self.carrier.directory().current().is_switched_over()
     }
 
-    /// `None` if the load is to be uploaded whole.
+    /// `None` if the load is to be uploaded whole. `kept` counts the bytes that need no more shipping.
     pub(super) async fn ship(
         &self,
         load: Bytes,
-        credit: &mut Credit,
+        kept: &AtomicUsize,
     ) -> Result<Option<Shipped>, Trouble> {
-        if !self.is_in_use() || load.len() <= self.part_bytes_max() {
+        let len = load.len();
+        if len <= self.part_bytes_max() {
+            kept.store(len, Relaxed);
             return Ok(None);
         }
         let _turn = self.turn.lock().await;
-        let (len, mut kept) = (load.len(), 0);
         let shipment = Shipment::new(self.carrier.host().random(), len as u32);
         let mut shipped = Shipped { shipment, load, resends_left: len };
         let count = |bytes| {
-            kept += bytes;
-            // The store is still to come.
-            credit.show(kept, len + 1);
+            kept.fetch_add(bytes, Relaxed);
         };
         let is_sent = self.send(&mut shipped, VecDeque::from_iter(Some(0..len)), count).await?;
         Ok(is_sent.then_some(shipped))

@@ -3,11 +3,19 @@
 //! A stack's names are known as soon as its randomizers are, so the index and the root never
 //! wait for an upload. Downloads and uploads overlap, and both directions of the lane stay full.
 
+use std::{
+    collections::BTreeSet,
+    pin::pin,
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+};
+
 use bytes::Bytes;
-use futures::{FutureExt, SinkExt, StreamExt, TryFutureExt, TryStreamExt, channel::mpsc, stream};
+use futures::{
+    FutureExt, SinkExt, StreamExt, TryFutureExt, TryStreamExt, channel::mpsc, future::try_join,
+    stream,
+};
 use shelf_format::{FileKey, STRIPE_DATA_BYTES, Stack, Stripe, StripeName, xor_into};
-use std::collections::BTreeSet;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::{sync::OwnedSemaphorePermit, time::timeout};
 
 use super::{
     Payer, PublishError, Publisher,
@@ -29,6 +37,7 @@ use crate::transfer::{
 /// How far ahead of the lane each direction is fed.
 const WINDOW_SECONDS: u64 = 2;
 const WINDOW_STACKS: std::ops::RangeInclusive<usize> = 3..=24;
+const PAIR_BYTES: u64 = 2 * STRIPE_DATA_BYTES as u64;
 
 pub(super) struct Staging<'a> {
     publisher: &'a Publisher,
@@ -205,13 +214,41 @@ impl<'a> Staging<'a> {
             }
         };
         let mut credit = self.progress.credit(load.credit);
-        let shipped =
-            self.shipper.ship(load.bytes.clone(), &mut credit).map_err(PublishError::from);
-        let (pair, shipped) = futures::try_join!(pair, shipped)?;
+        let (pair, shipped) = self.ship_beside(pair, &load.bytes, &mut credit).await?;
         let (tag, randomizers) = (mark.tag, [pair[0].name, pair[1].name]);
         let (stack, upload) = self.make(load.bytes, pair, mark).await?;
         let shipped = shipped.map(|it| (it, randomizers));
         Ok(Stacked::Made(Box::new(Made { stack, upload, tag, credit, shipped, _place: place })))
+    }
+
+    /// Ships `load` while its randomizers come. Progress follows whichever is further behind.
+    async fn ship_beside(
+        &self,
+        pair: impl Future<Output = Result<Pair, PublishError>>,
+        load: &Bytes,
+        credit: &mut Credit,
+    ) -> Result<(Pair, Option<Shipped>), PublishError> {
+        if !self.shipper.is_in_use() {
+            return Ok((pair.await?, None));
+        }
+        let (flow, has_pair, kept) =
+            (&self.picker.session.flow, AtomicBool::new(false), AtomicUsize::new(0));
+        let read_before = flow.bytes_read();
+        let pair = pair.inspect(|_| has_pair.store(true, Relaxed));
+        let shipped = self.shipper.ship(load.clone(), &kept).map_err(PublishError::from);
+        let mut both = pin!(try_join(pair, shipped));
+        loop {
+            let outcome = timeout(self.publisher.carrier.lane().tick(), &mut both).await;
+            let read = match has_pair.load(Relaxed) {
+                true => u64::MAX,
+                false => (flow.bytes_read() - read_before) * load.len() as u64 / PAIR_BYTES,
+            };
+            // The store is still to come.
+            credit.show(read.min(kept.load(Relaxed) as u64) as usize, load.len() + 1);
+            if let Ok(outcome) = outcome {
+                return outcome;
+            }
+        }
     }
 
     /// A run that was killed before a store's answer came has paid, and not noted it.

@@ -194,6 +194,25 @@ fn parcels_that_all_their_depots_forget_are_sent_again_and_no_others() {
 }
 
 #[test]
+fn parcels_outlast_a_restart_of_every_middle_in_turn() {
+    World::run(3, async |world| {
+        let cluster = start(&world, 18);
+        let (client, content) = (cluster.client(Lane::Pocket).await, world.random_bytes(100_000));
+        let restart = async {
+            sleep(MINUTE).await;
+            for middle in cluster.house(House::Middle) {
+                middle.kill();
+                middle.restart();
+                sleep(30 * SECOND).await;
+            }
+        };
+        let (key, ()) = tokio::join!(client.publish_bytes("file", content.clone()), restart);
+        assert_eq!(cluster.metric(r#"courier_errands_total{kind="assemble",outcome="done"}"#), 1.0);
+        assert!(cluster.fetch(&key.unwrap()).await.unwrap() == content);
+    });
+}
+
+#[test]
 fn a_courier_that_drops_parcels_or_says_that_they_are_lost_costs_only_its_own_circuit() {
     let (dropping, stores) = publish_despite(|errand, is_lasting| {
         (is_lasting && errand.kind() == "deposit").then(|| Ok(vec![0].into()))
@@ -263,23 +282,20 @@ fn ten_times_the_size_takes_ten_times_as_long_whatever_fails_each_minute() {
 }
 
 #[test]
-#[should_panic(expected = "K11:")]
-fn known_bug_k11_a_pocket_publish_beside_fetches_never_stands_still_for_a_minute() {
+fn a_pocket_publish_beside_fetches_never_stands_still_for_a_minute() {
     let times = publish(1, Lane::Pocket, 10_000, Meanwhile::ThreeFetches, 1200).unwrap();
-    assert!(times.standstill < 60, "K11: {times:?}");
+    assert!(times.standstill < 60, "{times:?}");
 }
 
 #[test]
-#[should_panic(expected = "K10:")]
-#[ignore = "K10: it turns on which depots are killed, so any change of timing can hide it"]
-fn known_bug_k10_a_pocket_megabyte_goes_up_while_a_middle_is_killed_each_minute() {
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
+fn a_pocket_megabyte_goes_up_while_a_middle_is_killed_each_minute() {
     let times = publish_on(18, 1, Lane::Pocket, 1_000_000, Meanwhile::Kills(MIDDLE), 8000);
-    assert!(times.is_some(), "K10: it had not ended after 8,000 s");
+    assert!(times.is_some(), "it had not ended after 8,000 s");
 }
 
 #[test]
-#[should_panic(expected = "B160:")]
-fn known_bug_b160_a_small_pocket_fetch_takes_under_a_minute_beside_many_large_ones() {
+fn a_small_pocket_fetch_takes_under_a_minute_beside_many_large_ones() {
     World::run(1, async |world| {
         let cluster = start(&world, 18);
         let large = cluster.publish(&world.random_bytes(700_000)).await.unwrap();
@@ -296,6 +312,6 @@ fn known_bug_b160_a_small_pocket_fetch_takes_under_a_minute_beside_many_large_on
             took = fetch_small => took,
             _ = join_all((0..30).map(|_| client.fetch_bytes(&large))) => unreachable!(),
         };
-        assert!(took < MINUTE, "B160: {took:?}");
+        assert!(took < MINUTE, "{took:?}");
     });
 }

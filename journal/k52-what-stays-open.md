@@ -1,0 +1,14 @@
+# K52, K14, K18 and K41: why they stay open
+
+No code was tried for these. Each fix that was thought through breaks another rule.
+
+| Bug | Fix | Why not |
+|---|---|---|
+| K52: one pass flushes the depots | A share for each pass | All reporters sign permits with one key, so that no parcel names its sender |
+| | A share for each courier | An altered client can use them all |
+| | Refuse new parcels when full | One flood then shuts out every upload for three hours |
+| | A token with each parcel | It links the parcels of a load, and so their circuits (R20) |
+| K14: both couriers refuse a `pocket` fetch | Leave them at once | A key to a missing file gets the same refusals, so a file could make the guard see circuits change (R7) |
+| | Leave those whose refusal makes no sense | That passes the test, but a liar would say "not found" |
+| K41: a resumed stack's randomizer is gone | Use the old token for the new stripe | Witnesses have signed it for the old name. Nobody can prove that stripe gone, so one token would store two (R22) |
+| K18: a token's witnesses are silent | Keep it for another stripe | Some may have signed for this one, and whoever saw both offers could link two publishes |
