@@ -12,3 +12,9 @@ The first version forgot that what full servers turn away fills the others soone
 **Cost.** "Full" comes while the large servers of such a house still have slots. Just short of the limit, by calculation, up to one stripe in 40 still finds no place.
 
 **Test.** `a_house_is_full_once_blocks_may_find_all_their_candidates_in_it_full` in `room.rs`.
+
+## What is left (open)
+
+A block whose ten candidates in a house are full has no place, while the estimate still shows room. A smaller chance than 1 in 1,000 only makes that rarer, and gives up more of the room.
+The client could check a stripe's own name before it pays, and change the filler, but only where the sample is the whole ring. Neither was built.
+Test: `room::known_bug_b142_every_block_has_a_place_while_the_holders_word_shows_room`.

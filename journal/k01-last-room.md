@@ -19,3 +19,26 @@ Stale counts of the room at the keepers also let a stripe or two too many be res
 A wider margin would make reservations safer, but by calculation refuses more files that fit, which the same tests forbid. It was not built. A longer wait for losers breaks the limit of 10 s.
 
 **Test.** `room::known_bug_k1_a_file_that_fits_is_not_refused_for_a_rival_that_never_finishes` shows the form that needs no luck.
+
+## "Full" only when it is true
+
+**Cause.** One error stood for three things: the file does not fit, others have taken the room, and couriers say so with no holder behind them. And no wait was as long as what a killed rival leaves: 10 s of reservation, and 30 s in which its uploads keep their place.
+
+**Fix.**
+
+| What the publish finds | Before | Now |
+|---|---|---|
+| It would not fit even alone, by the holders' signatures | "Full" | The same |
+| Others have the room, and the room is changing | "Full" | "Busy: it is nearly full", as quickly |
+| Others have the room, and nothing has changed since it first looked | "Full" after 4.5 s | It waits 11.5 s for their reservations to end |
+| It has its turn, but older uploads fill the holders | "Full" after 3.5 s | It waits until those may give way, at most 31 s from its start |
+| Couriers say "full" for 60 s, and the holders do not | "Full" | "Busy" |
+
+Only uploads that were there at the first look are waited for. Waiting for all was written first, and dropped by reading: two live publishes would both wait until they could evict each other.
+
+**Cost.** Behind a live rival that stands still, the refusal takes 12 s.
+
+**Tests.** In `room`: `a_file_that_fits_is_not_refused_for_a_rival_that_never_finishes`, `room_that_a_running_publish_has_taken_is_not_called_full` and `couriers_that_never_stop_saying_full_only_make_the_network_busy`.
+The crowd tests take either refusal, within the same 10 s and for the same share of the room.
+
+**Fresh seeds.** See the end of this file.

@@ -49,7 +49,7 @@ def attempt(client: Client, size: int) -> Attempt:
     try:
         return Attempt(client.publish(size), time.monotonic() - start)
     except CommandError as error:
-        if "the network is full" not in str(error):
+        if not any(it in str(error) for it in ("the network is full", "it is nearly full")):
             raise
         return Attempt(None, time.monotonic() - start)
 

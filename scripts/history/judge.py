@@ -22,7 +22,7 @@ from history.verdict import Verdict, describe, spread
 
 FETCH_SECONDS_MAX = 60
 HEALING_SECONDS_MAX = 30 * 60
-FULL_MESSAGE = "the network is full"
+FULL_MESSAGE = re.compile("the network is (full|busy: it is nearly full)")
 # A network may say that it is full with this share of its room unused.
 UNUSED_SHARE_MAX = 0.1
 SERVER_FILES = {
@@ -128,7 +128,7 @@ def timely(run: Timeline) -> Verdict:
         busy = sum(it["idle"] < IDLE_SHARE_MIN for it in seconds) / len(seconds)
         late = spread([it["late"] for it in seconds])
         verdict.figures.append(f"machines full {busy:.1%} of the time (late s: {late})")
-    if full := [it for it in run.writes if FULL_MESSAGE in (it["error"] or "")]:
+    if full := [it for it in run.writes if FULL_MESSAGE.search(it["error"] or "")]:
         verdict.figures.append(f"{len(full)} writes were told that the network is full")
     return verdict
 
@@ -138,7 +138,7 @@ def is_rightly_full(run: Timeline, publish: Event) -> bool:
     holders = run.plan["servers"] * 2 / 3
     room = holders * run.plan.get("slots", 0) * PUBLISH_FILL / (COPIES * COLUMNS)
     spare = run.free_stripes(publish) - stacks(publish)
-    return FULL_MESSAGE in publish["error"] and bool(spare < UNUSED_SHARE_MAX * room)
+    return bool(FULL_MESSAGE.search(publish["error"]) and spare < UNUSED_SHARE_MAX * room)
 
 
 def repaired(run: Timeline) -> Verdict:

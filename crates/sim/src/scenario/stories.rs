@@ -265,7 +265,9 @@ async fn flood(stage: &Stage, desk: &SimClient) {
     let publish = async |_| {
         for _ in 0..offered / publishers {
             let refusal = stage.publish(desk, 1000, Must::Try).await;
-            if let Some(error) = refusal.filter(|it| !matches!(it, PublishError::NetworkFull)) {
+            if let Some(error) = refusal
+                .filter(|it| !matches!(it, PublishError::NetworkFull | PublishError::RoomTaken))
+            {
                 stage.judge(Promise::P7, Err(format!("a full network said {error:?}")));
             }
         }

@@ -12,8 +12,8 @@ use shelf_net::{
     errand::{Answer, Errand, Refusal, RoomRequest},
     lane::Lane,
     placement::Placement,
-    room::{SignedSlots, Vacancy},
-    roster::House,
+    room::{SignedSlots, Slots, Vacancy, sample},
+    roster::{House, Member},
     rpc::Call,
     wire,
 };
@@ -71,12 +71,16 @@ fn stacks(bytes: usize) -> usize {
     (bytes + bytes / 500 + 200).div_ceil(STRIPE_DATA_BYTES)
 }
 
-/// Publishes once, with no second run. Only a quick "full" may keep it from giving a key.
+/// Publishes once, with no second run. Only a quick refusal for lack of room may keep it from giving a key.
 async fn try_publish(client: &SimClient, content: &[u8]) -> Option<FileKey> {
     let (began, progress) = (Instant::now(), Progress::default());
     match client.publish(Draft::new("file", Kind::File), content, &progress).await {
         Ok(key) => Some(key),
-        Err(PublishError::NetworkFull) if began.elapsed() <= REFUSAL_MAX => None,
+        Err(PublishError::NetworkFull | PublishError::RoomTaken)
+            if began.elapsed() <= REFUSAL_MAX =>
+        {
+            None
+        }
         Err(error) => panic!("{error:?} after {:?}", began.elapsed()),
     }
 }
@@ -206,14 +210,57 @@ fn a_mix_of_sizes_fills_nine_tenths_of_the_room_or_leaves_too_little_for_the_ref
 }
 
 #[test]
-#[should_panic(expected = "K1:")]
-fn known_bug_k1_a_file_that_fits_is_not_refused_for_a_rival_that_never_finishes() {
+fn a_file_that_fits_is_not_refused_for_a_rival_that_never_finishes() {
     World::run(15, async |world| {
         let cluster = with_room(&world, 12, 12_500_000, 20);
         let client = cluster.client(Lane::Newsroom).await;
         killed_publish(&cluster, &world.random_bytes(11 * MB), Arc::default()).await;
-        let saved = try_publish(&client, &world.random_bytes(5 * MB)).await;
-        assert!(saved.is_some(), "K1: a file was told that a network with no file is full");
+        let content = world.random_bytes(5 * MB);
+        let key = try_publish(&client, &content).await.unwrap();
+        assert!(client.fetch_bytes(&key).await.unwrap() == content);
+    });
+}
+
+#[test]
+fn room_that_a_running_publish_has_taken_is_not_called_full() {
+    for head_start in [10, 30] {
+        World::run(17, async |world| {
+            let cluster = with_room(&world, 12, 12_500_000, 300);
+            let (rival, client) =
+                (cluster.client(Lane::Desk).await, cluster.client(Lane::Desk).await);
+            // It uploads all but its end, and then stands still.
+            let (_open, stuck) = tokio::io::duplex(1);
+            let draft = Draft::new("file", Kind::File).of_stripes(21);
+            let (start, progress) = (world.random_bytes(10 * MB), Progress::default());
+            let content = world.random_bytes(5 * MB);
+            let refusal = tokio::select! {
+                biased;
+                outcome = rival.publish(draft, start[..].chain(stuck), &progress) => panic!("{outcome:?}"),
+                outcome = sleep(head_start * SECOND).then(|()| client.publish_bytes("file", content.clone())) => outcome,
+            };
+            assert!(matches!(refusal, Err(PublishError::RoomTaken)), "{refusal:?}");
+            assert!(try_publish(&client, &content).await.is_some());
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "B142:")]
+fn known_bug_b142_every_block_has_a_place_while_the_holders_word_shows_room() {
+    World::run(18, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { servers: 60, ..ClusterSpec::default() });
+        let roster = cluster.servers[0].directory().current();
+        let placement = Placement::of(roster.ring(), 0);
+        let is_full =
+            |it: &Member| it.house == House::Middle && placement.candidates().contains(&it);
+        let answer = |it: Member| {
+            let slots = if is_full(&it) { 0 } else { 1000 };
+            (it, Slots { free: slots, usable: slots })
+        };
+        let answers = Vec::from_iter(sample(&roster, &[1; 16]).into_iter().map(answer));
+        let (room, places) =
+            (Vacancy::of(&roster, &answers).usable, placement.choose(|it| !is_full(it)));
+        assert!(room == 0 || places.len() == 3, "B142: a block has no place among {room} stripes");
     });
 }
 
@@ -399,6 +446,23 @@ fn couriers_that_all_say_full_are_not_believed_without_the_holders() {
             });
             cluster.house(House::Courier).for_each(|it| it.set_courier_lie(Some(lie.clone())));
             cluster.publish(&world.random_bytes(MB)).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn couriers_that_never_stop_saying_full_only_make_the_network_busy() {
+    for kind in ["measure", "store", "seal"] {
+        World::run(13, async |world| {
+            let cluster = with_room(&world, 12, 4 * MB, 20);
+            let lie: Lie = Arc::new(move |honest, errand| {
+                let is_lie = errand.kind() == kind;
+                async move { if is_lie { Err(Refusal::Full) } else { honest.answer(errand).await } }
+                    .boxed()
+            });
+            cluster.house(House::Courier).for_each(|it| it.set_courier_lie(Some(lie.clone())));
+            let outcome = cluster.publish(&world.random_bytes(3 * MB)).await;
+            assert!(matches!(outcome, Err(PublishError::Busy)), "{kind}: {outcome:?}");
         });
     }
 }

@@ -136,6 +136,11 @@ pub enum PublishError {
          went up has been paid for, which counts only if you publish the same file again"
     )]
     NetworkFull,
+    #[error(
+        "the network is busy: it is nearly full, and other publishes have taken the room that is \
+         left. Try again in a minute: what went up is not paid for again"
+    )]
+    RoomTaken,
     #[error("part of the upload is gone, as the network is short of room. Publish it again")]
     Reclaimed,
     #[error("offline: no server has answered for 60 s. Check your connection and try again")]
@@ -230,7 +235,7 @@ impl Publisher {
         let (key, stripes) = tokio::select! {
             biased;
             staged = staging.run(&mut source) => staged?,
-            trouble = room.keep() => return Err(trouble.into()),
+            error = room.keep() => return Err(error),
         };
         room.ensure_seal().await?;
         progress.start_sealing();
@@ -282,7 +287,7 @@ impl Publisher {
         self.check_pass().await?;
         let room = room::Room::new(&self.carrier, self.payer.clone());
         room.need(stripes);
-        Ok(room.ensure().await?)
+        room.ensure().await
     }
 
     /// Refuses a pass that the roster refuses, before anything is uploaded. A pass that it does

@@ -1,7 +1,8 @@
 //! Learning whether a publish fits, taking turns for the last room, and giving it back (R17).
 //!
-//! A courier's "full" is believed only with the holders' signatures. Nothing that is sent from
-//! here is repeated on another circuit (R20).
+//! "Full" means that the publish would not fit even by itself, and takes the holders' signatures.
+//! Room that others have only reserved or uploaded to may come back, and is called taken.
+//! Nothing that is sent from here is repeated on another circuit (R20).
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -9,7 +10,7 @@ use futures::{FutureExt, StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
 use shelf_format::{Pass, StripeName};
 use shelf_net::{
-    errand::{Errand, ROOM_RESERVED_FOR, Refusal, RoomAnswer, RoomRequest},
+    errand::{Errand, ROOM_RESERVED_FOR, Refusal, RoomAnswer, RoomRequest, upload_kept_for},
     host::Pool,
     room::{CONTESTED_PARTS, SignedSlots, Vacancy},
 };
@@ -75,6 +76,9 @@ struct State {
     was_tight: bool,
     /// The most room that the holders have signed for.
     usable_max: Option<u32>,
+    /// The room as first seen, and whether it has changed since.
+    first_seen: Option<Vacancy>,
+    has_changed: bool,
     is_sealed: bool,
     uploads: Vec<StripeName>,
     /// How many of them have arrived.
@@ -102,7 +106,7 @@ impl Room {
     }
 
     /// Returns once another upload may start, and all that is known to be needed fits.
-    pub(super) async fn ensure(&self) -> Result<(), Trouble> {
+    pub(super) async fn ensure(&self) -> Result<(), PublishError> {
         let needed = self.state.lock().needed;
         while !self.state.lock().start_upload(needed) {
             let mut reservation = self.reservation.lock().await;
@@ -114,21 +118,21 @@ impl Room {
     }
 
     /// Returns once the uploads may be sealed.
-    pub(super) async fn ensure_seal(&self) -> Result<(), Trouble> {
+    pub(super) async fn ensure_seal(&self) -> Result<(), PublishError> {
         let is_unsure = self.state.lock().is_unsure;
         if is_unsure { self.ask(&mut *self.reservation.lock().await).await } else { Ok(()) }
     }
 
     /// Asks now, and again for as long as the upload lasts. It returns only when the room is gone.
-    pub(super) async fn keep(&self) -> Trouble {
+    pub(super) async fn keep(&self) -> PublishError {
         let lane = self.session.carrier.lane();
         // An answer is a few kilobytes, which a slow lane would feel.
         let look_every = lane.tick() * if lane.is_fast() { 15 } else { 100 };
         loop {
-            if let Err(full @ Trouble::Refused(Refusal::Full)) =
+            if let Err(gone @ (PublishError::NetworkFull | PublishError::RoomTaken)) =
                 self.ask(&mut *self.reservation.lock().await).await
             {
-                return full;
+                return gone;
             }
             let next = Instant::now() + if self.is_short() { look_every } else { PLENTY_FOR };
             while Instant::now() + ROOM_RESERVED_FOR / 3 < next {
@@ -159,19 +163,28 @@ impl Room {
             }
             let waited =
                 self.session.carrier.awake_since(*refused_at.get_or_insert_with(Instant::now));
-            let patience = match self.measure(Route::Any).await?.filter(|it| it.is_tight) {
-                None => PATIENCE,
-                Some(_) if Instant::now() < settled_at => PATIENCE,
+            let vacancy = self.measure(Route::Any).await?;
+            let error = match vacancy.filter(|it| it.is_tight) {
+                None if waited < PATIENCE => continue,
+                None if self.can_measure() => PublishError::Busy,
+                None => PublishError::NetworkFull,
+                Some(_) if Instant::now() < settled_at => continue,
                 // The room is all our own, with a part of the stripe that was refused.
                 Some(vacancy) if vacancy.uploading <= self.state.lock().stored + 1 => {
-                    Duration::ZERO
+                    PublishError::NetworkFull
                 }
-                Some(_) => GIVE_WAY_TIME,
+                Some(_) if waited < GIVE_WAY_TIME || self.may_meet_remains() => continue,
+                Some(_) => PublishError::RoomTaken,
             };
-            if waited >= patience {
-                return Err(PublishError::NetworkFull);
-            }
+            return Err(error);
         }
+    }
+
+    /// Whether uploads from before this publish may yet give way, as those of a killed one do.
+    fn may_meet_remains(&self) -> bool {
+        let kept_for = upload_kept_for(self.session.carrier.directory().network().grace);
+        self.state.lock().first_seen.is_some_and(|it| it.uploading > 0)
+            && self.began.elapsed() < kept_for + STORE_TIME
     }
 
     /// Whether publishes may be competing for the last room.
@@ -225,7 +238,7 @@ impl Room {
         has_grown
     }
 
-    async fn ask(&self, reservation: &mut Reservation) -> Result<(), Trouble> {
+    async fn ask(&self, reservation: &mut Reservation) -> Result<(), PublishError> {
         let (carrier, mut taken_since) = (&self.session.carrier, None);
         loop {
             // The rhythm of these errands would link the circuits that they took.
@@ -237,23 +250,22 @@ impl Room {
                 // Uploads that a holder's restart made permanent are out of the usable room already.
                 let hidden = self.state.lock().stored.saturating_sub(vacancy.uploading);
                 if needed > vacancy.usable.saturating_add(hidden).max(reservation.reserved()) {
-                    return Err(Trouble::Refused(Refusal::Full));
+                    return Err(PublishError::NetworkFull);
                 }
                 let asked_at = Instant::now();
                 let is_behind = (vacancy.is_contested() || reservation.reserved() > 0)
                     && !reservation.take(carrier, &*self.payer.permit_key().await, needed).await;
                 if is_behind && self.has_rivals(&vacancy) {
                     let waited = carrier.awake_since(*taken_since.get_or_insert(asked_at));
-                    let has_room_shrunk = Some(vacancy.usable) < self.state.lock().usable_max;
-                    let wait = if has_room_shrunk { TAKEN_WAIT_MIN } else { TAKEN_WAIT_MIN / 3 };
+                    let wait = self.state.lock().wait_for_turn(&vacancy);
                     if waited >= wait && self.began.elapsed() >= TAKEN_UNTIL {
-                        return Err(Trouble::Refused(Refusal::Full));
+                        return Err(PublishError::RoomTaken);
                     }
                     self.state.lock().hold_back();
                     continue;
                 }
             } else if !self.can_measure() {
-                return self.ask_couriers(reservation, needed).await;
+                return Ok(self.ask_couriers(reservation, needed).await?);
             }
             let usable = vacancy.map_or(u32::MAX, |it| it.usable);
             self.state.lock().grant(needed, usable, reservation.reserved() >= needed.max(1));
@@ -304,7 +316,11 @@ impl Room {
         if !self.can_measure() {
             return Ok(None);
         }
-        self.payer.permitted(&self.session, |key| self.measure_with(key, route.clone())).await
+        let measure = |key| self.measure_with(key, route.clone());
+        self.payer.permitted(&self.session, measure).await.map_err(|trouble| match trouble {
+            Trouble::Refused(Refusal::Full) => Trouble::Refused(Refusal::Busy),
+            trouble => trouble,
+        })
     }
 
     async fn measure_with(
@@ -328,6 +344,9 @@ impl Room {
             let spare = vacancy.map(|it| (it.usable - it.uploading).saturating_sub(state.needed));
             state.is_short |= spare.is_some_and(|it| it < SHORT_STRIPES);
             state.usable_max = state.usable_max.max(vacancy.map(|it| it.usable));
+            if let Some(vacancy) = vacancy {
+                state.has_changed |= *state.first_seen.get_or_insert(vacancy) != vacancy;
+            }
             state.was_tight |= vacancy.is_some_and(|it| it.is_tight);
             return Ok(vacancy);
         }
@@ -346,6 +365,16 @@ impl State {
         let has_seen_rivals =
             self.first_upload_at.is_some_and(|at| at.elapsed() >= RIVALS_SHOW_AFTER);
         self.is_unsure = !is_reserved && !has_seen_rivals && usable < LAST_STRIPES;
+    }
+
+    /// How long to wait for others to give their reservations back.
+    fn wait_for_turn(&self, vacancy: &Vacancy) -> Duration {
+        match self.has_changed {
+            // They may have been killed.
+            false => ROOM_RESERVED_FOR + TAKEN_WAIT_MIN,
+            true if Some(vacancy.usable) < self.usable_max => TAKEN_WAIT_MIN,
+            true => TAKEN_WAIT_MIN / 3,
+        }
     }
 
     fn hold_back(&mut self) {

@@ -148,7 +148,7 @@ fn a_publish_that_is_refused_costs_nothing_and_one_that_is_refused_late_pays_onc
         let (content, checkpoint) = (world.random_bytes(STRIPE + 1000), Arc::default());
         for _ in 0..2 {
             let refused = publish(&home, &content, &checkpoint).await;
-            assert!(matches!(refused, Err(PublishError::NetworkFull)));
+            assert!(matches!(refused, Err(PublishError::Busy)));
         }
         couriers().for_each(|it| it.set_courier_lie(None));
         publish(&home, &content, &checkpoint).await.unwrap();
