@@ -16,8 +16,10 @@ Drawing again without limit would let the first courier refuse until its partner
 
 *Tests.* `transfer::one_circuit`, which also checks that no fourth is asked.
 
-**B160.** A new fetch went first for one slice of 4 KiB, and then waited a whole round for each further one. Now the fetch that has read least goes first, up to 64 KiB. Past that they take turns as before.
+**B160.** A new fetch went first for one slice of 4 KiB, and then waited a whole round for each further one. Now a fetch that has asked for under 64 KiB goes before larger ones, which take turns as before.
 
-*Cost.* Each new fetch can hold the older ones up by 64 KiB, which is 16 s on `pocket`.
+The first version put first whichever fetch had read least. It passed the test, but on real processes 10 KB took 55 and 65 s, as the large ones had only just begun. The test now has that case.
+
+*Cost.* Each small fetch holds the large ones up by its own length.
 
 *Test.* `slow_lanes::a_small_pocket_fetch_takes_under_a_minute_beside_many_large_ones`.

@@ -49,7 +49,9 @@ def attempt(client: Client, size: int) -> Attempt:
     try:
         return Attempt(client.publish(size), time.monotonic() - start)
     except CommandError as error:
-        if not any(it in str(error) for it in ("the network is full", "it is nearly full")):
+        if not any(
+            it in str(error) for it in ("the network is full", "it is nearly full")
+        ):
             raise
         return Attempt(None, time.monotonic() - start)
 

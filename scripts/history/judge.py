@@ -138,7 +138,9 @@ def is_rightly_full(run: Timeline, publish: Event) -> bool:
     holders = run.plan["servers"] * 2 / 3
     room = holders * run.plan.get("slots", 0) * PUBLISH_FILL / (COPIES * COLUMNS)
     spare = run.free_stripes(publish) - stacks(publish)
-    return bool(FULL_MESSAGE.search(publish["error"]) and spare < UNUSED_SHARE_MAX * room)
+    return bool(
+        FULL_MESSAGE.search(publish["error"]) and spare < UNUSED_SHARE_MAX * room
+    )
 
 
 def repaired(run: Timeline) -> Verdict:

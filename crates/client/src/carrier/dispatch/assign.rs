@@ -19,8 +19,8 @@ use crate::carrier::{
 
 /// Smaller slices would need more requests than a reader's uplink carries.
 const AHEAD_BYTES_MIN: usize = 4096;
-/// Up to this, the fetch that has read least goes first, so that large ones hold up no small one.
-const HEAD_START_BYTES: u64 = 64 * 1024;
+/// A fetch that has asked for less than this goes before larger ones.
+const SMALL_FETCH_BYTES: u64 = 64 * 1024;
 
 impl Dispatcher {
     pub(super) fn assign(&mut self, now: Instant) {
@@ -30,11 +30,10 @@ impl Dispatcher {
         let is_pace_steady = self.mailbox.is_pace_steady();
         self.circuits.values_mut().for_each(|load| load.is_pace_steady = is_pace_steady);
         let mut turns: Vec<Serial> = self.queues.keys().copied().collect();
-        // After that, whoever has waited longest goes first, and so a new flow before all others.
+        // Among equals, whoever has waited longest goes first, and so a new flow before all others.
         turns.sort_by_cached_key(|flow| {
-            let flow = &self.queues[flow].flow;
-            let read = if flow.is_fetch() { flow.bytes_read.load(Relaxed) } else { 0 };
-            (read.min(HEAD_START_BYTES), flow.last_turn.load(Relaxed))
+            let queue = &self.queues[flow];
+            (queue.fetch_size(), queue.flow.last_turn.load(Relaxed))
         });
         let reading = self.circuits.values().map(Load::flows).max().unwrap_or(0);
         let waiting = self.queues.values().filter(|queue| !queue.flow.idle).count();
@@ -159,6 +158,18 @@ impl Dispatcher {
             if part.range.is_empty() {
                 queue.reads.remove(index);
             }
+        }
+    }
+}
+
+impl Queue {
+    /// What its fetch has read and waits to ask for, up to [`SMALL_FETCH_BYTES`]. Other flows have 0.
+    fn fetch_size(&self) -> u64 {
+        let waiting = || self.reads.iter().map(|part| part.range.len() as u64).sum::<u64>();
+        match self.flow.bytes_read.load(Relaxed) {
+            _ if !self.flow.is_fetch() => 0,
+            SMALL_FETCH_BYTES.. => SMALL_FETCH_BYTES,
+            read => SMALL_FETCH_BYTES.min(read + waiting()),
         }
     }
 }

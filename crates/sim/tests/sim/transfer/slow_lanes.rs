@@ -302,10 +302,15 @@ fn a_small_pocket_fetch_takes_under_a_minute_beside_many_large_ones() {
         let small = cluster.publish(&world.random_bytes(10_000)).await.unwrap();
         let client = cluster.client(Lane::Pocket).await;
         let fetch_small = async {
-            sleep(2 * MINUTE).await;
-            let began = Instant::now();
-            client.fetch_bytes(&small).await.unwrap();
-            began.elapsed()
+            let mut longest = Duration::ZERO;
+            // While the large ones have read less than it needs, and later.
+            for pause in [10 * SECOND, 2 * MINUTE] {
+                sleep(pause).await;
+                let began = Instant::now();
+                client.fetch_bytes(&small).await.unwrap();
+                longest = longest.max(began.elapsed());
+            }
+            longest
         };
         let took = tokio::select! {
             biased;
