@@ -4,7 +4,7 @@
 
 **Cause.** A load takes 27 minutes on `pocket`, and a depot keeps parcels in memory. With six middles and one restart a minute, all three depots of a parcel had forgotten it within about ten minutes. Nothing put a lost copy back.
 
-**Fix.** Five seconds after a start, a middle sends `Refill` to up to 48 others. Each sends it the parcels of which it is a depot, with their permits, one at a time on a background connection.
+**Fix.** Five seconds after a start, a middle that has blocks, and so has run before, sends `Refill` to up to 48 others. Each sends it the parcels of which it is a depot, with their permits, one at a time on a background connection.
 The caller gets only what couriers would have sent it, and checks it in the same way.
 
 **Turned down.** Depots that poll each other would take a cull for a loss, and push old parcels back in. Sending again from the client is slower than the forgetting.

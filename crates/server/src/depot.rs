@@ -84,8 +84,8 @@ struct Parcels<V> {
     cull: Option<(Instant, usize)>,
 }
 
-/// Answers the calls about parcels.
-pub fn route(node: Arc<Node>, router: &mut Router) {
+/// Answers the calls about parcels. A server that `is_new` has had none, and asks for none.
+pub fn route(node: Arc<Node>, is_new: bool, router: &mut Router) {
     let depot = Arc::new(Depot { node, parcels: Mutex::new(Parcels::new()) });
     let own = depot.clone();
     router.route::<KeepParcel>(move |_, call| ready(own.keep(call)));
@@ -99,7 +99,9 @@ pub fn route(node: Arc<Node>, router: &mut Router) {
         ready(())
     });
     let host = depot.node.host.clone();
-    host.spawn(Pool::Work, ask_for_refill(depot.node.clone()));
+    if !is_new {
+        host.spawn(Pool::Work, ask_for_refill(depot.node.clone()));
+    }
     host.spawn(Pool::Work, depot.serve_refills(queue));
 }
 

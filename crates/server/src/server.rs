@@ -77,7 +77,7 @@ impl Server {
         let repair = Repair::start(node.clone(), holder.clone(), &mut router, &mut registry);
         let drainer = Drainer::start(node.clone(), holder.store().clone(), &mut router);
         crate::notices::start(&node, notices, &mut router, &mut registry);
-        crate::depot::route(node.clone(), &mut router);
+        crate::depot::route(node.clone(), holder.store().is_empty(), &mut router);
         crate::gossip::start(&node, &mut router);
         let parts = (node.clone(), holder.clone(), relay.clone());
         let measure = move || Usage::of(&parts.0, &parts.1, parts.2.lane_rate());
