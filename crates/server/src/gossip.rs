@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use shelf_net::{
     host::{Host, Pool},
     identity::{Contact, ServerId},
-    roster::{Directory, House, STEWARDS_MAX, UPDATE_BYTES_MAX, Update, Versions},
+    roster::{Amendment, Directory, House, STEWARDS_MAX, UPDATE_BYTES_MAX, Update, Versions},
     rpc::{BODY_BYTES_MAX, Call, CallError, Peers, Router},
 };
 use tokio::{
@@ -58,6 +58,18 @@ struct CallBack(SocketAddr);
 impl Call for CallBack {
     const KIND: u8 = 91;
     type Reply = ();
+}
+
+/// Hands one amendment to a server whose network file is so old that it knows no present steward.
+#[derive(Serialize, Deserialize)]
+struct TellAmendment {
+    after: usize,
+    amendment: Amendment,
+}
+
+impl Call for TellAmendment {
+    const KIND: u8 = 96;
+    type Reply = bool;
 }
 
 /// When each steward last called this server.
@@ -138,10 +150,17 @@ pub(crate) fn call_back_route(
     });
 }
 
-/// A server tells outsiders only the chain, so that an old network file leads to today's stewards.
+/// A server swaps only the chain with outsiders, so that an old network file leads to today's
+/// stewards.
 pub(crate) fn visitors(directory: &Directory) -> Visitors {
     let mut router = Router::new();
     visitor_route(directory, &mut router, |ours, theirs| Vec::from_iter(ours.chain_since(theirs)));
+    let directory = directory.clone();
+    router.route::<TellAmendment>(move |_, TellAmendment { after, amendment }| {
+        // It is signed, so it does not matter who hands it over.
+        let directory = directory.clone();
+        async move { directory.extend_chain(after, vec![amendment]).is_ok() }
+    });
     Visitors::new(router, VISITOR_RATE)
 }
 
@@ -172,7 +191,9 @@ pub struct Swapped {
     /// We now hold everything that the other side claims to.
     pub level: bool,
     /// It lacks something, and would not take it from an outsider.
-    refused: bool,
+    pub refused: bool,
+    /// How many amendments it had.
+    amendments: usize,
 }
 
 /// Brings both sides up to date.
@@ -186,11 +207,12 @@ pub async fn swap(
     // The peer has shown that it is alive, and the next swap makes up for a loss here.
     let refused = !ours.is_empty()
         && peers.call(with, &Tell(ours), PATIENCE).await == Err(CallError::Unsupported);
-    Ok(Swapped { news, level: !directory.versions().is_behind(&theirs), refused })
+    let level = !directory.versions().is_behind(&theirs);
+    Ok(Swapped { news, level, refused, amendments: theirs.amendments() })
 }
 
 /// Like [`swap`], for the server or steward `me`. A steward that does not know `me` is asked to
-/// call back.
+/// call back, and a server is given the chain.
 pub(crate) async fn swap_as(
     me: &ServerId,
     directory: &Directory,
@@ -198,10 +220,19 @@ pub(crate) async fn swap_as(
     with: &Contact,
 ) -> Result<Swapped, CallError> {
     let swapped = swap(directory, peers, with).await?;
-    if swapped.refused
-        && directory.network().steward(&with.id).is_some()
-        && let Some(own) = directory.contact_of(me)
-    {
+    if !swapped.refused {
+        return Ok(swapped);
+    }
+    let network = directory.network();
+    if network.steward(&with.id).is_none() {
+        // One at a time, since an outsider's calls must be small.
+        for (after, amendment) in network.amendments_since(swapped.amendments) {
+            let tell = TellAmendment { after, amendment: amendment.clone() };
+            if peers.call(with, &tell, PATIENCE).await != Ok(true) {
+                break;
+            }
+        }
+    } else if let Some(own) = directory.contact_of(me) {
         let _ = peers.call(with, &CallBack(own.address), PATIENCE).await;
     }
     Ok(swapped)

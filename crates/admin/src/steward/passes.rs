@@ -1,6 +1,7 @@
 //! `steward pass`: reporters' passes, which have an allowance, and the stewards' own, which have none.
 
 use std::{
+    collections::BTreeMap,
     fmt, fs,
     io::{self, Write},
     path::{Path, PathBuf},
@@ -11,10 +12,15 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use shelf_format::pass::{Pass, PassKey};
-use shelf_net::{identity::ServerId, roster::PassState, rpc::CallError, token::TOKEN_BYTES};
+use shelf_net::{
+    identity::ServerId,
+    roster::PassState,
+    rpc::{Call, CallError},
+    token::TOKEN_BYTES,
+};
 use shelf_runtime::{disk, files};
 use shelf_server::{
-    mint::{Grant, ListGrants, PASSES_MAX, SetGrants, StopPass, StopState},
+    mint::{Grant, ListGrants, ListLoneStops, PASSES_MAX, SetGrants, StopPass, StopState},
     steward::Order,
 };
 
@@ -22,6 +28,8 @@ use super::{orders::show_votes, remote::Remote};
 
 const ID_HINT: &str = "a pass's id is what `steward pass issue` printed: a word that starts with \
     reporter1, or 64 hexadecimal digits for a pass that has no limit. Copy it again";
+
+const STOPPED_HERE: &str = ":stopped-here";
 
 /// What a steward can do with passes.
 #[derive(Subcommand)]
@@ -83,6 +91,8 @@ pub enum PassId {
     Unlimited(PassKey),
     /// With what it is granted, if the text said so after a colon.
     Reporter(PassKey, Option<Grant>),
+    /// A reporter's pass that too few stewards have stopped, with the tokens that it had before.
+    StoppedHere(PassKey, Option<u32>),
 }
 
 pub fn run(remote: &Remote, command: PassCommand) -> Result<()> {
@@ -92,7 +102,10 @@ pub fn run(remote: &Remote, command: PassCommand) -> Result<()> {
             ids.extend(from.as_deref().map(read_ids).transpose()?.unwrap_or_default());
             accept(remote, &ids, replace)
         }
-        PassCommand::Raise { id: PassId::Reporter(key, _), allowance } => {
+        PassCommand::Raise {
+            id: PassId::Reporter(key, _) | PassId::StoppedHere(key, _),
+            allowance,
+        } => {
             require_known(remote, key)?;
             set_grants(remote, vec![(key, Grant::of_bytes(allowance.0)?)])?;
             eprintln!(
@@ -102,12 +115,29 @@ pub fn run(remote: &Remote, command: PassCommand) -> Result<()> {
             Ok(())
         }
         PassCommand::Raise { .. } => bail!("that pass has no limit, and so no allowance to change"),
-        PassCommand::Retire { id: PassId::Reporter(key, _) } => stop(remote, key),
-        PassCommand::Retire { id: PassId::Unlimited(key) } => retire(remote, key),
-        PassCommand::List => {
-            let grants = remote.call(&ListGrants)??;
-            print(grants.into_iter().map(|(key, grant)| PassId::Reporter(key, Some(grant))))
+        PassCommand::Retire { id: PassId::Reporter(key, _) | PassId::StoppedHere(key, _) } => {
+            stop(remote, key)
         }
+        PassCommand::Retire { id: PassId::Unlimited(key) } => retire(remote, key),
+        PassCommand::List => list(remote),
+    }
+}
+
+fn list(remote: &Remote) -> Result<()> {
+    let grants = remote.call(&ListGrants)??;
+    let lone = call_if_known(remote, &ListLoneStops)?.transpose()?.unwrap_or_default();
+    let lone = BTreeMap::from_iter(lone);
+    print(grants.into_iter().map(|(key, grant)| match lone.get(&key) {
+        Some(tokens) => PassId::StoppedHere(key, *tokens),
+        None => PassId::Reporter(key, Some(grant)),
+    }))
+}
+
+/// `None` if the steward that runs is still of version 0.4.
+fn call_if_known<C: Call>(remote: &Remote, call: &C) -> Result<Option<C::Reply>> {
+    match remote.call(call) {
+        Err(error) if error.downcast_ref() == Some(&CallError::Unsupported) => Ok(None),
+        reply => reply.map(Some),
     }
 }
 
@@ -170,6 +200,11 @@ fn accept(remote: &Remote, ids: &[PassId], replace: bool) -> Result<()> {
         match *id {
             PassId::Unlimited(key) => unlimited.push(key),
             PassId::Reporter(key, Some(grant)) => grants.push((key, grant)),
+            // Another steward's stop is not this one's.
+            PassId::StoppedHere(key, Some(tokens)) => grants.push((key, Grant::Tokens(tokens))),
+            PassId::StoppedHere(_, None) => {
+                eprintln!("{id} has no allowance, and was left out. Take it from another's list.");
+            }
             PassId::Reporter(..) => {
                 bail!("{id} needs its allowance after a colon, as in {id}:256MiB")
             }
@@ -178,7 +213,8 @@ fn accept(remote: &Remote, ids: &[PassId], replace: bool) -> Result<()> {
     ensure!(!replace || unlimited.len() <= 1, "--replace keeps only one pass that has no limit");
     if !grants.is_empty() {
         let count = grants.len();
-        let stopped = set_grants(remote, grants)?;
+        let stops = grants.iter().filter(|(_, grant)| *grant == Grant::Stopped).count();
+        let stopped = stops + set_grants(remote, grants)?;
         eprintln!(
             "Accepted {} here{}. Every steward should run `steward pass accept` with the same ids. {}",
             count - stopped,
@@ -219,12 +255,11 @@ fn why_all(remote: &Remote) -> Result<String> {
 }
 
 fn stop(remote: &Remote, key: PassKey) -> Result<()> {
-    let state = match remote.call(&StopPass(key)) {
-        // The steward that runs is still of version 0.4.
-        Err(error) if error.downcast_ref() == Some(&CallError::Unsupported) => {
+    let state = match call_if_known(remote, &StopPass(key))? {
+        Some(reply) => reply?,
+        None => {
             remote.call(&SetGrants(vec![(key, Grant::Stopped)]))?.map(|_| StopState::Recorded)?
         }
-        reply => reply??,
     };
     let network = remote.directory()?.network();
     let (all, enough) = (network.stewards.len(), network.stewards.len() + 1 - network.majority());
@@ -269,7 +304,7 @@ fn read_ids(path: &Path) -> Result<Vec<PassId>> {
         "{} must list 1 to {PASSES_MAX} ids",
         path.display()
     );
-    let are_reporters = ids.iter().all(|id| matches!(id, PassId::Reporter(..)));
+    let are_reporters = ids.iter().all(|id| !matches!(id, PassId::Unlimited(_)));
     ensure!(
         are_reporters,
         "{} lists a pass that has no limit. Accept such a pass alone",
@@ -288,13 +323,17 @@ impl fmt::Display for PassId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (key, grant) = match self {
             Self::Unlimited(key) => return ServerId(key.0).fmt(f),
-            Self::Reporter(key, grant) => (key, grant),
+            Self::Reporter(key, grant) => (key, *grant),
+            Self::StoppedHere(key, tokens) => (key, tokens.map(Grant::Tokens)),
         };
         f.write_str(&key.reporter_id())?;
+        if matches!(self, Self::StoppedHere(..)) {
+            f.write_str(STOPPED_HERE)?;
+        }
         match grant {
             None => Ok(()),
             Some(Grant::Stopped) => f.write_str(":stopped"),
-            Some(Grant::Tokens(tokens)) => match u64::from(*tokens) * TOKEN_BYTES / 1024 {
+            Some(Grant::Tokens(tokens)) => match u64::from(tokens) * TOKEN_BYTES / 1024 {
                 kib if kib % 1024 == 0 => write!(f, ":{}MiB", kib / 1024),
                 kib => write!(f, ":{kib}KiB"),
             },
@@ -308,6 +347,17 @@ impl FromStr for PassId {
     fn from_str(text: &str) -> Result<Self> {
         if let Ok(ServerId(key)) = text.parse() {
             return Ok(Self::Unlimited(PassKey(key)));
+        }
+        if let Some((id, rest)) =
+            text.split_once(STOPPED_HERE).filter(|it| !it.1.contains(STOPPED_HERE))
+        {
+            return match format!("{id}{rest}").parse()? {
+                Self::Reporter(key, None) => Ok(Self::StoppedHere(key, None)),
+                Self::Reporter(key, Some(Grant::Tokens(it))) => {
+                    Ok(Self::StoppedHere(key, Some(it)))
+                }
+                _ => bail!(ID_HINT),
+            };
         }
         let (id, grant) =
             text.split_once(':').map_or((text, None), |(id, it)| (id, Some(it.trim())));
@@ -331,7 +381,11 @@ mod tests {
         let key = Pass::rationed([1; 32]).key();
         let grants = [None, Some(Grant::Stopped), Some(Grant::Tokens(3)), Some(Grant::Tokens(512))];
         let ids = grants.map(|grant| PassId::Reporter(key, grant));
-        for id in ids.into_iter().chain([PassId::Unlimited(key)]) {
+        for id in ids
+            .into_iter()
+            .chain([PassId::Unlimited(key)])
+            .chain([None, Some(3)].map(|it| PassId::StoppedHere(key, it)))
+        {
             assert_eq!(format!(" {id}\r").parse::<PassId>().unwrap(), id);
         }
         let id = key.reporter_id();

@@ -138,6 +138,14 @@ fn stewards_issue_raise_and_stop_and_what_a_retired_pass_stored_is_still_repaire
     steward(&net, 0, &format!("pass raise {id} --allowance 1GiB")).fails_with(&["stays so"]);
     let listed = steward(&net, 0, "pass list").ok();
     assert_eq!([listed.matches(":stopped").count(), listed.matches(":512KiB").count()], [1, 2]);
+    // Its list does not make the stop a second steward's.
+    let list = net.fresh_path();
+    fs::write(&list, &listed).unwrap();
+    steward(&net, 1, "pass accept").flag("--from", &list).ok();
+    assert!(!steward(&net, 1, "pass list").ok().contains(":stopped"));
+    steward(&net, 1, &format!("pass stop {id}")).ok();
+    let listed = steward(&net, 0, "pass list").ok();
+    assert_eq!(listed.lines().filter(|it| it.ends_with(":stopped")).count(), 1);
 
     net.fault("kill", [1, 2]);
     net.fault("wipe", [1, 2]);

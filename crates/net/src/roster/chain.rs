@@ -45,6 +45,11 @@ impl Network {
         self.chain.amendments.len()
     }
 
+    /// The amendments after the first `after`, each with the number of those before it.
+    pub fn amendments_since(&self, after: usize) -> impl Iterator<Item = (usize, &Amendment)> {
+        self.chain.amendments.iter().enumerate().skip(after)
+    }
+
     /// The stewards at the founding.
     pub fn founders(&self) -> &[Contact] {
         if self.amendments() == 0 { &self.stewards } else { &self.chain.founders }

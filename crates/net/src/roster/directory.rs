@@ -70,6 +70,11 @@ struct Slot {
 }
 
 impl Versions {
+    /// How many amendments the node has.
+    pub fn amendments(&self) -> usize {
+        self.amendments
+    }
+
     fn of(&self, slot: usize) -> u64 {
         self.lists.get(slot).copied().unwrap_or(0)
     }
@@ -252,7 +257,8 @@ impl Directory {
     }
 
     /// Amendments that we already hold are final, so any others in their place are passed over.
-    fn extend_chain(&self, after: usize, amendments: Vec<Amendment>) -> Result<bool, BadList> {
+    /// Takes in the amendments that follow the first `after`, and says whether any was news.
+    pub fn extend_chain(&self, after: usize, amendments: Vec<Amendment>) -> Result<bool, BadList> {
         self.change(|state| {
             let known = state.network.amendments().checked_sub(after).ok_or(BadList::Gap)?;
             let (is_news, roster) = (amendments.len() > known, self.current());

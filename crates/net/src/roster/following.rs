@@ -9,7 +9,7 @@ use super::{
     Ballots, Draft, House, Member, PassState, SERVERS_MAX, Standing,
     list::{Entry, List},
 };
-use crate::identity::ServerId;
+use crate::identity::{Contact, ServerId};
 
 impl Draft {
     /// Starts the next list of the steward `me`. Its version passes every one that `me` has seen,
@@ -59,6 +59,26 @@ impl Draft {
         let alternate = addresses.into_iter().find(|it| *it != contact.address);
         // It has a place already.
         let _ = self.put(Entry { alternate, standing: own.standing, ..entry });
+    }
+
+    /// Stops backing the address that a server has just left for `to`, if a majority back `to`.
+    /// Otherwise a copy that runs there could draw the server back.
+    pub fn forget_old_address(&mut self, to: &Contact, ballots: &Ballots, me: &ServerId) {
+        let own = self.list.admitted().find(|it| it.member.contact == *to).copied();
+        let Some(own) = own.filter(|it| it.described == self.list.version) else { return };
+        let is_backing = |it: &Entry| {
+            it.member.is_same_admission(&own.member)
+                && it.member.id() == to.id
+                && it.addresses().any(|address| address == to.address)
+        };
+        let others =
+            ballots.lists.iter().filter(|it| Some(it.steward()) != ballots.network.steward(me));
+        if 1 + others.filter(|it| it.list.admitted().any(is_backing)).count()
+            >= ballots.network.majority()
+        {
+            // It has a place already.
+            let _ = self.put(Entry { alternate: None, ..own });
+        }
     }
 
     /// A newcomer's copies are no new decisions, so they keep the versions of the originals.

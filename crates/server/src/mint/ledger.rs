@@ -37,6 +37,8 @@ pub enum Counts {
 #[derive(Default)]
 pub struct Ledger {
     pub(super) grants: BTreeMap<PassKey, Grant>,
+    /// What stopped passes were granted before, as far as that is known.
+    pub(super) former_allowances: BTreeMap<PassKey, u32>,
     /// Every steward's signed stops, ours too.
     pub(super) stops: BTreeMap<PassKey, BTreeMap<ServerId, Signature>>,
     /// Whether no steward can have a stop from version 0.4 that is not among them.
@@ -148,7 +150,12 @@ impl State for Ledger {
 
     fn apply(&mut self, record: Record) {
         match record {
-            Record::Grant(pass, grant) => drop(self.grants.insert(pass, grant)),
+            Record::Grant(pass, grant) => {
+                let before = self.grants.insert(pass, grant);
+                if let (Some(Grant::Tokens(tokens)), Grant::Stopped) = (before, grant) {
+                    self.former_allowances.insert(pass, tokens);
+                }
+            }
             Record::Key(period, key) => drop(self.keys.insert(period, key)),
             Record::Inherited { period, pass, tokens } => {
                 self.drawn.entry((period, pass)).or_default().inherited = tokens;
@@ -171,7 +178,9 @@ impl State for Ledger {
     }
 
     fn records(&self) -> Vec<Record> {
-        let grants = self.grants.iter().map(|(pass, grant)| Record::Grant(*pass, *grant));
+        let former = self.former_allowances.iter().map(|(pass, it)| (*pass, Grant::Tokens(*it)));
+        let grants = former.chain(self.grants.iter().map(|(pass, grant)| (*pass, *grant)));
+        let grants = grants.map(|(pass, grant)| Record::Grant(pass, grant));
         let keys = self.keys.iter().map(|(period, key)| Record::Key(*period, key.clone()));
         let drawn = self.drawn.iter().map(|(&(period, pass), drawn)| {
             let draws = drawn.draws.iter().copied().collect();

@@ -35,7 +35,9 @@ use tokio::sync::Semaphore;
 use self::ledger::DrawHash;
 pub use self::{
     ledger::{Counts, Grant, Ledger, Record},
-    orders::{ALLOWANCE_BYTES_MAX, GrantError, ListGrants, PASSES_MAX, SetGrants, StopPass},
+    orders::{
+        ALLOWANCE_BYTES_MAX, GrantError, ListGrants, ListLoneStops, PASSES_MAX, SetGrants, StopPass,
+    },
     recovery::{AskLedger, LedgerPage},
     stops::{Stop, StopState},
 };
@@ -108,6 +110,11 @@ impl Mint {
         router.route::<StopPass>(move |peer, StopPass(pass)| {
             let mint = mint.clone();
             async move { mint.owned_by(peer)?.stop(pass).await }
+        });
+        let mint = self.clone();
+        router.route::<ListLoneStops>(move |peer, ListLoneStops| {
+            let mint = mint.clone();
+            async move { Ok(mint.owned_by(peer)?.lone_stops().await) }
         });
         let mint = self.clone();
         router.route::<ListGrants>(move |peer, ListGrants| {

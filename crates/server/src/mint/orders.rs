@@ -38,6 +38,16 @@ impl Call for ListGrants {
     type Reply = Result<Vec<(PassKey, Grant)>, GrantError>;
 }
 
+/// Asks for the passes that this steward has stopped, and too few others. Each comes with the
+/// tokens that it was granted before, if that is known.
+#[derive(Serialize, Deserialize)]
+pub struct ListLoneStops;
+
+impl Call for ListLoneStops {
+    const KIND: u8 = 97;
+    type Reply = Result<Vec<(PassKey, Option<u32>)>, GrantError>;
+}
+
 /// Why a mint changed nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum GrantError {

@@ -69,6 +69,15 @@ impl Mint {
         });
     }
 
+    /// Carries out [`super::ListLoneStops`]. A stop that version 0.4 may have put in force is none.
+    pub async fn lone_stops(&self) -> Vec<(PassKey, Option<u32>)> {
+        let (network, ledger) = (self.directory.network(), self.ledger.lock().await);
+        let state = ledger.state();
+        let own = state.stops.keys().filter(|it| state.has_all_stops && state.is_stopped(it));
+        let lone = own.filter(|pass| !are_enough(&network, &state.stoppers(pass)));
+        lone.map(|pass| (*pass, state.former_allowances.get(pass).copied())).collect()
+    }
+
     /// The records with which this steward stops `passes`.
     pub(super) async fn sign_stops(&self, passes: Vec<PassKey>) -> Vec<Record> {
         if passes.is_empty() {

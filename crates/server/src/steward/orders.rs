@@ -130,7 +130,13 @@ impl Order {
         let passes = draft.passes().to_vec();
         let listed = |id: &ServerId| draft.members().find(|it| it.contact.id == *id).copied();
         match self {
-            Self::Admit(member) => draft.admit(checked(member, directory, ballots)?)?,
+            Self::Admit(member) => {
+                let moves = listed(&member.id()).is_some_and(|it| it.contact != member.contact);
+                draft.admit(checked(member, directory, ballots)?)?;
+                if moves {
+                    draft.forget_old_address(&member.contact, ballots, me);
+                }
+            }
             Self::Approve(member) => {
                 let (member, old) = (checked(member, directory, ballots)?, listed(&member.id()));
                 let known = old.or_else(|| directory.current().admitted(&member.id()).copied());

@@ -143,6 +143,8 @@ async fn run(shared: Arc<Shared>, contact: Contact, wake: Arc<Notify>) {
             (outcome, version) = probe(&shared, &alternate).await;
         }
         let has_answered = outcome.is_ok();
+        // A server that takes us for an outsider has no roster to work by.
+        let is_deaf = outcome.as_ref().is_ok_and(|swapped| swapped.refused);
         let mut pause = {
             let mut probes = shared.probes.lock();
             if let Some(probe) = probes.0.get_mut(&contact.id) {
@@ -154,7 +156,7 @@ async fn run(shared: Arc<Shared>, contact: Contact, wake: Arc<Notify>) {
             probes.beat(grace)
         };
         // Only now, so that no server is taken back under the version that it ran before.
-        if has_answered {
+        if has_answered && !is_deaf {
             shared.detector.lock().answered(&contact.id);
         }
         // A server that returns just within the grace period must be seen in time.

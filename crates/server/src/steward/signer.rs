@@ -185,7 +185,13 @@ impl Shared {
             None => {}
         }
         draft.judge(|id, old| verdicts.get(id).copied().unwrap_or(old));
-        moves.iter().for_each(|to| draft.complete_move(to));
+        if !moves.is_empty() {
+            let ballots = Ballots::of(&self.directory);
+            for to in &moves {
+                draft.complete_move(to);
+                draft.forget_old_address(to, &ballots, &self.id);
+            }
+        }
         if !self.sign(draft) {
             return false;
         }

@@ -6,14 +6,19 @@ use rand::{Rng, seq::IndexedRandom};
 use shelf_net::{
     identity::{Contact, Identity, ServerId},
     lane::Lane,
-    roster::{Directory, Member, Standing},
+    roster::{Directory, Member, NetworkFile, Standing},
 };
-use shelf_server::steward::{Order, OrderError};
+use shelf_server::{
+    Config, Server,
+    steward::{Order, OrderError},
+};
 use shelf_sim::{Cluster, ClusterSpec, World, cluster::SimSteward};
 use tokio::time::sleep;
 
 const SECOND: Duration = Duration::from_secs(1);
 const GRACE: Duration = Duration::from_secs(20);
+/// The kind of the call that hands over lists.
+const TELL: u8 = 31;
 
 async fn settled(world: &World, plan: ClusterSpec) -> Cluster {
     let cluster = Cluster::start(world, ClusterSpec { grace: GRACE, ..plan });
@@ -280,4 +285,36 @@ fn a_restored_steward_signs_no_rival_of_a_change_that_the_servers_have_seen() {
 fn known_bug_k45_a_restored_steward_signs_no_rival_of_a_change_that_it_signed_while_cut_off() {
     let [one, other] = stewards_after_bo_backs_a_rival(true);
     assert_eq!(one, other, "K45: the chain has split");
+}
+
+#[test]
+fn a_server_that_knows_no_present_steward_learns_of_them_or_is_dropped() {
+    for takes_amendments in [true, false] {
+        World::run(10, async move |world| {
+            let cluster = settled(&world, ClusterSpec::default()).await;
+            let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+            let [dee, eli, fay] = &[(); 3].map(|()| candidate(&cluster));
+            change([ann, bo], &[ann, bo, dee]).await;
+            change([ann, dee], &[ann, dee, eli]).await;
+            change([dee, eli], &[dee, eli, fay]).await;
+            [ann, bo, cy].iter().for_each(|it| it.machine.kill());
+
+            let server = &cluster.servers[1];
+            let lists = NetworkFile { lists: Vec::new(), ..cluster.network.clone() }.directory();
+            if takes_amendments {
+                server.restart_as(server.disk.clone(), |host, config| {
+                    Some(Server::start(host, Config { directory: lists.clone(), ..config }))
+                });
+            } else {
+                // As version 0.4 would: it refuses the lists, and can ask nobody for them.
+                server.machine.cut_dials();
+                server.restart_answering(|_, router| router.filter(|_, kind| kind != TELL));
+            }
+            // The stewards have news for it.
+            cluster.servers[2].kill();
+            sleep(4 * GRACE).await;
+            let is_present = |it: &Directory| it.current().member(&server.id()).is_some();
+            assert_eq!([&lists, &dee.directory()].map(is_present), [takes_amendments; 2]);
+        });
+    }
 }

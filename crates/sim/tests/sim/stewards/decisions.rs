@@ -249,3 +249,24 @@ fn a_second_address_is_backed_for_thirty_days() {
         }
     });
 }
+
+#[test]
+fn a_copy_at_the_old_address_does_not_undo_a_move() {
+    for approvals in [1, 2, 3] {
+        World::run(11, async move |world| {
+            let cluster = founded(&world, 3).await;
+            let (all, old) = (Vec::from_iter(&cluster.stewards), &cluster.servers[1]);
+            let moved = move_server(&cluster, &all[..approvals], old, old.member).await;
+            // The second approval may come after the move.
+            second(all[1], all[0]).await;
+            old.restart();
+            sleep(GRACE).await;
+            moved.kill();
+            sleep(GRACE / 2).await;
+            moved.restart();
+            sleep(2 * GRACE).await;
+            let roster = cluster.servers[0].directory().current();
+            assert_eq!(roster.member(&old.id()).unwrap().contact, moved.member.contact);
+        });
+    }
+}
