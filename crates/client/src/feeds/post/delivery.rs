@@ -115,7 +115,8 @@ impl<'a> Delivery<'a> {
                 false => Arc::new(Pass::from_seed(self.client.carrier().host().random())),
             };
             // A lane that is busy or slow may have made the last one late.
-            let lead = (self.upload_time(&make(0)) * (1 << (tries / 2).min(6))).min(LEAD_MAX);
+            let upload = self.upload_time(&make(0));
+            let lead = (upload * (1 << (tries / 2).min(6))).min(upload + LEAD_MAX);
             let Some((courier, moment, due)) = self.choose(lead).await else { break };
             let nonce = self.client.carrier().host().random();
             let keys = (self.secret, &*pass);
