@@ -1,0 +1,19 @@
+# K50: one pass can use up the room for feeds (open)
+
+Found by reading the code. The designs below were worked through on paper; none was built.
+
+**Room cannot be freed.** A notice is encrypted, so junk looks like any feed. Dropping an open feed's notice loses its entries (R18), and a retired pass's are promised to stay.
+Dropping a closing, even one that stands by no entry, lets a thief open the feed again: that is just the closing of an owner whose secret was stolen.
+
+**A share for each pass does not hold.** The only record of who opened a feed is the stamp on its newest notice.
+
+- A closing needs no pass, so any key can stamp it. Opening feeds and closing them moves their bytes out of the pass's share.
+- A claim makes a feed known with a record of 35 bytes. Its free closing is several times as large, and may use the room that is kept for known feeds.
+- A known feed can grow to eleven shares.
+- All reporters' passes share one key, so one of them would use up the share of all.
+
+Refusing any of the first three takes away the owner's right to close a feed, or to go on posting.
+
+**What would work** is a format in which the opener's stamp stays with the feed, and a claim books a whole share. Holders of 0.4 would drop that stamp as they pass a notice on, so it needs a switch-over.
+
+**Test.** `feeds::limits::known_bug_k50_…`.
