@@ -69,6 +69,16 @@ pub fn holders(roster: &Roster) -> Vec<Member> {
     HOLDER_HOUSES.iter().flat_map(|house| roster.house(*house)).copied().collect()
 }
 
+/// How many holders there would be if none were silent.
+pub fn admitted_holders(roster: &Roster) -> usize {
+    HOLDER_HOUSES.iter().map(|house| roster.admitted_in(*house).len()).sum()
+}
+
+/// Whether over half of them are present. Otherwise the silent ones may know of newer notices.
+pub fn has_most_holders(roster: &Roster) -> bool {
+    2 * holders(roster).len() > admitted_holders(roster)
+}
+
 /// What a pass stamps to let a notice in.
 pub fn subject(notice: &Notice) -> StripeName {
     StripeName(notice.digest())

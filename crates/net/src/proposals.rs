@@ -15,7 +15,7 @@ use shelf_format::{
 
 use crate::{
     identity::{Identity, ServerId},
-    notices::{Editions, subject},
+    notices::{Editions, admitted_holders, holders, subject},
     roster::{Member, Roster},
     seats::{Group, Seats, SeatsId},
     token::witness::Voucher,
@@ -26,7 +26,7 @@ use crate::{
 pub const ACCEPTORS: usize = 15;
 /// If only a tenth of the fleet has a notice, a quorum of these has it about once in 10⁷ tries.
 pub const SAMPLE: usize = 36;
-/// The most time that a poster may allow for its proposal to reach the courier.
+/// The most time that a poster may allow for its proposal to reach the courier, beyond its upload.
 pub const LEAD_MAX: Duration = Duration::from_secs(60);
 /// What a feed signs to be told of notices that await their edition.
 pub const PEEK: &[u8] = b"peek";
@@ -197,7 +197,14 @@ impl Proposal {
         let is_for_deputies = |_: &Seats| {
             acceptors_with_deputies(roster, self.feed()).is_some_and(|it| it.id() == self.seats)
         };
-        seats.with_deputies(roster, group).filter(is_for_deputies).unwrap_or(seats)
+        let seats = seats.with_deputies(roster, group).filter(is_for_deputies).unwrap_or(seats);
+        match role {
+            VoterRole::Acceptor => seats,
+            // The silent holders may later be the only ones left.
+            VoterRole::Sample => {
+                seats.speaking_for(holders(roster).len(), admitted_holders(roster))
+            }
+        }
     }
 
     fn statement(&self) -> Vec<u8> {

@@ -83,6 +83,13 @@ impl Seats {
         (deputies.len() >= 2).then_some(Self { members, id, quorum })
     }
 
+    /// The same seats, if they stand for `present` of `admitted` servers and a quorum must stand
+    /// for most of the admitted ones.
+    pub fn speaking_for(self, present: usize, admitted: usize) -> Self {
+        let most = self.members.len() * admitted / (2 * present).max(1) + 1;
+        Self { quorum: self.quorum.max(most.min(self.members.len())), ..self }
+    }
+
     fn among<'a>(holders: impl Iterator<Item = &'a Member>, group: Group, count: usize) -> Self {
         let mut best: Vec<(u64, &Member)> = Vec::with_capacity(count + 1);
         for member in holders {

@@ -74,10 +74,11 @@ pub(super) fn check(node: &Node, proposal: &Proposal) -> Result<(), Refusal> {
 impl Notices {
     async fn vote(self: Arc<Self>, proposal: Proposal) -> Result<Vote, Refusal> {
         let is_current = proposal.moment.abs_diff(self.now()) <= SKEW_MAX.as_secs();
-        let seats = proposal.voters(VoterRole::Acceptor, &self.node.directory.current());
+        let roster = self.node.directory.current();
+        let seats = proposal.voters(VoterRole::Acceptor, &roster);
         let has_seat = seats.id() == proposal.seats && seats.include(&self.node.id);
         // Most holders have every confirmed notice, so a new acceptor needs nothing from the last.
-        if !self.node.board.lock().is_caught_up || !is_current || !has_seat {
+        if !self.is_informed(&roster) || !is_current || !has_seat {
             return Err(Refusal::Busy);
         }
         check(&self.node, &proposal)?;

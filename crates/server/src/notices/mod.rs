@@ -1,11 +1,12 @@
 //! The notices of feeds, which every holder keeps (R19). `docs/reference/feeds.md` specifies the calls.
 //!
 //! [`board`] is what this server knows, [`acceptor`] votes on posts, [`closings`] finds out which
-//! closings stand, [`spread`] exchanges notices with other holders, [`errands`] answers followers,
-//! and [`forwarder`] serves posters.
+//! closings stand, [`spread`] exchanges notices with other holders, [`catch_up`] does so after a
+//! start, [`errands`] answers followers, and [`forwarder`] serves posters.
 
 mod acceptor;
 mod board;
+mod catch_up;
 mod checklists;
 mod closings;
 mod errands;
@@ -14,7 +15,7 @@ mod line;
 mod ration;
 mod spread;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use prometheus_client::{
@@ -74,6 +75,8 @@ struct Notices {
     changed: Notify,
     /// Who has offered each notice whose stamp can no longer be checked.
     first_offers: Mutex<Expiring<[u8; 32], Operator>>,
+    /// The holders that have been present since this server last caught up.
+    seen_holders: Mutex<BTreeSet<ServerId>>,
     feeds: Gauge,
     refused: Counter,
 }
@@ -90,6 +93,7 @@ pub fn start(node: &Arc<Node>, records: Records, router: &mut Router, registry: 
         rations: Mutex::new(Rations::new()),
         changed: Notify::new(),
         first_offers: Mutex::new(Expiring::new(OFFERS_MAX, OFFERS_KEPT_FOR)),
+        seen_holders: Mutex::default(),
         feeds: Gauge::default(),
         refused: Counter::default(),
     });
@@ -104,6 +108,7 @@ pub fn start(node: &Arc<Node>, records: Records, router: &mut Router, registry: 
     closings::start(&notices, router);
     spread::routes(&notices, router);
     node.host.spawn(Pool::Work, notices.clone().push());
+    node.host.spawn(Pool::Work, notices.clone().keep_up());
     node.host.spawn(Pool::Work, notices.reconcile());
 }
 
@@ -195,11 +200,6 @@ impl Notices {
         let is_seconded = offers.get(&digest).is_some_and(|first| *first != operator);
         offers.insert(digest, operator);
         is_seconded
-    }
-
-    /// Whether the disk may have had no room for some notices.
-    fn is_full(&self) -> bool {
-        self.node.board.lock().written_bytes() >= self.capacity_bytes * NEW_FEEDS_PERCENT / 100
     }
 
     /// Whether `record` fits on the disk beside `added_bytes` that are not on the board yet, which

@@ -1,13 +1,8 @@
 //! Brings every notice to every holder: pushed once an acceptor has it, and compared now and then.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    future::ready,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, future::ready, sync::Arc, time::Duration};
 
-use futures::{StreamExt, future::join_all, stream};
+use futures::future::join_all;
 use rand::{
     Rng,
     seq::{IndexedRandom, SliceRandom},
@@ -15,9 +10,8 @@ use rand::{
 use serde::{Deserialize, Serialize};
 use shelf_net::{
     host::Pool,
-    identity::{Contact, ServerId},
+    identity::Contact,
     notices::holders,
-    placement::HOLDER_HOUSES,
     roster::House,
     rpc::{Call, CallError, Router},
 };
@@ -39,11 +33,6 @@ const PUSHES_MAX: usize = 256;
 /// The wall clock can jump, so it is read at least this often while something is due.
 const CLOCK_CHECK: Duration = Duration::from_secs(5);
 const COMPARE_INTERVAL_MAX: Duration = Duration::from_secs(60);
-/// A server that has just started compares with this many before it votes.
-const CATCH_UP_PEERS: usize = 3;
-/// If so many have no summary to give, the network is new. Fewer could all be newcomers.
-const SEARCH_PEERS: usize = 48;
-const CATCH_UP_RETRY: Duration = Duration::from_millis(500);
 const PULLS_AT_ONCE: usize = 4;
 /// Rival closings that one comparison looks into.
 const DISPUTES_MAX: usize = 16;
@@ -123,11 +112,8 @@ impl Notices {
         }
     }
 
-    /// Compares with a random holder about once a period, and with several after a start.
+    /// Compares with a random holder about once a period.
     pub(super) async fn reconcile(self: Arc<Self>) {
-        self.catch_up().await;
-        self.node.board.lock().is_caught_up = true;
-
         let mut rng = self.node.host.rng();
         let interval = self.period().min(COMPARE_INTERVAL_MAX);
         loop {
@@ -139,46 +125,8 @@ impl Notices {
         }
     }
 
-    /// As with the seats of tokens, an empty disk does not show that there is nothing to know (R5).
-    async fn catch_up(self: &Arc<Self>) {
-        let (mut rng, mut heard) = (self.node.host.rng(), BTreeMap::<ServerId, bool>::new());
-        loop {
-            let generation = self.node.directory.generation();
-            let mut others = self.others();
-            if others.is_empty() {
-                self.node.directory.changed(generation).await;
-                continue;
-            }
-            others.shuffle(&mut rng);
-            others.truncate(SEARCH_PEERS);
-            // Other full disks may lack what this one does, but most holders have every notice.
-            let needed = match self.is_full() {
-                true => others.len() / 2 + 1,
-                false => CATCH_UP_PEERS.min(others.len()),
-            };
-            others.retain(|peer| heard.get(&peer.id) != Some(&true));
-            let pull = |peer: Contact| async move { (peer.id, self.pull_from(&peer).await) };
-            // A few more than needed, so that one silent server does not hold up the start.
-            let mut pulls = stream::iter(others).map(pull).buffer_unordered(2 * CATCH_UP_PEERS);
-            let compared = |heard: &BTreeMap<_, bool>| heard.values().filter(|it| **it).count();
-            while compared(&heard) < needed
-                && let Some((peer, outcome)) = pulls.next().await
-            {
-                heard.extend(outcome.map(|has_compared| (peer, has_compared)));
-            }
-            // Silent holders count too: those that answer may all have lost their disks.
-            let roster = self.node.directory.current();
-            let admitted = HOLDER_HOUSES.iter().flat_map(|house| roster.admitted_in(*house));
-            let most = admitted.count().min(SEARCH_PEERS) / 2;
-            if compared(&heard) >= needed || heard.len() >= needed.max(most) {
-                return;
-            }
-            sleep(CATCH_UP_RETRY).await;
-        }
-    }
-
     /// Says whether `peer` had a summary to compare with.
-    async fn pull_from(self: &Arc<Self>, peer: &Contact) -> Result<bool, CallError> {
+    pub(super) async fn pull_from(self: &Arc<Self>, peer: &Contact) -> Result<bool, CallError> {
         let (peers, board) = (&self.node.peers, &self.node.board);
         let theirs = peers.call(peer, &Summary, CALL_TIMEOUT).await?;
         if theirs.is_empty() {

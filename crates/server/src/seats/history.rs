@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use shelf_net::{
-    placement::HOLDER_HOUSES,
-    roster::{Member, Roster},
+    roster::{House, Member, Roster},
     seats::{Group, Seats, lot},
 };
 
@@ -31,7 +30,7 @@ pub(super) struct Source {
     pub is_whole: bool,
 }
 
-/// The admitted holders, by the names that [`LastSeats`] has for them.
+/// The admitted servers, by the names that [`LastSeats`] has for them. A guard may have had a seat.
 pub(super) struct Holders(BTreeMap<[u8; 4], Member>);
 
 impl History {
@@ -84,7 +83,7 @@ impl LastSeats {
 
 impl Holders {
     pub fn of(roster: &Roster) -> Self {
-        let admitted = HOLDER_HOUSES.iter().flat_map(|house| roster.admitted_in(*house));
+        let admitted = House::ALL.iter().flat_map(|house| roster.admitted_in(*house));
         Self(admitted.map(|member| (name(member), *member)).collect())
     }
 

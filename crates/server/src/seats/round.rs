@@ -7,7 +7,7 @@ use std::{
 use futures::{StreamExt, future::join_all, stream};
 use shelf_net::{
     identity::ServerId,
-    roster::{Member, Roster},
+    roster::{House, Member, Roster},
     rpc::CallError,
     seats::{Group, Seats, SeatsId},
 };
@@ -103,7 +103,8 @@ impl<T: Table> Handover<T> {
             let others = match (&state.lead, &state.history) {
                 (Lead::Search, _) if self.is_founder.load(Relaxed) => Vec::new(),
                 (Lead::Search, _) => {
-                    Seats::of(roster, *group, SEARCH_WIDTH * T::SEATS).members().to_vec()
+                    let holders = Seats::of(roster, *group, SEARCH_WIDTH * T::SEATS);
+                    [holders.members(), Self::searched_guards(roster)].concat()
                 }
                 (Lead::Named(last), _) => holders.among(last).copied().collect(),
                 (_, Some(own)) => holders.among(own.seats()).copied().collect(),
@@ -158,7 +159,8 @@ impl<T: Table> Handover<T> {
                     let first = Seats::of_admitted(roster, group, T::SEATS);
                     let heard = sources.iter().filter(|it| first.include(&it.member.id())).count();
                     // A founder's search would ask nobody else.
-                    let has_searched = lead == Lead::Search || self.is_founder.load(Relaxed);
+                    let has_searched = self.is_founder.load(Relaxed)
+                        || lead == Lead::Search && Self::has_heard_guards(&answers, roster);
                     has_searched && !answers.is_hasty && 2 * heard > first.members().len()
                 }
             };
@@ -186,6 +188,17 @@ impl<T: Table> Handover<T> {
             lead: last.map_or(Lead::Search, Lead::Named),
             new_history: record.map(|seats| History::after(history.as_ref(), group, seats)),
         }
+    }
+
+    /// The last seats may all have been made guards at once.
+    fn searched_guards(roster: &Roster) -> &[Member] {
+        let guards = roster.admitted_in(House::Guard);
+        &guards[..guards.len().min(SEARCH_WIDTH * T::SEATS)]
+    }
+
+    fn has_heard_guards(answers: &Answers, roster: &Roster) -> bool {
+        let heard = answers.heard.iter().filter(|(member, _)| member.house == House::Guard);
+        2 * heard.count() >= Self::searched_guards(roster).len()
     }
 
     /// Copies every table that differs from ours, and returns the servers that this covers.

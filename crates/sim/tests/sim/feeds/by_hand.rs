@@ -9,6 +9,7 @@ use shelf_format::{
 };
 use shelf_net::{
     errand::{Errand, Refusal},
+    identity::ServerId,
     notices::{Editions, FeedErrand},
     proposals::{
         Outcome, Place, PostErrand, Proposal, Step, Tally, acceptors, acceptors_with_deputies,
@@ -26,6 +27,8 @@ pub struct ByHand<'a> {
     pub pass: &'a Pass,
     pub editions: Editions,
     pub courier: Arc<Courier>,
+    /// The id of that courier.
+    pub via: ServerId,
     pub asks_deputies: bool,
 }
 
@@ -40,7 +43,15 @@ impl<'a> ByHand<'a> {
     pub fn new(cluster: &'a Cluster, feed: &'a FeedSecret) -> Self {
         let editions = Editions::of(&cluster.network.network, feed.address().id());
         let (pass, courier) = (&cluster.pass, cluster.courier());
-        Self { cluster, feed, pass, editions, courier, asks_deputies: false }
+        Self {
+            cluster,
+            feed,
+            pass,
+            editions,
+            courier,
+            via: cluster.servers[2].id(),
+            asks_deputies: false,
+        }
     }
 
     pub fn now(&self) -> Duration {
@@ -64,10 +75,8 @@ impl<'a> ByHand<'a> {
         let ask = |errand| self.courier.answer(Errand::Feed(FeedErrand::Propose(errand)));
         ask(PostErrand::Submit(proposal.clone().into())).await?;
         sleep(Duration::from_secs(proposal.moment).saturating_sub(self.now())).await;
-        let tally: Tally = wire::decode(
-            &ask(PostErrand::Collect { courier: self.cluster.servers[2].id(), nonce }).await?,
-        )
-        .unwrap();
+        let tally: Tally =
+            wire::decode(&ask(PostErrand::Collect { courier: self.via, nonce }).await?).unwrap();
         let verdict = tally.count(&proposal, &roster);
         Ok(verdict.ok_or(Refusal::Unreachable)?.outcome)
     }

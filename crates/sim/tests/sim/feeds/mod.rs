@@ -15,6 +15,7 @@ mod ledger;
 mod limits;
 mod linking;
 mod lone_courier;
+mod outages;
 mod own_guard;
 mod posting;
 mod repeats;

@@ -297,6 +297,25 @@ fn a_token_stays_spent_when_newcomers_take_most_seats_at_once() {
     });
 }
 
+#[test]
+fn a_token_stays_spent_when_all_holders_are_made_guards_at_once() {
+    World::run(4, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { newcomers: 12, ..plan(12) });
+        let spender = Spender::new(&cluster, 1).await;
+        assert_eq!(spender.offer(1, Ok(())).await, 8);
+        let (founders, newcomers) = cluster.servers.split_at(12);
+        newcomers.iter().for_each(SimServer::kill);
+        let as_guard = |it: &SimServer| Member { house: House::Guard, ..it.member };
+        let members = newcomers.iter().map(|it| it.member).chain(founders.iter().map(as_guard));
+        join_all(members.map(|it| cluster.order(Order::Admit(it)))).await;
+        sleep(2 * SECOND).await;
+        founders[1..6].iter().chain(newcomers).for_each(SimServer::restart);
+        sleep(3 * GRACE).await;
+        assert_eq!(spender.offer(2, Err(SpendRefusal::Spent)).await, 8);
+        assert_eq!(spender.unready_groups().await, 0);
+    });
+}
+
 /// Each token is spent with a bare quorum, and offered to all for another stripe as seats change.
 #[test]
 fn no_token_pays_twice_while_witnesses_come_and_go() {
