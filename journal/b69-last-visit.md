@@ -25,7 +25,9 @@ No update ends a link now, and none is checked on the paced thread, where the ti
 |---|---|---|
 | The lists were renewed | 421 | 420 |
 | A tenth of the servers fell silent | 6,451 | 6,870 |
+| A month of churn, at 1,000 servers | 108,736 | 188,780 |
 
+That is 7 minutes for 3 on `reader`, by calculation, and about an hour for 24 minutes on `pocket`, where the recap also waits for handshakes. The old roster works meanwhile.
 In the worst case it takes about 4.5 times as many, and the test allows five.
 
 A guard from 0.4 takes empty versions for a client with no lists, and sends them whole at each link. At full size that takes half an hour on `reader` and hours on `pocket`, and news waits behind it, so upgrade guards first.

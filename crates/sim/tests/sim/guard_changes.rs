@@ -1,6 +1,9 @@
 //! A client leaves a guard that gives it no paths (R9), and none for its relays' faults (R7).
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use shelf_client::carrier::GuardChanges;
 use shelf_net::{
@@ -14,11 +17,11 @@ use shelf_net::{
     roster::House,
 };
 use shelf_sim::{
-    Cluster, ClusterSpec, Conditions, World,
+    Cluster, ClusterSpec, Conditions, Packet, World,
     cluster::SimClient,
     world::{MachineId, Tap},
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 const SECOND: Duration = Duration::from_secs(1);
 const LANES: [Lane; 3] = [Lane::Pocket, Lane::Reader, Lane::Desk];
@@ -312,5 +315,75 @@ fn known_bug_k38_a_client_whose_eight_guards_are_down_gets_back_online() {
         client.carrier().guards().iter().for_each(|guard| cluster.server(guard).kill());
         sleep(60 * SECOND).await;
         assert!(client.carrier().status().ready, "K38: under a tenth of the servers are down");
+    });
+}
+
+#[test]
+#[should_panic(expected = "K7:")]
+fn known_bug_k7_a_guard_is_kept_when_one_packet_is_lost_twice() {
+    World::run(1, async |world| {
+        let (cluster, client, guard) = start(&world, Lane::Reader).await;
+        let (mut from, me) = (Some(cluster.server(&guard).machine.id()), client.machine.id());
+        // TCP sends it again after 200 ms, and then after another 400.
+        let _tap = world.tap(move |packet| {
+            if packet.to == me && from.take_if(|from| *from == packet.from).is_some() {
+                packet.delay = SECOND * 6 / 10;
+            }
+        });
+        sleep(5 * SECOND).await;
+        assert_eq!(client.carrier().guard_changes().silent, 0, "K7: it left a sound guard");
+    });
+}
+
+#[test]
+#[should_panic(expected = "K40:")]
+fn known_bug_k40_admitted_clients_keep_their_lane_at_guards_that_run_out_of_packets() {
+    World::run(1, async |world| {
+        let (cluster, client, _) = start(&world, Lane::Reader).await;
+        // Each guard can send its clients 40 packets a second, of any size.
+        let guards = cluster.house(House::Guard).map(|it| (it.machine.id(), Duration::ZERO));
+        let mut free_at = BTreeMap::from_iter(guards);
+        let _tap = world.tap(move |packet| {
+            if packet.purpose == Some(Purpose::ClientLink)
+                && let Some(free_at) = free_at.get_mut(&packet.from)
+            {
+                packet.delay = free_at.saturating_sub(packet.at);
+                *free_at = packet.at + packet.delay + SECOND / 40;
+            }
+        });
+        let keeps_lane = async |seconds| {
+            let me = client.machine.id();
+            let got = world.record(move |packet| packet.to == me);
+            sleep(seconds * SECOND).await;
+            let is_in = |it: &&Packet| it.at + it.delay <= world.elapsed();
+            let bytes: usize = got.take().iter().filter(is_in).map(|it| it.bytes.len()).sum();
+            bytes as u64 >= Lane::Reader.link_rate(Direction::Down) * u64::from(seconds) * 9 / 10
+        };
+        assert!(keeps_lane(10).await);
+        let _crowd = [(); 60].map(|()| cluster.reader());
+        assert!(keeps_lane(20).await, "K40: newcomers took its packets");
+    });
+}
+
+#[test]
+#[should_panic(expected = "K39:")]
+fn known_bug_k39_a_fast_lane_runs_where_each_connection_carries_what_cubic_does() {
+    World::run(1, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let key = cluster.publish(&world.random_bytes(4 << 20)).await.unwrap();
+        let client = cluster.client(Lane::Newsroom).await;
+        let is_quick =
+            async || timeout(5 * SECOND, client.fetch_bytes(&key)).await.is_ok_and(|it| it.is_ok());
+        assert!(is_quick().await);
+        // At 80 ms and 0.5% loss that is 0.4 MB/s.
+        let mut free_at = BTreeMap::new();
+        let _tap = world.tap(move |packet| {
+            let free_at: &mut Duration =
+                free_at.entry((packet.connection, packet.from)).or_default();
+            packet.delay = free_at.saturating_sub(packet.at);
+            packet.drip = Duration::from_secs_f64(packet.bytes.len() as f64 / 0.4e6);
+            *free_at = packet.at + packet.delay + packet.drip;
+        });
+        assert!(is_quick().await, "K39: half a second of the lane took over five");
     });
 }

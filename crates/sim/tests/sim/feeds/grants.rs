@@ -139,3 +139,21 @@ fn a_guard_that_grants_at_random_finds_no_publisher_or_poster() {
 fn nor_one_who_fetches_meanwhile() {
     assert!(play(Habit::Fetches, 3, 16).iter().all(|auc| *auc <= 0.55));
 }
+
+#[test]
+#[should_panic(expected = "K19:")]
+fn known_bug_k19_a_grant_does_not_hurry_a_publish_that_follows_a_fetch() {
+    let trials = World::run(1, |world| trials(world, Habit::ReadsFirst, 2));
+    let gain = trials[1].1[0] as f64 / trials[0].1[0] as f64;
+    assert!(gain < 1.25, "K19: the key came {gain:.1} times as soon");
+}
+
+#[test]
+#[ignore = "K23: a shift of 3% needs 180 trials to show, which takes minutes"]
+#[should_panic(expected = "K23:")]
+fn known_bug_k23_a_grant_does_not_move_a_publish_or_post_by_exact_times() {
+    let run = |&seed: &u64| World::run(seed, |world| trials(world, Habit::Follows, 30));
+    let all = in_parallel(0..6, run).concat();
+    let scores = [0, 1].map(|event| auc_of(all.iter().map(|it| (it.1[event], !it.0))));
+    assert!(scores.iter().all(|auc| (auc - 0.5).abs() <= 0.1), "K23: {scores:?}");
+}

@@ -190,7 +190,8 @@ fn trials(setting: &Setting, seed: u64, count: usize, plain_cache: bool) -> Vec<
         world.set_conditions(Conditions { jitter, loss: setting.loss, ..far });
         let _tap = setting.rate.map(|rate| narrow(&world, rate));
         let servers = setting.servers;
-        let slots = 10 + 1080 / servers;
+        // Among 30 servers, the fullest holder can have twice its share.
+        let slots = if servers == 30 { 100 } else { 10 + 1080 / servers };
         let plan =
             ClusterSpec { servers, slots, seed_stripes: 9, stewards: 1, ..ClusterSpec::default() };
         let limits = Limits { bandwidth: setting.bandwidth, ..plan.limits };
