@@ -32,6 +32,8 @@ use super::{
 pub struct Circuit {
     pub path: Path,
     pub lane: Lane,
+    /// Whether it was begun before its link had settled into replacing circuits by the timer.
+    pub is_early: bool,
     /// The middle's, then the courier's.
     layers: Vec<Layer>,
     handshake: Option<Handshake>,
@@ -76,6 +78,7 @@ impl Circuit {
         Self {
             path,
             lane,
+            is_early: false,
             layers: Vec::new(),
             handshake: Some(handshake),
             is_sent: false,
@@ -156,8 +159,11 @@ impl Circuit {
         now: Instant,
     ) {
         let (mut rng, is_long_lived) = (shared.host.rng(), role == CircuitRole::LongLived);
-        let retire_at = ends_at
-            .unwrap_or_else(|| now + rng.random_range(timing::lifetime(self.lane, is_long_lived)));
+        let life = match is_long_lived && self.is_early {
+            true => timing::first_lifetime(self.lane),
+            false => timing::lifetime(self.lane, is_long_lived),
+        };
+        let retire_at = ends_at.unwrap_or_else(|| now + rng.random_range(life));
         let hops = [guard, self.path.middle, self.path.courier];
         self.silence = Duration::ZERO;
         self.running = Some(Running {

@@ -148,7 +148,7 @@ impl CircuitHandle {
 
     /// When it is due to be replaced. It runs on until a spare is ready, and may fail sooner.
     pub fn retire_at(&self) -> Instant {
-        self.pipe.retire_at
+        self.pipe.expected_end(Instant::now())
     }
 
     /// Whether it still takes errands.

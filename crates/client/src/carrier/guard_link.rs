@@ -46,6 +46,8 @@ pub struct GuardLink {
     /// How long the guard took to let the link in.
     round_trip: Duration,
     made_at: Instant,
+    /// When it last changed its mode.
+    mode_since: Instant,
     outbox: Outbox,
     schedule: Schedule,
     /// Since when the link waits for its guard to begin this mode's opening.
@@ -75,6 +77,7 @@ impl GuardLink {
             guard,
             round_trip,
             made_at: now,
+            mode_since: now,
             outbox: Outbox::default(),
             schedule: Schedule::new(lane, Mode::Warm, now),
             awaits_opening: Some(now),
@@ -103,7 +106,7 @@ impl GuardLink {
     fn set_mode(&mut self, mode: Mode, now: Instant) {
         self.schedule = Schedule::new(self.shared.lane, mode, now);
         self.schedule.end_opening();
-        self.awaits_opening = Some(now);
+        (self.awaits_opening, self.mode_since) = (Some(now), now);
         if mode == Mode::Active {
             let mut newest = self.shared.newest_link.lock();
             *newest = (*newest).max(Some(self.made_at));
@@ -381,8 +384,10 @@ impl GuardLink {
         let id = self.last_id.checked_add(1).unwrap_or(1);
         self.last_id = id;
         (!self.circuits.contains_key(&id) && self.circuits.len() < PATHS_PER_GUARD).then(|| {
-            self.circuits
-                .insert(id, Circuit::create(path, self.shared.lane, id, &[], &mut self.outbox));
+            let mut circuit = Circuit::create(path, self.shared.lane, id, &[], &mut self.outbox);
+            let turn = timing::lifetime(self.shared.lane, false).start;
+            circuit.is_early = !self.is_active() || now - self.mode_since < turn;
+            self.circuits.insert(id, circuit);
         })
     }
 

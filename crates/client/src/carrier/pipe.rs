@@ -18,7 +18,7 @@ use tokio::{
     time::Instant,
 };
 
-use super::{Shared, flow::Request, paths::Path};
+use super::{Shared, flow::Request, paths::Path, timing};
 
 /// Cells that the dispatcher has not looked at yet. Past this they are dropped, and asked again.
 const BACKLOG_BYTES_MAX: usize = 48 << 20;
@@ -118,6 +118,16 @@ impl Pipe {
             outgoing,
             distrusts,
         })
+    }
+
+    /// When it is likely to be replaced. A long-lived circuit that is overdue has no spare to give
+    /// way to, and must not lose its uploads to the circuits that serve feeds (R20).
+    pub fn expected_end(&self, now: Instant) -> Instant {
+        let is_overdue = now > self.retire_at + 4 * timing::round_trip(self.lane);
+        match self.role {
+            CircuitRole::LongLived if is_overdue => now + timing::lifetime(self.lane, true).start,
+            _ => self.retire_at,
+        }
     }
 
     pub fn courier(&self) -> ServerId {

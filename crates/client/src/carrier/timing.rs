@@ -163,6 +163,8 @@ pub fn rebuild_after(failures: u32) -> Duration {
 pub const REBUILD_WITH_ENOUGH: Duration = MEMORY;
 /// A feed circuit is begun this long before it runs, which allows for dialling both links behind it.
 pub const BUILD_AHEAD: Duration = tenths(LINK_ROUND_TRIP, 120);
+/// A key circuit waits this long for one on an earlier path, which covers the ticks of three relays.
+pub const OVERTAKE_AFTER: Duration = tenths(LINK_ROUND_TRIP, 20);
 /// A path on which a hop had no room is run only in place of a failed one for this long.
 pub const FULL_FOR: Duration = tenths(MEMORY, 40);
 /// A distrusted courier's paths come last for this long.
@@ -184,6 +186,13 @@ pub fn lifetime(lane: Lane, is_long_lived: bool) -> Range<Duration> {
     let turn = if uploads_in_a_turn(lane) { TURN * 2 } else { TURN };
     let least = turn.max(build_time(lane) * 8 / 3);
     least..least + build_time(lane).max(turn / 2)
+}
+
+/// How long a link's first long-lived circuit runs: until the others that were built with it have
+/// had their turns. Its courier can tell when it began, which a watcher of the line can match.
+pub fn first_lifetime(lane: Lane) -> Range<Duration> {
+    let (turn, others) = (lifetime(lane, false), PATHS_PER_GUARD as u32 - 1);
+    turn.end * others..turn.end * (others + 2)
 }
 
 // Errands.

@@ -200,7 +200,7 @@ impl Load {
     /// Whether an upload of `bytes` would be through before the circuit is replaced.
     pub fn outlasts(&self, bytes: usize, now: Instant) -> bool {
         let cells = (self.queued_bytes + bytes) / self.lane.payload_bytes(Direction::Up);
-        now + self.lane.tick() * cells as u32 * 5 / 4 + STORE_TIME < self.pipe.retire_at
+        now + self.lane.tick() * cells as u32 * 5 / 4 + STORE_TIME < self.pipe.expected_end(now)
     }
 
     /// `may_move` is for a read that another courier could answer.

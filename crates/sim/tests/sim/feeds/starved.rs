@@ -83,10 +83,27 @@ fn news_a_check_and_a_publish_get_through_beside_many_fetches() {
             reporter.client.machine.kill();
             let user = User::reporter(&cluster, Lane::Reader).await;
             user.wait_for_edition(posted).await;
-            let long_lived = user.client.carrier().long_lived()[0].serial();
+            let circuits_last = async {
+                loop {
+                    let circuit = user.client.carrier().long_lived().remove(0);
+                    let due_at = circuit.retire_at();
+                    while circuit.is_running() {
+                        sleep(SECOND / 10).await;
+                    }
+                    assert!(Instant::now() >= due_at, "a long-lived circuit ended early");
+                }
+            };
+            let mut circuits_last = std::pin::pin!(circuits_last);
             // The stock would have its randomizers by now.
-            for _ in 0..3 {
-                user.client.publish_bytes("memo", world.random_bytes(100)).await.unwrap();
+            let publishes = async {
+                for _ in 0..3 {
+                    user.client.publish_bytes("memo", world.random_bytes(100)).await.unwrap();
+                }
+            };
+            tokio::select! {
+                biased;
+                _ = &mut circuits_last => {}
+                () = publishes => {}
             }
             let errands = async {
                 sleep(40 * SECOND).await;
@@ -102,9 +119,9 @@ fn news_a_check_and_a_publish_get_through_beside_many_fetches() {
             tokio::select! {
                 biased;
                 _ = join_all((0..fetches).map(fetch)) => unreachable!("they take far longer"),
+                _ = circuits_last => {}
                 () = errands => {}
             }
-            assert_eq!(user.client.carrier().long_lived()[0].serial(), long_lived);
         });
     });
 }

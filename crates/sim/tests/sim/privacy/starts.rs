@@ -44,3 +44,43 @@ fn known_bug_b111_a_courier_cannot_tell_when_a_steady_client_started() {
         );
     });
 }
+
+/// A circuit that was built as its link began is dated by that, so none of them may last.
+#[test]
+fn the_circuits_of_a_start_or_a_change_of_guard_are_all_gone_within_minutes() {
+    let cases = [(Lane::Reader, 130), (Lane::Desk, 260), (Lane::Pocket, 900)];
+    crate::in_parallel(cases, |&(lane, seconds)| {
+        World::run(1, async |world| {
+            let plan = ClusterSpec { servers: 18, grace: 3600 * SECOND, ..ClusterSpec::default() };
+            let cluster = Cluster::start(&world, plan);
+            let (_machine, client) = client(&cluster, lane, [1; 32], None);
+            let carrier = client.carrier();
+            for event in ["start", "change of guard"] {
+                sleep(5 * SECOND).await;
+                let first = carrier.long_lived().remove(0);
+                sleep(seconds * SECOND).await;
+                assert!(!first.is_running(), "{lane}: the first after a {event} still runs");
+                let next = carrier.long_lived().remove(0);
+                assert!(next.retire_at() > Instant::now() + 1500 * SECOND, "{lane}, {event}");
+                cluster.server(&next.path()[0]).kill();
+            }
+        });
+    });
+}
+
+#[test]
+fn a_first_circuit_that_nothing_can_replace_is_still_relied_on_for_uploads() {
+    World::run(1, async |world| {
+        let plan = ClusterSpec { servers: 60, grace: 3600 * SECOND, ..ClusterSpec::default() };
+        let cluster = Cluster::start(&world, plan);
+        let client = cluster.client(Lane::Reader).await;
+        let (first, running) = (client.carrier().long_lived().remove(0), client.carrier().paths());
+        for path in client.paths_through(cluster.server(&first.path()[0])) {
+            if running.iter().all(|it| it[1] != path.middle) {
+                cluster.server(&path.middle).kill();
+            }
+        }
+        sleep(135 * SECOND).await;
+        assert!(first.is_running() && first.retire_at() > Instant::now() + 1500 * SECOND);
+    });
+}

@@ -103,6 +103,12 @@ impl Rig {
 
 /// The courier of the circuit that does not rove, found by outwaiting the one that does.
 pub async fn lasting_courier(client: &Client) -> ServerId {
+    // A link's first long-lived circuit does not last.
+    let first = client.carrier().long_lived().remove(0);
+    let soon = tokio::time::Instant::now() + std::time::Duration::from_secs(300);
+    while first.is_running() && first.retire_at() < soon {
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    }
     let mut lasting = client.carrier().couriers();
     for _ in 0..80 {
         tokio::time::sleep(std::time::Duration::from_secs(1)).await;
