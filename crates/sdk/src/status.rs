@@ -80,7 +80,7 @@ impl Status {
         let roster = directory.current();
         let operators: BTreeSet<_> = roster.members().map(|member| member.operator).collect();
         let caught_up = link.ready && settled_for > Some(CATCH_UP);
-        let fast_start = carrier.fast_start().filter(|it| it.tier.key_circuits() > 0);
+        let fast_start = carrier.fast_start_for_fetches();
         Self {
             pid: std::process::id(),
             lane: settings.lane,

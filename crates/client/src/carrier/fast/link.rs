@@ -32,7 +32,7 @@ use crate::carrier::{
     patience::Patience,
     pipe::CircuitRole,
     slots::Slots,
-    timing::{self, BUILD_AHEAD, DEAD_AFTER, LINE_PAUSE},
+    timing::{self, BUILD_AHEAD, DEAD_AFTER, LINE_PAUSE, OVERTAKE_AFTER},
 };
 
 /// Each key circuit has two spares.
@@ -51,6 +51,8 @@ pub struct FastLink<'a> {
     circuits: BTreeMap<CircuitId, (Circuit, Duty)>,
     last_id: CircuitId,
     key_slots: Slots,
+    /// Since when a built key circuit has waited for that of an earlier path.
+    overtaken_at: Option<Instant>,
     /// The generation of the roster that the paths are from.
     drawn_for: Option<u64>,
     feed_paths: &'a mut FeedPaths,
@@ -92,6 +94,7 @@ impl<'a> FastLink<'a> {
             circuits: BTreeMap::new(),
             last_id: NO_CIRCUIT,
             key_slots: Slots::default(),
+            overtaken_at: None,
             drawn_for: None,
             feed_paths,
             turns: VecDeque::new(),
@@ -134,7 +137,7 @@ impl<'a> FastLink<'a> {
 
     fn build_key_circuits(&mut self, now: Instant) {
         let tier = self.grant.tier;
-        while self.key_circuits().count() < PATHS_PER_KEY_CIRCUIT * tier.key_circuits() {
+        while self.key_circuits().count() < self.key_circuits_kept() {
             let is_free = |path| self.key_circuits().all(|(_, circuit)| circuit.path != path);
             let due = self.key_slots.iter().find(|it| it.retry_at <= now && is_free(it.path));
             let Some(slot) = due else { return };
@@ -196,7 +199,7 @@ impl<'a> FastLink<'a> {
                 self.outbox.push(Kind::Run, *id, &[]);
             }
         }
-        while let Some(id) = self.next_key_circuit() {
+        while let Some(id) = self.next_key_circuit(now) {
             let (circuit, _) = self.circuits.get_mut(&id).expect("it was just found");
             circuit.run(&self.shared, guard, CircuitRole::Keys, Some(ends_at), now);
             self.outbox.push(Kind::Run, id, &[]);
@@ -204,13 +207,37 @@ impl<'a> FastLink<'a> {
     }
 
     /// The spare to run, if a key circuit is missing. It prefers a courier that has none yet.
-    fn next_key_circuit(&self) -> Option<CircuitId> {
+    ///
+    /// Otherwise they go in the order of their paths. Which handshake ends first is up to the
+    /// relays' ticks, so a later path goes first only when an earlier one is well behind it.
+    fn next_key_circuit(&mut self, now: Instant) -> Option<CircuitId> {
         let running = || self.key_circuits().filter(|(_, it)| it.is_running());
         let is_twin =
             |spare: &Circuit| running().any(|(_, it)| it.path.courier == spare.path.courier);
-        let spares = self.key_circuits().filter(|(_, it)| it.is_spare());
-        let best = spares.min_by_key(|(_, spare)| is_twin(spare)).map(|(id, _)| id);
-        best.filter(|_| running().count() < self.grant.tier.key_circuits())
+        let best = |fits: fn(&Circuit) -> bool| {
+            let fitting = self.key_circuits().filter(|(_, it)| fits(it));
+            fitting.min_by_key(|(_, it)| is_twin(it)).map(|(id, _)| id)
+        };
+        let is_missing = running().count() < self.grant.tier.key_circuits();
+        let next = best(|it| !it.is_sending() && !it.is_stuck());
+        let Some(spare) = best(Circuit::is_spare).filter(|_| is_missing) else {
+            self.overtaken_at = None;
+            return None;
+        };
+        let is_due =
+            next == Some(spare) || now - *self.overtaken_at.get_or_insert(now) >= OVERTAKE_AFTER;
+        is_due.then_some(spare)
+    }
+
+    /// Whether no key circuit brings cells, and as many paths as it tries at once have failed.
+    fn lacks_paths(&self) -> bool {
+        self.key_circuits().all(|(_, circuit)| !circuit.is_serving())
+            && self.key_slots.iter().filter(|slot| slot.failures > 0).count()
+                >= self.key_slots.iter().count().min(self.key_circuits_kept())
+    }
+
+    fn key_circuits_kept(&self) -> usize {
+        PATHS_PER_KEY_CIRCUIT * self.grant.tier.key_circuits()
     }
 
     /// Ages the circuits by the guard's batches that have come, so that none is blamed for the
@@ -279,6 +306,7 @@ impl Endpoint for FastLink<'_> {
         self.run_circuits(now);
         self.build_key_circuits(now);
         self.build_feed_circuits(now);
+        self.shared.fast.lock().lacks_paths = self.lacks_paths();
         Ok(())
     }
 

@@ -46,6 +46,8 @@ pub struct FastState {
     record: Option<FastRecord>,
     may_ask: bool,
     running: Option<FastStart>,
+    /// Whether the relays behind the running link take none of its key circuits.
+    lacks_paths: bool,
 }
 
 /// One fast start, over all the guards that it meets.
@@ -66,6 +68,12 @@ impl Carrier {
         self.shared.fast.lock().running
     }
 
+    /// The same, if it makes fetches faster.
+    pub fn fast_start_for_fetches(&self) -> Option<FastStart> {
+        let state = self.shared.fast.lock();
+        state.running.filter(|it| it.tier.key_circuits() > 0 && !state.lacks_paths)
+    }
+
     /// What the next start needs in order to know whether it may be fast.
     pub fn fast_record(&self) -> Option<FastRecord> {
         self.shared.fast.lock().record
@@ -78,7 +86,8 @@ impl Carrier {
 
     /// File bytes a second that a fetch can get now.
     pub fn down_rate(&self) -> u64 {
-        let usable = self.fast_start().filter(|_| !self.shared.mailbox.is_pace_steady());
+        let usable =
+            self.fast_start_for_fetches().filter(|_| !self.shared.mailbox.is_pace_steady());
         self.rate_with(usable.map(|it| it.tier))
     }
 
@@ -213,7 +222,7 @@ impl FastStart {
 
 impl FastState {
     pub fn new(record: Option<FastRecord>, steady: bool) -> Self {
-        Self { record, may_ask: record.is_some() && !steady, running: None }
+        Self { record, may_ask: record.is_some() && !steady, running: None, lacks_paths: false }
     }
 
     /// Notes a link at `now`, and says whether a fast start begins with it.
@@ -224,7 +233,8 @@ impl FastState {
 
 impl<'a> Running<'a> {
     fn new(shared: &'a Shared, grant: FastStart) -> Self {
-        shared.fast.lock().running = Some(grant);
+        let mut state = shared.fast.lock();
+        (state.running, state.lacks_paths) = (Some(grant), false);
         Self(shared)
     }
 }

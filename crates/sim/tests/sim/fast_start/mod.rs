@@ -1,6 +1,8 @@
 //! A client's first minutes: how fast they are, and who gets them.
 
 mod granting;
+mod old_relays;
+mod path_order;
 mod waits;
 
 use std::time::Duration;

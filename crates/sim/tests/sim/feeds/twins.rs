@@ -36,6 +36,8 @@ struct View {
     bytes: BTreeMap<(u64, bool), usize>,
     /// For each circuit of its fast links: the frames that it sent, other than cells.
     frames: BTreeMap<CircuitId, Vec<Seen>>,
+    /// How many of those came before the last second. The other twin may send later ones too late.
+    settled: BTreeMap<CircuitId, usize>,
     /// Those that it has sent on fast links.
     batches: u32,
     /// For each fast link: its frames, and those inside its `Bulk` frames.
@@ -108,6 +110,9 @@ async fn watch(world: World, lane: Lane, seconds: u32, twin: Twin) -> View {
         let is_own = [packet.from, packet.to].contains(&machine);
         if is_own && packet.purpose == Some(Purpose::ClientLink) {
             let view = &mut seen.lock();
+            if view.settled.is_empty() && packet.at - began >= (seconds - 1) * SECOND {
+                view.settled = view.frames.iter().map(|(id, it)| (*id, it.len())).collect();
+            }
             view.see(packet, packet.at - began);
             packet.reset = packet.at > began + 5 * SECOND
                 && view.fast_links.contains_key(&packet.connection)
@@ -130,12 +135,14 @@ async fn watch(world: World, lane: Lane, seconds: u32, twin: Twin) -> View {
         tokio::join!(biased; join_all((0..3).map(fetch)), publish)
     };
     let _ = timeout(seconds * SECOND, work).await;
-    assert!(twin != Twin::Busy || !user.ready().is_empty());
+    // On `pocket`, half a minute brings titles but not always a whole story.
+    let has_worked = !user.ready().is_empty() || seconds <= 30 && !user.titles().is_empty();
+    assert!(twin != Twin::Busy || has_worked);
     assert_eq!(user.client.carrier().fast_start().is_none(), seconds * SECOND > LENGTH);
     let mut view = std::mem::take(&mut *view.lock());
     // The last second is not whole.
     view.bytes.retain(|at, _| at.0 < seconds.into());
-    assert!(view.frames.len() > seconds as usize / 3);
+    assert!(view.settled.len() > seconds as usize / 3);
     view
 }
 
@@ -147,10 +154,14 @@ fn compare(seed: u64, lane: Lane, seconds: u32, twin: Twin) -> [bool; 2] {
         let busy = run(twin);
         (idle.join().unwrap(), busy)
     });
-    if let Some(pair) = idle.frames.iter().zip(&busy.frames).find(|(one, other)| one != other) {
+    let differ = idle.settled.iter().chain(&busy.settled).find_map(|(id, count)| {
+        let pair = [&idle, &busy].map(|it| it.frames.get(id).and_then(|it| it.get(..*count)));
+        (pair[0] != pair[1]).then_some((id, pair))
+    });
+    if let Some(pair) = differ {
         println!("the first circuits that differ: {pair:?}");
     }
-    [idle.bytes == busy.bytes, idle.frames == busy.frames]
+    [idle.bytes == busy.bytes, differ.is_none()]
 }
 
 #[test]
@@ -162,12 +173,14 @@ fn an_idle_and_a_busy_client_look_alike_through_the_end_of_a_fast_start() {
 }
 
 #[test]
-#[ignore = "K22: it shows in about one pair of sixteen, and any change to the client moves which"]
-#[should_panic(expected = "K22:")]
-fn known_bug_k22_twins_send_the_same_frames_on_every_seed() {
-    for (seed, lane) in (2..34).flat_map(|seed| [(seed, Lane::Reader), (seed, Lane::Pocket)]) {
-        assert_eq!(compare(seed, lane, 30, Twin::Busy), [true; 2], "K22: seed {seed}, {lane}");
-    }
+#[ignore = "takes minutes"]
+fn twins_send_the_same_frames_on_every_seed() {
+    let cases = (2..34).flat_map(|seed| [(seed, Lane::Reader), (seed, Lane::Pocket)]);
+    let mut all = crate::in_parallel(cases, |&(seed, lane)| {
+        (seed, lane, compare(seed, lane, 30, Twin::Busy))
+    });
+    all.retain(|(.., alike)| *alike != [true; 2]);
+    assert_eq!(all, []);
 }
 
 #[test]

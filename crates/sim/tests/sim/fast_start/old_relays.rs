@@ -1,0 +1,35 @@
+//! A fast start whose guard is upgraded, and whose middles are not.
+
+use std::collections::BTreeSet;
+
+use shelf_net::host::Purpose;
+use shelf_sim::ClusterSpec;
+use tokio::time::sleep;
+
+use super::*;
+
+#[test]
+fn a_client_does_not_call_itself_fast_while_no_relay_takes_its_key_circuits() {
+    World::run(1, async |world| {
+        let (cluster, mut links) =
+            (Cluster::start(&world, ClusterSpec::default()), BTreeSet::new());
+        // Version 0.3 hangs up on a lane that it does not know.
+        let old_relays = world.tap(move |it| {
+            if it.purpose == Some(Purpose::RelayLink) && !it.bytes.is_empty() {
+                it.reset = links.insert(it.connection) && it.bytes[0] > Lane::Pocket as u8;
+            }
+        });
+        let client = visit(&cluster, Lane::Reader).await;
+        let carrier = client.carrier();
+        sleep(seconds(5.0)).await;
+        for _ in 0..30 {
+            assert!(tier(&client).is_some() && carrier.fast_circuits().is_empty());
+            assert_eq!(carrier.down_rate(), Lane::Reader.down_rate());
+            assert_eq!(carrier.fast_start_for_fetches(), None);
+            sleep(seconds(1.0)).await;
+        }
+        drop(old_relays);
+        sleep(seconds(20.0)).await;
+        assert_eq!(carrier.down_rate(), Tier::High.down_rate());
+    });
+}
