@@ -11,3 +11,4 @@ Twelve idle clients with one secret ran two different sets. Feed circuits alread
 
 **Tests.** `fast_start::path_order`, which fails without the fix. The old expected-to-fail test, over 64 pairs, never reached its comparison: it wanted a whole story within 30 s. It now takes a title as proof of work, and is
 `feeds::twins::twins_send_the_same_frames_on_every_seed`.
+All 64 pairs agree. At first 11 did not, either way round; where we looked, the last circuit's `Extend` fell on the other side of the end of the watch. A frame that one twin sends before the last second must now be matched by the other within the whole watch.
