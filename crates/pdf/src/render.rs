@@ -58,7 +58,10 @@ pub fn with_page<T>(
 fn render(page: &page::Page<'_>, count: u32, request: Request) -> Result<Page, Error> {
     let (width, height) = page.render_dimensions();
     let scale = (f32::from(request.width.min(WIDTH_MAX)) / width).min(HEIGHT_MAX / height);
-    let incomplete = Arc::new(AtomicBool::new(has_broken_content(page)));
+    // The renderer guesses a size then, which may cut content off.
+    let area = page.intersected_crop_box();
+    let has_no_size = area.width().min(area.height()) < 1.0;
+    let incomplete = Arc::new(AtomicBool::new(has_no_size || has_broken_content(page)));
     let flag = incomplete.clone();
     let settings = InterpreterSettings {
         warning_sink: Arc::new(move |_| flag.store(true, Relaxed)),

@@ -343,3 +343,17 @@ fn known_bug_k24_a_font_with_a_huge_character_code_causes_no_panic() {
         "K24: hayro-font overflowed"
     );
 }
+
+#[test]
+fn a_page_with_no_size_is_not_passed_off_as_whole() {
+    let mut file = File::sample();
+    file.end_with_table().object(10, "<</Type/Page/Contents 20 0 R/CropBox[500 500 500 500]>>");
+    assert!(file.end_with_table().draw(0).0.unwrap().incomplete);
+}
+
+#[test]
+#[should_panic(expected = "K25:")]
+fn known_bug_k25_a_links_border_is_drawn_or_admitted() {
+    let page = page_with("", "<</Subtype/Link/Rect[10 10 90 90]/Border[0 0 4]/C[1 0 0]>>");
+    assert!(page.incomplete || page.png != page_with("", "").png, "K25: the border is missing");
+}

@@ -134,6 +134,27 @@ fn one_of_several_saves_gets_a_name_on_a_disk_whose_renames_all_replace() {
 }
 
 #[test]
+#[should_panic(expected = "B19:")]
+fn known_bug_b19_another_programs_new_file_is_not_replaced_on_such_a_disk() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    client.write("memo", "text");
+    let key = FileKey::find(&client.publish("memo")).unwrap();
+    on_failing_disk(&client, async |service, root, disk| {
+        disk.lock().is_simple = true;
+        for renames in 0.. {
+            let output = root.join(format!("memo {renames}"));
+            disk.lock().rival = Some((output.clone(), renames));
+            let _ = service.save(&key, Destination::new(&output), &Progress::default()).await;
+            if disk.lock().rival.take().is_some() {
+                break;
+            }
+            assert_eq!(fs::read(output).unwrap(), b"", "B19: the other program's file is gone");
+        }
+    });
+}
+
+#[test]
 fn a_fetch_whose_folder_is_made_anew_delivers_nothing_of_the_next_fetch() {
     let net = Net::shared();
     let (writer, reader) = (net.publisher("--lane newsroom"), net.reader("--lane desk"));

@@ -110,3 +110,30 @@ fn copies_of_a_homes_secret_and_tokens_are_refused_and_a_refused_pipe_costs_noth
     assert_eq!(client.status()["allowance"]["left_bytes"], 3 << 20);
     client.assert_fetches(&exec("cat part").ok(), &client.at("part"));
 }
+
+#[test]
+#[should_panic(expected = "B20:")]
+fn known_bug_b20_a_secret_is_refused_in_a_large_archive_inside_another() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    let note = format!("{}{}", "Here it is. ".repeat(50), *Pass::rationed([1; 32]).expose_text());
+    let mut inner = ZipWriter::new_stream(Cursor::new(Vec::new()));
+    let stored = SimpleFileOptions::default().compression_method(CompressionMethod::Stored);
+    inner.start_file("long", stored).unwrap();
+    inner.write_all(&vec![b'.'; 50 << 20]).unwrap();
+    inner.start_file("note.zip", stored).unwrap();
+    inner.write_all(&zipped(&[("note", note.as_bytes())])).unwrap();
+    client
+        .write("zip", zipped(&[("inner.zip", &inner.finish().unwrap().into_inner().into_inner())]));
+    assert!(client.run("publish --yes zip").output().stdout.is_empty(), "B20: it got a key");
+}
+
+#[test]
+#[should_panic(expected = "B97:")]
+fn known_bug_b97_a_copy_of_an_earlier_versions_secret_is_refused() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    let secret = shelf_sdk::home::Home::at(&client.path).unwrap().secret().unwrap();
+    client.write("backup/secret", *secret);
+    assert!(client.run("publish --yes backup").output().stdout.is_empty(), "B97: it got a key");
+}

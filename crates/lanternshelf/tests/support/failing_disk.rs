@@ -56,6 +56,8 @@ pub struct Disk {
     pub fault: Option<(Call, usize)>,
     /// As on exFAT: it has no links, and every rename replaces. Renames are slow too.
     pub is_simple: bool,
+    /// A file that another program makes just before a rename, and how many renames come first.
+    pub rival: Option<(PathBuf, usize)>,
     /// A folder whose listings do not end while it is named here, as on a share that has stopped answering.
     pub dead_folder: Option<PathBuf>,
     /// The writes that await a flush, by inode and offset, with the descriptors that were open then.
@@ -84,6 +86,10 @@ impl Disk {
             let refuses_taken = number == libc::SYS_renameat2 && arguments[4] != 0;
             if self.is_simple && (refuses_taken || number == libc::SYS_linkat) {
                 return Some(if refuses_taken { libc::EINVAL } else { libc::EPERM });
+            }
+            match self.rival.take() {
+                Some((path, 0)) => drop(fs::File::create_new(path)),
+                rival => self.rival = rival.map(|(path, left)| (path, left - 1)),
             }
             return self.is_due(call).then_some(libc::EIO);
         }
