@@ -212,3 +212,25 @@ fn homes_share_one_allowance_although_a_steward_dies_during_a_draw() {
         });
     }
 }
+
+/// The steward's room for them went to the throwaway tokens that told it of them.
+#[test]
+#[should_panic(expected = "B83:")]
+fn known_bug_b83_a_second_home_leaves_the_first_homes_tokens_room_to_be_signed() {
+    World::run(9, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let pass = new_pass(&cluster, 8).await;
+        let wallet = drawn_without_one(&cluster, &pass).await.stop();
+        cluster.stewards[2].restart();
+        set_grant(&cluster, &pass, Grant::Tokens(16)).await;
+        cluster.stewards[0].machine.kill();
+        sleep(30 * SECOND).await;
+        Home::new(&cluster, &pass).await.stop();
+        cluster.stewards[0].restart();
+        let first = Home::open(&cluster, &pass, wallet).await;
+        sleep(2 * TEN_MINUTES).await;
+        let balance = first.refresh().await;
+        assert_eq!(balance.unspent, 8);
+        assert_eq!(balance.standing_out, 0, "B83: its tokens stand out for good");
+    });
+}
