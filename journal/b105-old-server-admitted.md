@@ -8,6 +8,6 @@
 
 **Cost.** `admit` waits up to 2 s for a server that does not answer, and that server is used only once it does.
 
-**Left over.** A steward that still runs 0.3 lists the server as present. If it is one of a bare majority, the server is present until the third steward has asked for its version.
+**Left over.** A steward that still runs 0.3 lists the server as present. If it is one of a bare majority, the server is present until the third steward has asked for its version (`known_bug_b105_…`).
 
 **Test.** `switch_over::an_old_server_that_is_admitted_after_the_switch_over_is_never_present`.

@@ -16,9 +16,10 @@
 
 ## A steward that dies during the draw
 
-With all stewards up nobody was levelled. If one then died, a steward that lagged completed the batch, and a later majority did not know of it: three homes drew 24 tokens on an allowance of 16.
+With all stewards up nobody was levelled. If one then died, a steward that lagged completed the batch, and a later majority did not know of it, so a third home could draw it again.
 
 The stewards that lag now sign last. If the others fail to make a majority, the laggards are levelled first. It costs a second home one more round trip for each batch.
 `absences::homes_share_one_allowance_although_a_steward_dies_during_a_draw` shows it.
 
-**Still open.** If the client is killed at that moment too, its next round completes the batch with no levelling. It cannot tell its own lost reply from another home's draw, and levelling on a guess burns a single home's allowance.
+**Still open.** A levelled steward has no room left for the first home's tokens (`known_bug_b83_a_second_home_leaves_the_first_homes_tokens_room_to_be_signed`).
+If the client is killed at that moment too, its next round completes the batch with no levelling. It cannot tell its own lost reply from another home's draw, and levelling on a guess burns a single home's allowance.
