@@ -7,6 +7,7 @@
 use std::{
     collections::BTreeMap,
     future::ready,
+    io,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
@@ -73,6 +74,8 @@ enum Standing {
     Wants,
     /// It is busy or silent, and worth waiting for.
     Later,
+    /// It has been busy or silent for too long.
+    PassedOver,
     /// It has no room.
     Full,
     /// It did not keep the block.
@@ -101,7 +104,7 @@ impl Drainer {
         let drainer =
             Arc::new(Self { node, store, cap, started, left, without_room, refused, is_stalled });
         let own = drainer.clone();
-        // Holders hold some repair back during a drain, so one that waits for silent holders is none.
+        // Holders hold some repair back during a drain, so one whose blocks they all refuse is none.
         let is_draining = move || !own.store.is_empty() && !own.is_stalled.load(Relaxed);
         router.route::<IsDraining>(move |_, _| ready(is_draining()));
         let store = drainer.store.clone();
@@ -180,12 +183,16 @@ impl Drainer {
                     left = self.remove_all_but(left).await?;
                 }
                 if left.is_empty() {
+                    if self.store.unlisted() > 0 {
+                        return Err(io::Error::other("some blocks cannot be read").into());
+                    }
                     return self.blocking(Store::clear).await;
                 }
             }
             tries = if left.len() < before { 0 } else { tries + 1 };
             let fates = if tries > 0 { self.fates(left.clone()).await } else { None };
-            self.is_stalled.store(fates.is_some(), Relaxed);
+            let is_all_refused = self.refused.load(Relaxed) >= left.len();
+            self.is_stalled.store(fates.is_some() && is_all_refused, Relaxed);
             // Every holder must answer, and for a whole grace period, in case they were being refilled.
             if fates.is_none_or(|fates| fates.contains(&Fate::Unknown)) {
                 absent_since = None;
@@ -276,7 +283,10 @@ impl Drainer {
         let chosen = |(block, said): &Pending| {
             let placement = Placement::of(roster.ring(), block.address.position());
             placement.choose(|it| {
-                !matches!(said.get(&it.id()), Some(Standing::Full | Standing::Refused))
+                !matches!(
+                    said.get(&it.id()),
+                    Some(Standing::Full | Standing::Refused | Standing::PassedOver)
+                )
             })
         };
         loop {
@@ -339,7 +349,7 @@ impl Drainer {
         let call = Drain { blocks, prove: Prove { addresses, nonce } };
         let reply = self.node.peers.background().call(&holder.contact, &call, CALL_TIMEOUT).await;
         let is_patient = self.started.lock().elapsed() < PATIENCE;
-        let later = if is_patient { Standing::Later } else { Standing::Refused };
+        let later = if is_patient { Standing::Later } else { Standing::PassedOver };
         let Ok(reply) = reply else {
             return (holder.id(), all.into_iter().map(|it| (it, later)).collect());
         };

@@ -1,6 +1,6 @@
 //! A store changes its size in place, on a disk that may lose power at any step.
 
-use std::sync::Arc;
+use std::{io, ops::Range, sync::Arc};
 
 use rand::{SeedableRng, rngs::StdRng};
 use shelf_format::{COLUMNS, CheckedBlock, Pass, Stripe, signing::SigningKey};
@@ -199,4 +199,39 @@ fn the_second_copies_that_a_killed_shrink_leaves_are_removed() {
     store.remove_duplicates(&store.positions(..)).unwrap();
     assert_eq!(resize(&*disk, &key(), SMALL, [3; 32]).unwrap().blocks, blocks.len());
     assert_eq!(slots_if_whole(&disk, &blocks), SMALL);
+}
+
+/// A disk that will not read from within these bytes.
+struct Unreadable(Arc<SimDisk>, Range<u64>);
+
+impl Disk for Unreadable {
+    fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        if self.1.contains(&offset) {
+            Err(io::ErrorKind::Other.into())
+        } else {
+            self.0.read_at(offset, bytes)
+        }
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_at(offset, bytes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+
+    fn len(&self) -> u64 {
+        self.0.len()
+    }
+}
+
+#[test]
+#[should_panic(expected = "B176:")]
+fn known_bug_b176_passing_read_errors_at_a_start_lose_no_block() {
+    let disk = SimDisk::new(store_with(SMALL, SMALL, &blocks(SMALL)), StdRng::seed_from_u64(0));
+    let failing = Unreadable(disk.clone(), 4096..disk_bytes_for(SMALL / 2));
+    drop(Store::open(Arc::new(failing), &key(), [1; 32]));
+    let store = Store::open(disk, &key(), [2; 32]).unwrap();
+    assert_eq!(store.len(), SMALL, "B176: the rebuilt table calls unread slots free");
 }

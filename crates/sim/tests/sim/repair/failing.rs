@@ -137,16 +137,19 @@ fn a_receiver_that_can_dial_only_stewards_holds_up_no_repair() {
     });
 }
 
-/// Two holders of a block die, and the third can dial only stewards, guards and `reach` other holders.
-fn the_last_holder_cannot_dial(reach: usize) -> bool {
+/// Two holders of a block die, and the third cannot dial that block's next `blocked` candidates.
+/// Returns whether it raised the alarm.
+fn the_last_holder_cannot_dial(blocked: usize) -> bool {
     World::run(11, async |world| {
         let cluster = fleet(&world).await;
-        let trio = holders(&cluster, &first_block(cluster.seed_stripes[0]));
-        let others =
-            all_holders(&cluster).into_iter().filter(|it| trio.iter().all(|of| of.id() != it.id()));
-        let reached = others.take(reach).chain(cluster.house(House::Guard));
-        let mut reached = Vec::from_iter(reached.map(|it| it.member.contact));
-        reached.extend(&cluster.servers[0].directory().network().stewards);
+        let address = first_block(cluster.seed_stripes[0]);
+        let (trio, directory) = (holders(&cluster, &address), cluster.servers[0].directory());
+        let roster = directory.current();
+        let placement = placement::Placement::of(roster.ring(), address.position());
+        let blocked =
+            Vec::from_iter(placement.candidates().iter().take(3 + blocked).map(|it| it.id()));
+        let reached = roster.members().map(|it| it.contact).filter(|it| !blocked.contains(&it.id));
+        let reached = reached.chain(directory.network().stewards.clone()).collect();
         trio[0].restart_as(trio[0].disk.clone(), |host, config| {
             Some(Server::start(Host::new(Arc::new(DialsOnly(host, reached))), config))
         });
@@ -158,12 +161,12 @@ fn the_last_holder_cannot_dial(reach: usize) -> bool {
 
 #[test]
 fn a_last_holder_that_can_dial_no_other_is_replaced() {
-    assert!(the_last_holder_cannot_dial(0));
+    assert!(the_last_holder_cannot_dial(17));
 }
 
 #[test]
 fn a_last_holder_that_can_dial_few_others_gives_its_blocks_to_those() {
-    the_last_holder_cannot_dial(4);
+    assert!(!the_last_holder_cannot_dial(10));
 }
 
 #[test]

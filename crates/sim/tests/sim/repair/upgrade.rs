@@ -319,3 +319,40 @@ fn a_guard_asks_again_for_proofs_that_holders_gave_before_they_were_reset() {
         assert_eq!(short_of_copies(&cluster), 0);
     });
 }
+
+#[test]
+fn holders_that_start_after_the_guards_keep_their_reserve() {
+    World::run(3, async |world| {
+        let slots = 175;
+        let cluster = upgraded(&world, ClusterSpec { slots, ..ClusterSpec::default() }, 20);
+        all_holders(&cluster).iter().for_each(|it| it.kill());
+        cluster.stewards.iter().for_each(|it| it.machine.kill());
+        // Blocks fall unevenly, so a holder may begin with less than its reserve.
+        let reserve = slots * REPAIR_RESERVE_PERCENT / 100;
+        let reserves =
+            || Vec::from_iter(cluster.servers.iter().map(|it| it.store().room().min(reserve)));
+        let before = reserves();
+        sleep(3 * PROMPT).await;
+        all_holders(&cluster).iter().for_each(|it| it.restart());
+        sleep(10 * cluster.plan.grace).await;
+        assert_eq!(reserves(), before);
+    });
+}
+
+#[test]
+fn a_guard_does_not_erase_a_block_that_it_failed_to_read() {
+    World::run(9, async |world| {
+        let cluster = upgraded(&world, ClusterSpec::default(), 1);
+        let (guard, stripe) = (&cluster.servers[0], Stripe::padded(&[], &world.rng().random()));
+        let block = stripe.block(0, cluster.pass.stamp(&stripe.name()));
+        guard.store().put(std::slice::from_ref(&block)).unwrap();
+        guard.restart();
+        sleep(3 * cluster.plan.grace).await;
+        guard.disk.set_failing_reads(true);
+        assert!(guard.store().get(&block.address).is_err());
+        sleep(10 * cluster.plan.grace).await;
+        guard.disk.set_failing_reads(false);
+        guard.restart();
+        assert_eq!(guard.store().get(&block.address).unwrap(), Some(block));
+    });
+}
