@@ -1,6 +1,9 @@
 //! Whether every steward runs and can serve every reporter. One that cannot marks their tokens.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+};
 
 use anyhow::Result;
 use shelf_net::{
@@ -10,7 +13,7 @@ use shelf_net::{
 };
 use shelf_server::{
     mint::AskLedger,
-    steward::{AskMemory, ComparePasses, Memory},
+    steward::{AmISilent, AskMemory, ComparePasses, Memory},
 };
 
 use super::remote::Remote;
@@ -19,6 +22,8 @@ use super::remote::Remote;
 #[derive(Clone, Copy)]
 pub enum Trouble {
     Down,
+    /// It is this steward, and the others cannot reach it at this address.
+    Unreachable(SocketAddr),
     /// It has no saved lists, and has heard from nobody who remembers them.
     Blank,
     CatchingUp,
@@ -68,7 +73,19 @@ pub fn troubles(remote: &Remote, directory: &Directory) -> Result<BTreeMap<Serve
         };
         Some((*id, trouble?))
     });
-    Ok(troubles.chain(down.iter().map(|it| (it.id, Trouble::Down))).collect())
+    let down = down.iter().map(|it| (it.id, Trouble::Down));
+    Ok(troubles.chain(down).chain(own_trouble(remote, &up)?).collect())
+}
+
+/// Some routers refuse tries from inside, and another steward's word may be a moment old. So it
+/// takes both to call this steward unreachable.
+fn own_trouble(remote: &Remote, up: &[Contact]) -> Result<Option<(ServerId, Trouble)>> {
+    let (own, others): (Vec<Contact>, Vec<_>) = up.iter().partition(|it| it.id == remote.id());
+    let Some(card) = own.first() else { return Ok(None) };
+    let replies = remote.call_stewards(&others, &AmISilent)?;
+    let has_said = |word| replies.iter().any(|(_, reply)| *reply == Ok(word));
+    let is_unreachable = has_said(true) && !has_said(false) && !remote.answers_at(card)?;
+    Ok(is_unreachable.then_some((card.id, Trouble::Unreachable(card.address))))
 }
 
 impl Trouble {
@@ -78,6 +95,10 @@ impl Trouble {
             Self::Down => format!(
                 "Steward {id:?} does not answer. If it has moved or lost its key, see `steward \
                  change --help`"
+            ),
+            Self::Unreachable(address) => format!(
+                "This steward runs, but the others cannot reach it at {address}. Check `listen` in \
+                 steward.toml, which a backup may have put back, and the firewall"
             ),
             Self::Blank => format!(
                 "Steward {id:?} has no saved lists, as after a restore, and signs nothing until it \

@@ -106,6 +106,11 @@ impl Remote {
         })
     }
 
+    /// Whether this steward answers at the address that the others use, when tried from here.
+    pub fn answers_at(&self, card: &Contact) -> Result<bool> {
+        self.connect(async |peers| Ok(peers.call(card, &Inquiry, STEWARD_PATIENCE).await.is_ok()))
+    }
+
     /// Makes the same call to each of `stewards`.
     pub fn call_stewards<C: Call>(&self, stewards: &[Contact], call: &C) -> Result<Replies<C>> {
         self.connect(async |peers| {

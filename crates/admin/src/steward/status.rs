@@ -117,7 +117,7 @@ impl Status {
             card: steward.to_string(),
             state: match troubles.get(&steward.id) {
                 _ if steward.id == *me => "this one",
-                Some(Trouble::Down) => "does not answer",
+                Some(Trouble::Down | Trouble::Unreachable(_)) => "does not answer",
                 Some(Trouble::Blank | Trouble::CatchingUp) => "catching up",
                 _ => "answers",
             },

@@ -34,7 +34,7 @@ pub use catching_up::{AskMemory, Memory};
 pub use detector::Distrust;
 pub use fleet::{FleetUsage, Utilization};
 pub use orders::{Inquiry, Order, OrderError, Orders, Report};
-pub use oversight::{ComparePasses, ListVersions};
+pub use oversight::{AmISilent, ComparePasses, ListVersions};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shelf_net::{

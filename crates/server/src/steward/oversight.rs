@@ -30,11 +30,24 @@ impl Call for ComparePasses {
     type Reply = Option<Vec<([u8; 8], bool)>>;
 }
 
+/// Asks a steward whether its last probe of the caller went unanswered.
+#[derive(Serialize, Deserialize)]
+pub struct AmISilent;
+
+impl Call for AmISilent {
+    const KIND: u8 = 98;
+    type Reply = bool;
+}
+
 impl Shared {
     pub(super) fn oversight_routes(self: &Arc<Self>, router: &mut Router) {
         let shared = self.clone();
         router.route::<ListVersions>(move |peer, ListVersions| {
             ready(shared.require_owner(peer).map(|()| shared.probes.lock().versions()))
+        });
+        let shared = self.clone();
+        router.route::<AmISilent>(move |peer, AmISilent| {
+            ready(shared.probes.lock().is_silent(&peer))
         });
         let shared = self.clone();
         router.route::<ComparePasses>(move |peer, ComparePasses| {

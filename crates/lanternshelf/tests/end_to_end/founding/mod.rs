@@ -192,3 +192,18 @@ fn stewards_found_a_network_replace_its_pass_and_revoke_a_server() {
     net.client("fetch").flag("--output", net.path("copy")).input(&key).ok();
     assert_eq!(fs::read(net.path("copy")).unwrap(), b"the first file");
 }
+
+#[test]
+fn a_steward_that_listens_at_the_wrong_address_fails_its_own_status() {
+    let mut net = Coalition::new();
+    net.found("--grace 4s");
+    let status = |net: &Coalition| net.steward("ann", "status").output();
+    eventually("all are well", || status(&net).status.success());
+    net.kill("ann");
+    net.edit("ann/steward.toml", ":7440", ":7441");
+    net.start("steward", "ann");
+    eventually("it says so", || {
+        let status = status(&net);
+        !status.status.success() && String::from_utf8_lossy(&status.stderr).contains("`listen`")
+    });
+}
