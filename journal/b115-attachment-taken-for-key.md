@@ -11,3 +11,5 @@
 **That was not enough,** as a tester of the client, a model, found. Base 64 in a `data:` address, in JSON or after a bare `>` still gives false damaged keys.
 
 **Second fix.** A run of base 64 ends at any other sign, not only at a space. The same test has those cases now.
+
+That dropped a damaged key which was joined to base 64, as the third viewer tester, a model, found. Each part between two signs is now judged by itself. Test: `a_key_that_is_joined_to_base_64_is_judged_by_itself`.

@@ -11,3 +11,5 @@
 **That was not enough,** as a tester of the client, a model, found. `vertical-align:5pt` and `display:block` change figures with no notice, since a style is judged by its name and not its value.
 
 **Second fix.** A style counts as obeyed only by name and value. A length raises or lowers text, `display:block` sets it apart, and `!important` wins. Test: `styles_shift_no_figure`.
+
+That made an exponent of text that was nudged by a pixel, and of whole blocks, as the third viewer tester, a model, found. A length now counts from 2.5 pixels, and only within a line.

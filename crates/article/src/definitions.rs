@@ -15,7 +15,7 @@ pub fn kept_in_place(source: &str, options: Options) -> Vec<Placed<'_>> {
     let used = used_spans(source, &events, definitions);
     let mut kept = Vec::new();
     // The parser reports no definition but a label's first, so they are found between its events.
-    let (mut done, mut is_speaker) = (0, false);
+    let (mut done, mut link_end) = (0, None);
     for (event, range) in events {
         let (next, after) = bounds(source, &event, &range);
         if next > done {
@@ -23,13 +23,19 @@ pub fn kept_in_place(source: &str, options: Options) -> Vec<Placed<'_>> {
         }
         done = done.max(after);
         let event = match event {
-            Event::Start(Tag::Link { link_type: LinkType::Shortcut, ref id, .. })
+            Event::Start(Tag::Link { link_type, ref id, .. })
                 if definitions.get(id).is_some_and(|it| !used.contains_key(&it.span.start)) =>
             {
-                is_speaker = true;
+                link_end = Some(match link_type {
+                    LinkType::Shortcut => "]".into(),
+                    LinkType::Collapsed => "][]".into(),
+                    _ => format!("][{id}]"),
+                });
                 Event::Text("[".into())
             }
-            Event::End(TagEnd::Link) if std::mem::take(&mut is_speaker) => Event::Text("]".into()),
+            Event::End(TagEnd::Link) => {
+                link_end.take().map_or(event, |end| Event::Text(end.into()))
+            }
             other => other,
         };
         kept.push((event, range));
@@ -41,20 +47,24 @@ pub fn kept_in_place(source: &str, options: Options) -> Vec<Placed<'_>> {
 /// The start and end of each definition that a link uses.
 fn used_spans(source: &str, events: &[Placed], definitions: &RefDefs) -> BTreeMap<usize, usize> {
     let used = events.iter().enumerate().filter_map(|(at, (event, range))| match event {
-        Event::Start(Tag::Link { link_type: LinkType::Shortcut, id, dest_url, .. }) => {
+        Event::Start(Tag::Link { link_type, id, dest_url, .. }) => {
             let follows_text = matches!(events[..at].last(), Some((Event::Text(_), _)));
-            let is_speaker = !follows_text && source[range.end..].starts_with(':');
+            let has_colon = source[range.end..].trim_start_matches(['*', '_']).starts_with(':');
+            let is_in_prose = follows_text || *link_type != LinkType::Shortcut;
+            let is_speaker = has_colon && !(is_in_prose && dest_url.contains("://"));
             definitions.get(id).filter(|_| !is_speaker && is_address(dest_url))
         }
-        Event::Start(Tag::Link { id, .. } | Tag::Image { id, .. }) => definitions.get(id),
+        Event::Start(Tag::Image { id, .. }) => definitions.get(id),
         _ => None,
     });
     used.map(|it| (it.span.start, it.span.end)).collect()
 }
 
+/// Whether `word` is more likely a link's target, such as `LICENSE`, than an answer or a source.
 fn is_address(word: &str) -> bool {
-    let ending = word.rsplit_once('.').map_or("", |(_, it)| it);
-    word.contains("://") || word.starts_with("shelf") || ending.starts_with(char::is_alphabetic)
+    let has_ending = word.rsplit_once('.').is_some_and(|(_, it)| it.contains(char::is_alphabetic));
+    let is_shouted = word.len() > 5 && word.chars().all(|it| it.is_ascii_uppercase());
+    word.contains(['/', '#', ':']) || word.starts_with("shelf") || has_ending || is_shouted
 }
 
 /// Where the source of `event` begins, and up to where it accounts for the source.
@@ -69,13 +79,14 @@ fn bounds(source: &str, event: &Event, range: &Range<usize>) -> (usize, usize) {
     }
 }
 
-/// A `gap` between events holds the marks of quotes and lists, and then definitions.
+/// A `gap` between events holds the marks of quotes, lists, tasks and links, and then definitions.
 fn lines_between<'a>(
     source: &'a str,
     gap: Range<usize>,
     used: &BTreeMap<usize, usize>,
 ) -> Vec<Placed<'a>> {
-    let mut end = source[gap.clone()].find('[').map_or(gap.end, |at| gap.start + at);
+    let first = source[gap.clone()].find('[').filter(|_| source[gap.clone()].contains("]:"));
+    let mut end = first.map_or(gap.end, |at| gap.start + at);
     let mut events = Vec::new();
     for line in source[end..gap.end].split_inclusive(['\n', '\r']) {
         end += line.len();

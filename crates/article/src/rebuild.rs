@@ -19,9 +19,6 @@ const LETTERS_BEFORE_TITLE_MAX: usize = 200;
 const LANGUAGE_BYTES_MAX: usize = 35;
 /// On one letter, as in Unicode's stream-safe text. A browser takes seconds to stack thousands.
 const ACCENTS_MAX: usize = 30;
-/// Elements that share a line with their neighbours, unless a style sets them apart.
-const INLINE: &str = "a abbr b bdi big cite code data del dfn em font i ins kbd label mark output q s samp small \
-    span strike strong sub sup time tt u var";
 
 struct Builder<'a> {
     nodes: &'a [Node],
@@ -94,7 +91,7 @@ impl Builder<'_> {
         let (is_struck, shift) = (look.is_struck || context.is_struck, shift.or(context.shift));
         let is_unseen = look.is_unseen.filter(|_| !is_whole).unwrap_or(context.is_unseen);
         let context = Context { is_struck, is_unseen, shift, ..context };
-        let is_apart = look.is_block && INLINE.split_whitespace().any(|it| it == node.tag());
+        let is_apart = look.is_block;
         self.article.parts.extend(is_apart.then(|| Part::Start(Tag::Div, Attributes::default())));
         self.content(node, name.ns == ns!(html), context)?;
         self.article.parts.extend(is_apart.then_some(Part::End));

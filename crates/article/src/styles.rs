@@ -10,6 +10,11 @@ use crate::{Tag, tree::Node};
 const RULES_MAX: usize = 200;
 const PROPERTIES: [&str; 5] =
     ["text-decoration", "text-decoration-line", "vertical-align", "display", "visibility"];
+/// Elements that share a line with their neighbours, unless a style sets them apart.
+const INLINE: &str = "a abbr b bdi big cite code data del dfn em font i ins kbd label mark output q s samp small \
+    span strike strong sub sup time tt u var";
+/// Text that is moved less is only nudged.
+const SHIFT_PIXELS_MIN: f32 = 2.5;
 /// The values of `display` that start a new line.
 const BLOCKS: [&str; 7] = ["block", "flex", "grid", "flow-root", "list-item", "table", "table-row"];
 
@@ -29,7 +34,7 @@ pub struct Look {
     pub is_gone: bool,
     /// It keeps its place, but its text is hidden. If not set, it is as its parent.
     pub is_unseen: Option<bool>,
-    /// It stands on lines of its own.
+    /// It stands on lines of its own, though its kind does not.
     pub is_block: bool,
     /// Whether its own `style` says more than that.
     pub has_more: bool,
@@ -69,6 +74,7 @@ impl<'a> Styles<'a> {
         let own = Vec::from_iter(own.map(|it| DeclarationTokenizer::from(it).next()));
         let has_more = !own.iter().all(|it| it.is_some_and(is_obeyed));
         let mut look = Look { has_more, ..Look::default() };
+        let is_inline = INLINE.split_whitespace().any(|it| it == node.tag());
         let mut declarations = Vec::from_iter(of_sheets.chain(own.into_iter().flatten()));
         declarations.sort_by_key(|it| it.important);
         for Declaration { name, value, .. } in declarations {
@@ -77,10 +83,10 @@ impl<'a> Styles<'a> {
                 ("text-decoration" | "text-decoration-line", _) => {
                     look.is_struck = value.contains("line-through");
                 }
-                ("vertical-align", value) => look.shift = shift(value),
+                ("vertical-align", value) => look.shift = shift(value, is_inline),
                 ("display", value) => {
                     look.is_gone = value == "none";
-                    look.is_block = BLOCKS.contains(&value);
+                    look.is_block = is_inline && BLOCKS.contains(&value);
                 }
                 ("visibility", "hidden" | "collapse") => look.is_unseen = Some(true),
                 ("visibility", "visible") => look.is_unseen = Some(false),
@@ -106,13 +112,20 @@ fn is_obeyed(declaration: Declaration) -> bool {
 }
 
 /// Which way a value of `vertical-align` moves text.
-fn shift(value: &str) -> Option<Tag> {
-    let length = value.trim_end_matches(|it: char| it.is_ascii_alphabetic() || it == '%');
-    match (value, length.parse::<f32>().unwrap_or_default()) {
+fn shift(value: &str, is_inline: bool) -> Option<Tag> {
+    let number = value.trim_end_matches(|it: char| it.is_ascii_alphabetic() || it == '%');
+    let unit_pixels = match &value[number.len()..] {
+        "em" | "rem" => 16.0,
+        "ex" => 8.0,
+        "pt" => 4.0 / 3.0,
+        "%" => 0.2,
+        _ => 1.0,
+    };
+    match (value, number.parse::<f32>().unwrap_or_default() * unit_pixels) {
         ("super", _) => Some(Tag::Sup),
         ("sub", _) => Some(Tag::Sub),
-        (_, length) if length > 0.0 => Some(Tag::Sup),
-        (_, length) => (length < 0.0).then_some(Tag::Sub),
+        (_, pixels) if !is_inline || pixels.abs() < SHIFT_PIXELS_MIN => None,
+        (_, pixels) => Some(if pixels > 0.0 { Tag::Sup } else { Tag::Sub }),
     }
 }
 

@@ -60,6 +60,7 @@ fn lists_formulas_and_styles_keep_their_meaning() {
 fn styles_shift_no_figure() {
     for (source, shown) in [
         ("10<span style='vertical-align:5pt'>6</span> mg", "10<Sup>6 mg"),
+        ("10<b style='vertical-align:1px'>5</b><div style='vertical-align:-9px'>a", "105a"),
         ("H<span style='vertical-align:-.3em'>2</span>", "H<Sub>2"),
         ("<style>.x{display:block !important}</style><p class=x style='display:none'>all", "all"),
         ("<p style='visibility:hidden'>a<b style='visibility:visible'>b</b>", "[Hidden]b"),
@@ -100,6 +101,21 @@ fn a_transcript_keeps_each_answer_in_its_place() {
         read(Markdown, "[W] sighs.\n\n[W]: No.\r[W]:\nYes.").0,
         "[W] sighs.[W]: No.[W]:Yes."
     );
+}
+
+#[test]
+fn brackets_are_links_or_text_as_they_were_meant() {
+    for (source, shown, links) in [
+        ("[W]: Never.\n\n[10:02][W]: I said so", "[W]: Never.[10:02][W]: I said so", 0),
+        ("[W]: a.xlsx\n\n**[W]**: I said so", "[W]: a.xlsx[W]: I said so", 0),
+        ("paid [1][2]\n\n[2]: Interview", "paid [1][2][2]: Interview", 0),
+        ("- [x] one\n\n- [ ] two", "☑ one☐ two", 0),
+        ("- the [report][] says\n\n[report]: https://example.org", "the report says", 1),
+        ("[a] [b] [c]\n\n[a]: #methods\n[b]: docs/memo\n[c]: data.7z", "a b c", 3),
+    ] {
+        let (text, article) = read(Markdown, source);
+        assert_eq!((&*text, article.targets.len()), (shown, links), "{source}");
+    }
 }
 
 #[test]

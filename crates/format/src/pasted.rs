@@ -12,6 +12,8 @@ const CHECKSUM_CHARS: usize = 6;
 pub(crate) const ALPHABET: &str = "qpzry9x8gf2tvdw0s3jn54khce6mua7l";
 /// Neither prose nor a pass or an address goes on so long without a "b", "i", "o" or "1".
 const RUN_CHARS_MIN: usize = 100;
+/// Nearly a line of a mail's attachment.
+const ATTACHMENT_CHARS_MIN: usize = 60;
 
 pub(crate) enum Flaw {
     Damaged,
@@ -48,7 +50,7 @@ pub(crate) fn find_short<const BYTES: usize>(
     let data_chars = text_chars(prefix, BYTES) - start.len();
     let is_data = |at: &usize| {
         let data = letters.get(*at..at + data_chars).filter(|it| it.starts_with('q'));
-        let data = data.filter(|it| it.chars().all(|it| ALPHABET.contains(it)) && is_random(it));
+        let data = data.filter(|it| is_random(it) && it.chars().all(|it| ALPHABET.contains(it)));
         data.is_some_and(|it| {
             decode::<BYTES>(&Zeroizing::new([&start, it].concat()), version).is_ok()
         })
@@ -88,17 +90,22 @@ pub(crate) fn list<const BYTES: usize>(
 ) -> Vec<Result<Zeroizing<[u8; BYTES]>, Flaw>> {
     let start = format!("{prefix}1");
     let chars = text_chars(prefix, BYTES);
-    // JSON and web addresses escape some of base 64's signs.
-    let ends_word = |it: char| !it.is_ascii_alphanumeric() && !r"+/\%-_".contains(it);
+    // JSON, HTML and web addresses escape some of base 64's signs.
+    let ends_word = |it: char| !it.is_ascii_alphanumeric() && !r"+/\%-_&#;".contains(it);
+    let parts = text.split_inclusive(ends_word).flat_map(|word| {
+        let is_noise = word.len() >= ATTACHMENT_CHARS_MIN && is_mixed(word);
+        word.split_inclusive(['+', '/', '\\', '_', '-']).map(move |part| (part, is_noise))
+    });
     // How many letters may still belong to the last secret.
     let mut rest = 0;
-    let words = text.split_inclusive(ends_word).filter(|word| {
-        let mut windows = word.as_bytes().windows(start.len());
+    let words = parts.filter_map(|(part, is_noise)| {
+        let mut windows = part.as_bytes().windows(start.len());
         let at = windows.rposition(|it| it.eq_ignore_ascii_case(start.as_bytes()));
-        let is_kept = at.is_some() || rest > 0 || !is_attachment(word);
-        let letters = word.bytes().skip(at.unwrap_or(0)).filter(u8::is_ascii_alphanumeric);
+        let is_plain = part.len() >= ATTACHMENT_CHARS_MIN && !is_mixed(part);
+        let is_kept = !is_noise || at.is_some() || rest > 0 || is_plain;
+        let letters = part.bytes().skip(at.unwrap_or(0)).filter(u8::is_ascii_alphanumeric);
         rest = at.map_or(rest, |_| chars).saturating_sub(letters.count());
-        is_kept
+        is_kept.then_some(part)
     });
     let mut kept = Zeroizing::new(String::with_capacity(text.len()));
     kept.extend(words);
@@ -131,11 +138,10 @@ pub(crate) fn best<const BYTES: usize>(
     find(text, prefix, version).min_by_key(Result::is_err)
 }
 
-/// Whether `word` is a run of base 64. A secret has one case, and no line of it is so mixed.
-fn is_attachment(word: &str) -> bool {
+/// Whether `word` mixes capitals and small letters as base 64 does. A secret has one case.
+fn is_mixed(word: &str) -> bool {
     let count = |is: fn(&u8) -> bool| word.bytes().filter(is).count();
-    word.len() >= 60
-        && count(u8::is_ascii_uppercase).min(count(u8::is_ascii_lowercase)) >= word.len() / 6
+    count(u8::is_ascii_uppercase).min(count(u8::is_ascii_lowercase)) >= word.len() / 6
 }
 
 /// How many secrets of about `chars` letters lie in `letters`, going by their alphabet alone.
@@ -147,7 +153,8 @@ fn count_unprefixed(letters: &str, chars: usize) -> usize {
 }
 
 fn is_random(run: &str) -> bool {
-    ALPHABET.chars().filter(|it| run.contains(*it)).count() > (run.len() / 4).min(20)
+    let seen = run.bytes().fold(0_u128, |seen, letter| seen | 1 << (letter % 128));
+    seen.count_ones() as usize > (run.len() / 4).min(20)
 }
 
 fn text_chars(prefix: Hrp, body_bytes: usize) -> usize {

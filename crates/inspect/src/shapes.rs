@@ -12,6 +12,8 @@ const OLD_USERS: &str = "Documents and Settings";
 const UNSPACED: &str = r"\p{Han}\p{Hiragana}\p{Katakana}\p{Hangul}\p{Thai}";
 /// Other folders at the root of a Unix system that people work in.
 const ROOTS: &str = "root|u|u[0-9]{1,2}|mnt|srv|scratch|data|work|nfs|afs|gpfs|lustre|export|storage|sdcard|cygdrive|tmp";
+/// Folders that sort users' folders.
+const GROUPS: &str = "users|people|staff|students|[a-z]";
 /// How far back a path may still be part of a web address.
 const ADDRESS_BYTES_MAX: usize = 256;
 
@@ -29,8 +31,6 @@ type Judge = fn(&Captures, &[u8], Source) -> Option<String>;
 
 static SHAPES: LazyLock<Vec<(Kind, Regex, Judge)>> = LazyLock::new(|| {
     let folder = r#"(?-u:[^\x00-\x1f\x7f\\/:*?"<>|])"#;
-    // A folder that starts and ends as a name does, and so is not the prose after a path.
-    let name = r#"(?-u:[^\x00-\x20\x7f\\/:*?"<>|]+(?: [^\x00-\x20\x7f\\/:*?"<>|]+){0,3})"#;
     // A letter or digit, which may be one byte of an older encoding.
     let word = &format!(r"(?:[\w--[{UNSPACED}]]|(?-u:[\xc0-\xff]))");
     let unspaced = &format!("[{UNSPACED}]");
@@ -64,11 +64,19 @@ static SHAPES: LazyLock<Vec<(Kind, Regex, Judge)>> = LazyLock::new(|| {
         (Kind::Folder, format!(r"(?-u:^|[^\w./:-])(/(?:{ROOTS})/(?:{folder}+/)+)"), first_group),
         (Kind::Folder, format!(r"((?:Users|{OLD_USERS})[\x03:\\]{folder}+)[\x03:]"), first_group),
         // Larger sites keep users a level further down.
-        (Kind::Folder, format!(r"/(?:home[0-9]?|Users|Volumes)/(?:{name}/)+{last}"), deep_home),
-        (Kind::Folder, format!(r"(?-u:^|[^\w:\\])(\\[Uu]sers\\{folder}+)\\"), first_group),
         (
             Kind::Folder,
-            format!(r"(?-u:^|[\s\x22'=>])(//(?<host>(?-u:\w[\w.-]+))/(?:{folder}+/)+)"),
+            format!(
+                r"/(?:home[0-9]?|[Uu]sers|Volumes|media)/(?:(?:{GROUPS})/)*{folder}+/(?:{folder}+/|{last})"
+            ),
+            deep_home,
+        ),
+        (Kind::Folder, format!(r"(?-u:^|[^\w:\\])(\\(?i:users)\\{folder}+)\\"), first_group),
+        (
+            Kind::Folder,
+            format!(
+                r"(?-u:^|[\s\x22'=>(])(//(?<host>(?-u:[A-Za-z][\w.-]+|(?:\d+\.){{3}}\d+))/(?:{folder}+/)+)"
+            ),
             share,
         ),
         // Windows, SharePoint, OneDrive and Exchange accounts.
@@ -152,7 +160,9 @@ fn path(found: &Captures, all: &[u8], source: Source) -> Option<String> {
 fn deep_home(found: &Captures, all: &[u8], source: Source) -> Option<String> {
     let path = home(found, all, source)?;
     let (folders, last) = path.trim_end_matches('.').rsplit_once('/')?;
-    let path = format!("{folders}/{}", if last.contains('.') { "" } else { last });
+    // Below a domain, such as CORP, a name with a dot is a user's.
+    let is_file = last.contains('.') && folders.rsplit('/').next()?.contains(char::is_lowercase);
+    let path = format!("{folders}/{}", if is_file { "" } else { last });
     // The user's folder alone has a shape of its own.
     (path.trim_end_matches('/').matches('/').count() > 2).then_some(path)
 }

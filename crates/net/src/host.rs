@@ -60,8 +60,6 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
     }
 }
 
-const DISK_PATIENCE: Duration = Duration::from_secs(60);
-
 /// An incoming connection. Clients prove no identity, so they have no `peer`.
 pub struct Accepted {
     pub stream: Box<dyn Stream>,
@@ -144,16 +142,6 @@ impl Host {
             // Jobs are dropped only when the machine stops, which ends the caller too.
             Err(_) => std::future::pending().await,
         }
-    }
-
-    /// As [`blocking`](Self::blocking), for a user's disk, which may have died. It fails once the job
-    /// has taken a minute and `extra`. The job then still runs.
-    pub async fn on_disk<T: Send + 'static>(
-        &self,
-        extra: Duration,
-        job: impl FnOnce() -> io::Result<T> + Send + 'static,
-    ) -> io::Result<T> {
-        tokio::time::timeout(DISK_PATIENCE + extra, self.blocking(job)).await?
     }
 
     /// Waits as long as a blocking job would for its turn. That wakes no thread if none runs.

@@ -29,7 +29,9 @@ async function lookUp(pasted) {
     if (alone) box.value = pending = pasted;
     // The last file's card would pass for that of a damaged key.
     const refuse = (error) => {
-      if (!signal.aborted) closeItem();
+      if (signal.aborted) throw error;
+      closeItem();
+      offer([], 0);
       throw error;
     };
     const { keys = [], damaged, address } = alone || (await find(text).catch(refuse));

@@ -178,6 +178,14 @@ fn words_that_run_together_into_a_prefix_hide_no_secret() {
 }
 
 #[test]
+fn a_key_that_is_joined_to_base_64_is_judged_by_itself() {
+    let (key, text) = key(1);
+    let picture = "QpZrY9x8GfTvDw0s3JnKhCe6MuA7l2q5".repeat(20);
+    assert_eq!(FileKey::find_all(&format!(r"{picture}\n{}", &text[1..])), [Err(KeyError::Damaged)]);
+    assert_eq!(FileKey::find_all(&format!(r"{picture}\n{text}\n{picture}")), [Ok(key)]);
+}
+
+#[test]
 fn a_wrapped_key_in_mixed_case_is_whole() {
     let (key, text) = key(1);
     let line = |at: usize| text[at..at + 38].to_uppercase() + &text[at + 38..at + 76];

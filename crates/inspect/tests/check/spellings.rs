@@ -53,6 +53,10 @@ fn paths_are_listed() {
         ("On //10.0.0.5/jroe/a.png", "//10.0.0.5/jroe/"),
         ("On //fs01/jroe/a.png", "//fs01/jroe/"),
         (r"\users\jroe\a.png", r"\users\jroe"),
+        ("/Volumes/My Passport for Mac 2/jroe/a.png", "/Volumes/My Passport for Mac 2/jroe/"),
+        ("/home/CORP/jane.roe", "/home/CORP/jane.roe"),
+        ("/media/usb/jroe/a.png", "/media/usb/jroe/"),
+        ("(//fs01/jroe/a.png)", "//fs01/jroe/"),
         ("/u/jroe/a.png", "/u/jroe/"),
     ] {
         let found = values(&in_document(written), Kind::Folder);

@@ -19,7 +19,6 @@ use std::{
     fmt, io,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
 };
 
 pub use error::SaveError;
@@ -40,8 +39,6 @@ use crate::{Error, Service};
 /// A folder up to this size is fetched whole and then unpacked, which saves three round trips.
 /// A larger one has its list checked first, and its pieces go straight into its files.
 const WHOLE_FOLDER_BYTES_MAX: u64 = 4 << 20;
-/// In bytes a second. A disk that flushes more slowly, or makes under one entry a second, is dead.
-const SLOWEST_DISK_RATE: u64 = 100_000;
 
 /// Where a fetch goes.
 #[derive(Clone, Debug)]
@@ -119,24 +116,20 @@ impl Service {
             Some(only) => fetch.part(Some((only, spelling))).await,
             None => fetch.whole().await,
         };
-        let fetched = fetched.map_err(|error| match error {
-            Error::Fetch(FetchError::Output(cause)) => SaveError::of(cause, &to.path).into(),
-            error => error,
-        });
-        if matches!(fetched, Err(Error::Save(SaveError::Silent(_)))) {
-            return fetched;
-        }
         let is_spent = matches!(fetched, Ok(_) | Err(Error::BadFolder(_))) || !partial.has_pieces();
         let end = move || {
             let is_gone = partial.is_gone();
             if is_spent {
                 partial.remove();
             }
-            Ok(is_gone)
+            is_gone
         };
-        let is_gone = self.host().on_disk(Duration::ZERO, end).await.unwrap_or(false);
+        let is_gone = self.host().blocking(end).await;
         fetched.map_err(|error| match error {
-            Error::Save(_) if is_gone => SaveError::Deleted(to.path).into(),
+            Error::Fetch(FetchError::Output(_)) | Error::Save(_) if is_gone => {
+                SaveError::Deleted(to.path).into()
+            }
+            Error::Fetch(FetchError::Output(cause)) => SaveError::of(cause, &to.path).into(),
             error => error,
         })
     }
@@ -214,38 +207,33 @@ impl Fetch<'_> {
             publication.fetch_range(range.clone(), file.clone(), self.progress).await?;
             return self.deliver(file, range.end - range.start).await;
         }
-        let entries = manifest.entries().len();
-        let lay_out = move || TreeSink::lay_out(partial, manifest, top);
-        let tree = Arc::new(self.on_disk(entries, lay_out).await?);
+        let tree = Arc::new(self.on_disk(move || TreeSink::lay_out(partial, manifest, top)).await?);
         publication.fetch_range(tree.contents(), tree.clone(), self.progress).await?;
-        self.on_disk(entries, move || tree.deliver()).await
+        self.on_disk(move || tree.deliver()).await
     }
 
     async fn deliver(&self, file: Arc<FileSink>, size: u64) -> Result<Vec<Renamed>, Error> {
-        self.on_disk(0, move || file.deliver(size)).await.map(|()| Vec::new())
+        self.on_disk(move || file.deliver(size)).await.map(|()| Vec::new())
     }
 
     async fn unpack(&self, file: Arc<FileSink>, size: u64) -> Result<Vec<Renamed>, Error> {
-        let stream = self.on_disk(0, move || file.read_back(size)).await?;
+        let stream = self.on_disk(move || file.read_back(size)).await?;
         let length = Manifest::encoded_len(&stream).map_err(Error::BadFolder)?.min(stream.len());
         let manifest = Manifest::decode(&stream[..length], size).map_err(Error::BadFolder)?;
-        let (partial, entries) = (self.partial.clone(), manifest.entries().len());
+        let partial = self.partial.clone();
         let unpack = move || {
             let tree = TreeSink::lay_out(partial, manifest, None)?;
             tree.write_at(0, &stream)?;
             tree.deliver()
         };
-        self.on_disk(entries, unpack).await
+        self.on_disk(unpack).await
     }
 
-    /// Runs a job that may make so many `entries`, and flush all that has arrived.
     async fn on_disk<T: Send + 'static>(
         &self,
-        entries: usize,
         job: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> Result<T, Error> {
-        let extra = entries as u64 + self.progress.done() / SLOWEST_DISK_RATE;
-        let done = self.service.host().on_disk(Duration::from_secs(extra), job).await;
+        let done = self.service.host().blocking(job).await;
         Ok(done.map_err(|cause| SaveError::of(cause, self.output))?)
     }
 }

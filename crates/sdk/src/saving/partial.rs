@@ -47,11 +47,10 @@ impl Partial {
         mut others: Vec<PathBuf>,
     ) -> Result<Arc<Self>, SaveError> {
         let early = to.clone();
-        let output = to.path.clone();
-        on_disk(host, &output, move || Ok(ensure_free(&early.path, early.replace)?)).await?;
+        host.blocking(move || ensure_free(&early.path, early.replace)).await?;
         let folder = wait_for(host, &path, &to.path).await?;
         let owner = host.clone();
-        on_disk(host, &output, move || {
+        host.blocking(move || {
             if unfinished::is_empty(&path) {
                 others.extend(path.parent().into_iter().flat_map(unfinished::found_in));
                 unfinished::adopt(&path, &folder, &others);
@@ -173,21 +172,13 @@ impl Drop for Partial {
 pub async fn wait_for(host: &Host, path: &Path, output: &Path) -> Result<FolderLock, SaveError> {
     for _ in 0..LOCK_TRIES {
         let folder = path.to_owned();
-        if let Some(lock) = on_disk(host, output, move || unfinished::create(&folder)).await? {
+        let locked = host.blocking(move || unfinished::create(&folder)).await;
+        if let Some(lock) = locked.map_err(|cause| SaveError::of(cause, output))? {
             return Ok(lock);
         }
         tokio::time::sleep(LOCK_PAUSE).await;
     }
     Err(SaveError::InUse)
-}
-
-/// Runs a short job on the disk of `output`.
-async fn on_disk<T: Send + 'static>(
-    host: &Host,
-    output: &Path,
-    job: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> Result<T, SaveError> {
-    host.on_disk(Duration::ZERO, job).await.map_err(|cause| SaveError::of(cause, output))
 }
 
 fn ensure_free(output: &Path, replace: bool) -> Result<(), SaveError> {

@@ -1,6 +1,6 @@
 //! One running fetch: a walk down the index that feeds a window of reads.
 
-use std::{future::ready, ops::Range, sync::Arc, time::Duration};
+use std::{future::ready, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures::{
@@ -95,8 +95,7 @@ impl Job {
         let length = |range: &Range<u64>| range.end.min(about.size).saturating_sub(range.start);
         progress.set_total(ranges.iter().map(length).sum());
         let starting = sink.clone();
-        let begin = move || starting.begin(&about);
-        host.on_disk(Duration::ZERO, begin).await.map_err(FetchError::Output)?;
+        host.blocking(move || starting.begin(&about)).await.map_err(FetchError::Output)?;
 
         let window = self.window(WINDOW_BYTES_MAX);
         let limit = Arc::new(Semaphore::new(WINDOW_BYTES_MAX as usize));
@@ -116,7 +115,7 @@ impl Job {
             // What was kept may be only in a cache, whose flush has failed.
             let write =
                 move || parts.iter().try_for_each(|part| sink.write_at(part.offset, &part.bytes));
-            host.on_disk(Duration::ZERO, write).await.map_err(FetchError::Output)?;
+            host.blocking(write).await.map_err(FetchError::Output)?;
             progress.reuse(kept);
             progress.advance(new);
         }
@@ -216,9 +215,7 @@ impl Job {
         let mut content = None;
         if let Some(sink) = earlier {
             let (job, batch, _turn) = (self.clone(), batch.clone(), self.rereading.lock().await);
-            let reread = move || Ok(batch.kept_in(&*sink, job.head()));
-            let reread = self.session.host().on_disk(Duration::ZERO, reread);
-            content = reread.await.map_err(FetchError::Output)?;
+            content = self.session.host().blocking(move || batch.kept_in(&*sink, job.head())).await;
         }
         let kept = content.is_some();
         let content = match content {
