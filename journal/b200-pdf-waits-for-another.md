@@ -4,8 +4,10 @@
 
 **Cause.** One page was drawn at a time, and kept its turn while it waited for the network.
 
-**Fix.** What has arrived has a turn of its own, and two pages may wait for the network.
+**A first fix** let two pages wait for the network beside one that had arrived. Then the third viewer tester, a model, opened two scans, and a third PDF waited again.
 
-**Cost.** Up to three workers run at once, where one did.
+**Fix.** A worker that has waited a second for the network ends, and another starts when the pieces have come.
+
+**Cost.** On a slow lane a page is parsed anew at each step.
 
 **Test.** End to end, `page::a_pdf_does_not_wait_for_one_whose_page_is_on_its_way`.

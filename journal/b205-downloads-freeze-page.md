@@ -13,3 +13,5 @@ The tester's script expects six downloads to start, so it now ends in its set-up
 **Turned down.** A second port for files would be a second origin to guard.
 
 **Test.** The browser case `a_fourth_browser_download_is_refused_in_words`.
+
+**Left,** as the third viewer tester, a model, found. A PDF page that is on its way keeps a connection too, so three downloads and three such tabs still freeze the page in Chromium. That has no test.

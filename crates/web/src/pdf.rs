@@ -1,6 +1,14 @@
 //! A PDF's pages as pictures. A confined worker draws each, and is given only the pieces it asks for.
 
-use std::{collections::BTreeSet, num::NonZeroUsize, ops::Range, process::Command};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZeroUsize,
+    ops::Range,
+    pin::pin,
+    process::Command,
+    sync::Arc,
+    time::Duration,
+};
 
 use axum::Json;
 use bytes::Bytes;
@@ -14,7 +22,7 @@ use shelf_client::FetchError;
 use shelf_format::{layout::PIECE_BYTES, printable::is_unprintable};
 pub use shelf_pdf::serve as serve_as_worker;
 use shelf_pdf::{Chunk, Demand, Error, FETCH_BYTES_MAX, Page, Request, Task, WIDTH_MAX, Worker};
-use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 use super::{
     api::{Answer, Refusal, Shared},
@@ -29,16 +37,16 @@ const PIECE: u64 = PIECE_BYTES as u64;
 const PIECES_KEPT: NonZeroUsize = NonZeroUsize::new(1024).expect("not zero");
 /// Separate reads that are on their way at once.
 const READS_MAX: usize = 8;
-/// Pages that may wait for the network at once.
-const FETCHING_MAX: usize = 2;
+/// How long a worker keeps its turn while it waits for the network.
+const TURN_PATIENCE: Duration = Duration::from_secs(1);
 const PLACES_KEPT: NonZeroUsize = NonZeroUsize::new(1000).expect("not zero");
 
 /// What the page's PDF readers share.
 pub struct Drawing {
-    /// For the one worker that needs no network. With `fetching`, it bounds the memory.
-    turn: Semaphore,
-    /// For the workers that may wait for the network, and so must hold up no other.
-    fetching: Semaphore,
+    /// One worker runs at a time, which bounds the memory.
+    turn: tokio::sync::Mutex<()>,
+    /// Each page that is being made holds a clone.
+    pages: Arc<()>,
     /// By item and piece number.
     pieces: Mutex<LruCache<(String, u64), Bytes>>,
     progress: Mutex<Fetched>,
@@ -72,36 +80,61 @@ pub struct Searched {
 pub async fn page(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
     let item = site.shelf.find(&wanted.item)?;
     let file = item.part(wanted.entry)?.range;
-    let Drawing { turn, fetching, progress, .. } = &site.drawing;
-    if fetching.available_permits() == FETCHING_MAX {
-        *progress.lock() = Fetched::default();
+    let counted = site.drawing.pages.clone();
+    if Arc::strong_count(&counted) == 2 {
+        *site.drawing.progress.lock() = Fetched::default();
     }
-    let _turn = if item.publication.has_arrived() { turn } else { fetching }.acquire().await;
     let document = (blake3::hash(item.key.expose_text().as_bytes()), wanted.entry);
     let index = wanted.page.or(site.drawing.places.lock().get(&document).copied()).unwrap_or(0);
     let request = Request { file_bytes: file.end - file.start, page: index, width: wanted.width };
-    let (mut worker, mut step) = Worker::start(worker_command()?, Task::Draw(request)).await?;
-    let mut pieces_left = FETCH_BYTES_MAX / PIECE;
     if let Some(fast) = site.service.client().carrier().fast_start() {
         let ends = ends_of(&file, fast.tier.down_rate());
         site.drawing.pieces(&item, ends).await.map_err(|error| site.refusal(error))?;
     }
-    while let Demand::Fetch(ranges) = step {
-        let numbers = pieces_under(&file, &ranges, &mut pieces_left)?;
-        let pieces = site.drawing.pieces(&item, numbers).await;
-        let pieces = pieces.map_err(|error| site.refusal(error))?;
-        step = worker.supply(pieces.into_iter().map(|it| clip(it, &file)).collect()).await?;
-    }
-    let Demand::Done(page) = step else { return Err(Error::Damaged.into()) };
+    let page = draw(&site, &item, &file, request).await?;
     site.drawing.places.lock().put(document, index);
     Ok(Json(describe(index, page)))
+}
+
+/// A worker that would wait long for the network gives up its turn, and another starts afterwards.
+async fn draw(
+    site: &Shared,
+    item: &Item,
+    file: &Range<u64>,
+    request: Request,
+) -> Result<Page, Refusal> {
+    // The shared pieces may not last from one worker to the next.
+    let mut held = BTreeMap::<u64, Bytes>::new();
+    'workers: while held.len() as u64 <= FETCH_BYTES_MAX / PIECE {
+        let turn = site.drawing.turn.lock().await;
+        let (mut worker, mut step) = Worker::start(worker_command()?, Task::Draw(request)).await?;
+        let mut pieces_left = FETCH_BYTES_MAX / PIECE;
+        while let Demand::Fetch(ranges) = step {
+            let numbers = pieces_under(file, &ranges, &mut pieces_left)?;
+            let missing = numbers.iter().copied().filter(|it| !held.contains_key(&(it * PIECE)));
+            let mut coming = pin!(site.drawing.pieces(item, missing.collect()));
+            let Ok(pieces) = timeout(TURN_PATIENCE, &mut coming).await else {
+                drop((worker, turn));
+                held.extend(coming.await.map_err(|error| site.refusal(error))?);
+                continue 'workers;
+            };
+            held.extend(pieces.map_err(|error| site.refusal(error))?);
+            let pieces = numbers.iter().filter_map(|it| held.get_key_value(&(it * PIECE)));
+            step = worker
+                .supply(pieces.map(|(at, it)| clip((*at, it.clone()), file)).collect())
+                .await?;
+        }
+        let Demand::Done(page) = step else { return Err(Error::Damaged.into()) };
+        return Ok(page);
+    }
+    Err(Error::TooMuch.into())
 }
 
 /// The text of pages whose bytes are here already. A search never asks the network for more.
 pub async fn texts(site: Shared, Json(searched): Json<Searched>) -> Answer {
     let item = site.shelf.find(&searched.item)?;
     let file = item.part(searched.entry)?.range;
-    let _turn = site.drawing.turn.acquire().await;
+    let _turn = site.drawing.turn.lock().await;
     let task = Task::Read { file_bytes: file.end - file.start, from: searched.from };
     let (mut worker, mut step) = Worker::start(worker_command()?, task).await?;
     while let Demand::Fetch(ranges) = step {
@@ -130,10 +163,9 @@ fn clean(text: &mut String) {
 
 impl Default for Drawing {
     fn default() -> Self {
-        let (turn, fetching) = (Semaphore::new(1), Semaphore::new(FETCHING_MAX));
-        let progress = Mutex::default();
+        let (turn, pages, progress) = Default::default();
         let places = Mutex::new(LruCache::new(PLACES_KEPT));
-        Self { turn, fetching, pieces: Mutex::new(LruCache::new(PIECES_KEPT)), progress, places }
+        Self { turn, pages, pieces: Mutex::new(LruCache::new(PIECES_KEPT)), progress, places }
     }
 }
 

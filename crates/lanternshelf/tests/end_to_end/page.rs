@@ -240,19 +240,19 @@ fn a_pdf_does_not_wait_for_one_whose_page_is_on_its_way() {
     let [scan, memo] = keys.map(|key| {
         json!({ "item": site.call("open", json!({ "key": key }))["item"], "page": 0, "width": 100 })
     });
-    let mut waiting = TcpStream::connect(&site.address).unwrap();
     let (host, bearer, body) = (&site.address, site.bearer(), scan.to_string());
     let head = format!("Host: {host}\r\n{bearer}Content-Type: application/json");
-    write!(
-        waiting,
-        "POST /api/pdf HTTP/1.1\r\n{head}\r\nContent-Length: {}\r\n\r\n{body}",
-        body.len()
-    )
-    .unwrap();
+    let request =
+        format!("POST /api/pdf HTTP/1.1\r\n{head}\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+    let tabs = [(); 3].map(|()| {
+        let mut tab = TcpStream::connect(host).unwrap();
+        tab.write_all(request.as_bytes()).unwrap();
+        tab.set_nonblocking(true).unwrap();
+        tab
+    });
     eventually("the scan is coming", || site.call("state", json!({}))["drawing"]["total"] != 0);
     assert_eq!(site.call("pdf", memo)["count"], 1);
-    waiting.set_nonblocking(true).unwrap();
-    assert!(waiting.peek(&mut [0]).is_err(), "the memo came after the scan");
+    assert!(tabs.iter().all(|tab| tab.peek(&mut [0]).is_err()), "the memo came after a scan");
 }
 
 #[test]
