@@ -11,3 +11,5 @@
 **That was not enough,** as a tester of the client, a model, found. `client stop` saves and hangs up, but in 3 runs of 5 still waited, and so did the next `client start`. A thread that is stuck in the share probably keeps the lock, so unlock after the last save.
 
 **Second fix.** The kernel drops a process's locks only when its last thread has ended, so the client now unlocks its home after its last save, and writes nothing there afterwards. Test: `delivery::a_released_home_takes_a_new_client_and_no_write_of_the_old`. The save's own thread gave way to [B24](b24-dead-save-folder.md)'s rule for all jobs.
+
+**Third fix.** As the third home tester, a model, found, the home stayed locked if the last save failed, or if `client erase` killed the client. It is now unlocked whatever the save did, and an erase asks for a stop first. Only the scripts show these two.

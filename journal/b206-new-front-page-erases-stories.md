@@ -9,3 +9,5 @@
 **Cost.** Such a reader hears the former front page until they unfollow it. If its secret was stolen, its owner must close it.
 
 **Test.** Simulator, `feeds::keeping::a_new_front_page_erases_no_kept_story_of_the_last`.
+
+**Second fix.** As the third home tester, a model, found, unfollowing the new front page before the passphrase still dropped the former one. Only unfollowing that one does now. The same test shows it.

@@ -10,8 +10,14 @@
 
 **Cost.** The first fetch after a disk dies waits 8 s. Pieces on a disk that is slower than that are fetched again.
 
-**Second fix.** A fetch *to* a dead disk still waited without end, and eight of them held every thread. Now a job on the output's disk fails after 60 s, and a last flush after a further second for each 100 KB and each entry. A client's job that has waited a second behind stuck threads gets a thread of its own. Asking the disk for its free space, as a sign of life, was dropped: a frozen local disk answers that.
+**Second fix.** A fetch *to* a dead disk still waited without end, and eight of them held every thread. A client's job that has waited a second behind stuck threads now gets a thread of its own.
 
-**Cost.** Each failed fetch leaves a thread until the disk answers. A flush that outlasts its limit may still deliver the right file after the error.
+**A wrong try.** Each job on the output's disk got 60 s. The third home tester, a model, showed that this failed fetches to a healthy but slow share, and those of a client that had been frozen. No limit on a job's time can tell slow from dead.
 
-**Tests.** In `delivery`: `a_dead_folder_that_the_page_once_saved_in_holds_up_no_save`, `saves_to_a_dead_disk_hold_up_no_save_to_another` and `a_save_to_a_dead_disk_fails_with_its_cause_and_can_be_repeated`.
+**Third fix.** A save that stands still asks its disk for its free space and a listing, and fails only if neither that nor the save moves for a minute. The same tester found that cancelling a fetch to a dead share froze the client, which closed the files on its only thread. Another thread does that now.
+
+**Cost.** Each failed fetch leaves two threads until the disk answers.
+
+**Left.** A local disk that is frozen answers both questions from memory, so a fetch to it waits, though it holds up nothing else. That has no test.
+
+**Tests.** In `delivery`: `a_dead_folder_that_the_page_once_saved_in_holds_up_no_save`, `saves_to_a_dead_disk_hold_up_no_save_to_another`, `a_save_to_a_dead_disk_fails_with_its_cause_and_can_be_repeated`, `a_save_waits_for_a_disk_that_is_slow_but_answers` and `cancelling_a_save_does_not_wait_for_its_disk`.

@@ -89,6 +89,7 @@ impl Snapshot {
     /// Removes a follow, if it has it.
     pub fn unfollow(&mut self, address: &Address) {
         self.follows.retain(|kept| kept.address != *address);
+        self.front_page.take_if(|kept| kept.address == *address);
         self.followed_at.remove(address);
     }
 }
@@ -145,11 +146,10 @@ impl Library {
     ) -> Result<(), FollowError> {
         self.is_kept = true;
         // The roster may name another front page by now.
-        let former = snapshot.front_page.iter().filter(|kept| {
-            self.settings.front_page
-                && !self.is_front_page(&kept.address)
-                && !kept.entries.is_empty()
-        });
+        let former = snapshot
+            .front_page
+            .iter()
+            .filter(|kept| !self.is_front_page(&kept.address) && !kept.entries.is_empty());
         let addresses =
             Vec::from_iter(snapshot.follows.iter().chain(former).map(|it| it.address.clone()));
         // Follows that were made before the passphrase must not lock the kept ones out.

@@ -120,6 +120,7 @@ fn stop(home: &Home) -> Result<()> {
         // It runs in another container, where it could not be made to end. This says so.
         process::ask_to_stop(&folder)?;
     }
+    let old_words = process::last_words(&home.log_path());
     // The answer tells how the last save went, which a full disk would keep out of the log.
     let ((report, answer), asked) = (mpsc::channel(), home.clone());
     thread::spawn(move || report.send(control::stop(&asked).map_err(|error| error.to_string())));
@@ -144,9 +145,11 @@ fn stop(home: &Home) -> Result<()> {
     }
     let answer = early.or_else(|| answer.recv_timeout(ANSWER_PATIENCE).ok());
     let last_words = match answer {
-        Some(Ok(())) => return Ok(()),
         Some(Err(error)) if error.contains(daemon::NOT_KEPT) => error,
-        _ => process::last_words(&home.log_path()),
+        // Version 0.4 answers before it saves.
+        _ => Some(process::last_words(&home.log_path()))
+            .filter(|it| *it != old_words)
+            .unwrap_or_default(),
     };
     ensure!(!last_words.contains(daemon::NOT_KEPT), "the client has stopped, but {last_words}");
     Ok(())
@@ -162,6 +165,11 @@ fn erase(home: &Home, yes: bool) -> Result<()> {
         ensure!(terminal.confirm(&format!("Erase the client in {path}?"))?, "nothing was erased");
     }
     let turn = take_turn(home)?;
+    // A client that is killed while it waits for a dead share keeps its lock. One that stops does not.
+    if home.running().is_some() {
+        process::ask_to_stop(&[home.path()])?;
+        process::ended(&[home.path()], ANSWER_PATIENCE);
+    }
     // A disk that has no room for a lock has no client either.
     let has_run = ["lock", "pid"].iter().any(|name| home.path().join(name).exists());
     let claim = has_run.then(|| process::PidFile::seize(home.path())).transpose()?;

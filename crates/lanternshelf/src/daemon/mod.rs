@@ -13,6 +13,7 @@ use shelf_sdk::{
     Service,
     home::{Claim, Home},
 };
+use tokio::time::timeout;
 
 /// What `client stop` looks for in an answer, and in the log.
 pub const NOT_KEPT: &str = "the latest follows and stories were not kept";
@@ -38,25 +39,29 @@ pub fn run(home: Home, offline: bool) -> Result<()> {
         let daemon =
             socket::Daemon { service: service.clone(), claim: claim.clone(), page, last_save };
         let daemon = Arc::new(daemon);
-        let commands = socket::serve(listener, daemon.clone());
+        let mut commands = Box::pin(socket::serve(listener, daemon.clone()));
         tokio::select! {
             biased;
             // Nothing could find this client to stop it, and it has nowhere to save.
             () = until_lost(claim.clone()) => bail!(HOME_LOST),
             stopped = process::stop_requested() => stopped?,
             () = service.stop_requested() => {}
-            _ = join3(service.ready(), commands, service.maintain()) => {}
+            _ = join3(service.ready(), &mut commands, service.maintain()) => {}
         }
         service.client().carrier().hang_up();
         let kept = service.save_follows().await.context(NOT_KEPT);
         let saved = service.save_roster();
         let told = kept.as_ref().copied().map_err(|error| format!("{error:#}"));
         daemon.last_save.send_replace(Some(told));
-        let _ = tokio::time::timeout(ANSWER_PATIENCE, daemon.last_save.closed()).await;
-        kept?;
-        saved?;
+        if kept.is_err() {
+            // A client that was frozen may have seen the signal before the request.
+            let _ = timeout(ANSWER_PATIENCE, &mut commands).await;
+        }
+        let _ = timeout(ANSWER_PATIENCE, daemon.last_save.closed()).await;
+        drop(commands);
         claim.release();
-        Ok(())
+        kept?;
+        Ok(saved?)
     })
 }
 

@@ -140,10 +140,9 @@ async fn perform(
         Request::Fetch { key, output, only, replace, umask, folder } => {
             let to = Destination { path: output.into(), only, replace, umask };
             let above = to.path.parent().unwrap_or(&to.path).to_owned();
-            let ours = service.host().on_disk(Duration::ZERO, move || above.metadata()).await;
-            if ours.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
-                bail!(SaveError::Silent(to.path));
-            }
+            let ours = service.host().blocking(move || above.metadata());
+            let ours = awake::timeout(REQUEST_PATIENCE, ours).await;
+            let ours = ours.map_err(|_| SaveError::Silent(to.path.clone()))?;
             ensure!(
                 folder.is_none() || ours.ok().as_ref().and_then(disk::place_of) == folder,
                 "the client does not see the folder of {} as this command does, since one of them \
@@ -210,11 +209,16 @@ async fn fetch(
             let copies = "A followed feed lists other copies, in `lanternshelf stories --json`";
             format!("{}\n{copies}", service.explain(&error))
         }
-        Err(error @ Error::Save(SaveError::Silent(_))) => return Err(error.into()),
+        Err(error @ Error::Save(SaveError::Silent(_))) => {
+            bail!(
+                "{error}\nWhat arrived may be in {}. Repeat the command to resume, or delete that",
+                printable_path(&kept)
+            )
+        }
         Err(error) => service.explain(&error),
     };
-    let look = move || kept.metadata().map(|_| kept);
-    if let Ok(kept) = service.host().on_disk(Duration::ZERO, look).await {
+    let look = service.host().blocking(move || kept.exists().then_some(kept));
+    if let Ok(Some(kept)) = awake::timeout(REQUEST_PATIENCE, look).await {
         let kept = printable_path(&kept);
         reason +=
             &format!("\nWhat arrived is in {kept}. Repeat the command to resume, or delete that");

@@ -283,6 +283,49 @@ fn a_save_to_a_dead_disk_fails_with_its_cause_and_can_be_repeated() {
     });
 }
 
+#[test]
+fn a_save_waits_for_a_disk_that_is_slow_but_answers() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    client.write("memo", "text");
+    let key = FileKey::find(&client.publish("memo")).unwrap();
+    on_failing_disk(&client, async |service, root, disk| {
+        disk.lock().is_slow_to_close = true;
+        let (to, progress) = (Destination::new(root.join("copy")), Progress::default());
+        let slowly = async {
+            tokio::time::sleep(Duration::from_secs(70)).await;
+            disk.lock().is_slow_to_close = false;
+        };
+        tokio::join!(service.save(&key, to, &progress), slowly).0.unwrap();
+    });
+}
+
+#[test]
+fn cancelling_a_save_does_not_wait_for_its_disk() {
+    let net = Net::shared();
+    let (writer, reader) = (net.publisher("--lane newsroom"), net.reader("--lane reader"));
+    let key = FileKey::find(&writer.publish(net.file(2_000_000))).unwrap();
+    on_failing_disk(&reader, async |service, root, disk| {
+        let (to, progress) = (Destination::new(root.join("copy")), Progress::default());
+        let mut save = Box::pin(service.save(&key, to, &progress));
+        while progress.done() == 0 {
+            assert!(tokio::time::timeout(Duration::from_millis(1), &mut save).await.is_err());
+        }
+        disk.lock().is_slow_to_close = true;
+        let (report, cancelled) = std::sync::mpsc::channel();
+        std::thread::scope(|scope| {
+            let watcher = scope.spawn(move || {
+                let is_cancelled = cancelled.recv_timeout(Duration::from_secs(30)).is_ok();
+                disk.lock().is_slow_to_close = false;
+                is_cancelled
+            });
+            drop(save);
+            let _ = report.send(());
+            assert!(watcher.join().unwrap(), "it waited for the disk");
+        });
+    });
+}
+
 /// As when a thread that waits for a dead share keeps a stopped client's process from ending.
 #[test]
 fn a_released_home_takes_a_new_client_and_no_write_of_the_old() {

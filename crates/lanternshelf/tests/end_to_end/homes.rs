@@ -265,6 +265,7 @@ fn a_stop_fails_if_the_follows_were_not_kept_whoever_started_the_client() {
     fs::remove_file(client.path.join("kept-follows")).unwrap();
     fs::create_dir(client.path.join("kept-follows")).unwrap();
     client.run("follow").input(crate::feeds::create(&client.at("feed"), "Lantern")).output();
+    shelf_runtime::process::signal(&client.path, rustix::process::Signal::STOP).unwrap();
     client.run("client stop").fails_with(&["has stopped", "not kept"]);
     assert!(!managed.wait().unwrap().success());
 }

@@ -58,6 +58,8 @@ pub struct Disk {
     pub is_simple: bool,
     /// A file that another program makes just before a rename, and how many renames come first.
     pub rival: Option<(PathBuf, usize)>,
+    /// While this is set, no file that was written to can be closed.
+    pub is_slow_to_close: bool,
     /// A folder whose listings do not end while it is named here, as on a share that has stopped answering.
     pub dead_folder: Option<PathBuf>,
     /// The writes that await a flush, by inode and offset, with the descriptors that were open then.
@@ -197,11 +199,17 @@ fn supervise(listener: OwnedFd, root: PathBuf, shared: &Arc<Mutex<Disk>>) {
         };
         let (number, mut disk) = (notice.data.nr.into(), shared.lock());
         let listed = || fs::read_link(format!("/proc/self/fd/{}", notice.data.args[0] as i32)).ok();
-        if number == libc::SYS_getdents64 && listed().is_some_and(|it| Some(it) == disk.dead_folder)
-        {
+        let is_dead = number == libc::SYS_getdents64
+            && listed().is_some_and(|it| Some(it) == disk.dead_folder);
+        let is_written = disk.written_through.contains(&(notice.data.args[0] as i32));
+        if is_dead || number == libc::SYS_close && disk.is_slow_to_close && is_written {
+            if !is_dead {
+                disk.judge(&root, number, notice.data.args);
+            }
             let (listener, shared) = (listener.clone(), shared.clone());
             thread::spawn(move || {
-                while shared.lock().dead_folder.is_some() {
+                let holds = |disk: &Disk| disk.dead_folder.is_some() || disk.is_slow_to_close;
+                while holds(&shared.lock()) {
                     thread::sleep(Duration::from_millis(50));
                 }
                 answer(&listener, notice.id, None);

@@ -69,7 +69,6 @@ impl SaveError {
                 Self::DiskFull { output, cause }
             }
             io::ErrorKind::FileTooLarge => Self::FileTooLarge(output),
-            io::ErrorKind::TimedOut => Self::Silent(output),
             _ => Self::Disk { output, cause },
         })
     }

@@ -10,6 +10,7 @@ mod file;
 mod names;
 mod only;
 mod partial;
+mod silence;
 mod space;
 mod tree;
 mod unfinished;
@@ -108,6 +109,23 @@ impl Service {
         // Without its trailing slash, which a file could not be renamed to.
         let absolute = std::path::absolute(&to.path).map_err(|_| SaveError::NoName)?;
         to.path = absolute.components().collect();
+        let (output, folder) = (&to.path, to.path.parent().unwrap_or(&to.path));
+        tokio::select! {
+            biased;
+            saved = self.save_at(key, to.clone(), spelling, progress) => saved,
+            () = silence::until_silent(self.host(), folder, progress) => {
+                Err(SaveError::Silent(output.clone()).into())
+            }
+        }
+    }
+
+    async fn save_at(
+        &self,
+        key: &FileKey,
+        to: Destination,
+        spelling: Spelling,
+        progress: &Progress,
+    ) -> Result<Vec<Renamed>, Error> {
         let elsewhere = self.unfinished_elsewhere().await;
         let path = self.partial_path(key, &to)?;
         let partial = Partial::claim(self.host(), path, to.clone(), elsewhere).await?;

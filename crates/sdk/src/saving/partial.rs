@@ -68,6 +68,10 @@ impl Partial {
         self.folder.as_ref().expect("it is there until the drop")
     }
 
+    pub fn host(&self) -> &Host {
+        &self.host
+    }
+
     /// Whether somebody has deleted or moved the folder.
     pub fn is_gone(&self) -> bool {
         !self.folder().is_at(&self.path)

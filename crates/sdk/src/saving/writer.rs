@@ -106,3 +106,13 @@ impl Writer {
         disk::close(file)
     }
 }
+
+/// A cancelled save is dropped where nothing may block, and closing a file waits for its disk.
+impl Drop for Writer {
+    fn drop(&mut self) {
+        let files = std::mem::take(self.open.get_mut());
+        if !files.is_empty() {
+            self.partial.host().platform().spawn_blocking(Box::new(|| drop(files)));
+        }
+    }
+}

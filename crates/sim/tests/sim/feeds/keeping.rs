@@ -117,6 +117,7 @@ fn a_new_front_page_erases_no_kept_story_of_the_last() {
             |user: &User| user.feeds.feeds().iter().any(|it| it.address == next.address());
         let restarted = User::reader(&cluster).await;
         wait_for("the next", 180 * SECOND, || has_next(&running) && has_next(&restarted)).await;
+        restarted.feeds.unfollow(&next.address());
         restarted.feeds.restore(snapshot, kept.clone()).unwrap();
         assert!(stories(&running) == kept && stories(&restarted) == kept);
     });
