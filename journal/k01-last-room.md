@@ -41,4 +41,22 @@ Only uploads that were there at the first look are waited for. Waiting for all w
 **Tests.** In `room`: `a_file_that_fits_is_not_refused_for_a_rival_that_never_finishes`, `room_that_a_running_publish_has_taken_is_not_called_full` and `couriers_that_never_stop_saying_full_only_make_the_network_busy`.
 The crowd tests take either refusal, within the same 10 s and for the same share of the room.
 
-**Fresh seeds.** See the end of this file.
+## Late refusals
+
+**Cause.** In the one run that was traced, 11 stripes were reserved where the estimate then showed 10, so the last publish paid and found no place.
+
+**Fix.** Beside other reservations, the keepers hold one stripe back. A publish that is alone still gets all.
+
+| Fresh seeds that failed | Without | With |
+|---|---|---|
+| Twenty reporters | 4 of 30, all late | 0 of 30 |
+| Files up to 3 MB, 12 servers | 1 of 30, late | 0 of 30 |
+| Files up to 3 MB, 60 servers | 1 of 30 | 1 of 30 |
+| Files up to 20 MB, 12 servers | 6 of 30 | 7 of 30 |
+| Files up to 20 MB, 60 servers | 2 of 26 | 3 of about 16 |
+
+It was nearly thrown away for the fourth row, before the other column was complete.
+
+**Open.** No refusal is late any more, but the test of mixed sizes still fails on fresh seeds, because under nine tenths of the room is filled. In 6 of those 11 runs it asks for a file that takes the very last stripe,
+which does not exist: the disks hold 45.9 or 45.3 stripes, and the test counts 46. In the others a file that would have fitted was refused. In one that was traced it had given up half a second before the winners ended.
+The test was left as it is.

@@ -12,6 +12,9 @@ use crate::expiring::Expiring;
 const TICKETS_MAX: usize = 4096;
 const SERIALS_MAX: usize = 65_536;
 const SERIALS_FOR: Duration = Duration::from_secs(24 * 3600);
+/// The room is only an estimate until the others' copies have found their places. So its end is
+/// promised only to a publish that is alone.
+const SLACK_STRIPES: u64 = 1;
 
 type Ticket = [u8; 16];
 
@@ -39,7 +42,8 @@ impl Reservations {
         }
         let before = self.reserved.remove(&ticket).unwrap_or(0);
         let others: u64 = self.reserved.oldest_first().map(|(_, it)| u64::from(*it)).sum();
-        if stripes > before && others + u64::from(stripes) > room.into() {
+        let slack = if others > 0 { SLACK_STRIPES } else { 0 };
+        if stripes > before && others + slack + u64::from(stripes) > room.into() {
             return Err(Refusal::Full);
         }
         self.serials.insert(ticket, serial);
@@ -60,9 +64,9 @@ mod tests {
         let mut ask = |ticket, serial, stripes, room| {
             reservations.grant(RoomRequest { ticket: [ticket; 16], serial, stripes }, room)
         };
-        assert_eq!([ask(1, 0, 6, 10), ask(2, 0, 6, 10)], [Ok(()), Err(Refusal::Full)]);
-        assert_eq!([ask(2, 1, 4, 10), ask(1, 1, 6, 0)], [Ok(()), Ok(())]);
-        assert_eq!([ask(2, 2, 5, 10), ask(1, 2, 10, 10)], [Err(Refusal::Full), Ok(())]);
+        assert_eq!([ask(1, 0, 6, 10), ask(2, 0, 4, 10)], [Ok(()), Err(Refusal::Full)]);
+        assert_eq!([ask(2, 1, 3, 10), ask(1, 1, 6, 0)], [Ok(()), Ok(())]);
+        assert_eq!([ask(2, 2, 4, 10), ask(1, 2, 10, 10)], [Err(Refusal::Full), Ok(())]);
 
         advance(ROOM_RESERVED_FOR).await;
         assert_eq!([ask(1, 2, 10, 10), ask(3, 0, 10, 10)], [Err(Refusal::Busy), Ok(())]);
