@@ -10,4 +10,4 @@
 
 **Test.** End to end, `homes::a_stop_fails_if_the_follows_were_not_kept_whoever_started_the_client`.
 
-**Second fix.** As the third home tester, a model, found, a 0.4 client answers before it saves, and a frozen one sees the signal before the request. The stop now reads the log's new words too, and a client whose save failed answers for a second more. The test freezes its client.
+**Second fix.** As the third home tester, a model, found, an older build answers before it saves, and a frozen one sees the signal before the request. The stop now reads the log's new words too, and a client whose save failed answers for a second more. The test freezes its client.

@@ -146,7 +146,7 @@ fn stop(home: &Home) -> Result<()> {
     let answer = early.or_else(|| answer.recv_timeout(ANSWER_PATIENCE).ok());
     let last_words = match answer {
         Some(Err(error)) if error.contains(daemon::NOT_KEPT) => error,
-        // Version 0.4 answers before it saves.
+        // An older client answers before it saves, or not at all.
         _ => Some(process::last_words(&home.log_path()))
             .filter(|it| *it != old_words)
             .unwrap_or_default(),

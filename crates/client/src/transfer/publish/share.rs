@@ -41,7 +41,8 @@ impl Share {
         if self.count > self.all.max {
             return Err(PublishError::TooLarge);
         }
-        if self.passing.is_some() {
+        // A small publish takes none, and so never waits for large ones.
+        if self.passing.is_some() || self.count <= self.all.max / 1024 {
             return Ok(());
         }
         if let Ok(more) = self.all.shared.clone().try_acquire_owned() {
@@ -77,5 +78,17 @@ mod tests {
         };
         let done = join_all([10, 7, 11, 10].map(publish)).await;
         assert_eq!(done, [Some(10), Some(7), None, Some(10)]);
+    }
+
+    #[tokio::test]
+    async fn a_small_publish_does_not_wait_for_large_ones() {
+        let chunks = Chunks::new(1024);
+        let mut shares = [chunks.share().await, chunks.share().await, chunks.share().await];
+        for (share, size) in shares.iter_mut().zip([1024, 1024]) {
+            for _ in 0..size {
+                share.grow(|| ()).await.unwrap();
+            }
+        }
+        shares[2].grow(|| panic!("it waits")).await.unwrap();
     }
 }
