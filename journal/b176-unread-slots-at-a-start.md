@@ -1,9 +1,13 @@
-# B176: read errors at a start can free intact slots (open)
+# B176: read errors at a start could free intact slots
 
-**Found by** the second operators tester, a model, by reading. A test of the store confirms it.
+**Found by** the second operators tester, a model, by reading. A test of the store confirmed it.
 
-**Cause.** A table page that cannot be read is rebuilt from its slots, and saved. If only some of those cannot be read either, they are entered as free, with no alarm. Repair replaces their blocks, as after any loss of a copy.
+**Cause.** A table page that cannot be read is rebuilt from its slots, and saved. If only some of those could not be read either, they were entered as free, and later overwritten. A resize did the same.
 
-**Why it is open.** There was no time to try a fix. Refusing to start would let two bad sectors cost a whole disk. The table needs an entry for "not known", which is read again at each start, and that changes its format.
+**Fix.** Such a slot gets the entry 2^64 − 1, "not known". It is neither listed nor free, and `holder_unreadable_blocks` counts it. It is read again at each start, at a resize, and when the server retires or drains.
+Refusing to start was rejected: two bad sectors would cost a whole disk.
 
-**Test.** `resize::known_bug_b176_passing_read_errors_at_a_start_lose_no_block`.
+**Cost.** A slot that never reads again stays out of use, even if it was empty. `server retire` then ends with its error about unreadable blocks, a guard keeps its store, and a resize that must move the slot fails.
+The store's version is unchanged. By reading, 0.4 takes the entry for a damaged block and frees the slot, which is what it did before.
+
+**Tests.** `resize::passing_read_errors_at_a_start_lose_no_block`, which failed before, and the two `resize::slots_that_a_start_could_not_read_…`. It was not tried on the real programs.

@@ -12,7 +12,7 @@ use crate::{
     layout::{Layout, SLOTS_PER_PAGE, disk_bytes_for, slots_in},
     page::PAGE_BYTES,
     slot::Volume,
-    table::FREE,
+    table::{FREE, UNKNOWN},
 };
 
 const VERSION: u32 = 1;
@@ -80,11 +80,13 @@ fn recover(largest: Volume, error: StoreError) -> Result<Layout, StoreError> {
         let slots = (pages - 1) * SLOTS_PER_PAGE + 1..=layout.slots.min(pages * SLOTS_PER_PAGE);
         slots.rev().map(|slots| Layout { slots })
     };
-    let (mut samples, mut pages_seen) = (Vec::new(), 0);
+    let (mut samples, mut pages_seen, mut is_used) = (Vec::new(), 0, false);
     for page in 0..layout.table_pages() {
         let Ok(Some(entries)) = largest.read_table_page(page) else { continue };
         pages_seen = page + 1;
-        let used = largest.slots_of(page).zip(entries).filter(|(_, entry)| *entry != FREE);
+        is_used |= entries.iter().any(|entry| *entry != FREE);
+        let used =
+            largest.slots_of(page).zip(entries).filter(|it| ![FREE, UNKNOWN].contains(&it.1));
         samples.extend(used.take(SAMPLES - samples.len()));
         if samples.len() == SAMPLES {
             break;
@@ -100,7 +102,7 @@ fn recover(largest: Volume, error: StoreError) -> Result<Layout, StoreError> {
     if pages_seen == 0 && !has_sealed_page(largest) {
         return Err(error);
     }
-    let is_empty = samples.is_empty() && pages_seen == layout.table_pages();
+    let is_empty = !is_used && pages_seen == layout.table_pages();
     let spare = (pages_seen > 0).then(|| with_pages(pages_seen).find(has_spare)).flatten();
     // A growth erases the table while the spare is still at the old end, which may be anywhere.
     let anywhere = || (1..layout.slots).rev().map(|slots| Layout { slots }).find(has_spare);

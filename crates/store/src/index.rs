@@ -4,7 +4,7 @@ use std::ops::{Bound, RangeBounds, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
-use crate::table::FREE;
+use crate::table::{FREE, UNKNOWN};
 
 /// Runs this short are cheap to insert into, and few enough to search.
 const RUN_MAX: usize = 1024;
@@ -53,10 +53,12 @@ impl Index {
     pub fn new(entries: Vec<u64>) -> Self {
         let mut used: Vec<(u64, u32)> =
             entries.iter().copied().zip(0..).filter(|(position, _)| *position != FREE).collect();
+        let free = entries.len() - used.len();
+        used.retain(|(position, _)| *position != UNKNOWN);
         used.sort_unstable();
         let runs = used.chunks(RUN_MAX / 2).map(|run| run.iter().map(|(_, slot)| *slot).collect());
         let summaries = used.chunks(RUN_MAX / 2).map(|run| Summary::of(run.iter().map(|it| it.0)));
-        let (len, free) = (used.len(), entries.len() - used.len());
+        let len = used.len();
         Self { runs: runs.collect(), summaries: summaries.collect(), len, free, entries }
     }
 

@@ -13,7 +13,7 @@ use crate::{
     layout::{Layout, SLOTS_PER_PAGE},
     page::PAGE_BYTES,
     slot::Volume,
-    table::FREE,
+    table::{FREE, UNKNOWN},
 };
 
 const PAGES_PER_SLOT: usize = SLOT_BYTES / PAGE_BYTES;
@@ -111,7 +111,11 @@ pub fn resize(
 
     disk.forget_cached(0, new.layout.slot_offset(0) as usize);
     let after = new.read_table()?.entries;
-    if entries.iter().zip(&after).any(|(meant, found)| *meant != FREE && meant != found) {
+    if entries
+        .iter()
+        .zip(&after)
+        .any(|(meant, found)| ![FREE, UNKNOWN].contains(meant) && meant != found)
+    {
         return Err(lost_write().into());
     }
     Ok(Resized { blocks: count(&entries), damaged: count(&before) - count(&entries) })

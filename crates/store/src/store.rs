@@ -22,7 +22,7 @@ use crate::{
     page::PAGE_BYTES,
     resize::write_noise,
     slot::Volume,
-    table::{FREE, page_of},
+    table::{FREE, UNKNOWN, page_of},
     watched::Watched,
 };
 
@@ -51,7 +51,7 @@ pub struct Store {
 
 struct Writer {
     free: Vec<u32>,
-    /// The position and number of each slot that the disk would not read. It is in the table, and
+    /// The entry and number of each slot that the disk would not read. It is in the table, and
     /// is not listed.
     unreadable: BTreeSet<(u64, u32)>,
     rng: StdRng,
@@ -83,9 +83,10 @@ impl Store {
         let table = Volume { disk: &*disk, key, layout }.read_table()?;
         let free = (0..).zip(&table.entries).filter(|(_, entry)| **entry == FREE);
         let free = free.map(|(slot, _)| slot).collect();
-        let writer = Writer { free, unreadable: BTreeSet::new(), rng: StdRng::from_seed(seed) };
+        let unknown = table.entries.iter().copied().zip(0..).filter(|it| it.0 == UNKNOWN);
+        let writer = Writer { free, unreadable: unknown.collect(), rng: StdRng::from_seed(seed) };
         let store = Self {
-            unread: (layout.slots - writer.free.len()).into(),
+            unread: (layout.slots - writer.free.len() - writer.unreadable.len()).into(),
             disk: Watched::new(disk),
             key: key.clone(),
             layout,
@@ -210,23 +211,23 @@ impl Store {
 
     /// Lists again each block that the disk would not read and now does. Returns their positions.
     pub fn relist_readable(&self) -> Vec<u64> {
-        let mut slots = Vec::from_iter(self.writer.lock().unreadable.iter().copied());
-        slots.retain(|&(position, slot)| {
+        let slots = Vec::from_iter(self.writer.lock().unreadable.iter().copied());
+        let relist = |(entry, slot)| {
             let mut writer = self.writer.lock();
-            let is_waiting = writer.unreadable.remove(&(position, slot));
-            is_waiting
-                && match self.read(position, slot) {
-                    Ok(_) => {
-                        self.index.write().list(slot);
-                        true
-                    }
-                    Err(error) => {
-                        self.set_aside(&mut writer, position, slot, &error);
-                        false
-                    }
-                }
-        });
-        slots.into_iter().map(|(position, _)| position).collect()
+            writer.unreadable.take(&(entry, slot))?;
+            let read = if entry == UNKNOWN {
+                self.volume().read_block(slot)
+            } else {
+                self.read(entry, slot)
+            };
+            let block = read.inspect_err(|it| self.set_aside(&mut writer, entry, slot, it)).ok()?;
+            // If the table on disk still says unknown, the next start reads the slot again.
+            let mut index = self.index.write();
+            index.set_entry(slot, block.address.position());
+            index.list(slot);
+            Some(block.address.position())
+        };
+        slots.into_iter().filter_map(relist).collect()
     }
 
     /// How many used slots are not listed: those that could not be read, and any that are changing.

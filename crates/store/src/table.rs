@@ -15,11 +15,13 @@ use crate::{
 
 /// The entry of a slot that holds nothing.
 pub const FREE: u64 = 0;
+/// The entry of a slot that the disk would not read when its page was rebuilt. It may hold a block.
+pub const UNKNOWN: u64 = u64::MAX;
 const PAGES_PER_READ: usize = 64;
 
 pub struct Table {
     pub entries: Vec<u64>,
-    /// The pages that could not be read, and were worked out from their slots.
+    /// The pages that were worked out from their slots, wholly or in part.
     pub rebuilt: Vec<usize>,
 }
 
@@ -40,7 +42,11 @@ impl Volume<'_> {
                 let offset = self.layout.table_offset(page);
                 let was_read = run_was_read || self.disk.read_at(offset, bytes).is_ok();
                 let slots = self.slots_of(page);
-                if was_read && let Some(entries) = self.open_table_page(page, bytes) {
+                if was_read && let Some(mut entries) = self.open_table_page(page, bytes) {
+                    table.rebuilt.extend(entries.contains(&UNKNOWN).then_some(page));
+                    for (slot, entry) in slots.zip(&mut entries).filter(|it| *it.1 == UNKNOWN) {
+                        *entry = self.entry_from_slot(slot as u32).unwrap_or(UNKNOWN);
+                    }
                     table.entries.extend(entries);
                 } else {
                     table.rebuilt.push(page);
@@ -89,17 +95,24 @@ impl Volume<'_> {
 
     /// Fails if none can be read. The disk may be back in a moment, with its blocks intact.
     fn entries_from_slots(&self, slots: Range<usize>) -> io::Result<Vec<u64>> {
-        let (mut entries, mut unreadable) = (Vec::new(), 0);
+        let mut entries = Vec::new();
         for slot in slots.clone() {
-            match self.read_block(slot as u32) {
-                Ok(block) => entries.push(block.address.position()),
-                Err(StoreError::Io(error)) if unreadable + 1 == slots.len() => return Err(error),
-                Err(error) => {
-                    unreadable += usize::from(matches!(error, StoreError::Io(_)));
-                    entries.push(FREE);
+            entries.push(match self.entry_from_slot(slot as u32) {
+                Err(error) if slot + 1 == slots.end && entries.iter().all(|it| *it == UNKNOWN) => {
+                    return Err(error);
                 }
-            }
+                entry => entry.unwrap_or(UNKNOWN),
+            });
         }
         Ok(entries)
+    }
+
+    /// What the table should say of a slot.
+    pub fn entry_from_slot(&self, slot: u32) -> io::Result<u64> {
+        match self.read_block(slot) {
+            Ok(block) => Ok(block.address.position()),
+            Err(StoreError::Io(error)) => Err(error),
+            Err(_) => Ok(FREE),
+        }
     }
 }

@@ -1,6 +1,13 @@
 //! A store changes its size in place, on a disk that may lose power at any step.
 
-use std::{io, ops::Range, sync::Arc};
+use std::{
+    io,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use rand::{SeedableRng, rngs::StdRng};
 use shelf_format::{COLUMNS, CheckedBlock, Pass, Stripe, signing::SigningKey};
@@ -227,11 +234,64 @@ impl Disk for Unreadable {
 }
 
 #[test]
-#[should_panic(expected = "B176:")]
-fn known_bug_b176_passing_read_errors_at_a_start_lose_no_block() {
+fn passing_read_errors_at_a_start_lose_no_block() {
     let disk = SimDisk::new(store_with(SMALL, SMALL, &blocks(SMALL)), StdRng::seed_from_u64(0));
     let failing = Unreadable(disk.clone(), 4096..disk_bytes_for(SMALL / 2));
     drop(Store::open(Arc::new(failing), &key(), [1; 32]));
     let store = Store::open(disk, &key(), [2; 32]).unwrap();
-    assert_eq!(store.len(), SMALL, "B176: the rebuilt table calls unread slots free");
+    assert_eq!(store.len(), SMALL, "the rebuilt table calls unread slots free");
+}
+
+#[test]
+fn slots_that_a_start_could_not_read_are_kept_from_puts_and_resizes_until_they_can_be() {
+    let blocks = blocks(SMALL + 1);
+    let (extra, blocks) = blocks.split_last().unwrap();
+    let disk = SimDisk::new(store_with(SMALL, 2 * SMALL, blocks), StdRng::seed_from_u64(0));
+    let failing = |from| Arc::new(Unreadable(disk.clone(), from..disk_bytes_for(SMALL / 2)));
+    let store = Store::open(failing(4096), &key(), [1; 32]).unwrap();
+    assert!(store.unlisted() > 0 && store.len() + store.unlisted() == SMALL);
+    assert!(matches!(store.put(std::slice::from_ref(extra)), Err(StoreError::Full)));
+    assert!(store.relist_readable().is_empty());
+    drop(store);
+    resize(&*failing(2 * 4096), &key(), 2 * SMALL, [2; 32]).unwrap();
+    assert_eq!(slots_if_whole(&disk, blocks), 2 * SMALL);
+}
+
+#[test]
+fn slots_that_a_start_could_not_read_are_listed_again_without_a_restart() {
+    let blocks = blocks(SMALL - 1);
+    let disk = SimDisk::new(store_with(SMALL, SMALL, &blocks), StdRng::seed_from_u64(0));
+    let failing =
+        Arc::new(Recovering(Unreadable(disk, 4096..disk_bytes_for(SMALL / 2)), false.into()));
+    let store = Store::open(failing.clone(), &key(), [1; 32]).unwrap();
+    let missing = blocks.len() - store.len();
+    failing.1.store(true, Relaxed);
+    assert!(missing > 0 && store.relist_readable().len() == missing);
+    assert_eq!((store.unlisted(), store.room()), (0, 1));
+    assert!(blocks.iter().all(|block| store.get(&block.address).unwrap().is_some()));
+}
+
+/// A disk that reads everything again once the flag is set.
+struct Recovering(Unreadable, AtomicBool);
+
+impl Disk for Recovering {
+    fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        if self.1.load(Relaxed) {
+            self.0.0.read_at(offset, bytes)
+        } else {
+            self.0.read_at(offset, bytes)
+        }
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_at(offset, bytes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+
+    fn len(&self) -> u64 {
+        self.0.len()
+    }
 }
