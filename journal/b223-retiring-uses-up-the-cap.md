@@ -1,10 +1,16 @@
-# B223: retiring servers use up capped repair (open)
+# B223: retiring servers used up capped repair
 
 **Found by** the second history tester, a model. Three of 20 holders retired and two died, at the two-hour cap. After 30 minutes about 200 of the dead servers' 870 blocks still had two copies.
 
-**Cause.** A retiring holder says that it lacks every block, so that nobody counts on it. Its hand-overs are therefore as urgent as copies that are really missing.
+**Cause.** A retiring holder says that it lacks every block, so that nobody counts on it. Its hand-overs were therefore as urgent as copies that are really missing.
+Lowering the need in its own offers is not enough, as its co-holders offer the same blocks. It cannot say "holds" either: 0.4 would ask for a proof, get none and call it a cheat.
 
-**Why it is open.** There was no time to try a fix, and one is possible. Lowering the need in the retiring holder's own offers is not enough, as its co-holders offer the same blocks as third copies.
-It cannot say "holds" either: 0.4 would ask for a proof, get none and call it a cheat. So it takes a new question to closed candidates, and a need between `ThirdCopy` and `Move` that still goes on to fallbacks.
+**Fix.** A survey asks a closed candidate which blocks it has yet to hand over (call 75, `Retiring`). Only as many offers as there are copies missing stay urgent. The rest go out as moves, which 0.4 understands too.
+A retiring copy lowers the urgency and nothing else: it never lets anyone remove a copy. Unlike a plain move, a refused hand-over goes on to the fallbacks.
+So a receiver must not promise a move that it cannot make. One whose disk refuses writes now says no, though it still tries one, and unanswered pulls of moves count against their source.
 
-**Test.** `repair::capped::known_bug_b223_a_loss_heals_under_the_cap_while_others_retire`.
+**Cost.** One more call to each full or retiring candidate in a survey. A retirement waits while a loss is repaired. A server that lies about retiring can make a missing copy wait like a move.
+
+**What is left.** Hand-overs stay urgent to a receiver with only its reserve left, or a nearly full network could not retire a server. So do the offers of holders on 0.4, and those for a retiring holder on 0.4.
+
+**Tests.** `repair::capped::a_loss_heals_under_the_cap_while_others_retire`, which failed before, and `plan::tests::a_copy_that_replaces_a_retiring_one_…`.

@@ -41,7 +41,7 @@ pub enum Need {
     SecondCopy,
     /// Two copies are left.
     ThirdCopy,
-    /// There are three copies, and one is in the wrong place.
+    /// There are three copies, and one is in the wrong place or on a server that is retiring.
     Move,
 }
 
@@ -74,6 +74,10 @@ pub struct Digests {
 /// Asks about single blocks, where summaries differ.
 #[derive(Serialize, Deserialize)]
 pub struct Which(pub Vec<u64>);
+
+/// Asks a closed server which of these it has yet to hand over. One that is staying says `None`.
+#[derive(Serialize, Deserialize)]
+pub struct Retiring(pub Vec<u64>);
 
 /// "I can supply these." The reply says which of them the receiver has or will fetch.
 #[derive(Serialize, Deserialize)]
@@ -170,6 +174,7 @@ calls! {
     57: Drain => Drained;
     58: IsDraining => bool;
     59: Rebuild => Vec<bool>;
+    75: Retiring => Option<Vec<bool>>;
     76: Twins => Vec<Option<BlockAddress>>;
     77: StillHas => Option<Vec<bool>>;
 }

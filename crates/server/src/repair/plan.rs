@@ -26,6 +26,8 @@ pub struct Group {
     pub candidates: Vec<Candidate>,
     /// Whether a copy has been awaited for too long. One accepted offer, or else all silence, is then passed over.
     pub is_overdue: bool,
+    /// Whether this server has the blocks, and so may offer them.
+    pub is_own: bool,
 }
 
 /// A server that may hold a group's blocks.
@@ -51,9 +53,11 @@ pub enum Answer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
     Said(Possession),
-    /// It accepted our offer of a missing copy.
+    /// It has a copy, which must be replaced but makes that less urgent.
+    Retiring,
+    /// It accepted our offer of a missing copy, or of a hand-over.
     Accepted,
-    /// It refused a missing copy, or has answered the offer of a move.
+    /// It refused one of those, or has answered the offer of a move.
     Offered,
 }
 
@@ -64,6 +68,8 @@ pub enum NextAction {
     /// Find out whether this one [is old](Candidate::is_old).
     AskVersion(usize),
     Offer(Vec<usize>, Need),
+    /// Offer it as a move, in place of a retiring server's copy. A refusal leads to a fallback.
+    HandOver(Vec<usize>),
     /// It has fewer than three copies, and nothing more can be done for now.
     Short,
     /// These three hold it. If it is moving, an earlier candidate is to replace one of them.
@@ -98,7 +104,7 @@ impl Group {
             is_old: None,
         });
         let (positions, candidates) = (positions.into(), candidates.collect());
-        Self { range, positions, candidates, is_overdue: false }
+        Self { range, positions, candidates, is_overdue: false, is_own: false }
     }
 
     /// Splits the blocks into runs that got the same answers, and so have the same plan.
@@ -136,13 +142,7 @@ impl Group {
             let willing = walk.vacant.iter().filter(|it| says(it, Possession::Lacks));
             let filled = self.one_per_operator(covered.iter().chain(willing).copied());
             let fillers = filled.iter().take(COPIES).skip(covered.len());
-            let offers: Vec<_> = awaiting.chain(fillers).copied().collect();
-            let need = if holders.len() < 2 { Need::SecondCopy } else { Need::ThirdCopy };
-            return if offers.is_empty() {
-                NextAction::Short
-            } else {
-                NextAction::Offer(offers, need)
-            };
+            return self.offer_copies(block, &holders, awaiting.chain(fillers).copied().collect());
         };
         // A move never eats into the repair reserve.
         let roomy = walk.vacant.iter().filter(|it| self.room(**it) < Some(Intake::Reserve));
@@ -172,6 +172,30 @@ impl Group {
             NextAction::Kept { keepers, is_moving: is_waiting || !better.is_empty() }
         } else {
             NextAction::Offer(moves, Need::Move)
+        }
+    }
+
+    /// Copies that only replace those of retiring servers give way to the ones that are missing.
+    fn offer_copies(&self, block: usize, holders: &[usize], takers: Vec<usize>) -> NextAction {
+        if takers.is_empty() {
+            return NextAction::Short;
+        }
+        let with = |state| {
+            (0..self.candidates.len()).filter(move |it| self.state(*it, block) == Some(state))
+        };
+        let need = if holders.len() < 2 { Need::SecondCopy } else { Need::ThirdCopy };
+        let mut urgent = takers.clone();
+        if with(State::Retiring).next().is_some() {
+            let copies = with(State::Retiring).chain(with(State::Accepted));
+            let copies = self.one_per_operator(holders.iter().copied().chain(copies)).len();
+            let missing = &takers[..takers.len().min(COPIES.saturating_sub(copies))];
+            // A server with only its reserve left takes no moves.
+            urgent.retain(|it| missing.contains(it) || self.room(*it) == Some(Intake::Reserve));
+        }
+        if urgent.is_empty() {
+            NextAction::HandOver(takers)
+        } else {
+            NextAction::Offer(urgent, need)
         }
     }
 
@@ -222,6 +246,7 @@ impl Group {
             match (&candidate.answer, self.state(index, block)) {
                 (Answer::NotAsked, _) => walk.unasked.push(index),
                 (_, Some(State::Said(Possession::Holds))) => {}
+                (_, Some(State::Retiring)) => continue,
                 (Answer::Given(room, _), Some(State::Said(Possession::Lacks) | State::Offered)) => {
                     walk.vacant.extend((*room != Intake::Closed).then_some(index));
                     // Nobody had a reason to go past a server that takes everything.
@@ -274,10 +299,9 @@ impl Group {
 }
 
 impl Candidate {
-    /// Records the reply to an offer.
-    pub fn record_offer(&mut self, block: usize, need: Need, is_accepted: bool) {
+    /// Records the reply to an offer. `is_missing` is false if three staying servers have the block.
+    pub fn record_offer(&mut self, block: usize, is_missing: bool, is_accepted: bool) {
         let Answer::Given(room, states) = &mut self.answer else { return };
-        let is_missing = need != Need::Move;
         states[block] = if is_missing && is_accepted { State::Accepted } else { State::Offered };
         if is_missing && !is_accepted {
             *room = Intake::Crowded.max(*room);
@@ -312,6 +336,8 @@ mod tests {
                 "crowded" => given(Intake::Crowded, Possession::Lacks),
                 "reserve" => given(Intake::Reserve, Possession::Lacks),
                 "closed" => given(Intake::Closed, Possession::Lacks),
+                "retiring" => Answer::Given(Intake::Closed, vec![State::Retiring]),
+                "accepted" => Answer::Given(Intake::Open, vec![State::Accepted]),
                 other => panic!("no such answer: {other}"),
             };
             let operator = Operator([word.as_bytes()[0]; 4]);
@@ -327,6 +353,21 @@ mod tests {
         Group {
             candidates: words.split(' ').map(candidate).collect(),
             ..Group::new(0..=0, vec![0], [])
+        }
+    }
+
+    #[test]
+    fn a_copy_that_replaces_a_retiring_one_is_urgent_only_if_copies_are_missing() {
+        for (words, next) in [
+            ("1holds 2retiring 7holds 8open", HandOver(vec![3])),
+            ("1holds 2retiring 7retiring 8open 3open", HandOver(vec![3, 4])),
+            ("1holds 2retiring 7holds 8reserve 9open", Offer(vec![3], ThirdCopy)),
+            ("1holds 2retiring 7open 8open", Offer(vec![2], SecondCopy)),
+            ("1holds 2retiring 7accepted 8open", HandOver(vec![3])),
+            ("1holds 2retiring 7silent 8open", Offer(vec![3], SecondCopy)),
+            ("1holds 1retiring 7holds 8open", Offer(vec![3], ThirdCopy)),
+        ] {
+            assert_eq!(group(words).plan(0), next, "{words}");
         }
     }
 
@@ -386,9 +427,9 @@ mod tests {
     #[test]
     fn a_refused_offer_goes_to_the_next_candidate_and_an_accepted_one_no_further() {
         let mut group = group("1holds 2holds 3open 4open 5open");
-        group.candidates[2].record_offer(0, ThirdCopy, false);
+        group.candidates[2].record_offer(0, true, false);
         assert_eq!(group.plan(0), Offer(vec![3], ThirdCopy));
-        group.candidates[3].record_offer(0, ThirdCopy, true);
+        group.candidates[3].record_offer(0, true, true);
         assert_eq!(group.plan(0), Short);
     }
 

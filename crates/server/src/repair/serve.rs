@@ -22,7 +22,7 @@ use super::{
     Repair,
     calls::{
         BLOCKS_MAX, Digest, Digests, Drain, Drained, LIST_MAX, Need, Nudge, PROOFS_MAX, Prove,
-        Pull, RANGES_MAX, Rebuild, Refill, Supply, Twins, Which, proof,
+        Pull, RANGES_MAX, Rebuild, Refill, Retiring, Supply, Twins, Which, proof,
     },
     machine::{Capacity, Event, FetchQueue},
 };
@@ -57,6 +57,10 @@ pub fn add_routes(repair: &Arc<Repair>, router: &mut Router) {
     service.route(router, |repair, _, call| repair.digests(&call));
     service.route(router, |repair, _, Which(positions)| {
         (repair.room(), repair.possessions(at_most(&positions, LIST_MAX)))
+    });
+    service.route(router, |repair, _, Retiring(positions)| {
+        let held = at_most(&positions, LIST_MAX).iter().map(|it| repair.has_saved(*it));
+        repair.holder.is_retiring().then(|| held.collect())
     });
     service.route(router, |repair, peer, Supply(offers)| {
         // Only `Rebuild` names the block that a decode needs.
@@ -233,7 +237,8 @@ impl Repair {
             &Capacity { slots, holders },
         );
         self.changed.notify_one();
-        let mut queued = queued.into_iter();
+        let is_promise = !self.refuses_writes();
+        let mut queued = queued.into_iter().map(|it| it && is_promise);
         settled.into_iter().filter_map(|it| it.or_else(|| queued.next())).collect()
     }
 

@@ -12,7 +12,7 @@ use shelf_store::Summary;
 
 use super::{
     CALL_TIMEOUT, Repair,
-    calls::{Digest, Intake, LIST_MAX, Need, Possession, RANGES_MAX, Supply, Which},
+    calls::{Digest, Intake, LIST_MAX, Need, Possession, RANGES_MAX, Retiring, Supply, Which},
     each,
     machine::Event,
     plan::{Answer, Group, NextAction, State},
@@ -41,6 +41,7 @@ struct Question {
     candidate: usize,
     range: RangeInclusive<u64>,
     positions: Arc<[u64]>,
+    is_own: bool,
 }
 
 struct Offer {
@@ -49,6 +50,7 @@ struct Offer {
     block: usize,
     position: u64,
     need: Need,
+    is_missing: bool,
 }
 
 /// An answer to each question, whether each offer was accepted, and whether the peer is old.
@@ -123,13 +125,35 @@ impl Repair {
     }
 
     async fn send(&self, peer: ServerId, request: &Request) -> Option<Reply> {
-        let answers = self.ask(peer, &request.questions).await?;
+        let mut answers = self.ask(peer, &request.questions).await?;
+        self.mark_retiring(peer, &request.questions, &mut answers).await;
         let mut accepted = Vec::new();
         for offers in request.offers.chunks(LIST_MAX) {
             let call = Supply(offers.iter().map(|it| (it.position, it.need)).collect());
             accepted.extend(self.call(peer, &call).await.filter(|it| it.len() == offers.len())?);
         }
         Some((answers, accepted, !request.versions.is_empty() && self.is_old(peer).await?))
+    }
+
+    /// A retiring peer says that it lacks every block. This finds those that it still has.
+    async fn mark_retiring(&self, peer: ServerId, questions: &[Question], answers: &mut [Answer]) {
+        if self.machine.lock().distrusts(&peer) {
+            return;
+        }
+        let mut lacking = Vec::new();
+        for (question, answer) in questions.iter().zip(answers).filter(|(it, _)| it.is_own) {
+            if let Answer::Given(Intake::Closed, states) = answer {
+                let states = question.positions.iter().copied().zip(states);
+                lacking.extend(states.filter(|it| *it.1 == State::Said(Possession::Lacks)));
+            }
+        }
+        for chunk in lacking.chunks_mut(LIST_MAX) {
+            let call = Retiring(chunk.iter().map(|it| it.0).collect());
+            let Some(Some(held)) = self.call(peer, &call).await else { return };
+            for ((_, state), _) in chunk.iter_mut().zip(held).filter(|(_, has)| *has) {
+                **state = State::Retiring;
+            }
+        }
     }
 
     /// Whether the peer runs version 0.4, which does not know [`Holdings`].
@@ -186,6 +210,16 @@ fn next_requests(groups: &[Group], plan: Planner) -> BTreeMap<ServerId, Request>
     for (index, group) in groups.iter().enumerate() {
         let mut to_ask = BTreeSet::new();
         for run in group.runs() {
+            let mut offer_to = |candidates: Vec<usize>, need, is_missing| {
+                for candidate in candidates {
+                    let offer = |block| {
+                        let position = group.positions[block];
+                        Offer { group: index, candidate, block, position, need, is_missing }
+                    };
+                    let request = requests.entry(group.candidates[candidate].id).or_default();
+                    request.offers.extend(run.clone().map(offer));
+                }
+            };
             match plan(group, run.start) {
                 NextAction::Ask(candidates) => to_ask.extend(candidates),
                 NextAction::AskVersion(candidate) => {
@@ -193,22 +227,22 @@ fn next_requests(groups: &[Group], plan: Planner) -> BTreeMap<ServerId, Request>
                     request.versions.insert((index, candidate));
                 }
                 NextAction::Offer(candidates, need) => {
-                    for candidate in candidates {
-                        let offer = |block| {
-                            let position = group.positions[block];
-                            Offer { group: index, candidate, block, position, need }
-                        };
-                        let request = requests.entry(group.candidates[candidate].id).or_default();
-                        request.offers.extend(run.clone().map(offer));
-                    }
+                    offer_to(candidates, need, need != Need::Move)
                 }
+                NextAction::HandOver(candidates) => offer_to(candidates, Need::Move, true),
                 NextAction::Short | NextAction::Kept { .. } => {}
             }
         }
         for candidate in to_ask {
             let (range, positions) = (group.range.clone(), group.positions.clone());
             let request = requests.entry(group.candidates[candidate].id).or_default();
-            request.questions.push(Question { group: index, candidate, range, positions });
+            request.questions.push(Question {
+                group: index,
+                candidate,
+                range,
+                positions,
+                is_own: group.is_own,
+            });
         }
     }
     // A receiver that can take only some should take the most urgent.
@@ -231,9 +265,9 @@ fn record(groups: &mut [Group], request: Request, reply: Option<Reply>) {
     for (question, answer) in questions.into_iter().zip(answers) {
         groups[question.group].candidates[question.candidate].answer = answer;
     }
-    for (Offer { group, candidate, block, need, .. }, is_accepted) in
+    for (Offer { group, candidate, block, is_missing, .. }, is_accepted) in
         offers.into_iter().zip(accepted)
     {
-        groups[group].candidates[candidate].record_offer(block, need, is_accepted);
+        groups[group].candidates[candidate].record_offer(block, is_missing, is_accepted);
     }
 }

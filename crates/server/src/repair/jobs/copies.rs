@@ -131,9 +131,13 @@ impl Repair {
     fn own_group(&self, roster: &Roster, range: RangeInclusive<u64>, positions: Vec<u64>) -> Group {
         let mut candidates = Placement::of(roster.ring(), *range.start()).candidates().to_vec();
         candidates.extend(roster.member(&self.node.id).filter(|me| !candidates.contains(me)));
-        let said = if self.holder.is_retiring() { Possession::Lacks } else { Possession::Holds };
-        let answer = Answer::Given(self.room(), vec![State::Said(said); positions.len()]);
-        let mut group = Group::new(range, positions, candidates);
+        let state = if self.holder.is_retiring() {
+            State::Retiring
+        } else {
+            State::Said(Possession::Holds)
+        };
+        let answer = Answer::Given(self.room(), vec![state; positions.len()]);
+        let mut group = Group { is_own: true, ..Group::new(range, positions, candidates) };
         if let Some(me) = group.candidates.iter_mut().find(|it| it.id == self.node.id) {
             (me.answer, me.is_old) = (answer, Some(false));
         }

@@ -91,8 +91,7 @@ fn known_bug_k16_a_second_loss_heals_under_the_cap() {
 }
 
 #[test]
-#[should_panic(expected = "B223:")]
-fn known_bug_b223_a_loss_heals_under_the_cap_while_others_retire() {
+fn a_loss_heals_under_the_cap_while_others_retire() {
     let (servers, seed_stripes, grace) = (30, 40, Duration::from_secs(300));
     let rate = (seed_stripes * COLUMNS * 3 * BLOCK_BYTES / 20 / 7200) as u64;
     let limits = Limits { repair_rate: Some(rate), ..Limits::default() };
@@ -103,6 +102,6 @@ fn known_bug_b223_a_loss_heals_under_the_cap_while_others_retire() {
         all_holders(&cluster)[..3].iter().for_each(|it| _ = it.with(|server| server.retire()));
         all_holders(&cluster)[3..5].iter().for_each(|it| it.kill());
         sleep(P4).await;
-        assert_eq!(short_of_copies(&cluster), 0, "B223: hand-overs have used up the cap");
+        assert_eq!(short_of_copies(&cluster), 0, "hand-overs have used up the cap");
     });
 }

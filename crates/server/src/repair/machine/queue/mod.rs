@@ -315,7 +315,7 @@ impl FetchQueue {
         if has_delivered {
             (source.failures, source.free_at) = (0, Some(now));
             self.moved_at = if gives_way { now } else { self.moved_at };
-        } else if gives_way {
+        } else if gives_way && !is_unanswered {
             source.free_at = Some(now + 4 * rest);
         } else {
             source.free_at = Some(now + rest * (1 << source.failures));
