@@ -104,7 +104,7 @@ impl Drainer {
         let drainer =
             Arc::new(Self { node, store, cap, started, left, without_room, refused, is_stalled });
         let own = drainer.clone();
-        // Holders hold some repair back during a drain, so one whose blocks they all refuse is none.
+        // Holders hold some repair back during a drain, so one with only remains that they turn down is none.
         let is_draining = move || !own.store.is_empty() && !own.is_stalled.load(Relaxed);
         router.route::<IsDraining>(move |_, _| ready(is_draining()));
         let store = drainer.store.clone();
@@ -191,8 +191,8 @@ impl Drainer {
             }
             tries = if left.len() < before { 0 } else { tries + 1 };
             let fates = if tries > 0 { self.fates(left.clone()).await } else { None };
-            let is_all_refused = self.refused.load(Relaxed) >= left.len();
-            self.is_stalled.store(fates.is_some() && is_all_refused, Relaxed);
+            let turned_down = self.refused.load(Relaxed) + self.without_room.load(Relaxed);
+            self.is_stalled.store(fates.is_some() && turned_down >= left.len(), Relaxed);
             // Every holder must answer, and for a whole grace period, in case they were being refilled.
             if fates.is_none_or(|fates| fates.contains(&Fate::Unknown)) {
                 absent_since = None;
@@ -315,7 +315,9 @@ impl Drainer {
             let chosen = chosen(item);
             let proofs = chosen.iter().filter(|it| item.1[&it.id()] == Standing::Proved).count();
             let any = |standing| item.1.values().any(|it| *it == standing);
-            let obstacle = if chosen.len() < COPIES && any(Standing::Full) {
+            // A block that all refuse reaches every candidate, so it meets any that is full.
+            let refusals = item.1.values().filter(|it| **it == Standing::Refused).count();
+            let obstacle = if chosen.len() < COPIES && any(Standing::Full) && refusals < COPIES {
                 Obstacle::NoRoom
             } else if any(Standing::Refused) && !any(Standing::Later) {
                 Obstacle::Refused

@@ -301,6 +301,36 @@ fn a_retiring_guard_calls_only_those_blocks_stranded_that_the_holders_refuse() {
     });
 }
 
+/// Leaves a block of an unknown stripe on a retiring guard, with `closed` holders that take nothing.
+/// Returns whether the guard then says that it is draining, and how many blocks it calls stranded.
+fn remains_beside_closed_holders(closed: usize) -> (bool, f64) {
+    World::run(8, async |world| {
+        let cluster = upgraded(&world, ClusterSpec::default(), 0);
+        let (guard, stripe) = (&cluster.servers[0], Stripe::padded(&[], &world.rng().random()));
+        let holders = all_holders(&cluster);
+        holders[..closed].iter().for_each(|it| _ = it.with(|server| server.retire()));
+        guard.store().put(&[stripe.block(0, cluster.pass.stamp(&stripe.name()))]).unwrap();
+        guard.restart();
+        guard.with(|server| server.retire());
+        sleep(6 * cluster.plan.grace).await;
+        let (peers, contact) =
+            (Peers::new(holders[0].machine.host(), holders[0].id()), guard.member.contact);
+        let ask = async move { peers.call(&contact, &IsDraining, PROMPT).await };
+        let is_draining = holders[0].machine.spawn(ask).await.unwrap().unwrap();
+        (is_draining, guard.metric("repair_stranded_blocks"))
+    })
+}
+
+#[test]
+fn a_guards_remains_are_stranded_although_one_holder_is_full() {
+    assert_eq!(remains_beside_closed_holders(1), (false, 1.0));
+}
+
+#[test]
+fn a_guards_remains_do_not_close_the_reserve_of_a_full_network() {
+    assert!(!remains_beside_closed_holders(8).0);
+}
+
 #[test]
 fn a_guard_asks_again_for_proofs_that_holders_gave_before_they_were_reset() {
     World::run(3, async |world| {
