@@ -320,3 +320,29 @@ fn a_small_pocket_fetch_takes_under_a_minute_beside_many_large_ones() {
         assert!(took < MINUTE, "{took:?}");
     });
 }
+
+#[test]
+fn a_stream_of_small_fetches_does_not_starve_a_larger_one() {
+    World::run(1, async |world| {
+        let cluster = start(&world, 18);
+        let large = cluster.publish(&world.random_bytes(150_000)).await.unwrap();
+        let small = cluster.publish(&world.random_bytes(10_000)).await.unwrap();
+        let client = cluster.client(Lane::Reader).await;
+        let keep_fetching = async |shell: u32| {
+            sleep(shell * SECOND).await;
+            loop {
+                client.fetch_bytes(&small).await.unwrap();
+            }
+        };
+        let fetch_large = async {
+            sleep(MINUTE).await;
+            client.fetch_bytes(&large).await.unwrap()
+        };
+        tokio::select! {
+            biased;
+            _ = fetch_large => {}
+            () = sleep(11 * MINUTE) => panic!("the larger fetch gets no turns"),
+            _ = join_all((0..40).map(keep_fetching)) => unreachable!(),
+        }
+    });
+}
