@@ -138,7 +138,7 @@ pub enum PublishError {
     NetworkFull,
     #[error(
         "the network is busy: it is nearly full, and other publishes have taken the room that is \
-         left. Try again in a minute: what went up is not paid for again"
+         left. Try again in a minute: what went up from a named file is not paid for again"
     )]
     RoomTaken,
     #[error("part of the upload is gone, as the network is short of room. Publish it again")]
@@ -153,7 +153,7 @@ pub enum PublishError {
     NoRandomizers,
     #[error(
         "too few servers gave receipts, so the file is not saved. Try again later: what went up \
-         is not paid for again"
+         from a named file is not paid for again"
     )]
     TooFewReceipts,
     #[error("this is being published already. Wait for that to end, or cancel it")]
