@@ -42,8 +42,8 @@ impl Repair {
             peers,
             answered: visits.len(),
             differing,
-            // A full server lacks what it had no room for.
-            lacks_blocks: visits.iter().any(|it| it.lacks_blocks) && self.room() != Intake::Reserve,
+            // A full server may only lack what it had no room for, but cannot tell that from a loss.
+            lacks_blocks: visits.iter().any(|it| it.lacks_blocks),
             is_store_empty,
             is_network_empty: is_store_empty
                 && !visits.is_empty()

@@ -108,6 +108,40 @@ fn an_old_disk_catches_up() {
 }
 
 #[test]
+fn an_old_disk_that_is_full_gets_back_the_blocks_that_only_fallbacks_have() {
+    World::run(8, async |world| {
+        let plan = ClusterSpec { slots: 200, seed_stripes: 0, ..ClusterSpec::default() };
+        let mut cluster = Cluster::start(&world, plan);
+        (0..18).for_each(|_| plant_on_the_emptiest(&mut cluster));
+        let old = cluster.servers[4].disk.snapshot();
+        plant_on_the_emptiest(&mut cluster);
+        sleep(Duration::from_secs(120)).await;
+        assert_eq!(written(&cluster), 0, "every holder is too full for a move");
+        cluster.servers[4].kill();
+        cluster.servers[4].disk.restore(old);
+        cluster.servers[4].restart();
+        assert!(short_of_copies(&cluster) > 0);
+        heals_within(&cluster, PROMPT).await;
+    });
+}
+
+/// Adds a stripe wherever there is most room, as in a network that is nearly full.
+fn plant_on_the_emptiest(cluster: &mut Cluster) {
+    let stripe = Stripe::padded(&[], &cluster.world.random_bytes(32)[..].try_into().unwrap());
+    let stamp = cluster.pass.stamp(&stripe.name());
+    for column in 0..COLUMNS as u8 {
+        for (house, copies) in [(House::Middle, 1 + column % 2), (House::Courier, 2 - column % 2)] {
+            let mut stores: Vec<_> = cluster.house(house).map(SimServer::store).collect();
+            stores.sort_by_key(|store| store.len());
+            for store in &stores[..copies.into()] {
+                store.put(&[stripe.block(column, stamp)]).unwrap();
+            }
+        }
+    }
+    cluster.seed_stripes.push(stripe.name());
+}
+
+#[test]
 fn the_scrub_finds_rot_that_nobody_reads() {
     World::run(9, async |world| {
         let cluster = settled(&world, ClusterSpec { slots: 60, ..ClusterSpec::default() }).await;
