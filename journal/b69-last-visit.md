@@ -35,3 +35,5 @@ A guard from 0.4 takes empty versions for a client with no lists, and sends them
 **Left.** Until it has caught up, a client may ask for a middle that has since left. That bounds its last visit by a change among its guard's 16 neighbours. Only waiting for the whole recap before building a circuit would hide it.
 
 **Tests.** `privacy::last_visit`, `roster::tests::recap` and `relay::roster_feed::tests`. The tester's script looks for three versions, finds none, and says so. With its pattern widened to take an empty list too, it still fails on the old program, and passes on the new.
+
+**Behind a 0.4 guard, posts fail too,** as a tester of the links, a model, found: with lists of 1,000 entries the roster took 206 s on `reader`, and a post names seats from the stale one. Naming versions to old guards would let any guard pose as one, so the step stays: upgrade guards first. That tester also wrote a stricter script, which fails before the fix and passes after it.

@@ -163,8 +163,9 @@ pub fn rebuild_after(failures: u32) -> Duration {
 pub const REBUILD_WITH_ENOUGH: Duration = MEMORY;
 /// A feed circuit is begun this long before it runs, which allows for dialling both links behind it.
 pub const BUILD_AHEAD: Duration = tenths(LINK_ROUND_TRIP, 120);
-/// A key circuit waits this long for one on an earlier path, which covers the ticks of three relays.
-pub const OVERTAKE_AFTER: Duration = tenths(LINK_ROUND_TRIP, 20);
+/// A key circuit waits this long for one on an earlier path, which covers the ticks of three relays
+/// both ways, at the slowest fast start's pace.
+pub const OVERTAKE_AFTER: Duration = tenths(LINK_ROUND_TRIP, 40);
 /// A path on which a hop had no room is run only in place of a failed one for this long.
 pub const FULL_FOR: Duration = tenths(MEMORY, 40);
 /// A distrusted courier's paths come last for this long.
