@@ -19,7 +19,7 @@ pub use disk::{Disk, FileDisk};
 pub use index::Summary;
 pub use layout::{SLOT_BYTES, disk_bytes_for, slots_in};
 pub use page::StoreKey;
-pub use records::{RECORD_BYTES_MAX, RecordId, Records};
+pub use records::{RECORD_BYTES_MAX, RecordId, Records, RecordsHealth};
 pub use resize::{Resized, resize, resized_slots, slots_on, write_noise};
 pub use scan::{Survey, scan};
 pub use store::Store;

@@ -3,7 +3,13 @@
 //! A write only ever goes to a page that holds nothing needed, so a torn one loses nothing. Free
 //! pages are drawn at random and carry no sequence number, so the disk shows no order (R14).
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use bytes::Bytes;
 use rand::{RngCore, SeedableRng, rngs::StdRng, seq::SliceRandom};
@@ -12,6 +18,7 @@ use crate::{
     Disk, StoreError, StoreKey,
     disk::lost_write,
     page::{CONTENT_BYTES, PAGE_BYTES},
+    watched::Watched,
 };
 
 /// The longest record.
@@ -31,12 +38,31 @@ pub struct RecordId([u8; 16]);
 /// The records on one disk. A forgotten record may return when the disk is opened again, so the
 /// caller must be able to tell that it is outdated.
 pub struct Records {
-    disk: Arc<dyn Disk>,
+    disk: Arc<Watched>,
+    is_failing: Arc<AtomicBool>,
     key: StoreKey,
     rng: StdRng,
     /// The records that are still needed, by page.
     pages: Vec<Vec<(RecordId, Bytes)>>,
     page_of: BTreeMap<RecordId, usize>,
+}
+
+/// Shows how the disk of some [`Records`] is doing, even while a write hangs.
+pub struct RecordsHealth {
+    disk: Arc<Watched>,
+    is_failing: Arc<AtomicBool>,
+}
+
+impl RecordsHealth {
+    /// Whether the disk failed the last write or, before any, could not be read at its start.
+    pub fn is_failing(&self) -> bool {
+        self.is_failing.load(Relaxed)
+    }
+
+    /// A number for the oldest call that the disk has not answered. It stays while that call hangs.
+    pub fn oldest_call(&self) -> Option<u64> {
+        self.disk.oldest_call()
+    }
 }
 
 impl RecordId {
@@ -62,13 +88,20 @@ impl Records {
     pub fn open(disk: Arc<dyn Disk>, key: &StoreKey, seed: [u8; 32]) -> Result<Self, StoreError> {
         let pages = vec![Vec::new(); disk.len() as usize / PAGE_BYTES];
         let (key, rng) = (key.clone(), StdRng::from_seed(seed));
-        let mut this = Self { disk, key, rng, pages, page_of: BTreeMap::new() };
+        let is_failing = !pages.is_empty() && disk.read_at(0, &mut [0; PAGE_BYTES]).is_err();
+        let (disk, is_failing) = (Arc::new(Watched::new(disk)), Arc::new(is_failing.into()));
+        let mut this = Self { disk, is_failing, key, rng, pages, page_of: BTreeMap::new() };
         for page in 0..this.pages.len() {
             for record in this.read_page(page)? {
                 this.assign(page, (RecordId::of(&record), record));
             }
         }
         Ok(this)
+    }
+
+    /// A view of the disk's state that needs no lock on these records.
+    pub fn health(&self) -> RecordsHealth {
+        RecordsHealth { disk: self.disk.clone(), is_failing: self.is_failing.clone() }
     }
 
     /// Every record, in no order.
@@ -87,7 +120,9 @@ impl Records {
         assert!(new.iter().all(|(_, record)| (1..=RECORD_BYTES_MAX).contains(&record.len())));
         new.retain(|(id, _)| !self.page_of.contains_key(id));
         while !new.is_empty() {
-            self.put_some(&mut new)?;
+            let outcome = self.put_some(&mut new);
+            self.is_failing.store(matches!(outcome, Err(StoreError::Io(_))), Relaxed);
+            outcome?;
         }
         Ok(())
     }

@@ -21,11 +21,12 @@ use shelf_server::{Config, Server, gossip};
 use shelf_store::Store;
 use tokio::time::sleep;
 
-use super::{Folder, Settings, folder::RETIRING, metrics, resize, upgrade};
+use super::{Folder, Settings, folder::RETIRING, metrics, records, resize, upgrade};
 
 /// The names of gauges, which `server status` reads.
 pub const OVER_CAPACITY: &str = "capacity_alarm";
 pub const ROSTER_UNSAVED: &str = "roster_alarm";
+pub const RECORDS_FAILING: &str = "records_alarm";
 pub const STORE_FREED: &str = "store_freed";
 
 /// The stewards' lists of one change arrive close together, and are saved together.
@@ -63,6 +64,12 @@ pub fn run(folder: &Folder) -> Result<()> {
             ROSTER_UNSAVED,
             "1 while the roster cannot be saved",
             roster_unsaved.clone(),
+        );
+        let (files, records_failing) = ([notices.health(), spent.health()], Gauge::default());
+        registry.register(
+            RECORDS_FAILING,
+            "1 while `notices` or `spent` fails or hangs",
+            records_failing.clone(),
         );
         let store_freed = Gauge::<i64>::default();
         registry.register(
@@ -109,6 +116,7 @@ pub fn run(folder: &Folder) -> Result<()> {
             stopped = process::stop_requested() => stopped.inspect(|()| log::info!("stopped")),
             lost = watch => lost,
             failed = metrics::serve(metrics_listener, server.clone()) => failed,
+            never = records::watch(files, &records_failing) => never,
             never = keep_roster_saved(&host, folder, &settings, &directory, &roster_unsaved) => never,
         }
     })

@@ -31,7 +31,7 @@ use super::{
     Folder,
     folder::RETIRING,
     metrics,
-    serve::{OVER_CAPACITY, ROSTER_UNSAVED, STORE_FREED},
+    serve::{OVER_CAPACITY, RECORDS_FAILING, ROSTER_UNSAVED, STORE_FREED},
 };
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -67,6 +67,11 @@ impl Report {
             (
                 is_set(ROSTER_UNSAVED),
                 "it cannot save its roster, so a restart would begin with an old one. The log says why",
+            ),
+            (
+                is_holder && is_set(RECORDS_FAILING),
+                "it cannot write `notices` or `spent`, so it has no vote on posts or tokens. Check \
+                 the disk of the server's folder, then restart",
             ),
             (
                 is_set(OVER_CAPACITY),

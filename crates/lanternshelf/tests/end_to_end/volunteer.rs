@@ -361,6 +361,20 @@ fn a_roster_that_cannot_be_saved_is_an_alarm_until_it_is_saved() {
 }
 
 #[test]
+fn a_holder_that_cannot_make_its_notices_raises_an_alarm() {
+    let net = Net::small();
+    let (notices, status) =
+        (net.server(1).join("notices"), || program("server status").flag("--dir", net.server(1)));
+    net.fault("kill", [1]);
+    fs::remove_file(&notices).unwrap();
+    fs::create_dir(&notices).unwrap();
+    net.fault("restart", [1]);
+    let says = |text| String::from_utf8_lossy(&status().output().stdout).contains(text);
+    eventually("the alarm is raised", || says("cannot write `notices`"));
+    assert!(!status().output().status.success());
+}
+
+#[test]
 fn a_holder_with_a_guards_store_raises_an_alarm_until_it_is_resized() {
     let net = Net::small();
     let (folder, run) = (Folder::new(net.server(1)), |it| program(it).flag("--dir", net.server(1)));
