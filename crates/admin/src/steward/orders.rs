@@ -70,7 +70,14 @@ pub fn admit(remote: &Remote, admit: &Admit) -> Result<()> {
     if directory.lists().iter().any(differs) {
         eprintln!("note: another steward lists this server with other details. Compare commands.");
     }
-    show_votes(&directory, "Admitted", |list| list.member(&card.id) == ours);
+    let waits = ours.is_some_and(|it| it.contact != *card);
+    let backs_move = |list: &SignedList| list.alternates().any(|it| it == (card.id, card.address));
+    show_votes(&directory, "Admitted", |list| {
+        list.member(&card.id) == ours && (!waits || backs_move(list))
+    });
+    if waits {
+        eprintln!("The server keeps its old address until it answers only at the new one.");
+    }
     Ok(())
 }
 

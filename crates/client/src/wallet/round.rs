@@ -255,9 +255,10 @@ impl<'a> Round<'a> {
                     let signer = self.issuers.ids[steward];
                     records.push(Record::Signed { batch: number, signer, signatures });
                     // A new steward takes new tokens for earlier ones that it signs again.
+                    // What a restored one signs beyond the allowance, it has counted already.
                     if self.newest == Some(number) {
-                        let missed =
-                            before[&steward].saturating_add(count).saturating_sub(account.issued);
+                        let due = before[&steward].saturating_add(count).min(account.allowance);
+                        let missed = due.saturating_sub(account.issued);
                         self.uncounted[steward] = self.uncounted[steward].saturating_add(missed);
                         account.issued += missed;
                     }

@@ -8,7 +8,7 @@ use shelf_format::{PassKey, signing::PublicKey};
 
 use super::{
     Ballots, Draft, DraftError, PassState, SignedList,
-    list::{Notes, PASSES_MAX},
+    list::{List, Notes, PASSES_MAX},
     tally::most_common,
 };
 use crate::identity::ServerId;
@@ -93,6 +93,15 @@ impl Notes {
     fn backs(&self, page: &[u8]) -> bool {
         self.proposal().map_or(self.vote() == page, |it| it == mark(page))
     }
+}
+
+/// The page that a majority vote for. Failing that, one that has a vote and that a majority want,
+/// since a steward that is down cannot turn its proposal into a vote.
+pub(super) fn tally(lists: &[&List], majority: usize) -> Option<Bytes> {
+    let mut votes = lists.iter().filter_map(|it| it.notes.front_page.as_ref());
+    let is_wanted =
+        |page: &&Bytes| lists.iter().filter(|it| it.notes.backs(page)).count() >= majority;
+    most_common(votes.clone(), majority).or_else(|| votes.find(is_wanted)).cloned()
 }
 
 fn mark(page: &[u8]) -> PassKey {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use shelf_format::pass::PassKey;
 
 use super::{
-    Draft, House, Member, Network, PassState, SignedList, Standing,
+    Draft, House, Member, Network, PassState, SignedList, Standing, front_page,
     list::{Entry, List},
 };
 use crate::{
@@ -92,11 +92,10 @@ impl Roster {
         let ring = Ring::new(houses, |member| {
             find(&present[member.house.index()], &member.id()).is_some()
         });
-        let front_pages = lists.iter().filter_map(|list| list.notes.front_page.as_ref());
         Self {
             present,
             passes: tally_passes(lists, majority),
-            front_page: most_common(front_pages, majority).cloned(),
+            front_page: front_page::tally(lists, majority),
             issuers: Vec::new(),
             switched_over: lists.iter().filter(|it| it.notes.is_switched_over()).count()
                 >= majority,

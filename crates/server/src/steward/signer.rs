@@ -32,6 +32,7 @@ impl Shared {
         self.require_caught_up()?;
         self.note_orders(&orders).await.map_err(|_| OrderError::Disk)?;
         let orders = join_all(orders.into_iter().map(|it| self.hold_back_if_old(it))).await;
+        let orders = Vec::from_iter(orders.into_iter().map(|it| self.wait_for_move(it)));
         let admitted = orders.iter().filter_map(|order| match order {
             Order::Admit(member) | Order::Approve(member) => Some(member.id()),
             _ => None,
@@ -55,6 +56,18 @@ impl Shared {
         };
         let _ = self.edit_records(dismiss).await;
         Ok(outcomes)
+    }
+
+    /// A server stays listed where it answers until it moves, as after an approval. Otherwise its
+    /// next answer there would count as a move back, and the new address would be forgotten.
+    fn wait_for_move(&self, order: Order) -> Order {
+        let Order::Admit(member) = order else { return order };
+        let listed = self.own_list().and_then(|it| Some(it.member(&member.id())?.contact));
+        let moves = listed.is_some_and(|it| it != member.contact);
+        match moves && !self.probes.lock().is_silent(&member.id()) {
+            true => Order::Approve(member),
+            false => order,
+        }
     }
 
     /// Saves what our later lists must know of these orders.

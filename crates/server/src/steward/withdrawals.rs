@@ -109,15 +109,17 @@ impl Changes {
         alternate: Option<SocketAddr>,
         ballots: &Ballots,
     ) -> bool {
-        self.of(member.id())
-            .any(|it| it.is_withdrawn && it.is_backed_by(member, alternate, ballots))
+        // While two addresses are in force, one vote can also be for the change that is wanted.
+        let backed =
+            || self.of(member.id()).filter(|it| it.is_backed_by(member, alternate, ballots));
+        backed().next().is_some() && backed().all(|it| it.is_withdrawn)
     }
 
     /// Takes the steward's votes for withdrawn changes out of its next list.
     pub(super) fn take_back(&self, draft: &mut Draft, ballots: &Ballots) {
         for change in self.0.iter().filter(|it| it.is_withdrawn) {
             draft.take_back(&change.id, ballots, |member, alternate| {
-                change.is_backed_by(member, alternate, ballots)
+                self.is_withdrawn(member, alternate, ballots)
             });
         }
     }

@@ -103,6 +103,48 @@ fn a_restored_steward_signs_the_tokens_that_were_drawn_while_it_was_down() {
     });
 }
 
+/// The only home draws 4 tokens while a steward is lost. After the restore it draws each of
+/// `raises`, and then a raise to 16 while another steward is down. Returns its tokens.
+fn tokens_after_a_restore_and_raises(raises: &'static [u32]) -> u32 {
+    World::run(8, async move |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let pass = new_pass(&cluster, 4).await;
+        cluster.stewards[0].machine.kill();
+        let mut wallet = Home::new(&cluster, &pass).await.stop();
+        restore(&cluster, &cluster.stewards[..1], &pass, 4).await;
+        let raise = async |tokens| {
+            for steward in &cluster.stewards {
+                grant(steward, &pass, Grant::Tokens(tokens)).await;
+            }
+        };
+        for &tokens in raises {
+            raise(tokens).await;
+            let home = Home::open(&cluster, &pass, wallet).await;
+            assert_eq!(home.refresh().await.unspent, tokens);
+            wallet = home.stop();
+        }
+        raise(16).await;
+        cluster.stewards[2].machine.kill();
+        let home = Home::launch(&cluster, &pass, Lane::Desk, wallet);
+        sleep(3 * MINUTE).await;
+        home.refresh().await;
+        cluster.stewards[2].restart();
+        sleep(MINUTE).await;
+        home.refresh().await.unspent
+    })
+}
+
+#[test]
+fn a_restore_costs_the_only_home_no_part_of_a_later_raise() {
+    assert_eq!(tokens_after_a_restore_and_raises(&[8]), 16);
+}
+
+#[test]
+#[should_panic(expected = "B243:")]
+fn known_bug_b243_a_restore_costs_nothing_although_a_steward_is_down_at_the_next_draw() {
+    assert_eq!(tokens_after_a_restore_and_raises(&[]), 16, "B243: tokens were counted twice");
+}
+
 #[test]
 fn a_restored_steward_hands_on_its_counts_before_it_is_given_the_passes() {
     World::run(6, async |world| {

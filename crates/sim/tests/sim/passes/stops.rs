@@ -208,3 +208,27 @@ fn a_stop_from_version_0_4_is_taken_over_unless_all_have_compared_since() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "B245:")]
+fn known_bug_b245_one_stewards_stop_does_not_outlast_a_time_with_two_stewards() {
+    let is_stopped = World::run(14, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let [ann, bo, _] = &cluster.stewards[..] else { unreachable!() };
+        let pass = new_pass(&cluster, 4).await;
+        assert_eq!(stop(ann, &pass).await, StopState::Recorded);
+        let mut cards = [ann, bo].map(|it| it.machine.contact()).to_vec();
+        cards.sort_by_key(|card| card.id);
+        for voter in [ann, bo] {
+            let order = shelf_server::steward::Order::Stewards(cards.clone());
+            voter.steward().order(order).await.unwrap();
+        }
+        sleep(2 * MINUTE).await;
+        let dee = &candidate(&cluster, &pass, 4).await;
+        change([ann, bo, dee]).await;
+        sleep(2 * MINUTE).await;
+        assert_eq!(bo.directory().network().stewards.len(), 3);
+        has_stopped(bo, &pass).await
+    });
+    assert!(!is_stopped, "B245: one steward stopped a pass for good");
+}

@@ -270,3 +270,29 @@ fn a_copy_at_the_old_address_does_not_undo_a_move() {
         });
     }
 }
+
+#[test]
+fn an_address_that_is_admitted_before_the_move_is_kept_until_it() {
+    for admissions in [2, 3] {
+        World::run(12, async move |world| {
+            let cluster = founded(&world, 3).await;
+            let (all, old) = (Vec::from_iter(&cluster.stewards), &cluster.servers[1]);
+            let listed = || {
+                let roster = cluster.servers[0].directory().current();
+                roster.member(&old.id()).map(|it| it.contact)
+            };
+            let moved = cluster.start_elsewhere(old);
+            let member = Member { contact: moved.member.contact, ..old.member };
+            moved.kill();
+            for steward in &all[..admissions] {
+                decide(&[steward], Order::Admit(member)).await;
+                sleep(GRACE).await;
+            }
+            assert_eq!(listed(), Some(old.member.contact));
+            old.kill();
+            moved.restart();
+            sleep(2 * GRACE).await;
+            assert_eq!(listed(), Some(member.contact));
+        });
+    }
+}

@@ -59,3 +59,18 @@ fn one_of_a_bare_majority_cannot_end_its_front_page() {
         assert_eq!(front_page(&cluster), "new");
     });
 }
+
+#[test]
+fn a_proposal_counts_although_no_other_steward_takes_it_over() {
+    World::run(3, async |world| {
+        let cluster = founded(&world, 3).await;
+        let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+        // Like a steward on version 0.4, it follows no proposal.
+        cy.machine.kill();
+        decide(&[ann, bo], name("old")).await;
+        decide(&[ann], name("new")).await;
+        ann.machine.kill();
+        decide(&[bo], name("new")).await;
+        assert_eq!(front_page(&cluster), "new");
+    });
+}

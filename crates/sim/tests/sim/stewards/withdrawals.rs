@@ -96,3 +96,18 @@ fn a_server_cannot_withdraw_what_a_majority_approved_or_a_steward_proposed() {
         assert_eq!(listed(&cluster, guard), thrice);
     });
 }
+
+#[test]
+fn a_change_is_not_taken_for_a_withdrawn_one_that_named_the_other_approved_address() {
+    World::run(4, async |world| {
+        let cluster = founded(&world, 3).await;
+        let (guard, all) = (&cluster.servers[3], Vec::from_iter(&cluster.stewards));
+        let mut moved = guard.member;
+        moved.contact.address.set_port(9);
+        decide(&all, Order::Approve(moved)).await;
+        correct(guard, &all, faster(guard.member, 2)).await;
+        correct(guard, &all, faster(moved, 2)).await;
+        decide(&all, Order::Approve(faster(moved, 2))).await;
+        assert_eq!(listed(&cluster, guard), faster(guard.member, 2));
+    });
+}
