@@ -1,7 +1,7 @@
 //! What a holder must have heard before it says anything about feeds (R5).
 //!
 //! Most of the admitted holders have each confirmed notice, so it asks half of them. Fewer could all
-//! have been away too, or be new.
+//! have been away too. Those that started empty and have not caught up do not count.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -10,6 +10,7 @@ use rand::seq::SliceRandom;
 use shelf_net::{
     identity::{Contact, ServerId},
     notices::{admitted_holders, has_most_holders, holders},
+    placement::HOLDER_HOUSES,
     roster::{House, Member, Roster},
     rpc::CallError,
 };
@@ -62,6 +63,10 @@ impl Notices {
 
     async fn catch_up(self: &Arc<Self>) {
         let (mut holders, mut guards, mut searching_since) = (Heard::new(), Heard::new(), None);
+        let is_source = {
+            let board = self.node.board.lock();
+            board.is_caught_up || board.feeds() > 0
+        };
         loop {
             let (generation, others) = (self.node.directory.generation(), self.others());
             let roster = self.node.directory.current();
@@ -73,20 +78,35 @@ impl Notices {
             let needed = half.max(SOURCES_MIN.min(others.len()));
             self.compare_with(others, needed, &mut holders, false).await;
             if holders.len() >= needed {
-                if sources(&holders) >= SOURCES_MIN {
-                    return;
+                let mut known = usize::from(is_source) + sources(&holders);
+                let mut has_searched = sources(&holders) >= SOURCES_MIN;
+                if !has_searched {
+                    let all = roster.admitted_in(House::Guard);
+                    let all = Vec::from_iter(all.iter().map(|it| it.contact));
+                    let most = (all.len().min(SEARCH_PEERS) / 2 + 1).min(all.len());
+                    let waited = searching_since.get_or_insert_with(Instant::now).elapsed();
+                    self.compare_with(all, most, &mut guards, waited > REFUSAL_BELIEVED_AFTER)
+                        .await;
+                    known += sources(&guards);
+                    has_searched = guards.len() >= most
+                        && (known >= SOURCES_MIN || !may_hide_holders(&roster, &guards));
                 }
-                let all =
-                    Vec::from_iter(roster.admitted_in(House::Guard).iter().map(|it| it.contact));
-                let most = (all.len().min(SEARCH_PEERS) / 2 + 1).min(all.len());
-                let waited = searching_since.get_or_insert_with(Instant::now).elapsed();
-                self.compare_with(all, most, &mut guards, waited > REFUSAL_BELIEVED_AFTER).await;
-                if guards.len() >= most {
+                if has_searched && !self.may_be_outvoted(&roster, &holders, known) {
                     return;
                 }
             }
             sleep(RETRY).await;
         }
+    }
+
+    /// Whether the unheard holders outnumber the `known` servers that had something to compare. They
+    /// may then have been most of the holders, before the rest were admitted. A network without
+    /// feeds does not wait for them, or one absent founder would hold it up.
+    fn may_be_outvoted(&self, roster: &Roster, heard: &Heard, known: usize) -> bool {
+        let admitted = HOLDER_HOUSES.iter().flat_map(|house| roster.admitted_in(*house));
+        let unheard =
+            admitted.filter(|it| it.id() != self.node.id && !heard.contains_key(&it.id()));
+        known < unheard.count().min(SEARCH_PEERS / 2) && self.node.board.lock().feeds() > 0
     }
 
     /// Tries some of `peers` once each, until `enough` have had something to compare.
@@ -112,6 +132,12 @@ impl Notices {
             }
         }
     }
+}
+
+/// Whether enough present guards are unheard to have confirmed a notice when they were holders.
+fn may_hide_holders(roster: &Roster, heard: &Heard) -> bool {
+    let unheard = roster.house(House::Guard).iter().filter(|it| !heard.contains_key(&it.id()));
+    heard.len() < SEARCH_PEERS && unheard.count() >= SOURCES_MIN
 }
 
 fn sources(heard: &Heard) -> usize {

@@ -25,6 +25,8 @@ const PATIENCE_MAX: Duration = Duration::from_secs(10);
 const PATIENCE_TO_START: Duration = Duration::from_secs(2);
 /// And this many times the seats are asked, in case newcomers have taken all of them at once.
 const SEARCH_WIDTH: usize = 8;
+/// So many unheard guards may have decided something while they were holders.
+const QUORUM_MIN: usize = 3;
 const GROUPS_AT_ONCE: usize = 16;
 /// How many more entries the fullest server may hand over than the next, which bounds a liar's.
 const SURPLUS_MAX: u64 = 1024;
@@ -198,7 +200,9 @@ impl<T: Table> Handover<T> {
 
     fn has_heard_guards(answers: &Answers, roster: &Roster) -> bool {
         let heard = answers.heard.iter().filter(|(member, _)| member.house == House::Guard);
-        2 * heard.count() >= Self::searched_guards(roster).len()
+        let (heard, searched) = (heard.count(), Self::searched_guards(roster));
+        let present = searched.iter().filter(|it| roster.member(&it.id()).is_some()).count();
+        2 * heard >= searched.len() && present < heard + QUORUM_MIN
     }
 
     /// Copies every table that differs from ours, and returns the servers that this covers.

@@ -146,3 +146,131 @@ fn a_feed_outlasts_making_guards_of_all_its_holders_at_once() {
         );
     });
 }
+
+#[test]
+fn a_feed_outlasts_a_restart_of_its_former_holders_among_many_guards() {
+    World::run(5, async |world| {
+        let plan = ClusterSpec { newcomers: 24, slots: 32, seed_stripes: 0, ..Default::default() };
+        let (cluster, feed) = (Cluster::start(&world, plan), new_feed(&world, "Lantern"));
+        let as_guard = |it: &SimServer| Member { house: House::Guard, ..it.member };
+        let (founders, newcomers) = cluster.servers.split_at(12);
+        let (guards, newcomers) = newcomers.split_at(12);
+        sleep(5 * SECOND).await;
+        join_all(guards.iter().map(|it| cluster.order(Order::Admit(as_guard(it))))).await;
+        guards.iter().for_each(SimServer::restart);
+        sleep(5 * SECOND).await;
+        through(&cluster, &feed, &cluster.servers[2]).overwrite(&Pointer::default()).await;
+        let former = &holders(&cluster)[..8];
+        newcomers.iter().for_each(SimServer::kill);
+        former.iter().for_each(|it| it.kill());
+        let members = newcomers.iter().map(|it| it.member).chain(founders.iter().map(as_guard));
+        join_all(members.map(|it| cluster.order(Order::Admit(it)))).await;
+        sleep(2 * SECOND).await;
+        newcomers.iter().for_each(SimServer::restart);
+        sleep(13 * SECOND).await;
+        assert_eq!(newcomers[2].directory().current().house(House::Guard).len(), 28);
+        former.iter().for_each(|it| it.restart());
+        sleep(2 * cluster.plan.grace).await;
+        let outcome = through(&cluster, &feed, &newcomers[2]).put(|_| claim(1)).await;
+        assert_eq!(outcome, Ok(Outcome::Refused));
+    });
+}
+
+/// Three of eight holders miss a post, and come back as the other five fail. Four more are admitted.
+async fn replace_those_who_know<'a>(cluster: &'a Cluster, feed: &FeedSecret) -> Vec<&'a SimServer> {
+    let all = holders(cluster);
+    let (knowing, away, newcomers) = (&all[..5], &all[5..8], &all[8..]);
+    away.iter().for_each(|it| it.kill());
+    sleep(3 * cluster.plan.grace).await;
+    through(cluster, feed, &cluster.servers[2]).overwrite(&Pointer::default()).await;
+    knowing.iter().for_each(|it| it.kill());
+    away.iter().for_each(|it| it.restart());
+    join_all(newcomers.iter().map(|it| cluster.order(Order::Admit(it.member)))).await;
+    newcomers.iter().for_each(|it| it.restart());
+    sleep(5 * cluster.plan.grace).await;
+    assert_eq!(shelf_net::notices::admitted_holders(&away[0].directory().current()), 12);
+    all
+}
+
+async fn look_up(cluster: &Cluster, feed: &FeedSecret, server: &SimServer) -> Result<(), Refusal> {
+    let lookup = shelf_net::notices::FeedErrand::Lookup(feed.address().id());
+    through(cluster, feed, server).courier.answer(Errand::Feed(lookup)).await.map(drop)
+}
+
+#[test]
+fn newcomers_do_not_stand_in_for_the_holders_that_know_better() {
+    World::run(6, async |world| {
+        let plan = ClusterSpec { newcomers: 6, slots: 32, seed_stripes: 0, ..Default::default() };
+        let (cluster, feed) = (Cluster::start(&world, plan), new_feed(&world, "Lantern"));
+        let other = new_feed(&world, "Other");
+        sleep(5 * SECOND).await;
+        through(&cluster, &other, &cluster.servers[2]).overwrite(&Pointer::default()).await;
+        sleep(SECOND).await;
+        let all = replace_those_who_know(&cluster, &feed).await;
+        for server in &all[5..] {
+            assert_eq!(look_up(&cluster, &feed, server).await, Err(Refusal::Busy));
+        }
+        all[1].restart();
+        sleep(3 * cluster.plan.grace).await;
+        assert_eq!(through(&cluster, &feed, all[1]).put(|_| claim(1)).await, Ok(Outcome::Refused));
+    });
+}
+
+#[test]
+#[should_panic(expected = "B251:")]
+fn known_bug_b251_newcomers_do_not_stand_in_for_those_that_know_the_first_feed() {
+    World::run(6, async |world| {
+        let plan = ClusterSpec { newcomers: 6, slots: 32, seed_stripes: 0, ..Default::default() };
+        let (cluster, feed) = (Cluster::start(&world, plan), new_feed(&world, "Lantern"));
+        let all = replace_those_who_know(&cluster, &feed).await;
+        let answer = look_up(&cluster, &feed, all[5]).await;
+        assert_eq!(answer, Err(Refusal::Busy), "B251: it takes the network for one without feeds");
+    });
+}
+
+/// Half of the holders retire, and are switched off once they are empty.
+async fn retire_the_founders(cluster: &Cluster) -> Vec<&SimServer> {
+    let all = holders(cluster);
+    sleep(5 * SECOND).await;
+    join_all(all[8..].iter().map(|it| cluster.order(Order::Admit(it.member)))).await;
+    all[8..].iter().for_each(|it| it.restart());
+    sleep(2 * cluster.plan.grace).await;
+    for pair in all[..8].chunks(2) {
+        pair.iter().for_each(|it| _ = it.with(shelf_server::Server::retire));
+        sleep(5 * SECOND).await;
+        pair.iter().for_each(|it| it.kill());
+        sleep(3 * cluster.plan.grace).await;
+    }
+    assert_eq!(shelf_net::notices::holders(&all[8].directory().current()).len(), 8);
+    all
+}
+
+#[test]
+#[should_panic(expected = "B250:")]
+fn known_bug_b250_feeds_go_on_after_half_of_the_holders_have_retired() {
+    World::run(7, async |world| {
+        let plan = ClusterSpec { newcomers: 12, slots: 32, seed_stripes: 0, ..Default::default() };
+        let (cluster, feed) = (Cluster::start(&world, plan), new_feed(&world, "Lantern"));
+        let all = retire_the_founders(&cluster).await;
+        all[9].restart();
+        sleep(cluster.plan.grace).await;
+        let answer = look_up(&cluster, &feed, all[9]).await;
+        assert_eq!(answer, Ok(()), "B250: retired holders count as lost");
+    });
+}
+
+#[test]
+fn feeds_go_on_once_the_retired_holders_are_revoked() {
+    World::run(7, async |world| {
+        let plan = ClusterSpec { newcomers: 12, slots: 32, seed_stripes: 0, ..Default::default() };
+        let (cluster, feed) = (Cluster::start(&world, plan), new_feed(&world, "Lantern"));
+        sleep(5 * SECOND).await;
+        through(&cluster, &feed, &cluster.servers[2]).overwrite(&Pointer::default()).await;
+        let all = retire_the_founders(&cluster).await;
+        join_all(all[..8].iter().map(|it| cluster.order(Order::Revoke(it.id())))).await;
+        all[9].restart();
+        sleep(cluster.plan.grace).await;
+        assert_eq!(look_up(&cluster, &feed, all[9]).await, Ok(()));
+        assert_eq!(all[9].metric("feeds"), 1.0);
+    });
+}

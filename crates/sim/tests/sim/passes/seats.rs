@@ -316,6 +316,33 @@ fn a_token_stays_spent_when_all_holders_are_made_guards_at_once() {
     });
 }
 
+#[test]
+fn a_token_stays_spent_through_a_restart_of_its_former_witnesses_among_many_guards() {
+    World::run(4, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { newcomers: 24, ..plan(12) });
+        let as_guard = |it: &SimServer| Member { house: House::Guard, ..it.member };
+        let (founders, newcomers) = cluster.servers.split_at(12);
+        let (guards, newcomers) = newcomers.split_at(12);
+        let spender = Spender::new(&cluster, 1).await;
+        join_all(guards.iter().map(|it| cluster.order(Order::Admit(as_guard(it))))).await;
+        guards.iter().for_each(SimServer::restart);
+        sleep(5 * SECOND).await;
+        assert_eq!(spender.offer(1, Ok(())).await, 8);
+        let former = Vec::from_iter(founders.iter().filter(|it| it.member.house != House::Guard));
+        newcomers.iter().for_each(SimServer::kill);
+        former.iter().for_each(|it| it.kill());
+        let members = newcomers.iter().map(|it| it.member).chain(founders.iter().map(as_guard));
+        join_all(members.map(|it| cluster.order(Order::Admit(it)))).await;
+        sleep(SECOND).await;
+        newcomers.iter().for_each(SimServer::restart);
+        sleep(GRACE * 3 / 4).await;
+        former.iter().for_each(|it| it.restart());
+        sleep(3 * GRACE).await;
+        assert_eq!(spender.offer(2, Err(SpendRefusal::Spent)).await, 8);
+        assert_eq!(spender.unready_groups().await, 0);
+    });
+}
+
 /// Each token is spent with a bare quorum, and offered to all for another stripe as seats change.
 #[test]
 fn no_token_pays_twice_while_witnesses_come_and_go() {
