@@ -12,3 +12,5 @@ That applies only if the lane carries it in 30 s (1 MB on `reader`), since one c
 **Cost.** A fetch that meets such a story is slower by the story's bytes, and loses at most a quarter of the lane meanwhile, or half to the front page.
 
 **Test.** `feeds::starved::a_story_is_ready_in_time_while_fetches_fill_the_lane`.
+
+**Left,** as a tester of the links, a model, found. Beside a fetch a story gets a quarter of the lane, so 900 kB took 126 s on `reader`, against 57 s when idle. `known_bug_k27_…` shows it.
