@@ -21,8 +21,6 @@ use crate::carrier::{
 const AHEAD_BYTES_MIN: usize = 4096;
 /// A fetch that has asked for less than this goes before larger ones.
 const SMALL_FETCH_BYTES: u64 = 64 * 1024;
-/// A fetch goes before smaller ones once it has been passed over for a round and this many turns.
-const OVERTAKES_MAX: u64 = 16;
 
 impl Dispatcher {
     pub(super) fn assign(&mut self, now: Instant) {
@@ -33,14 +31,9 @@ impl Dispatcher {
         self.circuits.values_mut().for_each(|load| load.is_pace_steady = is_pace_steady);
         let mut turns: Vec<Serial> = self.queues.keys().copied().collect();
         // Among equals, whoever has waited longest goes first, and so a new flow before all others.
-        let patience = turns.len() as u64 + OVERTAKES_MAX;
-        self.queues.values_mut().for_each(|queue| _ = queue.since.get_or_insert(self.turns));
         turns.sort_by_cached_key(|flow| {
             let queue = &self.queues[flow];
-            let last_turn = queue.flow.last_turn.load(Relaxed);
-            let waited = self.turns - last_turn.max(queue.since.unwrap_or(0));
-            let is_overdue = waited > patience;
-            (if is_overdue { queue.fetch_size().min(1) } else { queue.fetch_size() }, last_turn)
+            (queue.fetch_size(), queue.flow.last_turn.load(Relaxed))
         });
         let reading = self.circuits.values().map(Load::flows).max().unwrap_or(0);
         let waiting = self.queues.values().filter(|queue| !queue.flow.idle).count();

@@ -64,8 +64,6 @@ struct Queue {
     flow: Arc<FlowState>,
     reads: VecDeque<Part>,
     calls: VecDeque<Part>,
-    /// How many turns had been given when it began to wait.
-    since: Option<u64>,
 }
 
 /// A whole errand, or a slice of a read.
@@ -303,12 +301,7 @@ fn queue_of<'a>(
     flow: &Arc<FlowState>,
     part: &Part,
 ) -> &'a mut VecDeque<Part> {
-    let empty = || Queue {
-        flow: flow.clone(),
-        reads: VecDeque::new(),
-        calls: VecDeque::new(),
-        since: None,
-    };
+    let empty = || Queue { flow: flow.clone(), reads: VecDeque::new(), calls: VecDeque::new() };
     let queue = queues.entry(flow.serial).or_insert_with(empty);
     if part.range.is_empty() { &mut queue.calls } else { &mut queue.reads }
 }
