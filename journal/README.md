@@ -168,7 +168,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B66](b66-fast-start-by-choice.md): the fast start was the default, and let a courier with a watcher name the reader
 - [B67](b67-details-in-any-script.md): files were called "checked" with a path, address or number unlisted
 - [B68](b68-details-left-unread.md): files were called "checked" with information, long values, profiles or times unlisted
-- [B69](b69-last-visit.md): a client tells its guard when it was last online (open)
+- [B69](b69-last-visit.md): a client told its guard when it was last online
 - [B70](b70-date-steps.md): steps of the date started fast starts without limit
 - [B71](b71-pdf-notes.md): a filled PDF form was shown blank, and notes were dropped or cut
 - [B72](b72-articles-meaning.md): articles and texts changed numbers, or lost text, with no notice
@@ -178,6 +178,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B79](b79-stranded-notice.md): an unconfirmed post came back with its courier, and erased confirmed ones
 - [B80](b80-stranded-closing.md): a failed closing came back and overruled confirmed posts
 - [B81](b81-full-holders.md): a full holder said that a feed does not exist
+- [B82](b82-few-operators.md): with three operators, one dead holder stopped posts
 - [B83](b83-shared-pass.md): three unaltered homes stored 1.5 times their shared pass's allowance
 - [B84](b84-paste-last-line.md): a paste at the prompt lost its last line
 - [B85](b85-wrong-passphrase-unlocks.md): a wrong passphrase unlocked kept follows
@@ -197,10 +198,11 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B100](b100-revived-entries.md): the upgrade from 0.3 brought disowned entries back
 - [B102](b102-room-before-switch-over.md): before the switch-over, one publish that was too big filled the network
 - [B103](b103-drain-empties-live-holder.md): a drain emptied the store of a server that was a holder again
+- [B105](b105-old-server-admitted.md): a 0.3 server was present for a moment after `steward admit`
 - [B108](b108-guard-keeps-blocks.md): a holder that was made a guard kept all its blocks
 - [B109](b109-stale-roster-frees-disk.md): a new holder deleted the store that had just been made
 - [B110](b110-fingerprint.md): the fingerprint changed while a new steward was down
-- [B111](b111-first-circuits.md): a courier can tell when a steady client started (open)
+- [B111](b111-first-circuits.md): a courier can tell when a steady client started (open, and much shorter)
 - [B112](b112-card-ticket.md): the upgrade lost a paid, unfinished publish from a card or share
 - [B113](b113-stop-behind-dead-share.md): `client stop` waited, online, behind a fetch to a dead share
 - [B114](b114-folder-moved-aside.md): a folder's fetch that was killed as it was named failed at every repeat
@@ -226,6 +228,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B140](b140-guards-erased-saved-blocks.md): holders that were made guards erased saved files
 - [B141](b141-moves-in-a-mixed-fleet.md): blocks went to and fro between new holders and those on 0.4
 - [B142](b142-mostly-full-house.md): with most of a house full, publishes paid and then failed
+- [B143](b143-no-header-and-no-table.md): a store with a bad header did not open after a killed growth
 - [B150](b150-late-closing.md): a cancelled `feed close --after` overruled a later, confirmed closing
 - [B151](b151-full-disk-deletes-story.md): a full disk still deleted a kept story
 - [B152](b152-older-story-erases-newer.md): a kept story gave way to an older one
@@ -233,17 +236,90 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B155](b155-return-ends-publish.md): a steward's return ended a running publish
 - [B156](b156-window-fetched-backwards.md): a fetch on `desk` arrived backwards
 - [B158](b158-guard-changes-without-end.md): a client that a full network shut out changed guard every five seconds
-- [B159 and B160](b159-one-circuit-cannot-publish.md): a reporter with one circuit cannot publish, and many fetches hold up a small one (open)
+- [B159 and B160](b159-one-circuit-cannot-publish.md): a reporter with one circuit cannot publish, and many fetches hold up a small one
 - [B161](b161-stale-proofs.md): a guard erased saved files on proofs from revoked holders
-- [B162 to B164](b162-stops-and-withdrawals.md): a stop that is undone, a withdrawal that is not, and a false reason (open)
+- [B162 and B130](b162-signed-stops.md): stops are signed, and a majority records them
+- [B162 to B164](b162-stops-and-withdrawals.md): a stop that is undone, a withdrawal that is not, and a false reason
+- [B163](b163-withdrawn-change.md): a withdrawn change took effect through `second`
+- [B164](b164-retire-on-a-guard.md): `server retire` on a draining guard said that nobody takes its blocks
 - [B165](b165-mixed-case-key.md): `check` skipped a key in mixed case, and exited 0
+- [B166](b166-definition-breaks-links.md): one link definition with a bare name broke the links below it
 - [B166](b166-reference-links.md): a link definition with a bare name breaks those below it (open)
+- [B175](b175-busy-taken-for-lost.md): a busy holder's last copy was taken for lost
+- [B176](b176-unread-slots-at-a-start.md): read errors at a start could free intact slots
+- [B180](b180-draw-repeated.md): a draw that outlasted its circuit was repeated word for word
+- [B190](b190-longest-proposal.md): a post with 24 copies could not be announced from `pocket`
+- [B195](b195-locked-start-erases-story.md): a restart erased a newer kept story for an older one
+- [B196](b196-new-passphrase-erases-stories.md): changing the passphrase erased the stories past 128 MiB
+- [B197](b197-new-after-locked-follow.md): `stories --new` omitted entries of a feed that was followed before the passphrase
+- [B198](b198-home-through-another-folder.md): a client started with `--home ../home` ended when the folder it came from was removed
+- [B199](b199-silent-stop-loses-stories.md): `client stop` exited 0 although the stories were not kept
+- [B200](b200-pdf-waits-for-another.md): a PDF that had arrived waited for another tab's page
+- [B201](b201-replaced-correction-stands.md): `stories` showed a replaced correction as standing
+- [B202](b202-stop-by-another-user.md): `client stop` told a user who could not enter the home that no client runs
+- [B203](b203-start-in-moved-home.md): a start in a home that had just been moved left no client
+- [B204](b204-address-with-damaged-prefix.md): `follow` passed over a listed address whose prefix was damaged
+- [B205](b205-downloads-freeze-page.md): six downloads in the browser froze the page
+- [B206](b206-new-front-page-erases-stories.md): a new front page erased the last one's kept stories
+- [B207](b207-check-skips-keys.md): `check` still skipped keys, and exited 0
+- [B208](b208-restored-home-stays-open.md): a home that came back with open modes stayed open
+- [B209](b209-large-publishes-fail.md): two publishes of 20 GiB failed instead of waiting for each other
+- [B210](b210-two-outages.md): two outages in a row erased a confirmed post
+- [B211](b211-holders-made-guards.md): holders that were made guards took feeds and spent tokens with them
+- [B212](b212-proofs-before-a-reset.md): a guard erased saved files on proofs from holders that had been reset
+- [B213](b213-suspended-growth.md): a suspended `server resize` overwrote the store when it resumed
+- [B214](b214-holder-that-dials-few.md): a holder that could dial only some peers kept the only copies
+- [B215](b215-retire-after-read-errors.md): `server retire` said that it had nothing more to give after passing read errors
+- [B216](b216-cut-after-a-failed-flush.md): a shrunk store did not open if its header's flush had failed
+- [B217](b217-deaf-server.md): a server that knew no present steward stayed present and empty
+- [B218](b218-move-undone.md): the stewards undid a finished move
+- [B219](b219-list-spreads-stop.md): one steward's stop became final through its list of passes
+- [B220](b220-correction-escapes-title.md): the page's Correct filled in the escaped title
+- [B221](b221-upgrade-fills-the-reserve.md): an upgrade from 0.2 filled the holders' repair reserve
+- [B222](b222-unreachable-steward.md): a steward that nobody could reach passed its own `status`
+- [B223](b223-retiring-uses-up-the-cap.md): retiring servers used up capped repair
+- [B230](b230-remains-close-the-reserve.md): guards with remains closed the repair reserve of a full network
+- [B231](b231-retire-on-a-guard-never-ends.md): `server retire` on a guard with remains never ended if one holder was full
+- [B232](b232-small-fetches-starve-a-larger.md): a stream of small fetches starves a larger one (open)
+- [B233](b233-a-pipe-pays-again.md): an error said that a pipe's upload is not paid for again
+- [B234](b234-full-old-disk.md): a full holder with an old disk told nobody of its loss
+- [B235](b235-no-alarm-for-notices.md): no alarm when `notices` or `spent` could not be used
+- [B236](b236-draw-under-restarts.md): restarts of middles during a first draw make the tokens stand out
+- [B240](b240-admitted-address-forgotten.md): an address that was admitted before the move was forgotten
+- [B241](b241-wanted-change-refused.md): a volunteer's present request was refused as withdrawn
+- [B242 and B243](b242-restore-burns-a-raise.md): a restore cost the only home part of a raise
+- [B244](b244-front-page-lost-to-a-proposal.md): two stewards named a new front page, and there was none
+- [B245](b245-lone-stop-through-two.md): one steward's stop becomes final while there are two stewards
+- [B250](b250-retired-holders-stop-feeds.md): retired holders count as lost, and at half they stop feeds (open)
+- [B251](b251-replacements-erase-a-post.md): newcomers stood in for the holders that had a post
+- [B252](b252-former-holders-among-many-guards.md): former holders were overlooked among many guards
 - [K1 to K3](k01-last-room.md): crowds at the last room
+- [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
+- [K6](k06-starved-twins.md): does demand tip a step-down when processors run short?
+- [K10](k10-depots-forget.md): a `pocket` publish never ended while middles kept restarting
+- [K11](k11-progress-stood-still.md): a slow publish showed no progress for minutes
+- [K12](k12-slow-couriers.md): slow couriers alone could not publish
 - [K16](k16-capped-repair.md): capped repair has little to spare
+- [K20](k20-narrow-lossy-lines.md): reply times show recent reads on a narrow, lossy line (open)
+- [K22](k22-order-of-key-circuits.md): an idle and a busy twin ran different key circuits
+- [K25](k25-page-with-no-size.md): a PDF page lacked ink, with no warning
+- [K27](k27-stories-behind-fetches.md): a new story waited for as long as fetches filled the lane
+- [K30](k30-key-with-two-copies.md): a key can come while a block has two copies (open)
 - [K31](k31-proof-by-fetching.md): a holder can pass a proof by fetching the block (open)
 - [K32](k32-over-a-quarter-silent.md): nothing was repaired while over a quarter of the fleet was silent
+- [K33](k33-twins-and-rot.md): two blocks at one position, and rot that is found late
 - [K35](k35-retiring-hangs.md): retiring hung although others had room
+- [K36](k36-permanent-remains.md): a restart makes unfinished uploads permanent (open)
+- [K7, K15, K38](k38-guards-that-cannot-be-judged.md): what a client cannot know about its guards (open)
+- [K42](k42-one-house-without-a-pass.md): no rule both heals a stripe in one house and keeps a house from writing (open)
+- [K43 and K44](k43-two-lying-witnesses.md): two lying witnesses, and half of a group lost (open)
 - [K45](k45-rival-amendments.md): a steward who signs both sides can split the chain
 - [K46](k46-month-of-silence.md): one wrong date revoked servers, or kept them for ever
+- [K50](k50-room-for-feeds.md): one pass can use up the room for feeds (open)
+- [K51](k51-hidden-notices.md): three lying couriers hid an entry for up to nine hours
+- [K52, K14, K18 and K41](k52-what-stays-open.md): why they stay open
+- [K53](k53-fast-without-a-path.md): `status` said "fast" on a path that was not
 - [K54](k54-failed-pipe.md): `publish -` gives a key for a pipe whose program failed
 - [K54](k54-seed-fills-network.md): `seed` could fill a network for good
+- [K60](k60-made-up-offers.md): made-up offers made a publish repeat a randomizer
+- [K62](k62-second-page.md): a post that loses its turn pays for a second page (open)
