@@ -290,9 +290,11 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B242 and B243](b242-restore-burns-a-raise.md): a restore cost the only home part of a raise
 - [B244](b244-front-page-lost-to-a-proposal.md): two stewards named a new front page, and there was none
 - [B245](b245-lone-stop-through-two.md): one steward's stop becomes final while there are two stewards
+- [B246](b246-admit-keeps-address.md): `steward admit` cannot change the address of a server that answers at both
 - [B250](b250-retired-holders-stop-feeds.md): retired holders count as lost, and at half they stop feeds (open)
 - [B251](b251-replacements-erase-a-post.md): newcomers stood in for the holders that had a post
 - [B252](b252-former-holders-among-many-guards.md): former holders were overlooked among many guards
+- [B253](b253-growth-with-absentees.md): growth stops posts if more newcomers are off than there were holders
 - [K1 to K3](k01-last-room.md): crowds at the last room
 - [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
 - [K6](k06-starved-twins.md): does demand tip a step-down when processors run short?
