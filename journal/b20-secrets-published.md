@@ -19,3 +19,19 @@ An app on the SDK gets the search of the bytes, and must call `shelf_summary::re
 **Cost.** The survey searches every byte, and `--yes` now unpacks containers once. The search runs at about 200 MB/s.
 
 **Tests.** End to end: `secrets::*` and `page::the_page_refuses_a_packed_pass`. Unit tests in `letters.rs` and `secrets.rs` cut the text at every place, and compare every Unicode character with its normal form.
+
+## Second fix: any size, more archives, and apps
+
+**Cause of what was left.** A container could be opened only from a file or from memory, and only by a worker that a program lends.
+
+**Fix.** The new crate `unpack` reads a stream once, and knows each packed part by its first bytes: members of zip and tar, gzip, xz, bzip2, Zstandard, LZ4, 7z's LZMA2, PDF streams and mail attachments.
+The worker uses it for a part that is too large for memory, for unknown formats, and for a file of which damage or a limit kept it from reading a part.
+`publish_source` runs it in the app's own process, unless a worker has searched the source. So does the program where it cannot confine one. That runs decompressors on a stranger's bytes, but no parser of documents.
+
+**Turned down.** Spooling large parts to a file needs room, so a publish could fail for it. `bzip2-rs` buffers one block's plain size, which by its source is too little for photographs, and `bzip2`'s licence is not allowed.
+
+**Cost.** A file of unknown format is now read once more before it is published. Five more libraries.
+
+**Left.** What is encrypted, RAR and 7z's other methods are not opened, nor the rest of a file that crashes the worker or uses up its time. Nor is a container that spans two frames of Zstandard or LZ4.
+
+**Tests.** `unpack`'s `samples`, and in `secrets`: `…in_a_large_archive_inside_another`, `…at_the_end_of_a_large_mail_or_pdf…`, `…in_archives_that_the_check_for_details_does_not_open` and `an_app_needs_no_call…`. `known_bug_b20_…` has a 7z in PPMd.

@@ -2,16 +2,18 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    io::Read,
+    io::{self, Read},
     net::IpAddr,
     ops::Range,
 };
 
 use serde::{Deserialize, Serialize};
 use shelf_format::{printable::printable, secrets};
+use shelf_unpack::BareSecret;
 
 use crate::{
-    Detail, Kind, Reason, Report, Unread, formats,
+    Detail, Kind, Reason, Report, Unread,
+    formats::{self, Format},
     input::{Input, Result, WorkLimit},
     names,
     secrets::Searched,
@@ -58,8 +60,10 @@ pub struct Scan<'a> {
     /// The earliest and the latest time of the members of archives.
     member_times: Option<[String; 2]>,
     unread: BTreeSet<Unread>,
-    /// Whether it looks for our own secrets, and not for details.
-    seeks_secrets: bool,
+    /// Set if it looks for our own secrets, and not for details.
+    sought: Option<BareSecret>,
+    /// Whether damage or a limit has kept a part of the current file from being read.
+    has_missed: bool,
 }
 
 impl<'a> Scan<'a> {
@@ -67,7 +71,7 @@ impl<'a> Scan<'a> {
     pub fn run(file: Input, work_limit: &'a WorkLimit, tell: &'a dyn Fn(Finding)) -> Report {
         let Ok(Some(format)) = formats::identify(file) else { return Report::default() };
         tell(Finding::Format(format.name.into()));
-        let mut scan = Self::new(work_limit, tell, false);
+        let mut scan = Self::new(work_limit, tell, None);
         scan.part("", |scan| (format.scan)(file, scan));
         scan.member_times.take().iter().flatten().for_each(|time| scan.add(Kind::Time, time));
         // A parser may take a read that failed for a part that is absent.
@@ -85,7 +89,11 @@ impl<'a> Scan<'a> {
     }
 
     /// A check that has not begun.
-    pub fn new(work_limit: &'a WorkLimit, tell: &'a dyn Fn(Finding), seeks_secrets: bool) -> Self {
+    pub fn new(
+        work_limit: &'a WorkLimit,
+        tell: &'a dyn Fn(Finding),
+        sought: Option<BareSecret>,
+    ) -> Self {
         let (path, details, listed_bytes, member_times, unread) = Default::default();
         Self {
             work_limit,
@@ -97,21 +105,49 @@ impl<'a> Scan<'a> {
             listed_bytes,
             member_times,
             unread,
-            seeks_secrets,
+            sought,
+            has_missed: false,
         }
     }
 
     /// Whether it looks for our own secrets, and not for details.
     pub fn seeks_secrets(&self) -> bool {
-        self.seeks_secrets
+        self.sought.is_some()
     }
 
     /// If it looks for secrets, it does so in these decoded bytes, and says that it has.
     pub fn seek_secrets(&self, bytes: &[u8]) -> bool {
-        if self.seeks_secrets && secrets::are_in(bytes) {
+        if self.seeks_secrets() && secrets::are_in(bytes) {
             (self.tell)(Finding::Secret);
         }
-        self.seeks_secrets
+        self.seeks_secrets()
+    }
+
+    /// If it looks for secrets, it does so in all that is packed in `stream`, whatever its format.
+    pub fn seek_packed(&mut self, stream: &mut dyn Read) {
+        if !self.seeks_secrets() || self.depth >= DEPTH_MAX {
+            return;
+        }
+        shelf_unpack::for_each_part(stream, self.depth, &mut |name, part| {
+            let name = String::from_utf8_lossy(name);
+            self.nested("", |scan| {
+                scan.unpack(part, |file, scan| {
+                    scan.file(&name, file);
+                    Ok(())
+                })
+            });
+        });
+    }
+
+    /// Reads a file of a known format. Damage or a limit does not end a search for secrets.
+    pub fn in_format(&mut self, format: &Format, file: Input) -> Result {
+        let outer = std::mem::take(&mut self.has_missed);
+        let outcome = (format.scan)(file, self);
+        if outcome.is_err() || self.has_missed {
+            self.seek_packed(&mut file.reader());
+        }
+        self.has_missed = outer;
+        outcome
     }
 
     /// Reports a detail. Blank ones are dropped.
@@ -171,6 +207,7 @@ impl<'a> Scan<'a> {
 
     /// Lists a part of the current one as unread. An empty name means the current one.
     pub fn unread(&mut self, name: &str, reason: Reason) {
+        self.has_missed |= !matches!(reason, Reason::UnknownFormat | Reason::Encrypted);
         // Once the work limit is spent every read fails, and `run` says so once.
         let unread = if self.work_limit.is_spent() {
             Unread { part: String::new(), reason: Reason::TooLarge }
@@ -211,7 +248,11 @@ impl<'a> Scan<'a> {
     pub fn file(&mut self, name: &str, input: Input) {
         self.part(name, |scan| {
             // Tokens are known only by how their file starts, which the outer search cannot see.
-            if scan.seeks_secrets {
+            if let Some(bare) = scan.sought {
+                let name = scan.path.last().map_or("", String::as_str);
+                if bare.is(name.as_bytes(), &input.up_to(BareSecret::BYTES as u64 + 1).bytes()?) {
+                    (scan.tell)(Finding::Secret);
+                }
                 let start = input.up_to(secrets::RECORD_HEAD_BYTES as u64).bytes()?;
                 let end = secrets::first_record_end(&start).unwrap_or(0);
                 scan.seek_secrets(&input.up_to(end as u64).bytes()?);
@@ -226,7 +267,7 @@ impl<'a> Scan<'a> {
     /// Checks `input` as a file inside this one, if it has a known format.
     pub fn known_file(&mut self, input: Input) -> Result<bool> {
         let Some(format) = formats::identify(input)? else { return Ok(false) };
-        self.nested("", |scan| (format.scan)(input, scan));
+        self.nested("", |scan| scan.in_format(format, input));
         Ok(true)
     }
 
@@ -266,20 +307,23 @@ impl<'a> Scan<'a> {
         self.work_limit.spend(UNPACK_COST)?;
         let room = UNPACKED_BYTES_MAX.saturating_sub(self.unpacked_bytes);
         let mut bytes = Vec::new();
-        let mut packed = Searched::new(self.metered(packed), self.seeks_secrets);
+        let mut packed = Searched::new(self.metered(packed), self.seeks_secrets());
         let unpacked = packed.by_ref().take(room + 1).read_to_end(&mut bytes);
-        if packed.holds_secret() {
-            (self.tell)(Finding::Secret);
-        }
         let len = bytes.len() as u64;
         let listed = (len > room).then(|| self.unread.clone());
         self.unpacked_bytes += len;
         let outcome = read(Input::of_memory(&bytes, self.work_limit), self);
         self.unpacked_bytes -= len;
+        if len > room {
+            self.seek_packed(&mut io::Cursor::new(bytes).chain(&mut packed));
+        }
+        if packed.holds_secret() {
+            (self.tell)(Finding::Secret);
+        }
         if let Some(listed) = listed {
             // What looked damaged may only be where the part was cut.
             self.unread = listed;
-            return Err(Reason::TooLarge);
+            return if self.seeks_secrets() { Ok(()) } else { Err(Reason::TooLarge) };
         }
         unpacked?;
         outcome

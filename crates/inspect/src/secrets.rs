@@ -4,71 +4,45 @@
 
 use std::io::{self, BufRead, BufReader, Read, Seek};
 
-use flate2::bufread::DeflateDecoder;
 use shelf_format::secrets::Search;
+use shelf_unpack::BareSecret;
 
 use crate::{
-    formats::{self, any, archive, mail},
+    formats::{self, mail},
     input::{Disk, Input, Result, WorkLimit},
     scan::{Finding, Scan},
 };
 
-const ZIP_MEMBER: &[u8] = b"PK\x03\x04";
-const DEFLATE: u64 = 8;
-
 /// Tells of each [`Finding::Secret`] in a file.
-pub fn in_file(file: impl Read + Seek, tell: &dyn Fn(Finding)) -> io::Result<()> {
+pub fn in_file(file: impl Read + Seek, bare: BareSecret, tell: &dyn Fn(Finding)) -> io::Result<()> {
     let (disk, work_limit) = (Disk::new(file)?, WorkLimit::growing());
     work_limit.earn(disk.len());
     let file = Input::of_disk(&disk, &work_limit);
-    if let Ok(Some(format)) = formats::identify(file) {
-        Scan::new(&work_limit, tell, true).part("", |scan| (format.scan)(file, scan));
+    let mut scan = Scan::new(&work_limit, tell, Some(bare));
+    match formats::identify(file) {
+        Ok(Some(format)) => scan.part("", |scan| scan.in_format(format, file)),
+        _ => scan.seek_packed(&mut file.reader()),
     }
     disk.into_error().map_or(Ok(()), Err)
 }
 
-/// As [`in_file`], for a pipe. Archives and mailboxes may be of any size. Other formats are opened
-/// as far as they fit in memory, as they are inside an archive.
-pub fn in_stream(stream: impl Read, tell: &dyn Fn(Finding)) -> io::Result<()> {
+/// As [`in_file`], for a pipe.
+pub fn in_stream(stream: impl Read, bare: BareSecret, tell: &dyn Fn(Finding)) -> io::Result<()> {
     let work_limit = WorkLimit::growing();
     let (mut stream, mut start) = (Earning { stream, work_limit: &work_limit }, Vec::new());
     stream.by_ref().take(formats::START_BYTES).read_to_end(&mut start)?;
-    let Ok(Some(format)) = formats::identify(Input::of_memory(&start, &work_limit)) else {
-        return Ok(());
-    };
-    let stream = BufReader::with_capacity(64 << 10, start.chain(stream));
-    Scan::new(&work_limit, tell, true).part("", |scan| match format.name {
-        "tar" => archive::tar_stream(stream, scan),
-        "gzip" => archive::gzip_stream(stream, scan),
-        "xz" => archive::xz_stream(stream, scan),
-        "zip" => zip_stream(stream, scan),
-        "mailbox" => mailbox_stream(stream, scan),
-        _ => scan.unpack(stream, format.scan),
-    });
-    Ok(())
-}
-
-/// The list of members comes last, so each is found by its own header.
-fn zip_stream(mut stream: impl BufRead, scan: &mut Scan) -> Result {
-    let mut matched = 0;
-    while let Some(byte) = stream.by_ref().bytes().next().transpose()? {
-        matched = if byte == ZIP_MEMBER[matched] { matched + 1 } else { usize::from(byte == b'P') };
-        if matched < ZIP_MEMBER.len() {
-            continue;
+    let format = formats::identify(Input::of_memory(&start, &work_limit)).ok().flatten();
+    let mut stream = BufReader::with_capacity(64 << 10, start.chain(stream));
+    Scan::new(&work_limit, tell, Some(bare)).part("", |scan| match format {
+        Some(format) if format.name == "mailbox" => mailbox_stream(stream, scan),
+        Some(format) if !["tar", "gzip", "xz", "zip"].contains(&format.name) => {
+            scan.unpack(stream, |file, scan| scan.in_format(format, file))
         }
-        matched = 0;
-        let mut header = [0; 26];
-        stream.read_exact(&mut header)?;
-        let field = |offset, width| scan.input(&header).after(offset)?.le(width);
-        let (method, size, names) = (field(4, 2)?, field(14, 4)?, field(22, 2)? + field(24, 2)?);
-        io::copy(&mut stream.by_ref().take(names), &mut io::sink())?;
-        scan.part("", |scan| match method {
-            DEFLATE => scan.unpack(DeflateDecoder::new(&mut stream), any),
-            // A size that is given after the member is 0 here, and one that is too large all ones.
-            _ if size == u64::from(u32::MAX) => Ok(()),
-            _ => scan.unpack(stream.by_ref().take(size), any),
-        });
-    }
+        _ => {
+            scan.seek_packed(&mut stream);
+            Ok(())
+        }
+    });
     Ok(())
 }
 

@@ -67,8 +67,14 @@ pub fn strings(input: Input, scan: &mut Scan) -> Result {
     Ok(())
 }
 
+/// As [`files_and_strings`]. A search for secrets also unpacks whatever is packed in `input`.
+pub fn bytes(input: Input, scan: &mut Scan) -> Result {
+    scan.seek_packed(&mut input.reader());
+    files_and_strings(input, scan)
+}
+
 /// As [`strings`], and also checks the pictures, videos, PDFs and XMP that lie within `input`.
-pub fn bytes(mut input: Input, scan: &mut Scan) -> Result {
+pub fn files_and_strings(mut input: Input, scan: &mut Scan) -> Result {
     while let Some(at) = input.search(16, |bytes| Some(EMBEDDED.find(bytes)?.start()))? {
         strings(input.split(at)?, scan)?;
         let mut rest = input;

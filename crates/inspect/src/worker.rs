@@ -15,6 +15,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shelf_confine::{receive, send};
 use shelf_format::printable::is_unprintable;
+use shelf_unpack::BareSecret;
 
 use crate::{Detail, Reason, Report, Unread, formats, inspect_telling, scan::Finding, secrets};
 
@@ -34,8 +35,8 @@ const NO_WORKER: &str = "files cannot be checked safely on this computer";
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Task {
     Details(u64),
-    Secrets(u64),
-    SecretsInStream,
+    Secrets(u64, BareSecret),
+    SecretsInStream(BareSecret),
 }
 
 /// Gives the worker up to so many bytes from an offset on. `None` if it may not ask for them.
@@ -75,22 +76,26 @@ impl Checker {
 
     /// Whether a pass, a feed's secret or an identity key is packed or encoded in `file`.
     /// It fails as [`check`](Self::check) does, with `Unsupported` if there is no worker.
-    pub fn packs_secret(&mut self, file: impl Read + Seek) -> io::Result<bool> {
-        Ok(self.run_on_file(Task::Secrets, file)?.is_none())
+    pub fn packs_secret(&mut self, file: impl Read + Seek, bare: BareSecret) -> io::Result<bool> {
+        Ok(self.run_on_file(|size| Task::Secrets(size, bare), file)?.is_none())
     }
 
     /// As [`packs_secret`](Self::packs_secret), for a pipe. It may leave some of that unread.
-    pub fn stream_packs_secret(&mut self, mut stream: impl Read) -> io::Result<bool> {
+    pub fn stream_packs_secret(
+        &mut self,
+        mut stream: impl Read,
+        bare: BareSecret,
+    ) -> io::Result<bool> {
         let mut serve = |_, len| {
             let mut bytes = Vec::new();
             stream.by_ref().take(len).read_to_end(&mut bytes).map(|_| Some(bytes))
         };
-        Ok(self.run(Task::SecretsInStream, &mut serve)?.is_none())
+        Ok(self.run(Task::SecretsInStream(bare), &mut serve)?.is_none())
     }
 
     fn run_on_file(
         &mut self,
-        task: fn(u64) -> Task,
+        task: impl FnOnce(u64) -> Task,
         mut file: impl Read + Seek,
     ) -> io::Result<Option<Report>> {
         let size = file.seek(SeekFrom::End(0))?;
@@ -113,7 +118,7 @@ impl Checker {
         };
         let time_for = |size| Duration::from_secs(size / BYTES_PER_SECOND_MIN);
         let mut time_left = self.time_max;
-        if let Task::Details(size) | Task::Secrets(size) = task {
+        if let Task::Details(size) | Task::Secrets(size, _) = task {
             time_left += time_for(size);
         }
         let Worker { child, pipes } = &mut worker;
@@ -132,7 +137,7 @@ impl Checker {
             });
             let time_max = self.time_max;
             pipes.follow(task, &mut report, &mut move |offset, len| {
-                if !matches!(task, Task::SecretsInStream) {
+                if !matches!(task, Task::SecretsInStream(_)) {
                     return serve(offset, len);
                 }
                 // A pipe may be silent for long, so the worker's time starts anew with each piece.
@@ -239,10 +244,12 @@ pub fn serve() -> io::Result<()> {
         let tell = |finding| drop(send(io::stdout(), &Message::Found(finding)));
         let unread = match task {
             Task::Details(size) => inspect_telling(file(size), &tell)?.unread,
-            Task::Secrets(size) => secrets::in_file(file(size), &tell).map(|()| Vec::new())?,
+            Task::Secrets(size, bare) => {
+                secrets::in_file(file(size), bare, &tell).map(|()| Vec::new())?
+            }
             // The parent shows its end by sending no bytes.
-            Task::SecretsInStream => {
-                secrets::in_stream(file(u64::MAX), &tell).map(|()| Vec::new())?
+            Task::SecretsInStream(bare) => {
+                secrets::in_stream(file(u64::MAX), bare, &tell).map(|()| Vec::new())?
             }
         };
         send(io::stdout(), &Message::Done(unread))?;

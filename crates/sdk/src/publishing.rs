@@ -11,7 +11,8 @@ use tokio_util::io::StreamReader;
 
 use crate::{
     Error, Service, checkpoint,
-    source::{Source, SourceError},
+    home::Home,
+    source::{Source, SourceError, no_worker},
 };
 
 const CHUNKS_AHEAD: usize = 4;
@@ -63,12 +64,17 @@ impl Service {
         has_agreed: bool,
         progress: &Progress,
     ) -> Result<FileKey, Error> {
+        if source.is_searched.get().is_none() {
+            let (source, home) = (source.clone(), self.home().clone());
+            let search = move || source.refuse_packed_secrets(&home, |_, _| no_worker());
+            self.host().blocking(search).await?;
+        }
         let draft = self.draft_of(&source).await?;
         let work = self.client().standing_out(has_agreed).begin(&draft.plan()).await?;
         let mut is_unread = true;
         let open = || {
             let can_read = std::mem::take(&mut is_unread) || source.size().is_some();
-            can_read.then(|| read_in_background(source.clone()))
+            can_read.then(|| read_in_background(source.clone(), self.home().clone()))
         };
         let key = work.publish(draft, open, progress).await.map_err(|error| match error {
             PublishError::Source(cause) => match cause.downcast::<SourceError>() {
@@ -148,7 +154,7 @@ impl Service {
     }
 }
 
-fn read_in_background(source: Arc<Source>) -> impl AsyncRead + Send {
+fn read_in_background(source: Arc<Source>, home: Home) -> impl AsyncRead + Send {
     let (chunks, mut queue) = mpsc::channel(CHUNKS_AHEAD);
     let failures = chunks.clone();
     let read = move || {
@@ -156,7 +162,7 @@ fn read_in_background(source: Arc<Source>) -> impl AsyncRead + Send {
             let sent = chunks.blocking_send(Ok(Bytes::from(chunk)));
             sent.map_err(|_| io::ErrorKind::BrokenPipe.into())
         };
-        if let Err(error) = source.read_chunks(send) {
+        if let Err(error) = source.read_refusing_packed_secrets(&home, |_, _| no_worker(), send) {
             let _ = chunks.blocking_send(Err(io::Error::other(error)));
         }
     };

@@ -58,11 +58,12 @@ pub struct Named {
 
 pub async fn review(site: Shared, Json(selection): Json<Selection>) -> Answer<Review> {
     let (status, hidden) = (site.service.status(), selection.hidden);
+    let home = site.service.home().clone();
     let survey = move || -> Result<_> {
         ensure!(status.has_pass, "publishing needs a pass. Ask a steward for one");
         let source = Source::survey(&selection.place.into_path(), hidden)?;
         source.size().context("that is neither a file nor a folder. Choose another")?;
-        shelf_summary::refuse_packed_secrets(&source)?;
+        shelf_summary::refuse_packed_secrets(&source, &home)?;
         Ok(Arc::new(source))
     };
     let source = site.service.host().blocking(survey).await.map_err(|error| site.refusal(error))?;

@@ -38,7 +38,7 @@ pub fn tar(input: Input, scan: &mut Scan) -> Result {
 }
 
 /// Checks a tar archive that can be read only once.
-pub fn tar_stream(stream: impl Read, scan: &mut Scan) -> Result {
+fn tar_stream(stream: impl Read, scan: &mut Scan) -> Result {
     let mut archive = tar::Archive::new(scan.metered(stream));
     for entry in archive.entries()?.raw(true) {
         let entry = entry?;
@@ -90,11 +90,7 @@ fn member(header: &tar::Header, mut body: Input, scan: &mut Scan) -> Result {
 /// Checks a gzip file.
 pub fn gzip(input: Input, scan: &mut Scan) -> Result {
     date(input.after(4)?.le(4)?).into_iter().for_each(|time| scan.member_time(time));
-    gzip_stream(input.reader(), scan)
-}
-
-/// As [`gzip`], for one that can be read only once.
-pub fn gzip_stream(stream: impl Read, scan: &mut Scan) -> Result {
+    let stream = input.reader();
     let mut members =
         Members { decoder: Some(GzDecoder::new(io::BufReader::new(stream))), notes: Vec::new() };
     let outcome = unpacked(&mut members, scan);
@@ -132,13 +128,8 @@ impl<R: io::BufRead> Read for Members<R> {
 
 /// Checks an xz file.
 pub fn xz(input: Input, scan: &mut Scan) -> Result {
-    xz_stream(input.reader(), scan)
-}
-
-/// As [`xz`], for one that can be read only once.
-pub fn xz_stream(stream: impl Read, scan: &mut Scan) -> Result {
     let limit = if scan.is_outermost() { XZ_OUTER_KIB } else { XZ_INNER_KIB };
-    unpacked(XzReader::new_mem_limit(io::BufReader::new(stream), true, limit), scan)
+    unpacked(XzReader::new_mem_limit(io::BufReader::new(input.reader()), true, limit), scan)
 }
 
 /// Checks what a decompressor gives.

@@ -6,7 +6,7 @@
 //! to [`Scan::unknown`]. It may pass over only content and structure that it knows by name.
 //! Returning an error lists the rest of the input as unread.
 
-pub mod archive;
+mod archive;
 mod audio;
 mod gif;
 pub mod jpeg;

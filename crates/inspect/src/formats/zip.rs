@@ -27,7 +27,7 @@ const OFFICE_FOLDERS: [&str; 8] =
 /// Checks an archive.
 pub fn scan(input: Input, scan: &mut Scan) -> Result {
     let mut archive = open(input, scan).inspect_err(|_| {
-        scan.part("", |scan| sweep::bytes(input, scan));
+        scan.part("", |scan| sweep::files_and_strings(input, scan));
     })?;
     scan.field("comment", &decode(archive.comment()));
     let has = |wanted: &str| {
@@ -66,7 +66,12 @@ pub fn scan(input: Input, scan: &mut Scan) -> Result {
             CompressionMethod::DEFLATE => {
                 scan.unpack(flate2::read::DeflateDecoder::new(packed.reader()), read)
             }
-            _ => Err(UnknownFormat),
+            _ => {
+                let header = entry.header_start();
+                let member = input.slice(header, (start + packed.len()).saturating_sub(header))?;
+                scan.seek_packed(&mut member.reader());
+                Err(UnknownFormat)
+            }
         });
     }
 

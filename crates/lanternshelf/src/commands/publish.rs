@@ -150,7 +150,7 @@ fn hold(home: &Home, source: &Source, allowance: &Allowance) -> Result<HeldPipe,
         Some(allowance.balance.allowance.max(allowance.balance.left())).filter(|it| *it > 0);
     let stripes_max = tokens.map_or(usize::MAX, |tokens| tokens as usize);
     HeldPipe::fill(home.path(), &source.name, stripes_max, |keep| {
-        summary::read_refusing_packed_secrets(source, keep)
+        summary::read_refusing_packed_secrets(source, home, keep)
     })
 }
 
@@ -207,8 +207,9 @@ fn survey(args: &Args) -> Result<Source> {
         source.name.clone_from(name);
     }
     ensure!(!secrets::are_in(source.name.as_bytes()), SourceError::Secret("the name".into()));
-    summary::refuse_packed_secrets(&source)?;
-    source.resume_in(&args.home.locate()?);
+    let home = args.home.locate()?;
+    summary::refuse_packed_secrets(&source, &home)?;
+    source.resume_in(&home);
     Ok(source)
 }
 
@@ -252,7 +253,7 @@ fn publish(
     let mut connection = Connection::open(home, &request)?;
     let bar = Bar::new("Publishing", upload.source.size());
     loop {
-        let source_error = send(upload.clone(), connection.uploader());
+        let source_error = send(home.clone(), upload.clone(), connection.uploader());
         let reply = connection.next(|step| bar.show(step));
         if let Ok(error) = source_error.try_recv() {
             return Err(error.into());
@@ -270,7 +271,7 @@ fn publish(
 
 /// Sends the whole source on a thread that is never joined, since a pipe may stay silent after
 /// the client has refused.
-fn send(upload: Arc<Upload>, uploader: Uploader) -> mpsc::Receiver<SourceError> {
+fn send(home: Home, upload: Arc<Upload>, uploader: Uploader) -> mpsc::Receiver<SourceError> {
     let (report, source_error) = mpsc::channel();
     thread::spawn(move || {
         let end = |()| uploader.send(Vec::new()).map_err(SourceError::Cancelled);
@@ -278,7 +279,7 @@ fn send(upload: Arc<Upload>, uploader: Uploader) -> mpsc::Receiver<SourceError> 
         let send = |chunk| uploader.send(chunk);
         let read = match &upload.held {
             Some(held) => held.read_chunks(send),
-            None => summary::read_refusing_packed_secrets(&upload.source, send),
+            None => summary::read_refusing_packed_secrets(&upload.source, &home, send),
         };
         if let Err(error) = read.and_then(end)
             && !matches!(error, SourceError::Cancelled(_))

@@ -1,12 +1,19 @@
 //! Our own secrets get no key, wherever they lie in a source.
 
-use std::io::{Cursor, Write};
+use std::{
+    io::{Cursor, Write},
+    path::Path,
+};
 
 use data_encoding::BASE64_MIME;
+use shelf_client::Progress;
 use shelf_format::{Pass, feed::FeedSecret};
+use shelf_sdk::source::Source;
 use zip::{CompressionMethod, ZipWriter, write::SimpleFileOptions};
 
-use crate::support::{Home, Net, noise};
+use crate::support::{Home, Net, embedded, noise};
+
+const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../unpack/tests/samples");
 
 fn zipped(members: &[(&str, &[u8])]) -> Vec<u8> {
     // As to a pipe, so that the sizes follow the members.
@@ -112,8 +119,7 @@ fn copies_of_a_homes_secret_and_tokens_are_refused_and_a_refused_pipe_costs_noth
 }
 
 #[test]
-#[should_panic(expected = "B20:")]
-fn known_bug_b20_a_secret_is_refused_in_a_large_archive_inside_another() {
+fn a_secret_is_refused_in_a_large_archive_inside_another() {
     let net = Net::shared();
     let client = net.publisher("--lane newsroom");
     let note = format!("{}{}", "Here it is. ".repeat(50), *Pass::rationed([1; 32]).expose_text());
@@ -125,15 +131,93 @@ fn known_bug_b20_a_secret_is_refused_in_a_large_archive_inside_another() {
     inner.write_all(&zipped(&[("note", note.as_bytes())])).unwrap();
     client
         .write("zip", zipped(&[("inner.zip", &inner.finish().unwrap().into_inner().into_inner())]));
-    assert!(client.run("publish --yes zip").output().stdout.is_empty(), "B20: it got a key");
+    client.run("publish --dry-run zip").fails_with(&["secrets"]);
+    client.shell("cat zip | shelf publish --yes -").fails_with(&["secrets"]);
 }
 
 #[test]
-#[should_panic(expected = "B97:")]
-fn known_bug_b97_a_copy_of_an_earlier_versions_secret_is_refused() {
+fn a_secret_is_refused_at_the_end_of_a_large_mail_or_pdf_in_a_pipe_or_an_archive() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    for name in ["note.eml", "note.pdf"] {
+        let sample = std::fs::read(Path::new(SAMPLES).join(name)).unwrap();
+        let first_line = sample.split_inclusive(|byte| *byte == b'\n').next().unwrap();
+        client.write("long", [first_line, b"\n", &b"% ...\n".repeat(9 << 20), &sample].concat());
+        client.shell("tar -czf tgz long; shelf publish --dry-run tgz").fails_with(&["secrets"]);
+        client.shell("cat long | shelf publish --yes -").fails_with(&["secrets"]);
+    }
+}
+
+#[test]
+fn a_secret_is_refused_in_archives_that_the_check_for_details_does_not_open() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    for sample in std::fs::read_dir(SAMPLES).unwrap() {
+        let sample = std::fs::read(sample.unwrap().path()).unwrap();
+        client.write("plain", &sample);
+        client.write("zip", zipped(&[("inner", &sample)]));
+        client.write("joined", [&noise(5000, 1)[..], &sample].concat());
+        for name in ["plain", "zip", "joined"] {
+            client.run("publish --dry-run").arg(name).fails_with(&["secrets"]);
+            client.shell(&format!("cat {name} | shelf publish --yes -")).fails_with(&["secrets"]);
+        }
+    }
+}
+
+#[test]
+fn an_app_needs_no_call_of_its_own_to_refuse_a_packed_secret() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    let names = hide(&client, &Pass::rationed([1; 32]).expose_text());
+    let mut paths = Vec::from(names.map(|name| client.at(name)));
+    let home = client.hand_over();
+    client.write("backup/copy", *home.secret().unwrap());
+    client.shell("tar -czf backup.tgz backup").ok();
+    paths.extend(["backup/copy", "backup.tgz"].map(|name| client.at(name)));
+    embedded(home, async |service| {
+        for path in paths {
+            let pipe = Source::output_of("cat".into(), vec![path.clone().into()]);
+            // The survey itself refuses those that are not packed.
+            for source in Source::survey(&path, false).into_iter().chain([pipe]) {
+                let refusal = service.publish_source(source.into(), &Progress::default()).await;
+                assert!(refusal.is_err_and(|it| it.to_string().contains("secrets")), "{path:?}");
+            }
+        }
+    });
+}
+
+#[test]
+fn a_copy_of_an_earlier_versions_secret_is_refused() {
     let net = Net::shared();
     let client = net.publisher("--lane newsroom");
     let secret = shelf_sdk::home::Home::at(&client.path).unwrap().secret().unwrap();
-    client.write("backup/secret", *secret);
-    assert!(client.run("publish --yes backup").output().stdout.is_empty(), "B97: it got a key");
+    let publish = |name: &str, bytes: &[u8]| {
+        client.shell("rm -rf backup").ok();
+        client.write(&format!("backup/{name}"), bytes);
+        client.write("zip", zipped(&[(&format!("backup/{name}"), bytes)]));
+        client.shell("tar -cf tar backup; tar -czf tgz backup").ok();
+        ["backup", "zip", "tar", "tgz", "- <tgz"]
+            .map(|source| client.shell(&format!("shelf publish --yes {source}")))
+    };
+    // This home's under any name, and another home's under its own.
+    for (name, bytes) in [("copy", &secret[..]), ("secret", &noise(32, 1))] {
+        publish(name, bytes).into_iter().for_each(|run| drop(run.fails_with(&["secrets"])));
+    }
+    client.write("copy", *secret);
+    client.shell("cat copy | shelf publish --yes -").fails_with(&["secrets"]);
+    for (name, bytes) in [("copy", &noise(32, 1)[..]), ("secret", &[b'a'; 32])] {
+        publish(name, bytes).into_iter().for_each(|run| drop(run.ok()));
+    }
+}
+
+#[test]
+#[should_panic(expected = "B20:")]
+fn known_bug_b20_a_secret_is_refused_in_an_archive_of_any_method() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    let unopened = Path::new(SAMPLES).with_file_name("ppmd.7z");
+    assert!(
+        client.run("publish --yes").arg(unopened).output().stdout.is_empty(),
+        "B20: it got a key"
+    );
 }

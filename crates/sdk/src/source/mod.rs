@@ -7,6 +7,7 @@ mod error;
 mod estimate;
 mod file;
 mod held;
+mod packed;
 mod secrets;
 mod stream;
 mod walk;
@@ -21,6 +22,7 @@ use std::{
 pub use error::SourceError;
 use file::Snapshot;
 pub use held::HeldPipe;
+pub(crate) use packed::no_worker;
 use shelf_client::PUBLISH_BYTES_MAX;
 pub use shelf_runtime::disk::open_regular as open_surveyed;
 pub use walk::{Skipped, Survey};
@@ -41,6 +43,8 @@ pub struct Source {
     metered: OnceLock<(usize, u32)>,
     /// Set if it goes on with a publish that version 0.4 began, whose ticket had every file's number.
     has_earlier_ticket: OnceLock<()>,
+    /// Set once its containers have been searched for secrets.
+    pub(crate) is_searched: OnceLock<()>,
 }
 
 enum Content {
@@ -100,6 +104,7 @@ impl Source {
             content,
             metered: OnceLock::new(),
             has_earlier_ticket: OnceLock::new(),
+            is_searched: OnceLock::new(),
         }
     }
 

@@ -1,0 +1,127 @@
+//! Refuses a source in which one of our own secrets is packed, as in a zip or a mail's attachment.
+//!
+//! A program lends its confined worker, which parses documents too. Where there is none, this
+//! process unpacks archives, attachments and PDF streams by itself.
+
+use std::{
+    fs::File,
+    io::{self, Read, Seek},
+    path::Path,
+    sync::mpsc,
+    thread,
+};
+
+use shelf_unpack::{BareSecret, packs_secret};
+
+use super::{Source, SourceError, open_surveyed, unreadable};
+use crate::home::Home;
+
+/// The answer of a worker that cannot be had.
+pub(crate) fn no_worker() -> io::Result<bool> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
+impl Source {
+    /// Opens the containers among the files. A pipe has none. `worker` says whether a file packs a
+    /// secret, or fails as `Unsupported`. A publish does this by itself, unless it has been done.
+    pub fn refuse_packed_secrets(
+        &self,
+        home: &Home,
+        mut worker: impl FnMut(&File, BareSecret) -> io::Result<bool>,
+    ) -> Result<(), SourceError> {
+        let bare = bare_secret(home);
+        for path in self.files() {
+            let packs = open_surveyed(&path).and_then(|mut file| {
+                if bare.is(path.as_os_str().as_encoded_bytes(), &start_of(&mut file)?) {
+                    return Ok(true);
+                }
+                or_here(worker(&file, bare), || {
+                    file.rewind().and_then(|()| packs_secret(&mut file, bare))
+                })
+            });
+            judge(&path, packs)?;
+        }
+        self.is_searched.get_or_init(|| ());
+        Ok(())
+    }
+
+    /// As [`Source::read_chunks`], but it fails by its end if a secret is packed in a pipe.
+    pub fn read_refusing_packed_secrets(
+        &self,
+        home: &Home,
+        worker: impl FnOnce(&mut dyn Read, BareSecret) -> io::Result<bool> + Send,
+        mut send: impl FnMut(Vec<u8>) -> io::Result<()>,
+    ) -> Result<(), SourceError> {
+        if self.size().is_some() {
+            return self.read_chunks(send);
+        }
+        let ((copies, chunks), bare) = (mpsc::sync_channel(1), bare_secret(home));
+        let search = move || {
+            let mut stream = Chunks { chunks, current: io::Cursor::default() };
+            let start = start_of(&mut stream)?;
+            let mut stream = start.chain(stream);
+            Ok(bare.is(b"", &start)
+                || or_here(worker(&mut stream, bare), || packs_secret(&mut stream, bare))?)
+        };
+        thread::scope(|scope| {
+            let mut search = Some(scope.spawn(search));
+            let mut verdict = || match search.take() {
+                Some(search) => judge(self.path(), search.join().expect("it does not panic")),
+                None => Ok(()),
+            };
+            let mut refusal = None;
+            let read = self.read_chunks(|chunk| {
+                // The search hangs up as soon as it knows.
+                if copies.send(chunk.clone()).is_err()
+                    && let Err(error) = verdict()
+                {
+                    refusal = Some(error);
+                    return Err(io::ErrorKind::InvalidData.into());
+                }
+                send(chunk)
+            });
+            drop(copies);
+            refusal.map_or(read, Err)?;
+            verdict()
+        })
+    }
+}
+
+/// A dry run may have no home yet.
+fn bare_secret(home: &Home) -> BareSecret {
+    home.secret().map(|secret| BareSecret::of(&secret)).unwrap_or_default()
+}
+
+/// Enough to tell a bare secret.
+fn start_of(stream: impl Read) -> io::Result<Vec<u8>> {
+    let mut start = Vec::new();
+    stream.take(BareSecret::BYTES as u64 + 1).read_to_end(&mut start).map(|_| start)
+}
+
+fn or_here(answer: io::Result<bool>, here: impl FnOnce() -> io::Result<bool>) -> io::Result<bool> {
+    match answer {
+        Err(error) if error.kind() == io::ErrorKind::Unsupported => here(),
+        answer => answer,
+    }
+}
+
+fn judge(path: &Path, packs_secret: io::Result<bool>) -> Result<(), SourceError> {
+    match packs_secret.map_err(unreadable(path))? {
+        true => Err(SourceError::Secret(path.into())),
+        false => Ok(()),
+    }
+}
+
+struct Chunks {
+    chunks: mpsc::Receiver<Vec<u8>>,
+    current: io::Cursor<Vec<u8>>,
+}
+
+impl Read for Chunks {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.current.position() == self.current.get_ref().len() as u64 {
+            self.current = io::Cursor::new(self.chunks.recv().unwrap_or_default());
+        }
+        self.current.read(buffer)
+    }
+}

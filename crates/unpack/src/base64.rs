@@ -1,0 +1,32 @@
+//! A mail's attachment, as far as its lines are base 64.
+
+use std::io::{self, BufRead};
+
+use data_encoding::Specification;
+use std::sync::LazyLock;
+
+use crate::window::Window;
+
+static BASE64: LazyLock<data_encoding::Encoding> = LazyLock::new(|| {
+    let lenient = data_encoding::BASE64_NOPAD.specification();
+    Specification { check_trailing_bits: false, ..lenient }.encoding().expect("it is base 64")
+});
+
+/// Decodes the next piece. `None` at the first byte that is neither a digit nor a space.
+pub fn next_piece(window: &mut Window) -> io::Result<Option<Vec<u8>>> {
+    let mut digits = Vec::new();
+    while digits.len() < 16 << 10 {
+        match window.peek(1).first() {
+            Some(&byte) if byte.is_ascii_alphanumeric() || b"+/".contains(&byte) => {
+                digits.push(byte)
+            }
+            Some(byte) if byte.is_ascii_whitespace() => {}
+            _ => break,
+        }
+        window.consume(1);
+    }
+    // One digit alone holds no byte.
+    digits.truncate(digits.len() - usize::from(digits.len() % 4 == 1));
+    let bytes = BASE64.decode(&digits).map_err(io::Error::other)?;
+    Ok(Some(bytes).filter(|bytes| !bytes.is_empty()))
+}

@@ -1,0 +1,200 @@
+//! The marks by which a packed part is known, and how each kind is unpacked.
+
+use std::{
+    io::{self, BufRead, Read},
+    sync::LazyLock,
+};
+
+use deflate64::Deflate64Decoder;
+use flate2::bufread::{DeflateDecoder, MultiGzDecoder, ZlibDecoder};
+use lzma_rust2::{Lzma2Reader, LzmaReader, XzReader};
+use oxiarc_bzip2::BzDecoder;
+use regex::bytes::{Regex, RegexBuilder};
+use ruzstd::decoding::StreamingDecoder;
+
+use crate::{base64, window::Window};
+
+/// What a decompressor may remember: enough for any usual level, or for the default ones deep down.
+const OUTER_HISTORY_BYTES: u32 = 128 << 20;
+const INNER_HISTORY_BYTES: u32 = 16 << 20;
+const OUTER_DEPTH_MAX: usize = 2;
+const TAR_MARK_OFFSET: u64 = 257;
+const SEVEN_ZIP_HEADER_BYTES: usize = 32;
+
+/// Takes a part's name, if it has one, and its unpacked bytes.
+type Visit<'a> = &'a mut dyn FnMut(&[u8], &mut dyn Read);
+/// Visits what starts at a mark. An error means that the mark may have been chance.
+type Unpack = fn(&mut Window, u32, Visit) -> io::Result<()>;
+
+/// No two marks start with one byte, which is given first.
+const KINDS: [(&[u8], &str, Unpack); 10] = [
+    (b"P", r"PK\x03\x04", zip_member),
+    (b"u", r"ustar[\x00 ]", tar_member),
+    (b"\x1f", r"\x1f\x8b\x08[\x00-\x1f]", |from, _, visit| pass(MultiGzDecoder::new(from), visit)),
+    (b"\xfd", r"\xfd7zXZ\x00", xz),
+    (b"B", r"BZh[1-9]1AY&SY", bzip2),
+    (b"\x28", r"\x28\xb5\x2f\xfd", zstandard),
+    (b"\x04", r"\x04\x22\x4d\x18", lz4),
+    (b"7", r"7z\xbc\xaf\x27\x1c", seven_zip),
+    (b"s", r"stream\r?\n[\x08\x18\x28\x38\x48\x58\x68\x78]", pdf_stream),
+    (b"Cc", r"(?i:content-transfer-encoding:[ \t]{0,8}base64)", attachment),
+];
+
+static MARKS: LazyLock<Regex> = LazyLock::new(|| pattern(&KINDS.map(|kind| kind.1).join("|")));
+static EMPTY_LINE: LazyLock<Regex> = LazyLock::new(|| pattern(r"\n\r?\n"));
+
+fn pattern(shape: &str) -> Regex {
+    RegexBuilder::new(shape).unicode(false).build().expect("the tests compile every pattern")
+}
+
+/// Reads `stream` to its end or its first error, and gives `visit` the name and the bytes of each
+/// packed part. It does not look inside those. `depth` is how many parts `stream` lies in.
+pub fn for_each_part(stream: &mut dyn Read, depth: usize, visit: Visit) {
+    let history = if depth <= OUTER_DEPTH_MAX { OUTER_HISTORY_BYTES } else { INNER_HISTORY_BYTES };
+    let mut window = Window::new(stream);
+    while window.find(&MARKS).is_some() {
+        let (mark, first) = (window.position(), window.peek(1)[0]);
+        let kind = KINDS.iter().find(|kind| kind.0.contains(&first)).expect("it has matched");
+        if (kind.2)(&mut window, history, visit).is_err() || window.position() <= mark {
+            // The next part may start in what the decompressor has taken.
+            window.go_to(mark + 1);
+        }
+    }
+}
+
+fn pass(part: impl Read, visit: Visit) -> io::Result<()> {
+    pass_named(b"", part, visit)
+}
+
+/// Fails unless `visit` has read `part` to its proper end.
+fn pass_named(name: &[u8], part: impl Read, visit: Visit) -> io::Result<()> {
+    let mut part = Fused { part, end: None };
+    visit(name, &mut part);
+    part.end.filter(|is_sound| *is_sound).map(drop).ok_or(io::ErrorKind::InvalidData.into())
+}
+
+/// For a decompressor that may read past its end.
+fn pass_and_step_back(part: impl Read, visit: Visit) -> io::Result<()> {
+    pass(part, visit).and(Err(io::ErrorKind::Other.into()))
+}
+
+fn zip_member(from: &mut Window, history: u32, visit: Visit) -> io::Result<()> {
+    let mut header = [0; 30];
+    from.read_exact(&mut header)?;
+    let short = |at: usize| u16::from_le_bytes([header[at], header[at + 1]]);
+    let size = u32::from(short(18)) | u32::from(short(20)) << 16;
+    let mut names = vec![0; usize::from(short(26)) + usize::from(short(28))];
+    from.read_exact(&mut names)?;
+    let (name, is_encrypted) = (&names[..short(26).into()], short(6) & 1 != 0);
+    match short(8) {
+        _ if is_encrypted => Err(io::ErrorKind::Unsupported.into()),
+        // A size that is given after the member is 0 here, and one that is too large all ones.
+        0 if size != u32::MAX => pass_named(name, from.take(size.into()), visit),
+        8 => pass_named(name, DeflateDecoder::new(from), visit),
+        9 => pass_and_step_back(Deflate64Decoder::with_buffer(from), visit),
+        14 => {
+            let mut settings = [0; 9];
+            from.read_exact(&mut settings)?;
+            let [.., properties, a, b, c, d] = settings;
+            let history = u32::from_le_bytes([a, b, c, d]).min(history);
+            let has_end_mark = short(6) & 2 != 0;
+            let size = u64::from(short(22)) | u64::from(short(24)) << 16;
+            let size = if has_end_mark { u64::MAX } else { size };
+            let member = LzmaReader::new_with_props(from, size, properties, history, None)?;
+            pass_and_step_back(member, visit)
+        }
+        // The other methods have marks of their own.
+        _ => Err(io::ErrorKind::Unsupported.into()),
+    }
+}
+
+fn tar_member(from: &mut Window, _: u32, visit: Visit) -> io::Result<()> {
+    let start = from.position().checked_sub(TAR_MARK_OFFSET).ok_or(io::ErrorKind::InvalidData)?;
+    from.go_to(start);
+    let mut archive = tar::Archive::new(from);
+    // Raw entries keep the library from loading a long name, of any size, into memory.
+    let member = archive.entries()?.raw(true).next().ok_or(io::ErrorKind::InvalidData)??;
+    let name = member.header().path_bytes().into_owned();
+    pass_named(&name, member, visit)
+}
+
+fn xz(from: &mut Window, history: u32, visit: Visit) -> io::Result<()> {
+    pass_and_step_back(XzReader::new_mem_limit(from, true, (history >> 10) + 1024), visit)
+}
+
+fn bzip2(from: &mut Window, _: u32, visit: Visit) -> io::Result<()> {
+    let mut decoder = BzDecoder::new(from).map_err(io::Error::other)?;
+    pass_and_step_back(Pieces::new(|| decoder.read_block().map_err(io::Error::other)), visit)
+}
+
+fn zstandard(from: &mut Window, history: u32, visit: Visit) -> io::Result<()> {
+    let frame = StreamingDecoder::new_with_max_window_size(from, history.into());
+    pass(frame.map_err(io::Error::other)?, visit)
+}
+
+fn lz4(from: &mut Window, _: u32, visit: Visit) -> io::Result<()> {
+    pass(lz4_flex::frame::FrameDecoder::new(from), visit)
+}
+
+/// The list of methods comes last. The usual one, LZMA2, needs nothing from there.
+fn seven_zip(from: &mut Window, history: u32, visit: Visit) -> io::Result<()> {
+    from.read_exact(&mut [0; SEVEN_ZIP_HEADER_BYTES])?;
+    // A stream's first chunk resets the history.
+    while let [1 | 0xe0.., ..] = from.peek(1) {
+        pass(Lzma2Reader::new(&mut *from, history, None), visit)?;
+    }
+    Ok(())
+}
+
+fn pdf_stream(from: &mut Window, _: u32, visit: Visit) -> io::Result<()> {
+    from.skip_until(b'\n')?;
+    pass(ZlibDecoder::new(from), visit)
+}
+
+fn attachment(from: &mut Window, _: u32, visit: Visit) -> io::Result<()> {
+    const HEADER_BYTES_MAX: usize = 8 << 10;
+    let ahead = from.peek(HEADER_BYTES_MAX);
+    let end = EMPTY_LINE.find(&ahead[..ahead.len().min(HEADER_BYTES_MAX)]).map(|it| it.end());
+    from.consume(end.ok_or(io::ErrorKind::InvalidData)?);
+    pass(Pieces::new(|| base64::next_piece(from)), visit)
+}
+
+/// Asks a decompressor nothing after its end or its first error.
+struct Fused<R> {
+    part: R,
+    /// Whether it was the proper end.
+    end: Option<bool>,
+}
+
+impl<R: Read> Read for Fused<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.end.is_some() || buffer.is_empty() {
+            return Ok(0);
+        }
+        let read = self.part.read(buffer);
+        self.end = read.as_ref().map_or(Some(false), |count| (*count == 0).then_some(true));
+        read
+    }
+}
+
+/// Joins the pieces that a function gives.
+struct Pieces<F> {
+    next: F,
+    piece: io::Cursor<Vec<u8>>,
+}
+
+impl<F: FnMut() -> io::Result<Option<Vec<u8>>>> Pieces<F> {
+    fn new(next: F) -> Self {
+        Self { next, piece: io::Cursor::default() }
+    }
+}
+
+impl<F: FnMut() -> io::Result<Option<Vec<u8>>>> Read for Pieces<F> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while self.piece.fill_buf()?.is_empty() {
+            let Some(piece) = (self.next)()? else { return Ok(0) };
+            self.piece = io::Cursor::new(piece);
+        }
+        self.piece.read(buffer)
+    }
+}

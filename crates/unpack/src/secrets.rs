@@ -1,0 +1,104 @@
+//! The search for our own secrets in all parts of a stream, and the parts of those.
+
+use std::{
+    cell::Cell,
+    io::{self, Read},
+};
+
+use serde::{Deserialize, Serialize};
+use shelf_format::secrets::Search;
+
+use crate::for_each_part;
+
+const DEPTH_MAX: usize = 8;
+/// The bytes that may be unpacked at first, and for each byte of the stream. It stops a bomb.
+const FIRST_BYTES: u64 = 256 << 20;
+const BYTES_PER_BYTE: u64 = 4000;
+
+/// Knows a home's secret in the form that version 0.4 wrote: random bytes, with no prefix.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct BareSecret {
+    /// Of the publisher's own secret. A parser is never given the secret itself.
+    hash: Option<[u8; 32]>,
+}
+
+impl BareSecret {
+    /// The size of such a file.
+    pub const BYTES: usize = 32;
+
+    /// Knows `secret` under any name. The default knows a secret only by its file's name.
+    pub fn of(secret: &[u8; Self::BYTES]) -> Self {
+        Self { hash: Some(blake3::hash(secret).into()) }
+    }
+
+    /// Whether the file at `path`, which holds just `bytes`, is such a secret.
+    pub fn is(&self, path: &[u8], bytes: &[u8]) -> bool {
+        let name = path.rsplit(|byte| b"/\\".contains(byte)).next();
+        bytes.len() == Self::BYTES
+            && (self.hash.is_some_and(|hash| blake3::hash(bytes) == hash)
+                || name == Some(b"secret") && str::from_utf8(bytes).is_err())
+    }
+}
+
+/// Whether one of our secrets is packed in `stream`. Its own bytes are the caller's to search.
+///
+/// It runs decompressors in this process, but parses no document.
+pub fn packs_secret(stream: &mut dyn Read, bare: BareSecret) -> io::Result<bool> {
+    let hunt = Hunt { bare, bytes_left: Cell::new(FIRST_BYTES), is_found: Cell::new(false) };
+    let mut error = None;
+    let mut earning = ReadWith(|buffer: &mut [u8]| {
+        if hunt.is_over() {
+            return Ok(0);
+        }
+        let count = stream.read(buffer).map_err(|cause| error.insert(cause).kind())?;
+        hunt.bytes_left.update(|left| left.saturating_add(count as u64 * BYTES_PER_BYTE));
+        Ok(count)
+    });
+    hunt.in_parts(&mut earning, 0);
+    let is_interrupted = |error: &io::Error| error.kind() == io::ErrorKind::Interrupted;
+    error.filter(|error| !is_interrupted(error)).map_or(Ok(hunt.is_found.get()), Err)
+}
+
+struct Hunt {
+    bare: BareSecret,
+    bytes_left: Cell<u64>,
+    is_found: Cell<bool>,
+}
+
+impl Hunt {
+    fn is_over(&self) -> bool {
+        self.is_found.get() || self.bytes_left.get() == 0
+    }
+
+    fn in_parts(&self, stream: &mut dyn Read, depth: usize) {
+        if depth == DEPTH_MAX {
+            let _ = io::copy(stream, &mut io::sink());
+            return;
+        }
+        for_each_part(stream, depth, &mut |name, part| {
+            let (mut search, mut start) = (Search::default(), Vec::new());
+            let mut searched = ReadWith(|buffer: &mut [u8]| {
+                if self.is_over() {
+                    return Ok(0);
+                }
+                let count = part.read(buffer)?;
+                self.bytes_left.update(|left| left.saturating_sub(count as u64));
+                start.extend(buffer[..count].iter().take(BareSecret::BYTES + 1 - start.len()));
+                let is_found = search.push(&buffer[..count]);
+                self.is_found.update(|was_found| was_found || is_found);
+                Ok(count)
+            });
+            self.in_parts(&mut searched, depth + 1);
+            let is_found = search.finish() || self.bare.is(name, &start);
+            self.is_found.update(|was_found| was_found || is_found);
+        });
+    }
+}
+
+struct ReadWith<F>(F);
+
+impl<F: FnMut(&mut [u8]) -> io::Result<usize>> Read for ReadWith<F> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0(buffer)
+    }
+}

@@ -1,0 +1,71 @@
+//! Each sample packs a made-up identity key. The usual tools wrote the archives.
+
+use std::fs;
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use shelf_unpack::{BareSecret, for_each_part, packs_secret};
+
+fn samples() -> Vec<(String, Vec<u8>)> {
+    let folder = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/samples")).unwrap();
+    let read =
+        |file: fs::DirEntry| (format!("{:?}", file.file_name()), fs::read(file.path()).unwrap());
+    let mut samples: Vec<_> = folder.map(|file| read(file.unwrap())).collect();
+    samples.sort();
+    assert_eq!(samples.len(), 11);
+    samples
+}
+
+fn finds(mut bytes: &[u8]) -> bool {
+    packs_secret(&mut bytes, BareSecret::default()).unwrap()
+}
+
+fn noise(bytes: usize) -> Vec<u8> {
+    StdRng::seed_from_u64(1).random_iter().take(bytes).collect()
+}
+
+#[test]
+fn each_kind_is_opened_wherever_it_lies() {
+    let noise = noise(600 << 10);
+    assert!(!finds(&noise));
+    for (name, sample) in samples() {
+        assert!(finds(&sample), "{name}");
+        for offset in ((256 << 10) - 150..(256 << 10) + 2).step_by(7) {
+            assert!(finds(&[&noise[..offset], &sample, &noise[offset..]].concat()), "{name}");
+        }
+    }
+}
+
+#[test]
+fn no_part_hides_the_next_whether_it_is_whole_or_cut_short() {
+    let count = |mut bytes: &[u8]| {
+        let mut count = 0;
+        for_each_part(&mut bytes, 0, &mut |_, part| {
+            let mut bytes = Vec::new();
+            let _ = part.read_to_end(&mut bytes);
+            count += usize::from(bytes.ends_with(b"the end"));
+        });
+        count
+    };
+    let mut last = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::best());
+    std::io::Write::write_all(&mut last, &b"the end".repeat(20)).unwrap();
+    let last = last.finish().unwrap();
+    for (name, sample) in samples() {
+        for cut in [sample.len() / 4, sample.len() / 2, sample.len()] {
+            assert!(count(&[&sample[..cut], b"-", &last].concat()) > 0, "{name} at {cut}");
+        }
+    }
+}
+
+#[test]
+fn damage_causes_no_panic() {
+    let mut random = StdRng::seed_from_u64(2);
+    for (_, sample) in samples() {
+        for _ in 0..1000 {
+            let mut damaged = sample.clone();
+            for _ in 0..random.random_range(1..4) {
+                damaged[random.random_range(0..sample.len())] = random.random();
+            }
+            finds(&damaged);
+        }
+    }
+}
