@@ -31,7 +31,9 @@ fn main() -> std::io::Result<()> {
             let scale = (f32::from(WIDTH) / width).min(7100.0 / height);
             let settings = PixmapSettings { x_scale: scale, y_scale: scale, bg_color: WHITE };
             let (cache, interpreter, render) = Default::default();
-            let expected = hayro::render(page, &cache, &interpreter, &render, &settings).into_png();
+            let mut expected = hayro::render(page, &cache, &interpreter, &render, &settings);
+            shelf_pdf::draw_borders(page, scale, &mut expected);
+            let expected = expected.into_png();
             let verdict = match drawn {
                 Ok(it) if it.count as usize == count && expected.is_ok_and(|png| png == it.png) => {
                     "same".into()

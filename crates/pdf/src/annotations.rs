@@ -15,7 +15,7 @@ const ATTACHED: &str = "Attached, and only in the saved file";
 /// How far up its tree a form field is followed.
 const DEPTH_MAX: usize = 16;
 /// An annotation's flags Hidden and NoView, and a field's flag Password.
-const UNSEEN: u32 = 1 << 1 | 1 << 5;
+pub const UNSEEN: u32 = 1 << 1 | 1 << 5;
 const PASSWORD: u32 = 1 << 13;
 
 /// A comment or a form entry.

@@ -6,6 +6,7 @@
 mod annotations;
 mod arrived;
 mod excerpt;
+mod links;
 mod needs;
 mod objects;
 mod page_tree;
@@ -20,6 +21,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 pub use hayro::hayro_syntax as syntax;
+pub use links::draw_borders;
 use serde::{Deserialize, Serialize};
 
 pub use self::{

@@ -19,7 +19,7 @@ use hayro::{
 use crate::{
     Error, Page, Request, Transcriber, annotations,
     excerpt::{Excerpt, Fetch},
-    needs, page_tree,
+    links, needs, page_tree,
 };
 
 /// The widest picture: enough for a sheet of A4 or Letter that was scanned at 600 dots an inch.
@@ -68,8 +68,9 @@ fn render(page: &page::Page<'_>, count: u32, request: Request) -> Result<Page, E
         ..Default::default()
     };
     let size = PixmapSettings { x_scale: scale, y_scale: scale, bg_color: WHITE };
-    let picture =
+    let mut picture =
         hayro::render(page, &RenderCache::new(), &settings, &RenderSettings::default(), &size);
+    links::draw_borders(page, scale, &mut picture);
     let png = picture.into_png().map_err(|_| Error::Damaged)?.into();
     let text = Transcriber::default().page(page);
     let (notes, lacks_marks) = annotations::notes(page, request.page == 0);

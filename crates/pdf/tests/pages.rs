@@ -330,18 +330,15 @@ fn the_first_page_names_the_attachments() {
 }
 
 #[test]
-#[cfg(debug_assertions)]
-#[should_panic(expected = "K24:")]
-fn known_bug_k24_a_font_with_a_huge_character_code_causes_no_panic() {
-    let mut file = File::sample();
-    let encoding = "/Encoding<</Differences[9223372036854775807/a/b]>>";
-    file.end_with_table()
-        .object(4, &format!("<</Type/Font/Subtype/Type1/BaseFont/Helvetica{encoding}>>"));
-    let file = &*file.end_with_table();
-    assert!(
-        std::panic::catch_unwind(|| file.draw(0).0.is_ok()).is_ok(),
-        "K24: hayro-font overflowed"
-    );
+fn a_font_with_a_huge_character_code_is_drawn_as_if_it_had_none() {
+    let draw = |differences: &str| {
+        let mut file = File::sample();
+        let encoding = format!("/Encoding<</Differences[{differences}]>>");
+        file.end_with_table()
+            .object(4, &format!("<</Type/Font/Subtype/Type1/BaseFont/Helvetica{encoding}>>"));
+        file.end_with_table().draw(0).0.unwrap().png
+    };
+    assert!(draw(&format!("9223372036854775807{}", "/a".repeat(200))) == draw(""));
 }
 
 #[test]
@@ -352,8 +349,18 @@ fn a_page_with_no_size_is_not_passed_off_as_whole() {
 }
 
 #[test]
-#[should_panic(expected = "K25:")]
-fn known_bug_k25_a_links_border_is_drawn_or_admitted() {
-    let page = page_with("", "<</Subtype/Link/Rect[10 10 90 90]/Border[0 0 4]/C[1 0 0]>>");
-    assert!(page.incomplete || page.png != page_with("", "").png, "K25: the border is missing");
+fn a_links_border_is_drawn_if_it_has_one() {
+    let link = |rest: &str| page_with("", &format!("<</Subtype/Link/Rect[10 10 90 90]{rest}>>"));
+    for (border, same) in [
+        ("/Border[0 0 4]/C[1 0 0]", "1 0 0 rg 8 8 84 84 re 12 12 76 76 re f*"),
+        ("/Border[0 0 9]/BS<</W 4/S/U>>", "8 8 84 4 re f"),
+        ("/Border[0 0 0]", ""),
+        ("/Border[0 0 4]/C[]", ""),
+        ("/Border[0 0 4]/F 2", ""),
+        ("", ""),
+    ] {
+        let (drawn, expected) = (link(border), page_with(same, ""));
+        assert!(drawn.png == expected.png && !drawn.incomplete, "{border}");
+    }
+    link("/Border[0 0 99999999999]");
 }
