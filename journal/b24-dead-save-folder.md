@@ -18,6 +18,6 @@
 
 **Cost.** Each failed fetch leaves two threads until the disk answers.
 
-**Left.** A local disk that is frozen answers both questions from memory, so a fetch to it waits, though it holds up nothing else. That has no test.
+**Fourth fix.** A local disk that is frozen answers both questions from memory, so a fetch to it still waited. The save now also asks it to remove a folder that does not exist. Linux waits for the thaw before it looks for the name, and nothing is written.
 
-**Tests.** In `delivery`: `a_dead_folder_that_the_page_once_saved_in_holds_up_no_save`, `saves_to_a_dead_disk_hold_up_no_save_to_another`, `a_save_to_a_dead_disk_fails_with_its_cause_and_can_be_repeated`, `a_save_waits_for_a_disk_that_is_slow_but_answers` and `cancelling_a_save_does_not_wait_for_its_disk`.
+**Tests.** In `delivery`: `a_dead_folder_that_the_page_once_saved_in_holds_up_no_save`, `saves_to_a_dead_disk_hold_up_no_save_to_another`, `a_save_to_a_dead_disk_fails_with_its_cause_and_can_be_repeated`, `a_save_to_a_frozen_disk_fails_although_that_can_be_read`, `a_save_waits_for_a_disk_that_is_slow_but_answers` and `cancelling_a_save_does_not_wait_for_its_disk`.

@@ -284,6 +284,25 @@ fn a_save_to_a_dead_disk_fails_with_its_cause_and_can_be_repeated() {
 }
 
 #[test]
+fn a_save_to_a_frozen_disk_fails_although_that_can_be_read() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    client.write("memo", "text");
+    let key = FileKey::find(&client.publish("memo")).unwrap();
+    on_failing_disk(&client, async |service, root, disk| {
+        disk.lock().is_frozen = true;
+        let progress = Progress::default();
+        let save = || service.save(&key, Destination::new(root.join("copy")), &progress);
+        let first = tokio::time::timeout(Duration::from_secs(180), save()).await;
+        disk.lock().is_frozen = false;
+        let error = first.expect("it waits without end").unwrap_err().to_string();
+        assert!(error.contains("its disk does not answer"), "{error}");
+        save().await.unwrap();
+        assert_eq!(fs::read(root.join("copy")).unwrap(), b"text");
+    });
+}
+
+#[test]
 fn a_save_waits_for_a_disk_that_is_slow_but_answers() {
     let net = Net::shared();
     let client = net.publisher("--lane newsroom");

@@ -32,6 +32,8 @@ pub enum Call {
     Rename,
     /// Reading a folder's names.
     List,
+    /// Making or removing a folder.
+    Folder,
 }
 
 const CALLS: &[(libc::c_long, Call)] = &[
@@ -47,6 +49,12 @@ const CALLS: &[(libc::c_long, Call)] = &[
     (libc::SYS_linkat, Call::Rename),
     #[cfg(target_arch = "x86_64")]
     (libc::SYS_rename, Call::Rename),
+    (libc::SYS_mkdirat, Call::Folder),
+    (libc::SYS_unlinkat, Call::Folder),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_mkdir, Call::Folder),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_rmdir, Call::Folder),
 ];
 
 /// What the disk does with the files below its folder.
@@ -62,6 +70,8 @@ pub struct Disk {
     pub is_slow_to_close: bool,
     /// A folder whose listings do not end while it is named here, as on a share that has stopped answering.
     pub dead_folder: Option<PathBuf>,
+    /// While this is set, no folder can be made or removed, but all can be read, as after `fsfreeze`.
+    pub is_frozen: bool,
     /// The writes that await a flush, by inode and offset, with the descriptors that were open then.
     /// `syncfs` tells only of errors that came after its descriptor was opened.
     unflushed: HashMap<(u64, u64), HashSet<i32>>,
@@ -83,7 +93,7 @@ impl Disk {
 
     /// The error that a call gets, if any.
     fn judge(&mut self, root: &Path, number: libc::c_long, arguments: [u64; 6]) -> Option<i32> {
-        let call = CALLS.iter().find(|it| it.0 == number)?.1;
+        let call = CALLS.iter().find(|it| it.0 == number && it.1 != Call::Folder)?.1;
         if call == Call::Rename {
             let refuses_taken = number == libc::SYS_renameat2 && arguments[4] != 0;
             if self.is_simple && (refuses_taken || number == libc::SYS_linkat) {
@@ -200,7 +210,8 @@ fn supervise(listener: OwnedFd, root: PathBuf, shared: &Arc<Mutex<Disk>>) {
         let (number, mut disk) = (notice.data.nr.into(), shared.lock());
         let listed = || fs::read_link(format!("/proc/self/fd/{}", notice.data.args[0] as i32)).ok();
         let is_dead = number == libc::SYS_getdents64
-            && listed().is_some_and(|it| Some(it) == disk.dead_folder);
+            && listed().is_some_and(|it| Some(it) == disk.dead_folder)
+            || disk.is_frozen && CALLS.contains(&(number, Call::Folder));
         let is_written = disk.written_through.contains(&(notice.data.args[0] as i32));
         if is_dead || number == libc::SYS_close && disk.is_slow_to_close && is_written {
             if !is_dead {
@@ -208,7 +219,9 @@ fn supervise(listener: OwnedFd, root: PathBuf, shared: &Arc<Mutex<Disk>>) {
             }
             let (listener, shared) = (listener.clone(), shared.clone());
             thread::spawn(move || {
-                let holds = |disk: &Disk| disk.dead_folder.is_some() || disk.is_slow_to_close;
+                let holds = |disk: &Disk| {
+                    disk.dead_folder.is_some() || disk.is_slow_to_close || disk.is_frozen
+                };
                 while holds(&shared.lock()) {
                     thread::sleep(Duration::from_millis(50));
                 }

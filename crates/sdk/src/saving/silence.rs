@@ -22,9 +22,12 @@ pub(super) async fn until_silent(host: &Host, folder: &Path, progress: &Progress
         }
         let flushed = progress.total().filter(|total| done >= *total).unwrap_or(0);
         let patience = PATIENCE + Duration::from_secs(flushed / SLOWEST_FLUSH_RATE);
+        let absent = format!(".{:x}", u128::from_le_bytes(shelf_runtime::random()));
         let folder = folder.to_owned();
         let question = host.blocking(move || {
             let _ = (disk::room(&folder), folder.read_dir().map(|mut names| names.next()));
+            // A frozen disk answers those from memory, but not a call that could change it.
+            let _ = std::fs::remove_dir(folder.join(absent));
         });
         if awake::timeout(patience, question).await.is_err() && progress.done() == done {
             return;
