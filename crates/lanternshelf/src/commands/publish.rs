@@ -126,7 +126,9 @@ pub fn run(args: Args) -> Result<()> {
         Some(held) => draft.of_stripes(held.stripes),
         None => draft,
     };
-    let key = publish(&home, &Arc::new(Upload { source, held }), draft, stand_out)?;
+    let upload = Arc::new(Upload { source, held });
+    let key =
+        publish(&home, &upload, draft, stand_out).inspect_err(|_| upload.source.end_program())?;
     print_key(&key)?;
     // Only now, or a command that is killed at the very end would pay for the file again.
     // If the client has just stopped, the checkpoint expires like any other.

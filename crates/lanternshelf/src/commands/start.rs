@@ -3,7 +3,8 @@
 use std::{
     path::PathBuf,
     process::Child,
-    thread::sleep,
+    sync::{Arc, Mutex, MutexGuard, mpsc},
+    thread::{self, sleep},
     time::{Duration, Instant},
 };
 
@@ -117,7 +118,7 @@ pub fn start_until(args: &StartArgs, will_do: fn(&Status) -> bool) -> Result<Sta
     let pass = given_pass.or(old_pass.clone().filter(|_| !args.no_pass));
     let same_pass = pass.as_ref().map(Pass::key) == old_pass.as_ref().map(Pass::key);
 
-    let mut child = None;
+    let child = Launched::default();
     if is_running(&home)? {
         ensure!(settings == old && same_network && same_pass, OTHER_SETTINGS);
     } else {
@@ -133,10 +134,12 @@ pub fn start_until(args: &StartArgs, will_do: fn(&Status) -> bool) -> Result<Sta
         if old.steady && !settings.steady {
             explain_fast_start(settings.lane);
         }
-        child = Some(launch(&home, &settings, &network, pass.as_ref(), args.offline)?);
+        child.end_on_interrupt()?;
+        let mut child = child.lock();
+        *child = Some(launch(&home, &settings, &network, pass.as_ref(), args.offline)?);
     }
     drop(turn);
-    let was_stopped = child.is_some();
+    let was_stopped = child.lock().is_some();
     let will_do = if args.offline { |_: &Status| true } else { will_do };
     let mut news = Some(network)
         .filter(|it| !was_stopped && args.network.is_some() && Some(it) != old_network.as_ref());
@@ -152,10 +155,8 @@ pub fn start_until(args: &StartArgs, will_do: fn(&Status) -> bool) -> Result<Sta
         }
         Ok(will_do(status))
     };
-    let status = wait_until(&home, child.as_mut(), check).inspect_err(|_| {
-        // A command that failed must not leave the computer talking to the network.
-        child.map(|mut child| child.kill().and_then(|()| child.wait()));
-    })?;
+    let status = wait_until(&home, &child, check).inspect_err(|_| drop(child.end()))?;
+    child.lock().take();
     ensure!(
         status.offline || !args.offline,
         "the client is already running online. Run `lanternshelf client stop` first"
@@ -165,6 +166,40 @@ pub fn start_until(args: &StartArgs, will_do: fn(&Status) -> bool) -> Result<Sta
         eprintln!("This home has kept follows and stories. `lanternshelf keep` brings them back.");
     }
     Ok(status)
+}
+
+/// The client that this command has launched, until it is ready. A command that fails or is
+/// interrupted must not leave the computer talking to the network.
+#[derive(Clone, Default)]
+struct Launched(Arc<Mutex<Option<Child>>>);
+
+impl Launched {
+    fn lock(&self) -> MutexGuard<'_, Option<Child>> {
+        self.0.lock().expect("no holder panics")
+    }
+
+    /// None is launched while the guard is held.
+    fn end(&self) -> MutexGuard<'_, Option<Child>> {
+        let mut child = self.lock();
+        child.as_mut().map(|child| child.kill().and_then(|()| child.wait()));
+        child
+    }
+
+    fn end_on_interrupt(&self) -> Result<()> {
+        const INTERRUPTED: i32 = 130;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+        let (this, (report, listens)) = (self.clone(), mpsc::channel());
+        thread::Builder::new().spawn(move || {
+            let report = async { report.send(()) };
+            // It listens from its first poll on.
+            if runtime.block_on(futures::future::join(process::stop_requested(), report)).0.is_ok()
+            {
+                let _ended = this.end();
+                std::process::exit(INTERRUPTED);
+            }
+        })?;
+        Ok(listens.recv()?)
+    }
 }
 
 /// Starts and erases take turns, so that they cannot mix their files. No turn waits for the network.
@@ -253,7 +288,7 @@ fn launch(
 
 fn wait_until(
     home: &Home,
-    mut child: Option<&mut Child>,
+    child: &Launched,
     mut will_do: impl FnMut(&Status) -> Result<bool>,
 ) -> Result<Status> {
     let (mut waited, mut first_refused, mut trouble) = (Duration::ZERO, None, None);
@@ -269,18 +304,18 @@ fn wait_until(
                 ensure!(waited - since < BUSY_PATIENCE, "{}\n{OPTIONS}", status.trouble());
             }
             Ok(status) => trouble = Some(status.trouble()),
-            Err(_) if is_late && child.is_none() => bail!(
+            Err(_) if is_late && child.lock().is_none() => bail!(
                 "an app, or a client that does not answer, is running in this home. Close it, or \
                  choose another --home"
             ),
             Err(error) if is_late => return Err(error),
             _ => {}
         }
-        let ended = match &mut child {
+        let ended = match &mut *child.lock() {
             Some(child) => child.try_wait()?.is_some(),
             None => home.running().is_none(),
         };
-        if let Some(trouble) = trouble.as_ref().filter(|_| ended && child.is_none()) {
+        if let Some(trouble) = trouble.as_ref().filter(|_| ended && child.lock().is_none()) {
             bail!("the client that another command started has ended; {trouble}\n{OPTIONS}");
         }
         ensure!(!ended, "the client could not start: {}", process::last_words(&home.log_path()));

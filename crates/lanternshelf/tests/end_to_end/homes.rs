@@ -323,3 +323,16 @@ fn check_refuses_a_line_that_the_terminal_has_cut() {
     let shown = String::from_utf8_lossy(&output.stdout);
     assert!(!output.status.success() && shown.contains("cut a long line short"), "{shown}");
 }
+
+#[test]
+fn an_interrupted_start_leaves_no_client_online() {
+    let net = Net::shared();
+    let (client, mute) =
+        (net.newcomer("home"), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut start = client.start(&format!("--socks5 {}", mute.local_addr().unwrap())).begin();
+    let _link = mute.accept().unwrap();
+    let (pid, command) = (client.pid(), rustix::process::Pid::from_child(&start));
+    rustix::process::kill_process(command, rustix::process::Signal::INT).unwrap();
+    assert!(!start.wait().unwrap().success());
+    assert!(!is_alive(pid));
+}

@@ -179,6 +179,19 @@ fn a_folder_that_gains_or_loses_an_entry_has_changed() {
 }
 
 #[test]
+fn a_silent_program_ends_with_its_failed_publish() {
+    let net = Net::shared();
+    let client = net.publisher("--lane desk");
+    let script = "echo $$ >draft; mv draft pid; exec sleep 200 2>&-";
+    let publish = client.run("publish --yes").flag("--exec", "sh").arg("-c").arg(script).begin();
+    crate::support::eventually("the program runs", || client.at("pid").exists());
+    client.run("client stop").ok();
+    assert!(!publish.wait_with_output().unwrap().status.success());
+    let name = format!("/proc/{}/cmdline", String::from_utf8(client.read("pid")).unwrap().trim());
+    crate::support::eventually("it ends", || fs::read(&name).unwrap_or_default().is_empty());
+}
+
+#[test]
 #[should_panic(expected = "K54:")]
 fn known_bug_k54_a_pipe_whose_program_fails_midway_gets_no_key() {
     let net = Net::shared();

@@ -52,8 +52,8 @@ enum Content {
     Folder(Survey),
     /// Standard input, or a path that can be read only once.
     Pipe,
-    /// The output of the program at the source's path, given these arguments.
-    Output(Vec<OsString>),
+    /// The output of the program at the source's path.
+    Output(stream::Program),
 }
 
 impl Source {
@@ -94,7 +94,14 @@ impl Source {
 
     /// What `program` prints. It runs when the source is read, and its failure fails the publish.
     pub fn output_of(program: PathBuf, arguments: Vec<OsString>) -> Self {
-        Self::untitled(program, Content::Output(arguments))
+        Self::untitled(program, Content::Output(stream::Program::new(arguments)))
+    }
+
+    /// Ends the program whose output this is, if any. A silent one would not notice a failed publish.
+    pub fn end_program(&self) {
+        if let Content::Output(program) = &self.content {
+            program.end();
+        }
     }
 
     fn untitled(path: PathBuf, content: Content) -> Self {
@@ -202,7 +209,7 @@ impl Source {
     fn read(&self, send: &mut impl FnMut(&[u8]) -> io::Result<()>) -> Result<(), SourceError> {
         match &self.content {
             Content::Pipe => return stream::read_pipe(&self.path, send),
-            Content::Output(arguments) => return stream::read_output(&self.path, arguments, send),
+            Content::Output(program) => return stream::read_output(&self.path, program, send),
             Content::Folder(survey) => {
                 let mut list = survey.manifest.encoded().chunks(CHUNK_BYTES);
                 list.try_for_each(&mut *send).map_err(SourceError::Cancelled)?;

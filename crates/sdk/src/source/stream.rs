@@ -5,9 +5,12 @@ use std::{
     fs::File,
     io::{self, Read},
     path::Path,
-    process::{Command, Stdio},
+    process::{Child, Command, Stdio},
+    thread::sleep,
+    time::Duration,
 };
 
+use parking_lot::Mutex;
 use shelf_format::secrets::Search;
 
 use super::{CHUNK_BYTES, SourceError, unreadable};
@@ -24,21 +27,62 @@ pub(super) fn read_pipe(
     }
 }
 
+/// A command whose output is published.
+pub(super) struct Program {
+    arguments: Vec<OsString>,
+    state: Mutex<State>,
+}
+
+enum State {
+    New,
+    Running(Child),
+    Ended,
+}
+
+impl Program {
+    pub(super) fn new(arguments: Vec<OsString>) -> Self {
+        Self { arguments, state: Mutex::new(State::New) }
+    }
+
+    /// Kills it if it runs, and keeps it from starting.
+    pub(super) fn end(&self) {
+        match &mut *self.state.lock() {
+            State::Running(child) => drop(child.kill()),
+            state => *state = State::Ended,
+        }
+    }
+}
+
 /// Reads what `program` prints, and fails if the program does.
 pub(super) fn read_output(
     program: &Path,
-    arguments: &[OsString],
+    command: &Program,
     send: &mut impl FnMut(&[u8]) -> io::Result<()>,
 ) -> Result<(), SourceError> {
     let cannot_run = |cause| SourceError::CannotRun { program: program.into(), cause };
-    let started = Command::new(program).args(arguments).stdout(Stdio::piped()).spawn();
+    let mut state = command.state.lock();
+    if matches!(*state, State::Ended) {
+        return Err(SourceError::Cancelled(io::ErrorKind::BrokenPipe.into()));
+    }
+    let started = Command::new(program).args(&command.arguments).stdout(Stdio::piped()).spawn();
     let mut child = started.map_err(cannot_run)?;
-    let copied = copy(child.stdout.take().expect("its output is piped"), program, send);
+    let output = child.stdout.take().expect("its output is piped");
+    *state = State::Running(child);
+    drop(state);
+    let copied = copy(output, program, send);
     let was_read_whole = matches!(copied, Ok(()) | Err(SourceError::EmptyPipe));
     if !was_read_whole {
-        let _ = child.kill();
+        command.end();
     }
-    let status = child.wait().map_err(cannot_run)?;
+    // Waiting under the lock would keep it from being ended.
+    let status = loop {
+        if let State::Running(child) = &mut *command.state.lock()
+            && let Some(status) = child.try_wait().map_err(cannot_run)?
+        {
+            break status;
+        }
+        sleep(Duration::from_millis(5));
+    };
     if was_read_whole && !status.success() {
         return Err(SourceError::CommandFailed { program: program.into(), status });
     }
