@@ -15,3 +15,12 @@ The tester's script expects six downloads to start, so it now ends in its set-up
 **Test.** The browser case `a_fourth_browser_download_is_refused_in_words`.
 
 **Left,** as the third viewer tester, a model, found. A PDF page that is on its way keeps a connection too, so three downloads and three such tabs still freeze the page in Chromium. That has no test.
+
+## Second fix: a waiting request gives up its connection
+
+**Fix.** A request that may wait for the network carries a random name. After half a second the client answers "not yet" and goes on working, and the page asks again under that name (`web/src/waiting.rs`).
+So any number of PDF pages, articles and look-ups take turns on the free connections. The page uses no timer for this, since a hidden tab's are slowed.
+
+**Cost.** A request that is cancelled between two such rounds works on for up to 10 s.
+
+**Test.** The browser case `requests_that_wait_for_the_network_hold_up_no_other`.

@@ -9,7 +9,7 @@ from .articles import INSIDE
 from .browser import query, wait_for
 from .desk import Desk, Suite
 from .samples import png, write_noise
-from .stories import Feed
+from .stories import Feed, keep, row
 
 
 def show(desk: Desk, name: str, content: bytes) -> None:
@@ -99,6 +99,47 @@ def a_fourth_browser_download_is_refused_in_words(desk: Desk) -> None:
     tab.shows("#locked", "has stopped")
 
 
+def requests_that_wait_for_the_network_hold_up_no_other(desk: Desk) -> None:
+    tab, key = desk.tab, desk.publish(desk.write("late.txt", b"text"))
+    with desk.cut_off():
+        tab.value(f"""import("/api.js").then(({{call}}) => {{
+          window.names = [];
+          const open = () => call("open", {{key: "{key}"}}, {{signal: new AbortController().signal}});
+          for (let count = 0; count < 8; count++) open().then((it) => it.name, String).then((it) => names.push(it));
+        }})""")
+        tab.click("#stop")
+        tab.shows("#question", "Stop")
+        tab.click("#question-no")
+        assert tab.value("names") == []
+    tab.until("names.length === 8")
+    assert tab.value("names") == ["late.txt"] * 8
+
+
+def a_stop_says_that_it_cannot_save_and_a_story_says_when_it_is_kept(
+    desk: Desk,
+) -> None:
+    tab, feed = desk.tab, Feed(desk, "Port News")
+    feed.post("Memo", "text")
+    desk.call("follow", text=feed.address)
+    tab.click("#stories-tab")
+    tab.shows(row("Memo"), "Ready")
+    assert "Kept" not in tab.text(row("Memo"))
+    keep(desk, 1)
+    tab.shows(row("Memo"), "Kept")
+    stories = desk.home / "kept-stories"
+    stories.unlink()
+    stories.mkdir()
+    for answer in ("#question-no", "#question-yes"):
+        tab.click("#stop")
+        tab.shows("#question", "Stop the client?")
+        tab.click("#question-yes")
+        tab.shows("#question", "could not be saved")
+        if answer == "#question-yes":
+            stories.rmdir()
+        tab.click(answer)
+    tab.shows("#locked", "has stopped")
+
+
 def a_correction_starts_from_the_title_as_written(desk: Desk) -> None:
     tab, feed, title = desk.tab, Feed(desk, "Port News"), "a\\b \u200fc"
     feed.post(title, "text")
@@ -158,4 +199,12 @@ SUITES = [
     ),
     Suite("reader", [a_fourth_browser_download_is_refused_in_words]),
     Suite("desk", [a_correction_starts_from_the_title_as_written]),
+    Suite(
+        "desk", [requests_that_wait_for_the_network_hold_up_no_other], can_be_cut=True
+    ),
+    Suite(
+        "desk",
+        [a_stop_says_that_it_cannot_save_and_a_story_says_when_it_is_kept],
+        starts_fast=True,
+    ),
 ]

@@ -7,29 +7,16 @@ const STOPPED = "the client has stopped. Run `lanternshelf open` to start it aga
 
 let locked = null;
 
-export async function call(name, body = {}, options = {}, isRepeat = false) {
-  // Once the client has gone, another user's program could take its port. It must get no key.
-  if (locked) throw locked;
+/** These may wait for the network, and are safe to repeat. So is any request that can be cancelled. */
+const SLOW = ["front", "review-post"];
+const NOT_YET = 202;
+
+export async function call(name, body = {}, options = {}) {
+  // A slow request comes back again and again, so that it does not keep one of the browser's few connections.
+  const naming = options.signal || SLOW.includes(name) ? { "Waiting-For": crypto.randomUUID() } : {};
   let response;
-  try {
-    response = await fetch(`/api/${name}`, {
-      method: "POST",
-      headers: {
-        "Content-Type": "application/json",
-        Authorization: `Bearer ${sessionStorage.getItem("token")}`,
-      },
-      body: JSON.stringify(body),
-      ...options,
-    });
-  } catch (error) {
-    if (error.name === "AbortError") throw error;
-    // Sleep breaks a request that is under way. This one holds no key, so it is safe to repeat.
-    if (name === "state" && !isRepeat) return call(name, body, options, true);
-    // A reload breaks requests too, so the token stays for the next page.
-    throw lock(STOPPED);
-  }
-  const countersign = sessionStorage.getItem("countersign");
-  if (countersign && response.headers.get("countersign") !== countersign) throw lock(STOPPED);
+  do response = await send(name, body, options, naming);
+  while (response.status === NOT_YET);
   if (response.ok) {
     const reply = await response.json();
     // A reply that was on its way must not make a stopped client look alive.
@@ -40,6 +27,33 @@ export async function call(name, body = {}, options = {}, isRepeat = false) {
   if (response.status !== 401) throw new Error(reason);
   sessionStorage.clear();
   throw lock(reason);
+}
+
+async function send(name, body, options, headers, isRepeat = false) {
+  // Once the client has gone, another user's program could take its port. It must get no key.
+  if (locked) throw locked;
+  let response;
+  try {
+    response = await fetch(`/api/${name}`, {
+      method: "POST",
+      headers: {
+        "Content-Type": "application/json",
+        Authorization: `Bearer ${sessionStorage.getItem("token")}`,
+        ...headers,
+      },
+      body: JSON.stringify(body),
+      ...options,
+    });
+  } catch (error) {
+    if (error.name === "AbortError") throw error;
+    // Sleep breaks a request that is under way. This one holds no key, so it is safe to repeat.
+    if (name === "state" && !isRepeat) return send(name, body, options, headers, true);
+    // A reload breaks requests too, so the token stays for the next page.
+    throw lock(STOPPED);
+  }
+  const countersign = sessionStorage.getItem("countersign");
+  if (countersign && response.headers.get("countersign") !== countersign) throw lock(STOPPED);
+  return response;
 }
 
 export async function reasonOf(response) {

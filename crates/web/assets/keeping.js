@@ -11,7 +11,7 @@ const MEGABYTE = 1_000_000;
 const TITLES = {
   no: "Keep follows and stories: they are forgotten when the client stops",
   locked: "Unlock your kept follows and stories",
-  yes: "Follows and stories are kept",
+  yes: "Follows are kept, and so are the stories marked “Kept”",
 };
 const VERBS = { no: "Keep them", locked: "Unlock", yes: "Change the size" };
 

@@ -1,6 +1,6 @@
 // Stopping the client, and what the page shows once it has gone. A key on the page may be the only copy.
 
-import { call, lock } from "/api.js";
+import { Locked, call, lock } from "/api.js";
 import { counted, sentence } from "/format.js";
 import { ask } from "/question.js";
 import { refresh, state } from "/state.js";
@@ -24,7 +24,14 @@ async function stop() {
     "Commands that are using the client end too.",
   );
   if (!agreed) return;
-  if (await call("stop", { keysSeen })) {
+  const stops = await call("stop", { keysSeen }).catch(async (error) => {
+    if (error instanceof Locked) throw error;
+    const answers = { yes: "Stop and lose them", no: "Keep it running" };
+    const stillWants = await ask("The latest follows and stories could not be saved. Stop all the same?", answers, sentence(error.message));
+    return stillWants ? call("stop", { keysSeen, evenUnsaved: true }) : null;
+  });
+  if (stops === null) return;
+  if (stops) {
     lock("the client has stopped, and uses no more data. Run `lanternshelf open` to start it again");
     return;
   }

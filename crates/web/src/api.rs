@@ -15,11 +15,11 @@ use serde_json::{Value, json};
 
 use super::{
     Site, article, assets, gate, listing, overview, pdf, peer::Caller, picker, posting, publishing,
-    shelf, stories, stream, transfers, unfinished,
+    shelf, stories, stream, transfers, unfinished, waiting,
 };
 
 /// Room for a whole pasted message.
-const BODY_BYTES_MAX: usize = 1 << 20;
+pub const BODY_BYTES_MAX: usize = 1 << 20;
 
 pub type Shared = State<Arc<Site>>;
 pub type Answer<T = Value> = Result<Json<T>, Refusal>;
@@ -64,6 +64,7 @@ pub fn routes(site: &Arc<Site>) -> Router {
         .route("/api/create-feed", post(posting::create))
         .route("/api/review-post", post(posting::review))
         .route("/api/post", post(posting::post))
+        .route_layer(from_fn_with_state(site.clone(), waiting::answer_soon))
         .route_layer(from_fn_with_state(site.clone(), gate::require_token))
         .route("/api/enter", post(enter))
         // A video element sends no token. The item's random id, which took one to get, stands in.

@@ -20,6 +20,7 @@ mod stream;
 mod timeline;
 mod transfers;
 mod unfinished;
+mod waiting;
 
 use std::{
     net::{Ipv4Addr, SocketAddr},
@@ -76,6 +77,7 @@ struct Site {
     parsing: tokio::sync::Mutex<()>,
     /// Each running download in the browser holds a clone.
     browser_downloads: Arc<()>,
+    waiting: waiting::Waiting,
 }
 
 impl Page {
@@ -107,6 +109,7 @@ impl Site {
             drawing: Drawing::default(),
             parsing: Default::default(),
             browser_downloads: Arc::default(),
+            waiting: Default::default(),
         });
         site.service.host().spawn(Pool::Work, site.clone().serve(listener, address));
         Ok(site)

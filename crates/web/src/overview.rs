@@ -8,10 +8,15 @@ use serde_json::{Value, json};
 use shelf_net::{host::Pool, lane::Lane};
 use shelf_sdk::{KEPT_STORY_BYTES, KEPT_STORY_BYTES_MAX, Keeping, fast_start_bytes, monthly_bytes};
 
-use super::{api::Shared, names};
+use super::{
+    api::{Answer, Shared},
+    names,
+};
 
 /// Lets the reply leave before the client ends.
 const STOP_DELAY: std::time::Duration = std::time::Duration::from_millis(200);
+/// A save that takes longer must not keep the client online. It goes on after the stop.
+const SAVE_PATIENCE: std::time::Duration = std::time::Duration::from_secs(5);
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -19,6 +24,9 @@ pub struct Stopping {
     /// The publishes whose keys were on the page when the user was asked.
     #[serde(default)]
     keys_seen: Vec<String>,
+    /// Whether the user has been told that saving fails, and still wants to stop.
+    #[serde(default)]
+    even_unsaved: bool,
 }
 
 pub async fn state(site: Shared) -> Json<Value> {
@@ -26,6 +34,7 @@ pub async fn state(site: Shared) -> Json<Value> {
     let status = site.service.status();
     let lane = |lane: Lane| json!({ "name": lane, "rate": lane.down_rate(), "monthlyBytes": monthly_bytes(lane) });
     let feeds = site.service.feeds();
+    let changes = *feeds.changes().borrow() + site.service.kept_changes();
     let (kept, story_bytes, on_disk) = match site.service.keeping() {
         Keeping::Yes { story_bytes, story_bytes_on_disk } => {
             ("yes", story_bytes, story_bytes_on_disk)
@@ -34,7 +43,7 @@ pub async fn state(site: Shared) -> Json<Value> {
         Keeping::No => ("no", KEPT_STORY_BYTES, 0),
     };
     Json(json!({
-        "feeds": { "changes": *feeds.changes().borrow(), "count": feeds.feeds().len(), "kept": kept },
+        "feeds": { "changes": changes, "count": feeds.feeds().len(), "kept": kept },
         "keptStories": { "bytes": story_bytes, "bytesOnDisk": on_disk, "bytesMax": KEPT_STORY_BYTES_MAX },
         "staysOffline": status.offline,
         "state": status.state,
@@ -65,7 +74,13 @@ pub async fn refresh_allowance(site: Shared) -> Json<()> {
 }
 
 /// Ends the client as `client stop` does. Answers false instead if that would lose a key.
-pub async fn stop(site: Shared, Json(stopping): Json<Stopping>) -> Json<bool> {
+/// It saves first, since the page cannot hear how the last save ends.
+pub async fn stop(site: Shared, Json(stopping): Json<Stopping>) -> Answer<bool> {
+    if !stopping.even_unsaved
+        && let Ok(saved) = tokio::time::timeout(SAVE_PATIENCE, site.service.save_follows()).await
+    {
+        saved.map_err(|error| site.refusal(error))?;
+    }
     let stops = site.transfers.halt(&stopping.keys_seen);
     if stops {
         let service = site.service.clone();
@@ -74,5 +89,5 @@ pub async fn stop(site: Shared, Json(stopping): Json<Stopping>) -> Json<bool> {
             service.request_stop();
         });
     }
-    Json(stops)
+    Ok(Json(stops))
 }

@@ -51,7 +51,7 @@ pub async fn list(site: Shared, Json(filter): Json<Filter>) -> Json<Value> {
         let rows = timeline::rows(&stories);
         let matches = filter.apply(&rows, &site.read);
         let count = filter.more.saturating_add(1).saturating_mul(ROWS_PER_PAGE);
-        let shown = matches.iter().take(count).map(|row| view(row, &site.read));
+        let shown = matches.iter().take(count).map(|row| view(row, &site));
         json!({
             "feeds": feed_views(&site, &rows), "matches": matches.len(),
             "stories": shown.collect::<Vec<_>>(),
@@ -85,7 +85,7 @@ pub async fn of_item(site: Shared, Json(choice): Json<Choice>) -> Answer {
             site.read.add(story);
             let is_current = story.number == row.story.number;
             let corrected = Row { story, earlier: Vec::new(), correction: Some(row.story) };
-            let mut view = view(if is_current { &row } else { &corrected }, &site.read);
+            let mut view = view(if is_current { &row } else { &corrected }, &site);
             // Of two entries with one file, it may be the earlier that has brought it.
             view["ready"] = json!(row.versions().any(|it| it.ready && it.key == item.key));
             Some(view)
@@ -166,8 +166,8 @@ fn feed_views(site: &Site, rows: &[Row]) -> Value {
     views.collect()
 }
 
-fn view(Row { story, earlier, correction }: &Row, read: &ReadMarks) -> Value {
-    let file = file_digest(story);
+fn view(Row { story, earlier, correction }: &Row, site: &Site) -> Value {
+    let (file, read) = (file_digest(story), &site.read);
     let version = |other: &Story| {
         json!({
             "number": other.number, "title": printable(&other.title), "keys": keys(other),
@@ -181,7 +181,7 @@ fn view(Row { story, earlier, correction }: &Row, read: &ReadMarks) -> Value {
         "feed": printable(&story.feed), "fingerprint": fingerprint, "keys": keys(story),
         "number": story.number, "title": printable(&story.title), "size": story.size,
         "edition": story.edition, "replaces": story.replaces,
-        "ready": story.ready, "arrived": story.arrived,
+        "ready": story.ready, "kept": site.service.is_kept(story), "arrived": story.arrived,
         "isComing": story.is_coming, "isFailing": story.is_failing,
         "isNew": read.is_new(story), "isRead": read.has(story),
         "disowned": story.disowned, "forked": story.forked, "correction": correction.map(version),

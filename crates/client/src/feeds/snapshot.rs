@@ -13,7 +13,7 @@ use shelf_format::{
 use shelf_net::wire;
 
 use super::{
-    FollowError,
+    FollowError, Story,
     copies::Copies,
     feed::{Feed, Reason},
     library::Library,
@@ -86,11 +86,27 @@ impl Snapshot {
         }
     }
 
+    /// The number and the first copy of each entry.
+    pub fn entries(&self) -> impl Iterator<Item = (u64, StoryName)> {
+        self.follows.iter().chain(&self.front_page).flat_map(|kept| {
+            let entries = kept.entries.iter();
+            entries
+                .filter_map(|(number, it)| Some((*number, name(&kept.address, it.keys.first()?))))
+        })
+    }
+
     /// Removes a follow, if it has it.
     pub fn unfollow(&mut self, address: &Address) {
         self.follows.retain(|kept| kept.address != *address);
         self.front_page.take_if(|kept| kept.address == *address);
         self.followed_at.remove(address);
+    }
+}
+
+impl Story {
+    /// The name under which one of its copies is kept.
+    pub fn name_of(&self, copy: &FileKey) -> StoryName {
+        name(&self.address, copy)
     }
 }
 

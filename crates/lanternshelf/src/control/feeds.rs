@@ -93,6 +93,7 @@ pub struct StoryRow {
     pub size: u64,
     pub edition: u64,
     pub ready: bool,
+    pub kept: bool,
     pub failing: bool,
     pub replaces: Option<u64>,
     pub replaced_by: Option<u64>,
@@ -104,6 +105,14 @@ pub struct StoryRow {
 pub async fn answer(service: &Service, request: FeedRequest) -> Result<FeedReply> {
     let feeds = service.feeds();
     match request {
+        // No circuit will come, so there is nothing to wait for.
+        FeedRequest::Post { .. }
+        | FeedRequest::Preview { .. }
+        | FeedRequest::PrepareClosing { .. }
+            if service.client().carrier().stays_offline() =>
+        {
+            bail!(service.status().trouble())
+        }
         FeedRequest::Follow(addresses) => service.follow_all(addresses).await?,
         FeedRequest::Unfollow(address) => match service.unfollow(&address).await {
             Err(KeepError::Locked) => bail!(LOCKED),
@@ -122,7 +131,8 @@ pub async fn answer(service: &Service, request: FeedRequest) -> Result<FeedReply
         }
         FeedRequest::Stories { only_new } => {
             let stories = feeds.stories().into_iter().filter(|story| story.is_new || !only_new);
-            return Ok(FeedReply::Stories(stories.map(Into::into).collect(), service.keeping()));
+            let rows = stories.map(|story| StoryRow::new(service.is_kept(&story), story));
+            return Ok(FeedReply::Stories(rows.collect(), service.keeping()));
         }
         FeedRequest::Post { feed, title, key, replaces, copies, stand_out } => {
             let post = Post { title, key: FileKey::find(&key)?, replaces, copies };
@@ -185,8 +195,8 @@ impl From<Followed> for FollowRow {
     }
 }
 
-impl From<Story> for StoryRow {
-    fn from(story: Story) -> Self {
+impl StoryRow {
+    fn new(kept: bool, story: Story) -> Self {
         let others = story.keys.iter().filter(|key| **key != story.key);
         Self {
             feed: story.feed,
@@ -198,6 +208,7 @@ impl From<Story> for StoryRow {
             size: story.size,
             edition: story.edition,
             ready: story.ready,
+            kept,
             failing: story.is_failing,
             replaces: story.replaces,
             replaced_by: story.replaced_by,

@@ -30,7 +30,7 @@ use zeroize::Zeroizing;
 use self::feeds::{FeedReply, FeedRequest};
 
 /// Sent first, so that a client left running across an upgrade says so.
-pub const VERSION: u8 = 4;
+pub const VERSION: u8 = 5;
 /// Room for a network file of many thousand servers.
 pub const REQUEST_BYTES_MAX: usize = 256 * CHUNK_BYTES;
 const REPLY_BYTES_MAX: usize = 32 * MANIFEST_BYTES_MAX;

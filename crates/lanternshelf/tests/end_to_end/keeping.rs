@@ -228,6 +228,16 @@ fn entries_are_new_since_a_follow_that_was_made_before_the_passphrase() {
 }
 
 #[test]
+fn a_client_that_was_started_offline_refuses_a_post_in_words() {
+    let net = Net::shared();
+    let reporter = net.publisher("--lane desk");
+    let (feed, key) = (reporter.at("feed"), reporter.publish(net.file(100)));
+    create(&feed, "Lantern");
+    restart(&reporter, "--offline");
+    post(&reporter, &feed, "Memo", &key).fails_with(&["started without the network"]);
+}
+
+#[test]
 fn a_new_passphrase_keeps_the_size_for_stories() {
     let net = Net::shared();
     let reader = net.reader("--offline");
@@ -291,31 +301,41 @@ fn known_bug_k49_a_follow_is_kept_while_a_file_of_version_0_3_is_locked() {
 }
 
 #[test]
-#[should_panic(expected = "B56:")]
-fn known_bug_b56_a_story_that_has_just_become_ready_outlasts_a_kill() {
+fn a_story_is_called_kept_just_when_it_would_outlast_a_kill() {
     let net = Net::up(FLAGS);
     let (reporter, reader) = (net.publisher("--lane desk"), net.reader("--lane desk"));
     let (feed, key) = (reporter.at("feed"), reporter.publish(net.file(3000)));
     reader.run("follow").input(create(&feed, "Lantern")).ok();
     keep(&reader, "--size 1MiB");
-    // It ends without a last save, and before its first timed one.
+    let mut called_kept = Vec::new();
+    // It ends without a last save, and makes no timed one.
     embedded(reader.hand_over(), async |service| {
         service.keep_follows(PASSPHRASE, None).await.unwrap();
-        let (posting, feeds) = (post(&reporter, &feed, "Memo", &key), service.feeds().clone());
-        let arrival = move || {
-            posting.ok();
-            eventually("the story is ready", || feeds.stories().iter().any(|it| it.ready));
-        };
-        tokio::task::spawn_blocking(arrival).await.unwrap();
-        tokio::select! {
-            biased;
-            () = tokio::time::sleep(Duration::from_secs(1)) => {}
-            () = service.maintain() => {}
+        for (count, title) in [(1, "Saved"), (2, "Not saved")] {
+            service.save_follows().await.unwrap();
+            let (posting, feeds) = (post(&reporter, &feed, title, &key), service.feeds().clone());
+            let arrival = move || {
+                posting.ok();
+                let ready = || feeds.stories().iter().filter(|it| it.ready).count();
+                eventually("the story is ready", || ready() == count);
+            };
+            tokio::task::spawn_blocking(arrival).await.unwrap();
+            assert!(!service.is_kept(&service.feeds().stories()[0]));
         }
+        let kept = service.feeds().stories().into_iter().filter(|it| service.is_kept(it));
+        called_kept.extend(kept.map(|story| story.title));
     });
+    assert_eq!(called_kept, ["Saved"]);
     reader.start("--offline").ok();
     keep(&reader, "");
-    assert!(reader.run("stories").json()[0]["ready"] == true, "B56: the story is gone");
+    let story = || reader.run("stories").json()[0].clone();
+    assert!(story()["title"] == "Saved" && story()["ready"] == true && story()["kept"] == true);
+    keep(&reader, "--size 0");
+    assert!(story()["ready"] == true && story()["kept"] == false);
+    keep(&reader, "--size 1MiB");
+    assert!(story()["kept"] == true);
+    reader.run("keep --forget").ok();
+    assert!(story()["kept"] == false);
 }
 
 #[tokio::test]

@@ -10,6 +10,7 @@ mod follows;
 mod stories;
 
 use std::{
+    collections::BTreeSet,
     io,
     sync::Arc,
     time::{Duration, SystemTime, UNIX_EPOCH},
@@ -19,7 +20,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shelf_client::{
     Feeds,
-    feeds::{self, FollowError, Snapshot},
+    feeds::{self, FollowError, Snapshot, Story, StoryName},
 };
 use shelf_format::feed::Address;
 use tokio::sync::watch;
@@ -43,7 +44,7 @@ pub const KEPT_STORY_BYTES: u64 = feeds::MEMORY_BYTES;
 pub const KEPT_STORY_BYTES_MAX: u64 = 1 << 30;
 
 /// The files are written on a timer, changed or not. Their times would otherwise match an edition.
-/// A kill loses what has come since.
+/// What has come since is not [called kept](Service::is_kept).
 const SAVE_INTERVAL: Duration = Duration::from_secs(10);
 /// A large file of follows is written less often, to spare a flash disk.
 const SAVED_BYTES_PER_SECOND: usize = 32 * 1024;
@@ -114,6 +115,15 @@ pub(crate) struct Keeper {
     /// The size for stories of the last files that were forgotten. A new passphrase inherits it.
     forgotten_size: Mutex<Option<u64>>,
     state: watch::Sender<Keeping>,
+    on_disk: Mutex<OnDisk>,
+}
+
+/// What would outlast a kill.
+#[derive(Default)]
+struct OnDisk {
+    entries: BTreeSet<(u64, StoryName)>,
+    stories: BTreeSet<StoryName>,
+    changes: u64,
 }
 
 struct Files {
@@ -142,6 +152,20 @@ impl Service {
     /// Whether follows and stories are kept.
     pub fn keeping(&self) -> Keeping {
         *self.keeper.state.borrow()
+    }
+
+    /// Whether a story and its entry are on the disk, so that they outlast even a kill.
+    pub fn is_kept(&self, story: &Story) -> bool {
+        let on_disk = self.keeper.on_disk.lock();
+        let is_listed = |first| on_disk.entries.contains(&(story.number, story.name_of(first)));
+        story.ready
+            && story.keys.first().is_some_and(is_listed)
+            && on_disk.stories.contains(&story.name_of(&story.key))
+    }
+
+    /// Grows whenever an answer of [`is_kept`](Self::is_kept) may have changed by a save.
+    pub fn kept_changes(&self) -> u64 {
+        self.keeper.on_disk.lock().changes
     }
 
     /// Brings back what was kept under `passphrase`, if the home has anything, and keeps all
@@ -200,8 +224,8 @@ impl Keeper {
             false => Keeping::No,
         };
         let (home, feeds, state) = (home.clone(), feeds.clone(), watch::Sender::new(state));
-        let (files, forgotten_size) = Default::default();
-        Arc::new(Self { home, _claim: claim, feeds, files, forgotten_size, state })
+        let (files, forgotten_size, on_disk) = Default::default();
+        Arc::new(Self { home, _claim: claim, feeds, files, forgotten_size, state, on_disk })
     }
 
     fn follow(&self, addresses: Vec<Address>) -> Result<(), KeepError> {
@@ -284,6 +308,7 @@ impl Keeper {
         if let Some(old) = files.take() {
             *self.forgotten_size.lock() = Some(old.follows.secrets.story_bytes);
         }
+        self.note_on_disk(Some(BTreeSet::new()), BTreeSet::new());
         // The follows have the keys of the other two files, so they go first.
         self.home.remove(home::FOLLOWS).map_err(file_error)?;
         self.state.send_replace(Keeping::No);
@@ -299,11 +324,28 @@ impl Keeper {
         while saved.as_ref().is_err_and(is_full) && stories.give_way() {
             saved = follows.save(&self.home, &snapshot);
         }
+        let entries = saved.is_ok().then(|| snapshot.entries().collect());
         let saved = saved.and_then(|()| Ok(self.home.remove(home::CHANGES)?));
         let failed = |error: io::Error| KeepError::Stories(error.to_string());
         let saved = saved.map(|()| stories.save(story_bytes, self.feeds.arrived()).map_err(failed));
         self.state.send_replace(Keeping::Yes { story_bytes, story_bytes_on_disk: stories.bytes() });
+        self.note_on_disk(entries, stories.names());
         saved
+    }
+
+    /// Without `entries`, those of the last save still stand.
+    fn note_on_disk(
+        &self,
+        entries: Option<BTreeSet<(u64, StoryName)>>,
+        stories: BTreeSet<StoryName>,
+    ) {
+        let mut on_disk = self.on_disk.lock();
+        let entries = entries.filter(|entries| *entries != on_disk.entries);
+        on_disk.changes += u64::from(entries.is_some() || stories != on_disk.stories);
+        on_disk.stories = stories;
+        if let Some(entries) = entries {
+            on_disk.entries = entries;
+        }
     }
 }
 

@@ -91,6 +91,11 @@ impl StoryFile {
         !self.unread.is_empty()
     }
 
+    /// The stories that are whole on the disk.
+    pub(super) fn names(&self) -> BTreeSet<StoryName> {
+        self.stories.keys().copied().collect()
+    }
+
     /// Its size on the disk.
     pub(super) fn bytes(&self) -> u64 {
         (self.pages * PAGE_BYTES) as u64

@@ -120,6 +120,7 @@ fn describe(story: &StoryRow) -> String {
             StoryRow { failing: true, .. } => "could not be fetched so far",
             _ => "not here yet",
         }),
+        story.kept.then_some("kept"),
         corrects.as_deref(),
         corrected.as_deref(),
         story.disowned.then_some("DISOWNED by the feed's owner"),

@@ -50,8 +50,8 @@ pub fn run(args: Args) -> Result<()> {
     };
     let (wanted, taken) = (ByteSize(story_bytes), ByteSize(story_bytes_on_disk));
     eprintln!(
-        "Follows are kept, with {taken} of disk for stories. Run this again after each start, to \
-         bring them back."
+        "Follows are kept, with {taken} of disk for stories. `lanternshelf stories` marks those \
+         that are kept. Run this again after each start, to bring them back."
     );
     if story_bytes.saturating_sub(story_bytes_on_disk) >= bytesize::MIB {
         eprintln!("warning: the disk has too little room for {wanted} of stories");
