@@ -21,6 +21,8 @@ use crate::carrier::{
 const AHEAD_BYTES_MIN: usize = 4096;
 /// A fetch that has asked for less than this goes before larger ones.
 const SMALL_FETCH_BYTES: u64 = 64 * 1024;
+/// After so many turns, the next goes to the fetch that has waited longest, whatever its size.
+const OVERTAKES_MAX: u64 = 4;
 
 impl Dispatcher {
     pub(super) fn assign(&mut self, now: Instant) {
@@ -30,10 +32,15 @@ impl Dispatcher {
         let is_pace_steady = self.mailbox.is_pace_steady();
         self.circuits.values_mut().for_each(|load| load.is_pace_steady = is_pace_steady);
         let mut turns: Vec<Serial> = self.queues.keys().copied().collect();
+        let is_by_wait = self.turns - self.last_turn_by_wait >= OVERTAKES_MAX;
         // Among equals, whoever has waited longest goes first, and so a new flow before all others.
         turns.sort_by_cached_key(|flow| {
             let queue = &self.queues[flow];
-            (queue.fetch_size(), queue.flow.last_turn.load(Relaxed))
+            let last_turn = queue.flow.last_turn.load(Relaxed);
+            match is_by_wait && queue.flow.is_fetch() {
+                true => (SMALL_FETCH_BYTES, last_turn.max(queue.since)),
+                false => (queue.fetch_size(), last_turn),
+            }
         });
         let reading = self.circuits.values().map(Load::flows).max().unwrap_or(0);
         let waiting = self.queues.values().filter(|queue| !queue.flow.idle).count();
@@ -43,9 +50,13 @@ impl Dispatcher {
         let others = self.circuits.values_mut().map(Load::take_stock).fold(others, usize::max);
         for flow in turns {
             let Some(mut queue) = self.queues.remove(&flow) else { continue };
+            let before = self.turns;
             self.assign_calls(&mut queue, now);
             let flows = if queue.flow.is_fetch() { flows } else { flows.min(others as u32 + 1) };
             self.assign_reads(&mut queue, flows);
+            if is_by_wait && queue.flow.is_fetch() && self.turns > before {
+                self.last_turn_by_wait = self.turns;
+            }
             if !queue.reads.is_empty() || !queue.calls.is_empty() {
                 self.queues.insert(flow, queue);
             }

@@ -46,6 +46,8 @@ pub struct Dispatcher {
     jobs: BTreeMap<Serial, Pending>,
     /// Counts the errands that were given room, so that flows take turns.
     turns: u64,
+    /// The last turn that a fetch got for its wait, and not for being small.
+    last_turn_by_wait: u64,
     /// Flows that wait for a private circuit.
     reserving: VecDeque<(Serial, oneshot::Sender<Serial>)>,
 }
@@ -64,6 +66,8 @@ struct Queue {
     flow: Arc<FlowState>,
     reads: VecDeque<Part>,
     calls: VecDeque<Part>,
+    /// How many turns had been given when it began to wait.
+    since: u64,
 }
 
 /// A whole errand, or a slice of a read.
@@ -87,6 +91,7 @@ impl Dispatcher {
             queues: BTreeMap::new(),
             jobs: BTreeMap::new(),
             turns: 0,
+            last_turn_by_wait: 0,
             reserving: VecDeque::new(),
         }
     }
@@ -158,7 +163,7 @@ impl Dispatcher {
         let (serial, missing) = (self.mailbox.serial(), range.len());
         let part =
             Part { job: serial, range, patience: timing::read_patience(self.lane), slow: None };
-        queue_of(&mut self.queues, &job.flow, &part).push_back(part);
+        queue_of(&mut self.queues, &job.flow, &part, self.turns).push_back(part);
         self.jobs.insert(serial, Pending { job, bytes: Vec::new(), missing, couriers: Vec::new() });
     }
 
@@ -171,7 +176,7 @@ impl Dispatcher {
                 pending.bytes.clear();
                 pending.couriers.clear();
             }
-            queue_of(&mut self.queues, &pending.job.flow, &part).push_front(part);
+            queue_of(&mut self.queues, &pending.job.flow, &part, self.turns).push_front(part);
         }
     }
 
@@ -300,8 +305,10 @@ fn queue_of<'a>(
     queues: &'a mut BTreeMap<Serial, Queue>,
     flow: &Arc<FlowState>,
     part: &Part,
+    since: u64,
 ) -> &'a mut VecDeque<Part> {
-    let empty = || Queue { flow: flow.clone(), reads: VecDeque::new(), calls: VecDeque::new() };
+    let empty =
+        || Queue { flow: flow.clone(), reads: VecDeque::new(), calls: VecDeque::new(), since };
     let queue = queues.entry(flow.serial).or_insert_with(empty);
     if part.range.is_empty() { &mut queue.calls } else { &mut queue.reads }
 }

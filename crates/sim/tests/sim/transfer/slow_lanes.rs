@@ -322,8 +322,7 @@ fn a_small_pocket_fetch_takes_under_a_minute_beside_many_large_ones() {
 }
 
 #[test]
-#[should_panic(expected = "B232:")]
-fn known_bug_b232_a_stream_of_small_fetches_does_not_starve_a_larger_one() {
+fn a_stream_of_small_fetches_does_not_starve_a_larger_one() {
     World::run(1, async |world| {
         let cluster = start(&world, 18);
         let large = cluster.publish(&world.random_bytes(150_000)).await.unwrap();
@@ -342,7 +341,7 @@ fn known_bug_b232_a_stream_of_small_fetches_does_not_starve_a_larger_one() {
         tokio::select! {
             biased;
             _ = fetch_large => {}
-            () = sleep(11 * MINUTE) => panic!("B232: the larger fetch gets no turns"),
+            () = sleep(11 * MINUTE) => panic!("the larger fetch gets no turns"),
             _ = join_all((0..40).map(keep_fetching)) => unreachable!(),
         }
     });
