@@ -42,6 +42,12 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
         0
     }
 
+    /// Whether bytes have reached this machine that are not read yet, such as those behind a lost
+    /// packet. False if the system will not say.
+    fn has_unread_bytes(&self) -> bool {
+        false
+    }
+
     /// Has a real stream send batches of `from_bytes` or more at random moments after their tick,
     /// so that the machine's other work does not show in when they leave.
     fn hold_batches(&mut self, _from_bytes: usize) {}

@@ -180,6 +180,10 @@ impl Stream for Secured {
         self.0.get_ref().0.bytes_read
     }
 
+    fn has_unread_bytes(&self) -> bool {
+        self.0.get_ref().0.tcp.as_ref().is_some_and(window::has_unread_bytes)
+    }
+
     fn hold_batches(&mut self, from_bytes: usize) {
         self.0.get_mut().0.held_from_bytes = from_bytes;
         // A batch is encrypted whole while it is held.

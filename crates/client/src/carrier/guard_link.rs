@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use shelf_net::{
+    host::Stream,
     lane::{CIRCUITS_PER_LINK, Direction},
     link::{
         Endpoint, LinkError, Outbox,
@@ -547,7 +548,7 @@ impl Endpoint for GuardLink {
 
     /// Reports the link's health. Halfway through the patience, the warm links are pinged, so that
     /// one is known to work by the end of it.
-    fn check_deadlines(&mut self, now: Instant) -> Option<Instant> {
+    fn check_deadlines(&mut self, now: Instant, stream: &dyn Stream) -> Option<Instant> {
         self.judge_circuits(now);
         if self.is_active() {
             self.judge_paths(now);
@@ -556,6 +557,9 @@ impl Endpoint for GuardLink {
         let mut guards = self.shared.guards.lock();
         let round_trip = timing::round_trip_through(self.shared.lane, self.round_trip);
         let (due_at, patience) = (self.liveness.due_at(), guards.link_patience.limit(round_trip));
+        // Bytes behind a lost packet show that the guard still sends.
+        let is_sending = now >= due_at + patience / 2 && stream.has_unread_bytes();
+        let patience = if is_sending { timing::patience(self.shared.lane).end } else { patience };
         let (overdue_at, silent_at) = (due_at + patience / 2, due_at + patience);
         let leave_at = if now >= overdue_at { guards.overdue(&self.guard, now) } else { None };
         let circuits = self.circuits_as(guards.role(&self.guard));

@@ -65,7 +65,7 @@ pub trait Endpoint {
 
     /// Judges the other end, after all that has arrived is read. Returns when to be called again
     /// at the latest, if that may be before the next tick.
-    fn check_deadlines(&mut self, _now: Instant) -> Option<Instant> {
+    fn check_deadlines(&mut self, _now: Instant, _stream: &dyn Stream) -> Option<Instant> {
         None
     }
 }
@@ -112,7 +112,7 @@ pub async fn run<E: Endpoint>(
         }
         wire.write(cx)?;
         wire.read(cx, now, endpoint)?;
-        let deadline = endpoint.check_deadlines(now);
+        let deadline = endpoint.check_deadlines(now, &*wire.stream);
         if let Some(delay) = endpoint.rephase(now) {
             tick = now + delay;
         }

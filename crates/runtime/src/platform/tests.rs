@@ -65,6 +65,24 @@ fn a_write_costs_its_length_and_one_record() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn a_stream_tells_whether_bytes_wait_in_the_system() {
+    on_a_server(|machine, server, contact| async move {
+        let client = machine.client_host(local());
+        let mut near = client.dial(&contact, Purpose::Calls).await.unwrap();
+        let mut far = server.accept().await.unwrap();
+        far.purpose().await.unwrap();
+        assert!(!far.stream.has_unread_bytes());
+        near.write_u8(7).await.unwrap();
+        while !far.stream.has_unread_bytes() {
+            tokio::task::yield_now().await;
+        }
+        far.stream.read_u8().await.unwrap();
+        assert!(!far.stream.has_unread_bytes());
+    });
+}
+
+#[test]
 fn held_batches_cross_whole_while_their_size_changes_and_the_end_is_seen() {
     on_a_server(|machine, server, contact| async move {
         let near = machine.client_host(local()).dial(&contact, Purpose::Calls).await.unwrap();

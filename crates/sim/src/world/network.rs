@@ -294,6 +294,11 @@ impl Network {
         read
     }
 
+    pub fn has_unread_bytes(&mut self, end: End) -> bool {
+        open(&mut self.connections, end)
+            .is_some_and(|connection| connection.pipes[end.other().side()].has_arrivals())
+    }
+
     pub fn finish(&mut self, end: End) {
         if open(&mut self.connections, end).is_some() {
             self.push(end, Duration::ZERO, Segment::Finish);

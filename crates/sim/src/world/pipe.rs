@@ -59,6 +59,13 @@ impl Pipe {
         self.queue.truncate(arrived.count());
     }
 
+    /// Whether any data has arrived, if only behind a segment that has not.
+    pub fn has_arrivals(&self) -> bool {
+        let now = Instant::now();
+        let mut data = self.queue.iter().filter(|(_, it)| matches!(it, Segment::Data(_)));
+        data.any(|(at, _)| at.is_some_and(|at| at <= now))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.queue.is_empty()
     }

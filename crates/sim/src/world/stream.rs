@@ -34,6 +34,10 @@ impl Stream for SimStream {
     fn adopt(&mut self) -> io::Result<()> {
         Ok(())
     }
+
+    fn has_unread_bytes(&self) -> bool {
+        self.world.0.network.lock().has_unread_bytes(self.end)
+    }
 }
 
 impl AsyncRead for SimStream {

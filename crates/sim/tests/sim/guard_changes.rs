@@ -318,21 +318,38 @@ fn known_bug_k38_a_client_whose_eight_guards_are_down_gets_back_online() {
     });
 }
 
-#[test]
-#[should_panic(expected = "K7:")]
-fn known_bug_k7_a_guard_is_kept_when_one_packet_is_lost_twice() {
+/// The guard's next packet comes `late`, and so do all that it sends in the `burst` after it.
+/// Returns how often the client leaves a guard as silent, in the 3 s after that.
+fn changes_after_loss(lane: Lane, late: Duration, burst: Duration) -> u32 {
     World::run(1, async |world| {
-        let (cluster, client, guard) = start(&world, Lane::Reader).await;
-        let (mut from, me) = (Some(cluster.server(&guard).machine.id()), client.machine.id());
-        // TCP sends it again after 200 ms, and then after another 400.
+        let (cluster, client, guard) = start(&world, lane).await;
+        let (from, me) = (cluster.server(&guard).machine.id(), client.machine.id());
+        let mut first = None;
         let _tap = world.tap(move |packet| {
-            if packet.to == me && from.take_if(|from| *from == packet.from).is_some() {
-                packet.delay = SECOND * 6 / 10;
+            if (packet.from, packet.to) == (from, me) {
+                let since = packet.at - *first.get_or_insert(packet.at);
+                packet.delay += late.saturating_sub(since) * u32::from(since <= burst);
             }
         });
-        sleep(5 * SECOND).await;
-        assert_eq!(client.carrier().guard_changes().silent, 0, "K7: it left a sound guard");
-    });
+        sleep(3 * SECOND).await;
+        client.carrier().guard_changes().silent
+    })
+}
+
+#[test]
+fn a_guard_is_kept_when_one_packet_is_lost_twice_but_not_if_it_never_comes() {
+    // TCP sends it again after 200 ms, then after another 400, and then after 800.
+    for (lane, tenths) in LANES.into_iter().flat_map(|lane| [(lane, 6), (lane, 14)]) {
+        assert_eq!(changes_after_loss(lane, SECOND * tenths / 10, Duration::ZERO), 0, "{lane}");
+    }
+    assert_eq!(changes_after_loss(Lane::Reader, 60 * SECOND, Duration::ZERO), 1);
+}
+
+#[test]
+#[should_panic(expected = "K7:")]
+fn known_bug_k7_a_guard_is_kept_when_all_its_packets_are_lost_for_a_moment() {
+    let burst = SECOND * 6 / 10;
+    assert_eq!(changes_after_loss(Lane::Reader, burst, burst), 0, "K7: it left a sound guard");
 }
 
 #[test]

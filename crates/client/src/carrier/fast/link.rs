@@ -11,6 +11,7 @@ use std::{
 use shelf_net::{
     circuit::window::round_trip_max,
     fast_start::{FEED_LANE, OPENING, Tier},
+    host::Stream,
     lane::{Direction, Lane},
     link::{
         Endpoint, LinkError, Outbox,
@@ -348,7 +349,7 @@ impl Endpoint for FastLink<'_> {
     }
 
     /// Circuits start between two ticks, which lets the dispatcher put errands in their first cells.
-    fn check_deadlines(&mut self, now: Instant) -> Option<Instant> {
+    fn check_deadlines(&mut self, now: Instant, _: &dyn Stream) -> Option<Instant> {
         self.judge_circuits(now);
         self.run_circuits(now);
         None

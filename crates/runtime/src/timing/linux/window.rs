@@ -46,6 +46,19 @@ pub(crate) fn open(tcp: &TcpStream) {
     set_option(tcp, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, WINDOW_BYTES);
 }
 
+/// Unlike `FIONREAD`, the memory that a socket holds also counts packets that came out of order.
+#[allow(unsafe_code, reason = "no crate that we use wraps this option")]
+pub(crate) fn has_unread_bytes(tcp: &TcpStream) -> bool {
+    // The first of the option's figures, `SK_MEMINFO_RMEM_ALLOC`. Linux cuts off the rest.
+    let mut held = 0u32;
+    let (value, mut size) = ((&raw mut held).cast(), size_of_val(&held) as libc::socklen_t);
+    // SAFETY: the socket is open, and the system writes at most `size` bytes to `value`.
+    unsafe {
+        libc::getsockopt(tcp.as_raw_fd(), libc::SOL_SOCKET, libc::SO_MEMINFO, value, &raw mut size)
+    };
+    held > 0
+}
+
 #[allow(unsafe_code, reason = "no crate that we use wraps these options")]
 fn set_option(tcp: &TcpStream, level: c_int, name: c_int, bytes: c_int) {
     let (value, size) = ((&raw const bytes).cast(), size_of_val(&bytes) as libc::socklen_t);
