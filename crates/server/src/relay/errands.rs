@@ -183,12 +183,19 @@ impl Worker {
         let queue = if flow == IDLE_FLOW { IDLE } else { queue };
         let ticket = Ticket { flow, id, queue, held_bytes: message.len(), reading_bytes };
         match errand {
+            // Only slow lanes ship parcels. A fast one could flush the depots within seconds.
+            Ok(Errand::Deposit { .. }) if self.lane.is_fast() => {
+                self.refuse(ticket, Refusal::Busy)?;
+            }
             Ok(errand) => self.waiting[queue].push_back((ticket, errand)),
             // A newer client may know errands that this courier does not.
-            Err(Malformed) if self.has_room(queue) => self.answer(ticket, Err(Refusal::Malformed)),
-            Err(Malformed) => return Err(Malformed),
+            Err(Malformed) => self.refuse(ticket, Refusal::Malformed)?,
         }
         Ok(())
+    }
+
+    fn refuse(&mut self, ticket: Ticket, refusal: Refusal) -> Result<(), Malformed> {
+        self.has_room(ticket.queue).then(|| self.answer(ticket, Err(refusal))).ok_or(Malformed)
     }
 
     /// Answers that have not left count too. Empty ones could otherwise pile up without end.

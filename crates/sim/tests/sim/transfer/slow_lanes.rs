@@ -7,12 +7,12 @@ use futures::{
     future::{join_all, ready},
 };
 use parking_lot::Mutex;
-use shelf_client::{Draft, Kind, Progress};
+use shelf_client::{Draft, Kind, Progress, carrier::Route};
 use shelf_format::FileKey;
 use shelf_net::{
     errand::{Answer, Errand, Refusal},
     lane::Lane,
-    parcel::Assembled,
+    parcel::{Assembled, Shipment},
     roster::House,
     wire,
 };
@@ -237,6 +237,19 @@ fn a_courier_that_sits_on_parcels_adds_under_a_minute() {
         let began = Instant::now();
         client.publish_bytes("file", world.random_bytes(100_000)).await.unwrap();
         assert!(began.elapsed() < 110 * SECOND, "{:?}", began.elapsed());
+    });
+}
+
+#[test]
+fn a_fast_lane_cannot_flood_the_depots() {
+    World::run(4, async |world| {
+        let cluster = start(&world, 18);
+        for lane in [Lane::Pocket, Lane::Reader, Lane::Desk, Lane::Newsroom] {
+            let client = cluster.client(lane).await;
+            let parcel = Shipment::new([lane as u8; 32], 4).pack(0, b"memo").unwrap();
+            let (flow, errand) = (client.carrier().flow(), Errand::deposit(parcel, &cluster.pass));
+            assert_eq!(flow.call(errand, Route::Any).await.is_err(), lane.is_fast(), "{lane}");
+        }
     });
 }
 
