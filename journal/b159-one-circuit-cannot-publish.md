@@ -23,3 +23,11 @@ The first version put first whichever fetch had read least. It passed the test, 
 *Cost.* Each small fetch holds the large ones up by its own length.
 
 *Test.* `slow_lanes::a_small_pocket_fetch_takes_under_a_minute_beside_many_large_ones`.
+
+## A reporter with no circuit (open)
+
+Five reporters fill ten middles that carry one `desk` circuit each. When both of one's middles fail, the other four keep two circuits each, and it has none.
+It could be served only if a middle took room from a client that has two. But no middle may know which circuits share a client, and the client may not change lane by itself (R8).
+So it is told that the network is busy, as P7 allows. The test is `capacity::known_bug_b159_every_admitted_reporter_keeps_a_circuit_when_a_tenth_of_a_full_network_fails`.
+
+Checking the three partners against R9 found [B280](b280-lone-courier-redraws.md).

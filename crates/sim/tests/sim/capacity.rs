@@ -141,3 +141,24 @@ fn a_crowd_that_arrives_at_once_sends_its_guards_no_more_than_their_ports_take()
         assert_eq!(with_circuits(&crowd, 2), crowd.len());
     });
 }
+
+/// Each middle has room for one `desk` circuit, and those that are left could give everyone one.
+#[test]
+#[should_panic(expected = "B159:")]
+fn known_bug_b159_every_admitted_reporter_keeps_a_circuit_when_a_tenth_of_a_full_network_fails() {
+    World::run(1, async |world| {
+        let cluster = fleet(&world, 30, 1_500_000, 1.0);
+        let mut desks = Vec::new();
+        for _ in 0..9 {
+            let desk = join(&cluster, Lane::Desk, 1).await.remove(0);
+            match desk.carrier().status().circuits {
+                2 => desks.push(desk),
+                _ => desk.machine.kill(),
+            }
+        }
+        assert!((4..=5).contains(&desks.len()) && with_circuits(&desks, 2) == desks.len());
+        desks[0].carrier().paths().iter().for_each(|path| cluster.server(&path[1]).machine.pause());
+        sleep(60 * SECOND).await;
+        assert_eq!(with_circuits(&desks, 1), desks.len(), "B159: a reporter has no circuit");
+    });
+}

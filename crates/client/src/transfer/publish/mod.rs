@@ -13,6 +13,7 @@ mod receipts;
 mod reservation;
 mod resume;
 mod room;
+mod seconds;
 mod share;
 mod shipping;
 mod source;

@@ -283,7 +283,7 @@ impl Picker {
                 Some(other) => self.judge(tries, other),
                 None => *route = tries.route(),
             }
-            let picked = match other.and_then(|other| self.stock.second_courier(other.by)) {
+            let picked = match other.and_then(|other| self.stock.seconds.of_lone(other.by)) {
                 Some(second) => self.pick_via(second, count, tries).await?,
                 None => self.pick(count, route, tries).await?,
             };
@@ -326,7 +326,7 @@ impl Picker {
         let nonce = self.session.host().random();
         let errand = Errand::PickVia { courier, count, nonce, permit };
         let Some((pick, senders)) = tries.ask::<SignedPick>(errand, Route::Any).await? else {
-            self.stock.pass_over(courier);
+            self.stock.seconds.pass_over(courier);
             return Ok(None);
         };
         match pick.names(&courier, &nonce) {

@@ -5,13 +5,8 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use rand::seq::IndexedRandom;
 use shelf_format::StripeName;
-use shelf_net::{
-    host::{Pool, Task},
-    identity::ServerId,
-    roster::{House, Member},
-};
+use shelf_net::host::{Pool, Task};
 use tokio::{
     sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot},
     time::sleep,
@@ -20,9 +15,10 @@ use tokio::{
 use super::{
     payer::Payer,
     randomizers::{Pair, Picker},
+    seconds::Seconds,
 };
 use crate::{
-    carrier::{Carrier, Weights},
+    carrier::Carrier,
     transfer::session::{Session, Trouble},
 };
 
@@ -31,8 +27,6 @@ const PAIRS: usize = 3;
 const RETRY_PAUSE: Duration = Duration::from_secs(10);
 /// Downloads that all publishes together may keep for repeating.
 const KEPT_MAX: usize = 32;
-/// The couriers that may pick through one circuit. A circuit meets more on the link's other paths.
-const SECONDS_MAX: usize = 3;
 
 type Download = Result<Pair, Trouble>;
 
@@ -47,8 +41,7 @@ pub(super) struct Stock {
     /// The download under way, unless a publish has adopted it.
     download: Mutex<Option<(Session, oneshot::Receiver<Download>)>>,
     kept: Arc<Semaphore>,
-    /// Those who may be the [`Self::second_courier`], in turn, and the circuit that they were drawn for.
-    seconds: Mutex<Option<(u64, VecDeque<ServerId>)>>,
+    pub(super) seconds: Seconds,
 }
 
 impl Stock {
@@ -61,7 +54,7 @@ impl Stock {
             chosen: Mutex::default(),
             download: Mutex::default(),
             kept: Arc::new(Semaphore::new(KEPT_MAX)),
-            seconds: Mutex::default(),
+            seconds: Seconds::new(carrier),
         }
     }
 
@@ -109,48 +102,6 @@ impl Stock {
         let (session, adopted) = self.download.lock().take()?;
         session.hurry(adopter);
         adopted.await.ok()
-    }
-
-    /// Whom to ask for a pick through `first`, if no circuit to another courier is free.
-    ///
-    /// A few are drawn for the circuit's life, or `first` could refuse until its partner came up
-    /// (R9), and no longer, or they would link two circuits (R20). None is the courier of a draw.
-    pub(super) fn second_courier(&self, first: ServerId) -> Option<ServerId> {
-        let carrier = &self.carrier;
-        let (roster, paths) = (carrier.directory().current(), carrier.paths());
-        if carrier.couriers() != [first] || !roster.is_switched_over() {
-            return None;
-        }
-        let circuits = [carrier.long_lived(), carrier.short_lived()].concat();
-        let (circuit, mut seconds) = (circuits.first()?.serial(), self.seconds.lock());
-        if seconds.as_ref().is_none_or(|(drawn_for, _)| *drawn_for != circuit) {
-            let (operator, weights) = (
-                roster.admitted(&first)?.operator,
-                Weights::of(roster.admitted_in(House::Courier)),
-            );
-            let is_other = |it: &&Member| {
-                it.operator != operator && paths.iter().all(|path| !path.contains(&it.id()))
-            };
-            let mut others = Vec::from_iter(roster.house(House::Courier).iter().filter(is_other));
-            let mut rng = carrier.host().rng();
-            let draw = |_| {
-                let drawn = **others.choose_weighted(&mut rng, |it| weights.weight(it)).ok()?;
-                others.retain(|it| it.operator != drawn.operator);
-                Some(drawn.id())
-            };
-            let drawn = VecDeque::from_iter((0..SECONDS_MAX).map_while(draw));
-            *seconds = (!drawn.is_empty()).then_some((circuit, drawn));
-        }
-        seconds.as_ref()?.1.front().copied()
-    }
-
-    /// Gives the next one its turn, after `second` has failed to pick.
-    pub(super) fn pass_over(&self, second: ServerId) {
-        if let Some((_, seconds)) = &mut *self.seconds.lock()
-            && seconds.front() == Some(&second)
-        {
-            seconds.rotate_left(1);
-        }
     }
 
     /// False if `name` was chosen lately.

@@ -63,3 +63,28 @@ fn a_second_courier_that_is_down_is_passed_over_but_the_first_gets_few_to_choose
         });
     }
 }
+
+#[test]
+fn a_lone_courier_gets_no_others_to_choose_from_by_ending_its_circuit() {
+    World::run(2, async |world| {
+        let (cluster, client) = with_one_circuit(&world, true).await;
+        let asked = Arc::new(Mutex::new(BTreeSet::new()));
+        let (first, refused) = (cluster.server(&client.carrier().couriers()[0]), asked.clone());
+        first.set_courier_lie(Some(Arc::new(move |honest, errand| {
+            if let Errand::PickVia { courier, .. } = errand {
+                refused.lock().insert(courier);
+                return ready(Err(Refusal::Unreachable)).boxed();
+            }
+            async move { honest.answer(errand).await }.boxed()
+        })));
+        let mut circuits = BTreeSet::new();
+        for _ in 0..4 {
+            assert!(client.publish_bytes("file", world.random_bytes(3_000_000)).await.is_err());
+            assert_eq!(client.carrier().couriers(), [first.id()]);
+            circuits.insert(client.carrier().long_lived()[0].serial());
+            first.restart();
+            sleep(Duration::from_secs(60)).await;
+        }
+        assert_eq!((circuits.len(), asked.lock().len()), (4, 3));
+    });
+}
