@@ -35,3 +35,29 @@ and holders sent 1.6 blocks for each that was needed. A server with no `bandwidt
 **Cost.** During an upgrade the cache shows more. A courier of 0.4 asks `Has`, so while a newer holder has a line, its cached blocks come sooner. And a newer courier loses a round trip once an hour to find that a holder is of 0.4.
 
 **Tests.** `capped_holders` in the simulator, and `privacy::cache::reply_times_show_nothing_whether_or_not_holders_keep_to_a_bandwidth`. `holder::replies_stay_within_the_bandwidth_limit` asked for 240 blocks at once and expected all of them. It now asks again after "busy", measures against the new rate, and limits each call's wait.
+
+## Overload still fed itself
+
+The script passes, in 62 to 65 s for 61. But with 36 readers on 36 different megabytes, ports of 400 KB/s served 1.6 to 1.7 blocks for each that was needed.
+
+**Causes.** Three kinds of impatience, each right for one slow server and wrong when all are slow. The figures are the median share of the lane, on two seeds.
+
+| Change | Seed 2 | Seed 3 |
+|---|---|---|
+| None | 0.42 | 0.44 |
+| A: a client does not move a late read while its other circuits are late too | 0.50 | |
+| B: while many replies are late, a courier asks no second holder if the first answers its pings | 0.48 | |
+| A and B | | 0.41 |
+| A, B, and busy holders are then asked for 6 s, not 3, since a failed read wastes its other two blocks | 0.54 | 0.56 |
+| **As built:** "many" is over a quarter, and the time is 5.5 s, which leaves room within an errand's 8 | **0.54** | **0.53** |
+
+Holders now serve 1.3 blocks for each, where they serve 1.1 with room to spare. The runs are noisy, as the fourth row shows.
+
+**Failed.** Asking 2.4 s ahead, not 1.5, to ride out the holders' lines, made it far worse: 0.29, and 0.75 in place of 0.89 at 500 KB/s. Asking busy holders less often changed little.
+
+**Cost.** In such a crowd, a holder that is alive but sits on a read delays it by up to a second more. Two couriers that both dawdle keep a read until one is replaced.
+
+**What is left.** The last tenth of the ports cannot be had. At 480 KB/s they could just fill every lane, by calculation, and readers get 0.82 to 0.94, with a median of 0.87.
+A read needs three blocks and waits for the longest of three lines, and a megabyte loses 0.04 to its start in any case. In the script's case the least share is 0.95.
+
+**Tests.** `capped_holders::overload_does_not_feed_itself_with_reads_that_are_asked_twice`, whose seed gave 0.39 and 1.6 before, and `known_bug_b42_readers_keep_their_lanes_on_ports_with_little_to_spare`.

@@ -35,6 +35,9 @@ const SPARE_COLUMNS: usize = 2;
 const REBUILDS_MAX: usize = 64;
 const CHEATS_MAX: usize = 4096;
 const LATE_FOR: Duration = Duration::from_millis(500);
+const RECENT_REPLIES: f64 = 32.0;
+/// Well above the share that a tenth of the holders can cause.
+const CROWDED_FROM: f64 = 0.25;
 const CHEAT_FOR: Duration = Duration::from_secs(300);
 
 /// Reads from holders, and learns from each read whom to ask and how long to wait.
@@ -55,6 +58,8 @@ pub(super) struct PeerStats {
     cheats: Mutex<Expiring<ServerId, ()>>,
     /// Their last reply waited in a line, or was refused.
     late: Mutex<Expiring<ServerId, ()>>,
+    /// The share of recent replies that were so.
+    late_share: Mutex<f64>,
     rebuilds: Semaphore,
 }
 
@@ -93,8 +98,14 @@ impl PeerStats {
     }
 
     pub fn note_reply(&self, id: ServerId, is_late: bool) {
-        let mut late = self.late.lock();
+        let (mut late, mut share) = (self.late.lock(), self.late_share.lock());
+        *share += (f64::from(is_late) - *share) / RECENT_REPLIES;
         if is_late { late.insert(id, ()) } else { _ = late.remove(&id) }
+    }
+
+    /// Whether many replies are late, so that asking a second holder would only lengthen the lines.
+    pub fn is_crowded(&self) -> bool {
+        *self.late_share.lock() > CROWDED_FROM
     }
 
     pub fn is_late(&self, id: &ServerId) -> bool {
@@ -130,6 +141,7 @@ impl Gatherer {
             metrics,
             cheats: Mutex::new(Expiring::new(CHEATS_MAX, CHEAT_FOR)),
             late: Mutex::new(Expiring::new(CHEATS_MAX, LATE_FOR)),
+            late_share: Mutex::new(0.0),
             rebuilds: Semaphore::new(REBUILDS_MAX),
         };
         Self { node, peers, stats: Arc::new(stats) }

@@ -26,6 +26,8 @@ const UNHURRIED: Duration = Duration::from_secs(1);
 /// For how long busy holders are asked again. They have the block, and a rebuild would take
 /// sixteen times the bandwidth.
 const INSIST_FOR: Duration = Duration::from_secs(3);
+/// The same where holders are short of bandwidth. A read that fails wastes its other blocks.
+const INSIST_IN_A_CROWD_FOR: Duration = Duration::from_millis(5500);
 const INSIST_EVERY: Duration = Duration::from_millis(150);
 /// A holder with under half of one chance in this many is never asked first.
 const CHANCES_MAX: u64 = 32;
@@ -91,9 +93,15 @@ impl<'a> Search<'a> {
         let Gatherer { node, stats, .. } = self.gatherer;
         let is_free = |id| id == node.id && node.limits.bandwidth.is_some();
         holders.sort_by_cached_key(|it| (!is_free(it.contact.id), stats.is_late(&it.contact.id)));
-        let end = Instant::now() + INSIST_FOR;
+        let end =
+            Instant::now() + if stats.is_crowded() { INSIST_IN_A_CROWD_FOR } else { INSIST_FOR };
         loop {
             for holder in holders {
+                if stats.is_crowded()
+                    && let Some(block) = self.wait_for_the_living().await
+                {
+                    return Some(block);
+                }
                 if let Some(block) = self.wave(vec![holder]).await {
                     return Some(block);
                 }
@@ -129,13 +137,24 @@ impl<'a> Search<'a> {
     /// not while a rightful holder is alive and working on the request.
     pub async fn near(&mut self) -> Option<CheckedBlock> {
         let holders = self.widen(NEAR_DEPTH);
-        let mut found = self.wave(holders).await;
+        if let Some(block) = self.wave(holders).await {
+            return Some(block);
+        }
         let deadline = Instant::now() + UNHURRIED;
+        match self.wait_for_the_living().await {
+            None if Instant::now() < deadline => self.hedge(REBUILD_PRICE).await,
+            found => found,
+        }
+    }
+
+    /// Waits up to [`UNHURRIED`], while a rightful holder is alive and working on the request.
+    async fn wait_for_the_living(&mut self) -> Option<CheckedBlock> {
+        let (mut found, deadline) = (None, Instant::now() + UNHURRIED);
         while found.is_none() && Instant::now() < deadline {
             let working = self.awaited.iter().filter(|it| it.rank < COPIES && !self.is_deaf(it));
             let working: Vec<_> = working.copied().collect();
             if working.is_empty() {
-                return self.hedge(REBUILD_PRICE).await;
+                break;
             }
             found = self.wait(&working, self.patience(&working) / 4).await;
         }

@@ -149,3 +149,29 @@ fn idle_pocket_clients_take_no_relay_past_its_bandwidth() {
         assert!(clients.iter().all(|it| it.carrier().status().circuits == 2));
     });
 }
+
+/// Has 36 readers fetch a megabyte each, all different. Returns their shares of the lane, least
+/// first, and the blocks that holders served for each one that was needed.
+fn on_different_files(bandwidth: u64) -> (Vec<f64>, f64) {
+    World::run(3, async |world| {
+        let (cluster, files) = capped(&world, bandwidth, &[1_000_000; 36]).await;
+        let readers = readers(&cluster, 36).await;
+        let before = cluster.metric("holder_served_blocks");
+        let shares = all_fetch(&cluster, &readers, &files).await;
+        let needed = 36 * 3 * 1_000_000usize.div_ceil(shelf_format::BLOCK_BYTES);
+        (shares, (cluster.metric("holder_served_blocks") - before) / needed as f64)
+    })
+}
+
+#[test]
+fn overload_does_not_feed_itself_with_reads_that_are_asked_twice() {
+    let (shares, served) = on_different_files(400_000);
+    assert!(served < 1.4 && shares[0] >= 0.45, "{served}");
+}
+
+#[test]
+#[should_panic(expected = "B42:")]
+fn known_bug_b42_readers_keep_their_lanes_on_ports_with_little_to_spare() {
+    let (shares, _) = on_different_files(480_000);
+    assert!(shares[0] >= 0.9, "B42: a reader got {:.2} of its lane", shares[0]);
+}

@@ -141,6 +141,13 @@ impl Load {
         self.overdue > 0 || self.pipe.distrusts() > self.distrusts || self.age < self.shunned_until
     }
 
+    /// Whether an ordinary read has under half of the usual patience left.
+    pub fn is_late(&self) -> bool {
+        let soon = self.cover[0] + timing::read_patience(self.lane) / 2;
+        let mut reads = self.sent.values().filter(|sent| !sent.is_idle && !sent.written_off);
+        reads.any(|sent| sent.overdue_at.is_some_and(|at| at <= soon))
+    }
+
     /// Whether `flow` may use this circuit at all.
     pub fn serves(&self, flow: &FlowState) -> bool {
         let is_in_reach = match (flow.reach, self.pipe.role) {
@@ -280,7 +287,10 @@ impl Load {
     }
 
     /// Counts a cell. Returns the errands that should now be asked elsewhere.
-    pub fn count_cell(&mut self, filling: Filling) -> Vec<Part> {
+    ///
+    /// While all other circuits are late too, the holders are to blame, and asking twice would only
+    /// add to their load.
+    pub fn count_cell(&mut self, filling: Filling, are_others_late: bool) -> Vec<Part> {
         let is_cover = [filling != Filling::Answers, filling == Filling::Cover]
             .map(|is_cover| is_cover && self.queued_bytes == 0);
         self.age += self.lane.tick();
@@ -299,7 +309,7 @@ impl Load {
             let is_stuck = sent.order == self.oldest && held_back > part.patience;
             let cover = self.cover[usize::from(sent.is_idle)];
             let is_overdue = sent.overdue_at.is_some_and(|at| at <= cover || is_stuck);
-            if is_overdue || is_stalling {
+            if is_overdue && !are_others_late || is_stalling {
                 let slow = Some(self.pipe.courier());
                 moved.push(Part {
                     patience: part.patience.saturating_mul(2),

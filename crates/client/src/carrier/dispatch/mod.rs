@@ -141,7 +141,9 @@ impl Dispatcher {
                 self.mailbox.taken(&fragments);
                 if let Some(mut load) = self.circuits.remove(&serial) {
                     let filling = self.handle_cell(now, &mut load, &fragments, after_gap);
-                    self.requeue(load.count_cell(filling));
+                    let mut others = self.circuits.values().peekable();
+                    let are_others_late = others.peek().is_some() && others.all(Load::is_late);
+                    self.requeue(load.count_cell(filling, are_others_late));
                     let served = load.take_served(now);
                     self.circuits.insert(serial, load);
                     if let Some(served) = served {
