@@ -1,6 +1,6 @@
-# K7, K15, K38: what a client cannot know about its guards (open)
+# K15 and K38: what a client cannot know about its guards (open)
 
-All three come from earlier runs ([leaving-guards](leaving-guards.md)). Each asks the client to act differently in two cases that look the same to it. Nothing was built. The tests are in `guard_changes`.
+Both come from earlier runs ([leaving-guards](leaving-guards.md)). Each asks the client to act differently in two cases that look the same to it. The tests are in `guard_changes`.
 
 **K38: all eight guards are down, and the client stays offline (P3).** That looks the same as a watcher who blocks those eight to steer the client to its own guard (R9).
 
@@ -15,5 +15,4 @@ So P3 and R9 cannot both hold here, and R9 wins. If a random tenth of the server
 **K15: five of six paths fail, and the client leaves a sound guard (R7).** A guard that drops those circuits looks the same, and must be left (R9).
 Middles could sign their reports of dead couriers, which would tell the two apart for couriers, but not for middles. And a client that stayed would have one circuit, and so half its lane, which breaks P3 for a file that needs over 30 s.
 
-**K7: a burst of loss makes one twin leave a guard that the other keeps.** A packet that is lost twice comes 0.6 s late, and until then its guard looks frozen. No choice of patience tells them apart: a longer one only moves the limit, and adds as much to every wait in a raid.
-The choice reads only the line's times, which R7 allows. One lead is untried: on Linux, with no proxy, TCP's count of packets that came out of order would show that the guard is alive.
+K7 looked like a third such case, and mostly [was not](k07-packet-lost-twice.md).

@@ -1,6 +1,6 @@
 # K52, K14, K18 and K41: why they stay open
 
-No code was tried for these. Each fix that was thought through breaks another rule.
+Each whole fix that was thought through breaks another rule.
 
 | Bug | Fix | Why not |
 |---|---|---|
@@ -12,3 +12,10 @@ No code was tried for these. Each fix that was thought through breaks another ru
 | | Leave those whose refusal makes no sense | That passes the test, but a liar would say "not found" |
 | K41: a resumed stack's randomizer is gone | Use the old token for the new stripe | Witnesses have signed it for the old name. Nobody can prove that stripe gone, so one token would store two (R22) |
 | K18: a token's witnesses are silent | Keep it for another stripe | Some may have signed for this one, and whoever saw both offers could link two publishes |
+
+## K52: what was done later
+
+Only `reader` and `pocket` ship parcels, but couriers took them from any lane. They now refuse the others (`slow_lanes::a_fast_lane_cannot_flood_the_depots`, which fails without that). It costs honest clients nothing.
+
+By calculation a `reader` link can send about ten tiny parcels a second. Flushing 1,000 middles within the eight minutes of one upload takes 340,000 parcels, so about 70 links, where one fast link was enough.
+One `reader` link can still flush six middles in about four minutes. So the bug stays open, with its test.
