@@ -16,3 +16,14 @@
 That takes nine of its 15 to come back just as the other six fail. Reading a sample at each claim would close it, but needs a new call.
 
 **Tests.** `feeds::outages`, the first three.
+
+## Acceptors that missed a post
+
+It needed no new call. While the acceptors vote on a look or a claim, the courier pulls the feed's bucket from half of the sample, which meets the sample that confirmed any earlier post. If it finds a newer notice, it hands that to the acceptors and asks them again.
+If half do not answer the step fails, so the smaller side of a split no longer leaves a notice behind that would overrule the other side's.
+
+**Turned down.** Refusing the step whenever a holder shows a newer notice: one liar with a stranded notice that nobody takes could stop the feed.
+
+**Cost.** Up to 36 more calls for each claim, during the acceptors' wait. Those holders learn the claim's moment and one byte of the feed's id. It rests on the courier: one of version 0.4 does not do it.
+
+**Test.** `feeds::outages::a_quorum_of_acceptors_that_has_missed_a_post_does_not_let_the_next_overrule_it`.

@@ -15,3 +15,9 @@ Guards of 0.4 refuse the call about feeds, which is believed after a minute, so 
 **What is left.** Making holders again of all such guards in one decision, with no restart, brings back what they knew before.
 
 **Tests.** `feeds::outages::a_feed_outlasts_making_guards_of_all_its_holders_at_once` and `passes::seats::a_token_stays_spent_when_all_holders_are_made_guards_at_once`.
+
+## Guards that are made holders again
+
+A holder that finds itself a guard marks its [history](keepers.md) and no longer counts as caught up. Marked histories do not spare the search among the guards, which finds the later keepers.
+
+**Test.** `feeds::outages::guards_that_are_made_holders_again_learn_what_was_posted_meanwhile`.

@@ -12,3 +12,9 @@
 By reading, a newcomer that copies old notices and restarts before it has caught up counts as one that has something to compare.
 
 **Tests.** `feeds::outages::newcomers_do_not_stand_in_for_the_holders_that_know_better`, and `known_bug_b251_…` beside it for the first feed.
+
+## The rest
+
+The count of servers with something to compare caused B253, and is replaced by [keepers](keepers.md). A newcomer has no history until it has caught up, whatever it has copied, and a network without feeds has keepers too.
+
+**Tests.** `feeds::outages::newcomers_do_not_stand_in_for_those_that_know_the_first_feed` and `newcomers_that_restart_still_do_not…`.

@@ -13,3 +13,9 @@
 **Wrong guess.** A pause of 13 s did not show it in the simulator, so the tests stop the servers. The feed's test also passed at first because the stewards refuse orders in their first moment, which left it without its extra guards.
 
 **Tests.** `feeds::outages::a_feed_outlasts_a_restart_of_its_former_holders_among_many_guards` and `passes::seats::a_token_stays_spent_through_a_restart_of_its_former_witnesses_among_many_guards`.
+
+## Former holders that stay away
+
+With [keepers](keepers.md), a holder that finds no history also waits for the eldest servers, silent or not, if they could have been most of the holders. That is for feeds only.
+
+**Test.** `feeds::outages::a_feed_outlasts_former_holders_that_stay_away_until_they_are_dropped`.

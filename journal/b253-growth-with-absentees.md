@@ -7,3 +7,9 @@
 **Not fixed.** Servers that have never run can know nothing, and should not be waited for. B251's fix stays, since that bug lost posts and this one loses nothing.
 
 **No test.** Two tries in the simulator, with a lookup and a vote made by hand, did not show it, so the cause above is by reading. Only the tester's script does.
+
+## Fixed
+
+Newcomers now wait for half of the last [keepers](keepers.md), who are the eight founders. Servers that have never run are not among those.
+
+**Test.** `feeds::outages::growth_stops_no_feed_although_more_newcomers_are_off_than_there_were_holders`.

@@ -275,6 +275,11 @@ impl Tally {
         self.votes[role as usize].push(ShortVote { hint, outcome, promised, newest, signature });
     }
 
+    /// The notices that the votes name.
+    pub fn notices(&self) -> &[Notice] {
+        &self.notices
+    }
+
     /// What a quorum of the acceptors said. `None` if their genuine votes are too few, or if they
     /// agreed to a notice that the sample has not confirmed.
     pub fn count(&self, proposal: &Proposal, roster: &Roster) -> Option<Verdict> {

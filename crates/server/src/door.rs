@@ -24,11 +24,11 @@ use crate::{
 const CALL_CONNECTIONS_MAX: usize = 8192;
 
 /// The kinds of the holder's calls, of repair's, and of those about notices, parcels and picks.
-const BLOCK_CALLS: [RangeInclusive<u8>; 4] = [10..=19, 50..=59, 60..=69, 70..=79];
+const BLOCK_CALLS: [RangeInclusive<u8>; 5] = [10..=19, 50..=59, 60..=69, 70..=79, 100..=100];
 /// A guard hands in the blocks that it held before, and says whether it has any left, and which.
 const DRAIN: u8 = 57;
 /// Holders that know of no feed also ask it for the notices that it had.
-const DRAINING: [u8; 4] = [58, 62, 63, 77];
+const DRAINING: [u8; 5] = [58, 62, 63, 77, 100];
 
 /// Whether this server answers a call of this kind from `peer`. Calls about blocks run between
 /// holders only, because a guard could match them to its clients (R10).

@@ -7,6 +7,7 @@ pub mod depot;
 pub mod displaced;
 mod door;
 mod expiring;
+mod farewell;
 pub mod fitness;
 pub mod gossip;
 mod greetings;

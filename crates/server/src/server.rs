@@ -16,6 +16,7 @@ use crate::{
     control::{Inspect, Retire, Status},
     courier::Courier,
     door::{self, Door},
+    farewell::Leaver,
     fitness::Fitness,
     holder::{Holder, Space},
     relay::{Answers, Relay},
@@ -46,6 +47,7 @@ struct Parts {
     courier: Arc<Courier>,
     repair: Arc<Repair>,
     drainer: Arc<Drainer>,
+    leaver: Arc<Leaver>,
     registry: Registry,
 }
 
@@ -76,6 +78,8 @@ impl Server {
         let relay = Relay::new(node.clone(), wrap(courier.clone()), &mut registry);
         let repair = Repair::start(node.clone(), holder.clone(), &mut router, &mut registry);
         let drainer = Drainer::start(node.clone(), holder.store().clone(), &mut router);
+        let leaver =
+            Leaver::start(node.clone(), holder.clone(), repair.clone(), &mut router, &mut registry);
         crate::notices::start(&node, notices, &mut router, &mut registry);
         crate::depot::route(node.clone(), holder.store().is_empty(), &mut router);
         crate::gossip::start(&node, &mut router);
@@ -95,8 +99,15 @@ impl Server {
 
         let router = Arc::new(router);
         node.peers.set_local(router.clone());
-        let parts =
-            Arc::new(Parts { node: node.clone(), holder, courier, repair, drainer, registry });
+        let parts = Arc::new(Parts {
+            node: node.clone(),
+            holder,
+            courier,
+            repair,
+            drainer,
+            leaver,
+            registry,
+        });
         let door = Door::new(node, fitness, relay, router, parts.control());
         Self { parts, _door: host.spawn_owned(Pool::Work, door.run()) }
     }
@@ -163,5 +174,6 @@ impl Parts {
     fn retire(&self) {
         self.holder.retire();
         self.repair.hand_over_all(self.drainer.clone());
+        self.leaver.begin();
     }
 }

@@ -130,7 +130,8 @@ impl Folder {
                 );
             }
             // Twice, in case a write was already on its way to the disk.
-            if std::mem::replace(&mut was_done, waiting == 0 && unreadable == 0) && was_done {
+            let is_done = waiting == 0 && unreadable == 0 && gauge("retired") != Some(0);
+            if std::mem::replace(&mut was_done, is_done) && was_done {
                 return finish_retiring(&status);
             }
             // A guard removes no block until it has handed over all that it can.

@@ -1,49 +1,66 @@
 //! What a holder must have heard before it says anything about feeds (R5).
 //!
-//! Most of the admitted holders have each confirmed notice, so it asks half of them. Fewer could all
-//! have been away too. Those that started empty and have not caught up do not count.
+//! After a start, and whenever the holders change, it copies the notices of half of the admitted
+//! holders, and of half of the last [keepers](super::keepers). If nobody names any, it makes sure that
+//! there were none.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
 use shelf_net::{
-    identity::{Contact, ServerId},
+    identity::Contact,
     notices::{admitted_holders, has_most_holders, holders},
     placement::HOLDER_HOUSES,
     roster::{House, Member, Roster},
     rpc::CallError,
 };
+use shelf_store::RecordId;
 use tokio::time::{Instant, sleep};
 
-use super::Notices;
+use super::{
+    Notices,
+    keepers::{Answer, HEARD_MAX, Heard, History, Keepers, LARGE_CHANGE, Past, QUORUM_MIN},
+};
 
 /// In a large fleet, so many servers stand for their houses.
-const SEARCH_PEERS: usize = 48;
-/// If fewer holders have anything to compare, the earlier ones may all have been made guards.
-const SOURCES_MIN: usize = 3;
+const SEARCH_PEERS: usize = 2 * HEARD_MAX;
 /// Enough that a few silent servers do not hold up the start.
 const PULLS_AT_ONCE: usize = 6;
-/// A loss is large if it takes over one holder in so many.
-const LARGE_LOSS: usize = 8;
 const RETRY: Duration = Duration::from_millis(500);
 /// A guard refuses a holder that it has not heard of yet. One of version 0.4 always does.
 const REFUSAL_BELIEVED_AFTER: Duration = Duration::from_secs(60);
 
-/// The servers that have answered, and whether each had anything to compare.
-type Heard = BTreeMap<ServerId, bool>;
+/// One catch-up.
+struct Round {
+    heard: Heard,
+    searching_since: Option<Instant>,
+}
 
 impl Notices {
-    /// Catches up after the start, and again after each large loss.
+    /// Catches up after the start, and again after each change of the holders and each large loss.
     pub(super) async fn keep_up(self: Arc<Self>) {
         let directory = &self.node.directory;
         loop {
-            self.catch_up().await;
-            self.node.board.lock().is_caught_up = true;
+            let mut round = Round { heard: Heard::default(), searching_since: None };
+            let keepers = self.catch_up(&mut round).await;
             self.seen_holders.lock().clear();
-            let mut generation = directory.generation();
-            while !self.has_lost_many(&directory.current()) {
-                generation = directory.changed(generation).await;
+            *self.caught_up_among.lock() = keepers.clone();
+            self.node.board.lock().is_caught_up = true;
+            let is_outdated = async {
+                let mut generation = directory.generation();
+                while !self.is_outdated(&directory.current()) {
+                    generation = directory.changed(generation).await;
+                }
+            };
+            let hand_over = async {
+                self.record_keepers(keepers, &mut round).await;
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                () = is_outdated => {}
+                () = hand_over => {}
             }
         }
     }
@@ -51,95 +68,201 @@ impl Notices {
     /// Whether it knows enough to vote.
     pub(super) fn is_informed(&self, roster: &Roster) -> bool {
         let is_caught_up = self.node.board.lock().is_caught_up;
-        is_caught_up && has_most_holders(roster) && !self.has_lost_many(roster)
+        is_caught_up && has_most_holders(roster) && !self.is_outdated(roster)
+    }
+
+    fn is_outdated(&self, roster: &Roster) -> bool {
+        self.has_lost_many(roster)
+            || self.is_guard(roster)
+            || self.caught_up_among.lock().differ_from(&Keepers::of(roster))
     }
 
     /// If this server was cut off for a while, those that have gone may be all who knew better.
     fn has_lost_many(&self, roster: &Roster) -> bool {
         let (present, mut seen) = (holders(roster), self.seen_holders.lock());
         seen.extend(present.iter().map(Member::id));
-        (seen.len() - present.len()) * LARGE_LOSS > seen.len()
+        (seen.len() - present.len()) * LARGE_CHANGE > seen.len()
     }
 
-    async fn catch_up(self: &Arc<Self>) {
-        let (mut holders, mut guards, mut searching_since) = (Heard::new(), Heard::new(), None);
-        let is_source = {
-            let board = self.node.board.lock();
-            board.is_caught_up || board.feeds() > 0
-        };
+    fn is_guard(&self, roster: &Roster) -> bool {
+        roster.admitted(&self.node.id).is_some_and(|me| me.house == House::Guard)
+    }
+
+    /// Returns the holders among whom it has caught up.
+    async fn catch_up(self: &Arc<Self>, round: &mut Round) -> Keepers {
+        let directory = &self.node.directory;
         loop {
-            let (generation, others) = (self.node.directory.generation(), self.others());
-            let roster = self.node.directory.current();
-            if others.is_empty() || !has_most_holders(&roster) {
-                self.node.directory.changed(generation).await;
+            let (generation, roster) = (directory.generation(), directory.current());
+            if self.is_guard(&roster) {
+                self.leave().await;
+                round.heard = Heard::default();
+            }
+            if self.others().is_empty() || !has_most_holders(&roster) {
+                directory.changed(generation).await;
                 continue;
             }
-            let half = admitted_holders(&roster).min(SEARCH_PEERS).div_ceil(2);
-            let needed = half.max(SOURCES_MIN.min(others.len()));
-            self.compare_with(others, needed, &mut holders, false).await;
-            if holders.len() >= needed {
-                let mut known = usize::from(is_source) + sources(&holders);
-                let mut has_searched = sources(&holders) >= SOURCES_MIN;
-                if !has_searched {
-                    let all = roster.admitted_in(House::Guard);
-                    let all = Vec::from_iter(all.iter().map(|it| it.contact));
-                    let most = (all.len().min(SEARCH_PEERS) / 2 + 1).min(all.len());
-                    let waited = searching_since.get_or_insert_with(Instant::now).elapsed();
-                    self.compare_with(all, most, &mut guards, waited > REFUSAL_BELIEVED_AFTER)
-                        .await;
-                    known += sources(&guards);
-                    has_searched = guards.len() >= most
-                        && (known >= SOURCES_MIN || !may_hide_holders(&roster, &guards));
-                }
-                if has_searched && !self.may_be_outvoted(&roster, &holders, known) {
-                    return;
-                }
+            round.heard.insert(self.node.id, Answer::Said(self.past.lock().clone()));
+            if self.has_heard_enough(&roster, round).await {
+                let latest = round.heard.latest(&roster).cloned().unwrap_or_default();
+                self.save(History { has_left: false, ..latest }).await;
+                return Keepers::of(&roster);
             }
             sleep(RETRY).await;
         }
     }
 
-    /// Whether the unheard holders outnumber the `known` servers that had something to compare. They
-    /// may then have been most of the holders, before the rest were admitted. A network without
-    /// feeds does not wait for them, or one absent founder would hold it up.
-    fn may_be_outvoted(&self, roster: &Roster, heard: &Heard, known: usize) -> bool {
-        let admitted = HOLDER_HOUSES.iter().flat_map(|house| roster.admitted_in(*house));
-        let unheard =
-            admitted.filter(|it| it.id() != self.node.id && !heard.contains_key(&it.id()));
-        known < unheard.count().min(SEARCH_PEERS / 2) && self.node.board.lock().feeds() > 0
+    /// Asks each server that matters once.
+    async fn has_heard_enough(self: &Arc<Self>, roster: &Roster, round: &mut Round) -> bool {
+        let others = self.others();
+        let half = admitted_holders(roster).min(SEARCH_PEERS).div_ceil(2);
+        let needed = half.max(QUORUM_MIN.min(others.len()));
+        let peers = self.unknown(&others, &round.heard);
+        let sources = |heard: &Heard| others.iter().filter(|it| heard.is_source(&it.id)).count();
+        self.compare_with(peers, round, |heard| sources(heard) >= needed).await;
+        let all = HOLDER_HOUSES.iter().flat_map(|house| roster.admitted_in(*house));
+        if all.filter(|it| it.id() != self.node.id && round.heard.has(&it.id())).count() < needed {
+            return false;
+        }
+        // Nothing is posted without a pass.
+        if roster.passes().next().is_none() {
+            return true;
+        }
+        if round.heard.sources() < QUORUM_MIN && !self.search(roster, round).await {
+            return false;
+        }
+        let mut awaited = Vec::from_iter(round.heard.awaited(roster).into_values());
+        awaited.shuffle(&mut self.node.host.rng());
+        awaited.sort_by_key(|it| roster.member(&it.id()).is_none());
+        let awaited = awaited.iter().map(|it| it.contact).collect();
+        self.compare_with(awaited, round, |heard| heard.awaited(roster).is_empty()).await
     }
 
-    /// Tries some of `peers` once each, until `enough` have had something to compare.
+    /// Looks for earlier keepers, who may all be away or have been made guards. Says whether it has
+    /// found some, or there can be none.
+    async fn search(self: &Arc<Self>, roster: &Roster, round: &mut Round) -> bool {
+        let (guards, eldest) = (roster.admitted_in(House::Guard), self.eldest(roster));
+        let heard_of =
+            |all: &[Member], heard: &Heard| all.iter().filter(|it| heard.has(&it.id())).count();
+        let mut peers = Vec::from_iter(eldest.iter().map(|it| it.contact));
+        let other_guards = guards.iter().map(|it| it.contact).filter(|it| !peers.contains(it));
+        let other_guards = self.unknown(&Vec::from_iter(other_guards), &round.heard);
+        peers.retain(|it| !round.heard.has(&it.id));
+        peers.extend(other_guards);
+        round.searching_since.get_or_insert_with(Instant::now);
+        if self.compare_with(peers, round, |heard| heard.sources() >= QUORUM_MIN).await {
+            return true;
+        }
+        let (heard, present) = (&round.heard, roster.house(House::Guard));
+        let has_guards = heard_of(guards, heard) >= SEARCH_PEERS
+            || 2 * heard_of(guards, heard) >= guards.len()
+                && present.len() < heard_of(present, heard) + QUORUM_MIN;
+        has_guards && !may_have_kept_feeds(&eldest, heard)
+    }
+
+    /// The servers that were admitted first, in that order. Before the switch-over nothing is
+    /// posted, and older servers may not know the calls.
+    fn eldest(&self, roster: &Roster) -> Vec<Member> {
+        let lists = self.node.directory.lists();
+        let listed = lists.iter().filter(|_| roster.is_switched_over()).flat_map(|it| it.members());
+        let mut eldest = Vec::new();
+        for member in listed.filter_map(|(it, _)| roster.admitted(&it.id())) {
+            if eldest.len() < SEARCH_PEERS && !eldest.contains(member) {
+                eldest.push(*member);
+            }
+        }
+        eldest
+    }
+
+    /// Writes down `keepers` once most of them have caught up.
+    async fn record_keepers(self: &Arc<Self>, keepers: Keepers, round: &mut Round) {
+        let mut pause = RETRY;
+        loop {
+            let (roster, past) = (self.node.directory.current(), self.past.lock().clone());
+            if past.history.as_ref().is_some_and(|it| !it.keepers.differ_from(&keepers)) {
+                return;
+            }
+            round.heard.insert(self.node.id, Answer::Said(past));
+            let mut peers = self.others();
+            peers.retain(|it| !round.heard.has_history_of(&it.id));
+            peers.shuffle(&mut self.node.host.rng());
+            peers.truncate(SEARCH_PEERS);
+            self.compare_with(peers, round, |heard| heard.next(&keepers, &roster).is_some()).await;
+            if let Some(next) = round.heard.next(&keepers, &roster) {
+                return self.save(next).await;
+            }
+            sleep(pause).await;
+            pause = self.period().min(2 * pause);
+        }
+    }
+
+    /// A guard hears of no new notices.
+    async fn leave(&self) {
+        self.node.board.lock().is_caught_up = false;
+        let history = self.past.lock().history.clone();
+        if let Some(history) = history {
+            self.save(History { has_left: true, ..history }).await;
+        }
+    }
+
+    /// If the disk fails, the history lasts as long as the notices that are in memory.
+    async fn save(&self, history: History) {
+        let record = history.encode();
+        if self.past.lock().history.replace(history.clone()) == Some(history) {
+            return;
+        }
+        let disk = self.records.clone();
+        let write = move || {
+            let mut disk = disk.lock();
+            let old = disk.iter().filter(|it| History::decode(it).is_some() && **it != record);
+            let old = Vec::from_iter(old.map(|it| RecordId::of(it)));
+            if disk.put(vec![record.into()]).is_ok() {
+                old.iter().for_each(|id| disk.forget(id));
+            }
+        };
+        self.node.host.blocking(write).await;
+    }
+
+    /// Some of `peers`, apart from those that are known to have kept the feeds.
+    fn unknown(&self, peers: &[Contact], heard: &Heard) -> Vec<Contact> {
+        let mut peers = peers.to_vec();
+        peers.shuffle(&mut self.node.host.rng());
+        peers.truncate(SEARCH_PEERS);
+        peers.retain(|peer| !heard.is_source(&peer.id));
+        peers
+    }
+
+    /// Tries `peers` once each, until it has heard enough. Says whether it has.
     async fn compare_with(
         self: &Arc<Self>,
         mut peers: Vec<Contact>,
-        enough: usize,
-        heard: &mut Heard,
-        believes_refusals: bool,
-    ) {
-        peers.shuffle(&mut self.node.host.rng());
-        peers.truncate(SEARCH_PEERS);
-        peers.retain(|peer| heard.get(&peer.id) != Some(&true));
-        let pull = |peer: Contact| async move { (peer.id, self.pull_from(&peer).await) };
-        let mut pulls = stream::iter(peers).map(pull).buffer_unordered(PULLS_AT_ONCE);
-        while sources(heard) < enough
-            && let Some((peer, outcome)) = pulls.next().await
-        {
-            match outcome {
-                Ok(has_compared) => heard.extend([(peer, has_compared)]),
-                Err(CallError::Unsupported) if believes_refusals => heard.extend([(peer, false)]),
-                Err(_) => {}
+        round: &mut Round,
+        is_enough: impl Fn(&Heard) -> bool,
+    ) -> bool {
+        peers.retain(|peer| peer.id != self.node.id);
+        let believes_refusals =
+            round.searching_since.is_some_and(|it| it.elapsed() > REFUSAL_BELIEVED_AFTER);
+        let recall = |peer: Contact| async move { (peer.id, self.recall_from(&peer).await) };
+        let mut answers = stream::iter(peers).map(recall).buffer_unordered(PULLS_AT_ONCE);
+        while !is_enough(&round.heard) {
+            match answers.next().await {
+                Some((peer, Ok(answer))) => round.heard.insert(peer, answer),
+                Some((peer, Err(CallError::Unsupported))) if believes_refusals => {
+                    round.heard.insert(peer, Answer::Said(Past::default()));
+                }
+                Some(_) => {}
+                None => return false,
             }
         }
+        true
     }
 }
 
-/// Whether enough present guards are unheard to have confirmed a notice when they were holders.
-fn may_hide_holders(roster: &Roster, heard: &Heard) -> bool {
-    let unheard = roster.house(House::Guard).iter().filter(|it| !heard.contains_key(&it.id()));
-    heard.len() < SEARCH_PEERS && unheard.count() >= SOURCES_MIN
-}
-
-fn sources(heard: &Heard) -> usize {
-    heard.values().filter(|has_compared| **has_compared).count()
+/// Whether the unheard ones among `eldest` could at some time have been most of the holders.
+fn may_have_kept_feeds(eldest: &[Member], heard: &Heard) -> bool {
+    let (mut unheard, mut holders) = (0, 0);
+    eldest.iter().any(|it| {
+        unheard += usize::from(!heard.has(&it.id()));
+        holders += usize::from(heard.has(&it.id()) && it.house != House::Guard);
+        unheard >= QUORUM_MIN && unheard > holders
+    })
 }

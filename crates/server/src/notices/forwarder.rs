@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::try_join, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shelf_format::feed::FeedId;
@@ -23,7 +23,7 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-use super::{Attest, Propose, acceptor::check};
+use super::{Attest, Propose, acceptor::check, missed};
 use crate::Node;
 
 const VOTE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -166,9 +166,16 @@ fn makes_way(
 
 async fn forward(node: &Node, proposal: Proposal) -> Answer {
     let mut tally = Tally::default();
-    let agreed = gather(node, VoterRole::Acceptor, &proposal, &mut tally).await?;
-    if agreed && proposal.step.notice().is_some() {
-        gather(node, VoterRole::Sample, &proposal, &mut tally).await?;
+    let votes = gather(node, VoterRole::Acceptor, &proposal, &mut tally);
+    if proposal.step.notice().is_some() {
+        if votes.await? {
+            gather(node, VoterRole::Sample, &proposal, &mut tally).await?;
+        }
+    } else if let (true, found) = try_join(votes, missed::ask_sample(node, &proposal)).await?
+        && missed::tell_acceptors(node, &proposal, found, tally.notices()).await
+    {
+        tally = Tally::default();
+        gather(node, VoterRole::Acceptor, &proposal, &mut tally).await?;
     }
     Ok(wire::encode(&tally).into())
 }

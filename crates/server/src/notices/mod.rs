@@ -2,7 +2,8 @@
 //!
 //! [`board`] is what this server knows, [`acceptor`] votes on posts, [`closings`] finds out which
 //! closings stand, [`spread`] exchanges notices with other holders, [`catch_up`] does so after a
-//! start, [`errands`] answers followers, and [`forwarder`] serves posters.
+//! start or a change of [`keepers`], [`errands`] answers followers, and [`forwarder`] serves posters,
+//! and tells acceptors what they have [`missed`].
 
 mod acceptor;
 mod board;
@@ -11,7 +12,9 @@ mod checklists;
 mod closings;
 mod errands;
 mod forwarder;
+mod keepers;
 mod line;
+mod missed;
 mod ration;
 mod spread;
 
@@ -45,6 +48,7 @@ pub(crate) use self::{
 };
 use self::{
     board::{Record, in_loading_order},
+    keepers::{History, Keepers, Past},
     line::Lines,
     ration::Rations,
 };
@@ -77,6 +81,9 @@ struct Notices {
     first_offers: Mutex<Expiring<[u8; 32], Operator>>,
     /// The holders that have been present since this server last caught up.
     seen_holders: Mutex<BTreeSet<ServerId>>,
+    /// The holders that were admitted then.
+    caught_up_among: Mutex<Keepers>,
+    past: Mutex<Past>,
     feeds: Gauge,
     refused: Counter,
 }
@@ -84,6 +91,9 @@ struct Notices {
 /// Loads the notices from `records`, answers calls about them, and starts to exchange them.
 pub fn start(node: &Arc<Node>, records: Records, router: &mut Router, registry: &mut Registry) {
     let stored: Vec<Record> = records.iter().filter_map(|it| wire::decode(it).ok()).collect();
+    // Outdated histories may be among the records.
+    let histories = records.iter().filter_map(|it| History::decode(it));
+    let history = histories.max_by_key(|it| (it.revision, it.has_left));
     let notices = Arc::new(Notices {
         node: node.clone(),
         capacity_bytes: records.capacity_bytes(),
@@ -94,6 +104,8 @@ pub fn start(node: &Arc<Node>, records: Records, router: &mut Router, registry: 
         changed: Notify::new(),
         first_offers: Mutex::new(Expiring::new(OFFERS_MAX, OFFERS_KEPT_FOR)),
         seen_holders: Mutex::default(),
+        caught_up_among: Mutex::default(),
+        past: Mutex::new(Past { history, had_notices: !stored.is_empty() }),
         feeds: Gauge::default(),
         refused: Counter::default(),
     });

@@ -23,6 +23,7 @@ use tokio::{
 use super::{
     Notices, Stamped,
     board::{BUCKETS, ShortDigest},
+    keepers::{Answer, Past},
 };
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -47,6 +48,10 @@ pub struct Tell(pub Vec<Stamped>);
 #[derive(Serialize, Deserialize)]
 pub struct Summary;
 
+/// Asks what a server's disk has been through, and for a digest of each bucket.
+#[derive(Serialize, Deserialize)]
+struct Recall;
+
 /// Asks for the notices of one bucket, apart from those that the caller has.
 #[derive(Serialize, Deserialize)]
 pub struct Pull {
@@ -62,6 +67,11 @@ impl Call for Tell {
 impl Call for Summary {
     const KIND: u8 = 62;
     type Reply = Vec<ShortDigest>;
+}
+
+impl Call for Recall {
+    const KIND: u8 = 100;
+    type Reply = (Past, Vec<ShortDigest>);
 }
 
 impl Call for Pull {
@@ -80,6 +90,11 @@ pub(super) fn routes(notices: &Arc<Notices>, router: &mut Router) {
     router.route::<Summary>(move |_, Summary| {
         let mut board = node.board.lock();
         ready(if board.is_caught_up || had_notices { board.summary() } else { Vec::new() })
+    });
+    let this = notices.clone();
+    router.route::<Recall>(move |_, Recall| {
+        let past = this.past.lock().clone();
+        ready((past, this.node.board.lock().summary()))
     });
     let node = notices.node.clone();
     router.route::<Pull>(move |_, Pull { bucket, known }| {
@@ -126,12 +141,33 @@ impl Notices {
     }
 
     /// Says whether `peer` had a summary to compare with.
-    pub(super) async fn pull_from(self: &Arc<Self>, peer: &Contact) -> Result<bool, CallError> {
-        let (peers, board) = (&self.node.peers, &self.node.board);
-        let theirs = peers.call(peer, &Summary, CALL_TIMEOUT).await?;
+    async fn pull_from(self: &Arc<Self>, peer: &Contact) -> Result<bool, CallError> {
+        let theirs = self.node.peers.call(peer, &Summary, CALL_TIMEOUT).await?;
         if theirs.is_empty() {
             return Ok(false);
         }
+        self.copy_from(peer, theirs).await.map(|()| true)
+    }
+
+    /// Copies the notices of `peer`, and says what they are worth.
+    pub(super) async fn recall_from(self: &Arc<Self>, peer: &Contact) -> Result<Answer, CallError> {
+        match self.node.peers.call(peer, &Recall, CALL_TIMEOUT).await {
+            Ok((past, theirs)) => self.copy_from(peer, theirs).await.map(|()| Answer::Said(past)),
+            Err(CallError::Unsupported) => Ok(match self.pull_from(peer).await? {
+                true => Answer::Old,
+                false => Answer::Said(Past::default()),
+            }),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Takes in the buckets in which the summary of `peer` differs.
+    async fn copy_from(
+        self: &Arc<Self>,
+        peer: &Contact,
+        theirs: Vec<ShortDigest>,
+    ) -> Result<(), CallError> {
+        let (peers, board) = (&self.node.peers, &self.node.board);
         if theirs.len() != BUCKETS {
             return Err(CallError::Malformed);
         }
@@ -158,7 +194,7 @@ impl Notices {
             self.take_in(found, peer.id, is_news).await;
         }
         join_all(rivals.into_iter().map(|rival| self.dispute(rival, peer.id))).await;
-        Ok(true)
+        Ok(())
     }
 
     /// The holders 1, 2, 4 and so on places further in the roster. So a notice reaches all in few

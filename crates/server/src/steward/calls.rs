@@ -75,6 +75,7 @@ impl Shared {
         self.mint.routes(&mut router);
         self.mint.steward_routes(&mut router);
         self.oversight_routes(&mut router);
+        self.farewell_route(&mut router);
         let shared = self.clone();
         // A call proves nothing about the listed address, so we go and look there.
         gossip::routes(&self.directory, &mut router, move |peer, _| {

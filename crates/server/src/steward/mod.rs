@@ -8,6 +8,7 @@ mod calls;
 mod catching_up;
 mod detector;
 mod fleet;
+mod leavers;
 mod orders;
 mod oversight;
 mod probes;

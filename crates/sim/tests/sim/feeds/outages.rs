@@ -5,12 +5,12 @@ use shelf_client::feeds::PostError;
 use shelf_format::feed::{Ballot, Pointer};
 use shelf_net::{
     errand::Refusal,
-    proposals::Outcome,
-    roster::Member,
+    proposals::{Outcome, acceptors},
+    roster::{Member, Standing},
     rpc::{Call, Peers},
 };
 use shelf_server::{
-    notices::{Pull, Stamped, Tell},
+    notices::{Pull, Stamped, Summary, Tell},
     steward::Order,
 };
 use shelf_sim::cluster::SimServer;
@@ -131,7 +131,6 @@ fn a_feed_outlasts_making_guards_of_all_its_holders_at_once() {
         through(&cluster, &feed, &cluster.servers[2]).overwrite(&Pointer::default()).await;
         let (founders, newcomers) = cluster.servers.split_at(12);
         newcomers.iter().for_each(SimServer::kill);
-        let as_guard = |it: &SimServer| Member { house: House::Guard, ..it.member };
         let members = newcomers.iter().map(|it| it.member).chain(founders.iter().map(as_guard));
         join_all(members.map(|it| cluster.order(Order::Admit(it)))).await;
         sleep(2 * SECOND).await;
@@ -152,7 +151,6 @@ fn a_feed_outlasts_a_restart_of_its_former_holders_among_many_guards() {
     World::run(5, async |world| {
         let plan = ClusterSpec { newcomers: 24, slots: 32, seed_stripes: 0, ..Default::default() };
         let (cluster, feed) = (Cluster::start(&world, plan), new_feed(&world, "Lantern"));
-        let as_guard = |it: &SimServer| Member { house: House::Guard, ..it.member };
         let (founders, newcomers) = cluster.servers.split_at(12);
         let (guards, newcomers) = newcomers.split_at(12);
         sleep(5 * SECOND).await;
@@ -217,14 +215,13 @@ fn newcomers_do_not_stand_in_for_the_holders_that_know_better() {
 }
 
 #[test]
-#[should_panic(expected = "B251:")]
-fn known_bug_b251_newcomers_do_not_stand_in_for_those_that_know_the_first_feed() {
+fn newcomers_do_not_stand_in_for_those_that_know_the_first_feed() {
     World::run(6, async |world| {
         let plan = ClusterSpec { newcomers: 6, slots: 32, seed_stripes: 0, ..Default::default() };
         let (cluster, feed) = (Cluster::start(&world, plan), new_feed(&world, "Lantern"));
         let all = replace_those_who_know(&cluster, &feed).await;
         let answer = look_up(&cluster, &feed, all[5]).await;
-        assert_eq!(answer, Err(Refusal::Busy), "B251: it takes the network for one without feeds");
+        assert_eq!(answer, Err(Refusal::Busy), "it takes the network for one without feeds");
     });
 }
 
@@ -246,8 +243,7 @@ async fn retire_the_founders(cluster: &Cluster) -> Vec<&SimServer> {
 }
 
 #[test]
-#[should_panic(expected = "B250:")]
-fn known_bug_b250_feeds_go_on_after_half_of_the_holders_have_retired() {
+fn feeds_go_on_after_half_of_the_holders_have_retired() {
     World::run(7, async |world| {
         let plan = ClusterSpec { newcomers: 12, slots: 32, seed_stripes: 0, ..Default::default() };
         let (cluster, feed) = (Cluster::start(&world, plan), new_feed(&world, "Lantern"));
@@ -255,7 +251,7 @@ fn known_bug_b250_feeds_go_on_after_half_of_the_holders_have_retired() {
         all[9].restart();
         sleep(cluster.plan.grace).await;
         let answer = look_up(&cluster, &feed, all[9]).await;
-        assert_eq!(answer, Ok(()), "B250: retired holders count as lost");
+        assert_eq!(answer, Ok(()), "retired holders count as lost");
     });
 }
 
@@ -272,5 +268,164 @@ fn feeds_go_on_once_the_retired_holders_are_revoked() {
         sleep(cluster.plan.grace).await;
         assert_eq!(look_up(&cluster, &feed, all[9]).await, Ok(()));
         assert_eq!(all[9].metric("feeds"), 1.0);
+    });
+}
+
+/// Founders that have run for a while, a feed on them, and `newcomers` servers that are switched off.
+async fn found(world: &World, newcomers: usize) -> (Cluster, FeedSecret) {
+    let plan = ClusterSpec { newcomers, slots: 32, seed_stripes: 0, ..Default::default() };
+    let (cluster, feed) = (Cluster::start(world, plan), new_feed(world, "Lantern"));
+    cluster.servers[12..].iter().for_each(SimServer::kill);
+    sleep(5 * SECOND).await;
+    through(&cluster, &feed, &cluster.servers[2]).overwrite(&Pointer::default()).await;
+    (cluster, feed)
+}
+
+async fn admit(cluster: &Cluster, members: impl IntoIterator<Item = Member>) {
+    join_all(members.into_iter().map(|it| cluster.order(Order::Admit(it)))).await;
+}
+
+fn as_guard(server: &SimServer) -> Member {
+    Member { house: House::Guard, ..server.member }
+}
+
+/// Waits until the stewards have dropped all servers but `left`, however many are missing.
+async fn wait_for_drops(watcher: &SimServer, left: usize) {
+    wait_for("the drops", 1200 * SECOND, || watcher.directory().current().len() == left).await;
+    sleep(90 * SECOND).await;
+}
+
+#[test]
+fn a_server_that_takes_its_retirement_back_is_not_revoked_when_it_fails() {
+    World::run(8, async |world| {
+        let (cluster, _) = found(&world, 0).await;
+        let all = holders(&cluster);
+        all[..2].iter().for_each(|it| _ = it.with(shelf_server::Server::retire));
+        wait_for("retiring", 9 * SECOND, || all[0].metric("retired") == 1.0).await;
+        all[0].restart();
+        sleep(5 * SECOND).await;
+        all[..2].iter().for_each(|it| it.kill());
+        sleep(3 * cluster.plan.grace).await;
+        let standing = |it: &SimServer| all[2].directory().current().standing(&it.id());
+        assert_eq!([standing(all[0]), standing(all[1])], [Standing::Silent, Standing::Stranger]);
+    });
+}
+
+#[test]
+fn growth_stops_no_feed_although_more_newcomers_are_off_than_there_were_holders() {
+    World::run(9, async |world| {
+        let (cluster, feed) = found(&world, 30).await;
+        let all = holders(&cluster);
+        admit(&cluster, all[8..].iter().map(|it| it.member)).await;
+        sleep(2 * SECOND).await;
+        all[17..].iter().for_each(|it| it.restart());
+        wait_for_drops(all[1], 23).await;
+        for server in &all[17..] {
+            assert_eq!(look_up(&cluster, &feed, server).await, Ok(()));
+        }
+        through(&cluster, &feed, &cluster.servers[2]).overwrite(&Pointer::default()).await;
+    });
+}
+
+#[test]
+fn newcomers_that_restart_still_do_not_stand_in_for_the_holders_that_know_better() {
+    World::run(10, async |world| {
+        let (cluster, _) = found(&world, 6).await;
+        let feed = new_feed(&world, "Other");
+        let all = replace_those_who_know(&cluster, &feed).await;
+        all[5..].iter().for_each(|it| it.restart());
+        wait_for_drops(all[5], 11).await;
+        for server in &all[5..] {
+            assert_eq!(look_up(&cluster, &feed, server).await, Err(Refusal::Busy));
+        }
+        // Giving the others up for good ends the wait.
+        join_all(all[..5].iter().map(|it| cluster.order(Order::Revoke(it.id())))).await;
+        sleep(3 * cluster.plan.grace).await;
+        assert_eq!(look_up(&cluster, &feed, all[5]).await, Ok(()));
+    });
+}
+
+#[test]
+fn a_feed_outlasts_former_holders_that_stay_away_until_they_are_dropped() {
+    World::run(11, async |world| {
+        let (cluster, feed) = found(&world, 24).await;
+        let (founders, newcomers) = cluster.servers.split_at(12);
+        let (guards, newcomers) = newcomers.split_at(12);
+        let former = &holders(&cluster)[..8];
+        former.iter().for_each(|it| it.kill());
+        admit(&cluster, founders.iter().chain(guards).map(as_guard)).await;
+        admit(&cluster, newcomers.iter().map(|it| it.member)).await;
+        sleep(2 * SECOND).await;
+        cluster.servers[12..].iter().for_each(SimServer::restart);
+        wait_for_drops(&newcomers[2], 28).await;
+        assert_eq!(look_up(&cluster, &feed, &newcomers[2]).await, Err(Refusal::Busy));
+        former.iter().for_each(|it| it.restart());
+        sleep(3 * cluster.plan.grace).await;
+        let outcome = through(&cluster, &feed, &newcomers[2]).put(|_| claim(1)).await;
+        assert_eq!(outcome, Ok(Outcome::Refused));
+    });
+}
+
+#[test]
+fn guards_that_are_made_holders_again_learn_what_was_posted_meanwhile() {
+    World::run(12, async |world| {
+        let (cluster, _) = found(&world, 12).await;
+        let (founders, newcomers) = cluster.servers.split_at(12);
+        let swap = async |holders: &[SimServer], guards: &[SimServer]| {
+            admit(&cluster, holders.iter().map(|it| it.member).chain(guards.iter().map(as_guard)))
+                .await;
+        };
+        swap(newcomers, founders).await;
+        newcomers.iter().for_each(SimServer::restart);
+        sleep(3 * cluster.plan.grace).await;
+        let feed = new_feed(&world, "Other");
+        through(&cluster, &feed, &newcomers[2]).overwrite(&Pointer::default()).await;
+        // So that no holder can compare with another between two steps of the change.
+        cluster.servers.iter().for_each(SimServer::kill);
+        swap(founders, newcomers).await;
+        sleep(2 * SECOND).await;
+        cluster.servers.iter().for_each(SimServer::restart);
+        sleep(3 * cluster.plan.grace).await;
+        assert!(holders(&cluster)[..8].iter().all(|it| it.metric("feeds") == 2.0));
+    });
+}
+
+/// No steward drops anyone, and nobody restarts. Nine of the acceptors have not heard of a notice.
+#[test]
+fn a_quorum_of_acceptors_that_has_missed_a_post_does_not_let_the_next_overrule_it() {
+    World::run(13, async |world| {
+        let (cluster, feed) = (start(&world, 30), new_feed(&world, "Lantern"));
+        sleep(5 * SECOND).await;
+        cluster.stewards.iter().for_each(|it| it.machine.kill());
+        let seats = acceptors(&cluster.servers[2].directory().current(), feed.address().id());
+        let mut all = holders(&cluster);
+        all.sort_by_key(|it| !seats.include(&it.id()));
+        let (away, failing, others) = (&all[..9], &all[9..15], &all[15..]);
+        let side = Vec::from_iter(away.iter().map(|it| it.machine.id()));
+        let cut = world.tap(move |packet| {
+            if side.contains(&packet.from) != side.contains(&packet.to) {
+                (packet.reset, packet.bytes) = (true, Vec::new());
+            }
+        });
+        let notice = feed.notice(Ballot { round: 5, draw: [0; 8] }, 0, None, &Pointer::default());
+        let stamp = cluster.pass.stamp(&shelf_net::notices::subject(&notice));
+        let (peers, tell) =
+            (Peers::new(all[9].machine.host(), all[9].id()), Tell(vec![Stamped { notice, stamp }]));
+        for server in &all[10..] {
+            peers.call(&server.member.contact, &tell, 5 * SECOND).await.unwrap();
+        }
+        failing.iter().for_each(|it| it.kill());
+        let courier = away.iter().find(|it| it.member.house == House::Courier).unwrap();
+        let hand = through(&cluster, &feed, courier);
+        assert_eq!(hand.put(|_| claim(1)).await, Err(Refusal::Unreachable));
+        drop(cut);
+        // Only the next proposal can bring the notice to the nine.
+        let _no_comparing = world.tap(|packet| {
+            if packet.call_kind() == Some(Summary::KIND) {
+                (packet.reset, packet.bytes) = (true, Vec::new());
+            }
+        });
+        assert!(others.iter().all(|it| it.metric("feeds") == 1.0));
+        assert_eq!(hand.put(|_| claim(2)).await, Ok(Outcome::Refused));
     });
 }

@@ -1,0 +1,96 @@
+//! A holder that has retired tells the stewards, who revoke it once it is switched off.
+//!
+//! Otherwise it would count as silent for a month, and feeds wait for silent holders.
+
+use std::{future::ready, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use prometheus_client::{metrics::gauge::Gauge, registry::Registry};
+use serde::{Deserialize, Serialize};
+use shelf_net::{
+    host::Pool,
+    roster::House,
+    rpc::{Call, Router},
+};
+use tokio::{sync::Notify, time::sleep};
+
+use crate::{Node, holder::Holder, repair::Repair};
+
+/// `server retire` waits this long for a steward that is down.
+const PATIENCE: Duration = Duration::from_secs(3);
+const CHECK: Duration = Duration::from_millis(100);
+/// A steward may have been down, or have restarted.
+const REPEAT: Duration = Duration::from_secs(5);
+
+/// Tells a steward that the caller has handed over all that it can.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Farewell;
+
+/// Asks a server whether that is still so.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HasRetired;
+
+impl Call for Farewell {
+    const KIND: u8 = 101;
+    type Reply = ();
+}
+
+impl Call for HasRetired {
+    const KIND: u8 = 102;
+    type Reply = bool;
+}
+
+pub(crate) struct Leaver {
+    node: Arc<Node>,
+    holder: Arc<Holder>,
+    repair: Arc<Repair>,
+    begun: Notify,
+    retired: Gauge,
+}
+
+impl Leaver {
+    pub(crate) fn start(
+        node: Arc<Node>,
+        holder: Arc<Holder>,
+        repair: Arc<Repair>,
+        router: &mut Router,
+        registry: &mut Registry,
+    ) -> Arc<Self> {
+        let (begun, retired) = (Notify::new(), Gauge::default());
+        let help = "1 once the server has retired, and has told the stewards that answer";
+        registry.register("retired", help, retired.clone());
+        let this = Arc::new(Self { node, holder, repair, begun, retired });
+        let asked = this.clone();
+        router.route::<HasRetired>(move |_, HasRetired| ready(asked.has_retired()));
+        this.node.host.spawn(Pool::Work, this.clone().say_farewell());
+        this
+    }
+
+    /// The server has begun to retire.
+    pub(crate) fn begin(&self) {
+        self.begun.notify_one();
+    }
+
+    fn has_retired(&self) -> bool {
+        let store = self.holder.store();
+        self.holder.is_retiring() && store.len() <= self.repair.remains() && store.unlisted() == 0
+    }
+
+    async fn say_farewell(self: Arc<Self>) {
+        self.begun.notified().await;
+        loop {
+            while !self.has_retired() {
+                self.retired.set(0);
+                sleep(CHECK).await;
+            }
+            // Nothing waits for a silent guard.
+            if self.node.house() != Some(House::Guard) {
+                let network = self.node.directory.network();
+                let stewards = network.stewards.iter().filter(|it| network.may_dial(it.address));
+                join_all(stewards.map(|it| self.node.peers.call(it, &Farewell, PATIENCE))).await;
+            }
+            self.retired.set(1);
+            sleep(REPEAT).await;
+        }
+    }
+}

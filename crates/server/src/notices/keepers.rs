@@ -1,0 +1,184 @@
+//! Which holders last kept the feeds, and when enough of them have been heard. It makes no calls.
+//!
+//! A confirmed notice is on most of the holders of its time. Holders come and go, so each one writes
+//! down those among whom it last caught up, and whoever comes later must hear half of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use shelf_net::{
+    identity::ServerId,
+    placement::HOLDER_HOUSES,
+    roster::{House, Member, Roster},
+    seats::lot,
+};
+
+/// In a large fleet, so many holders that have been heard stand for half of them.
+pub(super) const HEARD_MAX: usize = 24;
+/// A decision takes at least so many servers.
+pub(super) const QUORUM_MIN: usize = 3;
+/// In a large fleet, so many names stand for the rest.
+const NAMES_MAX: usize = 128;
+/// A change is large if it takes over one holder in so many.
+pub(super) const LARGE_CHANGE: usize = 8;
+/// One server in so many may lie about the last keepers without holding anyone up.
+const LIARS: usize = 4;
+/// The first byte of a [`History`] on the disk. It follows the kinds of the board's records.
+const RECORD_KIND: u8 = 3;
+
+/// The start of a server's id.
+type Name = [u8; 8];
+
+/// Holders that were admitted at one time. Empty before a network's first are known.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Keepers(BTreeSet<Name>);
+
+/// Says that a disk has caught up, and has all that was confirmed before the time of its keepers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct History {
+    /// Later keepers have a higher one.
+    pub revision: u64,
+    /// Whether the server has been a guard since. It then knows nothing of later keepers.
+    pub has_left: bool,
+    pub keepers: Keepers,
+}
+
+/// What a server says of its disk.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Past {
+    pub history: Option<History>,
+    /// Whether it started with notices, as a disk of version 0.4 does without a history.
+    pub had_notices: bool,
+}
+
+/// The servers whose notices this one has copied, itself included.
+#[derive(Default)]
+pub(super) struct Heard(BTreeMap<ServerId, Answer>);
+
+pub(super) enum Answer {
+    Said(Past),
+    /// From an older version, which keeps no history, that has notices or has caught up.
+    Old,
+}
+
+impl Keepers {
+    pub fn of(roster: &Roster) -> Self {
+        let mut all = Vec::from_iter(HOLDER_HOUSES.iter().flat_map(|it| roster.admitted_in(*it)));
+        all.sort_by_key(|it| lot(it));
+        Self(all.iter().take(NAMES_MAX).map(|it| name(&it.id())).collect())
+    }
+
+    /// Whether `later` needs a hand-over from these. A large fleet is spared one for each server.
+    pub fn differ_from(&self, later: &Self) -> bool {
+        let allowed = if self.0.len() > 2 * HEARD_MAX { self.0.len() / LARGE_CHANGE } else { 0 };
+        self.0.symmetric_difference(&later.0).count() > allowed
+    }
+
+    /// Those that have not been revoked. A guard may have been one.
+    fn members<'a>(&'a self, roster: &'a Roster) -> impl Iterator<Item = &'a Member> {
+        let admitted = House::ALL.into_iter().flat_map(|house| roster.admitted_in(house));
+        admitted.filter(|it| self.0.contains(&name(&it.id())))
+    }
+}
+
+impl History {
+    pub fn encode(&self) -> Vec<u8> {
+        shelf_net::wire::encode(&(RECORD_KIND, self))
+    }
+
+    pub fn decode(record: &[u8]) -> Option<Self> {
+        shelf_net::wire::decode(record.strip_prefix(&[RECORD_KIND])?).ok()
+    }
+}
+
+impl Answer {
+    fn history(&self) -> Option<&History> {
+        let Self::Said(past) = self else { return None };
+        past.history.as_ref().filter(|it| it.keepers.0.len() <= NAMES_MAX)
+    }
+
+    /// Whether it is known to have kept all that it ever confirmed.
+    fn is_whole(&self) -> bool {
+        matches!(self, Self::Old) || self.history().is_some()
+    }
+
+    /// Whether it was keeping the feeds when it last ran.
+    fn is_source(&self) -> bool {
+        match self {
+            Self::Said(Past { history: Some(history), .. }) => !history.has_left,
+            Self::Said(past) => past.had_notices,
+            Self::Old => true,
+        }
+    }
+}
+
+impl Heard {
+    pub fn insert(&mut self, server: ServerId, answer: Answer) {
+        self.0.insert(server, answer);
+    }
+
+    pub fn has(&self, server: &ServerId) -> bool {
+        self.0.contains_key(server)
+    }
+
+    pub fn has_history_of(&self, server: &ServerId) -> bool {
+        self.0.get(server).is_some_and(|it| it.history().is_some())
+    }
+
+    pub fn is_source(&self, server: &ServerId) -> bool {
+        self.0.get(server).is_some_and(Answer::is_source)
+    }
+
+    pub fn sources(&self) -> usize {
+        self.0.values().filter(|it| it.is_source()).count()
+    }
+
+    /// The latest history whose keepers have been heard well enough.
+    pub fn latest(&self, roster: &Roster) -> Option<&History> {
+        self.histories().filter(|it| self.covers(&it.keepers, roster)).max_by_key(|it| it.revision)
+    }
+
+    /// The last keepers that must still be heard. Empty if there are none.
+    pub fn awaited(&self, roster: &Roster) -> BTreeMap<ServerId, Member> {
+        let from = self.latest(roster).map_or(0, |it| it.revision);
+        let is_open = |it: &&History| it.revision >= from && !self.covers(&it.keepers, roster);
+        let open = Vec::from_iter(self.histories().filter(is_open));
+        if open.len() * LIARS <= self.histories().count() {
+            return BTreeMap::new();
+        }
+        let members = open.into_iter().flat_map(|it| it.keepers.members(roster));
+        members.filter(|it| !self.is_whole(&it.id())).map(|it| (it.id(), *it)).collect()
+    }
+
+    /// The history that names `keepers`, once so many of them have caught up that they can hand over
+    /// in their turn.
+    pub fn next(&self, keepers: &Keepers, roster: &Roster) -> Option<History> {
+        let ready = keepers.members(roster).filter(|it| self.has_history_of(&it.id())).count();
+        let after = |it: &History| it.revision.saturating_add((it.keepers != *keepers).into());
+        let revision = self.histories().map(after).max().unwrap_or(0);
+        (2 * ready > keepers.0.len() || ready > HEARD_MAX).then(|| History {
+            revision,
+            has_left: false,
+            keepers: keepers.clone(),
+        })
+    }
+
+    /// Whether those heard know all that `keepers` confirmed, or else all that can still be known.
+    fn covers(&self, keepers: &Keepers, roster: &Roster) -> bool {
+        let members = Vec::from_iter(keepers.members(roster).map(Member::id));
+        let whole = members.iter().filter(|it| self.is_whole(it)).count();
+        whole >= keepers.0.len().div_ceil(2).min(HEARD_MAX) || members.iter().all(|it| self.has(it))
+    }
+
+    fn is_whole(&self, server: &ServerId) -> bool {
+        self.0.get(server).is_some_and(Answer::is_whole)
+    }
+
+    fn histories(&self) -> impl Iterator<Item = &History> {
+        self.0.values().filter_map(Answer::history)
+    }
+}
+
+fn name(server: &ServerId) -> Name {
+    *server.as_bytes().first_chunk().expect("an id has 32 bytes")
+}

@@ -1,0 +1,69 @@
+//! Finds the notices that a feed's acceptors have missed.
+//!
+//! Holders that were cut off can be a quorum of the acceptors without having started anew. Most
+//! holders have each confirmed notice, so a courier asks half of a sample before it passes on what
+//! the acceptors take for the newest.
+
+use std::time::Duration;
+
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use shelf_format::feed::Notice;
+use shelf_net::{
+    errand::Refusal,
+    notices::{admitted_holders, holders},
+    proposals::{Proposal, VoterRole},
+    roster::Member,
+};
+
+use super::{Pull, Stamped, Tell};
+use crate::Node;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(4);
+/// An acceptor that takes longer to store a notice is unlikely to vote in time.
+const TELL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The newest notice of the courier, and of each holder that has another.
+pub(super) async fn ask_sample(node: &Node, proposal: &Proposal) -> Result<Vec<Stamped>, Refusal> {
+    let (roster, feed) = (node.directory.current(), proposal.feed());
+    let sample = proposal.voters(VoterRole::Sample, &roster);
+    let present = holders(&roster).len().max(1);
+    let half = (sample.members().len() * admitted_holders(&roster)).div_ceil(2 * present);
+    let (pull, own) = {
+        let (board, bucket) = (node.board.lock(), feed.0[0]);
+        let known = board.bucket(bucket).map(Stamped::digest).collect();
+        (&Pull { bucket, known }, board.newest_stamped(&feed).cloned())
+    };
+    let ask = |Member { contact, .. }: Member| async move {
+        node.peers.call(&contact, pull, CALL_TIMEOUT).await
+    };
+    let mut replies: FuturesUnordered<_> = sample.members().iter().copied().map(ask).collect();
+    let (mut found, mut heard) = (Vec::from_iter(own), 0);
+    while heard < half.min(sample.quorum()) {
+        let Ok(notices) = replies.next().await.ok_or(Refusal::Unreachable)? else { continue };
+        let of_feed = notices.into_iter().filter(|it| it.notice.feed() == feed);
+        let is_new = |it: &Stamped| found.iter().all(|other| other.notice != it.notice);
+        let newest = of_feed.max_by_key(|it| it.notice.rank()).filter(is_new);
+        found.extend(newest.filter(|it| it.notice.is_signed()));
+        heard += 1;
+    }
+    Ok(found)
+}
+
+/// Hands the acceptors those of `found` that outrank all that they have `named`. Says whether there
+/// were any. The acceptors check them like any other holder's.
+pub(super) async fn tell_acceptors(
+    node: &Node,
+    proposal: &Proposal,
+    mut found: Vec<Stamped>,
+    named: &[Notice],
+) -> bool {
+    found.retain(|it| named.iter().all(|named| named.rank() < it.notice.rank()));
+    if found.is_empty() {
+        return false;
+    }
+    let (seats, tell) =
+        (proposal.voters(VoterRole::Acceptor, &node.directory.current()), Tell(found));
+    let calls = seats.members().iter().map(|it| node.peers.call(&it.contact, &tell, TELL_TIMEOUT));
+    join_all(calls).await;
+    true
+}
