@@ -17,3 +17,12 @@ Refusing any of the first three takes away the owner's right to close a feed, or
 **What would work** is a format in which the opener's stamp stays with the feed, and a claim books a whole share. Holders of 0.4 would drop that stamp as they pass a notice on, so it needs a switch-over.
 
 **Test.** `feeds::limits::known_bug_k50_…`.
+
+## A reserve
+
+The argument above is about stamps on the board, which a closing replaces. An acceptor can instead count the feeds that each pass *opens*. Past 80% of its room it now takes new feeds up to 88%, and each pass gets an eighth of that reserve.
+So a pass that has run wild leaves room for the others, and no notice is dropped. Nothing changes on the disk or the wire, and holders of 0.4 take such feeds from others up to 90%.
+
+**What is left.** The first 80% is still not freed. The count is in memory, so a pass that is not retired gets another part whenever most acceptors have restarted. A pass can also fill the reserve on purpose, by growing its feeds to eleven shares.
+
+**Tests.** `feeds::limits::one_pass_cannot_take_the_room_for_feeds_for_good`, and `known_bug_k50_…` beside it for the rest.

@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 use shelf_format::feed::{Ballot, FeedId, Notice};
 use shelf_net::{
     errand::Refusal,
-    notices::{Editions, SKEW_MAX, feed_subject},
+    notices::{Editions, SKEW_MAX, feed_subject, holders},
     permit::is_publisher,
-    proposals::{Outcome, Proposal, Step, Verdict, Vote, VoterRole, place_kept_for},
+    proposals::{ACCEPTORS, Outcome, Proposal, Step, Verdict, Vote, VoterRole, place_kept_for},
     roster::PassState,
     rpc::{Call, Router},
 };
@@ -16,7 +16,7 @@ use shelf_store::StoreError;
 use tokio::time::{Instant, sleep};
 
 use super::{
-    Board, NEW_FEEDS_PERCENT, Notices, Stamped,
+    Board, NEW_FEEDS_PERCENT, Notices, OPEN_PERCENT, Stamped,
     board::{BallotPromise, Record},
 };
 use crate::Node;
@@ -115,9 +115,12 @@ impl Notices {
         let _writing = self.writing.lock().await;
         let Some(record) = self.decide(proposal, editions) else { return Ok(Outcome::Refused) };
         let is_new = !self.node.board.lock().holds(&record);
+        if !self.may_open(proposal, &record) {
+            return Ok(Outcome::Full);
+        }
         let outcome = self.keep(record.clone()).await?;
         if let (Outcome::Agreed, true, Record::Pledge(pledge)) = (outcome, is_new, record) {
-            self.follow_up(pledge);
+            self.follow_up(pledge, false);
         }
         if let (Outcome::Agreed, Step::Announce { poster, .. }) = (outcome, &proposal.step) {
             self.lines.lock().leave(&feed, poster, moment);
@@ -185,6 +188,21 @@ impl Notices {
             None => Outcome::Refused,
         };
         Ok(Vote::sign(&self.node.identity, VoterRole::Sample, &proposal, Verdict::plain(outcome)))
+    }
+
+    /// Whether `record` is of a known feed, or its pass may open another.
+    fn may_open(&self, proposal: &Proposal, record: &Record) -> bool {
+        let (board, percent) = (self.node.board.lock(), |it| self.capacity_bytes * it / 100);
+        if board.knows(&record.feed())
+            || board.written_bytes() + record.encode().len() <= percent(OPEN_PERCENT)
+        {
+            return true;
+        }
+        let holders = holders(&self.node.directory.current()).len().max(ACCEPTORS);
+        let reserve = percent(NEW_FEEDS_PERCENT - OPEN_PERCENT) * ACCEPTORS / holders;
+        let may_open = self.reserve.lock().take(proposal.stamp.pass, reserve);
+        self.refused.inc_by((!may_open).into());
+        may_open
     }
 
     /// Makes `record` durable, unless it is already. The caller holds `writing`.

@@ -32,6 +32,7 @@ const RETRY: Duration = Duration::from_millis(500);
 const REFUSAL_BELIEVED_AFTER: Duration = Duration::from_secs(60);
 
 /// One catch-up.
+#[derive(Default)]
 struct Round {
     heard: Heard,
     searching_since: Option<Instant>,
@@ -42,8 +43,10 @@ impl Notices {
     pub(super) async fn keep_up(self: Arc<Self>) {
         let directory = &self.node.directory;
         loop {
-            let mut round = Round { heard: Heard::default(), searching_since: None };
+            let mut round = Round::default();
             let keepers = self.catch_up(&mut round).await;
+            let latest = round.heard.latest(&directory.current()).cloned().unwrap_or_default();
+            self.save(History { has_left: false, ..latest }).await;
             self.seen_holders.lock().clear();
             *self.caught_up_among.lock() = keepers.clone();
             self.node.board.lock().is_caught_up = true;
@@ -63,6 +66,11 @@ impl Notices {
                 () = hand_over => {}
             }
         }
+    }
+
+    /// Returns once this holder has every notice that was confirmed before the call.
+    pub(super) async fn compare_afresh(self: &Arc<Self>) {
+        self.catch_up(&mut Round::default()).await;
     }
 
     /// Whether it knows enough to vote.
@@ -103,8 +111,6 @@ impl Notices {
             }
             round.heard.insert(self.node.id, Answer::Said(self.past.lock().clone()));
             if self.has_heard_enough(&roster, round).await {
-                let latest = round.heard.latest(&roster).cloned().unwrap_or_default();
-                self.save(History { has_left: false, ..latest }).await;
                 return Keepers::of(&roster);
             }
             sleep(RETRY).await;

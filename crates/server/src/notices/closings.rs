@@ -51,27 +51,35 @@ pub(super) fn start(notices: &Arc<Notices>, router: &mut Router) {
         })
     });
     let pledges = notices.node.board.lock().pledges();
-    pledges.into_iter().for_each(|pledge| notices.follow_up(pledge));
+    pledges.into_iter().for_each(|pledge| notices.follow_up(pledge, true));
 }
 
 impl Notices {
     /// Puts `pledge` into effect once a quorum backs it, or drops it once none can.
-    pub(super) fn follow_up(self: &Arc<Self>, pledge: Stamped) {
+    ///
+    /// A dropped pledge may return from the disk, and old ones may add up to a quorum of other seats.
+    /// So an old one is void if there is a post that it has not seen.
+    pub(super) fn follow_up(self: &Arc<Self>, pledge: Stamped, is_from_disk: bool) {
         let (this, feed, started) = (self.clone(), pledge.notice.feed(), Instant::now());
         self.node.host.spawn(Pool::Work, async move {
             let closing = pledge.notice.clone();
             let stands =
                 || this.node.board.lock().pledge(&feed).is_some_and(|it| it.notice == closing);
+            let is_old = || is_from_disk || started.elapsed() > VOTING_TIME;
+            let is_later =
+                |it: &Notice| it.closed.is_none() && it.ballot.round >= closing.ballot.round;
+            let is_void = || is_old() && this.node.board.lock().newest(&feed).is_some_and(is_later);
             while stands() {
                 let is_over = started.elapsed() > VOTING_TIME;
-                let backing = this.has_quorum(&closing).await;
+                let backing = if is_void() { None } else { this.has_quorum(&closing).await };
+                if backing == Some(true) && is_old() {
+                    this.compare_afresh().await;
+                }
                 let writing = this.writing.lock().await;
-                match backing {
-                    Some(true) => this.adopt(vec![pledge.clone()], true).await,
-                    Some(false) if is_over && stands() => {
-                        this.node.board.lock().drop_pledge(feed, this.now());
-                    }
-                    _ => {}
+                if stands() && (is_void() || backing == Some(false) && is_over) {
+                    this.node.board.lock().drop_pledge(feed, this.now());
+                } else if backing == Some(true) && !is_void() {
+                    this.adopt(vec![pledge.clone()], true).await;
                 }
                 drop(writing);
                 sleep(ASK_INTERVAL).await;

@@ -16,6 +16,7 @@ mod keepers;
 mod line;
 mod missed;
 mod ration;
+mod reserve;
 mod spread;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -51,11 +52,14 @@ use self::{
     keepers::{History, Keepers, Past},
     line::Lines,
     ration::Rations,
+    reserve::Reserve,
 };
 use crate::{Node, expiring::Expiring};
 
-/// An acceptor takes no new feed past this share of its room, so that known ones can go on.
-const NEW_FEEDS_PERCENT: usize = 80;
+/// Past this share of its room, an acceptor takes only a few new feeds of each pass.
+const OPEN_PERCENT: usize = 80;
+/// Past this one it takes none, so that known ones can go on.
+const NEW_FEEDS_PERCENT: usize = 88;
 /// The same for feeds that others pass on. It is higher, since acceptors have promised those.
 const PASSED_ON_PERCENT: usize = 90;
 /// Notices that the disk has no room for stay in memory. This is more than the largest file takes,
@@ -75,6 +79,7 @@ struct Notices {
     capacity_bytes: usize,
     lines: Mutex<Lines>,
     rations: Mutex<Rations>,
+    reserve: Mutex<Reserve>,
     /// Wakes the task that shows and passes on notices.
     changed: Notify,
     /// Who has offered each notice whose stamp can no longer be checked.
@@ -101,6 +106,7 @@ pub fn start(node: &Arc<Node>, records: Records, router: &mut Router, registry: 
         writing: tokio::sync::Mutex::new(()),
         lines: Mutex::default(),
         rations: Mutex::new(Rations::new()),
+        reserve: Mutex::default(),
         changed: Notify::new(),
         first_offers: Mutex::new(Expiring::new(OFFERS_MAX, OFFERS_KEPT_FOR)),
         seen_holders: Mutex::default(),

@@ -51,11 +51,16 @@ fn closing(feed: &FeedSecret, round: u64, number: u64) -> Notice {
 
 /// Restarts `holder` with `notices` on its disk.
 fn restart_with(cluster: &Cluster, holder: &SimServer, notices: &[&Notice]) {
+    restart_with_records(cluster, holder, 0, notices);
+}
+
+/// The same with records of another `kind`.
+fn restart_with_records(cluster: &Cluster, holder: &SimServer, kind: u8, notices: &[&Notice]) {
     holder.kill();
     let mut disk = Records::open(holder.notice_disk.clone(), &holder.store_key(), [1; 32]).unwrap();
     for notice in notices {
         let stamp = cluster.pass.stamp(&subject(notice));
-        let record = (0u8, Stamped { notice: (*notice).clone(), stamp });
+        let record = (kind, Stamped { notice: (*notice).clone(), stamp });
         disk.put(vec![wire::encode(&record).into()]).unwrap();
     }
     holder.restart();
@@ -159,6 +164,42 @@ fn a_closing_that_was_stranded_with_its_courier_overrules_nothing() {
                 cluster.stewards.iter().for_each(|it| it.machine.kill());
                 others.take(6).for_each(SimServer::kill);
                 by_hand(&cluster, &feed).overwrite(&Pointer::default()).await;
+            }
+        });
+    }
+}
+
+/// A disk does not erase a record that is dropped, so a restart can bring it back.
+#[test]
+fn pledges_of_a_closing_that_failed_come_back_only_if_nothing_was_posted_since() {
+    const PLEDGE: u8 = 2;
+    for has_posted in [true, false] {
+        World::run(6, async |world| {
+            let (cluster, feed) = (start(&world, 21), new_feed(&world, "Lantern"));
+            let owner = User::reporter(&cluster, Lane::Desk).await;
+            let key = owner.publish(&world, 1000).await;
+            owner.wait_for_edition(owner.post(&feed, "First", &key).await).await;
+            sleep(SECOND).await;
+            let seen = shown(&cluster, &feed).await.remove(0).unwrap();
+            let ballot = Ballot { round: seen.ballot.round + 1, draw: [0; 8] };
+            let closing = feed.closing(ballot, seen.edition, 1, &seen);
+            // These miss the post, and have only the pledge to go by.
+            let all = holders(&cluster);
+            all[..3].iter().for_each(|it| it.kill());
+            if has_posted {
+                owner.wait_for_edition(owner.post(&feed, "Second", &key).await).await;
+            }
+            all.iter().for_each(|it| restart_with_records(&cluster, it, PLEDGE, &[&closing]));
+            sleep(30 * SECOND).await;
+            for notice in shown(&cluster, &feed).await.into_iter().map(Option::unwrap) {
+                let last = notice.open(&feed.address()).unwrap().last();
+                assert_eq!(
+                    (last, notice.closed),
+                    if has_posted { (2, None) } else { (1, Some(1)) }
+                );
+            }
+            if has_posted {
+                assert_eq!(owner.post(&feed, "Third", &key).await.number, 3);
             }
         });
     }

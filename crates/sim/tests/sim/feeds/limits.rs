@@ -1,4 +1,4 @@
-//! Where feeds still fall short of their promises.
+//! The room for feeds.
 
 use futures::future::join_all;
 use shelf_format::{
@@ -12,9 +12,9 @@ use tokio::time::sleep;
 
 use super::{SECOND, by_hand::ByHand, new_feed, start};
 
-#[test]
-#[should_panic(expected = "K50:")]
-fn known_bug_k50_one_pass_cannot_take_the_room_for_feeds_for_good() {
+/// One pass opens feeds until it is refused, and is then retired. Gives what became of the next
+/// `count` feeds, which are another pass's.
+fn open_after_a_flood(count: usize) -> Vec<Outcome> {
     World::run(2, async |world| {
         let (cluster, other) = (start(&world, 12), Pass::from_seed([9; 32]));
         sleep(5 * SECOND).await;
@@ -41,7 +41,21 @@ fn known_bug_k50_one_pass_cannot_take_the_room_for_feeds_for_good() {
         cluster.order(Order::AcceptPass { key: other.key(), replace: true }).await;
         cluster.servers.iter().for_each(|it| it.machine.jump_clock(24 * 3600));
         sleep(2 * cluster.plan.grace).await;
-        let outcome = open_feed(&other).await;
-        assert_eq!(outcome, Outcome::Agreed, "K50: a retired pass's empty feeds keep the room");
-    });
+        let mut outcomes = Vec::new();
+        while outcomes.len() < count && outcomes.last() != Some(&Outcome::Full) {
+            outcomes.push(open_feed(&other).await);
+        }
+        outcomes
+    })
+}
+
+#[test]
+fn one_pass_cannot_take_the_room_for_feeds_for_good() {
+    assert_eq!(open_after_a_flood(1), [Outcome::Agreed]);
+}
+
+#[test]
+#[should_panic(expected = "K50:")]
+fn known_bug_k50_the_empty_feeds_of_a_retired_pass_give_their_room_back() {
+    assert!(!open_after_a_flood(20).contains(&Outcome::Full), "K50: only the reserve is left");
 }
