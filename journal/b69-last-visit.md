@@ -37,3 +37,11 @@ A guard from 0.4 takes empty versions for a client with no lists, and sends them
 **Tests.** `privacy::last_visit`, `roster::tests::recap` and `relay::roster_feed::tests`. The tester's script looks for three versions, finds none, and says so. With its pattern widened to take an empty list too, it still fails on the old program, and passes on the new.
 
 **Behind a 0.4 guard, posts fail too,** as a tester of the links, a model, found: with lists of 1,000 entries the roster took 206 s on `reader`, and a post names seats from the stale one. Naming versions to old guards would let any guard pose as one, so the step stays: upgrade guards first. That tester also wrote a stricter script, which fails before the fix and passes after it.
+
+## Posts wait for the roster
+
+A courier whose acceptors gave too few votes now says whether the proposal named other seats than its own. The poster then keeps trying for up to an hour, in place of a minute. That also covers a long recap from a new guard, and tells a guard nothing new.
+
+**Cost.** One lying courier can make a post that is failing anyway fail later. The roster itself is as slow as before behind a guard of 0.4.
+
+**Test.** `feeds::outages::a_poster_whose_roster_is_slow_to_come_waits_for_it`.

@@ -142,7 +142,16 @@ impl Forwarder {
         let task = self.node.host.spawn_owned(Pool::Work, async move {
             sleep(wait).await;
             let _turn = running.acquire().await;
-            sender.send_replace(Some(forward(&node, proposal).await));
+            let answer = forward(&node, &proposal).await;
+            let seats = proposal.voters(VoterRole::Acceptor, &node.directory.current());
+            // Its poster may do better once it has a newer roster.
+            let is_misaddressed =
+                answer == Err(Refusal::Unreachable) && seats.id() != proposal.seats;
+            sender.send_replace(Some(if is_misaddressed {
+                Err(Refusal::Malformed)
+            } else {
+                answer
+            }));
         });
         let until = Instant::now() + wait + KEPT_FOR;
         held.insert(nonce, Held { feed, until, answer, _task: task });
@@ -164,18 +173,18 @@ fn makes_way(
     first.map(|(id, _)| id).filter(|id| *id != newcomer)
 }
 
-async fn forward(node: &Node, proposal: Proposal) -> Answer {
+async fn forward(node: &Node, proposal: &Proposal) -> Answer {
     let mut tally = Tally::default();
-    let votes = gather(node, VoterRole::Acceptor, &proposal, &mut tally);
+    let votes = gather(node, VoterRole::Acceptor, proposal, &mut tally);
     if proposal.step.notice().is_some() {
         if votes.await? {
-            gather(node, VoterRole::Sample, &proposal, &mut tally).await?;
+            gather(node, VoterRole::Sample, proposal, &mut tally).await?;
         }
-    } else if let (true, found) = try_join(votes, missed::ask_sample(node, &proposal)).await?
-        && missed::tell_acceptors(node, &proposal, found, tally.notices()).await
+    } else if let (true, found) = try_join(votes, missed::ask_sample(node, proposal)).await?
+        && missed::tell_acceptors(node, proposal, found, tally.notices()).await
     {
         tally = Tally::default();
-        gather(node, VoterRole::Acceptor, &proposal, &mut tally).await?;
+        gather(node, VoterRole::Acceptor, proposal, &mut tally).await?;
     }
     Ok(wire::encode(&tally).into())
 }

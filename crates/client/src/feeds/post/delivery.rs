@@ -32,6 +32,9 @@ use crate::{
 /// A step fails once it has been tried this often, and for this long.
 const TRIES_MIN: u32 = 6;
 const STEP_TIME_MIN: Duration = Duration::from_secs(60);
+/// It is tried for this long while couriers say that its seats are not theirs. After an absence,
+/// the roster can take many minutes to come.
+const ROSTER_WAIT: Duration = Duration::from_secs(3600);
 /// Beyond its upload, one errand may take this long before another courier is asked.
 const ERRAND_TIMEOUT: Duration = Duration::from_secs(15);
 /// Requests for a tally. Each waits a few seconds for the votes, or ends with its circuit.
@@ -106,7 +109,8 @@ impl<'a> Delivery<'a> {
         &mut self,
         make: impl Fn(u64) -> Step,
     ) -> Result<(Verdict, u64), PostError> {
-        let (started, mut tries, mut refusals) = (Instant::now(), 0, 0);
+        let first_try = Instant::now();
+        let (mut started, mut tries, mut refusals) = (first_try, 0, 0);
         let patience = |refusals| if refusals > 0 { KEY_CHANGE_TIME } else { STEP_TIME_MIN };
         while tries < TRIES_MIN || self.client.carrier().awake_since(started) < patience(refusals) {
             self.check_rules()?;
@@ -132,6 +136,11 @@ impl<'a> Delivery<'a> {
                 Err(miss) => miss,
             };
             (self.clock, self.failed, tries) = (None, Some(courier), tries + 1);
+            if miss == Some(Refusal::Malformed)
+                && self.client.carrier().awake_since(first_try) < ROSTER_WAIT
+            {
+                (started, tries) = (Instant::now(), 0);
+            }
             // Only a courier's word changes the seats, or a guard could mark its client's steps.
             self.asks_deputies ^= miss == Some(Refusal::Unreachable);
             refusals = if miss == Some(Refusal::BadPass) { refusals + 1 } else { 0 };

@@ -5,6 +5,7 @@ use shelf_client::feeds::PostError;
 use shelf_format::feed::{Ballot, Pointer};
 use shelf_net::{
     errand::Refusal,
+    host::Purpose,
     proposals::{Outcome, acceptors},
     roster::{Member, Standing},
     rpc::{Call, Peers},
@@ -427,5 +428,30 @@ fn a_quorum_of_acceptors_that_has_missed_a_post_does_not_let_the_next_overrule_i
         });
         assert!(others.iter().all(|it| it.metric("feeds") == 1.0));
         assert_eq!(hand.put(|_| claim(2)).await, Ok(Outcome::Refused));
+    });
+}
+
+/// The guards are kept from hearing of a change, so that the poster's roster stays old.
+#[test]
+fn a_poster_whose_roster_is_slow_to_come_waits_for_it() {
+    World::run(14, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        let key = reporter.publish(&world, 1000).await;
+        let guards = Vec::from_iter(cluster.house(House::Guard).map(|it| it.machine.id()));
+        let cut = world.tap(move |packet| {
+            let is_of_guard = guards.contains(&packet.from) || guards.contains(&packet.to);
+            if is_of_guard && packet.purpose == Some(Purpose::Calls) {
+                (packet.reset, packet.bytes) = (true, Vec::new());
+            }
+        });
+        assert_eq!(cluster.order(Order::Revoke(cluster.servers[1].id())).await, 3);
+        let heal = async {
+            sleep(300 * SECOND).await;
+            assert_eq!(reporter.client.carrier().directory().current().len(), 12);
+            drop(cut);
+        };
+        let (posted, ()) = futures::join!(reporter.post(&feed, "Story", &key), heal);
+        assert_eq!(posted.number, 1);
     });
 }
