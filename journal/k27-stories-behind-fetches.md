@@ -14,3 +14,11 @@ That applies only if the lane carries it in 30 s (1 MB on `reader`), since one c
 **Test.** `feeds::starved::a_story_is_ready_in_time_while_fetches_fill_the_lane`.
 
 **Left,** as a tester of the links, a model, found. Beside a fetch a story gets a quarter of the lane, so 900 kB took 126 s on `reader`, against 57 s when idle. `known_bug_k27_…` shows it.
+
+## Larger stories
+
+Fetches now ask nothing new of a short-lived circuit while it brings its feed's news, so such a story gets the same half of the lane as when the client is idle. Fetches keep the long-lived circuit.
+
+**Cost.** A fetch runs at half speed, in place of three quarters, for less long. The front page shares the long-lived circuit as before, since a feed that took both could stop a fetch.
+
+**Test.** `feeds::starved::so_is_one_of_nearly_a_megabyte`.

@@ -44,6 +44,8 @@ pub struct Load {
     reading: [BTreeMap<Serial, usize>; 2],
     /// The part of that which is for fetches.
     fetching: usize,
+    /// Whether it is a short-lived circuit that is bringing its feed's news.
+    brings_news: bool,
     /// Reads that were asked again elsewhere, and that this courier still owes.
     overdue: usize,
     /// The distrusts that it has been shunned for, and the age at which that ends.
@@ -94,6 +96,7 @@ pub struct Sent {
     flow: Serial,
     pub is_idle: bool,
     is_fetch: bool,
+    is_pinned: bool,
     /// Whether it is a read that a key circuit could answer.
     may_go_fast: bool,
     message_bytes: usize,
@@ -120,6 +123,7 @@ impl Load {
             message_bytes: 0,
             reading: Default::default(),
             fetching: 0,
+            brings_news: false,
             overdue: 0,
             distrusts: 0,
             shuns: 0,
@@ -179,15 +183,19 @@ impl Load {
         let reads = || self.sent.values().filter(|sent| sent.reading > 0 && !sent.is_idle);
         let others = BTreeSet::from_iter(reads().filter(|it| !it.is_fetch).map(|it| it.flow));
         self.fetching = reads().filter(|sent| sent.is_fetch).map(|sent| sent.reading).sum();
+        self.brings_news =
+            self.pipe.role == CircuitRole::ShortLived && reads().any(|sent| sent.is_pinned);
         others.len()
     }
 
     /// Whether a fetch may ask for more. However many there are, together they ask only so far
-    /// ahead, since whatever else is read waits behind them at the courier.
+    /// ahead, since whatever else is read waits behind them at the courier. News keeps to its circuit
+    /// and needs all of it to be in time (R19), while fetches have the other.
     pub fn has_room_for_fetch(&self) -> bool {
         let ahead = timing::lane_ahead(self.lane) / (1 + u32::from(self.is_pace_steady));
-        self.flows() <= FEW_FLOWS
-            || self.fetching < self.lane.circuit_bytes_in(Direction::Down, ahead)
+        !self.brings_news
+            && (self.flows() <= FEW_FLOWS
+                || self.fetching < self.lane.circuit_bytes_in(Direction::Down, ahead))
     }
 
     pub fn message_bytes(&self) -> usize {
@@ -222,6 +230,7 @@ impl Load {
         let (tag, message_bytes, reading) = (message[0], message.len(), part.range.len());
         let (is_fetch, may_go_fast) = (flow.is_fetch(), may_move && flow.is_fetch());
         self.fetching += if is_fetch { reading } else { 0 };
+        let is_pinned = flow.is_pinned();
         let (class, is_idle, flow) = (usize::from(flow.idle), flow.idle, flow.serial);
         self.message_bytes += message_bytes;
         self.queued_bytes += message_bytes;
@@ -237,6 +246,7 @@ impl Load {
             flow,
             is_idle,
             is_fetch,
+            is_pinned,
             may_go_fast,
             message_bytes,
             reading,

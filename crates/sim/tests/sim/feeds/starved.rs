@@ -128,16 +128,15 @@ fn news_a_check_and_a_publish_get_through_beside_many_fetches() {
 
 #[test]
 fn a_story_is_ready_in_time_while_fetches_fill_the_lane() {
-    story_beside_a_fetch(200_000, "only its title has come");
+    story_beside_a_fetch(200_000);
 }
 
 #[test]
-#[should_panic(expected = "K27:")]
-fn known_bug_k27_so_is_one_of_nearly_a_megabyte() {
-    story_beside_a_fetch(900_000, "K27: only its title has come");
+fn so_is_one_of_nearly_a_megabyte() {
+    story_beside_a_fetch(900_000);
 }
 
-fn story_beside_a_fetch(size: usize, complaint: &str) {
+fn story_beside_a_fetch(size: usize) {
     World::run(3, async |world| {
         let (cluster, feed) = (start(&world, 18), new_feed(&world, "Lantern"));
         let reporter = User::reporter(&cluster, Lane::Newsroom).await;
@@ -150,6 +149,6 @@ fn story_beside_a_fetch(size: usize, complaint: &str) {
         reader.follow(&feed);
         assert!(timeout(78 * SECOND, reader.client.fetch_bytes(&big)).await.is_err());
         assert_eq!(reader.titles(), ["News"]);
-        assert!(reader.ready().len() == 1, "{complaint}");
+        assert!(reader.ready().len() == 1, "only its title has come");
     });
 }
