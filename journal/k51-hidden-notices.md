@@ -17,3 +17,12 @@ one dissenting checklist gets only three lookups, because five would hand every 
 **Cost.** Five checklists at a start in place of three, at 2 bytes a feed. Slow lanes and `desk` ask for 160 s of news in place of 80. A feed that the checklists cannot vouch for is shown to five couriers in place of three.
 
 **Tests.** `feeds::hiding`.
+
+## Why the rest stays
+
+Five lying couriers are all that a client can reach, and could as well refuse every read. Only other paths help, and a client that left its paths on a courier's word could be steered (R9).
+
+With four, the one honest checklist looks exactly like one liar's among four honest ones. The client finds the entry only if it looks the feed up at that courier, which is just what shows a lone liar the follow. Both happen three times in five, and one cannot rise without the other.
+The way out is a comparison that does not depend on follows: checklists under a common salt, and a fetch of every notice on which they differ. That is a new errand, and was not built.
+
+**Test.** `feeds::hiding::known_bug_k51_…`.

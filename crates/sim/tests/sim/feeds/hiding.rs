@@ -118,3 +118,22 @@ fn four_couriers_in_a_row_hide_no_news_from_a_reader_who_is_online() {
         wait_for("the new entry", 200 * SECOND, || reporter.titles() == ["New", "Old"]).await;
     });
 }
+
+#[test]
+#[should_panic(expected = "K51:")]
+fn known_bug_k51_five_lying_couriers_hide_an_entry_only_briefly() {
+    World::run(6, async |world| {
+        let (cluster, feed) = (start(&world, 24), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        let (old, key) = post_old(&cluster, &reporter, &feed).await;
+        reporter.post(&feed, "New", &key).await;
+        reporter.client.machine.kill();
+        sleep(200 * SECOND).await;
+        recruit(&cluster, 5, &old, true);
+        let reader = User::reader(&cluster).await;
+        reader.follow(&feed);
+        wait_for("an entry", 60 * SECOND, || !reader.titles().is_empty()).await;
+        sleep(900 * SECOND).await;
+        assert_eq!(reader.titles(), ["New", "Old"], "K51: no sixth courier is asked");
+    });
+}
