@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use shelf_net::{
     errand::{LOOK_UP_TOKENS_MAX, Refusal},
@@ -10,6 +10,7 @@ use shelf_net::{
     token::witness::TokenId,
 };
 
+use super::objections::{enough_objections, enough_say_yes};
 use crate::Node;
 
 const CALL_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -33,14 +34,8 @@ pub async fn look_up(node: &Arc<Node>, tokens: Vec<TokenId>) -> Result<Vec<bool>
 
 async fn is_spent(node: &Node, token: TokenId) -> bool {
     let (witnesses, call) = (token.witnesses(&node.directory.current()), IsSpent(token));
-    let (quorum, all) = (witnesses.quorum(), witnesses.members());
+    let (all, quorum) = (witnesses.members(), witnesses.quorum());
+    let enough = enough_objections(&witnesses).min((all.len() + 1).saturating_sub(quorum)).max(1);
     let calls = all.iter().map(|witness| node.peers.call(&witness.contact, &call, CALL_TIMEOUT));
-    let (mut replies, mut spent, mut others) = (calls.collect::<FuturesUnordered<_>>(), 0, 0);
-    while let Some(reply) = replies.next().await {
-        *(if matches!(reply, Ok(true)) { &mut spent } else { &mut others }) += 1;
-        if others >= quorum || spent + quorum > all.len() {
-            break;
-        }
-    }
-    spent > 0 && spent + quorum > all.len()
+    enough_say_yes(calls, enough).await
 }

@@ -5,6 +5,7 @@
 mod hearsay;
 mod inherit;
 mod lookup;
+mod objections;
 mod redeem;
 mod registry;
 mod spent;
@@ -26,7 +27,11 @@ use shelf_net::{
 use shelf_store::Records;
 
 pub use self::{lookup::look_up, redeem::redeem};
-use self::{registry::SpendRegistry, spent::Entry};
+use self::{
+    objections::{Intents, Objects},
+    registry::SpendRegistry,
+    spent::Entry,
+};
 use crate::{Node, seats::Handover};
 
 /// Asks a witness to sign that a token pays for one stripe.
@@ -59,6 +64,7 @@ struct Witness {
     node: Arc<Node>,
     spent: Arc<SpendRegistry>,
     handover: Arc<Handover<SpendRegistry>>,
+    intents: Intents,
 }
 
 /// Loads the spent tokens from `records`, answers the calls to a witness, and keeps it caught up.
@@ -66,9 +72,12 @@ pub fn start(node: &Arc<Node>, records: Records, router: &mut Router, registry: 
     let (spent, histories) = SpendRegistry::open(node.clone(), records, registry);
     let handover = Handover::start(node, spent.clone(), histories, router);
     node.host.spawn(Pool::Work, inherit::until_switched_over(node.clone(), spent.clone()));
-    let witness = Arc::new(Witness { node: node.clone(), spent, handover });
+    let witness =
+        Arc::new(Witness { node: node.clone(), spent, handover, intents: Intents::default() });
     let spent = witness.spent.clone();
     router.route::<lookup::IsSpent>(move |_, token| std::future::ready(spent.contains(token.0)));
+    let asked = witness.clone();
+    router.route::<Objects>(move |_, it| std::future::ready(asked.objects(it)));
     router.route::<Spend>(move |_, spend| witness.clone().spend(spend));
 }
 
@@ -80,6 +89,11 @@ impl Spend {
 }
 
 impl Witness {
+    fn objects(&self, Objects(token, entry): Objects) -> bool {
+        // In this order, since an intent ends only once its entry is there.
+        self.intents.contradict(token, entry) || self.spent.contradicts(token, entry)
+    }
+
     async fn spend(self: Arc<Self>, spend: Spend) -> Result<Signature, SpendRefusal> {
         let Node { directory, host, identity, .. } = &*self.node;
         let (Spend { name, salt, token, seats }, spending) = (&spend, spend.spending());
@@ -89,13 +103,20 @@ impl Witness {
             own.filter(|own| own.id() == *seats).ok_or(SpendRefusal::NotReady)
         };
         self.handover.hurry(spending.token.group()).await;
-        require_seat()?;
+        let own = require_seat()?;
         if !token.period.is_spendable_at(host.unix_time())
             || !token.is_genuine(&directory.current(), &subject)
         {
             return Err(SpendRefusal::BadToken);
         }
-        self.spent.spend(spending.token, Entry::new(token, &subject)).await?;
+        let entry = Entry::new(token, &subject);
+        let intent = self.intents.note(spending.token, entry);
+        if self.spent.contradicts(spending.token, entry)
+            || intent.is_contested(&self.node, &own).await
+        {
+            return Err(SpendRefusal::Spent);
+        }
+        self.spent.spend(spending.token, entry).await?;
         require_seat()?;
         Ok(spending.sign(identity))
     }

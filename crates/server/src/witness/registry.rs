@@ -80,6 +80,11 @@ impl SpendRegistry {
         self.spent.lock().contains(id)
     }
 
+    /// Whether the token is known to have paid for anything but `entry`.
+    pub fn contradicts(&self, id: TokenId, entry: Entry) -> bool {
+        self.spent.lock().contradicts(id, entry)
+    }
+
     /// Returns once the disk says that the token has paid for `entry` and nothing else.
     pub async fn spend(&self, id: TokenId, entry: Entry) -> Result<(), SpendRefusal> {
         match self.edit(|spent| spent.spend(id, entry)) {

@@ -67,6 +67,11 @@ impl SpentTokens {
         self.entries.contains_key(&id)
     }
 
+    /// Whether the token has paid for anything but `entry`, or someone says so.
+    pub fn contradicts(&self, id: TokenId, entry: Entry) -> bool {
+        self.entries.get(&id).is_some_and(|it| *it != entry) || self.hearsay.contradicts(id, entry)
+    }
+
     /// Records `entry`, and says whether the token has paid for nothing else.
     pub fn spend(&mut self, id: TokenId, entry: Entry) -> bool {
         if self.hearsay.contradicts(id, entry) {

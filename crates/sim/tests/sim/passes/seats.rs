@@ -147,28 +147,48 @@ fn known_bug_k43_two_witnesses_cannot_fill_the_others_disks_with_made_up_tokens(
     });
 }
 
+/// Offers a token for two stripes, each to half of its honest witnesses, while `liars` sign for both.
+async fn stripes_paid(world: &World, liars: usize, at_once: bool) -> usize {
+    let cluster = Cluster::start(world, plan(24));
+    let spender = Spender::new(&cluster, 1).await;
+    let ((key, token), roster) = (&spender.0.tokens[0], spender.0.roster());
+    let (id, witnesses) = (TokenId::of(&key.key()), spender.witnesses(key));
+    let ((liars, honest), seats) = (witnesses.split_at(liars), id.witnesses(&roster).id());
+    let pay = async |half: &[&SimServer], stripe: u8| {
+        sleep(if at_once { Duration::ZERO } else { u32::from(stripe) * 5 * SECOND }).await;
+        let name = StripeName([stripe; 32]);
+        let token = Token { stamp: key.stamp(&name), ..token.clone() };
+        let spend = Spend { name, salt: None, seats, token };
+        let lie = |it: &&SimServer| (it.id(), spend.spending().sign(&it.identity));
+        let mut signatures = Vec::from_iter(liars.iter().map(lie));
+        let calls = half.iter().map(|it| spender.0.peers.call(&it.member.contact, &spend, SECOND));
+        for (witness, reply) in half.iter().zip(join_all(calls).await) {
+            signatures.extend(reply.unwrap().map(|it| (witness.id(), it)));
+        }
+        usize::from(Voucher::Witnessed(id, seats, signatures).covers(&roster, &name))
+    };
+    let (first, second) = honest.split_at(honest.len() / 2);
+    let (first, second) = tokio::join!(pay(first, 1), pay(second, 2));
+    first + second
+}
+
 #[test]
-#[should_panic(expected = "K43:")]
-fn known_bug_k43_two_witnesses_cannot_make_a_token_pay_twice() {
+fn three_witnesses_cannot_make_a_token_pay_twice() {
+    for liars in [2, 3] {
+        assert_eq!(World::run(8, async move |world| stripes_paid(&world, liars, false).await), 1);
+        assert!(World::run(8, async move |world| stripes_paid(&world, liars, true).await) < 2);
+    }
+}
+
+#[test]
+fn three_witnesses_who_object_stop_no_token() {
     World::run(8, async |world| {
         let cluster = Cluster::start(&world, plan(24));
         let spender = Spender::new(&cluster, 1).await;
-        let ((key, token), roster) = (&spender.0.tokens[0], spender.0.roster());
-        let (id, witnesses) = (TokenId::of(&key.key()), spender.witnesses(key));
-        let ((liars, honest), seats) = (witnesses.split_at(2), id.witnesses(&roster).id());
-        let mut paid = 0;
-        for (half, name) in honest.chunks(5).zip([1, 2].map(|it| StripeName([it; 32]))) {
-            let token = Token { stamp: key.stamp(&name), ..token.clone() };
-            let spend = Spend { name, salt: None, seats, token };
-            let lie = |it: &&SimServer| (it.id(), spend.spending().sign(&it.identity));
-            let mut signatures = Vec::from_iter(liars.iter().map(lie));
-            for witness in half {
-                let reply = spender.0.peers.call(&witness.member.contact, &spend, SECOND).await;
-                signatures.extend(reply.unwrap().map(|it| (witness.id(), it)));
-            }
-            paid += u32::from(Voucher::Witnessed(id, seats, signatures).covers(&roster, &name));
-        }
-        assert!(paid < 2, "K43: one token has paid for two stripes");
+        let token = &spender.0.tokens[0];
+        let witnesses = spender.witnesses(&token.0);
+        assert_eq!(spender.count(token, 2, &witnesses[..3], Ok(())).await, 3);
+        assert_eq!(spender.offer(1, Ok(())).await, 9);
     });
 }
 
@@ -194,8 +214,8 @@ fn a_token_stays_spent_when_only_one_who_signed_for_it_keeps_its_disk() {
         wiped.iter().for_each(|it| it.wipe());
         wiped.iter().for_each(|it| it.restart());
         sleep(GRACE).await;
-        assert_eq!(spender.offer(2, Err(SpendRefusal::Spent)).await, 7);
-        assert_eq!(spender.offer(1, Ok(())).await, 7);
+        assert_eq!(spender.offer(2, Err(SpendRefusal::Spent)).await, 12);
+        assert_eq!(spender.offer(1, Ok(())).await, 12);
     });
 }
 
