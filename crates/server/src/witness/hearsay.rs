@@ -1,4 +1,4 @@
-//! Spent tokens that only one other operator has named.
+//! Spent tokens that only one other operator has named, or that the disk has no room to copy.
 //!
 //! One witness could make up any number, and fill the disks of all the others. So these stay in
 //! memory and are not passed on. They count all the same, since the rest who signed may be away.
@@ -25,9 +25,13 @@ impl Hearsay {
         let mut others = self.0.iter_mut().filter(|(operator, _)| **operator != from);
         let seconded = others.find_map(|(_, named)| named.remove(&id));
         if seconded.is_none() {
-            self.0.entry(from).or_default().insert(id, entry);
+            self.keep(from, id, entry);
         }
         seconded
+    }
+
+    pub fn keep(&mut self, from: Operator, id: TokenId, entry: Entry) {
+        self.0.entry(from).or_default().insert(id, entry);
     }
 
     /// Whether someone says that the token has paid for anything but `entry`.

@@ -28,6 +28,10 @@ use crate::{
 
 /// A disk that is full or broken leaves at most about this many entries waiting in memory.
 const UNSAVED_MAX: usize = 1 << 17;
+/// An entry on the disk, with its length.
+const ENTRY_BYTES: usize = 38;
+/// An old and a new history of every group, at their longest.
+const HISTORIES_BYTES: usize = 112 << 10;
 
 #[derive(Serialize, Deserialize)]
 enum Record {
@@ -42,6 +46,9 @@ pub(super) struct SpendRegistry {
     writing: tokio::sync::Mutex<()>,
     disk: Arc<Mutex<Disk>>,
     count: Gauge,
+    /// Two operators can make up any number of entries. The rest of the file is for tokens that
+    /// this witness is shown, so that it can always sign.
+    room_for_copies: usize,
 }
 
 struct Disk {
@@ -66,6 +73,9 @@ impl SpendRegistry {
         }
         spent.assume_saved();
         histories.sort_by_key(History::revision);
+        // Records this small fill twice what is sure to fit.
+        let room = (2 * records.capacity_bytes()).saturating_sub(HISTORIES_BYTES) / ENTRY_BYTES;
+        let room_for_copies = room * 3 / 4;
         let mut disk = Disk { records, histories: BTreeMap::new(), is_failing: false };
         histories.iter().for_each(|history| disk.note_newest(history));
         let count = Gauge::default();
@@ -73,7 +83,8 @@ impl SpendRegistry {
         let help = "Spent tokens that this server remembers";
         registry.register("witness_spent_tokens", help, count.clone());
         let (spent, disk) = (Mutex::new(spent), Arc::new(Mutex::new(disk)));
-        (Arc::new(Self { node, spent, writing: Default::default(), disk, count }), histories)
+        let writing = Default::default();
+        (Arc::new(Self { node, spent, writing, disk, count, room_for_copies }), histories)
     }
 
     pub fn contains(&self, id: TokenId) -> bool {
@@ -98,7 +109,7 @@ impl SpendRegistry {
     pub async fn take_in(&self, from: Operator, mut entries: Vec<(TokenId, Entry)>) -> bool {
         let newest = Period::at(self.node.host.unix_time()).next();
         entries.retain(|(_, entry)| entry.period <= newest);
-        let merged = self.edit(|spent| spent.hear(from, entries));
+        let merged = self.edit(|spent| spent.hear(from, entries, self.room_for_copies));
         self.save(Vec::new()).await && merged.is_some()
     }
 

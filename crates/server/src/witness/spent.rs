@@ -25,7 +25,7 @@ pub struct Entry {
     stripe: Option<[u8; 16]>,
 }
 
-/// Only stewards' allowances, or two operators together, make it grow, and it forgets each period at its end.
+/// Only tokens that this witness was shown can fill it, and it forgets each period at its end.
 #[derive(Default)]
 pub struct SpentTokens {
     entries: BTreeMap<TokenId, Entry>,
@@ -49,6 +49,12 @@ impl Entry {
     pub fn new(token: &Token, subject: &StripeName) -> Self {
         let hash = blake3::keyed_hash(&token.stamp.pass.0.0, &subject.0);
         Self { period: token.period, stripe: hash.as_bytes().first_chunk().copied() }
+    }
+
+    /// If the two disagree either may be a lie, and so the token then pays for nothing.
+    fn with(self, other: Self) -> Self {
+        let stripe = self.stripe.filter(|_| self == other);
+        Self { period: self.period.max(other.period), stripe }
     }
 }
 
@@ -83,25 +89,26 @@ impl SpentTokens {
         self.entries.get(&id) == Some(&entry)
     }
 
-    /// Takes in another witness's entries. A token that is new to us needs a second operator's word.
-    pub fn hear(&mut self, from: Operator, entries: Vec<(TokenId, Entry)>) {
+    /// Takes in another witness's entries. A token that is new to us needs a second operator's word,
+    /// and stays hearsay once we have `room` entries.
+    pub fn hear(&mut self, from: Operator, entries: Vec<(TokenId, Entry)>, room: usize) {
         for (id, entry) in entries {
-            if let Some(other) =
-                self.entries.get(&id).copied().or_else(|| self.hearsay.hear(from, id, entry))
-            {
-                self.merge(id, other);
+            if self.entries.contains_key(&id) {
                 self.merge(id, entry);
+            } else if let Some(other) = self.hearsay.hear(from, id, entry) {
+                if self.entries.len() < room {
+                    self.merge(id, entry.with(other));
+                } else {
+                    self.hearsay.keep(from, id, entry.with(other));
+                }
             }
         }
         self.hearsay.trim();
     }
 
-    /// Adds an entry. If it disagrees with ours either may be a lie, and so the
-    /// token then pays for nothing.
     pub fn merge(&mut self, id: TokenId, entry: Entry) {
         let old = self.entries.get(&id).copied();
-        let disputed = |old: Entry| Entry { period: entry.period.max(old.period), stripe: None };
-        let new = old.filter(|old| *old != entry).map_or(entry, disputed);
+        let new = old.map_or(entry, |old| entry.with(old));
         if old == Some(new) || Some(entry.period) < self.forgotten_before {
             return;
         }

@@ -105,13 +105,17 @@ fn holders(cluster: &Cluster) -> Vec<&SimServer> {
 }
 
 fn restart_with_made_up_tokens(holder: &SimServer, count: u32) {
+    restart_with_file(holder, count, 64 << 20);
+}
+
+fn restart_with_file(holder: &SimServer, count: u32, file_bytes: u64) {
     let period = Period::at(holder.machine.host().unix_time());
     let record = |n: u32| {
         let id: [u8; 16] = *blake3::hash(&n.to_le_bytes()).as_bytes().first_chunk().unwrap();
         wire::encode(&(0u8, id, period, Some(id))).into()
     };
     holder.kill();
-    holder.spent_disk.restore(Snapshot::blank(64 << 20));
+    holder.spent_disk.restore(Snapshot::blank(file_bytes));
     let mut records = Records::open(holder.spent_disk.clone(), &holder.store_key(), [0; 32]);
     records.as_mut().unwrap().put((0..count).map(record).collect()).unwrap();
     holder.restart();
@@ -133,8 +137,7 @@ fn one_witness_cannot_fill_the_others_disks_with_made_up_tokens() {
 }
 
 #[test]
-#[should_panic(expected = "K43:")]
-fn known_bug_k43_two_witnesses_cannot_fill_the_others_disks_with_made_up_tokens() {
+fn two_witnesses_cannot_fill_the_others_disks_with_made_up_tokens() {
     World::run(8, async |world| {
         let cluster = Cluster::start(&world, plan(12));
         let (spender, holders) = (Spender::new(&cluster, 1).await, holders(&cluster));
@@ -143,7 +146,27 @@ fn known_bug_k43_two_witnesses_cannot_fill_the_others_disks_with_made_up_tokens(
             holder.restart();
             sleep(2 * SECOND).await;
         }
-        assert_eq!(spender.offer(1, Ok(())).await, holders.len(), "K43: witnesses sign nothing");
+        // Tables that differ in every group take longer to copy.
+        sleep(GRACE).await;
+        assert_eq!(spender.offer(1, Ok(())).await, holders.len());
+        assert!(holders[2..].iter().all(|it| it.metric("witness_spent_tokens") < 1100.0));
+        assert_eq!(spender.offer(2, Err(SpendRefusal::Spent)).await, holders.len());
+    });
+}
+
+#[test]
+fn a_token_stays_spent_when_new_witnesses_have_no_room_to_copy_it() {
+    World::run(8, async |world| {
+        let cluster = Cluster::start(&world, plan(12));
+        let (spender, holders) = (Spender::new(&cluster, 1).await, holders(&cluster));
+        assert_eq!(spender.offer(1, Ok(())).await, holders.len());
+        for holder in &holders[2..] {
+            restart_with_file(holder, 1100, 192 << 10);
+            sleep(2 * SECOND).await;
+        }
+        sleep(GRACE).await;
+        assert!(holders[2..].iter().all(|it| it.metric("witness_spent_tokens") == 1100.0));
+        assert_eq!(spender.offer(2, Err(SpendRefusal::Spent)).await, holders.len());
     });
 }
 
@@ -300,6 +323,60 @@ fn a_group_that_loses_all_who_signed_at_once_stops_until_they_return() {
         sleep(2 * GRACE).await;
         assert_eq!(spender.offer(2, Err(SpendRefusal::Spent)).await, 12);
     });
+}
+
+/// Thirteen of 20 holders go in three waves, and the rest witness a token. Returns both parts.
+async fn spend_among_the_last_seven<'a>(spender: &Spender<'a>) -> [Vec<&'a SimServer>; 2] {
+    let mut away = holders(spender.0.cluster);
+    let last = away.split_off(13);
+    for wave in [&away[..5], &away[5..9], &away[9..]] {
+        wave.iter().for_each(|it| it.kill());
+        sleep(2 * GRACE).await;
+    }
+    for token in &spender.0.tokens {
+        assert_eq!(spender.count(token, 1, &last, Ok(())).await, 7);
+    }
+    [away, last]
+}
+
+#[test]
+fn tokens_stay_spent_when_those_who_were_away_return_as_their_witnesses_go() {
+    World::run(11, async |world| {
+        let cluster = Cluster::start(&world, plan(30));
+        let spender = Spender::new(&cluster, 16).await;
+        let [away, last] = spend_among_the_last_seven(&spender).await;
+        last.iter().for_each(|it| it.kill());
+        away.iter().for_each(|it| it.restart());
+        sleep(4 * GRACE).await;
+        for token in &spender.0.tokens {
+            assert_eq!(spender.count(token, 2, &away, Ok(())).await, 0);
+        }
+        last.iter().for_each(|it| it.restart());
+        sleep(3 * GRACE).await;
+        assert_eq!(spender.offer(2, Err(SpendRefusal::Spent)).await, 12);
+        assert_eq!(spender.unready_groups().await, 0);
+    });
+}
+
+#[test]
+fn groups_go_on_when_most_holders_return_at_once_or_replace_revoked_ones() {
+    for are_lost in [false, true] {
+        World::run(12, async move |world| {
+            let cluster = Cluster::start(&world, plan(30));
+            let spender = Spender::new(&cluster, 1).await;
+            let [away, last] = spend_among_the_last_seven(&spender).await;
+            last.iter().filter(|_| are_lost).for_each(|it| it.kill());
+            away.iter().for_each(|it| it.restart());
+            sleep(3 * GRACE).await;
+            if are_lost {
+                join_all(last.iter().map(|it| cluster.order(Order::Revoke(it.id())))).await;
+                sleep(3 * GRACE).await;
+            } else {
+                assert_eq!(spender.offer(2, Err(SpendRefusal::Spent)).await, 12);
+            }
+            assert_eq!(spender.unready_groups().await, 0);
+        });
+    }
 }
 
 #[test]
