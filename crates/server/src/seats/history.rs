@@ -1,6 +1,6 @@
 //! Which servers last had a group's seats, and when enough of them have been heard.
 
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use serde::{Deserialize, Serialize};
 use shelf_net::{
@@ -28,7 +28,13 @@ pub(super) struct Source {
     pub member: Member,
     /// Whether it still has all that it ever voted for.
     pub is_whole: bool,
+    /// The last seats that it names, unless it is informed in the present ones.
+    pub rests_on: Option<LastSeats>,
 }
+
+/// The last seats that servers name, the most named first, with how many name them.
+#[derive(Clone, Default, PartialEq)]
+pub(super) struct Named(Vec<(LastSeats, usize)>);
 
 /// The admitted servers, by the names that [`LastSeats`] has for them. A guard may have had a seat.
 pub(super) struct Holders(BTreeMap<[u8; 4], Member>);
@@ -65,19 +71,60 @@ impl LastSeats {
         self.0.contains(&name(member))
     }
 
-    /// The seats that most servers name. A server that was away names older ones, and is outvoted.
-    pub fn most_named<'a>(named: impl Iterator<Item = &'a Self>) -> Option<Self> {
-        let mut counts = BTreeMap::<&Self, usize>::new();
-        named.filter(|it| it.len() > 0).for_each(|it| *counts.entry(it).or_default() += 1);
-        let (seats, count) = counts.into_iter().max_by_key(|(_, count)| *count)?;
-        (count >= NAMED_BY_MIN).then(|| seats.clone())
+    /// Whether most of these seats are among `sources`, whole, and rest on `known` seats.
+    fn are_mostly_heard(&self, sources: &[Source], known: &[&Self]) -> bool {
+        let counts = |it: &&Source| it.is_whole && self.has(&it.member) && it.is_within(known);
+        2 * sources.iter().filter(counts).count() > self.len()
     }
 
-    /// Whether `sources` know all that these seats decided, or else all that can still be known.
-    pub fn are_known_to(&self, sources: &[Source], holders: &Holders) -> bool {
-        let whole = sources.iter().filter(|it| it.is_whole && self.has(&it.member)).count();
-        let is_source = |member: &Member| sources.iter().any(|it| it.member.id() == member.id());
-        2 * whole > self.len() || holders.among(self).all(is_source)
+    /// Whether `sources` know all that can still be known of these seats.
+    fn are_all_heard(&self, sources: &[Source], known: &[&Self], holders: &Holders) -> bool {
+        let is_source = |member: &Member| {
+            sources.iter().any(|it| it.member.id() == member.id() && it.is_within(known))
+        };
+        holders.among(self).all(is_source)
+    }
+}
+
+impl Source {
+    fn is_within(&self, known: &[&LastSeats]) -> bool {
+        self.rests_on.as_ref().is_none_or(|seats| known.contains(&seats))
+    }
+}
+
+impl Named {
+    /// `None` unless enough servers name the same seats.
+    pub fn of<'a>(named: impl Iterator<Item = &'a LastSeats>) -> Option<Self> {
+        let mut counts = BTreeMap::<LastSeats, usize>::new();
+        named.for_each(|it| *counts.entry(it.clone()).or_default() += 1);
+        let mut counts = Vec::from_iter(counts);
+        counts.sort_by_key(|(_, count)| Reverse(*count));
+        (counts.first()?.1 >= NAMED_BY_MIN).then_some(Self(counts))
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &LastSeats> {
+        self.0.iter().map(|(seats, _)| seats)
+    }
+
+    /// Seats of which `sources` know every decision, and every decision of their heirs.
+    ///
+    /// Servers that were away name older seats, and can be most of those. But most of any seats
+    /// that handed over name later ones. So a server counts only if the seats that it names are
+    /// known too.
+    pub fn known_to(&self, sources: &[Source], holders: &Holders) -> Option<&LastSeats> {
+        let mut known = Vec::from_iter(self.all());
+        while let Some(unknown) = known.iter().position(|it| {
+            !it.are_mostly_heard(sources, &known) && !it.are_all_heard(sources, &known, holders)
+        }) {
+            known.remove(unknown);
+        }
+        // Old seats whose other servers are all revoked say nothing about their heirs.
+        let stands = |(rank, (seats, count)): &(usize, &(LastSeats, usize))| {
+            *count >= NAMED_BY_MIN
+                && known.contains(&seats)
+                && (*rank == 0 || seats.are_mostly_heard(sources, &known))
+        };
+        self.0.iter().enumerate().find(stands).map(|(_, (seats, _))| seats)
     }
 }
 

@@ -15,7 +15,7 @@ use shelf_net::{
 use super::{
     GroupState, Handover, History, Stage, Table,
     calls::{AskEntries, AskProgress, Progress},
-    history::{Holders, LastSeats, Source},
+    history::{Holders, LastSeats, Named, Source},
 };
 
 /// The first rounds do not wait long for a frozen server, since a majority will do.
@@ -36,7 +36,7 @@ const SURPLUS_MAX: u64 = 1024;
 pub(super) enum Lead {
     #[default]
     OwnHistory,
-    Named(LastSeats),
+    Named(Named),
     /// The last round found none.
     Search,
 }
@@ -108,7 +108,10 @@ impl<T: Table> Handover<T> {
                     let holders = Seats::of(roster, *group, SEARCH_WIDTH * T::SEATS);
                     [holders.members(), Self::searched_guards(roster)].concat()
                 }
-                (Lead::Named(last), _) => holders.among(last).copied().collect(),
+                (Lead::Named(named), _) => {
+                    let members = named.all().flat_map(|it| holders.among(it));
+                    BTreeMap::from_iter(members.map(|it| (it.id(), *it))).into_values().collect()
+                }
                 (_, Some(own)) => holders.among(own.seats()).copied().collect(),
                 (_, None) => Vec::new(),
             };
@@ -149,13 +152,16 @@ impl<T: Table> Handover<T> {
         let GroupState { seats, changed, mut stage, history, lead, .. } = state;
         let progress =
             || answers.heard.iter().filter_map(|(member, it)| Some((member, it.as_ref()?)));
-        let named = progress().filter_map(|(_, it)| it.last.as_ref());
-        let last = LastSeats::most_named(named.filter(|it| it.len() <= T::SEATS));
+        let named = Named::of(progress().filter_map(|(_, it)| Self::named_by(it)));
+        let mut last = None;
         let has_seat = seats.include(&self.node.id);
         if has_seat {
             let sources = self.copy(group, &answers).await;
-            let is_informed = match &last {
-                Some(last) => last.are_known_to(&sources, holders),
+            let is_informed = match &named {
+                Some(named) => {
+                    last = named.known_to(&sources, holders).cloned();
+                    last.is_some()
+                }
                 // Silent servers count here, or their heirs would take the group for a new one.
                 None => {
                     let first = Seats::of_admitted(roster, group, T::SEATS);
@@ -179,7 +185,7 @@ impl<T: Table> Handover<T> {
         }
         let record = match stage {
             Stage::Ready => Some(LastSeats::of(&seats)),
-            Stage::Informed if history.is_none() => Some(last.clone().unwrap_or_default()),
+            Stage::Informed if history.is_none() => Some(last.unwrap_or_default()),
             _ => None,
         };
         let record = record.filter(|new| history.as_ref().is_none_or(|old| old.seats() != new));
@@ -187,9 +193,13 @@ impl<T: Table> Handover<T> {
             group,
             changed,
             stage,
-            lead: last.map_or(Lead::Search, Lead::Named),
+            lead: named.map_or(Lead::Search, Lead::Named),
             new_history: record.map(|seats| History::after(history.as_ref(), group, seats)),
         }
+    }
+
+    fn named_by(progress: &Progress) -> Option<&LastSeats> {
+        progress.last.as_ref().filter(|it| (1..=T::SEATS).contains(&it.len()))
     }
 
     /// The last seats may all have been made guards at once.
@@ -227,7 +237,9 @@ impl<T: Table> Handover<T> {
                 }
                 Some(_) => None,
             };
-            sources.extend(is_whole.map(|is_whole| Source { member: *member, is_whole }));
+            let behind = progress.as_ref().filter(|it| it.stage < Some(Stage::Informed));
+            let rests_on = behind.and_then(Self::named_by).cloned();
+            sources.extend(is_whole.map(|is_whole| Source { member: *member, is_whole, rests_on }));
         }
         sources
     }
