@@ -12,6 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
 use crate::{
@@ -39,17 +40,26 @@ pub struct RecordId([u8; 16]);
 /// caller must be able to tell that it is outdated.
 pub struct Records {
     disk: Arc<Watched>,
+    /// `disk`, for [`RecordsHealth`] to find after a move.
+    shown_disk: Arc<Mutex<Arc<Watched>>>,
     is_failing: Arc<AtomicBool>,
     key: StoreKey,
     rng: StdRng,
     /// The records that are still needed, by page.
     pages: Vec<Vec<(RecordId, Bytes)>>,
     page_of: BTreeMap<RecordId, usize>,
+    /// The length of all records that are still needed.
+    bytes: usize,
+    /// The length of the disk that they wait to move to.
+    next: Option<(u64, Mover)>,
 }
+
+/// Puts all these records on a new disk, which then replaces the old one for good.
+type Mover = Box<dyn FnOnce(Vec<Bytes>) -> Option<Records> + Send>;
 
 /// Shows how the disk of some [`Records`] is doing, even while a write hangs.
 pub struct RecordsHealth {
-    disk: Arc<Watched>,
+    disk: Arc<Mutex<Arc<Watched>>>,
     is_failing: Arc<AtomicBool>,
 }
 
@@ -61,7 +71,7 @@ impl RecordsHealth {
 
     /// A number for the oldest call that the disk has not answered. It stays while that call hangs.
     pub fn oldest_call(&self) -> Option<u64> {
-        self.disk.oldest_call()
+        self.disk.lock().oldest_call()
     }
 }
 
@@ -90,7 +100,9 @@ impl Records {
         let (key, rng) = (key.clone(), StdRng::from_seed(seed));
         let is_failing = !pages.is_empty() && disk.read_at(0, &mut [0; PAGE_BYTES]).is_err();
         let (disk, is_failing) = (Arc::new(Watched::new(disk)), Arc::new(is_failing.into()));
-        let mut this = Self { disk, is_failing, key, rng, pages, page_of: BTreeMap::new() };
+        let (shown_disk, page_of) = (Arc::new(Mutex::new(disk.clone())), BTreeMap::new());
+        let mut this =
+            Self { disk, shown_disk, is_failing, key, rng, pages, page_of, bytes: 0, next: None };
         for page in 0..this.pages.len() {
             for record in this.read_page(page)? {
                 this.assign(page, (RecordId::of(&record), record));
@@ -101,7 +113,7 @@ impl Records {
 
     /// A view of the disk's state that needs no lock on these records.
     pub fn health(&self) -> RecordsHealth {
-        RecordsHealth { disk: self.disk.clone(), is_failing: self.is_failing.clone() }
+        RecordsHealth { disk: self.shown_disk.clone(), is_failing: self.is_failing.clone() }
     }
 
     /// Every record, in no order.
@@ -111,7 +123,24 @@ impl Records {
 
     /// How many bytes of records are sure to fit, however their sizes fall.
     pub fn capacity_bytes(&self) -> usize {
-        self.pages.len().saturating_sub(2) * ROOM_BYTES * 45 / 100
+        capacity_of(self.next.as_ref().map_or(self.disk.len(), |(len, _)| *len))
+    }
+
+    /// Has `mover` take the records to a disk of `len` bytes. A larger one holds them all. A smaller
+    /// one must wait until enough are forgotten, since many that were just read may be outdated.
+    /// If `mover` fails, they stay where they are.
+    pub fn move_to(
+        &mut self,
+        len: u64,
+        mover: impl FnOnce(Vec<Bytes>) -> Option<Self> + Send + 'static,
+    ) {
+        self.next = Some((len, Box::new(mover)));
+        self.move_if_they_fit();
+    }
+
+    /// Whether the records still wait for their move.
+    pub fn is_moving(&self) -> bool {
+        self.next.is_some()
     }
 
     /// Adds `records`, and returns once they are durable. Each has 1 to [`RECORD_BYTES_MAX`] bytes.
@@ -129,8 +158,26 @@ impl Records {
 
     /// Lets a record's room be used again.
     pub fn forget(&mut self, id: &RecordId) {
+        self.unassign(id);
+        self.move_if_they_fit();
+    }
+
+    fn move_if_they_fit(&mut self) {
+        let fits =
+            |(len, _): &mut (u64, _)| *len > self.disk.len() || self.bytes <= capacity_of(*len);
+        // In this order they take no more pages than they do here.
+        if let Some((_, mover)) = self.next.take_if(fits)
+            && let Some(moved) = mover(self.iter().cloned().collect())
+        {
+            *self.shown_disk.lock() = moved.disk.clone();
+            (self.disk, self.pages, self.page_of) = (moved.disk, moved.pages, moved.page_of);
+        }
+    }
+
+    fn unassign(&mut self, id: &RecordId) {
         if let Some(page) = self.page_of.remove(id) {
-            self.pages[page].retain(|(other, _)| other != id);
+            let gone = self.pages[page].extract_if(.., |(other, _)| other == id);
+            self.bytes -= gone.map(|(_, record)| record.len()).sum::<usize>();
         }
     }
 
@@ -173,7 +220,8 @@ impl Records {
     }
 
     fn assign(&mut self, page: usize, record: (RecordId, Bytes)) {
-        self.forget(&record.0);
+        self.unassign(&record.0);
+        self.bytes += record.1.len();
         self.page_of.insert(record.0, page);
         self.pages[page].push(record);
     }
@@ -205,6 +253,10 @@ impl Records {
         };
         Ok(std::iter::from_fn(&mut next).collect())
     }
+}
+
+fn capacity_of(disk_len: u64) -> usize {
+    (disk_len as usize / PAGE_BYTES).saturating_sub(2) * ROOM_BYTES * 45 / 100
 }
 
 fn size(records: &[(RecordId, Bytes)]) -> usize {

@@ -14,7 +14,10 @@ use shelf_net::{identity::Identity, roster::Directory};
 use shelf_runtime::{files, logging::LOG_BYTES_MAX};
 use shelf_store::{FileDisk, Store, StoreError, StoreKey, Survey};
 
-use super::Settings;
+use super::{
+    Settings,
+    records::{NOTICES, SPENT, notices_bytes, spent_bytes},
+};
 
 pub const SETTINGS: &str = "server.toml";
 pub const IDENTITY: &str = "identity.key";
@@ -96,7 +99,7 @@ impl Folder {
         match FileDisk::open(&path).and_then(|_locked| fs::remove_file(&path)) {
             Err(error) if error.kind() != ErrorKind::NotFound => Err(explain(&path, error.into())),
             _ => {
-                for name in [super::records::NOTICES, super::records::SPENT] {
+                for name in [NOTICES, SPENT] {
                     let _ = fs::remove_file(self.file(name));
                 }
                 self.create_store(&settings, &identity)
@@ -160,10 +163,14 @@ impl Folder {
         let text = directory.to_file().to_toml();
         // The old roster counts too, since it stays until the new one is whole.
         let mut needed = text.len() as u64 + LOG_BYTES_MAX;
+        // A file that is being resized, or too full to shrink, must not cost the roster.
+        let planned = [
+            (self.file(&settings.blocks), settings.store_bytes()),
+            (self.file(NOTICES), settings.capacity.map_or(0, notices_bytes)),
+            (self.file(SPENT), settings.capacity.map_or(0, spent_bytes)),
+        ];
         for path in self.files(settings)?.into_iter().filter(|path| *path != self.log_path()) {
-            // A store that is being resized, or too full to shrink, must not cost the roster.
-            let is_store = path == self.file(&settings.blocks);
-            let most = if is_store { settings.store_bytes() } else { u64::MAX };
+            let most = planned.iter().find(|it| it.0 == path).map_or(u64::MAX, |it| it.1);
             needed += path.metadata().map_or(0, |metadata| metadata.len().min(most));
         }
         ensure!(needed <= settings.allowance(), "the folder's files would pass the capacity");

@@ -27,16 +27,18 @@ struct NoDisk(u64);
 
 impl Folder {
     pub(super) fn open_notices(&self, settings: &Settings, identity: &Identity) -> Result<Records> {
-        self.open_records(NOTICES, settings.capacity.map_or(0, notices_bytes), identity)
+        self.open_records(NOTICES, settings.capacity.map(notices_bytes), identity)
     }
 
     pub(super) fn open_spent(&self, settings: &Settings, identity: &Identity) -> Result<Records> {
-        self.open_records(SPENT, settings.capacity.map_or(0, spent_bytes), identity)
+        self.open_records(SPENT, settings.capacity.map(spent_bytes), identity)
     }
 
-    /// A missing file is made empty, since other holders refill it.
-    fn open_records(&self, name: &str, size: u64, identity: &Identity) -> Result<Records> {
+    /// A missing file is made empty, since other holders refill it. With no capacity, a file stays
+    /// as it is: holders may still ask a guard what it knew as a holder.
+    fn open_records(&self, name: &str, size: Option<u64>, identity: &Identity) -> Result<Records> {
         let key = StoreKey::derive(identity);
+        let size = size.unwrap_or_else(|| self.file(name).metadata().map_or(0, |it| it.len()));
         let opened = match (size > 0).then(|| self.open_or_make(name, size, &key)) {
             Some(opened @ (Ok(_) | Err(StoreError::Version(_)))) => opened,
             failed => {
@@ -50,24 +52,46 @@ impl Folder {
     }
 
     fn open_or_make(&self, name: &str, size: u64, key: &StoreKey) -> Result<Records, StoreError> {
-        let (path, draft) = (self.file(name), self.file(format!("{name}.new")));
-        let old: Vec<_> = match FileDisk::open(&path) {
-            Ok(disk) if disk.len() == size => return Records::open(Arc::new(disk), key, random()),
-            // The capacity has changed.
-            Ok(disk) => Records::open(Arc::new(disk), key, random())?.iter().cloned().collect(),
-            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-            Err(error) => return Err(error.into()),
+        let disk = match FileDisk::open(&self.file(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                return self.make_records(name, size, key, Vec::new());
+            }
+            disk => disk?,
         };
+        let has_capacity_changed = disk.len() != size;
+        let mut records = Records::open(Arc::new(disk), key, random())?;
+        if has_capacity_changed {
+            let (folder, name, key) = (self.clone(), name.to_owned(), key.clone());
+            records.move_to(size, move |all| {
+                let made = folder.make_records(&name, size, &key, all);
+                made.inspect_err(|it| log::warn!("`{name}` keeps its old size: {it}")).ok()
+            });
+        }
+        if records.is_moving() {
+            log::info!("`{name}` keeps its old size until what it must remember fits the new one");
+        }
+        Ok(records)
+    }
+
+    /// An error means that any old file is still in its place.
+    fn make_records(
+        &self,
+        name: &str,
+        size: u64,
+        key: &StoreKey,
+        content: Vec<Bytes>,
+    ) -> Result<Records, StoreError> {
+        let draft = self.file(format!("{name}.new"));
         let make = || {
             let disk = FileDisk::create(&draft, size)?;
             Records::format(&disk, random())?;
             let mut records = Records::open(Arc::new(disk), key, random())?;
-            // A part of the old file must not pass for the whole. Other holders refill this one.
-            if old.iter().map(Bytes::len).sum::<usize>() <= records.capacity_bytes() {
-                records.put(old)?;
+            records.put(content)?;
+            let folder = fs::File::open(self.path())?;
+            fs::rename(&draft, self.file(name))?;
+            if let Err(error) = folder.sync_all() {
+                log::error!("ALARM: a power cut may undo the making of `{name}`: {error}");
             }
-            fs::rename(&draft, &path)?;
-            fs::File::open(self.path())?.sync_all()?;
             Ok(records)
         };
         let _ = fs::remove_file(&draft);
@@ -123,6 +147,10 @@ mod tests {
     use std::sync::mpsc;
 
     use shelf_format::signing::SigningKey;
+    use shelf_net::{
+        identity::{Contact, ServerId},
+        roster::{Network, NetworkFile},
+    };
     use tokio::time::timeout;
 
     use super::*;
@@ -158,6 +186,51 @@ mod tests {
         let (alarm, unused) = (Gauge::default(), open(NoDisk(0)).health());
         timeout(2 * WATCH_PAUSE, watch([unused, file], &alarm)).await.unwrap_err();
         alarm.get() == 1
+    }
+
+    /// A `spent` of 64 pages, which 60 records of a page each nearly fill.
+    fn filled() -> (tempfile::TempDir, Folder, Identity, Vec<Bytes>) {
+        let (temp, identity) = (tempfile::tempdir().unwrap(), Identity::from_seed([1; 32]));
+        let (folder, all) = (Folder::new(temp.path()), (0..60).map(|it| vec![it; 4000].into()));
+        let mut records = folder.open_records(SPENT, Some(64 << 12), &identity).unwrap();
+        records.put(all.clone().collect()).unwrap();
+        (temp, folder, identity, all.collect())
+    }
+
+    #[test]
+    fn no_change_of_capacity_loses_a_record() {
+        for (pages, pages_after) in [(Some(80), 80), (Some(48), 64), (None, 64)] {
+            let (_temp, folder, identity, all) = filled();
+            for _ in 0..2 {
+                let records = folder.open_records(SPENT, pages.map(|it| it << 12), &identity);
+                assert_eq!(records.unwrap().iter().count(), all.len(), "{pages:?}");
+                assert_eq!(folder.file(SPENT).metadata().unwrap().len(), pages_after << 12);
+            }
+        }
+    }
+
+    #[test]
+    fn files_that_are_left_of_a_larger_capacity_do_not_cost_the_roster() {
+        let (_temp, folder, identity, _) = filled();
+        fs::File::create(folder.file(NOTICES)).unwrap().set_len(70 << 20).unwrap();
+        let address = ([127, 0, 0, 1], 1).into();
+        let steward = Contact { id: ServerId::of(&identity), address };
+        let network = Network::new(vec![steward], WATCH_PAUSE, true);
+        let directory = NetworkFile { network, lists: Vec::new() }.directory();
+        folder.save_roster(&Settings::new(address, None), &directory).unwrap();
+    }
+
+    #[test]
+    fn a_file_shrinks_once_its_outdated_records_are_forgotten() {
+        let (_temp, folder, identity, all) = filled();
+        let open = || folder.open_records(SPENT, Some(48 << 12), &identity).unwrap();
+        let mut records = open();
+        all[10..].iter().for_each(|it| records.forget(&shelf_store::RecordId::of(it)));
+        records.put(vec!["new".into()]).unwrap();
+        assert_eq!(folder.file(SPENT).metadata().unwrap().len(), 48 << 12);
+        drop(records);
+        let found = Vec::from_iter(open().iter().cloned());
+        assert!(all[..10].iter().chain([&"new".into()]).all(|it| found.contains(it)));
     }
 
     #[tokio::test(start_paused = true)]
