@@ -18,3 +18,16 @@ The first version forgot that what full servers turn away fills the others soone
 A block whose ten candidates in a house are full has no place, while the estimate still shows room. A smaller chance than 1 in 1,000 only makes that rarer, and gives up more of the room.
 The client could check a stripe's own name before it pays, and change the filler, but only where the sample is the whole ring. Neither was built.
 Test: `room::known_bug_b142_every_block_has_a_place_while_the_holders_word_shows_room`.
+
+## Choosing stripes that have a place
+
+**Fix.** The holders' signed answers name those that are full. Before a publish notes or pays for a new stripe, it checks that each of its blocks has three places among the others.
+If not, it takes other randomizers, up to three times, which gives the stripe another name. Changing the filler would not do, as a full stripe has none.
+
+An exact estimate, which says "full" as soon as any part of the ring is shut out, was not built. It would give up the room of every large server for a sliver of the ring.
+
+**Cost.** One more pair of randomizers for such a stripe. A stack is noted only after the first look at the room, which its upload waited for anyway.
+
+**Test.** `room::a_publish_makes_no_stripe_of_which_a_block_would_find_all_its_candidates_full`.
+
+**Left.** With over 48 holders the client hears from only some. A holder can also fill up between the look and the store. The expected failure now uses 60 holders.

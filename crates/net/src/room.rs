@@ -2,7 +2,7 @@
 //!
 //! Couriers and clients work it out alike, so a courier cannot make a network look full.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use shelf_format::{COLUMNS, signing::Signature};
@@ -192,6 +192,13 @@ pub fn sample(roster: &Roster, nonce: &Nonce) -> Vec<Member> {
     sample.sort_by_cached_key(|it| *blake3::keyed_hash(&key, it.id().as_bytes()).as_bytes());
     sample.truncate(SAMPLE_MAX);
     sample
+}
+
+/// The holders that have signed, in `signed`, that they have no room.
+pub fn full_holders(roster: &Roster, nonce: &Nonce, signed: &[SignedSlots]) -> BTreeSet<ServerId> {
+    let full = Vec::from_iter(signed.iter().take(SAMPLE_MAX).filter(|it| it.slots.usable == 0));
+    let has_signed = |id: &ServerId| full.iter().any(|it| it.is_from(id, nonce));
+    holders(roster).map(Member::id).filter(has_signed).collect()
 }
 
 /// How many of a sample of `size` must answer.

@@ -1,6 +1,6 @@
 //! Publishing on a network that is short of room (R17).
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::join_all};
@@ -12,6 +12,7 @@ use shelf_net::{
     errand::{Answer, Errand, Refusal, RoomRequest},
     lane::Lane,
     placement::Placement,
+    ring::DEPTH,
     room::{SignedSlots, Slots, Vacancy, sample},
     roster::{House, Member},
     rpc::Call,
@@ -245,10 +246,35 @@ fn room_that_a_running_publish_has_taken_is_not_called_full() {
 }
 
 #[test]
+fn a_publish_makes_no_stripe_of_which_a_block_would_find_all_its_candidates_full() {
+    World::run(19, async |world| {
+        let plan = ClusterSpec { servers: 60, slots: 2000, seed_stripes: 40, ..Default::default() };
+        let cluster = Cluster::start(&world, plan);
+        // Twelve middles of 20 are full, chosen so that they shut out much of the ring.
+        let (roster, mut rng) = (cluster.servers[0].directory().current(), world.rng());
+        let firsts = |count, position| {
+            let candidates = roster.ring().candidates(position, House::Middle).take(count);
+            BTreeSet::from_iter(candidates.map(Member::id))
+        };
+        let probes = Vec::from_iter((0..5000).map(|_| firsts(DEPTH, rng.random())));
+        let shut_out = |full: &BTreeSet<_>| probes.iter().filter(|it| it.is_subset(full)).count();
+        for full in (0..300).map(|_| firsts(12, rng.random())).max_by_key(shut_out).unwrap() {
+            cluster.server(&full).disk.set_read_only(true);
+            cluster.server(&full).restart();
+        }
+        let (client, content) = (cluster.client(Lane::Newsroom).await, world.random_bytes(20 * MB));
+        let key = client.publish_bytes("file", content.clone()).await.unwrap();
+        assert_eq!(stripes_written(&cluster), stacks(content.len()));
+        assert!(client.fetch_bytes(&key).await.unwrap() == content);
+    });
+}
+
+/// With over 48 holders, a client hears from only some, and cannot tell which stripes have no place.
+#[test]
 #[should_panic(expected = "B142:")]
 fn known_bug_b142_every_block_has_a_place_while_the_holders_word_shows_room() {
     World::run(18, async |world| {
-        let cluster = Cluster::start(&world, ClusterSpec { servers: 60, ..ClusterSpec::default() });
+        let cluster = Cluster::start(&world, ClusterSpec { servers: 90, ..ClusterSpec::default() });
         let roster = cluster.servers[0].directory().current();
         let placement = Placement::of(roster.ring(), 0);
         let is_full =

@@ -8,11 +8,13 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
-use shelf_format::{Pass, StripeName};
+use shelf_format::{BlockAddress, COLUMNS, Pass, StripeName};
 use shelf_net::{
     errand::{Errand, ROOM_RESERVED_FOR, Refusal, RoomAnswer, RoomRequest, upload_kept_for},
     host::Pool,
-    room::{CONTESTED_PARTS, SignedSlots, Vacancy},
+    identity::ServerId,
+    placement::{COPIES, Placement},
+    room::{CONTESTED_PARTS, SignedSlots, Vacancy, full_holders},
 };
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -79,6 +81,8 @@ struct State {
     /// The room as first seen, and whether it has changed since.
     first_seen: Option<Vacancy>,
     has_changed: bool,
+    /// The holders that had no room at the last look, once there has been one.
+    full: Option<BTreeSet<ServerId>>,
     is_sealed: bool,
     uploads: Vec<StripeName>,
     /// How many of them have arrived.
@@ -115,6 +119,22 @@ impl Room {
             }
         }
         Ok(())
+    }
+
+    /// False if the holders' word shows that some block of this stripe would find no place, as all
+    /// its candidates in one house are full. That can be so while the network has much room.
+    pub(super) async fn has_place(&self, stripe: StripeName) -> bool {
+        if self.can_measure() && self.state.lock().full.is_none() {
+            // `keep` has this while it takes the first look.
+            drop(self.reservation.lock().await);
+        }
+        let (state, roster) = (self.state.lock(), self.session.carrier.directory().current());
+        let Some(full) = state.full.as_ref().filter(|it| !it.is_empty()) else { return true };
+        (0..COLUMNS as u8).all(|column| {
+            let placement =
+                Placement::of(roster.ring(), BlockAddress { stripe, column }.position());
+            placement.choose(|it| !full.contains(&it.id())).len() == COPIES
+        })
     }
 
     /// Returns once the uploads may be sealed.
@@ -339,8 +359,12 @@ impl Room {
             };
             self.session.succeeded();
             let roster = self.session.carrier.directory().current();
-            let vacancy = host.blocking(move || Vacancy::proved(&roster, &nonce, &signed)).await;
+            let check = move || {
+                (Vacancy::proved(&roster, &nonce, &signed), full_holders(&roster, &nonce, &signed))
+            };
+            let (vacancy, full) = host.blocking(check).await;
             let mut state = self.state.lock();
+            state.full = Some(full);
             let spare = vacancy.map(|it| (it.usable - it.uploading).saturating_sub(state.needed));
             state.is_short |= spare.is_some_and(|it| it < SHORT_STRIPES);
             state.usable_max = state.usable_max.max(vacancy.map(|it| it.usable));

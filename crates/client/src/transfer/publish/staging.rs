@@ -19,7 +19,7 @@ use tokio::{sync::OwnedSemaphorePermit, time::timeout};
 
 use super::{
     Payer, PublishError, Publisher,
-    checkpoint::{Log, Mark, TAG_BYTES},
+    checkpoint::{Log, TAG_BYTES},
     randomizers::{Pair, Picker},
     receipts::{Parcels, Upload},
     resume::{self, Resume},
@@ -37,6 +37,8 @@ use crate::transfer::{
 /// How far ahead of the lane each direction is fed.
 const WINDOW_SECONDS: u64 = 2;
 const WINDOW_STACKS: std::ops::RangeInclusive<usize> = 3..=24;
+/// How often a stack gets other randomizers, so that its new stripe falls elsewhere on the ring.
+const REDRAWS_MAX: usize = 3;
 const PAIR_BYTES: u64 = 2 * STRIPE_DATA_BYTES as u64;
 
 pub(super) struct Staging<'a> {
@@ -194,6 +196,7 @@ impl<'a> Staging<'a> {
         place: OwnedSemaphorePermit,
     ) -> Result<Stacked, PublishError> {
         let mark = self.log.mark(load.bytes.clone()).await;
+        let mut redraws = REDRAWS_MAX;
         if let Some((stack, new)) = self.log.find(&mark) {
             match resume::judge(&self.picker, stack, new).await? {
                 Resume::Keep => {
@@ -204,7 +207,8 @@ impl<'a> Staging<'a> {
                     self.progress.reuse(load.credit);
                     return Ok(Stacked::Resumed(stack));
                 }
-                Resume::Upload(on) => pair = Some(on),
+                // It may be paid for.
+                Resume::Upload(on) => (pair, redraws) = (Some(on), 0),
             }
         }
         let pair = async {
@@ -215,8 +219,18 @@ impl<'a> Staging<'a> {
         };
         let mut credit = self.progress.credit(load.credit);
         let (pair, shipped) = self.ship_beside(pair, &load.bytes, &mut credit).await?;
-        let (tag, randomizers) = (mark.tag, [pair[0].name, pair[1].name]);
-        let (stack, upload) = self.make(load.bytes, pair, mark).await?;
+        let (mut randomizers, mut upload) = self.mix(&load.bytes, pair, mark.filler).await;
+        while redraws > 0 && !self.room.has_place(upload.name).await {
+            redraws -= 1;
+            let pair = self.picker.pair().await?;
+            (randomizers, upload) = self.mix(&load.bytes, pair, mark.filler).await;
+        }
+        // Only someone who knew the ciphertext could have offered the new stripe as a randomizer.
+        let stack = Stack::new([randomizers[0], randomizers[1], upload.name])
+            .ok_or(PublishError::NoRandomizers)?;
+        let tag = mark.tag;
+        self.picker.note(upload.name, stack.stripes());
+        self.log.note(mark, stack, upload.name).await?;
         let shipped = shipped.map(|it| (it, randomizers));
         Ok(Stacked::Made(Box::new(Made { stack, upload, tag, credit, shipped, _place: place })))
     }
@@ -276,15 +290,15 @@ impl<'a> Staging<'a> {
         }
     }
 
-    async fn make(
+    /// The names of a pair, and the new stripe that stacks `load` on it.
+    async fn mix(
         &self,
-        load: Bytes,
+        load: &Bytes,
         [first, second]: Pair,
-        mark: Mark,
-    ) -> Result<(Stack, Upload), PublishError> {
-        let host = self.publisher.carrier.host();
-        let filler = mark.filler;
-        let upload = host.blocking(move || {
+        filler: [u8; 32],
+    ) -> ([StripeName; 2], Upload) {
+        let (names, load) = ([first.name, second.name], load.clone());
+        let upload = self.publisher.carrier.host().blocking(move || {
             let mut used = Vec::from(load);
             for randomizer in [first.data, second.data] {
                 let mask = &randomizer[..used.len()];
@@ -293,13 +307,7 @@ impl<'a> Staging<'a> {
             let name = Stripe::padded(&used, &filler).name();
             Upload { name, filler, used: used.into() }
         });
-        let upload = upload.await;
-        // Only someone who knew the ciphertext could have offered the new stripe as a randomizer.
-        let stack = Stack::new([first.name, second.name, upload.name])
-            .ok_or(PublishError::NoRandomizers)?;
-        self.picker.note(upload.name, stack.stripes());
-        self.log.note(mark, stack, upload.name).await?;
-        Ok((stack, upload))
+        (names, upload.await)
     }
 
     async fn upload(&self, session: &Session, mut made: Box<Made>) -> Result<(), PublishError> {
