@@ -48,7 +48,8 @@ impl World {
             .start_paused(true)
             .build()
             .expect("a runtime with only timers needs nothing from the system");
-        let began = std::time::Instant::now();
+        let shift = std::env::var("SEED_SHIFT").map_or(0, |it| it.parse().expect("a number"));
+        let (seed, began) = (seed.wrapping_add(shift), std::time::Instant::now());
         let output = runtime.block_on(tokio::task::unconstrained(async {
             let Ending(world) = &Ending(Self::new(seed));
             world.0.scheduler.drive(world.rng(), main(world.clone())).await

@@ -63,26 +63,41 @@ fn nine_publishes_give_nine_keys_at_whichever_step_a_steward_is_replaced() {
             let (home, di) =
                 (Home::new(&cluster, &pass).await, candidate(&cluster, &pass, 30).await);
 
-            // Couriers are busy for that step until the change has reached them.
+            // Couriers are busy for that step at first, and then hold it until the change has
+            // reached them. A new try might come only after the client had heard of it too.
             let (has_begun, refusals) = (Arc::new(Notify::new()), Arc::new(Mutex::new(0)));
+            let is_holding = Arc::new(Mutex::new(false));
             for courier in cluster.house(House::Courier) {
                 let (lists, has_begun, refusals) =
                     (courier.directory(), has_begun.clone(), refusals.clone());
+                let is_holding = is_holding.clone();
                 courier.set_courier_lie(Some(Arc::new(move |honest, errand| {
-                    if errand.kind() == step && lists.network().amendments() == 0 {
-                        has_begun.notify_one();
-                        return async { Err(Refusal::Busy) }.boxed();
+                    let (lists, is_step) = (lists.clone(), errand.kind() == step);
+                    let must_wait = move || is_step && lists.network().amendments() == 0;
+                    if must_wait() {
+                        has_begun.notify_waiters();
+                        if !*is_holding.lock() {
+                            return async { Err(Refusal::Busy) }.boxed();
+                        }
                     }
                     let refusals = refusals.clone();
                     let count = move |answer: &Answer| {
                         *refusals.lock() += u32::from(*answer == Err(Refusal::BadPass));
                     };
-                    async move { honest.answer(errand).await }.inspect(count).boxed()
+                    let answer = async move {
+                        while must_wait() {
+                            sleep(SECOND / 100).await;
+                        }
+                        honest.answer(errand).await
+                    };
+                    answer.inspect(count).boxed()
                 })));
             }
             let replace = async {
                 has_begun.notified().await;
                 sleep(10 * SECOND).await;
+                *is_holding.lock() = true;
+                has_begun.notified().await;
                 change([ann, bo, &di]).await;
             };
             let (keys, ()) =

@@ -252,19 +252,26 @@ fn an_empty_network_must_be_seeded_first() {
     });
 }
 
+/// Four randomizers take 4 s to come, and a stripe 2 s on its one circuit. The rest is the luck of the
+/// paths: picks are slower if both circuits have one courier, and both stripes go on one circuit
+/// while the other is being replaced.
 #[test]
 fn a_stocked_desk_publishes_a_megabyte_without_downloading() {
-    World::run(7, async |world| {
-        let rig = Rig::new(&world, 16, 400);
-        let publisher = rig.publisher(Lane::Desk).await;
-        for (idle, limit) in [(0.0, 7.0), (15.0, 3.5)] {
-            sleep(Duration::from_secs_f64(idle)).await;
-            let began = Instant::now();
-            publisher.publish_bytes("file", world.random_bytes(1_000_000)).await.unwrap();
-            println!("after {idle} s idle: {:?}", began.elapsed());
-            assert!(began.elapsed().as_secs_f64() < limit);
-        }
+    let runs = crate::in_parallel(7..13, |seed| {
+        World::run(*seed, async |world| {
+            let rig = Rig::new(&world, 16, 400);
+            let (publisher, mut times) = (rig.publisher(Lane::Desk).await, Vec::new());
+            for idle in [0, 15] {
+                sleep(Duration::from_secs(idle)).await;
+                let began = Instant::now();
+                publisher.publish_bytes("file", world.random_bytes(1_000_000)).await.unwrap();
+                times.push(began.elapsed().as_secs_f64());
+            }
+            (times[0], times[1])
+        })
     });
+    assert!(runs.iter().all(|(cold, stocked)| *cold < 8.0 && *stocked < 5.0), "{runs:?}");
+    assert!(runs.iter().any(|(cold, stocked)| *cold < 7.0 && *stocked < 3.5), "{runs:?}");
 }
 
 #[test]
