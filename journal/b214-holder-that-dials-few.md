@@ -15,3 +15,18 @@
 `a_receiver_that_can_dial_only_stewards_holds_up_no_repair` now also passes because its receiver is dropped, so the queue's unit test alone covers B6's second part.
 
 **Tests.** In `repair::failing`: `a_last_holder_that_can_dial_no_other_is_replaced`, `a_last_holder_that_can_dial_few_others_gives_its_blocks_to_those`, and `a_holder_does_not_blame_its_own_line_when_all_others_are_down`. A unit test in `plan.rs`.
+
+## Large fleets
+
+**How it showed.** Among 60 holders, one that could dial seven stayed on the roster, and a block of which it had the last copy was still short after 30 minutes.
+
+**Cause.** One dial that worked, of nine, was taken to show that the line works.
+
+**Fix.** With over 20 holders, a holder whose first dial fails tries 32 and must reach a third. If it does not, and cannot dial a holder that has just called it either, it leaves the roster, and its blocks are copied or decoded by others. It returns once it reaches half.
+The caller keeps those that are left in a large outage from blaming themselves.
+
+**Cost.** Up to 32 dials in place of 8, in the minutes when the first one fails.
+
+**Left.** A holder that reaches just over a third misses all 20 candidates of about one block in 3,000. It matters only if it has that block's last copy: `known_bug_b214_so_is_one_that_can_dial_half_and_none_of_a_blocks_candidates`.
+
+**Tests.** In `repair::failing`: `a_last_holder_that_can_dial_few_of_a_large_fleet_is_replaced`, which failed before, and `the_holders_that_are_left_of_a_large_fleet_do_not_blame_their_lines`.

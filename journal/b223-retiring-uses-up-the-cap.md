@@ -14,3 +14,17 @@ So a receiver must not promise a move that it cannot make. One whose disk refuse
 **What is left.** Hand-overs stay urgent to a receiver with only its reserve left, or a nearly full network could not retire a server. So do the offers of holders on 0.4, and those for a retiring holder on 0.4.
 
 **Tests.** `repair::capped::a_loss_heals_under_the_cap_while_others_retire`, which failed before, and `plan::tests::a_copy_that_replaces_a_retiring_one_…`.
+
+## Receivers that have only their reserve
+
+**How it showed.** With every disk four fifths full, the same case left 122 blocks short after 30 minutes.
+
+**Cause.** One value said both how urgent a copy is and whether it may use the reserve, so these hand-overs went out as urgent.
+
+**Fix.** A new call, 115 `TakeOver`, offers moves that may use the reserve. The receiver checks for itself that fewer than three staying servers have the block. To a holder on 0.4 the offer stays urgent.
+
+**Cost.** One new call. A receiver with no open room asks about a move's block before it stores it.
+
+**Tests.** `repair::capped::a_loss_heals_under_the_cap_while_others_retire_into_the_reserve`, which failed before, and `repair::retiring::a_server_retires_although_the_others_have_only_their_reserve`.
+
+**Left.** Offers from and to holders that still run 0.4 are urgent, which no change here can alter.

@@ -1,4 +1,4 @@
-# K30: a key can come while a block has two copies (open)
+# K30: a key can come while a block has two copies
 
 **Found by** the simulator, in seed 5004542. A signer handed its copy to a rightful holder, which then lost its disk before the key came.
 
@@ -12,3 +12,17 @@ The narrower wish is for three copies while the *signers* are unharmed. For that
 A fixed wait with no check by the client would turn the test green and leave the bug for large files, so I did not add one. It would also gain little: the heir's loss leaves just what a signer's loss does, and repair mends both.
 
 **Test.** `repair::retiring::known_bug_k30_a_block_has_three_copies_while_its_signers_are_unharmed`. The simulator's P1 check keeps its excuse.
+
+## The wait, built after all
+
+The argument above shows that no wait covers every publish. But nearly all publishes seal within seconds, and for those a wait is a whole fix.
+
+**Fix.** A holder remembers, in memory, what it has signed sealed receipts for. It removes no such copy as surplus for the grace period and 16 s: 316 s by default. That holds for a retiring server too.
+
+**Cost.** A surplus copy, and so `server retire`, can take that much longer after a publish. A store that is three fifths full does not wait, or copies that have moved would take the last room twice.
+
+**What failed.** Two grace periods, with the survey's usual back-off, left surplus copies for longer than `a_copy_parked_during_an_absence_moves_to_its_rightful_holder` allows. The survey now comes back when the wait ends.
+
+**Tests.** In `repair::retiring`: `a_block_has_three_copies_while_its_signers_are_unharmed` and `signers_give_up_their_surplus_copies_once_the_key_must_have_come`. The first was the expected failure.
+
+**Left.** A publish that seals for longer than the wait, a signer that restarts meanwhile, and a store that is three fifths full. So the simulator's check keeps its excuse. Test: `known_bug_k30_so_it_has_when_the_seals_take_longer_than_the_signers_wait`.

@@ -1,4 +1,4 @@
-# K36: a restart makes unfinished uploads permanent (open)
+# K36: a restart makes unfinished uploads permanent
 
 **Found by** an earlier review, in [the last room](last-room.md). B10 was its worst effect, and is fixed. The copies still keep their room: 11 slots of one holder for one stripe, in the test.
 
@@ -14,3 +14,19 @@
 So a fix trades privacy or saved data for room. I wrote none.
 
 **Test.** `repair::retiring::known_bug_k36_unfinished_uploads_give_their_room_back_after_a_restart`.
+
+## Asking the others, built after all
+
+The argument above is about two liars. It does not hold against a majority.
+
+**Fix** (`repair/unwanted.rs`). A holder already finds the copies that nobody takes. It now asks their stripe's rightful holders, and marks them unsaved again if most of those operators have unsaved copies of it,
+for over eight columns, and the network does not know it as saved. Nothing is erased: the copies only give way when room is needed, and a resumed publish can still seal them.
+A seal could race with the question. So the holder first notes its doubt, which any receipt or proof ends, and waits 16 s for the seals that it had signed for before.
+
+**Cost.** One call to each rightful holder for each such stripe, whenever the withheld blocks are checked again. Nothing reaches the disk. If most of a stripe's operators lie, and it has also lost nearly all its other copies, the last ones can give way.
+
+**What failed.** The first version did not mark a stripe with 16 saved columns. On eight holders one of them often has that many by itself. Its copies then spread at the next restart of another.
+
+**Tests.** `repair::remains`: five tests. Three failed before. The other two are the safety checks: a seal at any moment, and half of the operators lying.
+
+**Left.** If half of a stripe's holders restart within a minute or so, or the others' copies give way while this one is down, nobody knows any more. Test: `known_bug_k36_they_give_their_room_back_when_all_holders_restart_at_once`.

@@ -5,13 +5,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use prometheus_client::{metrics::gauge::Gauge, registry::Registry};
 use rand::seq::IteratorRandom;
 use shelf_net::{
     host::{Pool, Purpose},
     identity::{Contact, ServerId},
+    ring::DEPTH,
     roster::{House, Member},
 };
 use tokio::{
@@ -21,12 +22,17 @@ use tokio::{
 
 use crate::{Node, holder::Holder};
 
-/// The name of the gauge that is 1 while a holder can dial no other.
+/// The name of the gauge that is 1 while a holder can dial too few others.
 pub const CUT_OFF: &str = "dial_alarm";
 const PERIOD_MAX: Duration = Duration::from_secs(60);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// If one holder cannot be dialled, this many more are tried, and then the stewards.
 const SERVERS_TRIED: usize = 8;
+/// With more holders than a block has candidates, one that reaches few may reach none of those.
+const CANDIDATES: usize = 2 * DEPTH;
+/// It then tries this many. It must reach a third, and after an alarm half, so that it does not
+/// come and go.
+const LARGE_FLEET_TRIED: usize = 32;
 
 pub(crate) struct Fitness {
     node: Arc<Node>,
@@ -42,14 +48,14 @@ enum Doubt {
     None,
     /// The last dials failed. This holder has called since then.
     Open(Option<Contact>),
-    /// The fault is here, until a holder can be dialled.
+    /// The fault is here, until enough holders can be dialled.
     Proved,
 }
 
 impl Fitness {
     pub fn start(node: Arc<Node>, holder: Arc<Holder>, registry: &mut Registry) -> Arc<Self> {
         let (is_cut_off, alarm) = (watch::Sender::new(false), Gauge::default());
-        registry.register(CUT_OFF, "1 while a holder can connect to no other", alarm.clone());
+        registry.register(CUT_OFF, "1 while a holder can connect to too few others", alarm.clone());
         let fitness =
             Arc::new(Self { node, holder, is_cut_off, alarm, doubt: Mutex::new(Doubt::None) });
         fitness.node.host.spawn(Pool::Work, fitness.clone().keep_dialling());
@@ -103,16 +109,25 @@ impl Fitness {
             let (first, before) = (holders(1), *self.doubt.lock());
             let caller = if let Doubt::Open(caller) = before { caller } else { None };
             let is_alone = first.is_empty();
-            let reaches_holder = self.reaches_any(first).await
-                || self
-                    .reaches_any(holders(SERVERS_TRIED).into_iter().chain(caller).collect())
-                    .await;
+            let is_proved = matches!(before, Doubt::Proved);
+            let fleet = roster.members().filter(|it| it.house != House::Guard).count();
+            let reaches_holder = if fleet <= CANDIDATES {
+                self.reaches_any(first).await
+                    || self
+                        .reaches_any(holders(SERVERS_TRIED).into_iter().chain(caller).collect())
+                        .await
+            } else {
+                let tried = holders(LARGE_FLEET_TRIED);
+                let needed = tried.len() / if is_proved { 2 } else { 3 };
+                !is_proved && self.reaches_any(first).await
+                    || self.reaches(tried, needed).await
+                    || self.reaches_any(caller.into_iter().collect()).await
+            };
             let is_connected =
                 reaches_holder || self.reaches_any(directory.network().stewards.clone()).await;
-            let is_proved = caller.is_some() || matches!(before, Doubt::Proved);
             let doubt = match () {
                 () if reaches_holder || is_alone || !is_connected => Doubt::None,
-                () if is_proved => Doubt::Proved,
+                () if is_proved || caller.is_some() => Doubt::Proved,
                 () => Doubt::Open(None),
             };
             // A call during these dials counts at the next ones.
@@ -123,13 +138,18 @@ impl Fitness {
         }
     }
 
-    /// It dials afresh, since an old connection may outlive a new firewall rule.
     async fn reaches_any(&self, peers: Vec<Contact>) -> bool {
+        self.reaches(peers, 1).await
+    }
+
+    /// It dials afresh, since an old connection may outlive a new firewall rule.
+    async fn reaches(&self, peers: Vec<Contact>, needed: usize) -> bool {
         let network = self.node.directory.network();
         let peers = peers.iter().filter(|peer| network.may_dial(peer.address));
         let dials: FuturesUnordered<_> =
             peers.map(|peer| self.node.host.dial(peer, Purpose::Calls)).collect();
-        timeout(DIAL_TIMEOUT, dials.any(async |dialled| dialled.is_ok())).await.unwrap_or(false)
+        let reached = dials.filter(|dialled| ready(dialled.is_ok())).take(needed).count();
+        timeout(DIAL_TIMEOUT, reached).await == Ok(needed)
     }
 
     fn set_cut_off(&self, is_cut_off: bool) {

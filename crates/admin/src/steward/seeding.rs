@@ -48,6 +48,10 @@ pub fn run(args: &Args) -> Result<()> {
             let left = args.count - done;
             match client.require_room(2 * left as usize).await {
                 Err(PublishError::NetworkFull) => return Err(too_many(left, done)),
+                Err(PublishError::RoomTaken) => bail!(
+                    "stopped after {done} stripes: the network is nearly full, and publishes have \
+                     taken the room that is left. Admit more servers with disks, or lower --count"
+                ),
                 outcome => outcome.with_context(|| format!("stopped after {done} stripes"))?,
             }
             let seeded = client.seed(batch as usize).await;

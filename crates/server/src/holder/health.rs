@@ -94,6 +94,10 @@ impl Health {
         }
         self.is_period_lossy |=
             !self.damaged.insert(position) || self.written.iter().any(|it| it.contains(&position));
+        self.raise_damage_alarm();
+    }
+
+    pub fn raise_damage_alarm(&mut self) {
         if self.damage.is_news() {
             log::error!("ALARM: the disk has damaged or unreadable blocks. Repair replaces them");
         }

@@ -15,8 +15,10 @@ mod shares;
 mod unsaved;
 mod watchdog;
 mod write_backs;
+mod young;
 
 use std::{
+    collections::BTreeSet,
     io::ErrorKind,
     ops::RangeInclusive,
     sync::{
@@ -29,14 +31,17 @@ use std::{
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use shelf_format::{BlockAddress, StripeName};
-use shelf_net::{host::Pool, roster::House};
+use shelf_net::{errand::ANSWER_WITHIN, host::Pool, roster::House};
 use shelf_store::Store;
-use tokio::sync::{mpsc, watch};
+use tokio::{
+    sync::{mpsc, watch},
+    time::Instant,
+};
 
 pub use self::{health::DiskState, randomizers::release_period};
 use self::{
     health::Health, metrics::Metrics, randomizers::Randomizers, reservations::Reservations,
-    shares::Shares, unsaved::Unsaved, write_backs::WriteBacks,
+    shares::Shares, unsaved::Unsaved, write_backs::WriteBacks, young::Young,
 };
 use crate::{Node, expiring::Expiring};
 
@@ -46,7 +51,15 @@ pub const REPAIR_RESERVE_PERCENT: usize = 20;
 const PAID_MAX: usize = 4096;
 /// A courier sends all of a stripe's blocks within this time.
 const PAID_FOR: Duration = Duration::from_secs(10);
+/// 8 GiB of blocks, in about 20 MB.
+const SEALED_MAX: usize = 1 << 18;
 const NOTICES_MAX: usize = 4096;
+
+/// How long after a sealed receipt its publish is taken to have its key: a seal, an outage that the
+/// network sits out, and the seal again.
+fn sealing_time(grace: Duration) -> Duration {
+    grace + 2 * ANSWER_WITHIN
+}
 
 /// How much of the disk a write may use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,7 +84,7 @@ pub struct Holder {
     node: Arc<Node>,
     store: Arc<Store>,
     writes: mpsc::Sender<commit::Write>,
-    /// Taken before `randomizers` and `health`.
+    /// Taken before `randomizers`, `sealed` and `health`.
     unsaved: Mutex<Unsaved>,
     randomizers: Mutex<Randomizers>,
     write_backs: Mutex<WriteBacks>,
@@ -81,7 +94,10 @@ pub struct Holder {
     secret: [u8; 32],
     /// Stripes whose voucher has been checked.
     paid: Mutex<Expiring<StripeName, ()>>,
+    /// The positions that it has lately signed sealed receipts for, and when.
+    sealed: Mutex<Expiring<u64, Instant>>,
     health: Mutex<Health>,
+    young: Mutex<Young>,
     is_disk_dead: watch::Sender<bool>,
     retiring: AtomicBool,
     changes: Mutex<Option<mpsc::Sender<CopyChange>>>,
@@ -92,6 +108,7 @@ impl Holder {
     /// Starts the holder's tasks, which end when it is dropped.
     pub fn new(node: Arc<Node>, store: Arc<Store>, registry: &mut Registry) -> Arc<Self> {
         let (writes, queue) = mpsc::channel(commit::QUEUE_MAX);
+        let grace = node.directory.network().grace;
         let holder = Arc::new(Self {
             secret: node.host.random(),
             node,
@@ -103,7 +120,9 @@ impl Holder {
             reservations: Mutex::new(Reservations::new()),
             shares: Shares::default(),
             paid: Mutex::new(Expiring::new(PAID_MAX, PAID_FOR)),
+            sealed: Mutex::new(Expiring::new(SEALED_MAX, sealing_time(grace))),
             health: Mutex::default(),
+            young: Mutex::default(),
             is_disk_dead: watch::Sender::new(false),
             retiring: AtomicBool::new(false),
             changes: Mutex::new(None),
@@ -111,6 +130,9 @@ impl Holder {
         });
         if holder.store.is_read_only() {
             holder.health.lock().write_failed(&ErrorKind::ReadOnlyFilesystem.into());
+        }
+        if holder.store.unlisted() > 0 {
+            holder.health.lock().raise_damage_alarm();
         }
         holder.take_stock();
         holder.node.host.spawn(Pool::Work, commit::run(Arc::downgrade(&holder), queue));
@@ -155,12 +177,39 @@ impl Holder {
         if unsaved.is_leaving(position) || !self.store.contains_at(position) {
             return false;
         }
+        unsaved.doubted.remove(&position);
         if let Some(address) = unsaved.clear(position) {
             let new = self.tracks_reuse(&address).then_some(address.stripe);
             self.randomizers.lock().note_saved(position, new, self.wait_for_release());
             self.notify(CopyChange::Saved { position });
         }
         true
+    }
+
+    /// Until when a publish may count this server's receipt towards its key (P1), if that is still
+    /// to come. The copy stays until then although it is surplus, unless room is running short.
+    pub fn kept_for_key_until(&self, position: u64) -> Option<Instant> {
+        let signed_at = *self.sealed.lock().get(&position)?;
+        (self.is_retiring() || self.room(Space::Open) > self.reserve(Space::Open))
+            .then(|| signed_at + sealing_time(self.node.directory.network().grace))
+    }
+
+    /// Begins to ask whether these permanent copies were ever saved. Vouching for one ends that.
+    pub fn doubt(&self, positions: BTreeSet<u64>) {
+        self.unsaved.lock().doubted = positions;
+    }
+
+    /// Lets a copy give way again, if it is still [in doubt](Self::doubt). Says whether it does.
+    pub fn unsave(&self, address: BlockAddress) -> bool {
+        let position = address.position();
+        let is_only_one = self.store.shared_positions(position..=position).is_empty();
+        let mut unsaved = self.unsaved.lock();
+        // A retiring holder counts such copies in another way.
+        is_only_one
+            && !self.is_retiring()
+            && self.sealed.lock().get(&position).is_none()
+            && self.store.contains_at(position)
+            && unsaved.mark_again(address, self.upload_due())
     }
 
     /// Starts reporting changes to their one listener. Those that it is too slow for are dropped.
@@ -196,7 +245,9 @@ impl Holder {
 
     /// Reports the damage that any reader of the store has found, and updates the gauges.
     pub fn take_stock(&self) {
-        self.health.lock().note_written(self.store.take_written());
+        let written = self.store.take_written();
+        self.young.lock().note_written(&written);
+        self.health.lock().note_written(written);
         for position in self.store.take_damaged() {
             self.health.lock().found_damage(position);
             self.metrics.damaged.inc();

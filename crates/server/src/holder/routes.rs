@@ -17,7 +17,7 @@ use super::{
     Holder, Space,
     calls::{
         Abandon, AskToWriteBack, Confirm, Get, HOLDINGS_MAX, Has, Held, Holdings, MimicGet,
-        PickRandomizers, Put, RANDOMIZERS_MAX, ReserveRoom, SignedSpare, Spare,
+        PickRandomizers, Put, RANDOMIZERS_MAX, Reason, ReserveRoom, SignedSpare, Spare,
     },
     shares::DiskWork,
 };
@@ -122,6 +122,9 @@ impl Holder {
         let address = block.address;
         let kept = self.keep_sent(block, peer, &reason, &nonce).await;
         kept.inspect_err(|_| _ = self.metrics.refused.inc())?;
+        if matches!(reason, Reason::Seal(_)) {
+            self.sealed.lock().insert(address.position(), Instant::now());
+        }
         Ok(Receipt::sign(&self.node.identity, &address, &nonce, reason.stage()))
     }
 
@@ -140,6 +143,7 @@ impl Holder {
             return Ok(Receipt::sign(&self.node.identity, &address, &nonce, Stage::Staged));
         }
         self.vouch(address.position()).then_some(()).ok_or(Refusal::NotFound)?;
+        self.sealed.lock().insert(address.position(), Instant::now());
         self.randomizers.lock().note_use(&address.stripe);
         Ok(Receipt::sign(&self.node.identity, &address, &nonce, Stage::Sealed))
     }

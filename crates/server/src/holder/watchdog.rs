@@ -11,7 +11,7 @@ use std::{
 use futures::future::join;
 use rand::{SeedableRng, rngs::StdRng};
 use shelf_net::roster::House;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Holder;
 
@@ -67,10 +67,12 @@ async fn probe(holder: &Weak<Holder>, job_ticks: &AtomicU32, call_ticks: &Atomic
             job_ticks.store(0, Relaxed);
             holder.set_disk_dead(is_dead);
             holder.read_back_new_copies(job_ticks).await;
+            holder.read_back_young_copies(job_ticks).await;
         } else {
             holder.set_disk_dead(false);
         }
         holder.health.lock().end_period();
+        holder.young.lock().end_period();
     }
 }
 
@@ -84,16 +86,33 @@ impl Holder {
         let written = self.health.lock().written_before();
         // They are in ring order, which has nothing to do with the order of writing.
         for positions in written.chunks(SAMPLES) {
-            let (store, positions) = (self.store.clone(), positions.to_vec());
-            let read = move || positions.into_iter().for_each(|it| drop(store.read_back(it)));
-            job_ticks.store(1, Relaxed);
-            self.node.host.blocking(read).await;
-            job_ticks.store(0, Relaxed);
-            self.take_stock();
+            self.read_back(positions.to_vec(), job_ticks).await;
             if !self.health.lock().is_period_lossy() {
                 return;
             }
         }
+    }
+
+    /// It takes at most half of the time, and leaves the rest for the next period.
+    async fn read_back_young_copies(&self, job_ticks: &AtomicU32) {
+        let end = Instant::now() + PROBE_PAUSE;
+        while Instant::now() < end {
+            // One at a time, or a slow disk would look like one that hangs.
+            let due = self.young.lock().take_due(1);
+            if due.is_empty() {
+                return;
+            }
+            self.read_back(due, job_ticks).await;
+        }
+    }
+
+    async fn read_back(&self, positions: Vec<u64>, job_ticks: &AtomicU32) {
+        let store = self.store.clone();
+        let read = move || positions.into_iter().for_each(|it| drop(store.read_back(it)));
+        job_ticks.store(1, Relaxed);
+        self.node.host.blocking(read).await;
+        job_ticks.store(0, Relaxed);
+        self.take_stock();
     }
 
     /// A guard needs no disk.

@@ -83,6 +83,10 @@ pub struct Retiring(pub Vec<u64>);
 #[derive(Serialize, Deserialize)]
 pub struct Supply(pub Vec<(u64, Need)>);
 
+/// A [`Supply`] of moves that replace a retiring server's copies, and so may use the reserve.
+#[derive(Serialize, Deserialize)]
+pub struct TakeOver(pub Vec<u64>);
+
 /// "These have no copy left." The reply says which of them the receiver has or will decode.
 #[derive(Serialize, Deserialize)]
 pub struct Rebuild(pub Vec<BlockAddress>);
@@ -177,4 +181,5 @@ calls! {
     75: Retiring => Option<Vec<bool>>;
     76: Twins => Vec<Option<BlockAddress>>;
     77: StillHas => Option<Vec<bool>>;
+    115: TakeOver => Vec<bool>;
 }

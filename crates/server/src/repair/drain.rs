@@ -40,6 +40,7 @@ use crate::{Node, holder::calls::Held};
 const BATCH_BLOCKS: usize = 256;
 /// After this, a holder that is still silent or busy is passed over.
 const PATIENCE: Duration = Duration::from_secs(24 * 3600);
+const RETRY_MIN: Duration = Duration::from_secs(10);
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// A batch whose proofs take longer, as when its blocks had to be sent again, is proved once more.
 const PROOFS_FRESH_FOR: Duration = Duration::from_secs(120);
@@ -53,7 +54,7 @@ pub struct Drainer {
     left: AtomicUsize,
     without_room: AtomicUsize,
     refused: AtomicUsize,
-    /// Set while no holder would take any of the blocks that are left.
+    /// Set while no holder would take any of the blocks that are left, or the disk fails.
     is_stalled: AtomicBool,
 }
 
@@ -158,14 +159,16 @@ impl Drainer {
 
     async fn drain(&self) {
         log::info!("this guard still has blocks, and is handing them to the holders");
-        match self.empty_store().await {
-            Ok(()) => {
-                log::info!("every saved block has three holders, so this guard now stores none")
+        let mut has_failed = false;
+        while let Err(error) = self.empty_store().await {
+            if !std::mem::replace(&mut has_failed, true) {
+                log::error!("ALARM: {error}. This guard keeps its blocks, and tries again");
             }
-            Err(error) => {
-                log::error!("ALARM: {error}. This guard keeps its blocks; restart it to try again")
-            }
+            self.is_stalled.store(true, Relaxed);
+            sleep(self.node.directory.network().grace.max(RETRY_MIN)).await;
+            self.blocking(Store::relist_readable).await;
         }
+        log::info!("every saved block has three holders, so this guard now stores none");
     }
 
     async fn empty_store(&self) -> Result<(), StoreError> {
@@ -178,7 +181,7 @@ impl Drainer {
         loop {
             let before = left.len();
             if self.is_guard() {
-                left = self.pass(&left).await?;
+                left = self.pass(&left).await;
                 if left.is_empty() {
                     left = self.remove_all_but(left).await?;
                 }
@@ -221,7 +224,7 @@ impl Drainer {
         let mut handed_over = self.blocking(|store| store.positions(..)).await;
         handed_over.retain(|position| left.binary_search(position).is_err());
         for batch in handed_over.chunks(BATCH_BLOCKS).map(<[u64]>::to_vec) {
-            let blocks = self.blocking(move |store| read(store, &batch)).await?;
+            let blocks = self.blocking(move |store| read(store, &batch)).await;
             let mut proved = Vec::from_iter(blocks.iter().map(|it| it.address));
             let asked_at = Instant::now();
             let unproved = self.hand_over(blocks).await;
@@ -251,11 +254,11 @@ impl Drainer {
     }
 
     /// Tries each block once, and returns those that still lack three holders.
-    async fn pass(&self, positions: &[u64]) -> Result<Vec<u64>, StoreError> {
+    async fn pass(&self, positions: &[u64]) -> Vec<u64> {
         let (mut left, mut without_room, mut refused) = (Vec::new(), 0, 0);
         for (done, batch) in positions.chunks(BATCH_BLOCKS).enumerate() {
             let batch = batch.to_vec();
-            let blocks = self.blocking(move |store| read(store, &batch)).await?;
+            let blocks = self.blocking(move |store| read(store, &batch)).await;
             for (position, obstacle) in self.hand_over(blocks).await {
                 left.push(position);
                 without_room += usize::from(obstacle == Obstacle::NoRoom);
@@ -272,7 +275,7 @@ impl Drainer {
         }
         left.sort_unstable();
         left.dedup();
-        Ok(left)
+        left
     }
 
     /// Returns the blocks that lack three holders.
@@ -378,11 +381,8 @@ impl Drainer {
     }
 }
 
-/// The intact blocks at these positions. A slot that cannot be read may be intact, and is an error.
-fn read(store: &Store, positions: &[u64]) -> Result<Vec<CheckedBlock>, StoreError> {
-    let mut blocks = Vec::new();
-    for position in positions {
-        blocks.extend(store.all_at(*position)?);
-    }
-    Ok(blocks)
+/// The intact blocks at these positions. The store sets aside a slot that cannot be read, and the
+/// drain does not end while there is one.
+fn read(store: &Store, positions: &[u64]) -> Vec<CheckedBlock> {
+    positions.iter().flat_map(|it| store.all_at(*it).unwrap_or_default()).collect()
 }

@@ -118,6 +118,7 @@ impl Repair {
         });
         serve::add_routes(&repair, router);
         repair.node.host.spawn(Pool::Work, repair.clone().watch_unwanted());
+        repair.node.host.spawn(Pool::Work, repair.clone().find_unsaved());
         repair.node.host.spawn(Pool::Work, repair.clone().run(generation, repair.holder.changes()));
         repair
     }

@@ -188,9 +188,7 @@ impl Group {
         if with(State::Retiring).next().is_some() {
             let copies = with(State::Retiring).chain(with(State::Accepted));
             let copies = self.one_per_operator(holders.iter().copied().chain(copies)).len();
-            let missing = &takers[..takers.len().min(COPIES.saturating_sub(copies))];
-            // A server with only its reserve left takes no moves.
-            urgent.retain(|it| missing.contains(it) || self.room(*it) == Some(Intake::Reserve));
+            urgent.truncate(COPIES.saturating_sub(copies));
         }
         if urgent.is_empty() {
             NextAction::HandOver(takers)
@@ -290,7 +288,8 @@ impl Group {
         Some(self.candidates[candidate].states()?[block])
     }
 
-    fn room(&self, candidate: usize) -> Option<Intake> {
+    /// How much a candidate said that it takes.
+    pub fn room(&self, candidate: usize) -> Option<Intake> {
         match self.candidates[candidate].answer {
             Answer::Given(room, _) => Some(room),
             Answer::NotAsked | Answer::Silent => None,
@@ -361,7 +360,7 @@ mod tests {
         for (words, next) in [
             ("1holds 2retiring 7holds 8open", HandOver(vec![3])),
             ("1holds 2retiring 7retiring 8open 3open", HandOver(vec![3, 4])),
-            ("1holds 2retiring 7holds 8reserve 9open", Offer(vec![3], ThirdCopy)),
+            ("1holds 2retiring 7holds 8reserve 9open", HandOver(vec![3])),
             ("1holds 2retiring 7open 8open", Offer(vec![2], SecondCopy)),
             ("1holds 2retiring 7accepted 8open", HandOver(vec![3])),
             ("1holds 2retiring 7silent 8open", Offer(vec![3], SecondCopy)),

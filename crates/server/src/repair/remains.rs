@@ -81,6 +81,28 @@ impl Repair {
             self.metrics.stranded.set(if has_lasted { stranded as i64 } else { 0 });
         }
     }
+
+    /// Whether most operators among a stripe's rightful holders have unsaved copies of it, and the
+    /// network does not know it as saved. Copies may be erased on this word, so a few liars must not do.
+    pub(super) async fn do_most_await_seal(&self, stripe: StripeName) -> bool {
+        let (roster, mut found) = (self.node.directory.current(), Findings::default());
+        let rightful =
+            columns(stripe).flat_map(|it| placement::holders(roster.ring(), it.position()));
+        let rightful = BTreeMap::from_iter(rightful.map(|it| (it.id(), *it)));
+        let all = BTreeSet::from_iter(rightful.values().map(|it| it.operator));
+        let addresses = &Vec::from_iter(columns(stripe));
+        let ask = |holder: Member| async move {
+            (holder.operator, known::holdings(&self.peers, &holder, addresses, CALL_TIMEOUT).await)
+        };
+        for (operator, answer) in each(rightful.into_values(), ask).await {
+            found.add(stripe, operator, answer);
+        }
+        let waiting = BTreeSet::from_iter(found.unsaved.iter().map(|it| it.1));
+        let is_unreadable = |me: &Member| !Source(*me).is_readable(stripe, &found.saved);
+        found.fate() == Fate::Unfinished
+            && 2 * waiting.len() > all.len()
+            && roster.member(&self.node.id).is_some_and(is_unreadable)
+    }
 }
 
 /// The fate of each block at `positions`. `None` as soon as one may still be handed over.

@@ -22,7 +22,7 @@ use super::{
     Repair,
     calls::{
         BLOCKS_MAX, Digest, Digests, Drain, Drained, LIST_MAX, Need, Nudge, PROOFS_MAX, Prove,
-        Pull, RANGES_MAX, Rebuild, Refill, Retiring, Supply, Twins, Which, proof,
+        Pull, RANGES_MAX, Rebuild, Refill, Retiring, Supply, TakeOver, Twins, Which, proof,
     },
     machine::{Capacity, Event, FetchQueue},
 };
@@ -69,14 +69,26 @@ pub fn add_routes(repair: &Arc<Repair>, router: &mut Router) {
         repair.take_up(
             offers,
             |it| it.0,
+            Need::Move,
+            |queue, now, offers, capacity| queue.offer(now, peer, offers, capacity),
+        )
+    });
+    service.route(router, |repair, peer, TakeOver(positions)| {
+        repair.take_up(
+            at_most(&positions, LIST_MAX).iter().map(|at| (*at, Need::Move)),
+            |it| it.0,
+            Need::ThirdCopy,
             |queue, now, offers, capacity| queue.offer(now, peer, offers, capacity),
         )
     });
     service.route(router, |repair, peer, Rebuild(addresses)| {
         let addresses = at_most(&addresses, LIST_MAX).iter().copied();
-        repair.take_up(addresses, BlockAddress::position, |queue, now, addresses, capacity| {
-            queue.offer_rebuilds(now, peer, addresses, capacity)
-        })
+        repair.take_up(
+            addresses,
+            BlockAddress::position,
+            Need::Move,
+            |queue, now, addresses, capacity| queue.offer_rebuilds(now, peer, addresses, capacity),
+        )
     });
     service.route(router, |repair, _, call| repair.prove(&call));
     service.route(router, |repair, _, Twins(addresses)| {
@@ -206,11 +218,13 @@ impl Repair {
         Digests { room: self.room(), is_empty: self.store.is_empty(), summaries }
     }
 
-    /// Says for each item whether its block is here, or `enqueue` has accepted it.
+    /// Says for each item whether its block is here, or `enqueue` has accepted it. A move gets the
+    /// space of `moves_as`.
     fn take_up<T: Copy>(
         &self,
         items: impl Iterator<Item = T>,
         position: impl Fn(&T) -> u64,
+        moves_as: Need,
         enqueue: impl FnOnce(&mut FetchQueue, Instant, &[T], &Capacity) -> Vec<bool>,
     ) -> Vec<bool> {
         let (roster, mut wanted) = (self.node.directory.current(), Vec::new());
@@ -227,7 +241,7 @@ impl Repair {
             // A disk whose last write failed is tried again with one move, on which nothing depends.
             let most =
                 if self.refuses_writes() { usize::from(need == Need::Move) } else { usize::MAX };
-            self.holder.room(self.space_for(need)).min(most)
+            self.holder.room(self.space_for(need.min(moves_as))).min(most)
         });
         let holders = HOLDER_HOUSES.iter().map(|house| roster.house(*house).len()).sum();
         let queued = enqueue(

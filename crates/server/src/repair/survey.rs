@@ -12,7 +12,9 @@ use shelf_store::Summary;
 
 use super::{
     CALL_TIMEOUT, Repair,
-    calls::{Digest, Intake, LIST_MAX, Need, Possession, RANGES_MAX, Retiring, Supply, Which},
+    calls::{
+        Digest, Intake, LIST_MAX, Need, Possession, RANGES_MAX, Retiring, Supply, TakeOver, Which,
+    },
     each,
     machine::Event,
     plan::{Answer, Group, NextAction, State},
@@ -51,6 +53,8 @@ struct Offer {
     position: u64,
     need: Need,
     is_missing: bool,
+    /// Whether it is a hand-over to a server that has only its reserve left.
+    needs_reserve: bool,
 }
 
 /// An answer to each question, whether each offer was accepted, and whether the peer is old.
@@ -128,11 +132,26 @@ impl Repair {
         let mut answers = self.ask(peer, &request.questions).await?;
         self.mark_retiring(peer, &request.questions, &mut answers).await;
         let mut accepted = Vec::new();
-        for offers in request.offers.chunks(LIST_MAX) {
-            let call = Supply(offers.iter().map(|it| (it.position, it.need)).collect());
-            accepted.extend(self.call(peer, &call).await.filter(|it| it.len() == offers.len())?);
+        let alike = request.offers.chunk_by(|a, b| a.needs_reserve == b.needs_reserve);
+        for offers in alike.flat_map(|it| it.chunks(LIST_MAX)) {
+            accepted.extend(self.offer(peer, offers).await.filter(|it| it.len() == offers.len())?);
         }
         Some((answers, accepted, !request.versions.is_empty() && self.is_old(peer).await?))
+    }
+
+    async fn offer(&self, peer: ServerId, offers: &[Offer]) -> Option<Vec<bool>> {
+        let mut least_urgent = Need::Move;
+        if offers[0].needs_reserve {
+            self.metrics.calls.inc();
+            let call = TakeOver(offers.iter().map(|it| it.position).collect());
+            match self.call_within(peer, &call, CALL_TIMEOUT).await {
+                // Version 0.4 opens its reserve only to urgent copies.
+                Err(CallError::Unsupported) => least_urgent = Need::ThirdCopy,
+                reply => return reply.ok(),
+            }
+        }
+        let offers = offers.iter().map(|it| (it.position, it.need.min(least_urgent)));
+        self.call(peer, &Supply(offers.collect())).await
     }
 
     /// A retiring peer says that it lacks every block. This finds those that it still has.
@@ -212,9 +231,20 @@ fn next_requests(groups: &[Group], plan: Planner) -> BTreeMap<ServerId, Request>
         for run in group.runs() {
             let mut offer_to = |candidates: Vec<usize>, need, is_missing| {
                 for candidate in candidates {
+                    let needs_reserve = is_missing
+                        && need == Need::Move
+                        && group.room(candidate) == Some(Intake::Reserve);
                     let offer = |block| {
                         let position = group.positions[block];
-                        Offer { group: index, candidate, block, position, need, is_missing }
+                        Offer {
+                            group: index,
+                            candidate,
+                            block,
+                            position,
+                            need,
+                            is_missing,
+                            needs_reserve,
+                        }
                     };
                     let request = requests.entry(group.candidates[candidate].id).or_default();
                     request.offers.extend(run.clone().map(offer));
@@ -246,7 +276,9 @@ fn next_requests(groups: &[Group], plan: Planner) -> BTreeMap<ServerId, Request>
         }
     }
     // A receiver that can take only some should take the most urgent.
-    requests.values_mut().for_each(|request| request.offers.sort_by_key(|offer| offer.need));
+    requests
+        .values_mut()
+        .for_each(|request| request.offers.sort_by_key(|it| (it.need, it.needs_reserve)));
     requests
 }
 

@@ -1,16 +1,22 @@
 //! Stops offering the blocks that other servers fetch and then turn down.
 //!
 //! A restart makes the remains of an unfinished upload permanent, and nobody takes a copy of them.
-//! Nothing proves that they are unsaved, so they stay, and are offered again if that changes.
+//! If most of the stripe's holders still wait for its seal, they are unsaved again here too.
+//! Otherwise they stay, and are offered again if that changes.
 
-use std::{collections::BTreeSet, mem::take, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem::take,
+    sync::Arc,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use shelf_format::BlockAddress;
-use shelf_net::placement::COPIES;
+use shelf_net::{errand::ANSWER_WITHIN, placement::COPIES};
 use tokio::{
     sync::Notify,
-    time::{Instant, timeout_at},
+    time::{Instant, sleep, timeout_at},
 };
 
 use super::{
@@ -29,6 +35,7 @@ const PAUSE_MAX: Duration = Duration::from_secs(600);
 pub struct Unwanted {
     state: Mutex<State>,
     has_doubts: Notify,
+    has_withheld: Notify,
 }
 
 struct State {
@@ -43,7 +50,7 @@ impl Unwanted {
     pub fn new() -> Self {
         let (doubtful, withheld) = Default::default();
         let state = State { sent: Expiring::new(SENT_MAX, REPAIR_DEADLINE), doubtful, withheld };
-        Self { state: Mutex::new(state), has_doubts: Notify::new() }
+        Self { state: Mutex::new(state), has_doubts: Notify::new(), has_withheld: Notify::new() }
     }
 
     /// Notes that another server has fetched the block at `position`.
@@ -83,8 +90,36 @@ impl Repair {
             for positions in Vec::from_iter(positions).chunks(CHECKS_AT_ONCE) {
                 let refused = self.refused(positions.to_vec()).await;
                 self.offer_again(positions.iter().copied().filter(|it| !refused.contains(it)));
-                unwanted.state.lock().withheld.extend(refused);
+                if !refused.is_empty() {
+                    unwanted.state.lock().withheld.extend(refused);
+                    unwanted.has_withheld.notify_one();
+                }
             }
+        }
+    }
+
+    /// Lets the withheld copies of unfinished uploads give way again (R17).
+    pub(super) async fn find_unsaved(self: Arc<Self>) {
+        loop {
+            self.unwanted.has_withheld.notified().await;
+            let withheld = self.unwanted.state.lock().withheld.clone();
+            self.holder.doubt(withheld.clone());
+            // A seal that this server signed for before then has ended, and a later one ends the doubt.
+            sleep(2 * ANSWER_WITHIN).await;
+            let mut stripes = BTreeMap::<_, Vec<_>>::new();
+            for positions in Vec::from_iter(withheld).chunks(CHECKS_AT_ONCE) {
+                for address in self.addresses(positions.to_vec()).await {
+                    stripes.entry(address.stripe).or_default().push(address);
+                }
+            }
+            for (stripe, addresses) in stripes {
+                if self.do_most_await_seal(stripe).await {
+                    for address in addresses.into_iter().filter(|it| self.holder.unsave(*it)) {
+                        self.unwanted.state.lock().withheld.remove(&address.position());
+                    }
+                }
+            }
+            self.holder.doubt(BTreeSet::new());
         }
     }
 
@@ -103,11 +138,14 @@ impl Repair {
     }
 
     async fn refused(self: &Arc<Self>, positions: Vec<u64>) -> BTreeSet<u64> {
+        let blocks = self.addresses(positions).await.into_iter().map(|it| (it, None)).collect();
+        self.invented(blocks, self.node.id).await.iter().map(BlockAddress::position).collect()
+    }
+
+    async fn addresses(self: &Arc<Self>, positions: Vec<u64>) -> Vec<BlockAddress> {
         let read = |repair: &Self| {
-            let address = |position| repair.store.address_at(position).ok()?;
-            positions.into_iter().filter_map(address).map(|it| (it, None)).collect()
+            positions.into_iter().filter_map(|it| repair.store.address_at(it).ok()?).collect()
         };
-        let refused = self.invented(self.work(read).await, self.node.id).await;
-        refused.iter().map(BlockAddress::position).collect()
+        self.work(read).await
     }
 }

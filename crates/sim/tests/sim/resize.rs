@@ -11,7 +11,9 @@ use std::{
 
 use rand::{SeedableRng, rngs::StdRng};
 use shelf_format::{COLUMNS, CheckedBlock, Pass, Stripe, signing::SigningKey};
+use shelf_server::holder::DiskState;
 use shelf_sim::world::{SimDisk, Snapshot};
+use shelf_sim::{Cluster, ClusterSpec, World};
 use shelf_store::{Disk, Store, StoreError, StoreKey, disk_bytes_for, resize, resized_slots};
 
 /// With one page of table, and with ten, which take the place of one slot more.
@@ -294,4 +296,15 @@ impl Disk for Recovering {
     fn len(&self) -> u64 {
         self.0.len()
     }
+}
+
+#[test]
+fn slots_that_a_start_could_not_read_raise_the_disks_alarm() {
+    World::run(1, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let holder = &cluster.servers[1];
+        holder.restart_on(Arc::new(Unreadable(holder.disk.clone(), 4096..disk_bytes_for(20))));
+        assert!(holder.store().unlisted() > 0);
+        assert_eq!(holder.status().unwrap().disk, DiskState::LosingBlocks);
+    });
 }

@@ -146,20 +146,30 @@ impl Repair {
 
     fn conclude(&self, group: &Group, attempt: Attempt, surveyed: &mut Surveyed) {
         surveyed.blocks += group.positions.len();
-        let (mut is_short, mut is_settled) = (false, true);
+        let (mut is_short, mut is_settled, mut kept_until) = (false, true, None);
         for run in group.runs() {
             let NextAction::Kept { keepers, is_moving } = group.plan(run.start) else {
                 (is_short, is_settled) = (true, false);
                 continue;
             };
             let keepers = keepers.map(|keeper| group.candidates[keeper].id);
-            let is_surplus = !keepers.contains(&self.node.id);
-            is_settled &= !is_moving && !is_surplus;
-            if is_surplus {
-                surveyed
-                    .surplus
-                    .push(Surplus { positions: group.positions[run].to_vec(), keepers });
+            is_settled &= !is_moving;
+            if keepers.contains(&self.node.id) {
+                continue;
             }
+            let mut positions = group.positions[run].to_vec();
+            positions.retain(|it| {
+                let until = self.holder.kept_for_key_until(*it);
+                kept_until = kept_until.max(until);
+                until.is_none()
+            });
+            if !positions.is_empty() {
+                is_settled = false;
+                surveyed.surplus.push(Surplus { positions, keepers });
+            }
+        }
+        if let Some(due) = kept_until.filter(|_| is_settled) {
+            surveyed.postponed.push((group.range.clone(), Attempt::first(due)));
         }
         if !is_settled {
             surveyed.unsettled.push(Unsettled { range: group.range.clone(), attempt, is_short });

@@ -1,6 +1,6 @@
 //! Pulls or decodes the blocks that this server has agreed to take, and stores them.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use shelf_format::{BlockAddress, COLUMNS, CheckedBlock, DATA_COLUMNS};
@@ -80,16 +80,28 @@ impl Repair {
         let offered = offered.filter_map(|(block, other)| Some((block.as_ref()?.address, *other)));
         let mut unwanted = self.invented(offered.collect(), fetch.source).await;
         // The reserve is for missing copies, so the source's word that one is missing is checked.
-        if fetch.need != Need::Move && self.holder.room(Space::Open) < blocks.len() {
+        // A retiring server's copy counts as missing here.
+        let mut short = BTreeSet::new();
+        if self.holder.room(Space::Open) < blocks.len() {
             let addresses = blocks.iter().flatten().map(|it| it.address);
             let admitted = addresses.filter(|it| !unwanted.contains(it)).collect();
             let groups = self.look_up(admitted, Whom::All).await.into_iter();
-            unwanted.extend(groups.filter(|it| it.1.holders(0).len() >= COPIES).map(|it| it.0));
+            for (address, group) in groups {
+                if group.holders(0).len() < COPIES {
+                    short.insert(address);
+                } else if fetch.need != Need::Move {
+                    unwanted.push(address);
+                }
+            }
         }
+        let space = |block: &CheckedBlock| {
+            let is_short = short.contains(&block.address);
+            self.space_for(if is_short { fetch.need.min(Need::ThirdCopy) } else { fetch.need })
+        };
         let keep = async |block: Option<CheckedBlock>| match block {
             None => Delivery::Absent,
             Some(block) if unwanted.contains(&block.address) => Delivery::Rejected,
-            Some(block) => match self.holder.keep_copy(block, self.space_for(fetch.need)).await {
+            Some(block) => match self.holder.keep_copy(block.clone(), space(&block)).await {
                 Ok(()) => Delivery::Kept,
                 Err(Refusal::Full) => Delivery::NoRoom,
                 Err(_) => Delivery::Rejected,

@@ -17,7 +17,7 @@ impl Repair {
         let (roster, mut next_columns) = (self.node.directory.current(), Vec::new());
         for &position in &positions {
             // The store drops and reports what fails its check.
-            let Ok(Some(block)) = self.store.get_at(position) else { continue };
+            let Ok(Some(block)) = self.store.read_back(position) else { continue };
             // One check of each next column is enough, so the second and third holders make none.
             let holders = placement::holders(roster.ring(), position);
             if self.has_saved(position) && holders.iter().skip(1).all(|it| it.id() != self.node.id)

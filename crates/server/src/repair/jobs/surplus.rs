@@ -64,8 +64,9 @@ impl Repair {
                 useless.extend(blocks.is_empty().then_some(keeper));
                 blocks.iter().for_each(|block| *proofs.entry(block.address).or_default() += 1);
             }
-            let gone: Vec<_> =
+            let mut gone: Vec<_> =
                 proofs.into_iter().filter(|it| it.1 == COPIES).map(|it| it.0).collect();
+            gone.retain(|it| self.holder.kept_for_key_until(it.position()).is_none());
             let gone = self.work(move |repair| repair.store.remove_all(&gone).map(|()| gone)).await;
             self.machine.lock().leaving.clear();
             let Ok(gone) = gone else { break };

@@ -100,7 +100,7 @@ pub struct Review {
 /// The result of a survey.
 #[derive(Default)]
 pub struct Surveyed {
-    /// What did not fit into this one.
+    /// What did not fit into this one, or has surplus copies that may go only later.
     pub postponed: Vec<(RangeInclusive<u64>, Attempt)>,
     pub unsettled: Vec<Unsettled>,
     pub surplus: Vec<Surplus>,

@@ -105,3 +105,21 @@ fn a_loss_heals_under_the_cap_while_others_retire() {
         assert_eq!(short_of_copies(&cluster), 0, "hand-overs have used up the cap");
     });
 }
+
+#[test]
+fn a_loss_heals_under_the_cap_while_others_retire_into_the_reserve() {
+    let (servers, seed_stripes, grace) = (30, 40, Duration::from_secs(300));
+    let rate = (seed_stripes * COLUMNS * 3 * BLOCK_BYTES / 20 / 7200) as u64;
+    let limits = Limits { repair_rate: Some(rate), ..Limits::default() };
+    World::run(1, async |world| {
+        let plan =
+            ClusterSpec { servers, seed_stripes, slots: 600, grace, limits, ..Default::default() };
+        let cluster = settled(&world, plan).await;
+        fill_to_the_reserve(&cluster);
+        sleep(grace).await;
+        all_holders(&cluster)[..3].iter().for_each(|it| _ = it.with(|server| server.retire()));
+        all_holders(&cluster)[3..5].iter().for_each(|it| it.kill());
+        sleep(P4).await;
+        assert_eq!(short_of_copies(&cluster), 0, "hand-overs have used up the cap");
+    });
+}

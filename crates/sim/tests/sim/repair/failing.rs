@@ -169,6 +169,60 @@ fn a_last_holder_that_can_dial_few_others_gives_its_blocks_to_those() {
     assert!(!the_last_holder_cannot_dial(10));
 }
 
+/// Two holders of a block die. The third can dial this many of 60, and none of its candidates.
+async fn with_a_stranded_block(world: &World, reach: usize) -> (Cluster, SimServer) {
+    let plan = ClusterSpec { servers: 90, slots: 64, grace: GRACE, ..Default::default() };
+    let cluster = settled(world, plan).await;
+    let address = first_block(cluster.seed_stripes[0]);
+    let (trio, directory) = (holders(&cluster, &address), cluster.servers[0].directory());
+    let roster = directory.current();
+    let is_far = |it: &&SimServer| !placement::allows(roster.ring(), address.position(), &it.id());
+    let reached = all_holders(&cluster).into_iter().filter(is_far).take(reach);
+    let reached = reached.map(|it| it.member.contact).chain(directory.network().stewards.clone());
+    trio[0].restart_as(trio[0].disk.clone(), |host, config| {
+        Some(Server::start(Host::new(Arc::new(DialsOnly(host, reached.collect()))), config))
+    });
+    trio[1..].iter().for_each(|it| it.kill());
+    let last = trio[0].clone();
+    (cluster, last)
+}
+
+#[test]
+fn a_last_holder_that_can_dial_few_of_a_large_fleet_is_replaced() {
+    World::run(13, async |world| {
+        let (cluster, last) = with_a_stranded_block(&world, 7).await;
+        heals_within(&cluster, P4).await;
+        assert_eq!(cluster.metric("dial_alarm"), 1.0);
+
+        last.restart();
+        sleep(GRACE).await;
+        assert!(cluster.servers[0].directory().current().member(&last.id()).is_some());
+    });
+}
+
+#[test]
+#[should_panic(expected = "B214:")]
+fn known_bug_b214_so_is_one_that_can_dial_half_and_none_of_a_blocks_candidates() {
+    World::run(13, async |world| {
+        let (cluster, _) = with_a_stranded_block(&world, 32).await;
+        sleep(P4).await;
+        assert_eq!(short_of_copies(&cluster), 0, "B214: a block keeps its only copy");
+    });
+}
+
+#[test]
+fn the_holders_that_are_left_of_a_large_fleet_do_not_blame_their_lines() {
+    World::run(14, async |world| {
+        let plan = ClusterSpec { servers: 90, slots: 64, ..ClusterSpec::default() };
+        let cluster = settled(&world, plan).await;
+        all_holders(&cluster)[8..].iter().for_each(|it| it.kill());
+        for _ in 0..60 {
+            sleep(Duration::from_secs(10)).await;
+            assert_eq!(cluster.metric("dial_alarm"), 0.0);
+        }
+    });
+}
+
 #[test]
 fn a_holder_does_not_blame_its_own_line_when_all_others_are_down() {
     World::run(12, async |world| {

@@ -5,8 +5,10 @@ mod capped;
 mod failing;
 mod growth;
 mod healing;
+mod late_losses;
 mod one_house;
 mod refilling;
+mod remains;
 mod retiring;
 mod rogues;
 mod twins;
@@ -19,7 +21,9 @@ use shelf_net::{placement, roster::House};
 use shelf_sim::{
     Cluster, ClusterSpec, World,
     cluster::{SimServer, addresses},
+    world::{SimDisk, Snapshot},
 };
+use shelf_store::{Store, disk_bytes_for};
 use tokio::time::sleep;
 
 /// How long after the grace period a small network may take to heal.
@@ -96,4 +100,17 @@ async fn drop_from_roster(cluster: &Cluster, victims: &[&SimServer]) {
 
 fn first_block(stripe: StripeName) -> BlockAddress {
     BlockAddress { stripe, column: 0 }
+}
+
+/// Moves each holder to a disk of which its blocks take the four fifths that publishes may.
+fn fill_to_the_reserve(cluster: &Cluster) {
+    for holder in all_holders(cluster) {
+        let old = holder.store();
+        let blank = Snapshot::blank(disk_bytes_for(old.len() * 5 / 4));
+        let disk = SimDisk::new(blank, cluster.world.rng());
+        let blocks = old.positions(..).into_iter().map(|it| old.get_at(it).unwrap().unwrap());
+        let store = Store::create(disk.clone(), &holder.store_key(), [1; 32]).unwrap();
+        store.put(&Vec::from_iter(blocks)).unwrap();
+        holder.restart_on(disk);
+    }
 }

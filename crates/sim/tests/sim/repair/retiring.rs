@@ -11,7 +11,7 @@ use super::*;
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Uploads a stripe, and never seals it.
-async fn upload(cluster: &Cluster) -> StripeName {
+pub async fn upload(cluster: &Cluster) -> StripeName {
     let filler = cluster.world.rng().random();
     let name = Stripe::padded(&[], &filler).name();
     let payment = Payment::Unlimited(cluster.pass.stamp(&name));
@@ -20,7 +20,7 @@ async fn upload(cluster: &Cluster) -> StripeName {
     name
 }
 
-fn waiting(server: &SimServer) -> usize {
+pub fn waiting(server: &SimServer) -> usize {
     server.status().map(|it| it.blocks - it.remains).unwrap()
 }
 
@@ -186,37 +186,58 @@ fn blocks_that_could_not_be_read_for_a_while_are_still_handed_over() {
     });
 }
 
-#[test]
-#[should_panic(expected = "K36:")]
-fn known_bug_k36_unfinished_uploads_give_their_room_back_after_a_restart() {
-    World::run(8, async |world| {
-        let cluster = settled(&world, ClusterSpec::default()).await;
-        let holder = &cluster.servers[1];
-        let room = || holder.status().unwrap().publish_room;
-        let before = room();
-        upload(&cluster).await;
-        sleep(2 * SECOND).await;
-        assert_eq!(room(), before);
-        holder.restart();
-        sleep(2 * P4).await;
-        assert_eq!(room(), before, "K36: copies that nobody sealed no longer give way");
-    });
-}
-
-#[test]
-#[should_panic(expected = "K30:")]
-fn known_bug_k30_a_block_has_three_copies_while_its_signers_are_unharmed() {
+/// Fallbacks sign for one stripe of a publish, and hand their copies to the holder, which loses its
+/// disk this long after the grace period. Returns how many blocks a key would then have short.
+fn short_at_a_key_after(time: Duration) -> usize {
     World::run(7, async |world| {
         let cluster = settled(&world, ClusterSpec::default()).await;
-        // Fallbacks sign for one stripe of a long publish, and hand their copies to the holder.
         let heir = &cluster.servers[1];
         heir.kill();
         let name = upload(&cluster).await;
         cluster.courier().answer(Errand::seal(name, [0; 16], &cluster.pass)).await.unwrap();
         heir.restart();
-        sleep(cluster.plan.grace + PROMPT).await;
+        sleep(cluster.plan.grace + time).await;
         heir.wipe();
-        let short = addresses(name).filter(|it| holders(&cluster, it).len() < 3).count();
-        assert_eq!(short, 0, "K30: a key that came now would have blocks with two copies");
+        addresses(name).filter(|it| holders(&cluster, it).len() < 3).count()
+    })
+}
+
+#[test]
+fn a_block_has_three_copies_while_its_signers_are_unharmed() {
+    assert_eq!(short_at_a_key_after(PROMPT), 0);
+}
+
+#[test]
+#[should_panic(expected = "K30:")]
+fn known_bug_k30_so_it_has_when_the_seals_take_longer_than_the_signers_wait() {
+    assert_eq!(short_at_a_key_after(4 * PROMPT), 0, "K30: a key would come with two copies");
+}
+
+#[test]
+fn signers_give_up_their_surplus_copies_once_the_key_must_have_come() {
+    World::run(7, async |world| {
+        let cluster = settled(&world, ClusterSpec::default()).await;
+        cluster.servers[1].kill();
+        let name = upload(&cluster).await;
+        cluster.courier().answer(Errand::seal(name, [0; 16], &cluster.pass)).await.unwrap();
+        cluster.servers[1].restart();
+        cluster.servers[4].with(|server| server.retire());
+        sleep(cluster.plan.grace).await;
+        assert!(waiting(&cluster.servers[4]) > 0);
+        sleep(2 * PROMPT).await;
+        assert_eq!(waiting(&cluster.servers[4]), 0);
+        assert!(addresses(name).all(|it| holders(&cluster, &it).len() == 3));
+    });
+}
+
+#[test]
+fn a_server_retires_although_the_others_have_only_their_reserve() {
+    World::run(10, async |world| {
+        let cluster = settled(&world, ClusterSpec { seed_stripes: 10, ..Default::default() }).await;
+        fill_to_the_reserve(&cluster);
+        sleep(PROMPT).await;
+        cluster.servers[1].with(|server| server.retire());
+        sleep(6 * PROMPT).await;
+        assert_eq!((waiting(&cluster.servers[1]), short_of_copies(&cluster)), (0, 0));
     });
 }

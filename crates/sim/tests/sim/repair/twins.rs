@@ -1,6 +1,8 @@
 //! Two blocks at one ring position.
 
 use shelf_format::{BLOCK_BYTES, Block, CheckedBlock, Stamp};
+use shelf_net::rpc::Peers;
+use shelf_server::holder::calls::{Held, Holdings};
 
 use super::*;
 
@@ -67,5 +69,19 @@ fn one_that_only_a_fallback_has_reaches_the_holders_of_the_other() {
         let fallback = all_holders(cluster).into_iter().find(is_other).unwrap();
         fallback.store().put(&[second]).unwrap();
         fallback.restart();
+    });
+}
+
+/// The search for lost columns goes by such answers, and so asks nobody to decode this one.
+#[test]
+#[should_panic(expected = "K33:")]
+fn known_bug_k33_one_that_has_no_copy_is_not_taken_for_the_other() {
+    World::run(5, async |world| {
+        let (cluster, [kept, lost]) = (settled(&world, ClusterSpec::default()).await, twins());
+        let (holder, asker) = (&cluster.servers[1], &cluster.servers[2]);
+        holder.store().put(&[kept]).unwrap();
+        let peers = Peers::new(asker.machine.host(), asker.id());
+        let said = peers.call(&holder.member.contact, &Holdings(vec![lost.address]), PROMPT).await;
+        assert_eq!(said.unwrap(), [Held::No], "K33: a block that nobody has is counted");
     });
 }

@@ -386,3 +386,22 @@ fn a_guard_does_not_erase_a_block_that_it_failed_to_read() {
         assert_eq!(guard.store().get(&block.address).unwrap(), Some(block));
     });
 }
+
+#[test]
+fn a_guard_goes_on_with_its_drain_when_its_disk_works_again() {
+    let faults: [fn(&SimDisk, bool); 2] = [SimDisk::set_failing_reads, SimDisk::set_read_only];
+    for set_fault in faults {
+        World::run(10, async |world| {
+            let cluster = upgraded(&world, ClusterSpec { slots: 800, ..Default::default() }, 60);
+            let guard = &cluster.servers[0];
+            set_fault(&guard.disk, true);
+            sleep(6 * PROMPT).await;
+            let peers = Peers::new(cluster.servers[1].machine.host(), cluster.servers[1].id());
+            assert_eq!(peers.call(&guard.member.contact, &IsDraining, PROMPT).await, Ok(false));
+            set_fault(&guard.disk, false);
+            sleep(6 * PROMPT).await;
+            assert!(is_drained(&cluster) && guard.store().unlisted() == 0);
+            assert_in_place(&cluster);
+        });
+    }
+}
