@@ -6,6 +6,22 @@
 
 **Fix.** A page with no size is called incomplete. The comparison was not run again.
 
-**Not fixed.** The others. Warning of every link's border would put the warning on most papers, where it would mean nothing.
+**At first not fixed.** The others, since a warning for every link's border would be on most papers.
 
-**Tests.** `a_page_with_no_size_is_not_passed_off_as_whole`, and `known_bug_k25_…`, which is expected to fail.
+**Test.** `a_page_with_no_size_is_not_passed_off_as_whole`.
+
+## Second fix
+
+The comparison was run again, on 971 of pdf.js's test files, and the 60 pages that lack most of Poppler's ink were looked at by a model.
+
+| What differed | Now |
+|---|---|
+| Borders of links, and of form fields that bring no picture | Drawn by `borders.rs` |
+| A highlight in a group covered its text, since the renderer isolates every group | The page is called incomplete |
+| A stand-in font that lacks a character drew another: `SS-2541` read `SSË2541` | The same |
+
+12 more of those pages carry the warning, 102 in all. The other 55 differ in the shapes of stand-in fonts, in the border of a link that states none or brings a picture, or by what look like Poppler's faults.
+
+**Wrong guess.** That the renderer gives a mask of opacity a backdrop. It is Poppler that does.
+
+**Tests.** `a_links_border_is_drawn_if_it_has_one`, `a_highlight_that_hides_its_text_is_admitted` and `a_letter_that_a_substitute_font_replaces_by_another_is_admitted`.

@@ -5,8 +5,9 @@
 
 mod annotations;
 mod arrived;
+mod blending;
+mod borders;
 mod excerpt;
-mod links;
 mod needs;
 mod objects;
 mod page_tree;
@@ -19,9 +20,9 @@ mod xref;
 
 use std::ops::Range;
 
+pub use borders::draw_borders;
 use bytes::Bytes;
 pub use hayro::hayro_syntax as syntax;
-pub use links::draw_borders;
 use serde::{Deserialize, Serialize};
 
 pub use self::{

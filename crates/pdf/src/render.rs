@@ -17,9 +17,9 @@ use hayro::{
 };
 
 use crate::{
-    Error, Page, Request, Transcriber, annotations,
+    Error, Page, Request, Transcriber, annotations, borders,
     excerpt::{Excerpt, Fetch},
-    links, needs, page_tree,
+    needs, page_tree,
 };
 
 /// The widest picture: enough for a sheet of A4 or Letter that was scanned at 600 dots an inch.
@@ -70,11 +70,12 @@ fn render(page: &page::Page<'_>, count: u32, request: Request) -> Result<Page, E
     let size = PixmapSettings { x_scale: scale, y_scale: scale, bg_color: WHITE };
     let mut picture =
         hayro::render(page, &RenderCache::new(), &settings, &RenderSettings::default(), &size);
-    links::draw_borders(page, scale, &mut picture);
+    borders::draw_borders(page, scale, &mut picture);
     let png = picture.into_png().map_err(|_| Error::Damaged)?.into();
     let text = Transcriber::default().page(page);
     let (notes, lacks_marks) = annotations::notes(page, request.page == 0);
-    let incomplete = incomplete.load(Relaxed) || text.lacks_glyphs || lacks_marks;
+    let incomplete =
+        incomplete.load(Relaxed) || text.lacks_glyphs || text.is_misblended || lacks_marks;
     Ok(Page { count, png, words: text.words, notes, incomplete, scan_width: text.scan_width })
 }
 

@@ -349,6 +349,22 @@ fn a_page_with_no_size_is_not_passed_off_as_whole() {
 }
 
 #[test]
+fn a_highlight_that_hides_its_text_is_admitted() {
+    let is_admitted = |group: &str, content: &str, inner: &str| {
+        let mut file = File::sample();
+        let form = format!("/Subtype/Form/BBox[0 0 99 99]/Group<</S/Transparency{group}>>");
+        file.end_with_table().stream(30, &form, &format!("{inner} 1 1 0 rg 0 0 99 99 re f"));
+        let resources = "/Resources<</XObject<</X 30 0 R>>/ExtGState<</M<</BM/Multiply>>>>>>";
+        file.object(10, &format!("<</Type/Page/Contents 31 0 R{resources}>>"));
+        file.stream(31, "", content);
+        file.end_with_table().draw(0).0.unwrap().incomplete
+    };
+    assert!(is_admitted("", "/X Do", "/M gs"));
+    assert!(!is_admitted("/I true", "/X Do", "/M gs"));
+    assert!(!is_admitted("", "/M gs /X Do", "/M gs") && !is_admitted("", "/X Do", ""));
+}
+
+#[test]
 fn a_links_border_is_drawn_if_it_has_one() {
     let link = |rest: &str| page_with("", &format!("<</Subtype/Link/Rect[10 10 90 90]{rest}>>"));
     for (border, same) in [
@@ -363,4 +379,12 @@ fn a_links_border_is_drawn_if_it_has_one() {
         assert!(drawn.png == expected.png && !drawn.incomplete, "{border}");
     }
     link("/Border[0 0 99999999999]");
+    let field = page_with("", "<</Subtype/Widget/Rect[10 10 90 90]/BS<</W 4>>/MK<</BC[1 0 0]>>>>");
+    assert!(field.png == link("/Border[0 0 4]/C[1 0 0]").png);
+}
+
+#[test]
+fn a_letter_that_a_substitute_font_replaces_by_another_is_admitted() {
+    let is_admitted = |code: &str| page_with(&format!("BT /U 9 Tf <{code}> Tj ET"), "").incomplete;
+    assert!(is_admitted("00ad") && !is_admitted("002d") && !is_admitted("00e9"));
 }

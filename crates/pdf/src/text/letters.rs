@@ -18,7 +18,7 @@ use hayro::{
 use unicode_normalization::UnicodeNormalization;
 
 use super::{Text, lines};
-use crate::decode_string;
+use crate::{blending::Groups, decode_string};
 
 const LETTERS_MAX: usize = 200_000;
 const LETTER_CHARS_MAX: usize = 64;
@@ -108,6 +108,7 @@ pub struct Letters<'f> {
     /// By font, the glyphs that have neither a shape nor a known character.
     unnamed_blanks: HashMap<u128, HashSet<GlyphId>>,
     lacks_glyphs: bool,
+    groups: Groups,
     scan_width: Option<u16>,
 }
 
@@ -122,6 +123,7 @@ impl<'f> Letters<'f> {
             unnamed_blanks,
             last_run: None,
             lacks_glyphs: false,
+            groups: Groups::default(),
             scan_width: None,
         }
     }
@@ -150,6 +152,7 @@ impl<'f> Letters<'f> {
         Text {
             words,
             lacks_glyphs: self.lacks_glyphs,
+            is_misblended: self.groups.is_misdrawn,
             unknown_run,
             is_cut,
             scan_width: self.scan_width,
@@ -159,6 +162,7 @@ impl<'f> Letters<'f> {
 
 impl<'a> Device<'a> for Letters<'_> {
     fn draw_glyph_run(&mut self, run: &GlyphRun<'_, 'a>, props: DrawProps<'a>, mode: &DrawMode) {
+        self.groups.draw(props.blend_mode);
         let start = run.glyphs().first().map(|glyph| props.transform * glyph.transform());
         if std::mem::replace(&mut self.last_run, start) == start
             && matches!(mode, DrawMode::Stroke(_))
@@ -180,6 +184,11 @@ impl<'a> Device<'a> for Letters<'_> {
                 && shape.is_blank
                 && (shape.is_substitute || shape.is_undefined)
                 && !text.trim().is_empty();
+            // A substitute that lacks a character draws whichever of its glyphs has that number.
+            let is_by_number =
+                matches!(&**glyph, Glyph::Outline(it) if shape.id == GlyphId::new(it.char_code()));
+            self.lacks_glyphs |=
+                is_visible && shape.is_substitute && is_by_number && text.len() > 1;
             self.lacks_glyphs |= is_undrawn || is_visible && self.is_lost(shape, &text);
             self.letters.push(Letter {
                 text,
@@ -209,6 +218,7 @@ impl<'a> Device<'a> for Letters<'_> {
     }
 
     fn draw_image(&mut self, image: Image<'a, '_>, props: ImageDrawProps<'a>) {
+        self.groups.draw(props.blend_mode);
         let pixel = self.to_page * props.transform;
         let pixels = f64::from(image.width()) * f64::from(image.height());
         if pixel.determinant().abs() * pixels > SCAN_AREA_MIN {
@@ -219,19 +229,27 @@ impl<'a> Device<'a> for Letters<'_> {
         }
     }
 
-    fn draw_path(&mut self, _: &BezPath, _: DrawProps<'a>, _: &DrawMode) {}
+    fn draw_path(&mut self, _: &BezPath, props: DrawProps<'a>, _: &DrawMode) {
+        self.groups.draw(props.blend_mode);
+    }
+
     fn push_clip_path(&mut self, _: &ClipPath) {}
     fn pop_clip(&mut self) {}
     fn push_transparency_group(
         &mut self,
         _: f32,
         _: Option<SoftMask<'a>>,
-        _: BlendMode,
-        _: bool,
+        blend: BlendMode,
+        is_isolated: bool,
         _: bool,
     ) {
+        self.groups.draw(blend);
+        self.groups.enter(blend, is_isolated);
     }
-    fn pop_transparency_group(&mut self) {}
+
+    fn pop_transparency_group(&mut self) {
+        self.groups.leave();
+    }
 }
 
 /// `text` as one would type it: ligatures, Arabic's joined forms and the radicals that share an

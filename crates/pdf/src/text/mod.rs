@@ -53,6 +53,8 @@ pub struct Text {
     pub words: Vec<Word>,
     /// Whether some visible characters cannot be drawn.
     pub lacks_glyphs: bool,
+    /// Whether the renderer covers something that should show through.
+    pub is_misblended: bool,
     /// The most glyphs in a row for which the file names no character.
     pub unknown_run: usize,
     /// Whether there was more text than is kept.
