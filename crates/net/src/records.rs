@@ -111,6 +111,23 @@ impl<S: State> Saved<S> {
         self.is_whole = true;
         Ok(())
     }
+
+    /// As [`rewrite`](Self::rewrite). If that fails, it tries to append `notes`, which take less
+    /// room, so that the change can be made after a restart too.
+    pub async fn rewrite_or_note(
+        &mut self,
+        host: &Host,
+        change: impl FnOnce(&mut S),
+        notes: Vec<S::Record>,
+    ) -> io::Result<()> {
+        let was_whole = self.is_whole;
+        let outcome = self.rewrite(host, change).await;
+        if outcome.is_err() && was_whole {
+            let (file, bytes) = (self.file.clone(), encode(&[], &notes));
+            let _ = host.blocking(move || file.append(&bytes)).await;
+        }
+        outcome
+    }
 }
 
 fn encode(start: &[u8], records: &[impl Serialize]) -> Zeroizing<Vec<u8>> {

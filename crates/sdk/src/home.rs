@@ -16,6 +16,8 @@ use shelf_net::{lane::Lane, roster::NetworkFile};
 use shelf_runtime::{RecordsAt, disk, files, process};
 use zeroize::Zeroizing;
 
+use crate::token_file::TokenFile;
+
 const VERSION: u32 = 1;
 const SETTINGS: &str = "client.toml";
 const NETWORK: &str = "saved-network.toml";
@@ -26,6 +28,7 @@ pub(crate) const GUARDS: &str = "saved-guards.toml";
 pub(crate) const VISITS: &str = "saved-visits.toml";
 const PASS: &str = "saved.pass";
 const TOKENS: &str = "saved-tokens";
+const TOKENS_ROOM: &str = "saved-room";
 pub(crate) const FOLLOWS: &str = "kept-follows";
 pub(crate) const CHANGES: &str = "kept-changes";
 pub(crate) const STORIES: &str = "kept-stories";
@@ -40,6 +43,7 @@ const SAVE_FOLDERS_MAX: usize = 8;
 pub(crate) const OWN_FILES: &[&str] = &[
     PASS,
     TOKENS,
+    TOKENS_ROOM,
     SECRET,
     GUARDS,
     VISITS,
@@ -356,7 +360,9 @@ impl Home {
     /// The tokens that reporters' passes have drawn.
     pub(crate) fn tokens(&self) -> Result<WalletFile> {
         let path = self.path.join(TOKENS);
-        WalletFile::open(Arc::new(RecordsAt(path.clone()))).map_err(|error| {
+        let file =
+            TokenFile { records: RecordsAt(path.clone()), room: self.path.join(TOKENS_ROOM) };
+        WalletFile::open(Arc::new(file)).map_err(|error| {
             HomeError::File(format!(
                 "cannot use {}: {error}. If you delete it, the pass has nothing left until it renews",
                 path.display()

@@ -20,6 +20,7 @@ pub mod saving;
 mod service;
 pub mod source;
 mod status;
+mod token_file;
 mod visits;
 
 pub use allowance::Allowance;

@@ -132,7 +132,7 @@ impl Usage {
         matches!(self, Self::Fresh | Self::Offered(_))
     }
 
-    fn is_erased(self) -> bool {
+    pub(super) fn is_erased(self) -> bool {
         matches!(self, Self::Erased | Self::Copied)
     }
 }

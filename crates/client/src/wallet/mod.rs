@@ -77,6 +77,8 @@ struct News {
     supply: DrawState,
     /// Whether the last write to the file failed.
     is_unsaved: bool,
+    /// Whether the file still has tokens that were erased in memory.
+    owes_erasure: bool,
     /// How far the clock was ahead of the stewards' clocks.
     clock_ahead: Duration,
     /// When the stewards that are down were last asked whether they still are.
@@ -111,7 +113,11 @@ impl Wallet {
             carrier,
             pass,
         });
-        let drawing = wallet.host().spawn_owned(Pool::Work, wallet.clone().keep_drawing());
+        let this = wallet.clone();
+        let drawing = wallet.host().spawn_owned(Pool::Work, async move {
+            this.erase_noted().await;
+            this.keep_drawing().await;
+        });
         (wallet, drawing)
     }
 
@@ -193,6 +199,7 @@ impl Wallet {
     }
 
     fn note_write(&self, contents: &Contents, outcome: io::Result<()>) -> io::Result<()> {
+        self.news.lock().owes_erasure &= outcome.is_err();
         let was_unsaved = std::mem::replace(&mut self.news.lock().is_unsaved, outcome.is_err());
         if let (Err(error), false) = (&outcome, was_unsaved) {
             log::warn!("cannot save the pass's tokens: {error}");

@@ -187,13 +187,33 @@ impl Wallet {
             Vec::from_iter(picked.into_iter().map(keep))
         };
         let erased = self.host().blocking(keep_blinded).await;
+        let notes = erased.iter().map(|(place, slot)| Record::Used(*place, slot.usage)).collect();
         let overwrite = |contents: &mut Contents| {
             for (place, erased) in erased {
                 *contents.slot_mut(place).expect("the wallet has been locked") = erased;
             }
         };
-        let outcome = saved.rewrite(self.host(), overwrite).await;
+        let outcome = saved.rewrite_or_note(self.host(), overwrite, notes).await;
+        self.news.lock().owes_erasure = true;
         let _ = self.note_write(saved.state(), outcome);
+    }
+
+    /// Erases the tokens that an earlier run could only note as erased.
+    pub(super) async fn erase_noted(&self) {
+        let is_noted = |slot: &Slot| slot.usage.is_erased() && !slot.signatures.is_empty();
+        let saved = self.saved.lock().await;
+        let noted = saved.state().slots().filter(|(_, slot)| is_noted(slot));
+        let noted = BTreeSet::from_iter(noted.map(|(place, _)| place));
+        drop(saved);
+        if !noted.is_empty() {
+            self.erase(|place, usage| noted.contains(&place).then_some(usage)).await;
+        }
+    }
+
+    /// Tries again to erase spent tokens from the disk, if that has failed. Call it before stopping.
+    pub async fn finish_erasing(&self) -> std::io::Result<()> {
+        let owes_erasure = self.news.lock().owes_erasure;
+        if owes_erasure { self.rewrite(|_| {}).await } else { Ok(()) }
     }
 }
 

@@ -126,7 +126,7 @@ fn stop(home: &Home) -> Result<()> {
     thread::spawn(move || report.send(control::stop(&asked).map_err(|error| error.to_string())));
     let early = answer.recv_timeout(ANSWER_PATIENCE).ok();
     let needs_signal = match &early {
-        Some(answer) => answer.as_ref().is_err_and(|error| !error.contains(daemon::NOT_KEPT)),
+        Some(answer) => answer.as_ref().is_err_and(|error| !daemon::tells_of_failed_save(error)),
         // Windows has no signal that leaves a process time to save.
         None => cfg!(unix),
     };
@@ -145,13 +145,13 @@ fn stop(home: &Home) -> Result<()> {
     }
     let answer = early.or_else(|| answer.recv_timeout(ANSWER_PATIENCE).ok());
     let last_words = match answer {
-        Some(Err(error)) if error.contains(daemon::NOT_KEPT) => error,
+        Some(Err(error)) if daemon::tells_of_failed_save(&error) => error,
         // An older client answers before it saves, or not at all.
         _ => Some(process::last_words(&home.log_path()))
             .filter(|it| *it != old_words)
             .unwrap_or_default(),
     };
-    ensure!(!last_words.contains(daemon::NOT_KEPT), "the client has stopped, but {last_words}");
+    ensure!(!daemon::tells_of_failed_save(&last_words), "the client has stopped, but {last_words}");
     Ok(())
 }
 

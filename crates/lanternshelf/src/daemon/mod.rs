@@ -15,12 +15,18 @@ use shelf_sdk::{
 };
 use tokio::time::timeout;
 
-/// What `client stop` looks for in an answer, and in the log.
 pub const NOT_KEPT: &str = "the latest follows and stories were not kept";
+const NOT_ERASED: &str =
+    "its home shows what it has published until it is started with room on the disk";
 const HOME_LOST: &str = "the client's home has been deleted or moved";
 /// For the answers to commands that have asked for the stop.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
 const HOME_CHECK: Duration = Duration::from_secs(1);
+
+/// Whether an answer, or a line of the log, says that the last save has failed.
+pub fn tells_of_failed_save(text: &str) -> bool {
+    [NOT_KEPT, NOT_ERASED].iter().any(|words| text.contains(words))
+}
 
 /// Runs the client in this process until it is told to stop.
 pub fn run(home: Home, offline: bool) -> Result<()> {
@@ -49,7 +55,14 @@ pub fn run(home: Home, offline: bool) -> Result<()> {
             _ = join3(service.ready(), &mut commands, service.maintain()) => {}
         }
         service.client().carrier().hang_up();
-        let kept = service.save_follows().await.context(NOT_KEPT);
+        let erased = match service.client().wallet() {
+            Some(wallet) => wallet.finish_erasing().await.context(NOT_ERASED),
+            None => Ok(()),
+        };
+        let kept = match (service.save_follows().await.context(NOT_KEPT), erased) {
+            (Err(error), Err(_)) => Err(error.context(NOT_ERASED)),
+            (kept, erased) => kept.and(erased),
+        };
         let saved = service.save_roster();
         let told = kept.as_ref().copied().map_err(|error| format!("{error:#}"));
         daemon.last_save.send_replace(Some(told));

@@ -336,3 +336,46 @@ fn an_interrupted_start_leaves_no_client_online() {
     assert!(!start.wait().unwrap().success());
     assert!(!is_alive(pid));
 }
+
+#[test]
+fn a_full_disk_leaves_no_spent_token_in_the_home() {
+    let net = Net::up("--servers 12 --capacity 32MiB");
+    let (pass, client) = (net.fresh_path(), net.newcomer("home"));
+    if !has_containers(&client) {
+        return;
+    }
+    net.testnet("pass --allowance 32MiB").flag("--output", &pass).ok();
+    let network = net.dir().join("network.toml");
+    ["one", "two"].iter().for_each(|name| client.write(name, name));
+    // Records can be added to the file, but no second copy of it fits. The second time, no room
+    // has been set aside either.
+    let steps = format!(
+        "set -e; mkdir home; mount -t tmpfs -o size=4m tmpfs home; trap 'shelf client stop' EXIT
+        shelf client start --lane desk --network {network:?} --pass {pass:?}
+        until shelf client allowance --json | grep -q '\"unspent\":64'; do sleep 0.1; done
+        fill() {{ cat /dev/zero >>home/video || truncate -s -12K home/video; }}
+        fill; shelf publish --yes one >keys
+        cp home/saved-tokens while-full
+        rm -f home/saved-room; fill; shelf publish --yes two >>keys
+        cp home/saved-tokens unerased
+        shelf client stop 2>refusal && exit 1
+        rm home/video; shelf client start --offline
+        while cmp -s unerased home/saved-tokens; do sleep 0.1; done
+        cp home/saved-tokens restarted"
+    );
+    client.shell(&format!("timeout 120 unshare -rm {}", client.shell_line(&steps))).ok();
+    let keys = String::from_utf8(client.read("keys")).unwrap();
+    let keys = Vec::from_iter(keys.lines().map(|key| shelf_format::FileKey::find(key).unwrap()));
+    let names = |file: &str, key: &shelf_format::FileKey| {
+        key.head_span().stack.stripes().iter().any(|stripe| {
+            let tag = blake3::derive_key("lanternshelf 2 wallet tag", &stripe.0);
+            memchr::memmem::find(&client.read(file), &tag[..16]).is_some()
+        })
+    };
+    assert!(!names("while-full", &keys[0]));
+    assert!(names("unerased", &keys[1]), "the disk had room");
+    assert!(
+        String::from_utf8(client.read("refusal")).unwrap().contains("shows what it has published")
+    );
+    assert!(!names("restarted", &keys[1]));
+}
