@@ -11,3 +11,8 @@
 **Left over.** A move that 0.4 completed keeps its alternate for the 30 days, since a list cannot tell it from a move that is to come. `server status` passes on the abandoned copy, though `server check` fails.
 
 **Test.** `stewards::decisions::a_copy_at_the_old_address_does_not_undo_a_move`.
+
+## A move that 0.4 finished
+
+It leaves an address and an alternate, with one version for both. So does an approved move that is still to come, and in both the server then stops answering at the first and answers at the second. Ignoring such alternates would drop a server that moves as approved (OPS8).
+`known_bug_b218_a_copy_at_the_old_address_does_not_undo_a_move_that_version_0_4_finished` shows it.

@@ -10,3 +10,8 @@
 **Cost.** Call 97. Version 0.4 cannot read such a line, and its own lists still spread a stop.
 
 **Test.** End to end: `stewards_issue_raise_and_stop_and_what_a_retired_pass_stored_is_still_repaired`.
+
+## Stops from 0.4
+
+0.4 told no other steward of a stop. If Bo has stopped a pass and Ann's disk is lost, the disks that remain are the same whether or not Ann had stopped it too. So either a majority's stop can be undone, or a lone one made final, and a stolen pass is the greater harm.
+`passes::stops` runs both histories through one function: `a_stop_from_version_0_4_is_taken_over_unless_all_have_compared_since` and `known_bug_b219_…`.

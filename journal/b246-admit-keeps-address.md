@@ -4,4 +4,8 @@
 
 **Cause.** `wait_for_move` in `steward/signer.rs` turns such an admission into an approval, which waits until the old address is silent. The command says so.
 
-**Not fixed,** and it has no test.
+**Fix.** `admit` first calls the server at the new address. If it answers there, the next probe will too, so nothing counts as a move back and the address is listed at once. Otherwise it waits, as since B240.
+
+**Cost.** `admit` takes up to 2 s longer if nothing answers at the new address.
+
+**Test.** `stewards::decisions::an_admitted_address_takes_effect_at_once_if_the_server_answers_at_both`.

@@ -38,3 +38,10 @@ Only counts outside the stewards' disks could tell them apart, and on the server
 
 **Still open.** Two new stewards give a raise to each new home, up to the allowance in all (`known_bug_b39_two_new_stewards_issue_what_a_raise_adds_to_only_one_home`). Throwaway tokens would stop that,
 but would use up the room to sign the first home's tokens again. A request that says which tokens are new would do, and changes the draw's format.
+
+## New stewards are told the sum
+
+A home's [claim](b242-restore-burns-a-raise.md) now tells new stewards that a raise has been drawn. `two_new_stewards_issue_what_a_raise_adds_to_only_one_home` was a known-bug test.
+
+**What has no fix.** An altered client can claim that new tokens are old ones. A restored steward sees the same blinded bytes as from an honest home whose tokens lack its signature, and refusing both would leave those standing out for the period (PASS5).
+`known_bug_b39_restored_stewards_sign_no_second_allowance_for_an_altered_client` shows it.

@@ -12,3 +12,16 @@ nothing that runs knows of it, and the restored one signs a rival if its operato
 
 Waiting for the other signer would block the replacement of a lost key for ever. Signing only once most servers hold the vote would work, but no stolen key could then be replaced while half of the servers are down,
 as in a raid. That is the likelier case, so neither was built.
+
+## One server is enough
+
+The choice above was not the only one. A server passes on all that it holds, so the votes need only reach one server, or every steward.
+
+**Fix** (`steward/voting.rs`). A steward signs only after a probe has given the votes that call for it to one of those. A restored steward then finds its vote among a majority's, and that binds it as a signature does.
+
+**Cost.** A change takes a second longer. With a steward down and no server in reach it waits, unless the roster is empty. A raid that leaves one server does not hold it up.
+
+**Test.** `succession::a_restored_steward_signs_no_rival_of_a_change_that_it_backed_while_cut_off`.
+
+**Still open.** The chain can split if the other signer, and every server that saw the votes, are down at the restore (`known_bug_k45_a_restored_steward_signs_no_rival_although_all_who_saw_its_change_are_down`).
+Nothing that runs then knows of the first change, so only refusing every change with a steward down could prevent it. A node that is out of date cannot tell a former majority's stolen keys from their owners (`known_bug_k45_former_keys_do_not_mislead_a_node_that_is_out_of_date`).

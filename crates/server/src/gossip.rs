@@ -190,6 +190,8 @@ pub struct Swapped {
     pub news: bool,
     /// We now hold everything that the other side claims to.
     pub level: bool,
+    /// It has been given everything that it lacked.
+    pub told: bool,
     /// It lacks something, and would not take it from an outsider.
     pub refused: bool,
     /// How many amendments it had.
@@ -205,10 +207,10 @@ pub async fn swap(
     let (theirs, news) = ask(directory, peers, with).await?;
     let ours = updates_for(directory, &theirs);
     // The peer has shown that it is alive, and the next swap makes up for a loss here.
-    let refused = !ours.is_empty()
-        && peers.call(with, &Tell(ours), PATIENCE).await == Err(CallError::Unsupported);
+    let told = if ours.is_empty() { Ok(()) } else { peers.call(with, &Tell(ours), PATIENCE).await };
+    let (told, refused) = (told.is_ok(), told == Err(CallError::Unsupported));
     let level = !directory.versions().is_behind(&theirs);
-    Ok(Swapped { news, level, refused, amendments: theirs.amendments() })
+    Ok(Swapped { news, level, told, refused, amendments: theirs.amendments() })
 }
 
 /// Like [`swap`], for the server or steward `me`. A steward that does not know `me` is asked to

@@ -76,7 +76,9 @@ pub fn admit(remote: &Remote, admit: &Admit) -> Result<()> {
         list.member(&card.id) == ours && (!waits || backs_move(list))
     });
     if waits {
-        eprintln!("The server keeps its old address until it answers only at the new one.");
+        eprintln!(
+            "The server does not answer at the new address, so it keeps its old one until it moves."
+        );
     }
     Ok(())
 }

@@ -262,14 +262,14 @@ fn stop(remote: &Remote, key: PassKey) -> Result<()> {
         }
     };
     let network = remote.directory()?.network();
-    let (all, enough) = (network.stewards.len(), network.stewards.len() + 1 - network.majority());
+    let (all, enough) = (network.stewards.len(), network.majority());
     let outcome = match state {
         StopState::Unrecorded => bail!(
             "stopped here, but too few other stewards have recorded it, so a restore of this one \
              would undo it. Check that they run and know the pass, and run this again"
         ),
         StopState::Recorded => {
-            format!("It draws no more once {enough} of the {all} stewards have stopped it")
+            format!("It is stopped for good once {enough} of the {all} stewards have stopped it")
         }
         StopState::InForce => "Enough stewards have, so it draws no more".into(),
     };

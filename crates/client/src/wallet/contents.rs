@@ -44,6 +44,10 @@ pub struct Batch {
     /// Whether version 0.3 drew it, which asked for no views. It is saved as a record of its own.
     #[serde(skip)]
     pub predates_views: bool,
+    /// How many tokens the pass had drawn before it, unless version 0.4 or 0.3 drew it. It is saved
+    /// as a record of its own.
+    #[serde(skip)]
+    pub before: Option<u32>,
 }
 
 /// One token.
@@ -111,6 +115,7 @@ pub enum Record {
     Down(Vec<ServerId>),
     Blinded(Place, KeyId, Bytes),
     PredatesViews(u32),
+    Before(u32, u32),
 }
 
 impl Tag {
@@ -146,7 +151,14 @@ impl Slot {
 
 impl Batch {
     pub fn new(period: Period, tokens: Vec<Slot>) -> Self {
-        Self { period, signers: Vec::new(), tokens, owner: None, predates_views: false }
+        Self {
+            period,
+            signers: Vec::new(),
+            tokens,
+            owner: None,
+            predates_views: false,
+            before: None,
+        }
     }
 
     /// How many of `keys` have signed it.
@@ -180,7 +192,9 @@ impl Contents {
         let batches = std::mem::take(&mut self.batches).into_values();
         for mut batch in batches {
             for tokens in std::mem::take(&mut batch.tokens).chunks(size).map(<[_]>::to_vec) {
+                let after = batch.before.map(|it| it.saturating_add(tokens.len() as u32));
                 self.batches.insert(self.next_number(), Batch { tokens, ..batch.clone() });
+                batch.before = after;
             }
         }
     }
@@ -227,6 +241,9 @@ impl State for Contents {
             Record::PredatesViews(number) => {
                 self.batches.entry(number).and_modify(|batch| batch.predates_views = true);
             }
+            Record::Before(number, tokens) => {
+                self.batches.entry(number).and_modify(|batch| batch.before = Some(tokens));
+            }
             Record::View(period, steward, keys) => drop(self.views.insert((period, steward), keys)),
             Record::Signed { batch, signer, signatures } => {
                 let Some(batch) = self.batches.get_mut(&batch) else { return };
@@ -262,6 +279,8 @@ impl State for Contents {
         let owners = owners.map(|(number, pass)| Record::Owner(number, pass));
         let old = self.batches.iter().filter(|(_, batch)| batch.predates_views);
         let owners = owners.chain(old.map(|(number, _)| Record::PredatesViews(*number)));
+        let before = |(number, it): (&u32, &Batch)| Some(Record::Before(*number, it.before?));
+        let owners = owners.chain(self.batches.iter().filter_map(before));
         let details = self.slots().flat_map(|(place, slot)| {
             let salt = slot.salt.map(|salt| Record::Salt(place, salt));
             let purpose = slot.purpose.map(|tag| Record::Purpose(place, tag));
@@ -334,7 +353,8 @@ mod tests {
     #[test]
     fn the_records_that_version_0_5_added_keep_their_bytes() {
         let (steward, key) = (wire::decode(&[2; 32]).unwrap(), wire::decode(&[1; 8]).unwrap());
-        let pinned: [(Record, &[&[u8]]); 4] = [
+        let pinned: [(Record, &[&[u8]]); 5] = [
+            (Record::Before(3, 9), &[&[11, 3, 9]]),
             (Record::PredatesViews(3), &[&[10, 3]]),
             (Record::Purpose((3, 9), Tag([7; 16])), &[&[7, 3, 9], &[7; 16]]),
             (Record::Down(vec![steward]), &[&[8, 1], &[2; 32]]),

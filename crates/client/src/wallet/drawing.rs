@@ -53,7 +53,7 @@ impl Wallet {
         let lead = rng.random_range(Period::DRAW_AHEAD / 7..Period::DRAW_AHEAD);
         let (mut check_at, mut rewrite_at) = (next_check(&mut rng), Instant::now());
         let (mut retry_at, mut failures, mut known) = (Instant::now(), 0, None);
-        let mut circuit = self.first_circuit().await;
+        let (mut circuit, mut was_due) = (self.first_circuit().await, Due::Nothing);
         loop {
             let (generation, now) = (directory.generation(), Instant::now());
             if now >= rewrite_at || self.balance().supply == DrawState::Unsaved {
@@ -72,6 +72,10 @@ impl Wallet {
                     check_at = next_check(&mut rng);
                 }
                 let due = self.catch_up(&mut circuit, lead, is_check).await.unwrap_or(Due::Draw);
+                // The stewards answer now, so a draw's failures must not delay what it left undone.
+                if (std::mem::replace(&mut was_due, due), due) == (Due::Draw, Due::TopUp) {
+                    failures = 0;
+                }
                 retry_at = Instant::now() + due.retry_wait(failures, &mut rng);
                 failures = if due == Due::Nothing { 0 } else { failures + 1 };
             }

@@ -10,7 +10,7 @@ use shelf_format::Pass;
 use shelf_net::token::{
     Issuer,
     blind::Blinded,
-    draw::{self, DRAW_TOKENS_MAX, Draw, Reply},
+    draw::{self, Claim, DRAW_TOKENS_MAX, Draw, READS_CLAIMS, Reply},
 };
 
 use super::{
@@ -31,17 +31,33 @@ pub(super) struct Round<'a> {
     accounts: Vec<Option<draw::Account>>,
     /// Stewards that have declined a batch, as it would pass their allowance.
     exhausted: BTreeSet<usize>,
-    /// How many issued tokens each steward leaves out of its count, since it is new or was restored.
+    /// Stewards that can be told what the pass has drawn. The others count only what they sign.
+    reads_claims: BTreeSet<usize>,
+    /// How many issued tokens each of those others leaves out of its count, since it is new or was
+    /// restored.
     uncounted: Vec<u32>,
     /// The last batch that this round has made, which no steward can have counted before.
     newest: Option<u32>,
+    /// Whether this round has added to what the pass has drawn.
+    has_drawn: bool,
 }
 
 impl<'a> Round<'a> {
     pub(super) fn new(wallet: &'a Wallet, issuers: Issuers, circuit: &'a mut DrawCircuit) -> Self {
         let accounts = issuers.all.iter().map(|_| None).collect();
         let (exhausted, uncounted) = (BTreeSet::new(), vec![0; issuers.all.len()]);
-        Self { wallet, issuers, circuit, accounts, exhausted, uncounted, newest: None }
+        let (reads_claims, newest, has_drawn) = Default::default();
+        Self {
+            wallet,
+            issuers,
+            circuit,
+            accounts,
+            exhausted,
+            reads_claims,
+            uncounted,
+            newest,
+            has_drawn,
+        }
     }
 
     /// Draws all that is due. It ends early, as [`DrawState::Drawing`], if the stewards change.
@@ -57,6 +73,7 @@ impl<'a> Round<'a> {
         let mut tokens = self.complete_all().await?;
         while self.is_current() {
             self.level(false).await;
+            self.tell_the_sum().await;
             let size = self.left().min(batch_tokens(self.wallet.carrier.lane()) as u32);
             tokens += size;
             if size == 0 || tokens > TOKENS_MAX + DRAW_TOKENS_MAX as u32 {
@@ -89,10 +106,13 @@ impl<'a> Round<'a> {
 
     /// Asks for the accounts, and counts the stewards that refuse the pass.
     async fn greet(&mut self, stewards: Vec<usize>) -> usize {
-        let replies = self.ask(stewards.iter().map(|it| (*it, Vec::new())).collect()).await;
+        let replies = self.ask(stewards.iter().map(|it| (*it, Vec::new())).collect(), None).await;
         let refusals = replies.iter().filter(|reply| matches!(reply, Some(None))).count();
         for (steward, reply) in stewards.into_iter().zip(replies) {
             self.accounts[steward] = reply.flatten();
+            if self.accounts[steward].as_ref().is_some_and(|it| it.signatures == [READS_CLAIMS]) {
+                self.reads_claims.insert(steward);
+            }
             self.remind(steward).await;
         }
         refusals
@@ -113,10 +133,44 @@ impl<'a> Round<'a> {
                 forgotten => self.waste(steward, forgotten).await,
             }
         }
-        if let Some(account) = &mut self.accounts[steward] {
+        if self.reads_claims.contains(&steward) {
+            self.tell(steward, before).await;
+        } else if let Some(account) = &mut self.accounts[steward] {
             self.uncounted[steward] = before.saturating_sub(account.issued);
             account.issued += self.uncounted[steward];
         }
+    }
+
+    /// Raises a steward's count to `drawn`, which takes none of its room to sign.
+    async fn tell(&mut self, steward: usize, drawn: u32) {
+        let is_due = |it: &draw::Account| it.issued >= drawn.min(it.allowance);
+        if self.accounts[steward].as_ref().is_some_and(|it| !is_due(it)) {
+            let claim = Claim { before: drawn, is_new: false };
+            let reply = self.ask(vec![(steward, Vec::new())], Some(claim)).await.pop();
+            self.accounts[steward] = reply.flatten().flatten().filter(is_due);
+        }
+    }
+
+    /// A batch's claim leaves out what other homes have drawn since it was made.
+    async fn tell_the_sum(&mut self) {
+        if self.has_drawn && self.accounts.iter().any(Option::is_none) {
+            let drawn = self.drawn();
+            for steward in self.reads_claims.clone() {
+                self.tell(steward, drawn).await;
+            }
+        }
+    }
+
+    /// How many tokens the pass has drawn, as a majority of the stewards would show.
+    fn drawn(&self) -> u32 {
+        self.shown_by_a_majority(self.accounts.iter().flatten().map(|it| it.issued))
+    }
+
+    /// Every majority has a steward that knows the sum, so the one with the lowest counts will do.
+    fn shown_by_a_majority(&self, counts: impl Iterator<Item = u32>) -> u32 {
+        let mut counts: Vec<_> = counts.collect();
+        counts.sort_unstable();
+        counts.get(self.issuers.majority - 1).map_or(0, |it| TOKENS_MAX.min(*it))
     }
 
     fn has_majority(&self) -> bool {
@@ -142,7 +196,7 @@ impl<'a> Round<'a> {
     }
 
     /// The stewards that have counted fewer of other homes' tokens than a majority would show, each
-    /// with the difference.
+    /// with the difference. Those that read claims learn it from the next batch.
     async fn behind(&self) -> Vec<(usize, u32)> {
         let saved = self.wallet.saved.lock().await;
         let of_others = |(steward, account): (usize, &Option<draw::Account>)| {
@@ -150,10 +204,9 @@ impl<'a> Round<'a> {
             Some((steward, issued.saturating_sub(self.signed_by(saved.state(), steward))))
         };
         let others: Vec<_> = self.accounts.iter().enumerate().filter_map(of_others).collect();
-        let mut counts: Vec<_> = others.iter().map(|(_, count)| *count).collect();
-        counts.sort_unstable();
-        let level = counts.get(self.issuers.majority - 1).map_or(0, |it| TOKENS_MAX.min(*it));
-        others.into_iter().filter(|it| it.1 < level).map(|it| (it.0, level - it.1)).collect()
+        let level = self.shown_by_a_majority(others.iter().map(|(_, count)| *count));
+        let behind = others.into_iter().filter(|it| !self.reads_claims.contains(&it.0));
+        behind.filter(|it| it.1 < level).map(|it| (it.0, level - it.1)).collect()
     }
 
     /// How many of this home's tokens a steward has signed.
@@ -170,7 +223,8 @@ impl<'a> Round<'a> {
         let waste = move || Request::new(&batch, &issuer).map(|it| it.messages());
         let waste = self.wallet.host().blocking(waste).await.unwrap_or_default();
         let before = self.accounts[steward].take().map_or(0, |it| it.issued);
-        let account = self.ask(vec![(steward, waste)]).await.pop().flatten().flatten();
+        let claim = Claim { before, is_new: true };
+        let account = self.ask(vec![(steward, waste)], Some(claim)).await.pop().flatten().flatten();
         self.accounts[steward] = account.filter(|it| it.issued.saturating_sub(before) >= size);
     }
 
@@ -184,7 +238,11 @@ impl<'a> Round<'a> {
         let (wallet, batch) = (self.wallet, self.random_batch(size));
         let mut saved = wallet.saved.lock().await;
         let number = saved.state().next_number();
-        let records = vec![Record::Batch(number, batch), Record::Owner(number, wallet.pass.key())];
+        let records = vec![
+            Record::Batch(number, batch),
+            Record::Owner(number, wallet.pass.key()),
+            Record::Before(number, self.drawn()),
+        ];
         wallet.record(&mut saved, records).await?;
         Ok(number)
     }
@@ -236,13 +294,17 @@ impl<'a> Round<'a> {
         let (wallet, host) = (self.wallet, self.wallet.host());
         let keys = by.iter().map(|it| (*it, self.issuers.all[*it].clone()));
         let keys: Vec<_> = keys.collect();
+        let is_new = batch.signers.len() < self.issuers.majority;
+        let before = batch.before.or((!is_new).then_some(0));
+        let claim = before.map(|before| Claim { before, is_new });
         let blinding = host.blocking(move || {
             let blind =
                 |(steward, issuer): &(_, _)| Some((*steward, Request::new(&batch, issuer)?));
             keys.iter().filter_map(blind).collect::<Vec<_>>()
         });
         let blinded = blinding.await;
-        let replies = self.ask(blinded.iter().map(|(to, it)| (*to, it.messages())).collect()).await;
+        let requests = blinded.iter().map(|(to, it)| (*to, it.messages())).collect();
+        let replies = self.ask(requests, claim).await;
         let mut records = Vec::new();
         let before = by.iter().filter_map(|it| Some((*it, self.accounts[*it].take()?.issued)));
         let before: BTreeMap<_, _> = before.collect();
@@ -254,9 +316,10 @@ impl<'a> Round<'a> {
                 Some(signatures) => {
                     let signer = self.issuers.ids[steward];
                     records.push(Record::Signed { batch: number, signer, signatures });
+                    self.has_drawn |= is_new;
                     // A new steward takes new tokens for earlier ones that it signs again.
                     // What a restored one signs beyond the allowance, it has counted already.
-                    if self.newest == Some(number) {
+                    if self.newest == Some(number) && !self.reads_claims.contains(&steward) {
                         let due = before[&steward].saturating_add(count).min(account.allowance);
                         let missed = due.saturating_sub(account.issued);
                         self.uncounted[steward] = self.uncounted[steward].saturating_add(missed);
@@ -289,11 +352,19 @@ impl<'a> Round<'a> {
     }
 
     /// Sends each steward its blinded tokens. A reply is `None` if that steward did not answer.
-    async fn ask(&mut self, requests: Vec<(usize, Vec<Bytes>)>) -> Vec<Option<Reply>> {
+    async fn ask(
+        &mut self,
+        requests: Vec<(usize, Vec<Bytes>)>,
+        claim: Option<Claim>,
+    ) -> Vec<Option<Reply>> {
         let (wallet, issuers) = (self.wallet, &self.issuers.all);
         let make = |(steward, blinded): &(usize, Vec<Bytes>)| {
             let (issuer, seed) = (&issuers[*steward], wallet.host().random());
-            Some((issuer.contact.id, Draw::new(issuer, &wallet.pass, blinded.clone(), &seed)?))
+            let draw = match claim.filter(|_| self.reads_claims.contains(steward)) {
+                Some(claim) => Draw::claiming(issuer, &wallet.pass, blinded.clone(), claim, &seed),
+                None => Draw::new(issuer, &wallet.pass, blinded.clone(), &seed),
+            };
+            Some((issuer.contact.id, draw?))
         };
         let answers = self.circuit.ask(&requests, make).await;
         let read = |((steward, _), answer): (&(usize, _), Option<(draw::Channel, Bytes)>)| {

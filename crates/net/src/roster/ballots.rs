@@ -48,8 +48,7 @@ impl Ballots {
     /// lists only because it has been away, so seconding undoes nothing.
     pub fn to_second(&self, me: &ServerId, other: &ServerId) -> Vec<Decision> {
         let own: BTreeMap<_, _> = self.entries_of(me).map(|it| (it.member.id(), it)).collect();
-        let decision =
-            |theirs: &Entry| self.decision(own.get(&theirs.member.id()).copied(), theirs);
+        let decision = |theirs: Entry| self.decision(own.get(&theirs.member.id()), &theirs);
         self.entries_of(other).filter_map(decision).collect()
     }
 
@@ -187,8 +186,8 @@ impl Ballots {
         (is_new && from != to).then_some(Decision::Change { from, to })
     }
 
-    fn entries_of(&self, steward: &ServerId) -> impl Iterator<Item = &Entry> {
-        self.list_of(steward).into_iter().flat_map(|it| &it.list.entries)
+    fn entries_of(&self, steward: &ServerId) -> impl Iterator<Item = Entry> {
+        self.list_of(steward).into_iter().flat_map(|it| it.list.wishes())
     }
 
     fn backers(&self, member: &Member) -> impl Iterator<Item = &Entry> + Clone {

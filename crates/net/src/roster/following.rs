@@ -28,6 +28,7 @@ impl Draft {
             let _ = draft.switch_over();
         }
         draft.follow_servers(ballots);
+        draft.follow_revocations(ballots, me);
         draft.follow_passes(ballots);
         draft
     }

@@ -21,6 +21,8 @@ pub struct FrontPageProposal<'a> {
     /// The page that was in force when it was made.
     pub opposed: &'a [u8],
     pub wanted: &'a [u8],
+    /// The slots of the stewards who have shown their lists since ours had this proposal.
+    pub heard: &'a [usize],
 }
 
 impl SignedList {
@@ -40,7 +42,7 @@ impl Draft {
     ) -> Result<(), DraftError> {
         let (slot, majority) = (ballots.network.steward(me), ballots.network.majority());
         let others = ballots.lists.iter().filter(|it| Some(it.steward()) != slot);
-        let others = others.map(|it| &it.list.notes);
+        let (other_lists, others) = (others.clone(), others.map(|it| &it.list.notes));
         let own = self.list.notes.clone();
         let wanted = proposal.map_or(own.vote(), |it| it.wanted);
         let is_wanted = |page: &&[u8]| {
@@ -53,10 +55,14 @@ impl Draft {
         match (decided, proposal) {
             (Some(page), None) => self.vote_for(page, None),
             (Some(page), Some(it)) if page != it.opposed => self.vote_for(page, None),
-            (_, Some(FrontPageProposal { opposed, wanted })) => {
-                // A mark stays, or two stewards could take turns at stepping back for ever.
-                let is_needed = others.filter(|it| it.vote() == opposed).count() < majority
-                    || own.proposal() == Some(mark(wanted));
+            (_, Some(FrontPageProposal { opposed, wanted, heard })) => {
+                // A steward that has proposed a page, or may have unheard, could leave as we do.
+                let stays = |it: &&SignedList| {
+                    own.vote() != opposed
+                        || heard.contains(&it.steward()) && it.list.notes.proposal().is_none()
+                };
+                let voters = other_lists.filter(|it| it.list.notes.vote() == opposed);
+                let is_needed = voters.filter(stays).count() < majority;
                 match is_needed && !opposed.is_empty() && opposed != wanted {
                     true => self.vote_for(opposed, Some(mark(wanted))),
                     false => self.vote_for(wanted, None),
@@ -95,13 +101,13 @@ impl Notes {
     }
 }
 
-/// The page that a majority vote for. Failing that, one that has a vote and that a majority want,
-/// since a steward that is down cannot turn its proposal into a vote.
+/// The page that has a vote and that a majority want, since a steward that is down cannot turn its
+/// proposal into a vote. Failing that, the one that a majority vote for.
 pub(super) fn tally(lists: &[&List], majority: usize) -> Option<Bytes> {
-    let mut votes = lists.iter().filter_map(|it| it.notes.front_page.as_ref());
+    let votes = lists.iter().filter_map(|it| it.notes.front_page.as_ref());
     let is_wanted =
         |page: &&Bytes| lists.iter().filter(|it| it.notes.backs(page)).count() >= majority;
-    most_common(votes.clone(), majority).or_else(|| votes.find(is_wanted)).cloned()
+    votes.clone().find(is_wanted).or_else(|| most_common(votes, majority)).cloned()
 }
 
 fn mark(page: &[u8]) -> PassKey {

@@ -145,9 +145,9 @@ impl SignedList {
         self.list.admitted().filter_map(|entry| Some((entry.member.id(), entry.alternate?)))
     }
 
-    /// The servers that this steward has revoked, as far as its list still has them.
+    /// The servers that this steward has revoked or proposes to, as far as its list still has them.
     pub fn revoked(&self) -> impl Iterator<Item = ServerId> {
-        self.list.entries.iter().filter(|entry| entry.is_revoked()).map(|entry| entry.member.id())
+        self.list.wishes().filter(Entry::is_revoked).map(|entry| entry.member.id())
     }
 
     /// The servers that this steward marked silent before `version`.

@@ -2,6 +2,7 @@
 //!
 //! `docs/reference/roster.md` gives the exact formats.
 
+mod absence;
 mod address;
 mod ballots;
 mod chain;
@@ -15,6 +16,7 @@ mod list;
 mod member;
 mod network;
 mod recap;
+mod revoking;
 mod switch;
 mod tally;
 #[cfg(test)]

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use shelf_format::pass::PassKey;
 
 use super::{
-    Draft, House, Member, Network, PassState, SignedList, Standing, front_page,
+    Draft, House, Member, Network, PassState, SignedList, Standing, absence, front_page,
     list::{Entry, List},
 };
 use crate::{
@@ -33,6 +33,7 @@ pub struct Roster {
     passes: BTreeMap<PassKey, PassState>,
     front_page: Option<Bytes>,
     issuers: Vec<(Contact, Bytes)>,
+    pub(super) absent: Vec<ServerId>,
     pub(super) switched_over: bool,
     ring: Ring,
 }
@@ -47,7 +48,11 @@ impl Roster {
             let list = signed.iter().find(|it| Some(it.steward()) == network.steward(&steward.id));
             (*steward, list.map(|list| list.issuer().clone()).unwrap_or_default())
         });
-        Self { issuers: issuers.collect(), ..Self::count(network, &lists, majority, last) }
+        Self {
+            issuers: issuers.collect(),
+            absent: absence::tally(network, signed),
+            ..Self::count(network, &lists, majority, last)
+        }
     }
 
     /// How many of its servers, passes and other decisions would change under the stewards whose
@@ -97,6 +102,7 @@ impl Roster {
             passes: tally_passes(lists, majority),
             front_page: front_page::tally(lists, majority),
             issuers: Vec::new(),
+            absent: Vec::new(),
             switched_over: lists.iter().filter(|it| it.notes.is_switched_over()).count()
                 >= majority,
             ring,
@@ -195,7 +201,7 @@ pub(super) fn awaited(network: &Network, lists: &[SignedList]) -> impl Iterator<
 }
 
 /// What a majority admit, given each list's entry for one server.
-fn agreed_member(votes: &[&Entry], majority: usize) -> Option<Member> {
+pub(super) fn agreed_member(votes: &[&Entry], majority: usize) -> Option<Member> {
     let votes = votes.iter().filter(|vote| vote.standing != Standing::Stranger);
     // Nearly always a majority agree on every field, and that settles them all.
     if let Some(member) = most_common(votes.clone().map(|vote| &vote.member), majority) {

@@ -23,10 +23,16 @@ pub struct Vote {
     signed: Option<(u64, Signature)>,
 }
 
+impl Vote {
+    pub fn is_signed_in_its_round(&self) -> bool {
+        self.signed.is_some_and(|it| it.0 == self.round)
+    }
+}
+
 /// A steward cannot back another change, since the one that it signed may have won.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error(
-    "this steward has signed another change, which may already have won. Have the others back \
+    "this steward and others have agreed on another change, which may already have won. Have the others back \
      that one, and then make this one"
 )]
 pub struct Bound;
@@ -61,8 +67,8 @@ impl<'a> Poll<'a> {
         let round = match self.vote_of(voter) {
             None => 0,
             Some(old) if old.stewards == stewards => return Ok(old.clone()),
-            Some(old) => match old.signed {
-                Some((round, _)) if !self.is_signed_after(round, &stewards) => return Err(Bound),
+            Some(old) => match self.bound_in(old) {
+                Some(round) if !self.is_signed_after(round, &stewards) => return Err(Bound),
                 _ => old.round + 1,
             },
         };
@@ -98,6 +104,15 @@ impl<'a> Poll<'a> {
             let won = signatures.len() >= self.network.majority();
             won.then_some(Amendment { stewards, round, signatures })
         })
+    }
+
+    /// The last round in which the voter has signed, or may have before it lost its disk.
+    fn bound_in(&self, vote: &Vote) -> Option<u64> {
+        let is_backer = |it: &Vote| it.stewards == vote.stewards && it.round >= vote.round;
+        let backers = self.votes.iter().filter(|it| is_backer(it.1)).count();
+        let is_agreed =
+            vote.stewards != self.network.stewards && backers >= self.network.majority();
+        is_agreed.then_some(vote.round).or(vote.signed.map(|it| it.0))
     }
 
     fn vote_of(&self, voter: &ServerId) -> Option<&Vote> {

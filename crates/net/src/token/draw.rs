@@ -24,6 +24,9 @@ pub const DRAW_TOKENS_MAX: usize = 128;
 pub const PIECE_TOKENS: usize = 16;
 /// The whole of a request for a [`View`]. It is too short to be a [`Request`].
 const ASK_VIEW: u8 = 1;
+/// Stands for the signatures in a reply that has none to give, if the steward reads a [`Claim`].
+/// Version 0.4 answers no request that has one.
+pub const READS_CLAIMS: Bytes = Bytes::from_static(b"this steward can read the claims");
 
 /// An encrypted [`Question`]. A courier passes it on, and returns the encrypted answer.
 #[derive(Clone, Serialize, Deserialize)]
@@ -42,7 +45,7 @@ impl Call for Draw {
 /// What a [`Draw`] asks of a steward.
 pub enum Question {
     /// Answer: a [`Reply`].
-    Tokens(Request),
+    Tokens(Request, Option<Claim>),
     /// Answer: a [`View`]. It names no pass.
     View,
 }
@@ -67,6 +70,16 @@ pub struct Request {
     stamp: Stamp,
 }
 
+/// Where a request's tokens lie in the pass's allowance. Being blind, they do not show a steward
+/// whether they are new, or were drawn from the others before.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Claim {
+    /// How many tokens the pass had drawn before these, in all its homes.
+    pub before: u32,
+    /// Whether they have yet to be signed by a majority.
+    pub is_new: bool,
+}
+
 /// A steward's answer. `None` if it grants that pass nothing for that period.
 pub type Reply = Option<Account>;
 
@@ -75,11 +88,11 @@ pub type Reply = Option<Account>;
 pub struct Account {
     /// In tokens.
     pub allowance: u32,
-    /// Tokens signed so far, those of this reply included.
+    /// Tokens that it knows to be drawn, those of this reply included.
     pub issued: u32,
     /// The secret half of the period's permit key.
     pub permit_seed: [u8; 32],
-    /// One for each blinded token, or none if they would pass the allowance.
+    /// One for each blinded token, or none if they would pass the allowance. See [`READS_CLAIMS`].
     pub signatures: Vec<Bytes>,
 }
 
@@ -97,11 +110,18 @@ impl Draw {
         blinded: Vec<Bytes>,
         seed: &[u8; 32],
     ) -> Option<(Self, Channel)> {
-        let period = issuer.keys.period;
-        Self::encrypted(&issuer.draw_key, seed, |channel| {
-            let stamp = pass.stamp(&channel.subject(period, &blinded));
-            Request { period, blinded, stamp }
-        })
+        Self::encrypted(&issuer.draw_key, seed, |it| it.request(issuer, pass, blinded))
+    }
+
+    /// The same with a claim, for a steward that reads them.
+    pub fn claiming(
+        issuer: &Issuer,
+        pass: &Pass,
+        blinded: Vec<Bytes>,
+        claim: Claim,
+        seed: &[u8; 32],
+    ) -> Option<(Self, Channel)> {
+        Self::encrypted(&issuer.draw_key, seed, |it| (it.request(issuer, pass, blinded), claim))
     }
 
     /// Asks the steward with this key for its [`View`]. One of version 0.3 gives no answer.
@@ -147,10 +167,13 @@ impl DrawKey {
         if channel.decrypt(&[0; 32], &draw.request) == Some(ASK_VIEW) {
             return Some((Question::View, channel));
         }
-        let request: Request = channel.decrypt(&[0; 32], &draw.request)?;
+        let (request, claim): (Request, _) = match channel.decrypt(&[0; 32], &draw.request) {
+            Some((request, claim)) => (request, Some(claim)),
+            None => (channel.decrypt(&[0; 32], &draw.request)?, None),
+        };
         let is_sound = request.blinded.len() <= DRAW_TOKENS_MAX
             && request.stamp.covers(&channel.subject(request.period, &request.blinded));
-        is_sound.then_some((Question::Tokens(request), channel))
+        is_sound.then_some((Question::Tokens(request, claim), channel))
     }
 }
 
@@ -178,6 +201,12 @@ impl Channel {
     fn agree(own: &PrivateKey, other: &[u8; 32], ends: [[u8; 32]; 2]) -> Option<Self> {
         let join = |secret: &[u8]| Ok(Self([secret, ends.as_flattened()].concat().into()));
         agreement::agree(own, UnparsedPublicKey::new(&X25519, other), (), join).ok()
+    }
+
+    fn request(&self, issuer: &Issuer, pass: &Pass, blinded: Vec<Bytes>) -> Request {
+        let period = issuer.keys.period;
+        let stamp = pass.stamp(&self.subject(period, &blinded));
+        Request { period, blinded, stamp }
     }
 
     fn subject(&self, period: Period, blinded: &[Bytes]) -> StripeName {

@@ -52,12 +52,26 @@ pub struct Ledger {
 
 #[derive(Default)]
 struct Drawn {
-    tokens: u32,
-    /// What had been issued before this steward joined, or before its key changed.
-    inherited: u32,
-    /// How many of `tokens` were copied from other stewards, and may still lack our signature.
-    owed: u32,
+    tally: Tally,
     draws: BTreeSet<DrawHash>,
+}
+
+/// One pass's counts for one period.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Tally {
+    pub tokens: u32,
+    /// What had been issued before this steward joined or was restored, or before its key changed.
+    pub inherited: u32,
+    /// How many of `tokens` were copied from other stewards, and may still lack our signature.
+    pub owed: u32,
+    /// The most that the pass's own clients have said it has drawn.
+    pub claimed: u32,
+}
+
+impl Tally {
+    pub fn drawn(self) -> u32 {
+        self.tokens.max(self.inherited).max(self.claimed)
+    }
 }
 
 /// One change to the ledger.
@@ -72,6 +86,7 @@ pub enum Record {
     Unused(PassKey, bool),
     Stop(Stop),
     HasAllStops,
+    Claimed { period: Period, pass: PassKey, tokens: u32 },
 }
 
 impl Ledger {
@@ -91,18 +106,16 @@ impl Ledger {
 
     /// How many tokens of `period` have been signed for `pass`.
     pub fn issued(&self, period: Period, pass: PassKey) -> u32 {
-        self.drawn.get(&(period, pass)).map_or(0, |drawn| drawn.tokens)
+        self.tally(period, pass).tokens
     }
 
-    /// How many tokens `pass` has drawn, from this steward or before it joined. A new steward signs
-    /// those earlier ones again, and cannot tell them from new ones, so it refuses by [`Self::issued`].
+    /// How many tokens `pass` has drawn, from this steward or from others.
     pub(super) fn drawn(&self, period: Period, pass: PassKey) -> u32 {
-        self.drawn.get(&(period, pass)).map_or(0, |drawn| drawn.tokens.max(drawn.inherited))
+        self.tally(period, pass).drawn()
     }
 
-    /// How many tokens may be signed for `pass` beyond its allowance, since they are counted already.
-    pub(super) fn owed(&self, period: Period, pass: PassKey) -> u32 {
-        self.drawn.get(&(period, pass)).map_or(0, |drawn| drawn.owed)
+    pub(super) fn tally(&self, period: Period, pass: PassKey) -> Tally {
+        self.drawn.get(&(period, pass)).map(|drawn| drawn.tally).unwrap_or_default()
     }
 
     /// Every period and pass with a count, whether or not the pass has been accepted here.
@@ -113,7 +126,8 @@ impl Ledger {
     /// Under a new key every token of `period` must be signed again, as by a new steward.
     pub(super) fn start_over(&mut self, period: Period) {
         for (_, drawn) in self.drawn.iter_mut().filter(|((it, _), _)| *it == period) {
-            *drawn = Drawn { inherited: drawn.tokens.max(drawn.inherited), ..Drawn::default() };
+            let tally = Tally { inherited: drawn.tally.drawn(), ..Tally::default() };
+            *drawn = Drawn { tally, draws: BTreeSet::new() };
         }
     }
 
@@ -158,10 +172,13 @@ impl State for Ledger {
             }
             Record::Key(period, key) => drop(self.keys.insert(period, key)),
             Record::Inherited { period, pass, tokens } => {
-                self.drawn.entry((period, pass)).or_default().inherited = tokens;
+                self.drawn.entry((period, pass)).or_default().tally.inherited = tokens;
             }
             Record::Owed { period, pass, tokens } => {
-                self.drawn.entry((period, pass)).or_default().owed = tokens;
+                self.drawn.entry((period, pass)).or_default().tally.owed = tokens;
+            }
+            Record::Claimed { period, pass, tokens } => {
+                self.drawn.entry((period, pass)).or_default().tally.claimed = tokens;
             }
             Record::Unused(..) => {}
             Record::Stop(Stop { pass, by, signature }) => {
@@ -171,7 +188,7 @@ impl State for Ledger {
             Record::Counts(counts) => self.counts = Some(counts),
             Record::Drawn { period, pass, tokens, draws } => {
                 let drawn = self.drawn.entry((period, pass)).or_default();
-                drawn.tokens = drawn.tokens.saturating_add(tokens);
+                drawn.tally.tokens = drawn.tally.tokens.saturating_add(tokens);
                 drawn.draws.extend(draws);
             }
         }
@@ -184,20 +201,20 @@ impl State for Ledger {
         let keys = self.keys.iter().map(|(period, key)| Record::Key(*period, key.clone()));
         let drawn = self.drawn.iter().map(|(&(period, pass), drawn)| {
             let draws = drawn.draws.iter().copied().collect();
-            Record::Drawn { period, pass, tokens: drawn.tokens, draws }
+            Record::Drawn { period, pass, tokens: drawn.tally.tokens, draws }
         });
-        let inherited = self.drawn.iter().filter(|(_, drawn)| drawn.inherited > 0);
-        let inherited = inherited.map(|(&(period, pass), it)| Record::Inherited {
-            period,
-            pass,
-            tokens: it.inherited,
+        let details = self.drawn.iter().flat_map(|(&(period, pass), drawn)| {
+            let Tally { inherited, owed, claimed, .. } = drawn.tally;
+            [
+                (inherited > 0).then_some(Record::Inherited { period, pass, tokens: inherited }),
+                (owed > 0).then_some(Record::Owed { period, pass, tokens: owed }),
+                (claimed > 0).then_some(Record::Claimed { period, pass, tokens: claimed }),
+            ]
         });
         let doubt = self.counts.filter(|it| *it != Counts::Whole).map(Record::Counts);
-        let owed = self.drawn.iter().filter(|(_, drawn)| drawn.owed > 0);
-        let owed = owed.map(|(&(period, pass), it)| Record::Owed { period, pass, tokens: it.owed });
         let stops = self.stops.keys().flat_map(|pass| self.stops_of(pass)).map(Record::Stop);
         let stops = stops.chain(self.has_all_stops.then_some(Record::HasAllStops));
-        let counts = drawn.chain(inherited).chain(owed);
+        let counts = drawn.chain(details.flatten());
         grants.chain(stops).chain(doubt).chain(keys).chain(counts).collect()
     }
 }

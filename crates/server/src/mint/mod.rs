@@ -1,5 +1,6 @@
 //! A steward's part in rationed passes: it keeps the allowances, and signs tokens blind.
 
+mod counting;
 mod ledger;
 mod orders;
 mod recovery;
@@ -26,13 +27,12 @@ use shelf_net::{
     token::{
         Issuer, IssuerKeys, Period, PeriodKeys,
         blind::SecretKey,
-        draw::{Account, Draw, DrawKey, PIECE_TOKENS, Question, Reply, Request, View},
+        draw::{Account, Claim, Draw, DrawKey, Question, READS_CLAIMS, Reply, Request, View},
     },
     wire,
 };
 use tokio::sync::Semaphore;
 
-use self::ledger::DrawHash;
 pub use self::{
     ledger::{Counts, Grant, Ledger, Record},
     orders::{
@@ -200,7 +200,7 @@ impl Mint {
 
     async fn draw(self: Arc<Self>, draw: Draw) -> Option<Bytes> {
         let (question, channel) = self.draw_key.open(&draw)?;
-        let Question::Tokens(request) = question else {
+        let Question::Tokens(request, claim) = question else {
             return Some(channel.reply(&self.view(), self.host.random()));
         };
         let (pass, period) = (request.pass(), request.period);
@@ -211,7 +211,7 @@ impl Mint {
             drawing.len() < DRAWING_MAX && drawing.insert(pass)
         };
         has_turn.then_some(())?;
-        let reply = self.issue(key, request).await;
+        let reply = self.issue(key, request, claim).await;
         self.drawing.lock().remove(&pass);
         Some(channel.reply(&reply?, self.host.random()))
     }
@@ -233,33 +233,27 @@ impl Mint {
     }
 
     /// Counts the draw durably before it signs, so that no crash can raise an allowance.
-    async fn issue(&self, key: Arc<SecretKey>, request: Request) -> Option<Reply> {
-        let (pass, period, blinded) = (request.pass(), request.period, request.blinded);
+    async fn issue(
+        &self,
+        key: Arc<SecretKey>,
+        request: Request,
+        claim: Option<Claim>,
+    ) -> Option<Reply> {
+        let (pass, period) = (request.pass(), request.period);
         let mut ledger = self.ledger.lock().await;
         let Some(&Grant::Tokens(allowance)) = ledger.state().grants.get(&pass) else {
             return Some(None);
         };
         ledger.state().has_counts_for(period).then_some(())?;
-        let is_new = |tokens: &&[Bytes]| !ledger.state().has_counted(period, pass, &hash(tokens));
-        // Version 0.3 counted each draw whole.
-        let uncounted = Some(&blinded[..]).filter(is_new).unwrap_or_default();
-        let pieces: Vec<_> = uncounted.chunks(PIECE_TOKENS).filter(is_new).collect();
-        let asked: u32 = pieces.iter().map(|piece| piece.len() as u32).sum();
-        let tokens = asked.min(allowance.saturating_sub(ledger.state().issued(period, pass)));
-        // A client asks for more than is left only to complete tokens that others have signed.
-        let still_owed = ledger.state().owed(period, pass).checked_sub(asked - tokens);
-        let fits = still_owed.is_some();
-        if asked > 0 && fits {
-            let draws = pieces.into_iter().map(hash).collect();
-            let mut records = vec![Record::Drawn { period, pass, tokens, draws }];
-            let still_owed = still_owed.filter(|_| asked > tokens);
-            records.extend(still_owed.map(|tokens| Record::Owed { period, pass, tokens }));
-            self.save(&mut ledger, records).await?;
-        }
+        let records = ledger.state().count(&request, claim, allowance);
+        let fits = records.is_some();
+        self.save(&mut ledger, records.unwrap_or_default()).await?;
         let issued = ledger.state().drawn(period, pass);
         drop(ledger);
-        let mut signatures = Vec::new();
-        if fits && !blinded.is_empty() {
+        let (blinded, mut signatures) = (request.blinded, Vec::new());
+        if blinded.is_empty() {
+            signatures.push(READS_CLAIMS);
+        } else if fits {
             let _signer = self.signers.acquire().await;
             let sign = move || blinded.iter().map(|it| key.sign(it)).collect::<Option<_>>();
             signatures = self.host.blocking(sign).await?;
@@ -284,9 +278,4 @@ impl Mint {
             zeroize::Zeroizing::new(wire::encode(&(self.identity.expose_seed(), period)));
         blake3::derive_key(label, &material)
     }
-}
-
-fn hash(blinded: &[Bytes]) -> DrawHash {
-    let hash = blake3::derive_key("lanternshelf 2 draw", &wire::encode(&blinded));
-    *hash.first_chunk().expect("a hash has 32 bytes")
 }

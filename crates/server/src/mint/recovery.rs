@@ -141,7 +141,8 @@ impl Mint {
                     // Any of them may have been drawn while we were down.
                     records.push(Record::Owed { period, pass, tokens: most });
                     records.push(Record::Drawn { period, pass, tokens, draws: Vec::new() });
-                } else if most > state.drawn(period, pass) {
+                }
+                if most > state.drawn(period, pass) {
                     records.push(Record::Inherited { period, pass, tokens: most });
                 }
             }

@@ -202,15 +202,19 @@ impl Mint {
     }
 }
 
-/// So many stewards include one of every majority, and so can stop a pass.
+/// So many stewards include one of every majority.
 pub(super) fn enough_of(stewards: usize) -> usize {
     stewards.div_ceil(2)
 }
 
-/// A stop still counts once its steward is replaced, together with those of its fellows then.
+/// Whether a majority of those who once served together have signed. Half of an even number keep a
+/// pass from drawing, but only while there are no more stewards.
 fn are_enough(network: &Network, signers: &BTreeSet<ServerId>) -> bool {
-    network.councils().any(|council| {
-        let needed = enough_of(council.len().max(network.stewards.len()));
+    let councils: Vec<_> = network.councils().collect();
+    councils.iter().enumerate().any(|(index, council)| {
+        // A stop has no date, so the few who served early must not outvote the many who came later.
+        let largest = councils[index..].iter().map(|it| it.len()).max().unwrap_or(0);
+        let needed = (council.len() / 2 + 1).max(enough_of(largest));
         council.iter().filter(|it| signers.contains(&it.id)).count() >= needed
     })
 }

@@ -190,7 +190,7 @@ impl Queue {
                 true
             }
             _ if was_granted.contains(number) => false,
-            Some(_) => true,
+            Some(_) => !revoked.contains(id),
             None if roster.admitted(id).is_some() => !revoked.contains(id),
             // Only a change has no label.
             None => !application.operator.is_empty(),

@@ -43,11 +43,11 @@ impl Shared {
         if peer == self.id || self.directory.knows(&peer) {
             self.host.spawn(Pool::Work, router.serve(self.host.clone(), accepted.stream, peer));
         } else {
-            // A steward to be must call again once it is one, or it would stay a visitor.
+            // A steward or courier to be must call again once it is one, or it would stay a visitor.
             let directory = self.directory.clone();
             let joined = async move {
                 let mut generation = directory.generation();
-                while directory.network().steward(&peer).is_none() {
+                while !directory.knows(&peer) {
                     generation = directory.changed(generation).await;
                 }
             };

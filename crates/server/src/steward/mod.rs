@@ -14,6 +14,7 @@ mod oversight;
 mod probes;
 mod signer;
 mod switch;
+mod voting;
 mod withdrawals;
 
 use std::{

@@ -82,6 +82,11 @@ pub enum OrderError {
     Disk,
     #[error("the volunteer has withdrawn this change, or asked for another")]
     Withdrawn,
+    #[error(
+        "that server runs version 0.3 or older, and a steward that is not upgraded would have it \
+         sent blocks. Have its volunteer upgrade it first"
+    )]
+    Outdated,
 }
 
 /// Asks how the steward is doing.
@@ -120,12 +125,14 @@ impl From<Decision> for Order {
 
 impl Order {
     /// Changes `draft`, the next list of the steward `me`. A refused order leaves it as it was.
+    /// `may_propose` says whether the other stewards would see a proposal to revoke.
     pub(super) fn carry_out(
         self,
         draft: &mut Draft,
         me: &ServerId,
         directory: &Directory,
         ballots: &Ballots,
+        may_propose: bool,
     ) -> Result<(), OrderError> {
         let passes = draft.passes().to_vec();
         let listed = |id: &ServerId| draft.members().find(|it| it.contact.id == *id).copied();
@@ -133,6 +140,7 @@ impl Order {
             Self::Admit(member) => {
                 let moves = listed(&member.id()).is_some_and(|it| it.contact != member.contact);
                 draft.admit(checked(member, directory, ballots)?)?;
+                draft.withdraw_revocation(&member.id());
                 if moves {
                     draft.forget_old_address(&member.contact, ballots, me);
                 }
@@ -141,12 +149,14 @@ impl Order {
                 let (member, old) = (checked(member, directory, ballots)?, listed(&member.id()));
                 let known = old.or_else(|| directory.current().admitted(&member.id()).copied());
                 draft.admit(Member { contact: known.unwrap_or(member).contact, ..member })?;
+                draft.withdraw_revocation(&member.id());
                 draft.allow_move(&member.id(), member.contact.address);
                 if old.is_none() && directory.current().member(&member.id()).is_none() {
                     draft.set_standing(&member.id(), Standing::Silent);
                 }
             }
             Self::Revoke(id) => match directory.current().admitted(&id).copied().or(listed(&id)) {
+                Some(member) if may_propose && draft.propose_revocation(&member, ballots, me) => {}
                 Some(member) => draft.revoke(member)?,
                 None if ballots.has_revocation(&id) => {}
                 None => return Err(OrderError::Unknown),
@@ -170,7 +180,8 @@ impl Order {
             Self::FrontPage(address) => {
                 let roster = directory.current();
                 let opposed = roster.front_page().unwrap_or_default();
-                let proposal = FrontPageProposal { opposed, wanted: &address.unwrap_or_default() };
+                let wanted = &address.unwrap_or_default();
+                let proposal = FrontPageProposal { opposed, wanted, heard: &[] };
                 draft.follow_front_page(ballots, me, Some(proposal))?;
             }
             Self::Stewards(mut stewards) => {

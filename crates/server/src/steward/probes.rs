@@ -41,8 +41,12 @@ struct Probe {
     wake: Arc<Notify>,
     /// Whether the last probe left us with all the lists that the peer has. `None` before the first.
     level: Option<bool>,
+    /// When the last probe began that left the peer with all of our lists.
+    told_at: Option<Instant>,
     /// Whether the last probe went unanswered.
     is_silent: bool,
+    silent_at: Option<Instant>,
+    began: Instant,
     /// What the peer ran when it last said.
     version: Option<Version>,
     _task: Task,
@@ -77,7 +81,10 @@ impl Probes {
                     moved_to,
                     wake,
                     level,
+                    told_at: None,
                     is_silent: false,
+                    silent_at: None,
+                    began: Instant::now(),
                     version,
                     _task,
                 }
@@ -108,8 +115,19 @@ impl Probes {
         self.0.get(id).is_some_and(|probe| probe.level == Some(true))
     }
 
+    pub fn has_told_since(&self, id: &ServerId, then: Instant) -> bool {
+        self.0.get(id).is_some_and(|probe| probe.told_at >= Some(then))
+    }
+
     pub fn is_silent(&self, id: &ServerId) -> bool {
         self.0.get(id).is_some_and(|probe| probe.is_silent)
+    }
+
+    /// Whether a probe has gone unanswered within `span`. `None` if we have not watched for so long.
+    pub fn was_silent(&self, id: &ServerId, span: Duration) -> Option<bool> {
+        let probe = self.0.get(id)?;
+        let was_silent = probe.silent_at.is_some_and(|at| at.elapsed() < span);
+        (was_silent || probe.began.elapsed() >= span).then_some(was_silent)
     }
 
     pub fn version(&self, id: &ServerId) -> Option<Version> {
@@ -151,6 +169,10 @@ async fn run(shared: Arc<Shared>, contact: Contact, wake: Arc<Notify>) {
                 probe.version = version.or(probe.version);
                 probe.moved_to = alternate.filter(|_| outcome.is_ok());
                 probe.is_silent = !has_answered;
+                probe.silent_at = probe.is_silent.then(Instant::now).or(probe.silent_at);
+                if outcome.as_ref().is_ok_and(|swapped| swapped.told) {
+                    probe.told_at = Some(started);
+                }
                 probe.level = Some(outcome.is_ok_and(|swapped| swapped.level));
             }
             probes.beat(grace)

@@ -8,19 +8,26 @@ use std::{
 };
 
 use futures::future::join_all;
-use shelf_net::roster::{
-    Ballots, Draft, DraftError, FrontPageProposal, NetworkFile, Poll, SignedList, Standing,
+use shelf_net::{
+    identity::{Contact, ServerId},
+    roster::{Ballots, Draft, DraftError, FrontPageProposal, NetworkFile, SignedList, Standing},
+    rpc::{CallError, Peers},
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{Memory, Order, OrderError, Records, Save, Shared, detector::TICK, switch::Readiness};
+use super::{
+    AmISilent, Memory, Order, OrderError, Records, Save, Shared, detector::TICK, switch::Readiness,
+};
+use crate::{gossip, version::Version};
 
+/// How long an order waits for another node's answer.
+pub(super) const ORDER_PATIENCE: Duration = Duration::from_secs(2);
 /// An unchanged list is signed again this often, so that clients can tell a wrong clock.
 const RENEWAL: Duration = Duration::from_secs(3600);
 /// Other stewards' lists can be fetched again, so they are saved lazily.
 const SAVE_GAP: Duration = Duration::from_secs(2);
-/// Lets each step of a vote reach the other stewards before the next.
-const VOTE_GAP: Duration = Duration::from_secs(1);
+/// A reporter who has excused a steward's signature asks for it again within this time.
+const ABSENCE_MEMORY: Duration = Duration::from_secs(600);
 /// The part of a month of silence that we must have timed ourselves, in case the date is wrong.
 const REVOKE_TIMED_MIN: Duration = Duration::from_secs(3600);
 
@@ -32,7 +39,11 @@ impl Shared {
         self.require_caught_up()?;
         self.note_orders(&orders).await.map_err(|_| OrderError::Disk)?;
         let orders = join_all(orders.into_iter().map(|it| self.hold_back_if_old(it))).await;
-        let orders = Vec::from_iter(orders.into_iter().map(|it| self.wait_for_move(it)));
+        let orders = join_all(orders.into_iter().map(|it| self.wait_for_move(it))).await;
+        let names_front_page = orders.iter().any(|it| matches!(it, Order::FrontPage(_)));
+        let outdated = join_all(orders.iter().map(|it| self.admits_old_server(it))).await;
+        let revokes = orders.iter().any(|it| matches!(it, Order::Revoke(_)));
+        let may_propose = revokes && !self.hears_older_steward().await;
         let admitted = orders.iter().filter_map(|order| match order {
             Order::Admit(member) | Order::Approve(member) => Some(member.id()),
             _ => None,
@@ -41,15 +52,19 @@ impl Shared {
         let carry_out = |draft: &mut Draft| {
             let ballots = Ballots::of(&self.directory);
             let changes = &self.records.lock().changes;
-            let carry_out = |order: Order| match order {
+            let carry_out = |(order, is_outdated): (Order, bool)| match order {
+                _ if is_outdated => Err(OrderError::Outdated),
                 Order::Approve(it) if changes.is_withdrawn(&it, None, &ballots) => {
                     Err(OrderError::Withdrawn)
                 }
-                _ => order.carry_out(draft, &self.id, &self.directory, &ballots),
+                _ => order.carry_out(draft, &self.id, &self.directory, &ballots, may_propose),
             };
-            orders.into_iter().map(carry_out).collect()
+            orders.into_iter().zip(outdated).map(carry_out).collect()
         };
         let outcomes = self.amend(carry_out).await?;
+        if names_front_page {
+            self.vote_for_proposed_page().await;
+        }
         let dismiss = |it: &mut Records| {
             it.queue.prune(&self.directory, self.own_list().as_ref(), self.host.unix_time());
             it.queue.dismiss_granted(|id| admitted.as_ref().is_none_or(|it| it.contains(id)));
@@ -58,16 +73,58 @@ impl Shared {
         Ok(outcomes)
     }
 
-    /// A server stays listed where it answers until it moves, as after an approval. Otherwise its
-    /// next answer there would count as a move back, and the new address would be forgotten.
-    fn wait_for_move(&self, order: Order) -> Order {
+    /// A server that answers only at its old address stays listed there, as after an approval.
+    /// Otherwise its next answer would count as a move back, and the new address would be forgotten.
+    async fn wait_for_move(&self, order: Order) -> Order {
         let Order::Admit(member) = order else { return order };
         let listed = self.own_list().and_then(|it| Some(it.member(&member.id())?.contact));
         let moves = listed.is_some_and(|it| it != member.contact);
-        match moves && !self.probes.lock().is_silent(&member.id()) {
-            true => Order::Approve(member),
-            false => order,
+        let may_dial = self.directory.network().may_dial(member.contact.address);
+        if !(moves && may_dial) || self.probes.lock().is_silent(&member.id()) {
+            return order;
         }
+        // Peers of its own, or this would end the probes' connection to the old address.
+        let peers = Peers::new(self.host.clone(), self.id);
+        match timeout(ORDER_PATIENCE, Version::of(&member.contact, &peers)).await {
+            Ok(Some(_)) => order,
+            _ => Order::Approve(member),
+        }
+    }
+
+    /// Whether a steward answers that runs 0.4 or older, where `second` shows no proposal to revoke.
+    async fn hears_older_steward(&self) -> bool {
+        let network = self.directory.network();
+        let is_up = |it: &&Contact| it.id != self.id && !self.probes.lock().is_silent(&it.id);
+        let ask = |steward| self.peers.call(steward, &AmISilent, ORDER_PATIENCE);
+        join_all(network.stewards.iter().filter(is_up).map(ask))
+            .await
+            .contains(&Err(CallError::Unsupported))
+    }
+
+    /// Turns our proposal into a vote, which version 0.4 can read, if the present page can spare
+    /// ours. The others are asked after we have proposed, so two of us cannot count on each other.
+    async fn vote_for_proposed_page(&self) {
+        let network = self.directory.network();
+        let ask = async |steward: &Contact| {
+            let swap = gossip::swap(&self.directory, &self.peers, steward);
+            let is_level = timeout(ORDER_PATIENCE, swap).await.ok()?.ok()?.level;
+            network.steward(&steward.id).filter(|_| is_level)
+        };
+        let heard = join_all(network.stewards.iter().filter(|it| it.id != self.id).map(ask)).await;
+        let heard = Vec::from_iter(heard.into_iter().flatten());
+        // If it fails, the proposal stands.
+        let _ = self
+            .amend(|draft| self.follow_front_page(draft, &Ballots::of(&self.directory), &heard))
+            .await;
+    }
+
+    fn follow_front_page(&self, draft: &mut Draft, ballots: &Ballots, heard: &[usize]) {
+        let records = self.records.lock();
+        let proposal = records.front_page_opposed.as_ref().zip(records.front_page_wanted.as_ref());
+        let proposal =
+            proposal.map(|(opposed, wanted)| FrontPageProposal { opposed, wanted, heard });
+        // The order that made the proposal has reported any error.
+        let _ = draft.follow_front_page(ballots, &self.id, proposal);
     }
 
     /// Saves what our later lists must know of these orders.
@@ -118,21 +175,6 @@ impl Shared {
         self.caught_up.load(Ordering::Acquire).then_some(()).ok_or(OrderError::CatchingUp)
     }
 
-    /// Takes the steps of a vote that follow from the others' lists.
-    pub(super) async fn keep_voting(self: Arc<Self>) {
-        let next_vote = || {
-            let NetworkFile { network, lists } = self.directory.to_file();
-            Poll::new(&network, &lists).advance(&self.identity, self.host.unix_time())
-        };
-        loop {
-            sleep(VOTE_GAP).await;
-            if next_vote().is_some() {
-                let vote = |draft: &mut Draft| next_vote().map(|vote| draft.set_vote(vote));
-                let _ = self.amend(vote).await;
-            }
-        }
-    }
-
     /// Signs the detector's verdicts in batches, so that a raid makes a few lists and not hundreds.
     pub(super) async fn keep_list(self: Arc<Self>) {
         let grace = self.directory.network().grace;
@@ -145,8 +187,8 @@ impl Shared {
             let batch = self.probes.lock().beat(grace) / 2;
             let mut has_news = false;
             if self.caught_up.load(Ordering::Acquire) && signed_at.elapsed() >= batch {
-                let revision = self.directory.revision();
-                has_news = followed.replace(revision) != Some(revision);
+                let seen = (self.directory.revision(), self.absent_stewards());
+                has_news = followed.replace(seen.clone()) != Some(seen);
                 if self.sign_verdicts(signed_at.elapsed() >= RENEWAL, &mut readiness)
                     || (has_news && self.sign_what_follows())
                 {
@@ -219,11 +261,9 @@ impl Shared {
     fn draft(&self) -> Draft {
         let (ballots, now) = (Ballots::of(&self.directory), self.host.unix_time());
         let mut draft = Draft::next(&ballots, &self.id, now);
+        self.follow_front_page(&mut draft, &ballots, &[]);
+        draft.set_absent(&self.absent_stewards());
         let records = self.records.lock();
-        let proposal = records.front_page_opposed.as_ref().zip(records.front_page_wanted.as_ref());
-        let proposal = proposal.map(|(opposed, wanted)| FrontPageProposal { opposed, wanted });
-        // The order that made the proposal has reported any error.
-        let _ = draft.follow_front_page(&ballots, &self.id, proposal);
         records.changes.take_back(&mut draft, &ballots);
         // Our own clock alone must not be able to end anything.
         let month_ago = records.calendar.month_ago(now.min(self.directory.signed_at()));
@@ -234,6 +274,18 @@ impl Shared {
             self.revoke_the_long_silent(&own, month_ago, &mut draft);
         }
         draft
+    }
+
+    /// The stewards that have lately been down. It matters only where tokens are issued.
+    fn absent_stewards(&self) -> Vec<ServerId> {
+        let Some(own) = self.own_list().filter(|it| !it.issuer().is_empty()) else {
+            return Vec::new();
+        };
+        let (network, probes) = (self.directory.network(), self.probes.lock());
+        let is_absent = |id: &ServerId| {
+            probes.was_silent(id, ABSENCE_MEMORY).unwrap_or_else(|| own.reports_absent(id))
+        };
+        network.stewards.iter().map(|it| it.id).filter(is_absent).collect()
     }
 
     /// A silent guard keeps its place in clients' lists, so those that never return must go in the end.

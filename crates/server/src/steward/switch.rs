@@ -3,20 +3,18 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use shelf_net::{
-    identity::ServerId,
-    roster::{House, SignedList, Standing},
+    identity::{Contact, ServerId},
+    roster::{House, Member, SignedList, Standing},
 };
 use tokio::time::{Instant, timeout};
 
-use super::{Order, Shared};
+use super::{Order, Shared, signer::ORDER_PATIENCE};
 use crate::version::Version;
 
 /// The share of a house that may be left behind. Files survive the loss of a tenth (P3).
 const LEFT_BEHIND_PERCENT: usize = 10;
 /// Those servers get this many grace periods to follow the rest: an hour by default.
 const WAIT_GRACES: u32 = 12;
-/// How long an admission waits to hear the server's version.
-const ADMIT_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Times how long the fleet has been nearly ready.
 #[derive(Default)]
@@ -57,17 +55,40 @@ impl Shared {
     /// After the switch-over, a new server that has not shown that it is upgraded starts as silent.
     pub(super) async fn hold_back_if_old(&self, order: Order) -> Order {
         let Order::Admit(member) = order else { return order };
+        if !self.joins_after_switch(&member) {
+            return order;
+        }
+        match self.version_of(&member).await {
+            Some(Version::Upgraded(_)) => order,
+            _ => Order::Approve(member),
+        }
+    }
+
+    /// Whether `order` could make an old server present. Our listing it as silent would not keep it
+    /// out if an old steward, which lists every server as present, made up the majority.
+    pub(super) async fn admits_old_server(&self, order: &Order) -> bool {
+        let Order::Approve(member) = order else { return false };
+        let is_old = |it: &Contact| self.probes.lock().version(&it.id) == Some(Version::Old);
+        let has_present = |list: &SignedList| {
+            list.members()
+                .any(|(it, standing)| it.id() == member.id() && standing == Standing::Present)
+        };
+        self.joins_after_switch(member)
+            && (self.directory.network().stewards.iter().any(is_old)
+                || self.directory.lists().iter().any(has_present))
+            && self.version_of(member).await == Some(Version::Old)
+    }
+
+    fn joins_after_switch(&self, member: &Member) -> bool {
         let (roster, own) = (self.directory.current(), self.own_list());
         let is_new = roster.admitted(&member.id()).is_none()
             && own.as_ref().is_none_or(|it| it.member(&member.id()).is_none());
         let is_switched = roster.is_switched_over() || own.is_some_and(|it| it.is_switched_over());
-        if !(is_new && is_switched && self.directory.network().may_dial(member.contact.address)) {
-            return order;
-        }
-        match timeout(ADMIT_PATIENCE, Version::of(&member.contact, &self.peers)).await {
-            Ok(Some(Version::Upgraded(_))) => order,
-            _ => Order::Approve(member),
-        }
+        is_new && is_switched && self.directory.network().may_dial(member.contact.address)
+    }
+
+    async fn version_of(&self, member: &Member) -> Option<Version> {
+        timeout(ORDER_PATIENCE, Version::of(&member.contact, &self.peers)).await.ok()?
     }
 
     /// From our vote on, a server is present only once it has shown that it is upgraded.

@@ -119,11 +119,14 @@ fn former_stewards_with_their_old_disks_change_nothing() {
         }
         [ann, bo].iter().for_each(|stolen| stolen.restart());
         sleep(GRACE).await;
+        for stolen in [ann, bo] {
+            for server in &cluster.servers {
+                assert_eq!(order(stolen, Order::Revoke(server.id())).await, Some(Ok(())));
+            }
+        }
+        sleep(SECOND).await;
         change([ann, bo], &[ann, bo, thief]).await;
         change([ann, bo], &[ann, bo]).await;
-        for stolen in [ann, bo] {
-            assert_eq!(order(stolen, Order::Revoke(cluster.servers[0].id())).await, Some(Ok(())));
-        }
         world.heal();
         sleep(6 * GRACE).await;
         for server in &cluster.servers {
@@ -249,18 +252,26 @@ fn a_new_steward_keeps_a_server_that_has_not_heard_of_it_yet() {
     });
 }
 
-/// Bo signs one change where only Ann can hear it, loses its disk, and is told to back another.
-fn stewards_after_bo_backs_a_rival(is_cut_off: bool) -> [Vec<Contact>; 2] {
+/// Bo backs one change where only Ann and the first `in_reach` servers can hear it, loses its disk,
+/// and is told to back another. With `is_lost` those servers are down by then.
+fn stewards_after_bo_backs_a_rival(in_reach: usize, is_lost: bool) -> [Vec<Contact>; 2] {
     World::run(9, async |world| {
         let cluster = settled(&world, ClusterSpec::default()).await;
         let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
         let [dee, eli] = &[(); 2].map(|()| candidate(&cluster));
-        let servers = cluster.servers.iter().map(|it| &it.machine);
-        for other in servers.chain([cy, dee, eli].map(|it| &it.machine)).filter(|_| is_cut_off) {
-            [ann, bo].iter().for_each(|it| world.cut(&it.machine, other));
+        let (near, far) = cluster.servers.split_at(in_reach);
+        let others = far.iter().map(|it| &it.machine).chain([cy, dee, eli].map(|it| &it.machine));
+        for other in others.filter(|_| !far.is_empty()) {
+            let inside = near.iter().map(|it| &it.machine).chain([&ann.machine, &bo.machine]);
+            inside.for_each(|it| world.cut(it, other));
         }
-        change([ann, bo], &[ann, bo, dee]).await;
+        for voter in [ann, bo] {
+            assert_eq!(order(voter, Order::Stewards(cards(&[ann, bo, dee]))).await, Some(Ok(())));
+        }
+        sleep(GRACE).await;
+        assert_eq!(ann.directory().network().amendments(), in_reach.min(1));
         ann.machine.kill();
+        near.iter().filter(|_| is_lost).for_each(|it| it.kill());
         bo.restore(&cluster.network);
         world.heal();
         sleep(3 * GRACE).await;
@@ -276,14 +287,22 @@ fn stewards_after_bo_backs_a_rival(is_cut_off: bool) -> [Vec<Contact>; 2] {
 
 #[test]
 fn a_restored_steward_signs_no_rival_of_a_change_that_the_servers_have_seen() {
-    let [one, other] = stewards_after_bo_backs_a_rival(false);
-    assert_eq!(one, other);
+    for in_reach in [1, 12] {
+        let [one, other] = stewards_after_bo_backs_a_rival(in_reach, false);
+        assert_eq!(one, other);
+    }
+}
+
+#[test]
+fn a_restored_steward_signs_no_rival_of_a_change_that_it_backed_while_cut_off() {
+    let [one, other] = stewards_after_bo_backs_a_rival(0, false);
+    assert_eq!(one, other, "the chain has split");
 }
 
 #[test]
 #[should_panic(expected = "K45:")]
-fn known_bug_k45_a_restored_steward_signs_no_rival_of_a_change_that_it_signed_while_cut_off() {
-    let [one, other] = stewards_after_bo_backs_a_rival(true);
+fn known_bug_k45_a_restored_steward_signs_no_rival_although_all_who_saw_its_change_are_down() {
+    let [one, other] = stewards_after_bo_backs_a_rival(1, true);
     assert_eq!(one, other, "K45: the chain has split");
 }
 

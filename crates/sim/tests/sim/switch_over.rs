@@ -175,8 +175,7 @@ fn an_old_server_that_is_admitted_after_the_switch_over_is_never_present() {
 }
 
 #[test]
-#[should_panic(expected = "B105:")]
-fn known_bug_b105_an_old_server_is_never_present_although_an_old_steward_admits_it() {
+fn an_old_server_is_never_present_although_an_old_steward_admits_it() {
     World::run(5, async |world| {
         let plan = ClusterSpec { newcomers: 1, grace: GRACE, ..ClusterSpec::default() };
         let cluster = Cluster::start(&world, plan);
@@ -190,8 +189,13 @@ fn known_bug_b105_an_old_server_is_never_present_although_an_old_steward_admits_
         let mut list = lists.list_of(&slot).unwrap().amend(now);
         list.admit(old.member).unwrap();
         assert_eq!(lists.adopt(list.sign(&lists.network(), &cy.identity).unwrap()), Ok(true));
+        for order in [Order::Admit(old.member), Order::Approve(old.member)] {
+            assert_eq!(ann.steward().order(order).await, Err(OrderError::Outdated));
+            assert!(lists.current().member(&old.id()).is_none());
+        }
+        old.restart();
+        sleep(GRACE).await;
         ann.steward().order(Order::Admit(old.member)).await.unwrap();
-        assert!(lists.current().admitted(&old.id()).is_some());
-        assert!(lists.current().member(&old.id()).is_none(), "B105: it is present for a moment");
+        assert!(lists.current().member(&old.id()).is_some());
     });
 }

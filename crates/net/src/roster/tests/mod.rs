@@ -350,7 +350,19 @@ fn a_fleet_of_small_disks_gets_as_many_points_as_one_of_large_disks() {
     assert_eq!((Member::points_for(1, usual), Member::points_for(u64::MAX, usual)), (1, 4096));
 }
 
-/// A list has one vote on each server, so a revocation takes back the vote for its admission.
+/// As stewards on version 0.4 vote: a proposal takes back the vote for what is in force.
+#[test]
+#[should_panic(expected = "B37:")]
+fn known_bug_b37_the_front_page_stays_while_two_old_stewards_propose_different_ones() {
+    let world = World::new(3);
+    for (stewards, feed) in [(&[0, 1, 2][..], "old"), (&[0], "one"), (&[1], "other")] {
+        world.amend(stewards, |draft| draft.set_front_page(Some(feed.into())).unwrap());
+    }
+    let roster = world.directory.current();
+    assert_eq!(roster.front_page(), Some(&b"old"[..]), "B37: no majority ended the front page");
+}
+
+/// As a steward on version 0.4 votes: a revocation takes back the vote for the admission.
 #[test]
 #[should_panic(expected = "B37:")]
 fn known_bug_b37_one_signer_cannot_undo_an_admission_that_the_third_steward_never_saw() {

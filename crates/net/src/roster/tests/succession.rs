@@ -197,3 +197,15 @@ fn known_bug_k45_a_steward_who_signs_both_sides_does_not_split_the_chain() {
     tell(&other, &one);
     assert_eq!(one.network().stewards, other.network().stewards, "K45: the chain has split");
 }
+
+/// All that it sees is what it would see had these two never been replaced.
+#[test]
+#[should_panic(expected = "K45:")]
+fn known_bug_k45_former_keys_do_not_mislead_a_node_that_is_out_of_date() {
+    let [honest, stolen, late] = [(); 3].map(|()| World::new(3).directory);
+    change(&honest, &[0, 1], &[2, 3, 4]);
+    change(&stolen, &[0, 1], &[0, 1, 5]);
+    tell(&stolen, &late);
+    tell(&honest, &late);
+    assert_eq!(late.network().stewards, council(&[2, 3, 4]), "K45: it follows the thief");
+}

@@ -6,8 +6,11 @@ use shelf_net::{
     errand::{Errand, Refusal},
     identity::ServerId,
     roster::House,
+    rpc::Peers,
+    token::draw::Draw,
     wire,
 };
+use shelf_server::steward::Order;
 use shelf_sim::{ClusterSpec, World, cluster::Lie};
 use tokio::time::timeout;
 
@@ -213,10 +216,8 @@ fn homes_share_one_allowance_although_a_steward_dies_during_a_draw() {
     }
 }
 
-/// The steward's room for them went to the throwaway tokens that told it of them.
 #[test]
-#[should_panic(expected = "B83:")]
-fn known_bug_b83_a_second_home_leaves_the_first_homes_tokens_room_to_be_signed() {
+fn a_second_home_leaves_the_first_homes_tokens_room_to_be_signed() {
     World::run(9, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let pass = new_pass(&cluster, 8).await;
@@ -231,6 +232,48 @@ fn known_bug_b83_a_second_home_leaves_the_first_homes_tokens_room_to_be_signed()
         sleep(2 * TEN_MINUTES).await;
         let balance = first.refresh().await;
         assert_eq!(balance.unspent, 8);
-        assert_eq!(balance.standing_out, 0, "B83: its tokens stand out for good");
+        assert_eq!(balance.standing_out, 0, "its tokens stand out for good");
+    });
+}
+
+#[test]
+fn a_first_draw_that_was_hard_to_begin_soon_asks_for_the_views_that_it_missed() {
+    World::run(10, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let (pass, has_drawn) = (new_pass(&cluster, 4).await, Arc::new(Mutex::new(false)));
+        let opens_at = tokio::time::Instant::now() + 20 * SECOND;
+        let lie: Lie = Arc::new(move |honest, errand| {
+            if let Errand::Draw { draw, .. } = &errand {
+                let (size, mut has_drawn) = (wire::encode(draw).len(), has_drawn.lock());
+                let is_view = size < 100;
+                if tokio::time::Instant::now() < opens_at || is_view && !*has_drawn {
+                    return async { Err(Refusal::Unreachable) }.boxed();
+                }
+                *has_drawn |= size > 1000;
+            }
+            async move { honest.answer(errand).await }.boxed()
+        });
+        cluster.house(House::Courier).for_each(|it| it.set_courier_lie(Some(lie.clone())));
+        let home = Home::launch(&cluster, &pass, Lane::Desk, Vec::new());
+        assert_eq!(home.wallet().wait_for(|it| it.unspent == 4).await.standing_out, 4);
+        home.memo(&cluster).await.unwrap();
+    });
+}
+
+#[test]
+fn a_courier_that_called_as_an_outsider_carries_draws_as_soon_as_it_is_admitted() {
+    World::run(11, async |world| {
+        let cluster =
+            Cluster::start(&world, ClusterSpec { newcomers: 1, ..ClusterSpec::default() });
+        new_pass(&cluster, 4).await;
+        let (new, roster) =
+            (cluster.servers.last().unwrap(), cluster.stewards[0].directory().current());
+        let (steward, keys) = shelf_net::token::published(&roster).next().unwrap();
+        let (draw, _) = Draw::for_view(&keys.draw_key, &[1; 32]).unwrap();
+        let peers = Peers::new(new.machine.host(), new.id());
+        assert!(peers.call(&steward, &draw, SECOND).await.is_err());
+        assert_eq!(cluster.order(Order::Admit(new.member)).await, 3);
+        sleep(3 * SECOND).await;
+        assert!(peers.call(&steward, &draw, SECOND).await.is_ok_and(|it| it.is_some()));
     });
 }

@@ -2,6 +2,7 @@
 
 mod absences;
 mod circuits;
+mod claims;
 mod homes;
 mod linking;
 mod notices;

@@ -88,6 +88,24 @@ fn known_bug_b39_stewards_that_are_all_restored_at_once_issue_only_what_is_left(
     assert_eq!(drawn, 2, "B39: a drawn allowance was issued again");
 }
 
+/// A restored steward must sign what was drawn while it was down, and cannot tell which that is.
+#[test]
+#[should_panic(expected = "B39:")]
+fn known_bug_b39_restored_stewards_sign_no_second_allowance_for_an_altered_client() {
+    World::run(1, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let pass = new_pass(&cluster, 4).await;
+        Home::new(&cluster, &pass).await.stop();
+        for steward in cluster.stewards.chunks(1) {
+            restore(&cluster, steward, &pass, 4).await;
+        }
+        let mut thief = super::thieves::Thief::at(&cluster, &cluster.servers[0]);
+        thief.draw_for(&pass, 4, &[0, 1], 2, |_| true).await;
+        let signed = thief.tokens.iter().filter(|(_, it)| it.signatures.len() == 2).count();
+        assert_eq!(signed, 0, "B39: a drawn allowance was signed again");
+    });
+}
+
 #[test]
 fn a_restored_steward_signs_the_tokens_that_were_drawn_while_it_was_down() {
     World::run(5, async |world| {
@@ -140,9 +158,8 @@ fn a_restore_costs_the_only_home_no_part_of_a_later_raise() {
 }
 
 #[test]
-#[should_panic(expected = "B243:")]
-fn known_bug_b243_a_restore_costs_nothing_although_a_steward_is_down_at_the_next_draw() {
-    assert_eq!(tokens_after_a_restore_and_raises(&[]), 16, "B243: tokens were counted twice");
+fn a_restore_costs_nothing_although_a_steward_is_down_at_the_next_draw() {
+    assert_eq!(tokens_after_a_restore_and_raises(&[]), 16, "tokens were counted twice");
 }
 
 #[test]

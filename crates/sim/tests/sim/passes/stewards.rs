@@ -22,7 +22,7 @@ use shelf_sim::{
 };
 use tokio::{sync::Notify, time::timeout};
 
-use super::*;
+use super::{claims::read_no_claims, *};
 
 const TEN_MINUTES: Duration = Duration::from_secs(600);
 
@@ -112,7 +112,7 @@ fn nine_publishes_give_nine_keys_at_whichever_step_a_steward_is_replaced() {
 }
 
 /// A pass spends its two tokens, two stewards are replaced, and its allowance becomes `tokens`.
-fn drawn_by_new_homes_from_new_stewards(tokens: u32, homes: usize) -> u32 {
+fn drawn_by_new_homes_from_new_stewards(tokens: u32, homes: usize, are_old: bool) -> u32 {
     World::run(8, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let [ann, bo, _] = &cluster.stewards[..] else { unreachable!() };
@@ -126,6 +126,7 @@ fn drawn_by_new_homes_from_new_stewards(tokens: u32, homes: usize) -> u32 {
         let ed = candidate(&cluster, &pass, tokens).await;
         change([ann, &di, &ed]).await;
         sleep(10 * SECOND).await;
+        read_no_claims(&cluster, if are_old { vec![ann, &di, &ed] } else { Vec::new() }, None);
         let mut drawn = 0;
         for _ in 0..homes {
             let lists = ann.directory().to_file().directory();
@@ -140,12 +141,14 @@ fn drawn_by_new_homes_from_new_stewards(tokens: u32, homes: usize) -> u32 {
 
 #[test]
 fn replacing_two_stewards_gives_a_new_home_no_second_allowance() {
-    assert_eq!(drawn_by_new_homes_from_new_stewards(2, 1), 0);
+    assert_eq!(drawn_by_new_homes_from_new_stewards(2, 1, false), 0);
 }
 
 #[test]
 fn two_new_stewards_issue_a_new_home_only_what_a_raise_adds() {
-    assert_eq!(drawn_by_new_homes_from_new_stewards(3, 1), 1);
+    for are_old in [false, true] {
+        assert_eq!(drawn_by_new_homes_from_new_stewards(3, 1, are_old), 1);
+    }
 }
 
 #[test]
@@ -172,10 +175,9 @@ fn a_stop_outlives_the_replacement_of_a_steward_who_made_it() {
 
 /// A new steward must sign a home's tokens again, and cannot tell them from new ones.
 #[test]
-#[should_panic(expected = "B39:")]
-fn known_bug_b39_two_new_stewards_issue_what_a_raise_adds_to_only_one_home() {
-    let drawn = drawn_by_new_homes_from_new_stewards(3, 2);
-    assert_eq!(drawn, 1, "B39: a spent allowance was issued again");
+fn two_new_stewards_issue_what_a_raise_adds_to_only_one_home() {
+    let drawn = drawn_by_new_homes_from_new_stewards(3, 2, false);
+    assert_eq!(drawn, 1, "a spent allowance was issued again");
 }
 
 #[test]
@@ -413,10 +415,33 @@ fn a_key_that_a_steward_shows_to_one_reporter_alone_is_noticed_and_never_shown_t
     });
 }
 
+#[test]
+fn all_reporters_leave_out_a_stewards_signature_until_it_has_been_back_for_ten_minutes() {
+    World::run(6, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let [ann, _, cy] = &cluster.stewards[..] else { unreachable!() };
+        let home = Home::new(&cluster, &new_pass(&cluster, 1).await).await;
+        let absent = || {
+            let is_absent = |it: &SimSteward| {
+                home.client.carrier().directory().current().is_absent(&it.machine.contact().id)
+            };
+            Vec::from_iter(cluster.stewards.iter().map(is_absent))
+        };
+        cy.machine.kill();
+        sleep(30 * SECOND).await;
+        assert_eq!(absent(), [false, false, true]);
+        cy.restart();
+        ann.restart();
+        sleep(TEN_MINUTES - 30 * SECOND).await;
+        assert!(absent()[2]);
+        sleep(90 * SECOND).await;
+        assert_eq!(absent(), [false; 3]);
+    });
+}
+
 /// Everyone else finds the steward down, so only this reporter's tokens have its signature.
 #[test]
-#[should_panic(expected = "K47:")]
-fn known_bug_k47_a_steward_that_signs_for_one_reporter_alone_does_not_mark_them() {
+fn a_steward_that_signs_for_one_reporter_alone_does_not_mark_them() {
     World::run(6, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let (cheat, pass) = (&cluster.stewards[2], new_pass(&cluster, 8).await);
@@ -436,6 +461,6 @@ fn known_bug_k47_a_steward_that_signs_for_one_reporter_alone_does_not_mark_them(
         Home::new(&cluster, &pass).await.spend_all(&cluster).await;
         let issuers = Issuer::all(&cheat.directory().current(), Period::at(host.unix_time()));
         let mark = issuers.iter().find(|it| it.contact.id == contact.id).unwrap().key_id();
-        assert!(!shown.lock().contains(&mark), "K47: a courier saw the mark, with no warning");
+        assert!(!shown.lock().contains(&mark), "a courier saw the mark, with no warning");
     });
 }

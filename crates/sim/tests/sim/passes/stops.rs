@@ -183,35 +183,46 @@ fn a_steward_cannot_make_up_anothers_stop() {
     });
 }
 
-/// Ann is lost before or after the upgrade, and may have stopped the pass under 0.4, as Bo has.
-#[test]
-fn a_stop_from_version_0_4_is_taken_over_unless_all_have_compared_since() {
-    for is_lost_before in [true, false] {
-        World::run(14, async move |world| {
-            let cluster = Cluster::start(&world, ClusterSpec::default());
-            let pass = Pass::rationed([1; 32]);
-            let grants = [Grant::Tokens(4), Grant::Stopped, Grant::Tokens(4)];
-            for (index, steward) in cluster.stewards.iter().enumerate() {
-                let mut ledger = Saved::<Ledger>::open(steward.ledger.clone()).unwrap();
-                let record = Record::Grant(pass.key(), grants[index]);
-                ledger.add(&steward.machine.host(), vec![record]).await.unwrap();
-            }
-            cluster.stewards[0].restart();
-            sleep(MINUTE).await;
-            if is_lost_before {
-                cluster.stewards[0].machine.kill();
-            }
-            cluster.stewards[1..].iter().for_each(SimSteward::restart);
-            sleep(3 * MINUTE).await;
-            restore(&cluster, &cluster.stewards[..1], &pass, 4).await;
-            assert_eq!(has_stopped(&cluster.stewards[2], &pass).await, is_lost_before);
-        });
-    }
+/// Bo has stopped a pass under 0.4, and Ann has this grant for it. Ann is lost before or after the
+/// upgrade. Says whether the pass ends up stopped.
+fn is_stopped_after_an_upgrade(anns: Grant, is_lost_before: bool) -> bool {
+    World::run(14, async move |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let pass = Pass::rationed([1; 32]);
+        let grants = [anns, Grant::Stopped, Grant::Tokens(4)];
+        for (index, steward) in cluster.stewards.iter().enumerate() {
+            let mut ledger = Saved::<Ledger>::open(steward.ledger.clone()).unwrap();
+            let record = Record::Grant(pass.key(), grants[index]);
+            ledger.add(&steward.machine.host(), vec![record]).await.unwrap();
+        }
+        cluster.stewards[0].restart();
+        sleep(MINUTE).await;
+        if is_lost_before {
+            cluster.stewards[0].machine.kill();
+        }
+        cluster.stewards[1..].iter().for_each(SimSteward::restart);
+        sleep(3 * MINUTE).await;
+        restore(&cluster, &cluster.stewards[..1], &pass, 4).await;
+        has_stopped(&cluster.stewards[2], &pass).await
+    })
 }
 
 #[test]
-#[should_panic(expected = "B245:")]
-fn known_bug_b245_one_stewards_stop_does_not_outlast_a_time_with_two_stewards() {
+fn a_stop_from_version_0_4_is_taken_over_unless_all_have_compared_since() {
+    assert!(is_stopped_after_an_upgrade(Grant::Stopped, true));
+    assert!(!is_stopped_after_an_upgrade(Grant::Tokens(4), false));
+}
+
+/// Only Ann's lost disk tells this from a stop that two had made.
+#[test]
+#[should_panic(expected = "B219:")]
+fn known_bug_b219_one_stewards_stop_from_version_0_4_is_not_made_final_by_a_restore() {
+    let is_stopped = is_stopped_after_an_upgrade(Grant::Tokens(4), true);
+    assert!(!is_stopped, "B219: one steward stopped a pass for good");
+}
+
+#[test]
+fn one_stewards_stop_does_not_outlast_a_time_with_two_stewards() {
     let is_stopped = World::run(14, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let [ann, bo, _] = &cluster.stewards[..] else { unreachable!() };
@@ -230,5 +241,5 @@ fn known_bug_b245_one_stewards_stop_does_not_outlast_a_time_with_two_stewards() 
         assert_eq!(bo.directory().network().stewards.len(), 3);
         has_stopped(bo, &pass).await
     });
-    assert!(!is_stopped, "B245: one steward stopped a pass for good");
+    assert!(!is_stopped, "one steward stopped a pass for good");
 }

@@ -296,3 +296,59 @@ fn an_address_that_is_admitted_before_the_move_is_kept_until_it() {
         });
     }
 }
+
+#[test]
+fn an_admitted_address_takes_effect_at_once_if_the_server_answers_at_both() {
+    World::run(13, async |world| {
+        let cluster = founded(&world, 3).await;
+        let (all, old) = (Vec::from_iter(&cluster.stewards), &cluster.servers[1]);
+        let other = cluster.start_elsewhere(old);
+        let member = Member { contact: other.member.contact, ..old.member };
+        decide(&all[..2], Order::Admit(member)).await;
+        sleep(2 * GRACE).await;
+        assert_eq!(cluster.servers[0].directory().current().member(&old.id()), Some(&member));
+    });
+}
+
+/// Version 0.4 left the old address as the alternate, which is also how a move to come is listed.
+#[test]
+#[should_panic(expected = "B218:")]
+fn known_bug_b218_a_copy_at_the_old_address_does_not_undo_a_move_that_version_0_4_finished() {
+    World::run(14, async |world| {
+        let cluster = founded(&world, 3).await;
+        let (old, lists) = (&cluster.servers[1], cluster.servers[0].directory());
+        let moved = cluster.start_elsewhere(old);
+        let listed = || lists.current().member(&old.id()).map(|it| it.contact);
+        for steward in &cluster.stewards {
+            let mut list =
+                lists.list_of(&id(steward)).unwrap().amend(steward.machine.host().unix_time());
+            list.admit(moved.member).unwrap();
+            lists.adopt(list.sign(&lists.network(), &steward.identity).unwrap()).unwrap();
+        }
+        sleep(GRACE).await;
+        assert_eq!(listed(), Some(moved.member.contact));
+        moved.kill();
+        sleep(GRACE / 2).await;
+        moved.restart();
+        sleep(2 * GRACE).await;
+        assert_eq!(listed(), Some(moved.member.contact), "B218: the move was undone");
+    });
+}
+
+#[test]
+#[should_panic(expected = "B37:")]
+fn known_bug_b37_one_signer_cannot_undo_a_change_that_the_third_steward_never_saw() {
+    World::run(15, async |world| {
+        let cluster = founded(&world, 3).await;
+        let ([ann, bo, cy], old) = (&cluster.stewards[..], cluster.servers[1].member) else {
+            unreachable!()
+        };
+        let changed = Member { bandwidth: 2 * old.bandwidth, ..old };
+        let listed = || cluster.servers[0].directory().current().member(&old.id()).copied();
+        cy.machine.kill();
+        decide(&[ann, bo], Order::Approve(changed)).await;
+        assert_eq!(listed(), Some(changed));
+        decide(&[ann], Order::Approve(old)).await;
+        assert_eq!(listed(), Some(changed), "B37: one steward changed a server");
+    });
+}

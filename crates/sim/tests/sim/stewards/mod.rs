@@ -5,6 +5,7 @@ mod decisions;
 mod front_page;
 mod model;
 mod restores;
+mod revocations;
 mod withdrawals;
 
 use std::time::Duration;

@@ -24,7 +24,7 @@ struct Model {
     in_force: BTreeMap<usize, Listing>,
     /// What too few stewards want so far, and who they are.
     proposed: BTreeMap<usize, (Listing, BTreeSet<ServerId>)>,
-    /// Decided since a steward went down. One of its signers alone can undo such a decision.
+    /// Decided since a steward went down. One of its signers alone can change such a server back.
     unseen: BTreeSet<usize>,
     front_page: Option<Vec<u8>>,
 }
@@ -116,7 +116,8 @@ impl History<'_> {
         decide(&[steward], wanted.map_or(Order::Revoke(member.id()), approve)).await;
         self.model.proposed.insert(subject, (wanted, [id(steward)].into()));
         for other in self.up.clone() {
-            if self.model.unseen.contains(&subject) && self.model.proposed.contains_key(&subject) {
+            let could_undo = wanted.is_some() && self.model.unseen.contains(&subject);
+            if could_undo && self.model.proposed.contains_key(&subject) {
                 self.second(&other, steward).await;
             }
         }

@@ -1,0 +1,161 @@
+//! Homes tell the stewards what their pass has drawn, and make do where a steward cannot be told.
+
+use std::collections::BTreeMap;
+
+use futures::FutureExt;
+use shelf_net::{
+    errand::{Errand, Refusal},
+    roster::House,
+    token::draw::{DrawKey, Question, READS_CLAIMS},
+};
+use shelf_sim::{
+    ClusterSpec, World,
+    cluster::{Lie, SimSteward},
+};
+
+use super::{restores::restore, *};
+
+/// Has the `old` stewards answer draws as version 0.4 does. If `only_signer` is given, no tokens
+/// reach any other steward.
+pub(super) fn read_no_claims(
+    cluster: &Cluster,
+    old: Vec<&SimSteward>,
+    only_signer: Option<&SimSteward>,
+) {
+    let id = |it: &SimSteward| it.machine.contact().id;
+    let keys =
+        cluster.stewards.iter().chain(old.clone()).map(|it| (id(it), DrawKey::of(&it.identity)));
+    let (keys, old) = (BTreeMap::from_iter(keys), Vec::from_iter(old.into_iter().map(id)));
+    let only_signer = only_signer.map(id);
+    let lie: Lie = Arc::new(move |honest, errand| {
+        let mut old_channel = None;
+        if let Errand::Draw { steward, draw } = &errand
+            && let Some(key) = keys.get(steward)
+            && let Some((Question::Tokens(request, claim), channel)) = key.open(draw)
+        {
+            let is_cut =
+                !request.blinded.is_empty() && only_signer.is_some_and(|it| it != *steward);
+            if is_cut || claim.is_some() && old.contains(steward) {
+                return async { Err(Refusal::Busy) }.boxed();
+            }
+            old_channel = old.contains(steward).then_some(channel);
+        }
+        async move {
+            let answer = honest.answer(errand).await?;
+            let Some(channel) = old_channel else { return Ok(answer) };
+            let mut reply = channel.read_reply(&answer).unwrap();
+            reply.iter_mut().for_each(|it| it.signatures.retain(|it| *it != READS_CLAIMS));
+            Ok(channel.reply(&reply, *answer.first_chunk().unwrap()))
+        }
+        .boxed()
+    });
+    cluster.house(House::Courier).for_each(|it| it.set_courier_lie(Some(lie.clone())));
+}
+
+async fn draw(cluster: &Cluster, pass: &Pass, wallet: Vec<u8>) -> (u32, Vec<u8>) {
+    let home = Home::open(cluster, pass, wallet).await;
+    (home.unspent(), home.stop())
+}
+
+#[test]
+fn homes_share_one_allowance_whichever_stewards_run_version_0_4() {
+    crate::in_parallel(1..8usize, |&old| {
+        World::run(7, async move |world| {
+            let cluster = Cluster::start(&world, ClusterSpec::default());
+            let stewards = cluster.stewards.iter().enumerate();
+            let old = stewards.filter(|it| old >> it.0 & 1 == 1).map(|it| it.1);
+            read_no_claims(&cluster, old.collect(), None);
+            let (pass, mut drawn) = (new_pass(&cluster, 8).await, Vec::new());
+            for (steward, allowance) in cluster.stewards.iter().zip([8, 16, 16]) {
+                set_grant(&cluster, &pass, Grant::Tokens(allowance)).await;
+                steward.machine.kill();
+                drawn.push(draw(&cluster, &pass, Vec::new()).await.0);
+                steward.restart();
+                sleep(30 * SECOND).await;
+            }
+            assert_eq!(drawn, [8, 8, 0]);
+        });
+    });
+}
+
+/// What three homes draw of 16 tokens. The second is killed when only Ann has signed its batch,
+/// and completes it with Cy, who missed the first home's draw.
+fn drawn_around_a_kill(is_cy_old: bool) -> [u32; 3] {
+    World::run(8, async move |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+        let (pass, old) = (new_pass(&cluster, 8).await, Vec::from_iter(is_cy_old.then_some(cy)));
+        cy.machine.kill();
+        let (first, _) = draw(&cluster, &pass, Vec::new()).await;
+        cy.restart();
+        set_grant(&cluster, &pass, Grant::Tokens(16)).await;
+        sleep(30 * SECOND).await;
+        read_no_claims(&cluster, old.clone(), Some(ann));
+        let (none, wallet) = draw(&cluster, &pass, Vec::new()).await;
+        assert_eq!(none, 0);
+        read_no_claims(&cluster, old, None);
+        bo.machine.kill();
+        let (second, _) = draw(&cluster, &pass, wallet).await;
+        bo.restart();
+        sleep(30 * SECOND).await;
+        ann.machine.kill();
+        [first, second, draw(&cluster, &pass, Vec::new()).await.0]
+    })
+}
+
+#[test]
+fn homes_share_one_allowance_although_one_is_killed_as_a_steward_dies() {
+    assert_eq!(drawn_around_a_kill(false), [8, 8, 0]);
+}
+
+#[test]
+#[should_panic(expected = "B83:")]
+fn known_bug_b83_so_they_do_with_a_steward_on_version_0_4() {
+    assert_eq!(drawn_around_a_kill(true), [8, 8, 0], "B83: the homes drew too much");
+}
+
+#[test]
+fn a_batch_that_one_steward_signed_is_counted_once_by_a_restored_one() {
+    for allowance in [4, 8] {
+        World::run(9, async move |world| {
+            let cluster = Cluster::start(&world, ClusterSpec::default());
+            let [ann, _, cy] = &cluster.stewards[..] else { unreachable!() };
+            let pass = new_pass(&cluster, 4).await;
+            read_no_claims(&cluster, Vec::new(), Some(ann));
+            let (_, wallet) = draw(&cluster, &pass, Vec::new()).await;
+            read_no_claims(&cluster, Vec::new(), None);
+            restore(&cluster, &cluster.stewards[1..2], &pass, 4).await;
+            set_grant(&cluster, &pass, Grant::Tokens(allowance)).await;
+            cy.machine.kill();
+            assert_eq!(draw(&cluster, &pass, wallet).await.0, allowance);
+        });
+    }
+}
+
+/// One home draws at random times among raises, outages and restores, one steward at a time.
+#[test]
+fn the_only_home_gets_exactly_its_allowance_through_any_history() {
+    crate::in_parallel(0..4u64, |&seed| {
+        World::run(seed, async |world| {
+            let (cluster, mut rng) = (Cluster::start(&world, ClusterSpec::default()), world.rng());
+            let (pass, mut allowance, mut wallet) = (new_pass(&cluster, 2).await, 2, Vec::new());
+            for _ in 0..6 {
+                let down = rng.random_range(0..3);
+                allowance += rng.random_range(1..4);
+                set_grant(&cluster, &pass, Grant::Tokens(allowance)).await;
+                cluster.stewards[down].machine.kill();
+                let home = Home::open(&cluster, &pass, wallet).await;
+                let balance = home.refresh().await;
+                assert_eq!((balance.unspent, balance.elsewhere), (allowance, 0), "seed {seed}");
+                wallet = home.stop();
+                if rng.random() {
+                    restore(&cluster, &cluster.stewards[down..=down], &pass, allowance).await;
+                } else {
+                    cluster.stewards[down].restart();
+                    sleep(30 * SECOND).await;
+                }
+            }
+            assert_eq!(draw(&cluster, &pass, Vec::new()).await.0, 0, "seed {seed}");
+        });
+    });
+}
