@@ -83,7 +83,10 @@ pub fn export(folder: &Folder, output: &Path) -> Result<()> {
     for house in House::ALL.into_iter().filter(|house| roster.house(*house).is_empty()) {
         eprintln!("warning: the {house} house has no server yet, so clients cannot use this file.");
     }
-    if roster.passes().all(|(_, state)| *state != PassState::Current) {
+    let issuers = shelf_net::token::published(&roster).count();
+    if roster.passes().all(|(_, state)| *state != PassState::Current)
+        && issuers < file.network.majority()
+    {
         eprintln!("warning: no pass is current, so nobody can publish.");
     }
     files::write_public(output, file.to_toml())?;

@@ -55,7 +55,7 @@ pub struct Batch {
 pub struct Slot {
     /// Of its key, and of its blinding.
     pub seed: Zeroizing<[u8; 32]>,
-    /// One for each of the batch's signers.
+    /// One for each of the batch's signers. It is empty if that steward left this token out.
     pub signatures: Vec<Bytes>,
     pub usage: Usage,
     /// `None` while it is fresh, and if version 0.3 offered it. It is saved as a record of its own.
@@ -164,6 +164,13 @@ impl Batch {
     /// How many of `keys` have signed it.
     pub fn votes(&self, keys: &[KeyId]) -> usize {
         keys.iter().filter(|key| self.signers.contains(key)).count()
+    }
+
+    /// How many of `keys` have signed the token at `index`, or did before it was erased.
+    pub fn votes_for(&self, index: usize, keys: &[KeyId]) -> usize {
+        let signatures = self.signers.iter().zip(&self.tokens[index].signatures);
+        self.votes(keys)
+            - signatures.filter(|(key, it)| it.is_empty() && keys.contains(key)).count()
     }
 
     /// How many of its tokens `test` picks.

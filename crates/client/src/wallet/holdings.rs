@@ -96,7 +96,11 @@ impl<'a> Holdings<'a> {
 
     /// The tokens that the network would take.
     pub fn spendable(&self) -> impl Iterator<Item = (Place, Usage)> + Clone {
-        self.signed().flat_map(tokens)
+        let is_signed = |((number, index), _): &(Place, Usage)| {
+            self.contents.batches[number].votes_for(*index, &self.issuers.ids)
+                >= self.issuers.majority
+        };
+        self.signed().flat_map(tokens).filter(is_signed)
     }
 
     /// The tokens that were offered, and have not been seen to pay.
@@ -118,9 +122,10 @@ impl<'a> Holdings<'a> {
     /// The fresh tokens that `filter` lets through, without those that stand out if there are others.
     pub fn best_fresh(&self, filter: impl Fn(&Place) -> bool) -> Vec<Place> {
         let fresh = |stands_out| -> Vec<_> {
-            let batches = self.signed().filter(|(_, batch)| self.stands_out(batch) == stands_out);
-            let fresh = batches.flat_map(tokens).filter(|(_, usage)| *usage == Usage::Fresh);
-            fresh.map(|(place, _)| place).filter(&filter).collect()
+            let fresh = self.spendable().filter(|(_, usage)| *usage == Usage::Fresh);
+            let fresh =
+                fresh.map(|(place, _)| place).filter(|it| self.is_marked(*it) == stands_out);
+            fresh.filter(&filter).collect()
         };
         Some(fresh(false)).filter(|it| !it.is_empty()).unwrap_or_else(|| fresh(true))
     }
@@ -141,7 +146,7 @@ impl<'a> Holdings<'a> {
 
     pub fn balance(&self, supply: DrawState, clock_ahead: Duration) -> Balance {
         let count = |test: fn(Usage) -> bool| self.signed().map(|(_, it)| it.count(test)).sum();
-        let marked = self.signed().filter(|(_, batch)| self.stands_out(batch));
+        let unspent = self.spendable().filter(|(_, usage)| usage.is_unspent());
         let issued = self.issuers.agreed(self.accounts().map(|(_, it)| it.issued));
         // Until a draw has ended, a steward may have counted tokens whose signatures are on their way.
         let (coming, elsewhere) = match supply {
@@ -151,9 +156,9 @@ impl<'a> Holdings<'a> {
         };
         Balance {
             allowance: self.allowance(),
-            unspent: count(Usage::is_unspent),
+            unspent: unspent.clone().count() as u32,
             in_doubt: 0,
-            standing_out: marked.map(|(_, batch)| batch.count(Usage::is_unspent)).sum(),
+            standing_out: unspent.filter(|(place, _)| self.is_marked(*place)).count() as u32,
             coming,
             resumable: count(|usage| matches!(usage, Usage::Paid(_))),
             elsewhere,
@@ -184,16 +189,14 @@ impl<'a> Holdings<'a> {
     }
 
     /// Whether the token at `place` could be told from those that other reporters draw now.
-    pub fn is_marked(&self, place: Place) -> bool {
-        self.stands_out(&self.contents.batches[&place.0])
-    }
-
-    /// Other reporters' tokens show any majority of the common keys, and this batch's cannot.
+    ///
+    /// Other reporters' tokens show any majority of the common keys, and this one cannot.
     /// Nobody can draw from a steward that is down, so its signature is not missed (R4).
-    fn stands_out(&self, batch: &Batch) -> bool {
+    pub fn is_marked(&self, (number, index): Place) -> bool {
+        let batch = &self.contents.batches[&number];
         // An upgrade while too few stewards can give their views must not hide good tokens.
         let has_good_keys = self.has_common_keys || batch.predates_views && !self.has_dissent;
-        !has_good_keys || batch.votes(&self.on_offer) < self.on_offer.len()
+        !has_good_keys || batch.votes_for(index, &self.on_offer) < self.on_offer.len()
     }
 
     fn is_signed(&self, batch: &Batch) -> bool {

@@ -312,7 +312,7 @@ impl<'a> Round<'a> {
             let Some(mut account) = reply.flatten() else { continue };
             let count = blinded.kept.len() as u32;
             let signatures = std::mem::take(&mut account.signatures);
-            match host.blocking(move || blinded.unblind(signatures)).await {
+            match host.blocking(move || blinded.unblind(signatures, is_new)).await {
                 Some(signatures) => {
                     let signer = self.issuers.ids[steward];
                     records.push(Record::Signed { batch: number, signer, signatures });
@@ -403,10 +403,14 @@ impl Request {
     }
 
     /// A signature for each token, or `None` unless all are right. An erased token's is of no use.
-    fn unblind(&self, signatures: Vec<Bytes>) -> Option<Vec<Bytes>> {
-        (signatures.len() == self.kept.len()).then_some(())?;
+    /// Unless they are new, some may be empty: a copy of this home has spent those.
+    fn unblind(&self, signatures: Vec<Bytes>, is_new: bool) -> Option<Vec<Bytes>> {
+        let missing = signatures.iter().filter(|it| it.is_empty()).count();
+        (signatures.len() == self.kept.len()
+            && missing < if is_new { 1 } else { signatures.len() })
+        .then_some(())?;
         let others = signatures.into_iter().zip(&self.kept).filter(|(_, kept)| kept.is_none());
-        Some(self.merge(self.others.unblind(&Vec::from_iter(others.map(|it| it.0)))?))
+        Some(self.merge(self.others.unblind_some(&Vec::from_iter(others.map(|it| it.0)))?))
     }
 
     fn merge(&self, others: Vec<Bytes>) -> Vec<Bytes> {

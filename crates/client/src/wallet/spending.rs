@@ -146,7 +146,7 @@ impl Wallet {
         let slot = &batch.tokens[place.1];
         let all = batch.signers.iter().copied().zip(slot.signatures.iter().cloned());
         let mut signatures: Vec<_> =
-            all.filter(|(id, _)| holdings.issuers.ids.contains(id)).collect();
+            all.filter(|(id, it)| !it.is_empty() && holdings.issuers.ids.contains(id)).collect();
         signatures.shuffle(&mut self.host().rng());
         let issuers = holdings.issuers.all.iter().zip(&holdings.issuers.ids);
         let roster = self.carrier.directory().current();

@@ -123,6 +123,8 @@ fn stewards_issue_raise_and_stop_and_what_a_retired_pass_stored_is_still_repaire
     old.run("publish --yes").arg(net.file(1000)).fails_with(&["retired"]);
     home.publish(net.file(1000));
     home.run("publish --yes").arg(net.file(1000)).fails_with(&["raise it"]);
+    let export = steward(&net, 0, "export").flag("--output", net.fresh_path()).output();
+    assert!(export.status.success() && !String::from_utf8_lossy(&export.stderr).contains("nobody"));
     for index in 0..2 {
         let raised = steward(&net, index, &format!("pass raise {id} --allowance 2MiB")).output();
         // Accepting the id that was typed would put its old allowance back.

@@ -111,10 +111,18 @@ impl Blinded {
 
     /// The signatures on the tokens themselves, or `None` unless every one is right.
     pub fn unblind(&self, signatures: &[Bytes]) -> Option<Vec<Bytes>> {
+        self.unblind_some(signatures).filter(|all| all.iter().all(|it| !it.is_empty()))
+    }
+
+    /// The same, but an empty signature stays empty.
+    pub fn unblind_some(&self, signatures: &[Bytes]) -> Option<Vec<Bytes>> {
         if signatures.len() != self.tokens.len() {
             return None;
         }
         let unblind = |((token, blinding), signature): (&(PassKey, _), &Bytes)| {
+            if signature.is_empty() {
+                return Some(Bytes::new());
+            }
             let signature = BlindSignature(signature.to_vec());
             self.key.finalize(&signature, blinding, token.0.0).ok().map(|it| it.0.into())
         };

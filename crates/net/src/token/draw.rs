@@ -93,6 +93,7 @@ pub struct Account {
     /// The secret half of the period's permit key.
     pub permit_seed: [u8; 32],
     /// One for each blinded token, or none if they would pass the allowance. See [`READS_CLAIMS`].
+    /// Among tokens that are not new, one is empty if a copy of the home has sent another in its place.
     pub signatures: Vec<Bytes>,
 }
 

@@ -3,6 +3,8 @@
 //! A steward keeps two numbers. What it has signed bounds any client. What the pass has drawn in
 //! all tells honest homes how much is left, and only a client's claim keeps that exact.
 
+use std::slice;
+
 use bytes::Bytes;
 use shelf_net::{
     token::draw::{Claim, PIECE_TOKENS, Request},
@@ -11,38 +13,59 @@ use shelf_net::{
 
 use super::{Ledger, Record, ledger::DrawHash};
 
+/// What a steward does about one request.
+#[derive(Default)]
+pub(super) struct Verdict {
+    /// To be saved before anything is signed.
+    pub records: Vec<Record>,
+    /// For each token, whether it is signed.
+    pub signs: Vec<bool>,
+}
+
 impl Ledger {
-    /// The records that count `request`, or `None` if it must not be signed.
-    pub(super) fn count(
-        &self,
-        request: &Request,
-        claim: Option<Claim>,
-        allowance: u32,
-    ) -> Option<Vec<Record>> {
+    pub(super) fn count(&self, request: &Request, claim: Option<Claim>, allowance: u32) -> Verdict {
         let (pass, period, blinded) = (request.pass(), request.period, &request.blinded[..]);
-        let is_new = |tokens: &&[Bytes]| !self.has_counted(period, pass, &hash(tokens));
+        let is_counted = |tokens: &[Bytes]| self.has_counted(period, pass, &hash(tokens));
+        let (had, is_again) = (self.tally(period, pass), claim.is_some_and(|it| !it.is_new));
         // Version 0.3 counted each draw whole.
-        let uncounted = Some(blinded).filter(is_new).unwrap_or_default();
-        let pieces: Vec<_> = uncounted.chunks(PIECE_TOKENS).filter(is_new).collect();
-        let asked: u32 = pieces.iter().map(|piece| piece.len() as u32).sum();
-        let had = self.tally(period, pass);
-        let room = allowance.saturating_sub(had.tokens);
-        (asked <= room.saturating_add(had.owed)).then_some(())?;
-        let (tokens, claimed) = match claim {
-            Some(claim) => {
-                let end = claim.before.saturating_add(blinded.len() as u32);
-                // A count that was copied from another steward may include these very tokens.
-                let adds = claim.is_new && end > had.inherited;
-                (!adds || asked <= allowance.saturating_sub(had.drawn())).then_some(())?;
-                (asked.saturating_sub(had.owed), end)
+        let is_repeat = is_counted(blinded);
+        let (mut signs, mut pieces) = (Vec::new(), Vec::new());
+        for piece in blinded.chunks(PIECE_TOKENS) {
+            let is_repeat = is_repeat || is_counted(piece);
+            // A home sends others in place of the tokens that it has spent, and its backup does not.
+            let is_known = |it| is_repeat || is_again && is_counted(slice::from_ref(it));
+            let known = Vec::from_iter(piece.iter().map(is_known));
+            if !known.contains(&true) {
+                pieces.push((signs.len(), piece));
             }
+            signs.extend(known);
+        }
+        let asked: u32 = pieces.iter().map(|(_, piece)| piece.len() as u32).sum();
+        let room = allowance.max(had.agreed).saturating_sub(had.tokens);
+        let end = claim.map(|it| it.before.saturating_add(blinded.len() as u32));
+        // A count that was copied from another steward may include these very tokens.
+        let adds = !is_again && end.is_some_and(|end| end > had.inherited);
+        if asked > room.saturating_add(had.owed)
+            || adds && asked > allowance.saturating_sub(had.drawn())
+        {
+            return Verdict {
+                records: Vec::new(),
+                signs: if is_again { signs } else { Vec::new() },
+            };
+        }
+        let (tokens, claimed) = match end {
+            Some(end) => (asked.saturating_sub(had.owed), end),
             // They are taken to be new as far as they fit.
             None if had.claimed > 0 => (asked.min(room), had.claimed.saturating_add(asked)),
             None => (asked.min(room), 0),
         };
-        let mut records = Vec::new();
+        let (mut records, mut draws) = (Vec::new(), Vec::new());
+        for (start, piece) in pieces {
+            signs[start..][..piece.len()].fill(true);
+            draws.push(hash(piece));
+            draws.extend(piece.chunks(1).filter(|_| is_again).map(hash));
+        }
         if asked > 0 {
-            let draws = pieces.into_iter().map(hash).collect();
             records.push(Record::Drawn { period, pass, tokens, draws });
         }
         if asked > tokens {
@@ -52,7 +75,7 @@ impl Ledger {
         if claimed > had.drawn().max(had.tokens + tokens) {
             records.push(Record::Claimed { period, pass, tokens: claimed });
         }
-        Some(records)
+        Verdict { records, signs }
     }
 }
 

@@ -18,7 +18,7 @@ pub enum Grant {
     Stopped,
 }
 
-/// The hash of the blinded tokens in one piece of a draw, by which a repeat of it is known.
+/// The hash of the blinded tokens in one piece of a draw, or of one token, by which a repeat of it is known.
 pub type DrawHash = [u8; 16];
 
 /// Whether a ledger has counted all that its steward has signed.
@@ -66,6 +66,9 @@ pub(super) struct Tally {
     pub owed: u32,
     /// The most that the pass's own clients have said it has drawn.
     pub claimed: u32,
+    /// What more than one steward had counted when `inherited` was copied. So many may be signed
+    /// again, although the allowance has been lowered since.
+    pub agreed: u32,
 }
 
 impl Tally {
@@ -87,6 +90,7 @@ pub enum Record {
     Stop(Stop),
     HasAllStops,
     Claimed { period: Period, pass: PassKey, tokens: u32 },
+    Agreed { period: Period, pass: PassKey, tokens: u32 },
 }
 
 impl Ledger {
@@ -126,7 +130,8 @@ impl Ledger {
     /// Under a new key every token of `period` must be signed again, as by a new steward.
     pub(super) fn start_over(&mut self, period: Period) {
         for (_, drawn) in self.drawn.iter_mut().filter(|((it, _), _)| *it == period) {
-            let tally = Tally { inherited: drawn.tally.drawn(), ..Tally::default() };
+            let (inherited, agreed) = (drawn.tally.drawn(), drawn.tally.agreed);
+            let tally = Tally { inherited, agreed, ..Tally::default() };
             *drawn = Drawn { tally, draws: BTreeSet::new() };
         }
     }
@@ -180,6 +185,9 @@ impl State for Ledger {
             Record::Claimed { period, pass, tokens } => {
                 self.drawn.entry((period, pass)).or_default().tally.claimed = tokens;
             }
+            Record::Agreed { period, pass, tokens } => {
+                self.drawn.entry((period, pass)).or_default().tally.agreed = tokens;
+            }
             Record::Unused(..) => {}
             Record::Stop(Stop { pass, by, signature }) => {
                 self.stops.entry(pass).or_default().insert(by, signature);
@@ -204,11 +212,12 @@ impl State for Ledger {
             Record::Drawn { period, pass, tokens: drawn.tally.tokens, draws }
         });
         let details = self.drawn.iter().flat_map(|(&(period, pass), drawn)| {
-            let Tally { inherited, owed, claimed, .. } = drawn.tally;
+            let Tally { inherited, owed, claimed, agreed, .. } = drawn.tally;
             [
                 (inherited > 0).then_some(Record::Inherited { period, pass, tokens: inherited }),
                 (owed > 0).then_some(Record::Owed { period, pass, tokens: owed }),
                 (claimed > 0).then_some(Record::Claimed { period, pass, tokens: claimed }),
+                (agreed > 0).then_some(Record::Agreed { period, pass, tokens: agreed }),
             ]
         });
         let doubt = self.counts.filter(|it| *it != Counts::Whole).map(Record::Counts);

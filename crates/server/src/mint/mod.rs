@@ -33,6 +33,7 @@ use shelf_net::{
 };
 use tokio::sync::Semaphore;
 
+use self::counting::Verdict;
 pub use self::{
     ledger::{Counts, Grant, Ledger, Record},
     orders::{
@@ -245,18 +246,20 @@ impl Mint {
             return Some(None);
         };
         ledger.state().has_counts_for(period).then_some(())?;
-        let records = ledger.state().count(&request, claim, allowance);
-        let fits = records.is_some();
-        self.save(&mut ledger, records.unwrap_or_default()).await?;
+        let Verdict { records, signs } = ledger.state().count(&request, claim, allowance);
+        self.save(&mut ledger, records).await?;
         let issued = ledger.state().drawn(period, pass);
         drop(ledger);
         let (blinded, mut signatures) = (request.blinded, Vec::new());
         if blinded.is_empty() {
             signatures.push(READS_CLAIMS);
-        } else if fits {
+        } else if signs.contains(&true) {
             let _signer = self.signers.acquire().await;
-            let sign = move || blinded.iter().map(|it| key.sign(it)).collect::<Option<_>>();
-            signatures = self.host.blocking(sign).await?;
+            let sign = move |(it, signs): (Bytes, _)| {
+                if signs { key.sign(&it) } else { Some(Bytes::new()) }
+            };
+            let sign_all = move || blinded.into_iter().zip(signs).map(sign).collect::<Option<_>>();
+            signatures = self.host.blocking(sign_all).await?;
         }
         Some(Some(Account { allowance, issued, permit_seed: self.permit_seed(period), signatures }))
     }

@@ -128,14 +128,18 @@ impl Mint {
         let mut ledger = self.ledger.lock().await;
         let (state, mut records) = (ledger.state(), Vec::new());
         if let Some(last) = awaited {
-            let mut issued = BTreeMap::<_, u32>::new();
+            let mut issued = BTreeMap::<_, Vec<u32>>::new();
             for row in ledgers.iter().flatten().flat_map(|it| &it.rows) {
                 for &(period, tokens) in row.issued.iter().filter(|it| it.0 <= last) {
-                    let most = issued.entry((period, row.pass)).or_default();
-                    *most = tokens.max(*most);
+                    issued.entry((period, row.pass)).or_default().push(tokens);
                 }
             }
-            for ((period, pass), most) in issued {
+            for ((period, pass), mut counts) in issued {
+                counts.sort_unstable_by(|a, b| b.cmp(a));
+                let (most, agreed) = (counts[0], counts.get(enough - 1).copied().unwrap_or(0));
+                if agreed > state.tally(period, pass).agreed {
+                    records.push(Record::Agreed { period, pass, tokens: agreed });
+                }
                 let tokens = most.saturating_sub(state.issued(period, pass));
                 if is_lost && tokens > 0 {
                     // Any of them may have been drawn while we were down.
@@ -207,8 +211,10 @@ async fn fetch(peers: &Peers, from: &Contact, only_stopped: bool) -> Option<Ledg
         all.has_all_stops &= page.has_all_stops;
         all.rows.extend(page.rows);
         if is_last {
-            // A pass that came twice would give one steward two votes.
-            return all.rows.is_sorted_by(|a, b| a.pass < b.pass).then_some(all);
+            // A pass or period that came twice would give one steward two votes.
+            let is_sound = all.rows.is_sorted_by(|a, b| a.pass < b.pass)
+                && all.rows.iter().all(|it| it.issued.is_sorted_by(|a, b| a.0 < b.0));
+            return is_sound.then_some(all);
         }
     }
     None

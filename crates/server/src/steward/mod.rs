@@ -71,6 +71,9 @@ pub struct Records {
     pub calendar: Calendar,
     #[serde(default)]
     pub changes: Changes,
+    /// Whether `changes` has the votes from before these records began.
+    #[serde(default)]
+    pub has_earlier_changes: bool,
     /// The front page in force, empty for none, when this steward last named one. Until a majority
     /// decide on another, the steward's own choice is a proposal and is not out of date.
     #[serde(default)]
@@ -222,8 +225,14 @@ impl Shared {
     async fn edit_records<T>(&self, edit: impl FnOnce(&mut Records) -> T) -> io::Result<T> {
         let save = self.save_records.lock().await;
         let mut records = self.records.lock().clone();
-        let outcome = edit(&mut records);
         let (now, own) = (self.host.unix_time(), self.own_list());
+        if !records.has_earlier_changes && self.caught_up.load(Ordering::Acquire) {
+            own.iter().for_each(|own| {
+                records.changes.note_votes(own, &Ballots::of(&self.directory), now)
+            });
+            records.has_earlier_changes = true;
+        }
+        let outcome = edit(&mut records);
         records.queue.prune(&self.directory, own.as_ref(), now);
         records.changes.prune(|| Ballots::of(&self.directory), now);
         if let Some(own) = own {

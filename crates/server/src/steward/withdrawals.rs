@@ -1,11 +1,11 @@
 //! Keeps a change that a volunteer has withdrawn, or replaced by another, from taking effect.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use shelf_net::{
     identity::ServerId,
-    roster::{Ballots, Draft, House, Member, Network},
+    roster::{Ballots, Draft, House, Member, Network, SignedList},
 };
 
 use super::{Application, Queued, applications::LIFETIME};
@@ -75,6 +75,30 @@ impl Changes {
             self.0.extract_if(.., |it| it.id == new.id).next();
         }
         self.0.push(new);
+    }
+
+    /// Takes each vote in `own` that is not in force to have been asked for. A steward that was
+    /// restored, or ran version 0.4, has no note of that.
+    pub(super) fn note_votes(&mut self, own: &SignedList, ballots: &Ballots, now: Duration) {
+        let alternates = BTreeMap::from_iter(own.alternates());
+        for (member, _) in own.members() {
+            let Some((_, agreed)) = ballots.in_force(&member.id()) else { continue };
+            let mut addresses =
+                [&member.contact.address].into_iter().chain(alternates.get(&member.id()));
+            let change = Change {
+                id: member.id(),
+                address: *addresses
+                    .find(|it| !agreed.contains(it))
+                    .unwrap_or(&member.contact.address),
+                points: (member.house != House::Guard).then_some(member.points),
+                bandwidth: member.bandwidth,
+                noted: now.as_secs(),
+                is_withdrawn: false,
+            };
+            if !change.is_in_force(ballots) && !self.0.iter().any(|it| it.is_like(&change)) {
+                self.0.push(change);
+            }
+        }
     }
 
     /// Withdraws all that `member` has asked for, other than what it wants now.

@@ -13,7 +13,11 @@ use shelf_sim::{
     cluster::{Lie, SimSteward},
 };
 
-use super::{restores::restore, *};
+use super::{
+    restores::{restore, start_with_random_keys},
+    stewards::{candidate, change},
+    *,
+};
 
 /// Has the `old` stewards answer draws as version 0.4 does. If `only_signer` is given, no tokens
 /// reach any other steward.
@@ -158,4 +162,75 @@ fn the_only_home_gets_exactly_its_allowance_through_any_history() {
             assert_eq!(draw(&cluster, &pass, Vec::new()).await.0, 0, "seed {seed}");
         });
     });
+}
+
+/// Gives the steward at `index` a new key, by a successor or by the loss of one that 0.4 drew.
+async fn renew(
+    cluster: &Cluster,
+    stewards: &mut [SimSteward],
+    index: usize,
+    pass: &Pass,
+    tokens: u32,
+    is_replaced: bool,
+) {
+    if !is_replaced {
+        return restore(cluster, &stewards[index..=index], pass, tokens).await;
+    }
+    let new = candidate(cluster, pass, tokens).await;
+    change([&stewards[(index + 1) % 3], &stewards[(index + 2) % 3], &new]).await;
+    sleep(30 * SECOND).await;
+    std::mem::replace(&mut stewards[index], new).machine.kill();
+}
+
+/// Runs a home until it has had its tokens signed again.
+async fn reopen(cluster: &Cluster, pass: &Pass, wallet: Vec<u8>) -> Home {
+    let home = Home::launch(cluster, pass, Lane::Desk, wallet);
+    sleep(180 * SECOND).await;
+    home.refresh().await;
+    home
+}
+
+#[test]
+fn a_backup_keeps_its_tokens_although_the_home_had_them_signed_again() {
+    crate::in_parallel([(1, true), (2, true), (2, false)], |&(changes, is_replaced)| {
+        World::run(10, async move |world| {
+            let cluster = start_with_random_keys(&world).await;
+            let (pass, mut stewards) = (new_pass(&cluster, 20).await, cluster.stewards.clone());
+            let (_, backup) = draw(&cluster, &pass, Vec::new()).await;
+            let home = Home::open(&cluster, &pass, backup.clone()).await;
+            home.file(&cluster, 3).await.unwrap();
+            let mut wallet = home.stop();
+            for index in 0..changes {
+                renew(&cluster, &mut stewards, index, &pass, 20, is_replaced).await;
+                wallet = reopen(&cluster, &pass, wallet).await.stop();
+            }
+            let home = reopen(&cluster, &pass, backup).await;
+            let balance = home.wallet().balance();
+            assert_eq!((balance.unspent - balance.standing_out, balance.elsewhere), (17, 0));
+            home.file(&cluster, 17).await.unwrap();
+            let home = home.client.standing_out(true);
+            assert!(home.publish_bytes("memo", world.random_bytes(2000)).await.is_err());
+        });
+    });
+}
+
+#[test]
+fn tokens_are_signed_again_although_their_pass_has_been_lowered_since() {
+    for is_replaced in [true, false] {
+        World::run(11, async move |world| {
+            let cluster = start_with_random_keys(&world).await;
+            let (pass, mut stewards) = (new_pass(&cluster, 12).await, cluster.stewards.clone());
+            let (_, mut wallet) = draw(&cluster, &pass, Vec::new()).await;
+            set_grant(&cluster, &pass, Grant::Tokens(4)).await;
+            for index in 0..2 {
+                renew(&cluster, &mut stewards, index, &pass, 4, is_replaced).await;
+                let other = reopen(&cluster, &pass, Vec::new()).await;
+                assert_eq!(other.unspent(), 0);
+                other.stop();
+                let home = reopen(&cluster, &pass, wallet).await;
+                assert_eq!((home.unspent(), home.warnings()), (12, String::new()));
+                wallet = home.stop();
+            }
+        });
+    }
 }

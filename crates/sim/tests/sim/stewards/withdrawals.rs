@@ -59,6 +59,28 @@ fn a_steward_takes_back_its_approval_of_a_change_that_is_withdrawn_or_replaced()
 }
 
 #[test]
+fn so_does_one_that_was_restored_after_its_approval() {
+    for moves in [false, true] {
+        World::run(5, async move |world| {
+            let cluster = founded(&world, 3).await;
+            let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+            let guard = &cluster.servers[3];
+            let mut mistake = faster(guard.member, if moves { 1 } else { 2 });
+            if moves {
+                mistake.contact.address.set_port(9);
+            }
+            correct(guard, &[ann, bo, cy], mistake).await;
+            decide(&[ann], Order::Approve(mistake)).await;
+            ann.restore(&first_backup(&cluster));
+            sleep(3 * GRACE).await;
+            correct(guard, &[ann, bo, cy], guard.member).await;
+            assert_eq!(Ballots::of(&bo.directory()).to_second(&id(bo), &id(ann)), []);
+            assert_eq!(ann.steward().queue(), []);
+        });
+    }
+}
+
+#[test]
 fn nobody_seconds_a_withdrawn_change_that_an_absent_steward_approved() {
     World::run(2, async |world| {
         let cluster = founded(&world, 3).await;
