@@ -8,7 +8,7 @@ use shelf_net::{
     seats::{Group, Seats, lot},
 };
 
-/// So many servers must name the same last seats, or one liar could invent them.
+/// So many servers must name last seats, or one liar could invent them.
 const NAMED_BY_MIN: usize = 2;
 
 /// What a server keeps on its disk about one group.
@@ -93,13 +93,14 @@ impl Source {
 }
 
 impl Named {
-    /// `None` unless enough servers name the same seats.
+    /// `None` unless enough servers name any.
     pub fn of<'a>(named: impl Iterator<Item = &'a LastSeats>) -> Option<Self> {
         let mut counts = BTreeMap::<LastSeats, usize>::new();
         named.for_each(|it| *counts.entry(it.clone()).or_default() += 1);
         let mut counts = Vec::from_iter(counts);
         counts.sort_by_key(|(_, count)| Reverse(*count));
-        (counts.first()?.1 >= NAMED_BY_MIN).then_some(Self(counts))
+        (counts.iter().map(|(_, count)| count).sum::<usize>() >= NAMED_BY_MIN)
+            .then_some(Self(counts))
     }
 
     pub fn all(&self) -> impl Iterator<Item = &LastSeats> {
@@ -117,6 +118,9 @@ impl Named {
             !it.are_mostly_heard(sources, &known) && !it.are_all_heard(sources, &known, holders)
         }) {
             known.remove(unknown);
+        }
+        if known.len() == self.0.len() {
+            return known.first().copied();
         }
         // Old seats whose other servers are all revoked say nothing about their heirs.
         let stands = |(rank, (seats, count)): &(usize, &(LastSeats, usize))| {

@@ -325,11 +325,14 @@ fn a_group_that_loses_all_who_signed_at_once_stops_until_they_return() {
     });
 }
 
-/// Thirteen of 20 holders go in three waves, and the rest witness a token. Returns both parts.
-async fn spend_among_the_last_seven<'a>(spender: &Spender<'a>) -> [Vec<&'a SimServer>; 2] {
+/// Thirteen of 20 holders go in waves, and the rest witness the tokens. Returns both parts.
+async fn spend_among_the_last_seven<'a>(
+    spender: &Spender<'a>,
+    wave: usize,
+) -> [Vec<&'a SimServer>; 2] {
     let mut away = holders(spender.0.cluster);
     let last = away.split_off(13);
-    for wave in [&away[..5], &away[5..9], &away[9..]] {
+    for wave in away.chunks(wave) {
         wave.iter().for_each(|it| it.kill());
         sleep(2 * GRACE).await;
     }
@@ -340,11 +343,20 @@ async fn spend_among_the_last_seven<'a>(spender: &Spender<'a>) -> [Vec<&'a SimSe
 }
 
 #[test]
-fn tokens_stay_spent_when_those_who_were_away_return_as_their_witnesses_go() {
-    World::run(11, async |world| {
+fn tokens_stay_spent_when_those_who_went_in_waves_return_as_their_witnesses_go() {
+    the_absent_return_as_the_witnesses_go(5);
+}
+
+#[test]
+fn tokens_stay_spent_when_those_who_went_one_by_one_return_as_their_witnesses_go() {
+    the_absent_return_as_the_witnesses_go(1);
+}
+
+fn the_absent_return_as_the_witnesses_go(wave: usize) {
+    World::run(11, async move |world| {
         let cluster = Cluster::start(&world, plan(30));
         let spender = Spender::new(&cluster, 16).await;
-        let [away, last] = spend_among_the_last_seven(&spender).await;
+        let [away, last] = spend_among_the_last_seven(&spender, wave).await;
         last.iter().for_each(|it| it.kill());
         away.iter().for_each(|it| it.restart());
         sleep(4 * GRACE).await;
@@ -360,11 +372,11 @@ fn tokens_stay_spent_when_those_who_were_away_return_as_their_witnesses_go() {
 
 #[test]
 fn groups_go_on_when_most_holders_return_at_once_or_replace_revoked_ones() {
-    for are_lost in [false, true] {
+    for (wave, are_lost) in [(5, false), (5, true), (1, true)] {
         World::run(12, async move |world| {
             let cluster = Cluster::start(&world, plan(30));
             let spender = Spender::new(&cluster, 1).await;
-            let [away, last] = spend_among_the_last_seven(&spender).await;
+            let [away, last] = spend_among_the_last_seven(&spender, wave).await;
             last.iter().filter(|_| are_lost).for_each(|it| it.kill());
             away.iter().for_each(|it| it.restart());
             sleep(3 * GRACE).await;
