@@ -21,7 +21,7 @@ pub fn worker(argument: &str) -> io::Result<Command> {
     let program =
         if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe()? };
     let mut command = Command::new(program);
-    command.arg(argument).env_clear();
+    limits::name_parent(command.arg(argument).env_clear());
     // A client that has no console would otherwise flash one up for each worker.
     #[cfg(windows)]
     std::os::windows::process::CommandExt::creation_flags(&mut command, CREATE_NO_WINDOW);

@@ -1,6 +1,14 @@
 //! The limits that the worker puts on itself before it reads any of the file.
 
 const MEMORY_BYTES_MAX: u64 = 1 << 30;
+const PARENT: &str = "LANTERNSHELF_PARENT";
+
+/// Windows gives an orphan no new parent, so a worker there must be told whom to watch.
+pub(crate) fn name_parent(command: &mut std::process::Command) {
+    if cfg!(windows) {
+        command.env(PARENT, std::process::id().to_string());
+    }
+}
 
 /// Caps memory, gives way to the client for CPU, and leaves no system call that could open a
 /// file, make a connection or start a program. The process ends with the thread that started it,
@@ -53,14 +61,9 @@ pub fn this_process() -> Option<()> {
 pub fn this_process() -> Option<()> {
     let used = || memory_stats::memory_stats().map(|stats| stats.physical_mem as u64);
     used()?;
-    #[cfg(unix)]
-    let parent = std::os::unix::process::parent_id;
-    // Windows gives an orphan no new parent.
-    #[cfg(not(unix))]
-    let parent = || 0;
-    let first_parent = parent();
+    let has_parent = parent_watch()?;
     let watch = move || {
-        while parent() == first_parent && used().is_some_and(|bytes| bytes < MEMORY_BYTES_MAX) {
+        while has_parent() && used().is_some_and(|bytes| bytes < MEMORY_BYTES_MAX) {
             std::thread::sleep(std::time::Duration::from_millis(10));
         }
         std::process::exit(1)
@@ -68,21 +71,46 @@ pub fn this_process() -> Option<()> {
     std::thread::Builder::new().spawn(watch).ok().map(drop)
 }
 
-#[cfg(all(test, target_os = "linux"))]
+#[cfg(all(unix, not(target_os = "linux")))]
+fn parent_watch() -> Option<impl Fn() -> bool + Send> {
+    use std::os::unix::process::parent_id;
+    let first = parent_id();
+    Some(move || parent_id() == first)
+}
+
+#[cfg(windows)]
+#[allow(unsafe_code, reason = "no crate that we use wraps these calls")]
+fn parent_watch() -> Option<impl Fn() -> bool + Send> {
+    use std::os::windows::io::{AsRawHandle, HandleOrNull, OwnedHandle};
+
+    use windows_sys::Win32::{
+        Foundation::WAIT_TIMEOUT,
+        System::Threading::{OpenProcess, PROCESS_SYNCHRONIZE, WaitForSingleObject},
+    };
+
+    let id = std::env::var(PARENT).ok()?.parse().ok()?;
+    // SAFETY: the call takes no pointer, and gives a new handle or null.
+    let parent = unsafe { HandleOrNull::from_raw_handle(OpenProcess(PROCESS_SYNCHRONIZE, 0, id)) };
+    let parent = OwnedHandle::try_from(parent).ok()?;
+    // SAFETY: the closure owns the handle.
+    Some(move || unsafe { WaitForSingleObject(parent.as_raw_handle(), 0) } == WAIT_TIMEOUT)
+}
+
+#[cfg(test)]
 mod tests {
     use std::{
-        fs::File,
-        io::{self, BufRead, BufReader, ErrorKind, Write},
-        net::UdpSocket,
+        io::{self, BufRead, BufReader, Write},
         process::{Command, Stdio},
         time::{Duration, Instant},
     };
 
-    const NAME: &str = "limits::tests::a_confined_process_opens_nothing_and_has_bounded_memory";
-
     /// Runs itself again as a child, since the limits cannot be lifted.
     #[test]
+    #[cfg(target_os = "linux")]
     fn a_confined_process_opens_nothing_and_has_bounded_memory() {
+        use std::{fs::File, io::ErrorKind, net::UdpSocket};
+
+        const NAME: &str = "limits::tests::a_confined_process_opens_nothing_and_has_bounded_memory";
         let program = std::env::current_exe().unwrap();
         if std::env::var_os("CONFINED").is_none() {
             let child = Command::new(program).args(["--exact", NAME]).env("CONFINED", "1").output();
@@ -106,6 +134,7 @@ mod tests {
         let again = |role: &str| {
             let mut command = Command::new(std::env::current_exe().unwrap());
             command.arg("a_busy_worker_ends_when_its_parent_is_killed").env("ROLE", role);
+            super::name_parent(&mut command);
             command
         };
         match std::env::var("ROLE").as_deref() {
