@@ -11,3 +11,11 @@
 **Cost.** The colleague must be let in again. Only Linux's POSIX lists are seen, not those of macOS or NFSv4.
 
 **Test.** `saving::replacing_a_file_lets_in_nobody_whom_access_lists_kept_out`.
+
+## Second fix: NFSv4, Windows shares and NTFS under Linux
+
+There every file has a list, so the new file gets the old one's in place of what it inherited. A change of mode can undo such a list. So if the umask asks for less, or the copy fails, the file is for its owner alone, unless the list names nobody.
+
+It was run on ntfs-3g. NFSv4 and SMB could not be mounted, so only the unit tests in `marks.rs` cover them.
+
+**Left.** The lists of macOS and Windows themselves, which were not tried. `known_bug_b22_…` runs only there.

@@ -100,7 +100,15 @@ impl FolderLock {
             let is_alike = marks::remove_access_list(&entry)
                 && !marks::has_access_list(path)
                 && std::os::unix::fs::fchown(&entry, None, Some(old.gid())).is_ok();
-            mode &= old.mode() & if is_alike { 0o777 } else { 0o700 };
+            mode &= old.mode();
+            let list = marks::copy_other_list(path, &entry);
+            if is_alike
+                && list == marks::OtherList::Copied
+                && entry.metadata()?.mode() & 0o777 == mode
+            {
+                return Ok(());
+            }
+            mode &= if is_alike && list == marks::OtherList::Plain { 0o777 } else { 0o700 };
         }
         let _ = entry.set_permissions(Permissions::from_mode(mode));
         Ok(())
@@ -170,4 +178,26 @@ impl Drop for FolderLock {
 
 fn id_of(found: &Metadata) -> (u64, u64) {
     (found.dev(), found.ino())
+}
+
+#[cfg(all(test, target_os = "macos"))]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "B22:")]
+    fn known_bug_b22_whom_a_list_of_macos_kept_out_stays_out() {
+        let root = tempfile::tempdir().unwrap();
+        let [old, new] = ["old", "new"].map(|name| root.path().join(name));
+        [&old, &new].iter().for_each(|path| std::fs::write(path, "text").unwrap());
+        let denied = Command::new("chmod").args(["+a", "nobody deny read"]).arg(&old).status();
+        assert!(denied.unwrap().success());
+        let folder = FolderLock::try_new(root.path()).unwrap().unwrap();
+        folder.hand_over("new".as_ref(), 0o022, Some(&old)).unwrap();
+        let listing = Command::new("ls").arg("-le").arg(&new).output().unwrap().stdout;
+        let denies = String::from_utf8(listing).unwrap().contains("deny read");
+        assert!(denies || new.metadata().unwrap().mode() & 0o077 == 0, "B22: anyone may read it");
+    }
 }
