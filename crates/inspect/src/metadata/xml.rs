@@ -238,7 +238,10 @@ impl Context {
                 ("cmAuthor" | "author" | "userInfo" | "reviewer", "name") => {
                     scan.add(Commenter, &value);
                 }
-                ("customWorkbookView", "name") => scan.add(Editor, &value),
+                ("customWorkbookView" | "chgData", "name") => scan.add(Editor, &value),
+                ("cm" | "chgData", "dt")
+                | ("cm" | "reply", "created")
+                | ("threadedComment", "dT") => scan.add(Time, &value),
                 ("dbPr", "connection") | ("connectString", "val") => scan.add(Account, &value),
                 ("permStart", "ed") => scan.add(Account, &value),
                 ("absPath", "url") => scan.add(Folder, &value),
@@ -274,7 +277,8 @@ impl Context {
             || !SETTINGS.contains(&prefix)
             || local.contains("Comment")
             || local.ends_with("FileName")
-            || local.contains("Description");
+            || local.contains("Description")
+            || ["parameters", "RelatedSoundFile", "LensProfileName"].contains(&local);
         Self {
             region: self.region,
             kind,

@@ -218,3 +218,21 @@ fn times_are_listed() {
         assert_eq!(values(&file, Kind::Time), [time]);
     }
 }
+
+#[test]
+fn editors_of_slides_times_of_comments_and_names_of_tracks_are_listed() {
+    let xmp = |field: &str| format!("<svg><rdf:RDF><a {field}='Jane Roe'/></rdf:RDF></svg>").into();
+    let track = |name: &str| movie(&boxed(b"hdlr", &join![[0; 8], b"vide", [0; 12], name, [0]]));
+    for (file, kind, value) in [
+        (docx("ppt/a.xml", b"<pc:chgData name='Jane Roe'/>"), Kind::Editor, "Jane Roe"),
+        (docx("ppt/a.xml", b"<p:cm dt='2020-03-04'/>"), Kind::Time, "2020-03-04"),
+        (docx("xl/a.xml", b"<threadedComment dT='2020-03-04'/>"), Kind::Time, "2020-03-04"),
+        (xmp("stEvt:parameters"), Kind::Text, "parameters: Jane Roe"),
+        (xmp("exif:RelatedSoundFile"), Kind::Text, "RelatedSoundFile: Jane Roe"),
+        (xmp("crs:LensProfileName"), Kind::Text, "LensProfileName: Jane Roe"),
+        (track("Jane Roe"), Kind::Text, "track name: Jane Roe"),
+    ] {
+        assert!(values(&file, kind).contains(&value.into()), "{value}");
+    }
+    assert!(values(&track("VideoHandler"), Kind::Text).is_empty());
+}

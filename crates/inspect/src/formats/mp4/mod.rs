@@ -146,6 +146,9 @@ fn visit(id: &[u8; 4], mut body: Input, place: Place, scan: &mut Scan) -> Result
                 scan.unread("data or text track", DataTrack);
             }
             crate::sweep::strings(body, scan)?;
+            if let Ok(name) = body.after(24) {
+                tags::handler_name(name, scan)?;
+            }
         }
         // Where the media is, which may be another file.
         b"dref" => crate::sweep::strings(body, scan)?,

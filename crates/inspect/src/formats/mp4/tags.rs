@@ -132,3 +132,16 @@ fn kind_of(id: &[u8; 4]) -> Option<Kind> {
         _ => return None,
     })
 }
+
+/// Reports a track's name, unless it only says what kind of track that is.
+pub fn handler_name(name: Input, scan: &mut Scan) -> Result {
+    let bytes = name.up_to(1 << 10).bytes()?;
+    // QuickTime puts the length first.
+    let is_counted = bytes.first().is_some_and(|first| usize::from(*first) == bytes.len() - 1);
+    let name = crate::metadata::decode(&bytes[usize::from(is_counted)..]);
+    let name = name.trim_end_matches('\0');
+    if !name.ends_with("Handler") && !name.ends_with("Handle") && !name.starts_with("Core Media ") {
+        scan.field("track name", name);
+    }
+    Ok(())
+}
