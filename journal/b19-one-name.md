@@ -14,3 +14,15 @@ Reserving the name with an empty file was rejected, because a kill would leave t
 **Cost.** On such a disk a fetch fails if another program locks the folder for 30 s. A program that is not ours can still lose a race of microseconds there, since the disk offers no way to prevent it.
 
 **Test.** `delivery::one_of_several_saves_gets_a_name_on_a_disk_whose_renames_all_replace`.
+
+## The rest has no fix
+
+Each way of taking the name was run on exFAT (FUSE), with a rival or a kill between its two steps.
+
+| First step, before the rename | A rival that creates exclusively | A rival that opens as most do | A kill |
+|---|---|---|---|
+| Look, as now | Loses its file | Loses its file | Leaves nothing |
+| Reserve the name with an empty file | Is refused | Loses its file | Leaves an empty file under the name |
+| Reserve it with a folder | Is refused | Is refused | Leaves a folder, and a file cannot be renamed onto that at all |
+
+On such a disk only a rename makes a whole file appear, and it replaces whatever file has the name. Reserving would help one kind of rival, and break GET1 for a plain kill.

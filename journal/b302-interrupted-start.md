@@ -1,6 +1,6 @@
 # B302: an interrupted `client start` left the client online
 
-**Found by** a tester of the clients, a model, as a lead. After Ctrl-C the command had failed, and the computer went on talking to the network.
+**Found by** a tester of the clients, a model, as a lead, and shown by the fourth. After Ctrl-C the command had failed, and the computer went on talking to the network.
 
 **Cause.** The client was ended only when the wait for it failed, and a signal skipped that.
 

@@ -13,3 +13,5 @@ Changing it unasked is not safe: the first input that opens such a home may be a
 
 **Test.** End to end, `keeping::a_passphrase_that_has_lost_letters_is_refused_but_opens_what_was_kept_under_it`, with a file that version 0.4 wrote.
 `known_bug_b85_…` shows that other words still open that file, which holds nothing that could tell them apart.
+
+**Why the rest has no fix.** 0.4 derived the key from the garbled text, and the true letters reached no disk. Anyone can derive that key with a program of their own, so refusing it in ours would lock out only the owner.

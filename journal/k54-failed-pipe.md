@@ -4,3 +4,5 @@
 On Linux the writer can be looked for in `/proc`, but a quick one has gone before the search, so the answer would depend on timing. `--exec` runs the program itself, and has no such gap.
 
 **Test.** `publishing::known_bug_k54_a_pipe_whose_program_fails_midway_gets_no_key`, expected to fail.
+
+Even a status that could be read would not say whether the output is whole. `diff` and `grep` exit 1 after a complete one, and in `failing | gzip | publish -` the writer exits 0.

@@ -22,22 +22,26 @@ pub struct Caller {
 impl Caller {
     /// Whether the caller is this user or root, or the system cannot tell. Blocks.
     pub fn may_be_us(self) -> bool {
-        match owner(self.remote, self.local) {
+        self.may_be_us_by(&TABLES)
+    }
+
+    fn may_be_us_by(self, tables: &[&str; 2]) -> bool {
+        match owner(tables, self.remote, self.local) {
             Some(owner) => shelf_runtime::disk::is_trusted_user(owner),
-            None => !lists_sockets(),
+            None => !lists_sockets(tables[0]),
         }
     }
 }
 
 /// Where the table works, our own listener is in it, under the heading.
-fn lists_sockets() -> bool {
-    File::open(TABLES[0]).is_ok_and(|table| BufReader::new(table).lines().nth(1).is_some())
+fn lists_sockets(table: &str) -> bool {
+    File::open(table).is_ok_and(|table| BufReader::new(table).lines().nth(1).is_some())
 }
 
 /// The user who has the socket that leads from `from` to `to`.
-fn owner(from: SocketAddr, to: SocketAddr) -> Option<u32> {
+fn owner(tables: &[&str; 2], from: SocketAddr, to: SocketAddr) -> Option<u32> {
     let (from, to) = (spelled(from)?, spelled(to)?);
-    let tables = TABLES.iter().cycle().take(READS * TABLES.len()).flat_map(File::open);
+    let tables = tables.iter().cycle().take(READS * tables.len()).flat_map(File::open);
     let mut rows = tables.flat_map(|table| BufReader::new(table).lines().map_while(Result::ok));
     rows.find_map(|row| owner_in(&row, &from, &to))
 }
@@ -73,6 +77,13 @@ mod tests {
             "7: 0100007F:C000 0100007F:1B58 01 00000000:00000000 00:00000000 00000000 1001 0 9";
         assert_eq!(owner_in(row, "0100007F:C000", "0100007F:1B58"), Some(1001));
         assert_eq!(owner_in(row, "0100007F:1B58", "0100007F:C000"), None);
+    }
+
+    #[test]
+    #[should_panic(expected = "K55:")]
+    fn known_bug_k55_a_stranger_is_refused_on_a_system_without_linuxs_tables() {
+        let [remote, local] = [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+        assert!(!Caller { remote, local }.may_be_us_by(&["", ""]), "K55: any caller is let in");
     }
 
     #[test]
