@@ -32,6 +32,6 @@ The worker uses it for a part that is too large for memory, for unknown formats,
 
 **Cost.** A file of unknown format is now read once more before it is published. Five more libraries.
 
-**Left.** What is encrypted, RAR and 7z's other methods are not opened, nor the rest of a file that crashes the worker or uses up its time. Nor is a container that spans two frames of Zstandard or LZ4.
+**Left.** What is encrypted, RAR and 7z's other methods are not opened. Nor is a container that spans two frames of Zstandard or LZ4.
 
 **Tests.** `unpack`'s `samples`, and in `secrets`: `…in_a_large_archive_inside_another`, `…at_the_end_of_a_large_mail_or_pdf…`, `…in_archives_that_the_check_for_details_does_not_open` and `an_app_needs_no_call…`. `known_bug_b20_…` has a 7z in PPMd.

@@ -31,8 +31,8 @@ impl WorkLimit {
     }
 
     /// A limit with no ceiling. Call [`earn`](Self::earn) as the file's bytes become known.
-    pub fn growing() -> Self {
-        Self(Cell::new(256 << 20))
+    pub fn growing(first_bytes: u64) -> Self {
+        Self(Cell::new(first_bytes))
     }
 
     /// Allows the work that `bytes` more of the file may cause, unless nothing is left.

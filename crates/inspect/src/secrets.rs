@@ -5,7 +5,7 @@
 use std::io::{self, BufRead, BufReader, Read, Seek};
 
 use shelf_format::secrets::Search;
-use shelf_unpack::BareSecret;
+use shelf_unpack::{BareSecret, FIRST_BYTES, GAVE_UP};
 
 use crate::{
     formats::{self, mail},
@@ -13,9 +13,12 @@ use crate::{
     scan::{Finding, Scan},
 };
 
-/// Tells of each [`Finding::Secret`] in a file.
+/// A file that takes more than this, and what its size earns, gets a plainer search afterwards.
+const FILE_FIRST_BYTES: u64 = 256 << 20;
+
+/// Tells of each [`Finding::Secret`] in a file. It fails with [`GAVE_UP`] at its limit of work.
 pub fn in_file(file: impl Read + Seek, bare: BareSecret, tell: &dyn Fn(Finding)) -> io::Result<()> {
-    let (disk, work_limit) = (Disk::new(file)?, WorkLimit::growing());
+    let (disk, work_limit) = (Disk::new(file)?, WorkLimit::growing(FILE_FIRST_BYTES));
     work_limit.earn(disk.len());
     let file = Input::of_disk(&disk, &work_limit);
     let mut scan = Scan::new(&work_limit, tell, Some(bare));
@@ -23,12 +26,12 @@ pub fn in_file(file: impl Read + Seek, bare: BareSecret, tell: &dyn Fn(Finding))
         Ok(Some(format)) => scan.part("", |scan| scan.in_format(format, file)),
         _ => scan.seek_packed(&mut file.reader()),
     }
-    disk.into_error().map_or(Ok(()), Err)
+    disk.into_error().map_or(ended(&work_limit), Err)
 }
 
 /// As [`in_file`], for a pipe.
 pub fn in_stream(stream: impl Read, bare: BareSecret, tell: &dyn Fn(Finding)) -> io::Result<()> {
-    let work_limit = WorkLimit::growing();
+    let work_limit = WorkLimit::growing(FIRST_BYTES);
     let (mut stream, mut start) = (Earning { stream, work_limit: &work_limit }, Vec::new());
     stream.by_ref().take(formats::START_BYTES).read_to_end(&mut start)?;
     let format = formats::identify(Input::of_memory(&start, &work_limit)).ok().flatten();
@@ -43,7 +46,11 @@ pub fn in_stream(stream: impl Read, bare: BareSecret, tell: &dyn Fn(Finding)) ->
             Ok(())
         }
     });
-    Ok(())
+    ended(&work_limit)
+}
+
+fn ended(work_limit: &WorkLimit) -> io::Result<()> {
+    if work_limit.is_spent() { Err(GAVE_UP.into()) } else { Ok(()) }
 }
 
 fn mailbox_stream(mut stream: impl BufRead, scan: &mut Scan) -> Result {

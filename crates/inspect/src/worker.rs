@@ -6,7 +6,10 @@
 use std::{
     io::{self, BufReader, Read, Seek, SeekFrom},
     process::{Child, ChildStdin, ChildStdout, Command, Stdio},
-    sync::mpsc,
+    sync::{
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
+    },
     thread,
     time::Duration,
 };
@@ -15,16 +18,20 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shelf_confine::{receive, send};
 use shelf_format::printable::is_unprintable;
-use shelf_unpack::BareSecret;
+use shelf_unpack::{BareSecret, GAVE_UP};
 
 use crate::{Detail, Reason, Report, Unread, formats, inspect_telling, scan::Finding, secrets};
 
 /// The argument with which this program must run [`serve`].
 pub const WORKER_COMMAND: &str = "check-files";
 
-/// For one file, and a second more for each of these bytes, which a slow disk may need.
+/// For one file, and a second more for each of these bytes.
 const TIME_MAX: Duration = Duration::from_secs(60);
 const BYTES_PER_SECOND_MIN: u64 = 1 << 20;
+/// How many times as long the plain search may take. It is the last, and may unpack far more.
+const PLAIN_TIME_FACTOR: u32 = 30;
+/// Time is counted in steps, so that a pause of the whole job or a sleep costs just one.
+const TIME_STEP: Duration = Duration::from_millis(100);
 const READ_BYTES: std::ops::RangeInclusive<u64> = 16 << 10..=1 << 20;
 const MESSAGE_BYTES_MAX: u32 = 16 << 20;
 /// More than a sound worker sends for one file.
@@ -37,6 +44,8 @@ enum Task {
     Details(u64),
     Secrets(u64, BareSecret),
     SecretsInStream(BareSecret),
+    /// Runs decompressors, but no parser of documents that could break off.
+    SecretsPlainly(u64, BareSecret),
 }
 
 /// Gives the worker up to so many bytes from an offset on. `None` if it may not ask for them.
@@ -75,9 +84,16 @@ impl Checker {
     }
 
     /// Whether a pass, a feed's secret or an identity key is packed or encoded in `file`.
-    /// It fails as [`check`](Self::check) does, with `Unsupported` if there is no worker.
-    pub fn packs_secret(&mut self, file: impl Read + Seek, bare: BareSecret) -> io::Result<bool> {
-        Ok(self.run_on_file(|size| Task::Secrets(size, bare), file)?.is_none())
+    /// It fails as [`check`](Self::check) does, with `Unsupported` if there is no worker, and
+    /// with [`GAVE_UP`] if it could not search all of the file.
+    pub fn packs_secret(
+        &mut self,
+        mut file: impl Read + Seek,
+        bare: BareSecret,
+    ) -> io::Result<bool> {
+        let first = self.run_on_file(|size| Task::Secrets(size, bare), &mut file)?;
+        verdict(first)
+            .or_else(|_| verdict(self.run_on_file(|size| Task::SecretsPlainly(size, bare), file)?))
     }
 
     /// As [`packs_secret`](Self::packs_secret), for a pipe. It may leave some of that unread.
@@ -90,7 +106,7 @@ impl Checker {
             let mut bytes = Vec::new();
             stream.by_ref().take(len).read_to_end(&mut bytes).map(|_| Some(bytes))
         };
-        Ok(self.run(Task::SecretsInStream(bare), &mut serve)?.is_none())
+        verdict(self.run(Task::SecretsInStream(bare), &mut serve)?)
     }
 
     fn run_on_file(
@@ -117,10 +133,12 @@ impl Checker {
             None => (self.command)().and_then(Worker::start).map_err(no_worker)?,
         };
         let time_for = |size| Duration::from_secs(size / BYTES_PER_SECOND_MIN);
-        let mut time_left = self.time_max;
-        if let Task::Details(size) | Task::Secrets(size, _) = task {
-            time_left += time_for(size);
-        }
+        let mut time_left = match task {
+            Task::Details(size) | Task::Secrets(size, _) => self.time_max + time_for(size),
+            Task::SecretsPlainly(size, _) => (self.time_max + time_for(size)) * PLAIN_TIME_FACTOR,
+            Task::SecretsInStream(_) => self.time_max,
+        };
+        let is_serving = &AtomicBool::new(false);
         let Worker { child, pipes } = &mut worker;
         let mut report = Report::default();
         let end = thread::scope(|scope| {
@@ -128,22 +146,25 @@ impl Checker {
             // Killing the worker ends whatever we are waiting for.
             scope.spawn(move || {
                 loop {
-                    match times.recv_timeout(time_left) {
+                    match times.recv_timeout(TIME_STEP) {
                         Ok(time) => time_left = time,
-                        Err(mpsc::RecvTimeoutError::Timeout) => break drop(child.kill()),
                         Err(mpsc::RecvTimeoutError::Disconnected) => break,
+                        // A slow disk or a silent pipe is not the worker's fault.
+                        Err(_) if is_serving.load(Relaxed) => {}
+                        Err(_) if time_left > TIME_STEP => time_left -= TIME_STEP,
+                        Err(_) => break drop(child.kill()),
                     }
                 }
             });
             let time_max = self.time_max;
             pipes.follow(task, &mut report, &mut move |offset, len| {
-                if !matches!(task, Task::SecretsInStream(_)) {
-                    return serve(offset, len);
-                }
-                // A pipe may be silent for long, so the worker's time starts anew with each piece.
-                let _ = set_time.send(Duration::MAX);
+                is_serving.store(true, Relaxed);
                 let served = serve(offset, len);
-                let _ = set_time.send(time_max);
+                is_serving.store(false, Relaxed);
+                // A pipe's size is not known, so the worker's time starts anew with each piece.
+                if matches!(task, Task::SecretsInStream(_)) {
+                    let _ = set_time.send(time_max);
+                }
                 served
             })
         })?;
@@ -157,6 +178,14 @@ impl Checker {
         let broke_off = || vec![Unread { part: String::new(), reason: Reason::BrokeOff }];
         report.unread = unread.unwrap_or_else(broke_off);
         Ok(Some(report))
+    }
+}
+
+/// Whether a search has found a secret. One that broke off has no answer.
+fn verdict(report: Option<Report>) -> io::Result<bool> {
+    match report {
+        Some(report) if !report.unread.is_empty() => Err(GAVE_UP.into()),
+        report => Ok(report.is_none()),
     }
 }
 
@@ -247,6 +276,12 @@ pub fn serve() -> io::Result<()> {
             Task::Secrets(size, bare) => {
                 secrets::in_file(file(size), bare, &tell).map(|()| Vec::new())?
             }
+            Task::SecretsPlainly(size, bare) => {
+                if shelf_unpack::packs_secret(&mut file(size), bare)? {
+                    tell(Finding::Secret);
+                }
+                Vec::new()
+            }
             // The parent shows its end by sending no bytes.
             Task::SecretsInStream(bare) => {
                 secrets::in_stream(file(u64::MAX), bare, &tell).map(|()| Vec::new())?
@@ -329,6 +364,13 @@ mod tests {
                 assert_eq!(report.details[0].value, "Ann");
             }
         }
+    }
+
+    #[test]
+    fn a_search_that_breaks_off_does_not_say_that_there_is_no_secret() {
+        let (mut checker, bare) = (scripted(&[Message::Confined], "exit 1"), BareSecret::default());
+        assert_eq!(checker.packs_secret(Cursor::new(b"file"), bare).unwrap_err().kind(), GAVE_UP);
+        assert_eq!(checker.stream_packs_secret(&b"pipe"[..], bare).unwrap_err().kind(), GAVE_UP);
     }
 
     #[test]

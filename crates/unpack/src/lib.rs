@@ -9,4 +9,4 @@ mod secrets;
 mod window;
 
 pub use parts::for_each_part;
-pub use secrets::{BareSecret, packs_secret};
+pub use secrets::{BareSecret, FIRST_BYTES, GAVE_UP, packs_secret};

@@ -12,8 +12,11 @@ use crate::for_each_part;
 
 const DEPTH_MAX: usize = 8;
 /// The bytes that may be unpacked at first, and for each byte of the stream. It stops a bomb.
-const FIRST_BYTES: u64 = 256 << 20;
+pub const FIRST_BYTES: u64 = 64 << 30;
 const BYTES_PER_BYTE: u64 = 4000;
+
+/// How a search fails that could not go on to the end. That is not the same as "no secret".
+pub const GAVE_UP: io::ErrorKind = io::ErrorKind::FileTooLarge;
 
 /// Knows a home's secret in the form that version 0.4 wrote: random bytes, with no prefix.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -44,7 +47,11 @@ impl BareSecret {
 ///
 /// It runs decompressors in this process, but parses no document.
 pub fn packs_secret(stream: &mut dyn Read, bare: BareSecret) -> io::Result<bool> {
-    let hunt = Hunt { bare, bytes_left: Cell::new(FIRST_BYTES), is_found: Cell::new(false) };
+    search_within(FIRST_BYTES, stream, bare)
+}
+
+fn search_within(first_bytes: u64, stream: &mut dyn Read, bare: BareSecret) -> io::Result<bool> {
+    let hunt = Hunt { bare, bytes_left: Cell::new(first_bytes), is_found: Cell::new(false) };
     let mut error = None;
     let mut earning = ReadWith(|buffer: &mut [u8]| {
         if hunt.is_over() {
@@ -55,6 +62,9 @@ pub fn packs_secret(stream: &mut dyn Read, bare: BareSecret) -> io::Result<bool>
         Ok(count)
     });
     hunt.in_parts(&mut earning, 0);
+    if hunt.is_over() && !hunt.is_found.get() {
+        return Err(GAVE_UP.into());
+    }
     let is_interrupted = |error: &io::Error| error.kind() == io::ErrorKind::Interrupted;
     error.filter(|error| !is_interrupted(error)).map_or(Ok(hunt.is_found.get()), Err)
 }
@@ -100,5 +110,20 @@ struct ReadWith<F>(F);
 impl<F: FnMut(&mut [u8]) -> io::Result<usize>> Read for ReadWith<F> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.0(buffer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flate2::{Compression, read::GzEncoder};
+
+    use super::*;
+
+    #[test]
+    fn a_bomb_is_not_called_free_of_secrets() {
+        let pack = |bytes| GzEncoder::new(bytes, Compression::best());
+        let mut bomb = GzEncoder::new(pack(io::repeat(0).take(20 << 20)), Compression::best());
+        let outcome = search_within(1 << 20, &mut bomb, BareSecret::default());
+        assert_eq!(outcome.unwrap_err().kind(), GAVE_UP);
     }
 }

@@ -179,6 +179,19 @@ fn a_folder_that_gains_or_loses_an_entry_has_changed() {
 }
 
 #[test]
+fn a_file_on_standard_input_gets_no_key_if_it_changes() {
+    let net = Net::shared();
+    let client = net.publisher("--lane desk");
+    client.write("memo", vec![b'a'; 100_000]);
+    // It changes once it has been read. The upload takes seconds on this lane.
+    let steps = "exec 3<memo; shelf publish --yes - <&3 & publish=$!
+        until grep -q '^pos:.*100000' /proc/$$/fdinfo/3; do :; done
+        printf b 1<>memo; wait $publish";
+    client.shell(steps).fails_with(&["standard input has changed"]);
+    client.assert_fetches(&client.shell("shelf publish --yes - <memo").ok(), &client.at("memo"));
+}
+
+#[test]
 fn a_silent_program_ends_with_its_failed_publish() {
     let net = Net::shared();
     let client = net.publisher("--lane desk");

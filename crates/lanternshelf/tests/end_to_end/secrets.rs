@@ -165,6 +165,24 @@ fn a_secret_is_refused_in_archives_that_the_check_for_details_does_not_open() {
 }
 
 #[test]
+fn a_secret_is_refused_where_the_first_search_gives_up() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    let note = format!("{}{}", "Here it is. ".repeat(50), *Pass::rationed([1; 32]).expose_text());
+    // Its list of members is too long to be read.
+    let names = Vec::from_iter((0..5000).map(|number| format!("{number:01000}")));
+    let members = names.iter().map(|name| (&name[..], &b""[..])).chain([("note", note.as_bytes())]);
+    client.write("many", zipped(&Vec::from_iter(members)));
+    // It unpacks to more than its size earns.
+    client.write("note", &note);
+    client.shell("truncate -s 400M blank; tar -cz blank note | gzip >deep").ok();
+    for name in ["many", "deep"] {
+        client.run("publish --dry-run").arg(name).fails_with(&["holds one of"]);
+        client.shell(&format!("cat {name} | shelf publish --yes -")).fails_with(&["holds one of"]);
+    }
+}
+
+#[test]
 fn an_app_needs_no_call_of_its_own_to_refuse_a_packed_secret() {
     let net = Net::shared();
     let client = net.publisher("--lane newsroom");

@@ -35,6 +35,11 @@ pub fn has_input() -> bool {
     }
 }
 
+/// Standard input, to see what kind of file it is.
+pub fn stdin_file() -> io::Result<File> {
+    io::stdin().as_fd().try_clone_to_owned().map(File::from)
+}
+
 /// Standard output without its buffer, so that every failure to write shows.
 pub fn stdout_file() -> io::Result<File> {
     io::stdout().as_fd().try_clone_to_owned().map(File::from)

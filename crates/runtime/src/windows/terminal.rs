@@ -32,6 +32,10 @@ pub fn has_input() -> bool {
     }
 }
 
+pub fn stdin_file() -> io::Result<File> {
+    io::stdin().as_handle().try_clone_to_owned().map(File::from)
+}
+
 pub fn stdout_file() -> io::Result<File> {
     io::stdout().as_handle().try_clone_to_owned().map(File::from)
 }

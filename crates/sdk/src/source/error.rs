@@ -28,6 +28,13 @@ pub enum SourceError {
         printable_path(.0)
     )]
     Secret(PathBuf),
+    /// The search for secrets broke off, or the source unpacks to too much.
+    #[error(
+        "{} could not be searched to its end for Lanternshelf's own secrets, so there is no key. \
+         Try again, with a file if this was a pipe, or unpack it and publish what it holds",
+        printable_path(.0)
+    )]
+    Unsearched(PathBuf),
     /// The folder is a client's home.
     #[error(
         "{} is a client's home, whose secrets could identify you. Choose another folder",

@@ -52,6 +52,8 @@ enum Content {
     Folder(Survey),
     /// Standard input, or a path that can be read only once.
     Pipe,
+    /// Standard input that a shell has led to a file. It is read as a pipe, but can be seen to change.
+    Redirected(stream::Stamp),
     /// The output of the program at the source's path.
     Output(stream::Program),
 }
@@ -62,7 +64,8 @@ impl Source {
     pub fn survey(path: &Path, hidden: bool) -> Result<Self, SourceError> {
         let pipe = Self::untitled(path.into(), Content::Pipe);
         if path == "-" {
-            return Ok(pipe);
+            let content = stream::Stamp::of_input().map_or(Content::Pipe, Content::Redirected);
+            return Ok(Self { content, ..pipe });
         }
         let found = path.metadata().map_err(unreadable(path))?;
         if !found.is_file() && !found.is_dir() {
@@ -136,7 +139,7 @@ impl Source {
         match &self.content {
             Content::File(file) => Some(file.size),
             Content::Folder(survey) => Some(survey.manifest.stream_bytes()),
-            Content::Pipe | Content::Output(_) => None,
+            Content::Pipe | Content::Redirected(_) | Content::Output(_) => None,
         }
     }
 
@@ -193,6 +196,10 @@ impl Source {
 
     /// Reads every file again, and fails if any entry has changed, come or gone since the survey.
     pub fn ensure_unchanged(&self) -> Result<(), SourceError> {
+        if matches!(self.content, Content::Redirected(old) if stream::Stamp::of_input() != Some(old))
+        {
+            return Err(SourceError::Changed("standard input".into()));
+        }
         self.snapshots().try_for_each(|(path, file)| match file.read(&path, &mut |_| Ok(())) {
             // Taking away our right to read a file is a change of mode, not of content.
             Err(SourceError::Unreadable { cause, .. })
@@ -209,6 +216,9 @@ impl Source {
     fn read(&self, send: &mut impl FnMut(&[u8]) -> io::Result<()>) -> Result<(), SourceError> {
         match &self.content {
             Content::Pipe => return stream::read_pipe(&self.path, send),
+            Content::Redirected(_) => {
+                return stream::read_pipe(&self.path, send).and_then(|()| self.ensure_unchanged());
+            }
             Content::Output(program) => return stream::read_output(&self.path, program, send),
             Content::Folder(survey) => {
                 let mut list = survey.manifest.encoded().chunks(CHUNK_BYTES);

@@ -11,7 +11,7 @@ use std::{
     thread,
 };
 
-use shelf_unpack::{BareSecret, packs_secret};
+use shelf_unpack::{BareSecret, GAVE_UP, packs_secret};
 
 use super::{Source, SourceError, open_surveyed, unreadable};
 use crate::home::Home;
@@ -106,9 +106,11 @@ fn or_here(answer: io::Result<bool>, here: impl FnOnce() -> io::Result<bool>) ->
 }
 
 fn judge(path: &Path, packs_secret: io::Result<bool>) -> Result<(), SourceError> {
-    match packs_secret.map_err(unreadable(path))? {
-        true => Err(SourceError::Secret(path.into())),
-        false => Ok(()),
+    match packs_secret {
+        Ok(false) => Ok(()),
+        Ok(true) => Err(SourceError::Secret(path.into())),
+        Err(error) if error.kind() == GAVE_UP => Err(SourceError::Unsearched(path.into())),
+        Err(error) => Err(unreadable(path)(error)),
     }
 }
 

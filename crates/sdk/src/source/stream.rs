@@ -7,13 +7,26 @@ use std::{
     path::Path,
     process::{Child, Command, Stdio},
     thread::sleep,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use parking_lot::Mutex;
 use shelf_format::secrets::Search;
 
 use super::{CHUNK_BYTES, SourceError, unreadable};
+
+/// A file's size, and the time of its last change.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Stamp(u64, Option<SystemTime>);
+
+impl Stamp {
+    /// `None` unless standard input is a regular file.
+    pub(super) fn of_input() -> Option<Self> {
+        let found =
+            shelf_runtime::terminal::stdin_file().and_then(|input| input.metadata()).ok()?;
+        found.is_file().then(|| Self(found.len(), found.modified().ok()))
+    }
+}
 
 /// Reads the pipe at `path`, where `-` is standard input.
 pub(super) fn read_pipe(
