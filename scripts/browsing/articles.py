@@ -139,7 +139,9 @@ def a_folder_opens_as_an_article_that_keys_can_read(desk: Desk) -> None:
     check_fit(tab)
     tab.check_accessibility()
     # Nothing that the article names has been asked for.
-    calls = tab.value("performance.getEntriesByType('resource').map((it) => it.name)")
+    # A request that is told "not yet" (202) comes again.
+    calls = tab.value("""performance.getEntriesByType('resource')
+      .filter((it) => it.responseStatus !== 202).map((it) => it.name)""")
     assert sum(it.endswith(("/api/open", "/api/follow")) for it in calls) == 1
 
     tab_to(tab, "outside link: https://port.example/")
