@@ -404,3 +404,32 @@ fn known_bug_k39_a_fast_lane_runs_where_each_connection_carries_what_cubic_does(
         assert!(is_quick().await, "K39: half a second of the lane took over five");
     });
 }
+
+/// What a `pocket` fetch of three minutes loses when a tenth of 90 servers freeze: so many of the
+/// couriers and middles behind its guard, and for the rest its next guards.
+fn pocket_wait_added(couriers: usize, middles: usize) -> Duration {
+    World::run(1, async |world| {
+        let plan = ClusterSpec { servers: 90, grace: 900 * SECOND, ..ClusterSpec::default() };
+        let cluster = Cluster::start(&world, plan);
+        let key = cluster.publish(&world.random_bytes(180 * 4096)).await.unwrap();
+        let client = cluster.client(Lane::Pocket).await;
+        sleep(15 * SECOND).await;
+        let paths = client.paths_through(cluster.server(&client.carrier().paths()[0][0]));
+        let (last, rest) = paths.split_at(couriers);
+        let relays =
+            last.iter().map(|it| it.courier).chain(rest[..middles].iter().map(|it| it.middle));
+        let victims = relays.chain(client.carrier().guards().split_off(1));
+        victims.take(9).for_each(|id| cluster.server(&id).machine.pause());
+        let began = Instant::now();
+        client.fetch_bytes(&key).await.unwrap();
+        began.elapsed().saturating_sub(180 * SECOND)
+    })
+}
+
+#[test]
+fn a_tenth_that_is_aimed_at_a_pocket_clients_paths_adds_under_a_minute() {
+    crate::in_parallel([(6, 0), (5, 0), (3, 3)], |&(couriers, middles)| {
+        let added = pocket_wait_added(couriers, middles);
+        assert!(added < 60 * SECOND, "{added:?} with {couriers} couriers and {middles} middles");
+    });
+}
