@@ -19,3 +19,17 @@ Only `reader` and `pocket` ship parcels, but couriers took them from any lane. T
 
 By calculation a `reader` link can send about ten tiny parcels a second. Flushing 1,000 middles within the eight minutes of one upload takes 340,000 parcels, so about 70 links, where one fast link was enough.
 One `reader` link can still flush six middles in about four minutes. So the bug stays open, with its test.
+
+## K14: a shorter turn on `pocket` was tried
+
+A client may not react to refusals, so only the timer can bring a third courier. We gave `pocket`'s short-lived circuit 40 to 45 s, in place of 90 to 124 s. The known-bug test then got its file, and about a hundred other simulator tests that use the lane passed.
+But handshakes then take most of the room that roster updates travel in, and news travels with those. On 60 servers, with 29 changes:
+
+| | Now | Shorter turn |
+|---|---|---|
+| A change reaches the client: median, worst | 33 s, 93 s | 65 s, 133 s |
+| Publishing 200 KB | 696 s | 784 s |
+| Fetching 2 MB | 489 s | 490 s |
+
+A follower is promised a post within 60 s and one turn, which would be 105 s. So it was undone: it mends a case that needs two liars by breaking that promise with no fault at all.
+It would need a wider `pocket` batch, which is a new lane.

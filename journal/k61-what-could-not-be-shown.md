@@ -1,0 +1,20 @@
+# K4, K8, K9, K13, K21 and K61: what could not be shown again
+
+All come from single earlier runs. None has an expected-to-fail test, because we could not make one fail.
+
+**K61: a `pocket` fetch after a large loss.** We froze a tenth of 90 simulated servers, aimed at one client, as it began a fetch of three minutes. The rest of the tenth were its next guards.
+
+| Frozen behind its guard | Added wait |
+|---|---|
+| Five middles | 20 s |
+| Five couriers | 28 s |
+| Six middles | 29 s |
+| Three of each | 37 s |
+| Six couriers | 47 s |
+
+Six couriers and no guard gave 48 s, which is the worst that we found. Only all eight guards (K38) broke P3. `guard_changes::a_tenth_that_is_aimed_at_a_pocket_clients_paths_adds_under_a_minute` keeps three of the cases.
+
+**K4: a `desk` publish on an uneven fleet.** `wide_area -- scripts/uneven.py` passed five runs of five, unchanged, on a machine that was busy with other work. It had failed so in two runs of seven.
+The suspected cause was a `desk` client that loses its circuits' room, which [B159](b159-one-circuit-cannot-publish.md) covers.
+
+**K8 and K9** were seen in a rush on a hundred machines, which was not repeated. **K13** is a rate of about 2 in 69,000 seeds, with no failing seed left. **K21** needs packet captures on an idle machine. These four were not tried.
