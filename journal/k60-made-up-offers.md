@@ -10,3 +10,17 @@ With a share `f` of the unused names made up, the chance of a repeat is then `f`
 **Cost.** A wide offer leases fresh stripes for up to 30 s. A courier that itself offers only used names can still cause a repeat, since that looks like a small store.
 
 **Tests.** `transfer::publish::made_up_names_make_no_publish_repeat_a_randomizer`, and beside it the test of a store with two stripes.
+
+## A courier that offers only used names
+
+One such courier made a 4 MB publish repeat its randomizers, with or without made-up names beside the used ones.
+
+**Fix.** Before it repeats, the client asks a courier that no circuit ends at for the widest offer, through its other circuit. That offer is signed, and the suspect never sees it.
+Taking both stripes from the other circuit's courier would have been simpler, but then one courier would choose a whole pair.
+
+**Cost.** On a store that really is used up, a publish makes these extra picks until it has repeated four times. The courier that passes them on learns that the offers ran short.
+
+**What is left.** If every courier that the client has a circuit to lies, they can refuse to pass the pick on, and the client repeats. Failing instead would stop large publishes on a small network whose few other couriers are down.
+Before the switch-over no pick is passed on.
+
+**Tests.** `transfer::publish::one_courier_that_offers_only_used_stripes_makes_no_publish_repeat_one`, which fails without the fix, and `known_bug_k60_nor_do_both_couriers_together`.

@@ -74,6 +74,7 @@ struct Drawn {
     downloads: BTreeMap<StripeName, Arc<tokio::sync::Mutex<()>>>,
     adopted: bool,
     vain_picks: u32,
+    repeats: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -195,9 +196,13 @@ impl Picker {
         mut route: Route,
         other: Option<Choice>,
     ) -> Result<(Choice, Tried<Randomizer>), Trouble> {
-        let mut tries = self.picking.tries();
+        let (mut tries, mut outside) = (self.picking.tries(), None);
         loop {
-            let (mut offer, by) = self.offer(PICK_COUNT_MAX, &mut route, other, &mut tries).await?;
+            let is_outside = outside.is_some();
+            let (mut offer, by) = match outside.take() {
+                Some(offer) => offer,
+                None => self.offer(PICK_COUNT_MAX, &mut route, other, &mut tries).await?,
+            };
             offer.shuffle(&mut self.session.host().rng());
             let mut failure = None;
             for _ in 0..SIFTED_MAX {
@@ -210,9 +215,14 @@ impl Picker {
             }
             // A store that is used up offers the used names too.
             offer.retain(|it| !self.drawn.lock().is_unused(&it.name));
-            if (failure.is_none() || !offer.is_empty())
-                && let Some(choice) = self.repeat(&offer, other)
-            {
+            let looks_used_up = failure.is_none() || !offer.is_empty();
+            if looks_used_up && !is_outside {
+                outside = self.outside_offer(by, other).await?;
+                if outside.is_some() {
+                    continue;
+                }
+            }
+            if looks_used_up && let Some(choice) = self.repeat(&offer, other) {
                 return Ok((choice, self.download(choice).await?));
             }
             match failure {
@@ -262,11 +272,38 @@ impl Picker {
                 count = wider;
                 continue;
             }
-            if let Some(choice) = self.repeat(&offer, other) {
+            let outside = self.outside_offer(by, other).await?;
+            let unused = outside.and_then(|(offer, _)| self.claim_unused(&offer, true));
+            if let Some(choice) = unused.or_else(|| self.repeat(&offer, other)) {
                 return Ok(choice);
             }
             tries.failed(Trouble::Refused(Refusal::NotFound), vec![by]).await?;
         }
+    }
+
+    /// The widest offer of a courier that no circuit ends at, since `by` alone must not be able to
+    /// make the store look used up (R2). It is asked through another courier, if there is one.
+    async fn outside_offer(
+        &self,
+        by: ServerId,
+        other: Option<Choice>,
+    ) -> Result<Option<(Vec<Choice>, ServerId)>, Trouble> {
+        let via = self.session.carrier.couriers().into_iter().min_by_key(|it| *it == by);
+        let Some(via) = via.filter(|_| self.drawn.lock().repeats < VAIN_PICKS_MAX) else {
+            return Ok(None);
+        };
+        let (mut seconds, mut tries) = (self.stock.seconds.behind(via), self.picking.tries());
+        seconds.retain(|it| *it != by && other.is_none_or(|other| other.by != *it));
+        for by in seconds {
+            let picked = self.pick_via(by, PICK_COUNT_MAX, Route::Via(via), &mut tries).await?;
+            let names = picked.into_iter().flat_map(|it| it.0).take(PICK_COUNT_MAX.into());
+            let offer = names.map(|name| Choice { name, by }).filter(|it| it.goes_with(other));
+            let offer = Vec::from_iter(offer);
+            if !offer.is_empty() {
+                return Ok(Some((offer, by)));
+            }
+        }
+        Ok(None)
     }
 
     /// Up to `count` stripes that go with `other`, and the courier that offers them.
@@ -284,7 +321,7 @@ impl Picker {
                 None => *route = tries.route(),
             }
             let picked = match other.and_then(|other| self.stock.seconds.of_lone(other.by)) {
-                Some(second) => self.pick_via(second, count, tries).await?,
+                Some(second) => self.pick_via(second, count, Route::Any, tries).await?,
                 None => self.pick(count, route, tries).await?,
             };
             let Some((names, couriers)) = picked else { continue };
@@ -315,17 +352,18 @@ impl Picker {
         }
     }
 
-    /// One try at a pick by `courier`, through whichever circuit there is.
+    /// One try at a pick by `courier`, which the circuit's own courier passes on.
     async fn pick_via(
         &self,
         courier: ServerId,
         count: u8,
+        route: Route,
         tries: &mut Tries<'_>,
     ) -> Result<Option<(Vec<StripeName>, Vec<ServerId>)>, Trouble> {
         let permit = Permit::new(&*self.stock.payer.permit_key().await, Action::Pick);
         let nonce = self.session.host().random();
         let errand = Errand::PickVia { courier, count, nonce, permit };
-        let Some((pick, senders)) = tries.ask::<SignedPick>(errand, Route::Any).await? else {
+        let Some((pick, senders)) = tries.ask::<SignedPick>(errand, route).await? else {
             self.stock.seconds.pass_over(courier);
             return Ok(None);
         };
@@ -347,11 +385,12 @@ impl Picker {
 
     /// The store is too small for this file. A stripe in memory at least saves a download.
     fn repeat(&self, offer: &[Choice], other: Option<Choice>) -> Option<Choice> {
-        let drawn = self.drawn.lock();
+        let mut drawn = self.drawn.lock();
         let kept = drawn.kept.iter().map(|(kept, ..)| *kept);
         let kept =
             kept.filter(|choice| choice.goes_with(other)).choose(&mut self.session.host().rng());
-        kept.or_else(|| offer.iter().find(|choice| !drawn.own.contains(&choice.name)).copied())
+        let offered = || offer.iter().find(|choice| !drawn.own.contains(&choice.name)).copied();
+        kept.or_else(offered).inspect(|_| drawn.repeats += 1)
     }
 
     /// The chosen stripe, from memory if this publish has kept it.

@@ -180,6 +180,39 @@ fn made_up_names_make_no_publish_repeat_a_randomizer() {
     });
 }
 
+/// Whether a publish repeats a randomizer, when so many of its couriers offer only the same two
+/// stripes, with or without made-up ones, and pass no pick on.
+fn repeats_beside_narrow_offers(liars: usize, made_up: u8) -> bool {
+    World::run(1, async |world| {
+        let rig = Rig::new(&world, 30, 600);
+        let publisher = rig.publisher(Lane::Desk).await;
+        let baits = rig.cluster.seed_stripes[..2].to_vec();
+        let (liars, names) = (publisher.carrier().couriers()[..liars].to_vec(), world.clone());
+        rig.meddle(move |courier, errand, answer| match errand {
+            Errand::Pick { .. } if liars.contains(&courier) => {
+                let noise = (0..made_up).map(|_| StripeName(rand::Rng::random(&mut names.rng())));
+                Ok(wire::encode(&Vec::from_iter(noise.chain(baits.clone()))).into())
+            }
+            Errand::PickVia { .. } if liars.contains(&courier) => Err(Refusal::Unreachable),
+            _ => answer,
+        });
+        let key = publisher.publish_bytes("file", world.random_bytes(4_000_000)).await.unwrap();
+        let stacks = stacks(&publisher, &key).await;
+        BTreeSet::from_iter(stacks.iter().flat_map(|it| *it.stripes())).len() < 3 * stacks.len()
+    })
+}
+
+#[test]
+fn one_courier_that_offers_only_used_stripes_makes_no_publish_repeat_one() {
+    assert_eq!([0, 1].map(|made_up| repeats_beside_narrow_offers(1, made_up)), [false; 2]);
+}
+
+#[test]
+#[should_panic(expected = "K60:")]
+fn known_bug_k60_nor_do_both_couriers_together() {
+    assert!(!repeats_beside_narrow_offers(2, 0), "K60: some stripes serve twice");
+}
+
 #[test]
 fn replayed_receipts_give_no_key() {
     World::run(4, async |world| {
