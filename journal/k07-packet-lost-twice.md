@@ -8,6 +8,8 @@ A longer patience would only move the limit, and add as much to every wait in a 
 **Fix.** The system can tell the two apart, since a sound guard's later packets are waiting in it. When a batch is overdue, the client asks whether its socket holds any (`SO_MEMINFO`).
 If so, the guard gets the longest patience: 2 s, or 2.5 s on `pocket`. We first meant to use TCP's count of packets out of order, but that needs a reading at every batch to compare with.
 
+On real TCP, with one packet dropped for 0.55 s by a firewall rule, the old program left its guard in three runs of three, and the new one in none.
+
 **Cost.** A guard that fails just after a lost packet is left up to 1.8 s later. A hostile guard gains nothing, as it could already raise the patience that far by being late.
 
 **What is left.** A burst that takes every packet of one link, while another link answers, still looks just like a frozen guard. And there is no such sign behind a proxy, or outside Linux.
