@@ -36,7 +36,18 @@ enum Habit {
 
 /// For each of `count` starts: whether it was granted, and the milliseconds to the key and the post.
 async fn trials(world: World, habit: Habit, count: usize) -> Vec<(bool, [u64; 2])> {
+    trials_beside(0, world, habit, count).await
+}
+
+/// The same while `others` idle clients are online.
+async fn trials_beside(
+    others: usize,
+    world: World,
+    habit: Habit,
+    count: usize,
+) -> Vec<(bool, [u64; 2])> {
     let (cluster, mut rng) = (start(&world, 12), world.rng());
+    let _others = Vec::from_iter((0..others).map(|_| cluster.reader()));
     let (author, other) = (User::reporter(&cluster, Lane::Desk).await, new_feed(&world, "Other"));
     let long = author.publish(&world, 1_500_000).await;
     author.post(&other, "Long", &long).await;
@@ -46,7 +57,7 @@ async fn trials(world: World, habit: Habit, count: usize) -> Vec<(bool, [u64; 2]
     let _guard = world.tap(move |packet| {
         packet.reset = packet.fast_start_asked().is_some() && !grants.load(Relaxed);
     });
-    let mut trials = Vec::new();
+    let (mut trials, mut size) = (Vec::new(), 0);
     for trial in 0..count {
         sleep(cluster.plan.grace.mul_f64(rng.random_range(1.0..2.0))).await;
         is_granted.store(trial % 2 == 0, Relaxed);
@@ -60,7 +71,10 @@ async fn trials(world: World, habit: Habit, count: usize) -> Vec<(bool, [u64; 2]
             Habit::ReadsFirst => drop(reporter.client.fetch_bytes(&long).await.unwrap()),
             Habit::Nothing | Habit::Fetches => {}
         }
-        let size = rng.random_range(1000..8000);
+        // A size moves the key by more than a grant does, so both of a pair have the same.
+        if trial % 2 == 0 {
+            size = rng.random_range(1000..8000);
+        }
         let work = async {
             let key = reporter.publish(&world, size).await;
             let key_after = began.elapsed();
@@ -83,9 +97,11 @@ async fn trials(world: World, habit: Habit, count: usize) -> Vec<(bool, [u64; 2]
 }
 
 /// How well the times of the key and of the post tell a refusal from a grant.
-fn play(habit: Habit, seeds: u64, count: usize) -> [f64; 2] {
-    let all = in_parallel(0..seeds, |&seed| World::run(seed, |world| trials(world, habit, count)))
-        .concat();
+fn play(others: usize, habit: Habit, seeds: u64, count: usize) -> [f64; 2] {
+    let all = in_parallel(0..seeds, |&seed| {
+        World::run(seed, |world| trials_beside(others, world, habit, count))
+    })
+    .concat();
     [0, 1].map(|event| {
         let exact = auc_of(all.iter().map(|(is_granted, times)| (times[event], !is_granted)));
         let period = PERIODS[event];
@@ -120,24 +136,26 @@ fn a_grant_does_not_hurry_a_publish_unless_that_waits_for_a_fetch() {
     assert!((0.8..1.25).contains(&fetching), "{fetching}");
 }
 
+/// A circuit that has a link between relays to itself is quicker than one that shares it, as with a
+/// grant's circuits. With no other clients that slows a post by 3%, and would hide as much of a gain.
 #[test]
 fn nor_a_post_by_a_reporter_whose_stories_it_takes_off_the_lane() {
-    play(Habit::Follows, 1, 8);
+    play(24, Habit::Follows, 2, 8);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn a_guard_that_grants_at_random_finds_no_publisher_or_poster() {
-    assert!(play(Habit::ReadsFirst, 3, 10).iter().all(|auc| *auc > 0.6));
+    assert!(play(0, Habit::ReadsFirst, 3, 10).iter().all(|auc| *auc > 0.6));
     for habit in [Habit::Nothing, Habit::Follows] {
-        assert!(play(habit, 6, 30).iter().all(|auc| *auc <= 0.55), "{habit:?}");
+        assert!(play(0, habit, 6, 30).iter().all(|auc| *auc <= 0.55), "{habit:?}");
     }
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn nor_one_who_fetches_meanwhile() {
-    assert!(play(Habit::Fetches, 3, 16).iter().all(|auc| *auc <= 0.55));
+    assert!(play(0, Habit::Fetches, 3, 16).iter().all(|auc| *auc <= 0.55));
 }
 
 #[test]
