@@ -18,4 +18,5 @@ If three or more of the first servers of a network have never run, and a pass wa
 
 **Format.** A new record in `notices` and the call 100. Version 0.4 skips the record and refuses the call, and is then asked the old way.
 
-**What is left.** When nobody heard has a history, the search is bounded. Former holders are missed if they are neither among the 48 eldest servers nor among 48 random guards, or if they are away and younger than most holders that answer.
+**What is left.** When nobody heard has a history, the search is bounded. Former holders that the roster lists as present are missed if they are neither among the 48 eldest servers nor among 48 random guards, which takes a fleet with many times more guards than holders.
+Absent ones are missed if most of the holders that were admitted before them have empty disks and answer.

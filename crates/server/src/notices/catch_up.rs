@@ -4,12 +4,12 @@
 //! holders, and of half of the last [keepers](super::keepers). If nobody names any, it makes sure that
 //! there were none.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
 use shelf_net::{
-    identity::Contact,
+    identity::{Contact, ServerId},
     notices::{admitted_holders, has_most_holders, holders},
     placement::HOLDER_HOUSES,
     roster::{House, Member, Roster},
@@ -146,14 +146,15 @@ impl Notices {
     /// Looks for earlier keepers, who may all be away or have been made guards. Says whether it has
     /// found some, or there can be none.
     async fn search(self: &Arc<Self>, roster: &Roster, round: &mut Round) -> bool {
-        let (guards, eldest) = (roster.admitted_in(House::Guard), self.eldest(roster));
+        let (guards, by_age) = (roster.admitted_in(House::Guard), self.by_age(roster));
         let heard_of =
             |all: &[Member], heard: &Heard| all.iter().filter(|it| heard.has(&it.id())).count();
-        let mut peers = Vec::from_iter(eldest.iter().map(|it| it.contact));
+        let mut peers = Vec::from_iter(by_age.iter().take(SEARCH_PEERS).map(|it| it.contact));
         let other_guards = guards.iter().map(|it| it.contact).filter(|it| !peers.contains(it));
         let other_guards = self.unknown(&Vec::from_iter(other_guards), &round.heard);
         peers.retain(|it| !round.heard.has(&it.id));
         peers.extend(other_guards);
+        let asked = BTreeSet::from_iter(peers.iter().map(|it| it.id));
         round.searching_since.get_or_insert_with(Instant::now);
         if self.compare_with(peers, round, |heard| heard.sources() >= QUORUM_MIN).await {
             return true;
@@ -162,21 +163,18 @@ impl Notices {
         let has_guards = heard_of(guards, heard) >= SEARCH_PEERS
             || 2 * heard_of(guards, heard) >= guards.len()
                 && present.len() < heard_of(present, heard) + QUORUM_MIN;
-        has_guards && !may_have_kept_feeds(&eldest, heard)
+        let is_missed =
+            |id: &ServerId| !heard.has(id) && (asked.contains(id) || roster.member(id).is_none());
+        has_guards && !may_have_kept_feeds(&by_age, is_missed)
     }
 
-    /// The servers that were admitted first, in that order. Before the switch-over nothing is
-    /// posted, and older servers may not know the calls.
-    fn eldest(&self, roster: &Roster) -> Vec<Member> {
-        let lists = self.node.directory.lists();
+    /// All servers, in the order of their admission. None before the switch-over, since nothing is
+    /// posted then, and older servers may not know the calls.
+    fn by_age(&self, roster: &Roster) -> Vec<Member> {
+        let (lists, mut seen) = (self.node.directory.lists(), BTreeSet::new());
         let listed = lists.iter().filter(|_| roster.is_switched_over()).flat_map(|it| it.members());
-        let mut eldest = Vec::new();
-        for member in listed.filter_map(|(it, _)| roster.admitted(&it.id())) {
-            if eldest.len() < SEARCH_PEERS && !eldest.contains(member) {
-                eldest.push(*member);
-            }
-        }
-        eldest
+        let admitted = listed.filter_map(|(it, _)| roster.admitted(&it.id()));
+        admitted.filter(|it| seen.insert(it.id())).copied().collect()
     }
 
     /// Writes down `keepers` once most of them have caught up.
@@ -263,12 +261,14 @@ impl Notices {
     }
 }
 
-/// Whether the unheard ones among `eldest` could at some time have been most of the holders.
-fn may_have_kept_feeds(eldest: &[Member], heard: &Heard) -> bool {
-    let (mut unheard, mut holders) = (0, 0);
-    eldest.iter().any(|it| {
-        unheard += usize::from(!heard.has(&it.id()));
-        holders += usize::from(heard.has(&it.id()) && it.house != House::Guard);
-        unheard >= QUORUM_MIN && unheard > holders
+/// Whether the servers that gave no answer could at some time have been most of the holders.
+fn may_have_kept_feeds(by_age: &[Member], is_missed: impl Fn(&ServerId) -> bool) -> bool {
+    let (mut missed, mut holders) = (0, 0);
+    by_age.iter().any(|it| {
+        match is_missed(&it.id()) {
+            true => missed += 1,
+            false => holders += usize::from(it.house != House::Guard),
+        }
+        missed >= QUORUM_MIN && missed > holders
     })
 }

@@ -76,8 +76,11 @@ impl Keepers {
 
     /// Those that have not been revoked. A guard may have been one.
     fn members<'a>(&'a self, roster: &'a Roster) -> impl Iterator<Item = &'a Member> {
-        let admitted = House::ALL.into_iter().flat_map(|house| roster.admitted_in(house));
-        admitted.filter(|it| self.0.contains(&name(&it.id())))
+        let find = |wanted: &Name, house| {
+            let sorted = roster.admitted_in(house);
+            sorted.binary_search_by_key(wanted, |it| name(&it.id())).ok().map(|at| &sorted[at])
+        };
+        self.0.iter().filter_map(move |it| House::ALL.into_iter().find_map(|house| find(it, house)))
     }
 }
 

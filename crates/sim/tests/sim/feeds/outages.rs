@@ -368,6 +368,46 @@ fn a_feed_outlasts_former_holders_that_stay_away_until_they_are_dropped() {
 }
 
 #[test]
+fn it_does_so_even_if_those_are_not_among_the_eldest_servers() {
+    World::run(15, async |world| {
+        let (cluster, _) = found(&world, 60).await;
+        let (guards, rest) = cluster.servers.split_at(48);
+        let (former, newcomers) = rest.split_at(12);
+        admit(&cluster, guards.iter().map(as_guard)).await;
+        admit(&cluster, former.iter().map(|it| it.member)).await;
+        cluster.servers[12..60].iter().for_each(SimServer::restart);
+        sleep(3 * cluster.plan.grace).await;
+        let feed = new_feed(&world, "Other");
+        through(&cluster, &feed, &former[2]).overwrite(&Pointer::default()).await;
+        former.iter().for_each(SimServer::kill);
+        admit(&cluster, former.iter().map(as_guard).chain(newcomers.iter().map(|it| it.member)))
+            .await;
+        newcomers.iter().for_each(SimServer::restart);
+        wait_for_drops(&newcomers[2], 60).await;
+        assert_eq!(look_up(&cluster, &feed, &newcomers[2]).await, Err(Refusal::Busy));
+        former.iter().for_each(SimServer::restart);
+        wait_for("the feed", 60 * SECOND, || newcomers[2].metric("feeds") == 2.0).await;
+    });
+}
+
+/// Only some of its holders are named as the keepers.
+#[test]
+fn a_large_fleet_answers_again_after_a_power_cut_that_takes_a_fifth() {
+    World::run(16, async |world| {
+        let plan = ClusterSpec { servers: 210, slots: 32, seed_stripes: 0, ..Default::default() };
+        let (cluster, feed) = (Cluster::start(&world, plan), new_feed(&world, "Lantern"));
+        sleep(5 * SECOND).await;
+        through(&cluster, &feed, &cluster.servers[2]).overwrite(&Pointer::default()).await;
+        cluster.servers.iter().for_each(SimServer::lose_power);
+        cluster.servers[42..].iter().for_each(SimServer::restart);
+        sleep(20 * SECOND).await;
+        for server in &holders(&cluster)[28..] {
+            assert_eq!(look_up(&cluster, &feed, server).await, Ok(()));
+        }
+    });
+}
+
+#[test]
 fn guards_that_are_made_holders_again_learn_what_was_posted_meanwhile() {
     World::run(12, async |world| {
         let (cluster, _) = found(&world, 12).await;
