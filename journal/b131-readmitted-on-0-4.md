@@ -8,3 +8,8 @@
 That is worse, since `second` lists this revocation before it asks. The steward that still has it can withdraw it with `steward admit`.
 
 **Test.** `known_bug_b131_a_revocation_is_not_offered_once_version_0_4_has_admitted_the_server_again`.
+
+## Why no rule can tell
+
+Take two histories on 0.4. In one, Bo and Cy revoke the server and Bo admits it again. In the other, Cy alone revokes it, and Bo then approves a change and another back, not having noticed.
+0.4 writes a new entry with the old salt for either, and keeps nothing of the entry before. The lists are the same, and only in the second must `second` offer Cy's revocation.

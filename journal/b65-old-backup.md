@@ -14,3 +14,9 @@
 A steward can raise the pass, which the restored home then draws. The client names the loss.
 
 **Test.** `setbacks::known_bug_b65_a_backup_from_before_the_draw_gets_the_allowance_back`.
+
+## An attempt
+
+Token keys were made to follow from the pass, the period and their place, and a home with no tokens repeated the draw that the stewards had counted. The known-bug test then got its four tokens back.
+A second test gave the pass alone to a new home, after the first had published and erased its token. That home held the key of the very token that the courier had seen pay for the stripe, which breaks PASS10. It was not landed.
+A secret in the home in place of the pass changes nothing, since the backup and a seized home both have it.

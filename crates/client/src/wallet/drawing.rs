@@ -10,6 +10,8 @@ use super::{DrawState, Wallet, circuit::DrawCircuit, round::Round};
 
 /// How often the calendar is looked at.
 const TICK: Duration = Duration::from_secs(60);
+/// Clients' draws for the next period are spread over this time. Stewards take them up to a day early.
+const DRAW_SPREAD: Duration = Duration::from_secs(12 * 3600);
 /// How often a disk that was full is tried again.
 const UNSAVED_TICK: Duration = Duration::from_secs(10);
 /// The file is written this often in any case, so that its date does not show the last publish.
@@ -50,7 +52,7 @@ impl Due {
 impl Wallet {
     pub(super) async fn keep_drawing(self: Arc<Self>) {
         let (mut rng, directory) = (self.host().rng(), self.carrier.directory());
-        let lead = rng.random_range(Period::DRAW_AHEAD / 7..Period::DRAW_AHEAD);
+        let lead = Period::DRAW_AHEAD + rng.random_range(Duration::ZERO..DRAW_SPREAD);
         let (mut check_at, mut rewrite_at) = (next_check(&mut rng), Instant::now());
         let (mut retry_at, mut failures, mut known) = (Instant::now(), 0, None);
         let (mut circuit, mut was_due) = (self.first_circuit().await, Due::Nothing);

@@ -97,6 +97,30 @@ fn one_pass_is_raised_and_another_stopped_and_each_period_renews_the_rest() {
 }
 
 #[test]
+fn reporters_have_their_next_tokens_although_the_stewards_are_down_for_the_week_before() {
+    World::run(2, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let mut homes = Vec::new();
+        for _ in 0..3 {
+            homes.push(Home::new(&cluster, &new_pass(&cluster, 1).await).await);
+        }
+        let machines = cluster.servers.iter().map(|it| &it.machine);
+        let machines = machines.chain(cluster.stewards.iter().map(|it| &it.machine));
+        let machines: Vec<_> = machines.chain(homes.iter().map(|it| &it.machine)).collect();
+        let jump = |seconds| machines.iter().for_each(|it| it.jump_clock(seconds));
+        let (now, day) = (homes[0].machine.host().unix_time().as_secs() as i64, 24 * 3600);
+        jump(MONTH_SECONDS - now % MONTH_SECONDS - 7 * day);
+        sleep(200 * SECOND).await;
+        cluster.stewards.iter().for_each(|steward| steward.machine.kill());
+        jump(9 * day);
+        sleep(100 * SECOND).await;
+        for home in &homes {
+            assert_eq!(home.spend_all(&cluster).await, 1);
+        }
+    });
+}
+
+#[test]
 fn a_publish_that_is_killed_again_and_again_pays_once_for_each_stripe() {
     World::run(3, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
