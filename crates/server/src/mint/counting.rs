@@ -41,13 +41,14 @@ impl Ledger {
             signs.extend(known);
         }
         let asked: u32 = pieces.iter().map(|(_, piece)| piece.len() as u32).sum();
-        let room = allowance.max(had.agreed).saturating_sub(had.tokens);
+        let limit = allowance.max(had.agreed);
+        let room = limit.saturating_sub(had.tokens);
+        // What is owed rests on one steward's word, so it must not raise the limit.
+        let signable = limit.saturating_sub(had.tokens.saturating_sub(had.owed));
         let end = claim.map(|it| it.before.saturating_add(blinded.len() as u32));
         // A count that was copied from another steward may include these very tokens.
         let adds = !is_again && end.is_some_and(|end| end > had.inherited);
-        if asked > room.saturating_add(had.owed)
-            || adds && asked > allowance.saturating_sub(had.drawn())
-        {
+        if asked > signable || adds && asked > allowance.saturating_sub(had.drawn()) {
             return Verdict {
                 records: Vec::new(),
                 signs: if is_again { signs } else { Vec::new() },

@@ -107,6 +107,27 @@ fn known_bug_b39_restored_stewards_sign_no_second_allowance_for_an_altered_clien
 }
 
 #[test]
+fn one_stewards_false_count_gives_a_restored_one_no_more_to_sign() {
+    World::run(1, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let (pass, liar) = (new_pass(&cluster, 4).await, &cluster.stewards[1]);
+        let (host, mut ledger) =
+            (liar.machine.host(), Saved::<Ledger>::open(liar.ledger.clone()).unwrap());
+        let period = Period::at(host.unix_time());
+        let count = Record::Drawn { period, pass: pass.key(), tokens: 1000, draws: Vec::new() };
+        ledger.add(&host, vec![count]).await.unwrap();
+        liar.restart();
+        restore(&cluster, &cluster.stewards[..1], &pass, 4).await;
+        let mut thief = super::thieves::Thief::at(&cluster, &cluster.servers[0]);
+        let issuers = shelf_net::token::Issuer::all(&thief.roster(), period);
+        let restored =
+            issuers.iter().position(|it| it.contact == cluster.stewards[0].machine.contact());
+        thief.draw_for(&pass, 12, &[restored.unwrap()], 1, |_| true).await;
+        assert_eq!(thief.tokens.iter().filter(|(_, it)| !it.signatures.is_empty()).count(), 4);
+    });
+}
+
+#[test]
 fn a_restored_steward_signs_the_tokens_that_were_drawn_while_it_was_down() {
     World::run(5, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
