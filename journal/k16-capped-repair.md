@@ -25,3 +25,7 @@ After the loss of two holders, three more need 1,900 s. No schedule can do that:
 Each missing copy is a block that some survivor must receive. In the test, 3 of 18 holders go, so each of the other 15 must take a fifth of what it has, which is 22.2% of the data by which its cap was set.
 The cap moves that data in 7,200 s, so this takes 1,600 s, and the grace period leaves 1,500. Blocks are noise and do not compress, and a decode takes 16 times as much.
 Any cap has such a loss, so P4 can hold only where the volunteers' caps allow it. With no `repair_rate`, the cap is a share of `bandwidth`.
+
+## Counted in the test's run
+
+After the second loss 504 copies were missing. In the 1,500 s after the grace period, the 15 survivors' caps let them receive 449, and they received 381. A perfect schedule would leave 55 missing.

@@ -22,3 +22,9 @@ Every answer is then the honest one, to any question, and only its time and the 
 - **Copies that differ.** If a holder can decode its copy to serve it, it can encode a fetched one. Only an encoding that takes longer than the slowest honest disk would show, and each of a stripe's 72 writes would pay that in processor time.
 
 I wrote no code, as each of these would at best turn the test green and leave the bug.
+
+## An attempt that ran
+
+The asker refused to serve a block to the server that it was asking to prove it. That replaced the test's liar, and every block had three copies again.
+A liar that asks the third holder, a change of three lines, left the same 35 blocks short. Warning the third holder too would move the liar to a decode or to a fetch as a reader, which no server may refuse or can tell from any other.
+So the change was not kept, and the test now has the second liar.

@@ -27,3 +27,10 @@ For a full-size store of 8 million slots that is 200 MB/s, which is all that a h
 So no fix is possible on such disks. Wide damage is found in seconds, by the watchdog's random reads and the scrub's 16 blocks a second, and the first find hurries the scrub.
 
 **Test.** `known_bug_k33_b7_one_bad_block_on_a_full_size_disk_is_found_in_time`, a unit test of the scrub's pace.
+
+## Later
+
+Writes that are lost within a day are now found in ten minutes at most ([B7](b07-lost-writes.md)), and the scrub reads the device ([B290](b290-scrub-reads-the-cache.md)). Rot in an old block on a large disk stays as above.
+
+The pair's case has a test of its cause: `known_bug_k33_one_that_has_no_copy_is_not_taken_for_the_other`. A fix was designed and not built: the search would ask a holder for `Twins` before it counts a column, and decode one that is hidden.
+Its test needs a twin of a block in a real stripe, which takes about 2^36 tries against a table of 2^28 real positions.

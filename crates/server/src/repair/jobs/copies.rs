@@ -26,7 +26,10 @@ type Due = Vec<(RangeInclusive<u64>, Attempt)>;
 
 impl Repair {
     /// Finds where this store has blocks that gained or lost a candidate, and what may have no copy.
-    pub(super) fn review(&self, Review { now, old, new, wiped, mut losses }: Review) -> Event {
+    pub(super) fn review(
+        &self,
+        Review { now, old, new, wiped, absent, mut losses }: Review,
+    ) -> Event {
         let (mut changed, mut lost) = (Ranges::new(), Vec::new());
         if self.store.is_empty() {
             return Event::Reviewed { changed, losses, risk: Risk::default() };
@@ -34,6 +37,15 @@ impl Repair {
         let mut note = |ranges: &[RangeInclusive<u64>]| {
             changed.extend(ranges.iter().filter(|range| self.has_any(range)).cloned());
         };
+        if !absent.is_empty() {
+            let ring = new.ring().of_admitted();
+            for id in absent {
+                // Some have been gone for weeks, and as fallbacks they would put every block at risk.
+                let loss = Loss { allowed: Vec::new(), ..Loss::new(now, &ring, &id) };
+                losses.insert(id, Arc::new(loss));
+                lost.push(id);
+            }
+        }
         let left = changed_holders(&old, &new).map(|member| (member.id(), &old));
         for (id, roster) in left.chain(wiped.into_iter().map(|id| (id, &new))) {
             let loss = Loss::new(now, roster.ring(), &id);

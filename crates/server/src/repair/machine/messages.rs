@@ -93,6 +93,8 @@ pub struct Review {
     pub old: Arc<Roster>,
     pub new: Arc<Roster>,
     pub wiped: Vec<ServerId>,
+    /// The holders that were off the roster at the start. A restart forgets the search for their blocks.
+    pub absent: Vec<ServerId>,
     /// The earlier losses that still matter.
     pub losses: Losses,
 }

@@ -88,6 +88,8 @@ pub struct Machine {
     reviewed: Arc<Roster>,
     /// Peers that have lost blocks, and when to act on that.
     wiped: BTreeMap<ServerId, Instant>,
+    /// Until the first review.
+    absent: Vec<ServerId>,
     losses: Losses,
     schedule: Schedule,
     surplus: Vec<Surplus>,
@@ -123,6 +125,7 @@ impl Machine {
             timers: Default::default(),
             reviewed: roster.clone(),
             wiped: BTreeMap::new(),
+            absent: absent_holders(&roster),
             losses: Losses::new(),
             schedule: Schedule::default(),
             surplus: Vec::new(),
@@ -140,6 +143,9 @@ impl Machine {
         [Duty::AskGuards, Duty::Sweep, Duty::Scrub]
             .into_iter()
             .for_each(|it| machine.timers.request(it, now));
+        if !machine.absent.is_empty() {
+            machine.timers.request(Duty::Review, now);
+        }
         machine
     }
 
@@ -297,7 +303,7 @@ impl Machine {
                     self.wiped.extract_if(.., |_, due| *due <= now).map(|it| it.0).collect();
                 let (new, losses) = (self.roster.clone(), self.losses.clone());
                 let old = std::mem::replace(&mut self.reviewed, new.clone());
-                Job::Review(Review { now, old, new, wiped, losses })
+                Job::Review(Review { now, old, new, wiped, absent: take(&mut self.absent), losses })
             }
             Duty::Survey => {
                 let grace = self.grace;
@@ -386,6 +392,11 @@ impl Machine {
 
 fn is_listed_holder(roster: &Roster, id: &ServerId) -> bool {
     roster.member(id).is_some_and(|member| member.house != House::Guard)
+}
+
+fn absent_holders(roster: &Roster) -> Vec<ServerId> {
+    let admitted = placement::HOLDER_HOUSES.iter().flat_map(|house| roster.admitted_in(*house));
+    admitted.map(|it| it.id()).filter(|id| roster.member(id).is_none()).collect()
 }
 
 /// The time in which a server that accepts an offer promises to fetch the block.

@@ -294,3 +294,24 @@ fn a_loss_of_over_a_quarter_heals_within_the_deadline_and_one_of_half_drops_nobo
         });
     }
 }
+
+#[test]
+fn a_restart_does_not_forget_the_blocks_that_have_no_copy() {
+    World::run(31, async |world| {
+        let (grace, slots, seed_stripes) = (Duration::from_secs(300), 1200, 200);
+        let plan = ClusterSpec { servers: 30, grace, slots, seed_stripes, ..Default::default() };
+        let cluster = settled(&world, plan).await;
+        let victims = holders(&cluster, &first_block(cluster.seed_stripes[0]));
+        let is_theirs = |it: &BlockAddress| victims.iter().all(|own| own.store().contains(it));
+        let lost = Vec::from_iter(blocks(&cluster).filter(is_theirs));
+        victims.iter().for_each(|it| it.kill());
+        heals_within(&cluster, P4).await;
+        // As if everyone restarted when only the decodes were left to do.
+        for server in Vec::from_iter(cluster.running()) {
+            server.store().remove_all(&lost).unwrap();
+            server.restart();
+        }
+        // The scrub would get to them in 20 minutes here, and in a week on a large disk.
+        heals_within(&cluster, 4 * PROMPT).await;
+    });
+}

@@ -305,11 +305,15 @@ fn known_bug_k31_a_server_that_proves_blocks_by_fetching_them_is_replaced() {
                 })
                 .route::<Prove>(move |asker, Prove { addresses, nonce }| {
                     let node = node.clone();
-                    let asker = node.directory.current().member(&asker).unwrap().contact;
                     join_all(addresses.into_iter().map(move |address| {
                         let node = node.clone();
                         async move {
-                            let got = node.peers.call(&asker, &Get { address }, CALL_TIMEOUT).await;
+                            // The asker would notice, so it asks the third holder.
+                            let roster = node.directory.current();
+                            let mut holders = placement::holders(roster.ring(), address.position());
+                            holders.retain(|it| ![asker, node.id].contains(&it.id()));
+                            let third = &holders[0].contact;
+                            let got = node.peers.call(third, &Get { address }, CALL_TIMEOUT).await;
                             Some(proof(&got.ok()??.check().ok()?, &node.id, &nonce))
                         }
                     }))
