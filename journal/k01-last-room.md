@@ -60,3 +60,19 @@ It was nearly thrown away for the fourth row, before the other column was comple
 **Open.** No refusal is late any more, but the test of mixed sizes still fails on fresh seeds, because under nine tenths of the room is filled. In 6 of those 11 runs it asks for a file that takes the very last stripe,
 which does not exist: the disks hold 45.9 or 45.3 stripes, and the test counts 46. In the others a file that would have fitted was refused. In one that was traced it had given up half a second before the winners ended.
 The test was left as it is.
+
+## Why the test of mixed sizes fails on other seeds
+
+Four failures were traced, and each had another cause.
+
+| Failure | Cause | Now |
+|---|---|---|
+| "6 stacks fitted in 6" | The test counted a stripe that the disks do not have | The test stores the refused size, to see whether it fits |
+| 4 stacks refused, on 60 servers | The estimate showed 3. Its margin for uneven disks is 3 or 4 stripes of 46 there | Open. `known_bug_k1_a_file_that_fits_in_the_last_room_is_not_refused` |
+| 1 stack refused with 12 left | A publish had reserved the last 9 stripes, and its ninth found no place. Smaller files had been refused for its sake | Open |
+| 5 stacks refused with 9 left | The keepers still had a reservation that no running ticket showed. It seems to be that publish's own, granted just as its circuit ended | Open |
+
+The second and third pull the margin in opposite directions, so no margin fixes both.
+
+**What failed.** A waiting publish that fits beside all uploads was made to wait until 7 s, in place of 4.5 s. The two seeds that failed before failed with the same shares, as did two of four more. It was not kept.
+So the `room` tests still do not hold on 30 fresh seeds.

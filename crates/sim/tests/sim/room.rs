@@ -9,7 +9,7 @@ use rand::Rng;
 use shelf_client::{Checkpoint, Draft, Kind, Progress, PublishError};
 use shelf_format::{COLUMNS, FileKey, STRIPE_DATA_BYTES};
 use shelf_net::{
-    errand::{Answer, Errand, Refusal, RoomRequest},
+    errand::{Answer, Errand, Refusal, RoomRequest, upload_kept_for},
     lane::Lane,
     placement::Placement,
     ring::DEPTH,
@@ -120,12 +120,20 @@ async fn compete(cluster: &Cluster, lane: Lane, sizes: &[usize], room: usize) ->
     for (key, content) in &saved {
         assert!(reader.fetch_bytes(key).await.unwrap() == content);
     }
-    reader.machine.kill();
     let used: usize = saved.iter().map(|(_, content)| stacks(content.len())).sum();
     let share = used as f64 / room.div_ceil(STRIPE_DATA_BYTES) as f64;
     println!("{} of {} saved, in {share:.3} of the room", saved.len(), sizes.len());
     let left = room.div_ceil(STRIPE_DATA_BYTES) - used;
-    assert!(share >= 0.9 || smallest_refused > left, "{smallest_refused} stacks fitted in {left}");
+    if share < 0.9 && smallest_refused <= left {
+        // Free slots may lie where placement cannot use them, so only storing shows what fits.
+        sleep(upload_kept_for(cluster.plan.grace)).await;
+        let stored = reader.seed(smallest_refused).await;
+        assert!(
+            matches!(stored, Err(PublishError::NetworkFull)),
+            "{smallest_refused} stacks fitted in {left}: {stored:?}"
+        );
+    }
+    reader.machine.kill();
     share
 }
 
@@ -220,6 +228,22 @@ fn a_file_that_fits_is_not_refused_for_a_rival_that_never_finishes() {
         let key = try_publish(&client, &content).await.unwrap();
         assert!(client.fetch_bytes(&key).await.unwrap() == content);
     });
+}
+
+/// The estimate keeps a margin for disks that fill unevenly, which these seldom need.
+#[test]
+#[should_panic(expected = "K1:")]
+fn known_bug_k1_a_file_that_fits_in_the_last_room_is_not_refused() {
+    for seed in 20..25 {
+        World::run(seed, async |world| {
+            let cluster = with_room(&world, 12, 60 * MB, 20);
+            let client = cluster.client(Lane::Newsroom).await;
+            let stripes = measure(&cluster).await.usable as usize + 1;
+            let outcome = client.require_room(stripes).await;
+            let fits = client.seed(stripes).await.is_ok();
+            assert!(outcome.is_ok() || !fits, "K1: stripes that fitted were told {outcome:?}");
+        });
+    }
 }
 
 #[test]
