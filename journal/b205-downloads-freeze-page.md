@@ -21,6 +21,8 @@ The tester's script expects six downloads to start, so it now ends in its set-up
 **Fix.** A request that may wait for the network carries a random name. After half a second the client answers "not yet" and goes on working, and the page asks again under that name (`web/src/waiting.rs`).
 So any number of PDF pages, articles and look-ups take turns on the free connections. The page uses no timer for this, since a hidden tab's are slowed.
 
+A video, picture or download cannot be told "not yet", so a sixth at once is refused.
+
 **Cost.** A request that is cancelled between two such rounds works on for up to 10 s.
 
-**Test.** The browser case `requests_that_wait_for_the_network_hold_up_no_other`.
+**Tests.** The browser case `requests_that_wait_for_the_network_hold_up_no_other`, and `page::files_on_their_way_leave_the_browser_a_connection`. A case that counts look-ups now leaves out those that were told "not yet".

@@ -12,4 +12,4 @@
 
 **Cost.** About 0.6 MB more in a reporter's home. On a disk that had no room to spare when the wallet was last written, the tokens stay until there is room. If not even the note fits, a stop leaves them for the rest of their period.
 
-**Test.** `homes::a_full_disk_leaves_no_spent_token_in_the_home`.
+**Test.** `homes::a_full_disk_leaves_no_spent_token_in_the_home`. `known_bug_b301_…` shows what is left.

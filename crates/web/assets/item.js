@@ -151,8 +151,9 @@ async function save({ item, entry, name }) {
 }
 
 async function download(href) {
-  const { browserDownloads } = await call("state");
+  const { browserDownloads, canStream } = await call("state");
   if (browserDownloads >= BROWSER_DOWNLOADS_MAX) throw new Error(`${browserDownloads} downloads are running in the browser, and more would freeze this page. Use Save, or wait for one to end`);
+  if (!canStream) throw new Error("too many files are on their way to the browser. Use Save, or close a tab");
   make("a", { href, download: "" }).click();
 }
 

@@ -77,6 +77,8 @@ struct Site {
     parsing: tokio::sync::Mutex<()>,
     /// Each running download in the browser holds a clone.
     browser_downloads: Arc<()>,
+    /// And of this, as does each video, picture or text that is on its way.
+    streams: Arc<()>,
     waiting: waiting::Waiting,
 }
 
@@ -109,6 +111,7 @@ impl Site {
             drawing: Drawing::default(),
             parsing: Default::default(),
             browser_downloads: Arc::default(),
+            streams: Arc::default(),
             waiting: Default::default(),
         });
         site.service.host().spawn(Pool::Work, site.clone().serve(listener, address));

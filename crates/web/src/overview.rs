@@ -62,6 +62,7 @@ pub async fn state(site: Shared) -> Json<Value> {
         }),
         "saveFolder": names::familiar(&site.save_folder.lock()),
         "browserDownloads": Arc::strong_count(&site.browser_downloads) - 1,
+        "canStream": Arc::strong_count(&site.streams) - 1 < super::stream::STREAMS_MAX,
         "drawing": site.drawing.progress(),
         "transfers": transfers,
     }))

@@ -1,6 +1,6 @@
 //! A file's verified bytes over HTTP, for the page's viewers and the browser's own downloads.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use axum::{
     body::Body,
@@ -20,6 +20,10 @@ use super::{
 
 /// If a browser ever showed a file as a page, it would have no origin and could load nothing.
 const FILE_POLICY: &str = "sandbox; default-src 'none'; frame-ancestors 'none'";
+
+/// Each keeps one of the browser's six connections, and the page itself needs one.
+pub const STREAMS_MAX: usize = 5;
+const CROWDED: &str = "too many files are on their way to the browser. Use Save, or close a tab";
 
 #[derive(Deserialize)]
 pub struct Which {
@@ -60,7 +64,10 @@ pub async fn send(
         }
     };
 
-    let counted = which.download.then(|| site.browser_downloads.clone());
+    let counted = (site.streams.clone(), which.download.then(|| site.browser_downloads.clone()));
+    if Arc::strong_count(&site.streams) - 1 > STREAMS_MAX {
+        return Err(Refusal(StatusCode::SERVICE_UNAVAILABLE, CROWDED.into()));
+    }
     let mut pieces =
         item.publication.read(part.range.start + range.start..part.range.start + range.end);
     let first = pieces.next().await.transpose();

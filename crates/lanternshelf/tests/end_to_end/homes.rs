@@ -337,12 +337,13 @@ fn an_interrupted_start_leaves_no_client_online() {
     assert!(!is_alive(pid));
 }
 
-#[test]
-fn a_full_disk_leaves_no_spent_token_in_the_home() {
+/// Whether the home names what it has published: with room set aside, with none, and after a start
+/// with room on the disk. `None` without containers.
+fn publish_on_a_full_disk() -> Option<[bool; 3]> {
     let net = Net::up("--servers 12 --capacity 32MiB");
     let (pass, client) = (net.fresh_path(), net.newcomer("home"));
     if !has_containers(&client) {
-        return;
+        return None;
     }
     net.testnet("pass --allowance 32MiB").flag("--output", &pass).ok();
     let network = net.dir().join("network.toml");
@@ -372,10 +373,23 @@ fn a_full_disk_leaves_no_spent_token_in_the_home() {
             memchr::memmem::find(&client.read(file), &tag[..16]).is_some()
         })
     };
-    assert!(!names("while-full", &keys[0]));
-    assert!(names("unerased", &keys[1]), "the disk had room");
     assert!(
         String::from_utf8(client.read("refusal")).unwrap().contains("shows what it has published")
     );
-    assert!(!names("restarted", &keys[1]));
+    Some(
+        [("while-full", 0), ("unerased", 1), ("restarted", 1)]
+            .map(|(file, key)| names(file, &keys[key])),
+    )
+}
+
+#[test]
+fn a_full_disk_leaves_no_spent_token_in_the_home() {
+    assert!(matches!(publish_on_a_full_disk(), Some([false, true, false]) | None));
+}
+
+#[test]
+#[should_panic(expected = "B301:")]
+fn known_bug_b301_spent_tokens_are_erased_although_no_room_was_set_aside() {
+    let names = publish_on_a_full_disk().expect("B301: it cannot be shown without containers");
+    assert!(!names[1], "B301: the home names the file");
 }

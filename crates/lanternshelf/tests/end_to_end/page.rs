@@ -277,3 +277,25 @@ fn a_damaged_key_beside_a_feeds_address_is_counted() {
     let found = site.call("find", json!({ "text": format!("shelf1qypgvadwlcgnuy {}", *address) }));
     assert_eq!(found, json!({ "address": *address, "damaged": 1 }));
 }
+
+#[test]
+fn files_on_their_way_leave_the_browser_a_connection() {
+    let net = Net::shared();
+    let key = net.publisher("--lane newsroom").publish(net.file(4_000_000));
+    let home = net.reader("--lane reader");
+    let mut site = Site::at(&home.run("open --no-browser").flag("--downloads", home.at("")).ok());
+    site.enter();
+    let item = site.call("open", json!({ "key": key }))["item"].clone();
+    let get = format!("GET /file/{}", item.as_str().unwrap());
+    let mut streams = Vec::from_iter((0..5).map(|_| {
+        let mut socket = TcpStream::connect(&site.address).unwrap();
+        write!(socket, "{get} HTTP/1.1\r\nHost: {}\r\n\r\n", site.address).unwrap();
+        socket
+    }));
+    let can_stream = || site.call("state", json!({}))["canStream"] == true;
+    eventually("all five are counted", || !can_stream());
+    assert_eq!(site.request(&get, "Range: bytes=0-9\r\n", "").0, 503);
+    streams.clear();
+    eventually("they have ended", can_stream);
+    assert_eq!(site.request(&get, "Range: bytes=0-9\r\n", "").0, 206);
+}
