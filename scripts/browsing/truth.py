@@ -36,6 +36,8 @@ def a_cut_picture_and_a_missing_track_are_named(desk: Desk) -> None:
     show(desk, "cut.png", whole[: len(whole) // 2])
     tab.until(f"/cut short|cannot be shown/.test({query('#viewer')}.innerText)")
     write_noise(sound := desk.write("sound.wav", b""), 1)
+    # With no sound card, Firefox fails as soon as it plays, and the error replaces the notice.
+    tab.value("addEventListener('loadstart', (it) => it.target.pause(), true) ?? null")
     show(desk, "no-picture.mp4", sound.read_bytes())
     tab.shows("#viewer", "Only sound is played")
 
