@@ -84,8 +84,10 @@ impl Dispatcher {
             // lane needs both circuits for its stores, so there the seals would hide nothing.
             let shuns_feeds = nature.names_own_stripe && !self.lane.is_fast();
             let drawbacks = |load: &Load| {
-                let can_store = load.pipe.can_store && load.outlasts(message.len(), now);
                 let serves_feeds = load.pipe.role != CircuitRole::LongLived;
+                // Better to send it again on the next long-lived circuit than to show it to those.
+                let lasts = shuns_feeds && !serves_feeds || load.outlasts(message.len(), now);
+                let can_store = load.pipe.can_store && lasts;
                 (nature.stores && !can_store, shuns_feeds && serves_feeds)
             };
             let best = eligible(&mut self.circuits, &queue.flow, route, part, drawbacks)

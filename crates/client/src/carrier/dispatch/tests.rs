@@ -7,7 +7,11 @@ use shelf_net::{
 use tokio::sync::oneshot;
 
 use super::*;
-use crate::carrier::{Route, flow::Reach, pipe::Pipe};
+use crate::carrier::{
+    Route,
+    flow::{Nature, Reach},
+    pipe::Pipe,
+};
 
 const LANE: Lane = Lane::Reader;
 const CELL_BYTES: usize = LANE.payload_bytes(Direction::Down) - 2;
@@ -299,4 +303,22 @@ fn idle_answers_do_not_excuse_a_courier_that_withholds_an_ordinary_read() {
     assert_eq!(rig.asked(0).len(), 1);
     rig.answer(0, idle, content(0..32_768), LANE.ticks_in(timing::read_patience(LANE)) as usize);
     assert_eq!(rig.asked(1).len(), 1);
+}
+
+#[test]
+fn a_slow_lane_shows_no_store_to_a_short_lived_circuit_as_the_long_lived_one_ends() {
+    let mut rig = Rig::new();
+    let Pipe { serial, hops, role, .. } = *rig.pipes[0];
+    rig.handle(Event::Closed(serial));
+    let (serial, soon) = (rig.dispatcher.mailbox.serial(), Instant::now() + Duration::from_secs(1));
+    rig.pipes[0] = Pipe::new(serial, hops, LANE, role, soon, true);
+    rig.handle(Event::Opened(rig.pipes[0].clone()));
+
+    let nature = Nature { is_upload: true, stores: true, names_own_stripe: true };
+    let question = Question::Whole { message: vec![0; 300].into(), nature };
+    let (reply, _outcome) = oneshot::channel();
+    rig.handle(Event::Ask(Request { flow: rig.flow.clone(), question, route: Route::Any, reply }));
+    let has_got_it =
+        |side: usize| rig.dispatcher.circuits[&rig.pipes[side].serial].message_bytes() > 0;
+    assert_eq!([0, 1].map(has_got_it), [true, false]);
 }

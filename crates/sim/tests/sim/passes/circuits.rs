@@ -119,6 +119,45 @@ fn on_a_slow_lane_one_courier_sees_the_new_stripe_and_no_parcel_links_two() {
     });
 }
 
+/// A link's first long-lived circuit ends just when such a publish does.
+#[test]
+fn only_long_lived_circuits_see_the_new_stripe_when_one_takes_over_from_another() {
+    crate::in_parallel([21, 22, 1123, 1523], |&seed| {
+        World::run(seed, async |world| {
+            let plan = ClusterSpec { servers: 30, seed_stripes: 16, ..ClusterSpec::default() };
+            let cluster = Cluster::start(&world, plan);
+            let (pass, told) = (new_pass(&cluster, 24).await, Arc::new(Mutex::new(Vec::new())));
+            let home = Home::launch(&cluster, &pass, Lane::Reader, Vec::new());
+            for courier in cluster.house(House::Courier) {
+                let (told, id) = (told.clone(), courier.id());
+                courier.set_courier_lie(Some(Arc::new(move |honest, errand| {
+                    if ["store", "assemble", "check", "seal"].contains(&errand.kind()) {
+                        told.lock().push((id, errand.kind()));
+                    }
+                    async move { honest.answer(errand).await }.boxed()
+                })));
+            }
+            home.client.ready().await;
+            home.drawn().await;
+            let mut lasting = BTreeSet::new();
+            let watch = async {
+                loop {
+                    lasting
+                        .extend(home.client.carrier().long_lived().iter().map(|it| it.courier()));
+                    sleep(SECOND / 10).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                _ = watch => {}
+                key = home.client.publish_bytes("", world.random_bytes(100_000)) => assert!(key.is_ok()),
+            }
+            let told = told.lock();
+            assert!(told.iter().all(|it| lasting.contains(&it.0)), "{told:?} beside {lasting:?}");
+        });
+    });
+}
+
 #[test]
 fn a_draw_that_outlasts_its_circuit_is_not_repeated_word_for_word() {
     World::run(5, async |world| {
