@@ -44,14 +44,13 @@ def at_once(job: Callable[[T], R], items: Iterable[T]) -> list[R]:
         return list(pool.map(job, items))
 
 
-def attempt(client: Client, size: int) -> Attempt:
+def attempt(client: Client, size: int, has_rivals: bool = True) -> Attempt:
     start = time.monotonic()
     try:
         return Attempt(client.publish(size), time.monotonic() - start)
     except CommandError as error:
-        if not any(
-            it in str(error) for it in ("the network is full", "it is nearly full")
-        ):
+        is_taken = has_rivals and "it is nearly full" in str(error)
+        if not is_taken and "the network is full" not in str(error):
             raise
         return Attempt(None, time.monotonic() - start)
 
@@ -94,7 +93,7 @@ def room(_: argparse.Namespace) -> None:
     with network(12, "--capacity", capacity_for(61 * MB, 12), "--grace", "5m") as net:
         client, free = net.client("newsroom"), free_bytes(net)
         before = net.totals()["holder_published_blocks"]
-        first = attempt(client, 100 * MB)
+        first = attempt(client, 100 * MB, has_rivals=False)
         written = net.totals()["holder_published_blocks"] - before
         print(f"100 MB, which wrote {written:.0f} blocks, and then 10 KB")
         report(net, free, [first, attempt(client, 10_000)])

@@ -262,12 +262,16 @@ async fn flood(stage: &Stage, desk: &SimClient) {
     // Each file takes one stripe, however small it is.
     let offered = 2 * FLOOD_STRIPES;
     let publishers = one_of(&mut stage.cluster.world.rng(), &[1, 3]);
+    // Only a rival can have taken the room.
+    let is_true = |error: &PublishError| match error {
+        PublishError::NetworkFull => true,
+        PublishError::RoomTaken => publishers > 1,
+        _ => false,
+    };
     let publish = async |_| {
         for _ in 0..offered / publishers {
             let refusal = stage.publish(desk, 1000, Must::Try).await;
-            if let Some(error) = refusal
-                .filter(|it| !matches!(it, PublishError::NetworkFull | PublishError::RoomTaken))
-            {
+            if let Some(error) = refusal.filter(|it| !is_true(it)) {
                 stage.judge(Promise::P7, Err(format!("a full network said {error:?}")));
             }
         }

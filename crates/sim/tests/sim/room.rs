@@ -86,6 +86,12 @@ async fn try_publish(client: &SimClient, content: &[u8]) -> Option<FileKey> {
     }
 }
 
+/// A file that would not fit even alone must hear "full", since "busy" asks for another try.
+async fn assert_cannot_fit(client: &SimClient, content: Bytes) {
+    let outcome = timeout(REFUSAL_MAX, client.publish_bytes("file", content)).await;
+    assert!(matches!(outcome, Ok(Err(PublishError::NetworkFull))), "{outcome:?}");
+}
+
 /// Uploads all but the end of `content`, and is then killed with its machine.
 async fn killed_publish(cluster: &Cluster, content: &[u8], record: Arc<Record>) {
     let client = cluster.client(Lane::Newsroom).await;
@@ -142,7 +148,7 @@ fn a_file_that_cannot_fit_is_refused_before_it_uploads_and_leaves_the_room_free(
     World::run(1, async |world| {
         let cluster = with_room(&world, 12, 61 * MB, 300);
         let client = cluster.client(Lane::Newsroom).await;
-        assert!(try_publish(&client, &world.random_bytes(100 * MB)).await.is_none());
+        assert_cannot_fit(&client, world.random_bytes(100 * MB)).await;
         assert_eq!(stripes_written(&cluster), 0);
         assert!(try_publish(&client, &world.random_bytes(10_000)).await.is_some());
         // Its compressed size is what counts.
@@ -159,7 +165,7 @@ fn a_file_that_cannot_fit_is_refused_before_the_switch_over_too() {
         cluster.servers[0]
             .restart_answering(|_, router| router.filter(|_, kind| kind != AskVersion::KIND));
         let client = cluster.client(Lane::Newsroom).await;
-        assert!(try_publish(&client, &world.random_bytes(20 * MB)).await.is_none());
+        assert_cannot_fit(&client, world.random_bytes(20 * MB)).await;
         assert_eq!(stripes_written(&cluster), 0);
         assert!(try_publish(&client, &world.random_bytes(4 * MB)).await.is_some());
         assert!(!cluster.servers[1].directory().current().is_switched_over());

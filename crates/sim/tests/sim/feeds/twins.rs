@@ -136,7 +136,8 @@ async fn watch(world: World, lane: Lane, seconds: u32, twin: Twin) -> View {
     };
     let _ = timeout(seconds * SECOND, work).await;
     // On `pocket`, half a minute brings titles but not always a whole story.
-    let has_worked = !user.ready().is_empty() || seconds <= 30 && !user.titles().is_empty();
+    let is_brief = lane == Lane::Pocket && seconds <= 30;
+    let has_worked = !user.ready().is_empty() || is_brief && !user.titles().is_empty();
     assert!(twin != Twin::Busy || has_worked);
     assert_eq!(user.client.carrier().fast_start().is_none(), seconds * SECOND > LENGTH);
     let mut view = std::mem::take(&mut *view.lock());

@@ -256,6 +256,23 @@ fn a_client_asks_five_couriers_for_checklists_at_each_start_or_wake_and_at_no_ot
 }
 
 #[test]
+fn a_client_stops_asking_for_checklists_where_there_are_only_four_couriers() {
+    World::run(7, async |world| {
+        let cluster = start(&world, 12);
+        let (errands, _reader) = (record_errands(&cluster), User::reader(&cluster).await);
+        let asked = async |span: Duration| {
+            sleep(span).await;
+            let errands = std::mem::take(&mut *errands.lock()).into_iter();
+            errands.filter(|it| matches!(it.2, Errand::Feed(FeedErrand::Checklist(_)))).count()
+        };
+        let (at_first, later) = (asked(120 * SECOND).await, asked(1700 * SECOND).await);
+        let parts = usize::from(PARTS);
+        assert!(at_first >= 3 * parts && at_first + later <= 4 * parts, "{at_first} and {later}");
+        assert_eq!(asked(700 * SECOND).await, 0);
+    });
+}
+
+#[test]
 fn a_courier_makes_a_checklist_once_for_a_rush_of_clients() {
     World::run(8, async |world| {
         let cluster = start(&world, 12);

@@ -140,13 +140,15 @@ fn one_witness_cannot_fill_the_others_disks_with_made_up_tokens() {
 fn two_witnesses_cannot_fill_the_others_disks_with_made_up_tokens() {
     World::run(8, async |world| {
         let cluster = Cluster::start(&world, plan(12));
-        let (spender, holders) = (Spender::new(&cluster, 1).await, holders(&cluster));
+        let (spender, holders) = (Spender::new(&cluster, 2).await, holders(&cluster));
         holders[..2].iter().for_each(|it| restart_with_made_up_tokens(it, 6000));
         for holder in &holders[2..] {
             holder.restart();
             sleep(2 * SECOND).await;
         }
-        // Tables that differ in every group take longer to copy.
+        // Tables that differ in every group take longer to copy, but only the last to start waits.
+        let earlier = &holders[..holders.len() - 1];
+        assert_eq!(spender.count(&spender.0.tokens[1], 1, earlier, Ok(())).await, earlier.len());
         sleep(GRACE).await;
         assert_eq!(spender.offer(1, Ok(())).await, holders.len());
         assert!(holders[2..].iter().all(|it| it.metric("witness_spent_tokens") < 1100.0));

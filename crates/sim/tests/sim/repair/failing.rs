@@ -137,6 +137,22 @@ fn a_receiver_that_can_dial_only_stewards_holds_up_no_repair() {
     });
 }
 
+#[test]
+fn nor_does_one_that_can_dial_enough_holders_to_stay_on_the_roster() {
+    World::run(6, async |world| {
+        let cluster = fleet(&world).await;
+        let (receiver, directory) = (&cluster.servers[7], cluster.servers[0].directory());
+        let middles = cluster.house(House::Middle).map(|it| it.member.contact);
+        let reached = middles.chain(directory.network().stewards.clone()).collect();
+        receiver.restart_as(receiver.disk.clone(), |host, config| {
+            Some(Server::start(Host::new(Arc::new(DialsOnly(host, reached))), config))
+        });
+        cluster.servers[4].kill();
+        heals_without(&cluster, &[]).await;
+        assert!(directory.current().member(&receiver.id()).is_some());
+    });
+}
+
 /// Two holders of a block die, and the third cannot dial that block's next `blocked` candidates.
 /// Returns whether it raised the alarm.
 fn the_last_holder_cannot_dial(blocked: usize) -> bool {

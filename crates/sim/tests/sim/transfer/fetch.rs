@@ -119,6 +119,34 @@ fn a_lying_or_refusing_courier_is_gone_round_and_only_a_liar_is_dropped() {
 }
 
 #[test]
+fn so_is_the_courier_of_a_links_first_long_lived_circuit() {
+    for (seed, lies) in [(5, true), (6, false)] {
+        World::run(seed, async |world| {
+            let rig = Rig::new(&world, 4, 400);
+            let content = world.random_bytes(700_000);
+            let key = rig.published(&content).await;
+            let reader = rig.client(Lane::Desk, None).await;
+            let bad = reader.carrier().long_lived()[0].courier();
+            let path = *reader.carrier().paths().iter().find(|path| path[2] == bad).unwrap();
+            rig.meddle(move |courier, _, answer| match (courier == bad, lies) {
+                (true, true) => flip_a_bit(answer),
+                (true, false) => Err(Refusal::NotFound),
+                _ => answer,
+            });
+            let began = Instant::now();
+            assert!(reader.fetch_bytes(&key).await.unwrap() == content);
+            assert!(began.elapsed() < Duration::from_secs(15), "{:?}", began.elapsed());
+            let mut kept = true;
+            for _ in 0..300 {
+                kept &= reader.carrier().paths().contains(&path);
+                sleep(Duration::from_millis(100)).await;
+            }
+            assert_eq!(kept, !lies);
+        });
+    }
+}
+
+#[test]
 fn each_way_of_failing_has_its_own_error_and_blames_no_courier() {
     World::run(7, async |world| {
         let rig = Rig::new(&world, 4, 400);
