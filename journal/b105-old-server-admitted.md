@@ -15,4 +15,4 @@
 ## With an old steward
 
 One vote for *silent* cannot outweigh an old steward's *present*, in any version's tally. So a steward now refuses to admit a server that says it runs 0.3, if another lists it as present or runs 0.3 itself.
-`switch_over::an_old_server_is_never_present_although_an_old_steward_admits_it` was the known-bug test. A server that is off when it is admitted cannot say, and is present until the third steward has listed it, unless it stays off.
+`switch_over::an_old_server_is_never_present_although_an_old_steward_admits_it` was the known-bug test. A server that is off when it is admitted cannot say, and is present until the third steward has listed it, unless it stays off (`known_bug_b105_…`).

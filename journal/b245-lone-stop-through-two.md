@@ -9,6 +9,6 @@ Half still keep a pass from drawing while the number is even.
 
 **A wrong guess** was that a real stop would then be lost with its steward. It is signed, and the other steward has recorded it.
 
-**Left over.** A stop has no date. In a network that one steward founded and that has never had three, that steward's stop counts as a majority's.
+**Left over.** A stop has no date. In a network that one steward founded and that has never had three, that steward's stop counts as a majority's (`known_bug_b245_…`).
 
 **Test.** `passes::stops::one_stewards_stop_does_not_outlast_a_time_with_two_stewards`.

@@ -199,3 +199,25 @@ fn an_old_server_is_never_present_although_an_old_steward_admits_it() {
         assert!(lists.current().member(&old.id()).is_some());
     });
 }
+
+#[test]
+#[should_panic(expected = "B105:")]
+fn known_bug_b105_nor_is_one_that_was_off_when_it_was_admitted() {
+    World::run(5, async |world| {
+        let plan = ClusterSpec { newcomers: 1, grace: GRACE, ..ClusterSpec::default() };
+        let cluster = Cluster::start(&world, plan);
+        let [ann, _, cy] = &cluster.stewards[..] else { unreachable!() };
+        let (old, lists) = (cluster.servers.last().unwrap(), ann.directory());
+        old.kill();
+        sleep(GRACE).await;
+        // Version 0.3 lists every new server as present.
+        let (now, slot) = (cy.machine.host().unix_time(), cy.machine.contact().id);
+        cy.machine.kill();
+        let mut list = lists.list_of(&slot).unwrap().amend(now);
+        list.admit(old.member).unwrap();
+        assert_eq!(lists.adopt(list.sign(&lists.network(), &cy.identity).unwrap()), Ok(true));
+        ann.steward().order(Order::Admit(old.member)).await.unwrap();
+        restart_old(old);
+        assert!(lists.current().member(&old.id()).is_none(), "B105: it is present for a moment");
+    });
+}

@@ -243,3 +243,20 @@ fn one_stewards_stop_does_not_outlast_a_time_with_two_stewards() {
     });
     assert!(!is_stopped, "one steward stopped a pass for good");
 }
+
+/// A stop has no date, and the founder was once a majority.
+#[test]
+#[should_panic(expected = "B245:")]
+fn known_bug_b245_a_sole_founders_stop_is_not_final_once_there_are_two_stewards() {
+    World::run(15, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { stewards: 1, ..ClusterSpec::default() });
+        let (ann, pass) = (&cluster.stewards[0], new_pass(&cluster, 4).await);
+        let bo = &candidate(&cluster, &pass, 4).await;
+        let cards = [ann, bo].map(|it| it.machine.contact()).to_vec();
+        ann.steward().order(shelf_server::steward::Order::Stewards(cards)).await.unwrap();
+        sleep(2 * MINUTE).await;
+        assert_eq!(bo.directory().network().stewards.len(), 2);
+        stop(ann, &pass).await;
+        assert!(!has_stopped(bo, &pass).await, "B245: one of two stopped a pass for good");
+    });
+}
