@@ -20,3 +20,5 @@ If three or more of the first servers of a network have never run, and a pass wa
 
 **What is left.** When nobody heard has a history, the search is bounded. Former holders that the roster lists as present are missed if they are neither among the 48 eldest servers nor among 48 random guards, which takes a fleet with many times more guards than holders.
 Absent ones are missed if most of the holders that were admitted before them have empty disks and answer.
+
+**Tests.** `feeds::outages`. `known_bug_b252_…` there shows the absent ones.

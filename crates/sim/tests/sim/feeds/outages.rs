@@ -313,6 +313,39 @@ fn a_server_that_takes_its_retirement_back_is_not_revoked_when_it_fails() {
 }
 
 #[test]
+#[should_panic(expected = "B250:")]
+fn known_bug_b250_a_retired_holder_is_revoked_although_the_stewards_restart() {
+    World::run(8, async |world| {
+        let (cluster, _) = found(&world, 0).await;
+        let all = holders(&cluster);
+        all[0].with(shelf_server::Server::retire);
+        wait_for("retiring", 9 * SECOND, || all[0].metric("retired") == 1.0).await;
+        all[0].kill();
+        cluster.stewards.iter().for_each(|it| it.restart());
+        sleep(3 * cluster.plan.grace).await;
+        let standing = all[1].directory().current().standing(&all[0].id());
+        assert_eq!(standing, Standing::Stranger, "B250: they have forgotten its farewell");
+    });
+}
+
+#[test]
+#[should_panic(expected = "B252:")]
+fn known_bug_b252_the_eldest_holders_wait_for_the_rest_when_all_their_disks_are_lost() {
+    World::run(17, async |world| {
+        let (cluster, feed) = (start(&world, 30), new_feed(&world, "Lantern"));
+        sleep(5 * SECOND).await;
+        through(&cluster, &feed, &cluster.servers[2]).overwrite(&Pointer::default()).await;
+        let all = holders(&cluster);
+        all.iter().for_each(|it| it.kill());
+        all[..12].iter().for_each(|it| it.wipe());
+        all[..12].iter().for_each(|it| it.restart());
+        sleep(3 * cluster.plan.grace).await;
+        let answer = look_up(&cluster, &feed, all[0]).await;
+        assert_eq!(answer, Err(Refusal::Busy), "B252: they take the network for a new one");
+    });
+}
+
+#[test]
 fn growth_stops_no_feed_although_more_newcomers_are_off_than_there_were_holders() {
     World::run(9, async |world| {
         let (cluster, feed) = found(&world, 30).await;

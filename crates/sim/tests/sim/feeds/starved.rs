@@ -2,6 +2,7 @@
 
 use futures::future::join_all;
 use shelf_client::carrier::GuardChanges;
+use shelf_server::steward::Order;
 use tokio::time::timeout;
 
 use super::*;
@@ -128,15 +129,21 @@ fn news_a_check_and_a_publish_get_through_beside_many_fetches() {
 
 #[test]
 fn a_story_is_ready_in_time_while_fetches_fill_the_lane() {
-    story_beside_a_fetch(200_000);
+    story_beside_a_fetch(200_000, false);
 }
 
 #[test]
 fn so_is_one_of_nearly_a_megabyte() {
-    story_beside_a_fetch(900_000);
+    story_beside_a_fetch(900_000, false);
 }
 
-fn story_beside_a_fetch(size: usize) {
+#[test]
+#[should_panic(expected = "K27:")]
+fn known_bug_k27_so_is_one_on_the_front_page() {
+    story_beside_a_fetch(900_000, true);
+}
+
+fn story_beside_a_fetch(size: usize, is_front_page: bool) {
     World::run(3, async |world| {
         let (cluster, feed) = (start(&world, 18), new_feed(&world, "Lantern"));
         let reporter = User::reporter(&cluster, Lane::Newsroom).await;
@@ -146,9 +153,15 @@ fn story_beside_a_fetch(size: usize) {
         reporter.client.machine.kill();
         let reader = User::reader(&cluster).await;
         reader.wait_for_edition(posted).await;
-        reader.follow(&feed);
+        match is_front_page {
+            true => {
+                _ = cluster.order(Order::FrontPage(Some(feed.address().to_bytes().into()))).await
+            }
+            false => reader.follow(&feed),
+        }
         assert!(timeout(78 * SECOND, reader.client.fetch_bytes(&big)).await.is_err());
         assert_eq!(reader.titles(), ["News"]);
-        assert!(reader.ready().len() == 1, "only its title has come");
+        let id = if is_front_page { "K27: " } else { "" };
+        assert!(reader.ready().len() == 1, "{id}only its title has come");
     });
 }
