@@ -28,7 +28,7 @@ pub(super) struct Source {
     pub member: Member,
     /// Whether it still has all that it ever voted for.
     pub is_whole: bool,
-    /// The last seats that it names, unless it is informed in the present ones.
+    /// The last seats that it names.
     pub rests_on: Option<LastSeats>,
 }
 

@@ -237,8 +237,7 @@ impl<T: Table> Handover<T> {
                 }
                 Some(_) => None,
             };
-            let behind = progress.as_ref().filter(|it| it.stage < Some(Stage::Informed));
-            let rests_on = behind.and_then(Self::named_by).cloned();
+            let rests_on = progress.as_ref().and_then(Self::named_by).cloned();
             sources.extend(is_whole.map(|is_whole| Source { member: *member, is_whole, rests_on }));
         }
         sources
