@@ -35,7 +35,7 @@
 | The `flood` story, and `scripts/publishing.py` | Too weak for a lone publisher, who must hear "full" again. That holds on 24 floods |
 | The history check's judge | Right: it has rivals, and both refusals need under a tenth of the room to spare |
 | `a_publish_that_is_refused_costs_nothing…` | Right: the network has room, so "full" was false. It requires one error, as before |
-| `on_a_slow_lane_one_courier…` | Its change is right, since what another reporter sends marks nobody. Fresh seeds found [B310](b310-new-stripe-shown-to-feed-circuit.md). It still fails on 4 of 13, where the publish spans two long-lived circuits (B111) |
+| `on_a_slow_lane_one_courier…` | Its change is right, since what another reporter sends marks nobody. Fresh seeds found [B310](b310-new-stripe-shown-to-feed-circuit.md). It then failed on 4 of 13, where the publish spanned two long-lived circuits (B111). That case has its own test, so it now publishes after the change, and holds on all 13 |
 | `a_store_takes_one_errand_from…` | Right: the same boundary. Refusing slower couriers was K12 |
 | The reservations' unit test | Right: it checks both sides of the new boundary, and that a lone publish gets all |
 | `…five_couriers…` | As strict, but it had lost the small network. A second test has that again |

@@ -28,6 +28,11 @@ async fn errands_of_a_reporter(
     let home = Home::launch(cluster, &new_pass(cluster, 24).await, lane, Vec::new());
     home.client.ready().await;
     home.drawn().await;
+    // A link's first long-lived circuit would end during a slow publish, which has its own test.
+    let first = home.client.carrier().long_lived().remove(0);
+    while !lane.is_fast() && first.is_running() {
+        sleep(SECOND).await;
+    }
     home.client.publish_bytes("", cluster.world.random_bytes(bytes)).await.unwrap();
     sleep(5 * SECOND).await;
     home.machine.kill();
