@@ -175,6 +175,11 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B73](b73-questions-take-turns.md): a story could be posted for good by mistake
 - [B74](b74-missing-tracks.md): a video's picture or sound was left out unsaid, and some dialogs were untrue
 - [B75](b75-browser-port.md): a browser's connection had closed before its suite began
+- [B76](b76-excuses.md): limits and excuses that were written after a failing run
+- [B77](b77-fragile-tests.md): tests that passed only on their own seeds, or were loosened
+- [B77](b77-grants-test.md): the test of grants held only on its own seed
+- [B77](b77-three-fragile-tests.md): tests that passed only on their own seeds
+- [B78](b78-documents-disagree.md): the documents disagreed
 - [B79](b79-stranded-notice.md): an unconfirmed post came back with its courier, and erased confirmed ones
 - [B80](b80-stranded-closing.md): a failed closing came back and overruled confirmed posts
 - [B81](b81-full-holders.md): a full holder said that a feed does not exist
@@ -280,7 +285,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B223](b223-retiring-uses-up-the-cap.md): retiring servers used up capped repair
 - [B230](b230-remains-close-the-reserve.md): guards with remains closed the repair reserve of a full network
 - [B231](b231-retire-on-a-guard-never-ends.md): `server retire` on a guard with remains never ended if one holder was full
-- [B232](b232-small-fetches-starve-a-larger.md): a stream of small fetches starves a larger one (open)
+- [B232](b232-small-fetches-starve-a-larger.md): a stream of small fetches starved a larger one
 - [B233](b233-a-pipe-pays-again.md): an error said that a pipe's upload is not paid for again
 - [B234](b234-full-old-disk.md): a full holder with an old disk told nobody of its loss
 - [B235](b235-no-alarm-for-notices.md): no alarm when `notices` or `spent` could not be used
@@ -291,37 +296,70 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B244](b244-front-page-lost-to-a-proposal.md): two stewards named a new front page, and there was none
 - [B245](b245-lone-stop-through-two.md): one steward's stop becomes final while there are two stewards
 - [B246](b246-admit-keeps-address.md): `steward admit` cannot change the address of a server that answers at both
-- [B250](b250-retired-holders-stop-feeds.md): retired holders count as lost, and at half they stop feeds (open)
+- [B250](b250-retired-holders-stop-feeds.md): retired holders count as lost, and at half they stop feeds
 - [B251](b251-replacements-erase-a-post.md): newcomers stood in for the holders that had a post
 - [B252](b252-former-holders-among-many-guards.md): former holders were overlooked among many guards
 - [B253](b253-growth-with-absentees.md): growth stops posts if more newcomers are off than there were holders
+- [B255](b255-two-outages-respend-tokens.md): two outages in a row let tokens pay twice
+- [B260](b260-dropped-pledges-return.md): a failed closing came back at a restart and erased later posts
+- [B270](b270-backup-after-a-new-steward.md): a backup of a home lost its allowance after a change of steward
+- [B271](b271-lowered-pass.md): lowering a pass, and then a change of steward, destroyed its tokens
+- [B272](b272-approval-outlives-restore.md): a restored steward kept its approval of a withdrawn change
+- [B273](b273-export-warns-falsely.md): `steward export` said that nobody could publish
+- [B274](b274-short-outage-at-renewal.md): three days without stewards cost reporters the next period's draw
+- [B275](b275-false-count.md): one steward's false count let a restored one sign any number of tokens
+- [B280](b280-lone-courier-redraws.md): a lone courier could choose its partner by ending its circuit
+- [B290](b290-scrub-reads-the-cache.md): the scrub read the system's cache
+- [B291](b291-drain-ends-at-a-disk-error.md): a guard's drain ended at its first disk error
+- [B292 and B293](b292-unknown-slots-and-seeding.md): two wrong messages
+- [B294](b294-capacity-empties-spent.md): a change of capacity emptied `spent`
+- [B295](b295-guard-without-capacity.md): a former holder with no `capacity` never saved its roster
+- [B296](b296-restart-forgets-lost-blocks.md): a restart forgot the search for blocks with no copy
+- [B300](b300-check-crashes-in-a-release.md): the check for details crashed on nearly every file
+- [B301](b301-full-disk-keeps-spent-tokens.md): after a full disk, a home proved which file it had published
+- [B302](b302-interrupted-start.md): an interrupted `client start` left the client online
+- [B303](b303-silent-program-outlives-publish.md): a silent `--exec` program outlived its failed publish
+- [B304](b304-offline-post-waits.md): a post through a client that was started offline waited 60 s
+- [B305](b305-search-gives-up-unsaid.md): a pass was published when the search for secrets gave up
+- [B306](b306-redirected-file-changes.md): `publish - <FILE` gave a key for a file that changed meanwhile
+- [B307](b307-editors-and-times-unlisted.md): who changed a slide was unlisted in a "checked" file
+- [B308](b308-sound-case-fails-now-and-then.md): a browser case failed now and then in Firefox
+- [B310](b310-new-stripe-shown-to-feed-circuit.md): a slow publish could show its new stripe to a circuit that serves feeds
 - [K1 to K3](k01-last-room.md): crowds at the last room
 - [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
 - [K6](k06-starved-twins.md): does demand tip a step-down when processors run short?
+- [K7](k07-packet-lost-twice.md): a packet that was lost twice made a client leave a sound guard
 - [K10](k10-depots-forget.md): a `pocket` publish never ended while middles kept restarting
 - [K11](k11-progress-stood-still.md): a slow publish showed no progress for minutes
 - [K12](k12-slow-couriers.md): slow couriers alone could not publish
 - [K16](k16-capped-repair.md): capped repair has little to spare
+- [K18](k18-token-with-silent-witnesses.md): a token whose witnesses are silent is lost (open)
 - [K20](k20-narrow-lossy-lines.md): reply times show recent reads on a narrow, lossy line (open)
 - [K22](k22-order-of-key-circuits.md): an idle and a busy twin ran different key circuits
+- [K24](k24-font-overflow.md): an addition overflowed in the font library
 - [K25](k25-page-with-no-size.md): a PDF page lacked ink, with no warning
 - [K27](k27-stories-behind-fetches.md): a new story waited for as long as fetches filled the lane
-- [K30](k30-key-with-two-copies.md): a key can come while a block has two copies (open)
+- [K30](k30-key-with-two-copies.md): a key can come while a block has two copies
 - [K31](k31-proof-by-fetching.md): a holder can pass a proof by fetching the block (open)
 - [K32](k32-over-a-quarter-silent.md): nothing was repaired while over a quarter of the fleet was silent
 - [K33](k33-twins-and-rot.md): two blocks at one position, and rot that is found late
 - [K35](k35-retiring-hangs.md): retiring hung although others had room
-- [K36](k36-permanent-remains.md): a restart makes unfinished uploads permanent (open)
-- [K7, K15, K38](k38-guards-that-cannot-be-judged.md): what a client cannot know about its guards (open)
+- [K36](k36-permanent-remains.md): a restart makes unfinished uploads permanent
+- [K15 and K38](k38-guards-that-cannot-be-judged.md): what a client cannot know about its guards (open)
 - [K42](k42-one-house-without-a-pass.md): no rule both heals a stripe in one house and keeps a house from writing (open)
-- [K43 and K44](k43-two-lying-witnesses.md): two lying witnesses, and half of a group lost (open)
+- [K43 and K44](k43-two-lying-witnesses.md): two lying witnesses (fixed), and half of a group lost (no fix)
 - [K45](k45-rival-amendments.md): a steward who signs both sides can split the chain
 - [K46](k46-month-of-silence.md): one wrong date revoked servers, or kept them for ever
+- [K47](k47-steward-marks-one-reporter.md): a steward that hid from the others could mark one reporter
+- [K48](k48-home-confirms-unfinished-publish.md): a home and the source confirm an unfinished publish
 - [K50](k50-room-for-feeds.md): one pass can use up the room for feeds (open)
 - [K51](k51-hidden-notices.md): three lying couriers hid an entry for up to nine hours
 - [K52, K14, K18 and K41](k52-what-stays-open.md): why they stay open
 - [K53](k53-fast-without-a-path.md): `status` said "fast" on a path that was not
 - [K54](k54-failed-pipe.md): `publish -` gives a key for a pipe whose program failed
 - [K54](k54-seed-fills-network.md): `seed` could fill a network for good
+- [K55](k55-link-outside-linux.md): outside Linux, another user who reads the page's link first gets in
+- [K59](k59-orphan-on-windows.md): on Windows a parser's worker could outlive its parent
 - [K60](k60-made-up-offers.md): made-up offers made a publish repeat a randomizer
+- [K4, K8, K9, K13, K21 and K61](k61-what-could-not-be-shown.md): what could not be shown again
 - [K62](k62-second-page.md): a post that loses its turn pays for a second page (open)

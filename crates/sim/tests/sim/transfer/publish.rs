@@ -290,7 +290,7 @@ fn an_empty_network_must_be_seeded_first() {
 /// while the other is being replaced.
 #[test]
 fn a_stocked_desk_publishes_a_megabyte_without_downloading() {
-    let runs = crate::in_parallel(7..13, |seed| {
+    let runs = crate::in_parallel(7..19, |seed| {
         World::run(*seed, async |world| {
             let rig = Rig::new(&world, 16, 400);
             let (publisher, mut times) = (rig.publisher(Lane::Desk).await, Vec::new());
@@ -304,7 +304,8 @@ fn a_stocked_desk_publishes_a_megabyte_without_downloading() {
         })
     });
     assert!(runs.iter().all(|(cold, stocked)| *cold < 8.0 && *stocked < 5.0), "{runs:?}");
-    assert!(runs.iter().any(|(cold, stocked)| *cold < 7.0 && *stocked < 3.5), "{runs:?}");
+    let prompt = runs.iter().filter(|(cold, stocked)| *cold < 7.0 && *stocked < 3.5).count();
+    assert!(2 * prompt >= runs.len(), "{runs:?}");
 }
 
 #[test]
