@@ -123,3 +123,20 @@ fn a_loss_heals_under_the_cap_while_others_retire_into_the_reserve() {
         assert_eq!(short_of_copies(&cluster), 0, "hand-overs have used up the cap");
     });
 }
+
+/// A decode takes 16 blocks of its server's cap, while the copies that it has promised wait.
+#[test]
+#[should_panic(expected = "B297:")]
+fn known_bug_b297_a_block_whose_last_copy_is_on_a_retiring_server_is_not_decoded() {
+    World::run(2, async |world| {
+        let cluster = settled(&world, ClusterSpec::default()).await;
+        let trio = holders(&cluster, &first_block(cluster.seed_stripes[0]));
+        // Its cap has no turn for the block within the grace period.
+        trio[0].limits.lock().repair_rate = Some(BLOCK_BYTES as u64 / 50);
+        trio[0].restart();
+        trio[0].with(|server| server.retire());
+        trio[1..].iter().for_each(|it| it.kill());
+        sleep(10 * cluster.plan.grace).await;
+        assert_eq!(cluster.metric("repair_stripes_decoded"), 0.0, "B297: a copy is taken for lost");
+    });
+}
