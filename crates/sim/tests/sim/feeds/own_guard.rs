@@ -157,3 +157,11 @@ fn a_guard_alone_gains_nothing_at_a_real_networks_periods() {
     // Chance passes this 99 times in 100.
     assert!(play(Spy::Alone, 300 * SECOND, 0..24) < 0.64);
 }
+
+#[test]
+#[ignore = "B311: takes minutes"]
+#[should_panic(expected = "B311:")]
+fn known_bug_b311_nor_does_a_guard_with_an_acceptor_at_a_short_grace_period() {
+    let score = play(Spy::WithAcceptor, 20 * SECOND, 0..48);
+    assert!((0.4..=0.6).contains(&score), "B311: the spy scores {score:.2}");
+}
