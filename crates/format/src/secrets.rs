@@ -12,10 +12,10 @@ const BECH32: &[u8] = pasted::ALPHABET.as_bytes();
 const HEX: &[u8] = b"0123456789abcdef";
 /// The first letters of each kind, with those of its version, and the alphabet of the rest.
 const KINDS: [(&[u8], &[u8]); 4] = [
-    (b"shelfpass1q", BECH32),
-    (b"shelfsecret1q", BECH32),
-    (b"lanternshelfsecretkey1", HEX),
-    (b"lanternshelfsecrethome1", HEX),
+    (prefix("shelfpass1q is a prefix").as_bytes(), BECH32),
+    (prefix("shelfsecret1q is a prefix").as_bytes(), BECH32),
+    (prefix("lanternshelfsecretkey1 is a prefix").as_bytes(), HEX),
+    (prefix("lanternshelfsecrethome1 is a prefix").as_bytes(), HEX),
 ];
 /// About the length of the seed. Prose that mentions a prefix does not go on so long in its alphabet.
 const BODY_CHARS: usize = 50;
@@ -28,6 +28,12 @@ const STEP_BYTES: usize = 32 << 10;
 pub const RECORD_HEAD_BYTES: usize = 1 + 4;
 const RECORD_CHECKSUM_BYTES: usize = 8;
 const RECORD_BYTES_MAX: usize = 8 << 20;
+
+/// What stands before " is a prefix". In the program's own file, those words keep a table of digits
+/// from following a secret's prefix, which would look like a secret.
+pub const fn prefix(sentence: &'static str) -> &'static str {
+    sentence.split_at(sentence.len() - " is a prefix".len()).0
+}
 
 /// A search through one file or stream, which may come in pieces of any size.
 #[derive(Default)]

@@ -128,7 +128,7 @@ impl<'a> Scan<'a> {
         if !self.seeks_secrets() || self.depth >= DEPTH_MAX {
             return;
         }
-        shelf_unpack::for_each_part(stream, self.depth, &mut |name, part| {
+        let has_opened_all = shelf_unpack::for_each_part(stream, self.depth, &mut |name, part| {
             let name = String::from_utf8_lossy(name);
             self.nested("", |scan| {
                 scan.unpack(part, |file, scan| {
@@ -137,6 +137,10 @@ impl<'a> Scan<'a> {
                 })
             });
         });
+        if !has_opened_all {
+            // The search has given up, as it does when its work is spent.
+            let _ = self.spend(u64::MAX);
+        }
     }
 
     /// Reads a file of a known format. Damage or a limit does not end a search for secrets.

@@ -17,7 +17,8 @@ use crate::{disk, process};
 /// Room for a network file of many thousand servers.
 const TEXT_BYTES_MAX: u64 = 64 << 20;
 const DRAFT_PREFIX: &str = ".tmp-lanternshelf-";
-const IDENTITY_PREFIX: &str = "lanternshelf-secret-key-1:";
+const IDENTITY_PREFIX: &str =
+    shelf_format::secrets::prefix("lanternshelf-secret-key-1: is a prefix");
 
 /// What is free on a disk.
 pub struct FreeSpace {

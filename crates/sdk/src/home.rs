@@ -23,7 +23,8 @@ const SETTINGS: &str = "client.toml";
 const NETWORK: &str = "saved-network.toml";
 const SECRET: &str = "secret";
 /// By this, a publish knows a copy of the secret. Earlier versions wrote the bare 32 bytes.
-const SECRET_PREFIX: &str = "lanternshelf-secret-home-1:";
+const SECRET_PREFIX: &str =
+    shelf_format::secrets::prefix("lanternshelf-secret-home-1: is a prefix");
 pub(crate) const GUARDS: &str = "saved-guards.toml";
 pub(crate) const VISITS: &str = "saved-visits.toml";
 const PASS: &str = "saved.pass";

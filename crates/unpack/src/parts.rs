@@ -10,14 +10,16 @@ use flate2::bufread::{DeflateDecoder, MultiGzDecoder, ZlibDecoder};
 use lzma_rust2::{Lzma2Reader, LzmaReader, XzReader};
 use oxiarc_bzip2::BzDecoder;
 use regex::bytes::{Regex, RegexBuilder};
-use ruzstd::decoding::StreamingDecoder;
+use ruzstd::decoding::{StreamingDecoder, errors::FrameDecoderError};
 
 use crate::{base64, window::Window};
 
-/// What a decompressor may remember: enough for any usual level, or for the default ones deep down.
+/// What a decompressor may remember: enough for any usual level, or for all but the highest deep down.
 const OUTER_HISTORY_BYTES: u32 = 128 << 20;
-const INNER_HISTORY_BYTES: u32 = 16 << 20;
+const INNER_HISTORY_BYTES: u32 = 64 << 20;
 const OUTER_DEPTH_MAX: usize = 2;
+/// How a part fails that is no chance mark, but needs more history than that.
+const TOO_LONG_A_HISTORY: io::ErrorKind = io::ErrorKind::OutOfMemory;
 const TAR_MARK_OFFSET: u64 = 257;
 const SEVEN_ZIP_HEADER_BYTES: usize = 32;
 
@@ -49,17 +51,22 @@ fn pattern(shape: &str) -> Regex {
 
 /// Reads `stream` to its end or its first error, and gives `visit` the name and the bytes of each
 /// packed part. It does not look inside those. `depth` is how many parts `stream` lies in.
-pub fn for_each_part(stream: &mut dyn Read, depth: usize, visit: Visit) {
+///
+/// Says whether it had the memory for every part.
+pub fn for_each_part(stream: &mut dyn Read, depth: usize, visit: Visit) -> bool {
     let history = if depth <= OUTER_DEPTH_MAX { OUTER_HISTORY_BYTES } else { INNER_HISTORY_BYTES };
-    let mut window = Window::new(stream);
+    let (mut window, mut has_opened_all) = (Window::new(stream), true);
     while window.find(&MARKS).is_some() {
         let (mark, first) = (window.position(), window.peek(1)[0]);
         let kind = KINDS.iter().find(|kind| kind.0.contains(&first)).expect("it has matched");
-        if (kind.2)(&mut window, history, visit).is_err() || window.position() <= mark {
+        let outcome = (kind.2)(&mut window, history, visit).map_err(|error| error.kind());
+        has_opened_all &= outcome != Err(TOO_LONG_A_HISTORY);
+        if outcome.is_err() || window.position() <= mark {
             // The next part may start in what the decompressor has taken.
             window.go_to(mark + 1);
         }
     }
+    has_opened_all
 }
 
 fn pass(part: impl Read, visit: Visit) -> io::Result<()> {
@@ -70,7 +77,7 @@ fn pass(part: impl Read, visit: Visit) -> io::Result<()> {
 fn pass_named(name: &[u8], part: impl Read, visit: Visit) -> io::Result<()> {
     let mut part = Fused { part, end: None };
     visit(name, &mut part);
-    part.end.filter(|is_sound| *is_sound).map(drop).ok_or(io::ErrorKind::InvalidData.into())
+    Ok(part.end.unwrap_or(Err(io::ErrorKind::InvalidData))?)
 }
 
 /// For a decompressor that may read past its end.
@@ -128,8 +135,17 @@ fn bzip2(from: &mut Window, _: u32, visit: Visit) -> io::Result<()> {
 }
 
 fn zstandard(from: &mut Window, history: u32, visit: Visit) -> io::Result<()> {
-    let frame = StreamingDecoder::new_with_max_window_size(from, history.into());
-    pass(frame.map_err(io::Error::other)?, visit)
+    const HISTORY_BYTES_MAX: u64 = 1 << 31;
+    // Four bytes come by chance in a large file, so the rest must look like the tool's work too.
+    let has_usual_flags = from.peek(5).get(4).is_some_and(|flags| flags & 0x1b == 0);
+    match StreamingDecoder::new_with_max_window_size(&mut *from, history.into()) {
+        Ok(frame) => return pass(frame, visit),
+        Err(FrameDecoderError::WindowSizeTooBig { requested: ..=HISTORY_BYTES_MAX, .. }) => {}
+        Err(error) => return Err(io::Error::other(error)),
+    }
+    // A block has a known type and at most 128 KiB.
+    let has_block = matches!(from.peek(3), [kind, _, ..=0x10, ..] if kind & 6 != 6);
+    Err(if has_usual_flags && has_block { TOO_LONG_A_HISTORY } else { io::ErrorKind::Other }.into())
 }
 
 fn lz4(from: &mut Window, _: u32, visit: Visit) -> io::Result<()> {
@@ -162,8 +178,7 @@ fn attachment(from: &mut Window, _: u32, visit: Visit) -> io::Result<()> {
 /// Asks a decompressor nothing after its end or its first error.
 struct Fused<R> {
     part: R,
-    /// Whether it was the proper end.
-    end: Option<bool>,
+    end: Option<Result<(), io::ErrorKind>>,
 }
 
 impl<R: Read> Read for Fused<R> {
@@ -172,7 +187,10 @@ impl<R: Read> Read for Fused<R> {
             return Ok(0);
         }
         let read = self.part.read(buffer);
-        self.end = read.as_ref().map_or(Some(false), |count| (*count == 0).then_some(true));
+        self.end = match &read {
+            Ok(count) => (*count == 0).then_some(Ok(())),
+            Err(error) => Some(Err(error.kind())),
+        };
         read
     }
 }

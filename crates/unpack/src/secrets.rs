@@ -51,7 +51,12 @@ pub fn packs_secret(stream: &mut dyn Read, bare: BareSecret) -> io::Result<bool>
 }
 
 fn search_within(first_bytes: u64, stream: &mut dyn Read, bare: BareSecret) -> io::Result<bool> {
-    let hunt = Hunt { bare, bytes_left: Cell::new(first_bytes), is_found: Cell::new(false) };
+    let hunt = Hunt {
+        bare,
+        bytes_left: Cell::new(first_bytes),
+        is_found: Cell::new(false),
+        has_missed: Cell::new(false),
+    };
     let mut error = None;
     let mut earning = ReadWith(|buffer: &mut [u8]| {
         if hunt.is_over() {
@@ -62,7 +67,7 @@ fn search_within(first_bytes: u64, stream: &mut dyn Read, bare: BareSecret) -> i
         Ok(count)
     });
     hunt.in_parts(&mut earning, 0);
-    if hunt.is_over() && !hunt.is_found.get() {
+    if (hunt.is_over() || hunt.has_missed.get()) && !hunt.is_found.get() {
         return Err(GAVE_UP.into());
     }
     let is_interrupted = |error: &io::Error| error.kind() == io::ErrorKind::Interrupted;
@@ -73,6 +78,7 @@ struct Hunt {
     bare: BareSecret,
     bytes_left: Cell<u64>,
     is_found: Cell<bool>,
+    has_missed: Cell<bool>,
 }
 
 impl Hunt {
@@ -85,7 +91,7 @@ impl Hunt {
             let _ = io::copy(stream, &mut io::sink());
             return;
         }
-        for_each_part(stream, depth, &mut |name, part| {
+        let has_opened_all = for_each_part(stream, depth, &mut |name, part| {
             let (mut search, mut start) = (Search::default(), Vec::new());
             let mut searched = ReadWith(|buffer: &mut [u8]| {
                 if self.is_over() {
@@ -102,6 +108,7 @@ impl Hunt {
             let is_found = search.finish() || self.bare.is(name, &start);
             self.is_found.update(|was_found| was_found || is_found);
         });
+        self.has_missed.update(|had_missed| had_missed || !has_opened_all);
     }
 }
 
@@ -118,6 +125,18 @@ mod tests {
     use flate2::{Compression, read::GzEncoder};
 
     use super::*;
+
+    #[test]
+    fn a_part_that_needs_too_much_memory_is_not_called_free_of_secrets() {
+        // The word "note", from `xz --lzma2=dict=192MiB` and from `zstd --long=31` in a pipe.
+        let parts: [&[u8]; 2] =
+            [include_bytes!("../tests/long.xz"), include_bytes!("../tests/long.zst")];
+        for mut part in parts {
+            assert_eq!(packs_secret(&mut part, BareSecret::default()).unwrap_err().kind(), GAVE_UP);
+        }
+        let mut chance: &[u8] = b"\x28\xb5\x2f\xfd\x04\xa8 and then other bytes";
+        assert!(!packs_secret(&mut chance, BareSecret::default()).unwrap());
+    }
 
     #[test]
     fn a_bomb_is_not_called_free_of_secrets() {

@@ -3,7 +3,7 @@
 use std::fs;
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use shelf_unpack::{BareSecret, for_each_part, packs_secret};
+use shelf_unpack::{BareSecret, GAVE_UP, for_each_part, packs_secret};
 
 fn samples() -> Vec<(String, Vec<u8>)> {
     let folder = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/samples")).unwrap();
@@ -65,7 +65,9 @@ fn damage_causes_no_panic() {
             for _ in 0..random.random_range(1..4) {
                 damaged[random.random_range(0..sample.len())] = random.random();
             }
-            finds(&damaged);
+            // Damage can make a header ask for too much memory.
+            let outcome = packs_secret(&mut &damaged[..], BareSecret::default());
+            assert!(outcome.err().is_none_or(|error| error.kind() == GAVE_UP));
         }
     }
 }

@@ -38,6 +38,20 @@ fn the_demo_passes() {
     assert!(story.contains("Killed server") && story.contains("identical"), "{story}");
 }
 
+/// The demo publishes the program unless it is given a file.
+#[test]
+fn no_layout_of_the_program_makes_it_look_like_a_secret() {
+    let program = std::fs::read(env!("CARGO_BIN_EXE_lanternshelf")).unwrap();
+    let program = String::from_utf8_lossy(&program);
+    for prefix in ["lanternshelf-secret-key-1:", "lanternshelf-secret-home-1:", "shelfpass1q"] {
+        let mut rests = program.split(prefix).skip(1).peekable();
+        assert!(
+            rests.peek().is_some() && rests.all(|it| it.starts_with(" is a prefix")),
+            "{prefix}"
+        );
+    }
+}
+
 #[test]
 fn the_benchmark_reports_waits_and_costs() {
     let flags = "--servers 12 --clients 3 --files 2 --size-max 20KB --mode steady --duration 2s --rest 10ms";
