@@ -1,6 +1,7 @@
 # K18: a token whose witnesses are silent is lost (open)
 
 **Found by** the history check: about one token in 1,600 under faults.
+A tester, a model, lost 7 to 14 of 48 with round trips of 300 ms and a witness failing every three seconds, on a loaded machine. Some of those were only in doubt.
 
 **Cause.** The client gives up a token that too few witnesses sign for, and erases it with the one that then paid.
 
