@@ -2,7 +2,7 @@
 
 B210, B211 and B250 to B253 had one cause. The holders that keep feeds change, and nothing recorded who they had been. Each patch guessed that from the present roster, and each guess was wrong somewhere.
 
-**The rule.** A holder writes down the holders among whom it caught up, its *keepers*. Whoever catches up later must hear half of the last keepers, or all that are not revoked. Tokens' seats already work that way.
+**The rule.** A holder writes down the holders among whom it caught up, its *keepers*. Whoever catches up later must hear half of the last keepers ([one fixed half](b261-two-halves.md), if it is exactly half), or all that are not revoked. Tokens' seats already work that way.
 
 | Choice | Why |
 |---|---|
@@ -11,14 +11,15 @@ B210, B211 and B250 to B253 had one cause. The holders that keep feeds change, a
 | Keepers that at most a quarter name are ignored | One liar could otherwise name silent servers, and hold up every start |
 | Revoked and wiped keepers count as lost, not as gone | Two of five that had a post could be wiped and the other three down |
 | The order of admission decides when nobody has a history | Absent founders of a new network and dead founders of an old one look alike otherwise. Waiting for every silent server would let three hold up a new network |
-| Servers of 0.4 count as having their history, but not towards naming keepers | They lose that standing at the restart that upgrades them |
+| Servers of 0.4 count as having their history, but not towards naming keepers | Those without notices lose that standing at the restart that upgrades them. The others [inherit a history](b262-upgraded-disks-outvoted.md) |
 
-**Cost.** Each change of a small network's holders takes a round of up to 24 calls from each holder, during which it does not vote. After over half of the holders are revoked or wiped at once, feeds wait for *every* other silent one until that is revoked too.
-If three or more of the first servers of a network have never run, and a pass was issued before the rest started, its first feed waits for them.
+**Cost.** Each change of a small network's holders takes a round of up to 24 calls from each holder, during which it does not vote. After half of the holders or more are revoked or wiped at once, feeds wait for *every* other silent one until that is revoked too.
+If three or more of the first servers of a network have never run, and a pass was issued before the rest started, its first feed waits for them. So it does [after an upgrade](b266-first-feed-waits.md), if they are dead.
 
 **Format.** A new record in `notices` and the call 100. Version 0.4 skips the record and refuses the call, and is then asked the old way.
 
-**What is left.** When nobody heard has a history, the search is bounded. Former holders that the roster lists as present are missed if they are neither among the 48 eldest servers nor among 48 random guards, which takes a fleet with many times more guards than holders.
+**What is left.** Among over 48 keepers, 24 stand for half, so two groups that cannot reach each other could both hand over. Each would also need most of the admitted holders to be present.
+When nobody heard has a history, the search is bounded. Former holders that the roster lists as present are missed if they are neither among the 48 eldest servers nor among 48 random guards, which takes a fleet with many times more guards than holders.
 Absent ones are missed if most of the holders that were admitted before them have empty disks and answer.
 
 **Tests.** `feeds::outages`. `known_bug_b252_…` there shows the absent ones.

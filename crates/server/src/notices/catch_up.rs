@@ -16,7 +16,7 @@ use shelf_net::{
     rpc::CallError,
 };
 use shelf_store::RecordId;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     Notices,
@@ -40,8 +40,11 @@ struct Round {
 
 impl Notices {
     /// Catches up after the start, and again after each change of the holders and each large loss.
-    pub(super) async fn keep_up(self: Arc<Self>) {
+    pub(super) async fn keep_up(self: Arc<Self>, inherited: Option<History>) {
         let directory = &self.node.directory;
+        if let Some(history) = inherited {
+            self.save(history).await;
+        }
         loop {
             let mut round = Round::default();
             let keepers = self.catch_up(&mut round).await;
@@ -136,6 +139,10 @@ impl Notices {
         if round.heard.sources() < QUORUM_MIN && !self.search(roster, round).await {
             return false;
         }
+        // A network without feeds does not wait, or one absent founder would hold it up.
+        if round.heard.may_be_outvoted(roster) && self.node.board.lock().feeds() > 0 {
+            return false;
+        }
         let mut awaited = Vec::from_iter(round.heard.awaited(roster).into_values());
         awaited.shuffle(&mut self.node.host.rng());
         awaited.sort_by_key(|it| roster.member(&it.id()).is_none());
@@ -179,9 +186,10 @@ impl Notices {
 
     /// Writes down `keepers` once most of them have caught up.
     async fn record_keepers(self: &Arc<Self>, keepers: Keepers, round: &mut Round) {
-        let mut pause = RETRY;
+        let (directory, mut pause) = (&self.node.directory, RETRY);
         loop {
-            let (roster, past) = (self.node.directory.current(), self.past.lock().clone());
+            let generation = directory.generation();
+            let (roster, past) = (directory.current(), self.past.lock().clone());
             if past.history.as_ref().is_some_and(|it| !it.keepers.differ_from(&keepers)) {
                 return;
             }
@@ -194,8 +202,11 @@ impl Notices {
             if let Some(next) = round.heard.next(&keepers, &roster) {
                 return self.save(next).await;
             }
-            sleep(pause).await;
-            pause = self.period().min(2 * pause);
+            // A newcomer catches up soon after it appears.
+            pause = match timeout(pause, directory.changed(generation)).await {
+                Ok(_) => RETRY,
+                Err(_) => self.period().min(2 * pause),
+            };
         }
     }
 

@@ -1,7 +1,7 @@
 //! Which holders last kept the feeds, and when enough of them have been heard. It makes no calls.
 //!
 //! A confirmed notice is on most of the holders of its time. Holders come and go, so each one writes
-//! down those among whom it last caught up, and whoever comes later must hear half of them.
+//! down those among whom it last caught up, and whoever comes later must hear most of them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -25,6 +25,9 @@ pub(super) const LARGE_CHANGE: usize = 8;
 const LIARS: usize = 4;
 /// The first byte of a [`History`] on the disk. It follows the kinds of the board's records.
 const RECORD_KIND: u8 = 3;
+/// The record that goes with notices which a disk gets before it has a history. Without it, those
+/// are from version 0.4.
+pub(super) const STARTED_EMPTY: &[u8] = &[4];
 
 /// The start of a server's id.
 type Name = [u8; 8];
@@ -47,7 +50,7 @@ pub(super) struct History {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Past {
     pub history: Option<History>,
-    /// Whether it started with notices, as a disk of version 0.4 does without a history.
+    /// Whether it started with notices.
     pub had_notices: bool,
 }
 
@@ -85,6 +88,11 @@ impl Keepers {
 }
 
 impl History {
+    /// For a holder's disk of version 0.4, which kept the feeds among the holders that it last saw.
+    pub fn inherited(last_seen: &Roster) -> Self {
+        Self { keepers: Keepers::of(last_seen), ..Self::default() }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         shelf_net::wire::encode(&(RECORD_KIND, self))
     }
@@ -138,7 +146,17 @@ impl Heard {
 
     /// The latest history whose keepers have been heard well enough.
     pub fn latest(&self, roster: &Roster) -> Option<&History> {
-        self.histories().filter(|it| self.covers(&it.keepers, roster)).max_by_key(|it| it.revision)
+        let covered = self.histories().filter(|it| self.covers(&it.keepers, roster));
+        covered.max_by_key(|it| (it.revision, it.keepers.0.len()))
+    }
+
+    /// Whether nobody names any keepers, and the unheard holders outnumber those that have kept
+    /// feeds. They may then have been most of the holders, before the rest were admitted.
+    pub fn may_be_outvoted(&self, roster: &Roster) -> bool {
+        let admitted = HOLDER_HOUSES.iter().flat_map(|house| roster.admitted_in(*house));
+        let unheard = admitted.filter(|it| !self.has(&it.id())).count();
+        self.histories().all(|it| it.keepers.0.is_empty())
+            && self.sources() < unheard.min(HEARD_MAX)
     }
 
     /// The last keepers that must still be heard. Empty if there are none.
@@ -156,7 +174,19 @@ impl Heard {
     /// The history that names `keepers`, once so many of them have caught up that they can hand over
     /// in their turn.
     pub fn next(&self, keepers: &Keepers, roster: &Roster) -> Option<History> {
-        let ready = keepers.members(roster).filter(|it| self.has_history_of(&it.id())).count();
+        let mut ready = Vec::from_iter(keepers.members(roster).map(Member::id));
+        ready.retain(|it| self.has_history_of(it));
+        // While most newcomers cannot vote, each majority of the holders includes most of the last
+        // keepers. Those then have more to spare than the new ones would.
+        if let Some(History { keepers: last, .. }) = self.latest(roster)
+            && !last.0.is_empty()
+        {
+            let joined = ready.iter().filter(|it| !last.0.contains(&name(it))).count();
+            if last.0.len() + 2 * joined < keepers.0.len() {
+                return None;
+            }
+        }
+        let ready = ready.len();
         let after = |it: &History| it.revision.saturating_add((it.keepers != *keepers).into());
         let revision = self.histories().map(after).max().unwrap_or(0);
         (2 * ready > keepers.0.len() || ready > HEARD_MAX).then(|| History {
@@ -169,8 +199,12 @@ impl Heard {
     /// Whether those heard know all that `keepers` confirmed, or else all that can still be known.
     fn covers(&self, keepers: &Keepers, roster: &Roster) -> bool {
         let members = Vec::from_iter(keepers.members(roster).map(Member::id));
-        let whole = members.iter().filter(|it| self.is_whole(it)).count();
-        whole >= keepers.0.len().div_ceil(2).min(HEARD_MAX) || members.iter().all(|it| self.has(it))
+        let whole = Vec::from_iter(members.iter().filter(|it| self.is_whole(it)).map(name));
+        // Two halves must not both hand over, so the first keeper breaks the tie.
+        let has_first = whole.first() == keepers.0.first();
+        2 * whole.len() + usize::from(has_first) > keepers.0.len()
+            || keepers.0.len() > 2 * HEARD_MAX && whole.len() >= HEARD_MAX
+            || members.iter().all(|it| self.has(it))
     }
 
     fn is_whole(&self, server: &ServerId) -> bool {

@@ -32,7 +32,7 @@ use shelf_net::{
     identity::ServerId,
     notices::{Editions, NEWS_WINDOW, subject},
     permit::is_publisher,
-    roster::{Operator, PassState},
+    roster::{House, Operator, PassState},
     rpc::Router,
     wire,
 };
@@ -49,7 +49,7 @@ pub(crate) use self::{
 };
 use self::{
     board::{Record, in_loading_order},
-    keepers::{History, Keepers, Past},
+    keepers::{History, Keepers, Past, STARTED_EMPTY},
     line::Lines,
     ration::Rations,
     reserve::Reserve,
@@ -99,6 +99,11 @@ pub fn start(node: &Arc<Node>, records: Records, router: &mut Router, registry: 
     // Outdated histories may be among the records.
     let histories = records.iter().filter_map(|it| History::decode(it));
     let history = histories.max_by_key(|it| (it.revision, it.has_left));
+    let roster = node.directory.current();
+    let is_holder = roster.admitted(&node.id).is_some_and(|it| it.house != House::Guard);
+    let is_of_0_4 =
+        history.is_none() && !stored.is_empty() && records.iter().all(|it| it != STARTED_EMPTY);
+    let inherited = (is_holder && is_of_0_4).then(|| History::inherited(&roster));
     let notices = Arc::new(Notices {
         node: node.clone(),
         capacity_bytes: records.capacity_bytes(),
@@ -126,7 +131,7 @@ pub fn start(node: &Arc<Node>, records: Records, router: &mut Router, registry: 
     closings::start(&notices, router);
     spread::routes(&notices, router);
     node.host.spawn(Pool::Work, notices.clone().push());
-    node.host.spawn(Pool::Work, notices.clone().keep_up());
+    node.host.spawn(Pool::Work, notices.clone().keep_up(inherited));
     node.host.spawn(Pool::Work, notices.reconcile());
 }
 
@@ -236,9 +241,13 @@ impl Notices {
     async fn write(&self, records: &[Record]) -> Result<(), StoreError> {
         let outdated = self.node.board.lock().take_outdated();
         let (disk, new) = (self.records.clone(), records.iter().map(Record::encode).collect());
+        let started_empty = matches!(*self.past.lock(), Past { history: None, had_notices: false });
         let write = move || {
             let mut disk = disk.lock();
             outdated.iter().for_each(|id| disk.forget(id));
+            if started_empty {
+                disk.put(vec![STARTED_EMPTY.into()])?;
+            }
             disk.put(new)
         };
         self.node.host.blocking(write).await

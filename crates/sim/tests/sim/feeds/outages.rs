@@ -1,5 +1,7 @@
 //! The holders that know a feed's newest notice are all replaced by others.
 
+mod hand_overs;
+
 use futures::future::join_all;
 use shelf_client::feeds::PostError;
 use shelf_format::feed::{Ballot, Pointer};
@@ -209,7 +211,8 @@ fn newcomers_do_not_stand_in_for_the_holders_that_know_better() {
         for server in &all[5..] {
             assert_eq!(look_up(&cluster, &feed, server).await, Err(Refusal::Busy));
         }
-        all[1].restart();
+        // Exactly half of the keepers may not be enough.
+        all[..2].iter().for_each(|it| it.restart());
         sleep(3 * cluster.plan.grace).await;
         assert_eq!(through(&cluster, &feed, all[1]).put(|_| claim(1)).await, Ok(Outcome::Refused));
     });

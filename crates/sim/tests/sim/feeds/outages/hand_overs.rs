@@ -1,0 +1,148 @@
+//! Hand-overs with few keepers to spare, and from disks of version 0.4.
+
+use shelf_store::Records;
+
+use super::*;
+
+/// Stops `server`, and leaves only the kinds of records that version 0.4 writes.
+fn give_disk_of_0_4(server: &SimServer) {
+    server.kill();
+    let open = || Records::open(server.notice_disk.clone(), &server.store_key(), [1; 32]).unwrap();
+    let old = Vec::from_iter(open().iter().filter(|it| it[0] < 3).cloned());
+    Records::format(&*server.notice_disk, [2; 32]).unwrap();
+    open().put(old).unwrap();
+}
+
+async fn switch_on(cluster: &Cluster, newcomers: &[&SimServer]) {
+    admit(cluster, newcomers.iter().map(|it| it.member)).await;
+    newcomers.iter().for_each(|it| it.restart());
+    sleep(5 * cluster.plan.grace).await;
+}
+
+#[test]
+fn only_one_of_two_halves_of_the_keepers_can_hand_over() {
+    for first in [0, 4] {
+        World::run(18, async |world| {
+            let (cluster, feed) = found(&world, 9).await;
+            let all = holders(&cluster);
+            let (one, other) = (&all[first..][..4], &all[4 - first..][..4]);
+            other.iter().for_each(|it| it.kill());
+            switch_on(&cluster, &all[8..10]).await;
+            let has_one = look_up(&cluster, &feed, all[8]).await.is_ok();
+            one.iter().chain(&all[8..10]).for_each(|it| it.kill());
+            other.iter().for_each(|it| it.restart());
+            switch_on(&cluster, &all[10..]).await;
+            assert_ne!(look_up(&cluster, &feed, other[0]).await.is_ok(), has_one);
+        });
+    }
+}
+
+#[test]
+fn newcomers_do_not_outvote_the_holders_that_some_have_missed_during_an_upgrade() {
+    World::run(19, async |world| {
+        let (cluster, _) = found(&world, 6).await;
+        sleep(SECOND).await;
+        holders(&cluster)[5..8].iter().for_each(|it| give_disk_of_0_4(it));
+        let feed = new_feed(&world, "Other");
+        let all = replace_those_who_know(&cluster, &feed).await;
+        for _ in 0..2 {
+            for server in &all[5..] {
+                assert_eq!(look_up(&cluster, &feed, server).await, Err(Refusal::Busy));
+            }
+            all[5..].iter().for_each(|it| it.restart());
+            sleep(3 * cluster.plan.grace).await;
+        }
+        all[..2].iter().for_each(|it| it.restart());
+        sleep(3 * cluster.plan.grace).await;
+        assert_eq!(through(&cluster, &feed, all[1]).put(|_| claim(1)).await, Ok(Outcome::Refused));
+    });
+}
+
+#[test]
+fn half_of_the_holders_are_upgraded_together_while_another_is_down() {
+    World::run(20, async |world| {
+        let (cluster, feed) = found(&world, 0).await;
+        sleep(SECOND).await;
+        let all = holders(&cluster);
+        all[0].kill();
+        all[4..].iter().for_each(|it| give_disk_of_0_4(it));
+        all[4..].iter().for_each(|it| it.restart());
+        sleep(3 * cluster.plan.grace).await;
+        for server in &all[1..] {
+            assert_eq!(look_up(&cluster, &feed, server).await, Ok(()));
+        }
+    });
+}
+
+#[test]
+fn a_wiped_holder_that_has_copied_some_notices_is_not_taken_for_an_upgraded_one() {
+    World::run(21, async |world| {
+        let (cluster, feed) = found(&world, 0).await;
+        sleep(SECOND).await;
+        let all = holders(&cluster);
+        all[..2].iter().for_each(|it| it.kill());
+        all[2..5].iter().for_each(|it| it.wipe());
+        for _ in 0..2 {
+            all[2..].iter().for_each(|it| it.restart());
+            sleep(3 * cluster.plan.grace).await;
+            assert_eq!(all[2].metric("feeds"), 1.0);
+            assert_eq!(look_up(&cluster, &feed, all[2]).await, Err(Refusal::Busy));
+        }
+    });
+}
+
+#[test]
+fn newcomers_that_are_switched_on_late_catch_up_although_two_founders_have_failed() {
+    World::run(22, async |world| {
+        let (cluster, feed) = found(&world, 9).await;
+        let all = holders(&cluster);
+        admit(&cluster, all[8..].iter().map(|it| it.member)).await;
+        sleep(3 * cluster.plan.grace).await;
+        all[..2].iter().for_each(|it| it.kill());
+        all[8..].iter().for_each(|it| it.restart());
+        sleep(5 * cluster.plan.grace).await;
+        for server in &all[2..] {
+            assert_eq!(look_up(&cluster, &feed, server).await, Ok(()));
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "B265:")]
+fn known_bug_b265_feeds_go_on_when_half_of_the_holders_retire_at_once_and_another_is_down() {
+    World::run(23, async |world| {
+        let (cluster, feed) = found(&world, 12).await;
+        let all = holders(&cluster);
+        switch_on(&cluster, &all[8..]).await;
+        all[8].kill();
+        all[..8].iter().for_each(|it| _ = it.with(shelf_server::Server::retire));
+        wait_for("retiring", 60 * SECOND, || all[..8].iter().all(|it| it.metric("retired") == 1.0))
+            .await;
+        all[..8].iter().for_each(|it| it.kill());
+        all[9].restart();
+        wait_for_drops(all[9], 15).await;
+        assert_eq!(shelf_net::notices::admitted_holders(&all[9].directory().current()), 8);
+        let answer = look_up(&cluster, &feed, all[9]).await;
+        assert_eq!(answer, Ok(()), "B265: the retired holders count as lost");
+    });
+}
+
+#[test]
+#[should_panic(expected = "B266:")]
+fn known_bug_b266_an_upgraded_network_without_feeds_does_not_wait_for_its_three_eldest_servers() {
+    World::run(24, async |world| {
+        let (cluster, feed) = (start(&world, 30), new_feed(&world, "Lantern"));
+        sleep(5 * SECOND).await;
+        cluster.servers.iter().for_each(give_disk_of_0_4);
+        let lists = cluster.servers[0].directory().lists();
+        let listed = lists.iter().flat_map(|it| it.members()).map(|(it, _)| it.id());
+        let eldest = Vec::from_iter(listed.take(3));
+        let mut rest = Vec::from_iter(&cluster.servers);
+        rest.retain(|it| !eldest.contains(&it.id()));
+        rest.iter().for_each(|it| it.restart());
+        wait_for_drops(rest[0], 27).await;
+        let holder = rest.iter().find(|it| it.member.house != House::Guard).unwrap();
+        let answer = look_up(&cluster, &feed, holder).await;
+        assert_eq!(answer, Ok(()), "B266: whole disks without notices are taken for new ones");
+    });
+}
