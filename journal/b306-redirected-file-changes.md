@@ -9,3 +9,5 @@
 **Cost.** A log that is still growing is refused, as it is by name. A change that keeps both size and time is not seen.
 
 **Test.** `publishing::a_file_on_standard_input_gets_no_key_if_it_changes`.
+
+**Found later** by a tester of the fix, a model: `sed -i` and `rm` change neither the size nor the time of the open file. The check now also asks whether it still has a name, and the same test has that case.

@@ -133,10 +133,12 @@ impl Checker {
             None => (self.command)().and_then(Worker::start).map_err(no_worker)?,
         };
         let time_for = |size| Duration::from_secs(size / BYTES_PER_SECOND_MIN);
+        // One piece of a pipe may complete a whole archive, which is then searched from memory.
+        let time_for_piece = self.time_max * PLAIN_TIME_FACTOR;
         let mut time_left = match task {
             Task::Details(size) | Task::Secrets(size, _) => self.time_max + time_for(size),
             Task::SecretsPlainly(size, _) => (self.time_max + time_for(size)) * PLAIN_TIME_FACTOR,
-            Task::SecretsInStream(_) => self.time_max,
+            Task::SecretsInStream(_) => time_for_piece,
         };
         let is_serving = &AtomicBool::new(false);
         let Worker { child, pipes } = &mut worker;
@@ -156,14 +158,13 @@ impl Checker {
                     }
                 }
             });
-            let time_max = self.time_max;
             pipes.follow(task, &mut report, &mut move |offset, len| {
                 is_serving.store(true, Relaxed);
                 let served = serve(offset, len);
                 is_serving.store(false, Relaxed);
                 // A pipe's size is not known, so the worker's time starts anew with each piece.
                 if matches!(task, Task::SecretsInStream(_)) {
-                    let _ = set_time.send(time_max);
+                    let _ = set_time.send(time_for_piece);
                 }
                 served
             })
@@ -371,6 +372,15 @@ mod tests {
         let (mut checker, bare) = (scripted(&[Message::Confined], "exit 1"), BareSecret::default());
         assert_eq!(checker.packs_secret(Cursor::new(b"file"), bare).unwrap_err().kind(), GAVE_UP);
         assert_eq!(checker.stream_packs_secret(&b"pipe"[..], bare).unwrap_err().kind(), GAVE_UP);
+    }
+
+    #[test]
+    fn one_piece_of_a_pipe_may_take_longer_than_a_files_first_search() {
+        let mut checker = scripted(&[Message::Confined], "exec sleep 1000");
+        checker.time_max = TIME_STEP;
+        let began = std::time::Instant::now();
+        checker.stream_packs_secret(&b"pipe"[..], BareSecret::default()).unwrap_err();
+        assert!(began.elapsed() >= 20 * TIME_STEP);
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! The marks by which a packed part is known, and how each kind is unpacked.
 
 use std::{
+    cell::Cell,
     io::{self, BufRead, Read},
     sync::LazyLock,
 };
@@ -12,7 +13,7 @@ use oxiarc_bzip2::BzDecoder;
 use regex::bytes::{Regex, RegexBuilder};
 use ruzstd::decoding::{StreamingDecoder, errors::FrameDecoderError};
 
-use crate::{base64, window::Window};
+use crate::{base64, secrets::ReadWith, window::Window};
 
 /// What a decompressor may remember: enough for any usual level, or for all but the highest deep down.
 const OUTER_HISTORY_BYTES: u32 = 128 << 20;
@@ -130,8 +131,24 @@ fn xz(from: &mut Window, history: u32, visit: Visit) -> io::Result<()> {
 }
 
 fn bzip2(from: &mut Window, _: u32, visit: Visit) -> io::Result<()> {
-    let mut decoder = BzDecoder::new(from).map_err(io::Error::other)?;
-    pass_and_step_back(Pieces::new(|| decoder.read_block().map_err(io::Error::other)), visit)
+    /// What the decoder is given at a time, and more than it holds besides.
+    const STEP_BYTES: usize = 32;
+    let (position, mut decoded_to) = (Cell::new(from.position()), from.position());
+    let steps = ReadWith(|buffer: &mut [u8]| {
+        let count = (&mut *from).take(STEP_BYTES as u64).read(buffer);
+        position.set(from.position());
+        count
+    });
+    let mut decoder = BzDecoder::new(steps).map_err(io::Error::other)?;
+    let next_block = || {
+        let block = decoder.read_block().map_err(io::Error::other)?;
+        decoded_to = if block.is_some() { position.get() } else { decoded_to };
+        Ok(block)
+    };
+    let _ = pass(Pieces::new(next_block), visit);
+    // It decodes streams that follow each other, so going back further would decode them again.
+    from.go_to(decoded_to.saturating_sub(2 * STEP_BYTES as u64));
+    Ok(())
 }
 
 fn zstandard(from: &mut Window, history: u32, visit: Visit) -> io::Result<()> {

@@ -112,7 +112,7 @@ impl Hunt {
     }
 }
 
-struct ReadWith<F>(F);
+pub(crate) struct ReadWith<F>(pub F);
 
 impl<F: FnMut(&mut [u8]) -> io::Result<usize>> Read for ReadWith<F> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
@@ -136,6 +136,23 @@ mod tests {
         }
         let mut chance: &[u8] = b"\x28\xb5\x2f\xfd\x04\xa8 and then other bytes";
         assert!(!packs_secret(&mut chance, BareSecret::default()).unwrap());
+    }
+
+    #[test]
+    #[should_panic(expected = "B258:")]
+    fn known_bug_b258_tokens_are_found_in_a_zip_that_gives_sizes_after_its_members() {
+        let record = b"a batch of tokens";
+        let checksum = blake3::hash(record);
+        let tokens =
+            [&[1, record.len() as u8, 0, 0, 0], &record[..], &checksum.as_bytes()[..8]].concat();
+        let finds = |size: usize| {
+            let mut header = [0; 30];
+            header[..4].copy_from_slice(b"PK\x03\x04");
+            (header[6], header[18]) = (if size == 0 { 8 } else { 0 }, size as u8);
+            packs_secret(&mut &[&header[..], &tokens].concat()[..], BareSecret::default()).unwrap()
+        };
+        assert!(finds(tokens.len()));
+        assert!(finds(0), "B258: they would be published");
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Each sample packs a made-up identity key. The usual tools wrote the archives.
 
-use std::fs;
+use std::{fs, io};
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use shelf_unpack::{BareSecret, GAVE_UP, for_each_part, packs_secret};
@@ -53,6 +53,24 @@ fn no_part_hides_the_next_whether_it_is_whole_or_cut_short() {
         for cut in [sample.len() / 4, sample.len() / 2, sample.len()] {
             assert!(count(&[&sample[..cut], b"-", &last].concat()) > 0, "{name} at {cut}");
         }
+    }
+}
+
+#[test]
+fn a_file_of_many_bzip2_streams_is_unpacked_about_once() {
+    let stream = fs::read(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/samples/note.bz2")).unwrap();
+    let unpacked = |mut bytes: &[u8]| {
+        let mut total = 0;
+        for_each_part(&mut bytes, 0, &mut |_, part| {
+            let mut bytes = Vec::new();
+            let _ = io::copy(part, &mut bytes);
+            total += bytes.len();
+        });
+        total
+    };
+    let (one, many) = (unpacked(&stream), stream.repeat(50));
+    for file in [&many[..], &many[..many.len() - 30], &[&many[..], b"other bytes"].concat()] {
+        assert!((49 * one..=51 * one).contains(&unpacked(file)));
     }
 }
 

@@ -326,15 +326,25 @@ fn check_refuses_a_line_that_the_terminal_has_cut() {
 
 #[test]
 fn an_interrupted_start_leaves_no_client_online() {
+    assert!(!client_outlives_its_start(rustix::process::Signal::INT));
+}
+
+#[test]
+#[should_panic(expected = "B259:")]
+fn known_bug_b259_nor_does_a_start_whose_terminal_is_closed() {
+    assert!(!client_outlives_its_start(rustix::process::Signal::HUP), "B259: it runs on");
+}
+
+fn client_outlives_its_start(signal: rustix::process::Signal) -> bool {
     let net = Net::shared();
     let (client, mute) =
         (net.newcomer("home"), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
     let mut start = client.start(&format!("--socks5 {}", mute.local_addr().unwrap())).begin();
     let _link = mute.accept().unwrap();
     let (pid, command) = (client.pid(), rustix::process::Pid::from_child(&start));
-    rustix::process::kill_process(command, rustix::process::Signal::INT).unwrap();
+    rustix::process::kill_process(command, signal).unwrap();
     assert!(!start.wait().unwrap().success());
-    assert!(!is_alive(pid));
+    is_alive(pid)
 }
 
 /// Whether the home names what it has published: with room set aside, with none, and after a start

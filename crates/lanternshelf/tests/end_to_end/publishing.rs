@@ -187,7 +187,9 @@ fn a_file_on_standard_input_gets_no_key_if_it_changes() {
     let steps = "exec 3<memo; shelf publish --yes - <&3 & publish=$!
         until grep -q '^pos:.*100000' /proc/$$/fdinfo/3; do :; done
         printf b 1<>memo; wait $publish";
-    client.shell(steps).fails_with(&["standard input has changed"]);
+    for steps in [steps, &steps.replace("printf b 1<>memo", "sed -i s/a/c/ memo")] {
+        client.shell(steps).fails_with(&["standard input has changed"]);
+    }
     client.assert_fetches(&client.shell("shelf publish --yes - <memo").ok(), &client.at("memo"));
 }
 

@@ -15,16 +15,20 @@ use shelf_format::secrets::Search;
 
 use super::{CHUNK_BYTES, SourceError, unreadable};
 
-/// A file's size, and the time of its last change.
+/// A file's size, the time of its last change, and whether it still has a name.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) struct Stamp(u64, Option<SystemTime>);
+pub(super) struct Stamp(u64, Option<SystemTime>, bool);
 
 impl Stamp {
     /// `None` unless standard input is a regular file.
     pub(super) fn of_input() -> Option<Self> {
         let found =
             shelf_runtime::terminal::stdin_file().and_then(|input| input.metadata()).ok()?;
-        found.is_file().then(|| Self(found.len(), found.modified().ok()))
+        #[cfg(unix)]
+        let has_name = std::os::unix::fs::MetadataExt::nlink(&found) > 0;
+        #[cfg(not(unix))]
+        let has_name = true;
+        found.is_file().then(|| Self(found.len(), found.modified().ok(), has_name))
     }
 }
 
