@@ -28,6 +28,6 @@ An exact estimate, which says "full" as soon as any part of the ring is shut out
 
 **Cost.** One more pair of randomizers for such a stripe. A stack is noted only after the first look at the room, which its upload waited for anyway.
 
-**Test.** `room::a_publish_makes_no_stripe_of_which_a_block_would_find_all_its_candidates_full`.
+**Test.** `room::a_publish_makes_no_stripe_of_which_a_block_would_find_all_its_candidates_full`. It first used read-only disks, which say "full" only for 5 s after a write, and passed by luck. Its disks are now really full.
 
 **Left.** With over 48 holders the client hears from only some. A holder can also fill up between the look and the store. The expected failure now uses 60 holders.

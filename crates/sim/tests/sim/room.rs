@@ -289,8 +289,8 @@ fn a_publish_makes_no_stripe_of_which_a_block_would_find_all_its_candidates_full
         let probes = Vec::from_iter((0..5000).map(|_| firsts(DEPTH, rng.random())));
         let shut_out = |full: &BTreeSet<_>| probes.iter().filter(|it| it.is_subset(full)).count();
         for full in (0..300).map(|_| firsts(12, rng.random())).max_by_key(shut_out).unwrap() {
-            cluster.server(&full).disk.set_read_only(true);
-            cluster.server(&full).restart();
+            let full = cluster.server(&full);
+            crate::repair::move_to_a_disk_of(full.store().len(), full, &cluster);
         }
         let (client, content) = (cluster.client(Lane::Newsroom).await, world.random_bytes(20 * MB));
         let key = client.publish_bytes("file", content.clone()).await.unwrap();

@@ -49,6 +49,9 @@ impl Seconds {
         };
         let mut drawn = self.drawn.lock();
         drawn.retain(|it| it.circuit.is_running() || now < it.binds_until);
+        // Only the stewards can drop a server, so this gives the courier no choice.
+        let roster = carrier.directory().current();
+        drawn.retain(|it| it.in_turn.iter().any(|second| roster.member(second).is_some()));
         let serves = |it: &&mut Drawn| {
             it.circuit.serial() == circuit.serial()
                 || is_lone && it.circuit.courier() == via && now < it.binds_until

@@ -105,12 +105,15 @@ fn first_block(stripe: StripeName) -> BlockAddress {
 /// Moves each holder to a disk of which its blocks take the four fifths that publishes may.
 fn fill_to_the_reserve(cluster: &Cluster) {
     for holder in all_holders(cluster) {
-        let old = holder.store();
-        let blank = Snapshot::blank(disk_bytes_for(old.len() * 5 / 4));
-        let disk = SimDisk::new(blank, cluster.world.rng());
-        let blocks = old.positions(..).into_iter().map(|it| old.get_at(it).unwrap().unwrap());
-        let store = Store::create(disk.clone(), &holder.store_key(), [1; 32]).unwrap();
-        store.put(&Vec::from_iter(blocks)).unwrap();
-        holder.restart_on(disk);
+        move_to_a_disk_of(holder.store().len() * 5 / 4, holder, cluster);
     }
+}
+
+pub(crate) fn move_to_a_disk_of(slots: usize, holder: &SimServer, cluster: &Cluster) {
+    let old = holder.store();
+    let disk = SimDisk::new(Snapshot::blank(disk_bytes_for(slots)), cluster.world.rng());
+    let blocks = old.positions(..).into_iter().map(|it| old.get_at(it).unwrap().unwrap());
+    let store = Store::create(disk.clone(), &holder.store_key(), [1; 32]).unwrap();
+    store.put(&Vec::from_iter(blocks)).unwrap();
+    holder.restart_on(disk);
 }

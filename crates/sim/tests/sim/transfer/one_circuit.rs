@@ -88,3 +88,28 @@ fn a_lone_courier_gets_no_others_to_choose_from_by_ending_its_circuit() {
         assert_eq!((circuits.len(), asked.lock().len()), (4, 3));
     });
 }
+
+#[test]
+fn second_couriers_that_have_all_been_dropped_are_replaced() {
+    World::run(2, async |world| {
+        let (cluster, client) = with_one_circuit(&world, true).await;
+        let asked = Arc::new(Mutex::new(BTreeSet::new()));
+        let (first, refused) = (cluster.server(&client.carrier().couriers()[0]), asked.clone());
+        first.set_courier_lie(Some(Arc::new(move |honest, errand| {
+            if let Errand::PickVia { courier, .. } = errand {
+                refused.lock().insert(courier);
+                return ready(Err(Refusal::Unreachable)).boxed();
+            }
+            async move { honest.answer(errand).await }.boxed()
+        })));
+        let publish = async || client.publish_bytes("file", world.random_bytes(3_000_000)).await;
+        assert!(publish().await.is_err());
+        first.set_courier_lie(None);
+        asked.lock().iter().for_each(|it| cluster.server(it).kill());
+        while client.carrier().directory().current().len() > 27 {
+            sleep(Duration::from_secs(10)).await;
+        }
+        assert_eq!(client.carrier().couriers(), [first.id()]);
+        publish().await.unwrap();
+    });
+}
