@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use shelf_net::{
     host::Pool,
     identity::ServerId,
+    roster::Standing,
     rpc::{CallError, Router},
 };
 use tokio::time::{Instant, sleep};
@@ -34,14 +35,14 @@ impl Shared {
 
     /// Returns once `server` is revoked, or is no longer retired.
     async fn see_off(&self, server: ServerId) {
-        let grace = self.directory.network().grace;
         while let Some(member) = self.directory.current().admitted(&server).copied() {
             match self.peers.call(&member.contact, &HasRetired, PATIENCE).await {
                 Ok(true) => {}
                 Ok(false) | Err(CallError::Unsupported) => return,
                 Err(_) => {
-                    let silence = self.detector.lock().unanswered_for(&server, Instant::now());
-                    if silence >= grace && self.order(vec![Order::Revoke(server)]).await.is_ok() {
+                    if self.is_switched_off(&server)
+                        && self.order(vec![Order::Revoke(server)]).await.is_ok()
+                    {
                         return log::info!(
                             "revoking a server that has retired and is switched off"
                         );
@@ -50,5 +51,14 @@ impl Shared {
             }
             sleep(CHECK).await;
         }
+    }
+
+    /// Our own line may be at fault, so a majority must have dropped it too.
+    fn is_switched_off(&self, server: &ServerId) -> bool {
+        let is_dropped = self.directory.current().standing(server) == Standing::Silent;
+        let (grace, detector) = (self.directory.network().grace, self.detector.lock());
+        is_dropped
+            && detector.distrust().is_none()
+            && detector.unanswered_for(server, Instant::now()) >= grace
     }
 }

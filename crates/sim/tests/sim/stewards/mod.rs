@@ -3,6 +3,7 @@
 mod council;
 mod decisions;
 mod front_page;
+mod leavers;
 mod model;
 mod restores;
 mod revocations;
