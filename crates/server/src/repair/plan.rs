@@ -26,8 +26,8 @@ pub struct Group {
     pub candidates: Vec<Candidate>,
     /// Whether a copy has been awaited for too long. One accepted offer, or else all silence, is then passed over.
     pub is_overdue: bool,
-    /// Whether this server has the blocks, and so may offer them.
-    pub is_own: bool,
+    /// Whether to ask retiring servers which of the blocks they still have.
+    pub asks_retiring: bool,
 }
 
 /// A server that may hold a group's blocks.
@@ -104,7 +104,7 @@ impl Group {
             is_old: None,
         });
         let (positions, candidates) = (positions.into(), candidates.collect());
-        Self { range, positions, candidates, is_overdue: false, is_own: false }
+        Self { range, positions, candidates, is_overdue: false, asks_retiring: false }
     }
 
     /// Splits the blocks into runs that got the same answers, and so have the same plan.
@@ -207,6 +207,11 @@ impl Group {
     pub fn holders(&self, block: usize) -> Vec<usize> {
         let holds = |it: &usize| self.state(*it, block) == Some(State::Said(Possession::Holds));
         self.one_per_operator((0..self.candidates.len()).filter(holds))
+    }
+
+    /// Whether a retiring server says that it has yet to hand the block over.
+    pub fn is_retiring(&self, block: usize) -> bool {
+        (0..self.candidates.len()).any(|it| self.state(it, block) == Some(State::Retiring))
     }
 
     /// Whether a candidate has agreed to fetch a copy, or is silent and may have one.

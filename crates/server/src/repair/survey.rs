@@ -43,7 +43,7 @@ struct Question {
     candidate: usize,
     range: RangeInclusive<u64>,
     positions: Arc<[u64]>,
-    is_own: bool,
+    asks_retiring: bool,
 }
 
 struct Offer {
@@ -98,8 +98,25 @@ impl Repair {
     /// Asks who holds each block, among the candidates that `whom` chooses.
     pub(super) async fn look_up(
         self: &Arc<Self>,
+        addresses: Vec<BlockAddress>,
+        whom: Whom,
+    ) -> BTreeMap<BlockAddress, Group> {
+        self.find(addresses, whom, false).await
+    }
+
+    /// Like [`Self::look_up`] among all, and also asks what retiring servers still have.
+    pub(super) async fn look_up_with_retiring(
+        self: &Arc<Self>,
+        addresses: Vec<BlockAddress>,
+    ) -> BTreeMap<BlockAddress, Group> {
+        self.find(addresses, Whom::All, true).await
+    }
+
+    async fn find(
+        self: &Arc<Self>,
         mut addresses: Vec<BlockAddress>,
         whom: Whom,
+        asks_retiring: bool,
     ) -> BTreeMap<BlockAddress, Group> {
         if addresses.is_empty() {
             return BTreeMap::new();
@@ -110,7 +127,8 @@ impl Repair {
             addresses.sort_by_cached_key(BlockAddress::position);
             let group = |at| {
                 let placement = Placement::of(roster.ring(), at);
-                Group::new(at..=at, vec![at], whom.among(placement.candidates().iter().copied()))
+                let candidates = whom.among(placement.candidates().iter().copied());
+                Group { asks_retiring, ..Group::new(at..=at, vec![at], candidates) }
             };
             (addresses.iter().map(BlockAddress::position).map(group).collect(), addresses)
         };
@@ -160,7 +178,7 @@ impl Repair {
             return;
         }
         let mut lacking = Vec::new();
-        for (question, answer) in questions.iter().zip(answers).filter(|(it, _)| it.is_own) {
+        for (question, answer) in questions.iter().zip(answers).filter(|(it, _)| it.asks_retiring) {
             if let Answer::Given(Intake::Closed, states) = answer {
                 let states = question.positions.iter().copied().zip(states);
                 lacking.extend(states.filter(|it| *it.1 == State::Said(Possession::Lacks)));
@@ -271,7 +289,7 @@ fn next_requests(groups: &[Group], plan: Planner) -> BTreeMap<ServerId, Request>
                 candidate,
                 range,
                 positions,
-                is_own: group.is_own,
+                asks_retiring: group.asks_retiring,
             });
         }
     }

@@ -149,7 +149,7 @@ impl Repair {
             State::Said(Possession::Holds)
         };
         let answer = Answer::Given(self.room(), vec![state; positions.len()]);
-        let mut group = Group { is_own: true, ..Group::new(range, positions, candidates) };
+        let mut group = Group { asks_retiring: true, ..Group::new(range, positions, candidates) };
         if let Some(me) = group.candidates.iter_mut().find(|it| it.id == self.node.id) {
             (me.answer, me.is_old) = (answer, Some(false));
         }

@@ -29,6 +29,8 @@ const STRIPES_AT_ONCE: usize = 256;
 /// A holder that is too busy to show the last copy is believed for this long, as a decode would
 /// add 16 reads to the load. A liar can say it for ever, so there must be time left to decode.
 const BUSY_BELIEVED_FOR: Duration = Duration::from_secs(REPAIR_DEADLINE.as_secs() / 2);
+/// A retiring server gets this long to send the last copy, since a decode takes 16 blocks of a cap.
+const RETIRING_AWAITED_FOR: Duration = Duration::from_secs(REPAIR_DEADLINE.as_secs() / 4);
 
 impl Repair {
     pub(super) fn search(&self, step: SearchStep) -> Event {
@@ -87,8 +89,9 @@ impl Repair {
         stripes.dedup();
         let mut takers = BTreeMap::new();
         for stripes in stripes.chunks(STRIPES_AT_ONCE) {
-            let groups =
-                self.look_up(stripes.iter().copied().flat_map(columns).collect(), Whom::All).await;
+            let groups = self
+                .look_up_with_retiring(stripes.iter().copied().flat_map(columns).collect())
+                .await;
             for stripe in stripes.iter().copied() {
                 let is_gone = |it: &BlockAddress| {
                     let group = &groups[it];
@@ -103,7 +106,10 @@ impl Repair {
                     continue;
                 }
                 for address in gone {
-                    let mut order = groups[&address].takers(0);
+                    let (group, wait) = (&groups[&address], waits.get(&address));
+                    // It stays a suspect, so a retiring server that is slow or lies only costs time.
+                    let is_awaited = group.is_retiring(0) && wait < Some(&RETIRING_AWAITED_FOR);
+                    let mut order = if is_awaited { Vec::new() } else { group.takers(0) };
                     let passed_over = graces(&address).saturating_sub(1) % order.len().max(1);
                     order.rotate_left(passed_over);
                     takers.insert(address, order);

@@ -126,8 +126,7 @@ fn a_loss_heals_under_the_cap_while_others_retire_into_the_reserve() {
 
 /// A decode takes 16 blocks of its server's cap, while the copies that it has promised wait.
 #[test]
-#[should_panic(expected = "B297:")]
-fn known_bug_b297_a_block_whose_last_copy_is_on_a_retiring_server_is_not_decoded() {
+fn a_block_whose_last_copy_is_on_a_retiring_server_is_not_decoded() {
     World::run(2, async |world| {
         let cluster = settled(&world, ClusterSpec::default()).await;
         let trio = holders(&cluster, &first_block(cluster.seed_stripes[0]));
@@ -137,6 +136,26 @@ fn known_bug_b297_a_block_whose_last_copy_is_on_a_retiring_server_is_not_decoded
         trio[0].with(|server| server.retire());
         trio[1..].iter().for_each(|it| it.kill());
         sleep(10 * cluster.plan.grace).await;
-        assert_eq!(cluster.metric("repair_stripes_decoded"), 0.0, "B297: a copy is taken for lost");
+        assert_eq!(cluster.metric("repair_stripes_decoded"), 0.0, "a copy is taken for lost");
+    });
+}
+
+#[test]
+fn a_retiring_server_that_never_sends_its_last_copy_only_delays_the_decode() {
+    World::run(2, async |world| {
+        let cluster = settled(&world, ClusterSpec::default()).await;
+        let address = first_block(cluster.seed_stripes[0]);
+        let trio = holders(&cluster, &address);
+        trio[0].limits.lock().repair_rate = Some(1);
+        trio[0].restart();
+        trio[0].with(|server| server.retire());
+        trio[1..].iter().for_each(|it| it.kill());
+        // Nobody else would look for the next column.
+        cluster.running().for_each(|it| it.store().remove_all(&[address.next_column()]).unwrap());
+        sleep(10 * cluster.plan.grace).await;
+        assert!(holders(&cluster, &address.next_column()).len() >= 3);
+        sleep(P4 / 3).await;
+        trio[0].kill();
+        assert_eq!(short_of_copies(&cluster), 0);
     });
 }
