@@ -77,7 +77,7 @@ impl Server {
         let courier = Courier::new(node.clone(), &mut registry);
         let relay = Relay::new(node.clone(), wrap(courier.clone()), &mut registry);
         let repair = Repair::start(node.clone(), holder.clone(), &mut router, &mut registry);
-        let drainer = Drainer::start(node.clone(), holder.store().clone(), &mut router);
+        let drainer = Drainer::start(node.clone(), holder.clone(), &mut router);
         let leaver =
             Leaver::start(node.clone(), holder.clone(), repair.clone(), &mut router, &mut registry);
         crate::notices::start(&node, notices, &mut router, &mut registry);

@@ -221,7 +221,7 @@ impl fmt::Display for Report {
             Some(house) => writeln!(f, "Roster   a {house} among {roster_servers} servers")?,
             None => writeln!(f, "Roster   not listed. `lanternshelf server check` says why")?,
         }
-        if house == Some(House::Guard) && blocks == 0 {
+        if house == Some(House::Guard) && blocks == 0 && drain.is_none() {
             writeln!(f, "Blocks   none, since a guard stores nothing")?;
         } else {
             let state = match (retiring, publish_room) {
@@ -237,10 +237,15 @@ impl fmt::Display for Report {
             )?;
         }
         if let Some(DrainProgress { left, without_room }) = drain {
+            let unreadable =
+                self.metrics.get("holder_unreadable_blocks").and_then(|it| it.as_u64());
             write!(
                 f,
                 "Upgrade  this guard keeps its blocks until each has three holders: {left} to go"
             )?;
+            if let Some(unreadable @ 1..) = unreadable {
+                write!(f, ", and {unreadable} that the disk will not read")?;
+            }
             match without_room {
                 0 => writeln!(f)?,
                 _ => writeln!(

@@ -9,7 +9,6 @@ use shelf_net::{
     errand::{Refusal, upload_kept_for},
     receipt::Stage,
 };
-use shelf_store::StoreError;
 use tokio::{
     sync::{mpsc, oneshot},
     time::Instant,
@@ -103,10 +102,8 @@ impl Holder {
         };
         let outcome = self.node.host.blocking(change).await;
         self.unsaved.lock().end_commit();
-        match &outcome {
-            Ok(()) if !added.is_empty() => self.health.lock().wrote(),
-            Err(StoreError::Io(error)) => self.health.lock().write_failed(error),
-            _ => {}
+        if outcome.is_err() || !added.is_empty() {
+            self.note_write(&outcome);
         }
         for Write { block, stage, is_publish, done, .. } in accepted {
             let position = block.address.position();

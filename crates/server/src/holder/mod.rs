@@ -32,7 +32,7 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use shelf_format::{BlockAddress, StripeName};
 use shelf_net::{errand::ANSWER_WITHIN, host::Pool, roster::House};
-use shelf_store::Store;
+use shelf_store::{Store, StoreError};
 use tokio::{
     sync::{mpsc, watch},
     time::Instant,
@@ -158,9 +158,9 @@ impl Holder {
         self.unsaved.lock().contains(position)
     }
 
-    /// How many copies may still give way.
+    /// How many of the copies that the disk lists may still give way. A mark can outlast its copy.
     pub fn unsaved_len(&self) -> usize {
-        self.unsaved.lock().len()
+        self.unsaved.lock().positions().filter(|it| self.store.contains_at(*it)).count()
     }
 
     /// The unsaved positions in `range`, sorted. One that is being written may not be listed yet.
@@ -235,6 +235,15 @@ impl Holder {
             DiskState::NotAnswering
         } else {
             self.health.lock().state()
+        }
+    }
+
+    /// Raises or ends the alarm about writes.
+    pub fn note_write(&self, outcome: &Result<(), StoreError>) {
+        match outcome {
+            Ok(()) => self.health.lock().wrote(),
+            Err(StoreError::Io(error)) => self.health.lock().write_failed(error),
+            Err(_) => {}
         }
     }
 

@@ -132,6 +132,11 @@ impl Unsaved {
         all.into_iter().collect()
     }
 
+    /// The marked positions.
+    pub fn positions(&self) -> impl Iterator<Item = u64> {
+        self.marks.keys().copied()
+    }
+
     /// How many marked copies are on the disk.
     pub fn len(&self) -> usize {
         self.marks.len().saturating_sub(self.arriving)

@@ -7,7 +7,6 @@
 use std::{
     collections::BTreeMap,
     future::ready,
-    io,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
@@ -34,7 +33,10 @@ use super::{
     machine::{Cap, REPAIR_DEADLINE, back_off},
     remains::{self, Fate},
 };
-use crate::{Node, holder::calls::Held};
+use crate::{
+    Node,
+    holder::{Holder, calls::Held},
+};
 
 /// Blocks in memory at once.
 const BATCH_BLOCKS: usize = 256;
@@ -48,6 +50,7 @@ const PROOFS_FRESH_FOR: Duration = Duration::from_secs(120);
 /// A guard's drain. It does nothing on a server of another house, or with an empty store.
 pub struct Drainer {
     node: Arc<Node>,
+    holder: Arc<Holder>,
     store: Arc<Store>,
     cap: Mutex<Cap>,
     started: Mutex<Instant>,
@@ -98,12 +101,22 @@ type Pending = (CheckedBlock, BTreeMap<ServerId, Standing>);
 
 impl Drainer {
     /// Answers [`IsDraining`] and [`StillHas`], and drains whenever this is a guard with anything to hand over.
-    pub fn start(node: Arc<Node>, store: Arc<Store>, router: &mut Router) -> Arc<Self> {
+    pub fn start(node: Arc<Node>, holder: Arc<Holder>, router: &mut Router) -> Arc<Self> {
+        let store = holder.store().clone();
         let (started, left) = (Instant::now(), store.len().into());
         let cap = Mutex::new(Cap::new(started, node.limits.repair_budget()));
         let (started, (without_room, refused, is_stalled)) = (started.into(), Default::default());
-        let drainer =
-            Arc::new(Self { node, store, cap, started, left, without_room, refused, is_stalled });
+        let drainer = Arc::new(Self {
+            node,
+            holder,
+            store,
+            cap,
+            started,
+            left,
+            without_room,
+            refused,
+            is_stalled,
+        });
         let own = drainer.clone();
         // Holders hold some repair back during a drain, so one with only remains that they turn down is none.
         let is_draining = move || !own.store.is_empty() && !own.is_stalled.load(Relaxed);
@@ -120,7 +133,8 @@ impl Drainer {
     /// How far it has come, if this is a guard with blocks.
     pub fn progress(&self) -> Option<DrainProgress> {
         let (left, without_room) = (self.left.load(Relaxed), self.without_room.load(Relaxed));
-        (self.is_guard() && !self.store.is_empty()).then_some(DrainProgress { left, without_room })
+        let has_blocks = !self.store.is_empty() || self.store.unlisted() > 0;
+        (self.is_guard() && has_blocks).then_some(DrainProgress { left, without_room })
     }
 
     /// How many blocks the holders turn down for want of their stripes, if this is a guard.
@@ -159,19 +173,28 @@ impl Drainer {
 
     async fn drain(&self) {
         log::info!("this guard still has blocks, and is handing them to the holders");
-        let mut has_failed = false;
-        while let Err(error) = self.empty_store().await {
+        let shortest = self.node.directory.network().grace.max(RETRY_MIN);
+        let (mut has_failed, mut pause) = (false, shortest / 2);
+        loop {
+            let error;
+            (error, pause) = match self.empty_store().await {
+                Ok(true) => break,
+                Ok(false) => ("some blocks cannot be read".to_owned(), shortest),
+                // The next try reads and proves every block again before it writes.
+                Err(error) => (error.to_string(), PATIENCE.min(2 * pause)),
+            };
             if !std::mem::replace(&mut has_failed, true) {
                 log::error!("ALARM: {error}. This guard keeps its blocks, and tries again");
             }
             self.is_stalled.store(true, Relaxed);
-            sleep(self.node.directory.network().grace.max(RETRY_MIN)).await;
+            sleep(pause).await;
             self.blocking(Store::relist_readable).await;
         }
         log::info!("every saved block has three holders, so this guard now stores none");
     }
 
-    async fn empty_store(&self) -> Result<(), StoreError> {
+    /// Says whether it is done, which it is not while slots cannot be read.
+    async fn empty_store(&self) -> Result<bool, StoreError> {
         *self.started.lock() = Instant::now();
         self.left.store(self.store.len(), Relaxed);
         self.is_stalled.store(false, Relaxed);
@@ -187,9 +210,9 @@ impl Drainer {
                 }
                 if left.is_empty() {
                     if self.store.unlisted() > 0 {
-                        return Err(io::Error::other("some blocks cannot be read").into());
+                        return Ok(false);
                     }
-                    return self.blocking(Store::clear).await;
+                    return self.write(Store::clear).await.map(|()| true);
                 }
             }
             tries = if left.len() < before { 0 } else { tries + 1 };
@@ -229,8 +252,8 @@ impl Drainer {
             let asked_at = Instant::now();
             let unproved = self.hand_over(blocks).await;
             proved.retain(|it| unproved.iter().all(|(position, _)| *position != it.position()));
-            if asked_at.elapsed() <= PROOFS_FRESH_FOR {
-                self.blocking(move |store| store.remove_all(&proved)).await?;
+            if !proved.is_empty() && asked_at.elapsed() <= PROOFS_FRESH_FOR {
+                self.write(move |store| store.remove_all(&proved)).await?;
             }
         }
         let left = self.blocking(|store| store.positions(..)).await;
@@ -370,6 +393,16 @@ impl Drainer {
             (index, standing)
         };
         (holder.id(), items.into_iter().map(judge).collect())
+    }
+
+    /// Changes the store. A failure raises the disk's alarm.
+    async fn write(
+        &self,
+        change: impl FnOnce(&Store) -> Result<(), StoreError> + Send + 'static,
+    ) -> Result<(), StoreError> {
+        let outcome = self.blocking(change).await;
+        self.holder.note_write(&outcome);
+        outcome
     }
 
     async fn blocking<T: Send + 'static>(

@@ -19,10 +19,7 @@ mod unwanted;
 
 use std::{
     ops::RangeInclusive,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -78,7 +75,7 @@ pub struct Repair {
     /// Set once the holder retires.
     counting: OnceLock<()>,
     /// The permanent copies that [`remains`] has found to be of unfinished uploads.
-    remains: AtomicUsize,
+    remains: Mutex<remains::Count>,
     unwanted: Unwanted,
 }
 
@@ -109,7 +106,7 @@ impl Repair {
             changed: Notify::new(),
             job_thread: Semaphore::new(1),
             counting: OnceLock::new(),
-            remains: AtomicUsize::new(0),
+            remains: Mutex::default(),
             unwanted: Unwanted::new(),
             secret: node.host.random(),
             node,
@@ -134,7 +131,8 @@ impl Repair {
     /// How many of a retiring holder's blocks are known to be of uploads that were never finished.
     pub fn remains(&self) -> usize {
         if self.holder.is_retiring() {
-            self.remains.load(Relaxed) + self.holder.unsaved_len()
+            let counted = *self.remains.lock();
+            counted.left_among(self.store.len()) + self.holder.unsaved_len()
         } else {
             0
         }

@@ -5,7 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::Duration,
 };
 
@@ -37,6 +37,20 @@ pub enum Fate {
     Absent,
     /// Silent holders may have it.
     Unknown,
+}
+
+/// How many permanent copies were found to be remains, when the disk had so many blocks.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Count {
+    remains: usize,
+    blocks: usize,
+}
+
+impl Count {
+    /// How many of them are sure to be left, as any block that has gone since may have been one.
+    pub fn left_among(self, blocks: usize) -> usize {
+        self.remains.saturating_sub(self.blocks.saturating_sub(blocks))
+    }
 }
 
 /// The answers about one stripe so far.
@@ -77,7 +91,7 @@ impl Repair {
             stranded_since = stranded_since.or(Some(Instant::now())).filter(|_| stranded > 0);
             let grace = self.node.directory.network().grace;
             let has_lasted = stranded_since.is_some_and(|it| it.elapsed() >= grace);
-            self.remains.store(remains, Relaxed);
+            *self.remains.lock() = Count { remains, blocks: before };
             self.metrics.stranded.set(if has_lasted { stranded as i64 } else { 0 });
         }
     }

@@ -61,6 +61,32 @@ fn saved_blocks_that_cannot_be_handed_over_are_not_taken_for_remains() {
 }
 
 #[test]
+fn remains_that_have_gone_from_the_disk_excuse_no_saved_block() {
+    // A restart makes them permanent, and they are then counted in another way.
+    for restarts in [false, true] {
+        World::run(2, async |world| {
+            let cluster = settled(&world, ClusterSpec::default()).await;
+            let (retiring, damaged) = (&cluster.servers[1], cluster.seed_stripes[0]);
+            let remains = Vec::from_iter(addresses(upload(&cluster).await));
+            let damaged = Vec::from_iter(addresses(damaged));
+            for other in all_holders(&cluster).iter().skip(1) {
+                other.store().remove_all(&damaged).unwrap();
+            }
+            let last = damaged.iter().filter(|it| retiring.store().contains(it)).count();
+            if restarts {
+                retiring.restart();
+            }
+            retiring.with(|server| server.retire());
+            sleep(cluster.plan.grace + 3 * PROMPT).await;
+            assert!(retiring.status().unwrap().remains > 0);
+            assert_eq!(waiting(retiring), last);
+            retiring.store().remove_all(&remains).unwrap();
+            assert_eq!(retiring.status().unwrap().remains, 0, "restarts: {restarts}");
+        });
+    }
+}
+
+#[test]
 fn saved_blocks_are_not_taken_for_remains_while_their_holders_are_off_the_roster() {
     // Newcomers push the missing holders down among the fallbacks.
     for newcomers in [0, 30] {

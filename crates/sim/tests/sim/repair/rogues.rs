@@ -423,3 +423,47 @@ fn a_flood_of_repair_calls_takes_one_thread_and_one_turn_in_two() {
         assert!(waited < 6 * job_time, "{waited:?}");
     });
 }
+
+/// As version 0.4 does with the remains of an upload, for want of a word from the other house.
+#[test]
+#[should_panic(expected = "B332:")]
+fn known_bug_b332_a_block_that_a_receiver_fetches_and_never_keeps_is_not_sent_for_ever() {
+    World::run(6, async |world| {
+        let cluster = settled(&world, ClusterSpec::default()).await;
+        super::retiring::upload(&cluster).await;
+        for courier in cluster.house(House::Courier) {
+            let (store, seeds) = (courier.store(), Vec::from_iter(blocks(&cluster)));
+            let saved = seeds.iter().filter(|it| store.contains(it)).map(|it| it.position());
+            let saved = Vec::from_iter(saved);
+            courier.restart_answering(|node, router| {
+                let node = node.clone();
+                let state = move |at| {
+                    if saved.contains(&at) { Possession::Holds } else { Possession::Lacks }
+                };
+                router.route::<Digest>(|_, _| {
+                    ready(Digests { room: Intake::Open, is_empty: false, summaries: Vec::new() })
+                });
+                router.route::<Which>(move |_, it| {
+                    ready((Intake::Open, it.0.into_iter().map(&state).collect()))
+                });
+                router.route::<Supply>(move |peer, Supply(offers)| {
+                    let (own, call) = (node.clone(), pull(offers.iter().map(|it| it.0).collect()));
+                    let source = node.directory.current().member(&peer).unwrap().contact;
+                    node.host.spawn(Pool::Work, async move {
+                        let _ = own.peers.call(&source, &call, CALL_TIMEOUT).await;
+                    });
+                    ready(vec![true; offers.len()])
+                });
+            });
+        }
+        cluster.house(House::Middle).for_each(SimServer::restart);
+        let sent = || -> f64 {
+            cluster.house(House::Middle).map(|it| it.metric("repair_blocks_sent")).sum()
+        };
+        sleep(P4 / 6).await;
+        let before = sent();
+        assert!(before > 0.0);
+        sleep(4 * cluster.plan.grace).await;
+        assert_eq!(sent(), before, "B332: the remains are still being sent");
+    });
+}

@@ -3,7 +3,11 @@
 use rand::Rng;
 use shelf_format::{BLOCK_BYTES, Stripe};
 use shelf_net::{roster::Member, rpc::Peers};
-use shelf_server::{holder::REPAIR_RESERVE_PERCENT, repair::calls::IsDraining, steward::Order};
+use shelf_server::{
+    holder::{DiskState, REPAIR_RESERVE_PERCENT},
+    repair::calls::IsDraining,
+    steward::Order,
+};
 
 use super::*;
 
@@ -384,6 +388,36 @@ fn a_guard_does_not_erase_a_block_that_it_failed_to_read() {
         guard.disk.set_failing_reads(false);
         guard.restart();
         assert_eq!(guard.store().get(&block.address).unwrap(), Some(block));
+    });
+}
+
+#[test]
+fn a_guard_that_cannot_read_its_blocks_has_not_finished_its_drain() {
+    World::run(10, async |world| {
+        let cluster = upgraded(&world, ClusterSpec::default(), 3);
+        let guard = &cluster.servers[0];
+        guard.disk.set_failing_reads(true);
+        sleep(PROMPT).await;
+        assert!(guard.store().is_empty() && guard.store().unlisted() > 0);
+        assert!(guard.status().unwrap().drain.is_some());
+    });
+}
+
+#[test]
+fn a_guard_that_cannot_write_says_so_and_tries_ever_more_rarely() {
+    World::run(10, async |world| {
+        let plan = ClusterSpec { slots: 800, ..Default::default() };
+        let cluster = upgraded(&world, plan, 60);
+        let guard = &cluster.servers[0];
+        guard.disk.set_read_only(true);
+        sleep(P4).await;
+        assert_eq!(guard.status().unwrap().disk, DiskState::RefusingWrites);
+        guard.disk.set_read_only(false);
+        sleep(2 * cluster.plan.grace).await;
+        assert_eq!(guard.status().unwrap().disk, DiskState::RefusingWrites, "it has tried again");
+        sleep(P4).await;
+        assert!(is_drained(&cluster));
+        assert_eq!(guard.status().unwrap().disk, DiskState::Good);
     });
 }
 
