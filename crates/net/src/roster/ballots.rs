@@ -94,7 +94,10 @@ impl Ballots {
             let stays = self.network.steward(&steward.id).is_some();
             stays.then(|| self.list_of(&steward.id).map_or(&empty, |it| &it.list))
         };
-        self.roster.changes_under(&self.network, &Vec::from_iter(stewards.iter().map(list)))
+        let lists = Vec::from_iter(stewards.iter().map(list));
+        let followed = Vec::from_iter(lists.iter().map(|it| Some((*it)?.following(&lists))));
+        let followed = Vec::from_iter(followed.iter().map(Option::as_ref));
+        self.roster.changes_under(&self.network, &followed)
     }
 
     pub(super) fn list_of(&self, steward: &ServerId) -> Option<&SignedList> {

@@ -7,7 +7,7 @@
 use shelf_format::{PassKey, signing::PublicKey};
 
 use super::{
-    Ballots, Draft, Member, PassState, Standing,
+    Ballots, Draft, Member, PassState, SignedList, Standing,
     list::{Entry, List},
     tally::agreed_member,
 };
@@ -33,6 +33,14 @@ impl Draft {
     pub fn withdraw_revocation(&mut self, id: &ServerId) {
         let key = self.members().find(|it| it.id() == *id).map(mark);
         self.edit_notes(|notes| notes.passes.retain(|it| Some(it.0) != key));
+    }
+
+    /// Turns every proposal into a revocation.
+    pub fn make_revocations(&mut self) {
+        for id in Vec::from_iter(self.list.to_be_revoked().map(|it| it.member.id())) {
+            self.withdraw_revocation(&id);
+            self.set_standing(&id, Standing::Stranger);
+        }
     }
 
     /// Turns each proposal into a revocation once enough stewards agree, or can do without us.
@@ -67,10 +75,7 @@ impl Ballots {
 
     /// How many stewards other than `me` have revoked this admission, or propose to.
     fn others_against(&self, me: &ServerId, member: &Member) -> usize {
-        let is_revoked = |it: &Entry| it.is_revoked() && mark(&it.member) == mark(member);
-        let is_against =
-            |it: &&List| it.proposes_to_revoke(member) || it.entries.iter().any(is_revoked);
-        self.others(me).filter(is_against).count()
+        self.others(me).filter(|it| it.is_against(member)).count()
     }
 
     /// Whether the rest are no majority.
@@ -84,6 +89,13 @@ impl Ballots {
     }
 }
 
+impl SignedList {
+    /// Whether its steward has a revocation that waits for others to agree.
+    pub fn proposes_a_revocation(&self) -> bool {
+        self.list.notes.passes.iter().any(is_mark)
+    }
+}
+
 impl List {
     /// The entries as their steward wants them, with each proposed revocation made.
     pub(super) fn wishes(&self) -> impl Iterator<Item = Entry> {
@@ -91,6 +103,24 @@ impl List {
             true => Entry { standing: Standing::Stranger, ..*it },
             false => *it,
         })
+    }
+
+    /// This list with the proposals made that would have enough backers among the stewards whose
+    /// `lists` these are. A new steward has `None`.
+    pub(super) fn following(&self, lists: &[Option<&List>]) -> List {
+        let mut list = self.clone();
+        for entry in list.entries.iter_mut().filter(|it| self.proposes_to_revoke(&it.member)) {
+            let against = lists.iter().flatten().filter(|it| it.is_against(&entry.member)).count();
+            if 2 * against >= lists.len() {
+                entry.standing = Standing::Stranger;
+            }
+        }
+        list
+    }
+
+    fn is_against(&self, member: &Member) -> bool {
+        let is_revoked = |it: &Entry| it.is_revoked() && mark(&it.member) == mark(member);
+        self.proposes_to_revoke(member) || self.entries.iter().any(is_revoked)
     }
 
     fn to_be_revoked(&self) -> impl Iterator<Item = &Entry> {

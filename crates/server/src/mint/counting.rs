@@ -44,7 +44,7 @@ impl Ledger {
         let limit = allowance.max(had.agreed);
         let room = limit.saturating_sub(had.tokens);
         // What is owed rests on one steward's word, so it must not raise the limit.
-        let signable = limit.saturating_sub(had.tokens.saturating_sub(had.owed));
+        let signable = limit.saturating_sub(had.signed());
         let end = claim.map(|it| it.before.saturating_add(blinded.len() as u32));
         // A count that was copied from another steward may include these very tokens.
         let adds = !is_again && end.is_some_and(|end| end > had.inherited);

@@ -66,12 +66,17 @@ pub(super) struct Tally {
     pub owed: u32,
     /// The most that the pass's own clients have said it has drawn.
     pub claimed: u32,
-    /// What more than one steward had counted when `inherited` was copied. So many may be signed
-    /// again, although the allowance has been lowered since.
+    /// What more than one steward had counted when `inherited` was copied, or a majority have
+    /// signed. So many may be signed again, although the allowance has been lowered since.
     pub agreed: u32,
 }
 
 impl Tally {
+    /// How many this steward has signed itself. No other's word is in it.
+    pub fn signed(self) -> u32 {
+        self.tokens.saturating_sub(self.owed)
+    }
+
     pub fn drawn(self) -> u32 {
         self.tokens.max(self.inherited).max(self.claimed)
     }
@@ -120,6 +125,14 @@ impl Ledger {
 
     pub(super) fn tally(&self, period: Period, pass: PassKey) -> Tally {
         self.drawn.get(&(period, pass)).map(|drawn| drawn.tally).unwrap_or_default()
+    }
+
+    /// What has been signed here for each period and pass, if the pass has been lowered below that.
+    pub(super) fn signed_beyond_allowances(&self) -> impl Iterator<Item = (Period, PassKey, u32)> {
+        self.drawn.iter().filter_map(|(&(period, pass), drawn)| {
+            let (grant, signed) = (self.grants.get(&pass)?, drawn.tally.signed());
+            matches!(grant, Grant::Tokens(it) if *it < signed).then_some((period, pass, signed))
+        })
     }
 
     /// Every period and pass with a count, whether or not the pass has been accepted here.

@@ -19,7 +19,7 @@ use shelf_net::{
     token::Period,
 };
 
-use super::{Mint, Record, ledger::Counts, stops::enough_of};
+use super::{Ledger, Mint, Record, ledger::Counts, stops::enough_of};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Fits one call with room to spare.
@@ -31,7 +31,7 @@ pub struct AskLedger {
     /// The last pass of the page before.
     pub after: Option<PassKey>,
     pub rows_max: u16,
-    /// Leaves out the counts, and the passes that no steward has stopped.
+    /// Leaves out the counts, and the passes that no steward has stopped and this one has not lowered.
     pub only_stopped: bool,
 }
 
@@ -60,6 +60,8 @@ pub(super) struct Row {
     pub is_stopped: bool,
     pub stops: Vec<(ServerId, Signature)>,
     issued: Vec<(Period, u32)>,
+    /// What the steward has signed itself, where that is more than the pass's allowance now.
+    lowered: Vec<(Period, u32)>,
 }
 
 impl Mint {
@@ -127,6 +129,9 @@ impl Mint {
         let enough = enough_of(network.stewards.len());
         let mut ledger = self.ledger.lock().await;
         let (state, mut records) = (ledger.state(), Vec::new());
+        if awaited.is_none() {
+            records.extend(self.missed_draws(state, &ledgers, network.majority()));
+        }
         if let Some(last) = awaited {
             let mut issued = BTreeMap::<_, Vec<u32>>::new();
             for row in ledgers.iter().flatten().flat_map(|it| &it.rows) {
@@ -161,6 +166,28 @@ impl Mint {
         ledger.state().awaited_through().is_none()
     }
 
+    /// Makes room to sign what a majority signed without us before the pass was lowered.
+    fn missed_draws(
+        &self,
+        own: &Ledger,
+        others: &[Option<LedgerPage>],
+        majority: usize,
+    ) -> Vec<Record> {
+        let (mut signed, oldest) = (BTreeMap::<_, Vec<u32>>::new(), self.oldest_period());
+        for row in others.iter().flatten().flat_map(|it| &it.rows) {
+            for &(period, tokens) in row.lowered.iter().filter(|it| it.0 >= oldest) {
+                signed.entry((period, row.pass)).or_default().push(tokens);
+            }
+        }
+        let missed = signed.into_iter().filter_map(|((period, pass), mut counts)| {
+            counts.sort_unstable_by(|a, b| b.cmp(a));
+            let (tokens, had) = (*counts.get(majority - 1)?, own.tally(period, pass));
+            let is_missed = tokens > had.agreed.max(had.signed());
+            is_missed.then_some(Record::Agreed { period, pass, tokens })
+        });
+        missed.collect()
+    }
+
     async fn page(&self, ask: AskLedger) -> LedgerPage {
         let ledger = self.ledger.lock().await;
         let (state, now) = (ledger.state(), self.host.unix_time());
@@ -171,12 +198,18 @@ impl Mint {
         for (period, pass) in state.counted().filter(|it| !ask.only_stopped && is_due(&it.1)) {
             passes.entry(pass).or_default().push((period, state.drawn(period, pass)));
         }
+        let mut lowered = BTreeMap::<_, Vec<_>>::new();
+        for (period, pass, tokens) in state.signed_beyond_allowances().filter(|it| is_due(&it.1)) {
+            passes.entry(pass).or_default();
+            lowered.entry(pass).or_default().push((period, tokens));
+        }
         let passes = passes.into_iter();
         let rows = passes.take(ask.rows_max.min(ROWS_MAX).into()).map(|(pass, issued)| Row {
             pass,
             is_stopped: state.is_stopped(&pass),
             stops: state.stops_of(&pass).map(|it| (it.by, it.signature)).collect(),
             issued,
+            lowered: lowered.remove(&pass).unwrap_or_default(),
         });
         let is_checked = self.is_checked.load(Ordering::Acquire);
         let period = Period::at(now);
@@ -212,8 +245,9 @@ async fn fetch(peers: &Peers, from: &Contact, only_stopped: bool) -> Option<Ledg
         all.rows.extend(page.rows);
         if is_last {
             // A pass or period that came twice would give one steward two votes.
+            let is_sorted = |counts: &[(Period, u32)]| counts.is_sorted_by(|a, b| a.0 < b.0);
             let is_sound = all.rows.is_sorted_by(|a, b| a.pass < b.pass)
-                && all.rows.iter().all(|it| it.issued.is_sorted_by(|a, b| a.0 < b.0));
+                && all.rows.iter().all(|it| is_sorted(&it.issued) && is_sorted(&it.lowered));
             return is_sound.then_some(all);
         }
     }

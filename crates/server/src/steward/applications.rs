@@ -185,12 +185,14 @@ impl Queue {
         let revoked: BTreeSet<_> = own.revoked().collect();
         let was_granted = std::mem::take(&mut self.granted);
         self.waiting.retain(|Queued { number, id, application, .. }| match listed.get(id) {
+            // A proposal to revoke keeps the entry, and an approval would take it back.
+            Some(_) if revoked.contains(id) => false,
             Some(it) if application.is_granted(&network, it, alternates.get(id).copied()) => {
                 self.granted.insert(*number);
                 true
             }
             _ if was_granted.contains(number) => false,
-            Some(_) => !revoked.contains(id),
+            Some(_) => true,
             None if roster.admitted(id).is_some() => !revoked.contains(id),
             // Only a change has no label.
             None => !application.operator.is_empty(),

@@ -162,7 +162,7 @@ impl Steward {
             shared.host.spawn_owned(Pool::Work, shared.clone().listen()),
             shared.host.spawn_owned(Pool::Work, shared.clone().keep_voting()),
             shared.host.spawn_owned(Pool::Work, shared.clone().survey_fleet()),
-            shared.host.spawn_owned(Pool::Work, shared.clone().wait_to_join()),
+            shared.host.spawn_owned(Pool::Work, shared.clone().watch_council()),
             shared.host.spawn_owned(Pool::Work, shared.clone().publish_token_keys()),
             shared.host.spawn_owned(Pool::Work, shared.clone().ask_memories()),
             shared.host.spawn_owned(Pool::Work, shared.clone().compare_ledgers()),
@@ -248,12 +248,15 @@ impl Shared {
     }
 
     /// Follows the lists from outside while the chain does not name us, as before we are added.
-    async fn wait_to_join(self: Arc<Self>) {
+    /// Once it does, looks out for stewards that cannot read our proposals.
+    async fn watch_council(self: Arc<Self>) {
         let mut rng = self.host.rng();
         loop {
             let network = self.directory.network();
             if network.steward(&self.id).is_none() {
                 gossip::catch_up(&self.directory, &self.peers, &mut rng).await;
+            } else {
+                self.revoke_for_older_stewards().await;
             }
             sleep((network.grace / 4).min(JOIN_POLL_MAX)).await;
         }

@@ -91,6 +91,16 @@ impl Shared {
         }
     }
 
+    /// A steward on 0.4 that was down at a proposal would second it as an admission.
+    pub(super) async fn revoke_for_older_stewards(&self) {
+        if self.own_list().is_some_and(|it| it.proposes_a_revocation())
+            && self.hears_older_steward().await
+        {
+            // If it fails, it is tried again.
+            let _ = self.amend(Draft::make_revocations).await;
+        }
+    }
+
     /// Whether a steward answers that runs 0.4 or older, where `second` shows no proposal to revoke.
     async fn hears_older_steward(&self) -> bool {
         let network = self.directory.network();

@@ -234,3 +234,115 @@ fn tokens_are_signed_again_although_their_pass_has_been_lowered_since() {
         });
     }
 }
+
+/// Cy misses a raise of 4 tokens to 16, which is then set back. Returns the home's good tokens and
+/// how many of them stand out, after Ann is replaced. She is lost before Cy returns if `is_lost`.
+fn tokens_after_a_missed_raise(is_lost: bool) -> (u32, u32) {
+    World::run(12, async move |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let (pass, mut stewards) = (new_pass(&cluster, 4).await, cluster.stewards.clone());
+        let (_, wallet) = draw(&cluster, &pass, Vec::new()).await;
+        set_grant(&cluster, &pass, Grant::Tokens(16)).await;
+        stewards[2].machine.kill();
+        let home = reopen(&cluster, &pass, wallet).await;
+        assert_eq!(home.unspent(), 16);
+        let wallet = home.stop();
+        if is_lost {
+            stewards[0].machine.kill();
+        }
+        stewards[2].restart();
+        for steward in &stewards[usize::from(is_lost)..] {
+            super::stewards::grant(steward, &pass, 4).await;
+        }
+        sleep(120 * SECOND).await;
+        renew(&cluster, &mut stewards, 0, &pass, 4, true).await;
+        let other = reopen(&cluster, &pass, Vec::new()).await;
+        assert_eq!(other.unspent(), 0);
+        other.stop();
+        let home = reopen(&cluster, &pass, wallet).await;
+        // The new steward waits for Cy's signature, and a client asks again within ten minutes.
+        sleep(600 * SECOND).await;
+        let balance = home.wallet().balance();
+        (balance.unspent, balance.standing_out)
+    })
+}
+
+#[test]
+fn a_steward_signs_a_draw_that_it_missed_although_the_pass_has_been_lowered_since() {
+    assert_eq!(tokens_after_a_missed_raise(false), (16, 0));
+}
+
+#[test]
+#[should_panic(expected = "B320:")]
+fn known_bug_b320_it_does_although_one_of_the_signers_was_lost_before_it_returned() {
+    assert_eq!(tokens_after_a_missed_raise(true), (16, 0), "B320: tokens were lost");
+}
+
+#[test]
+#[should_panic(expected = "B321:")]
+fn known_bug_b321_a_backup_keeps_its_tokens_although_the_majority_has_grown() {
+    World::run(13, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { stewards: 1, ..ClusterSpec::default() });
+        let (pass, ann) = (new_pass(&cluster, 8).await, &cluster.stewards[0]);
+        let (_, backup) = draw(&cluster, &pass, Vec::new()).await;
+        let home = Home::open(&cluster, &pass, backup.clone()).await;
+        home.file(&cluster, 3).await.unwrap();
+        let (wallet, bo) = (home.stop(), candidate(&cluster, &pass, 8).await);
+        let cards = vec![ann.machine.contact(), bo.machine.contact()];
+        let (steward, order) = (ann.steward(), shelf_server::steward::Order::Stewards(cards));
+        assert_eq!(
+            ann.machine.spawn(async move { steward.order(order).await }).await,
+            Some(Ok(()))
+        );
+        sleep(30 * SECOND).await;
+        let home = reopen(&cluster, &pass, wallet).await;
+        assert_eq!(home.unspent(), 5);
+        home.stop();
+        let home = reopen(&cluster, &pass, backup).await;
+        let balance = home.wallet().balance();
+        assert_eq!(balance.unspent - balance.standing_out, 5, "B321: tokens were lost");
+        home.file(&cluster, 5).await.unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "B325:")]
+fn known_bug_b325_a_home_that_loses_the_race_for_a_raise_leaves_the_winner_every_signature() {
+    World::run(14, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let pass = new_pass(&cluster, 2).await;
+        let (first, second) = (Home::new(&cluster, &pass).await, Home::new(&cluster, &pass).await);
+        set_grant(&cluster, &pass, Grant::Tokens(8)).await;
+        sleep(120 * SECOND).await;
+
+        // One steward signs the first home's batch, and it is slow to reach the other two.
+        let keys = Vec::from_iter(cluster.stewards.iter().map(|it| DrawKey::of(&it.identity)));
+        let batches = Arc::new(Mutex::new(0));
+        let seen = batches.clone();
+        let lie: Lie = Arc::new(move |honest, errand| {
+            let mut is_slow = false;
+            if let Errand::Draw { draw, .. } = &errand
+                && let Some((Question::Tokens(it, _), _)) = keys.iter().find_map(|it| it.open(draw))
+                && !it.blinded.is_empty()
+            {
+                *seen.lock() += 1;
+                is_slow = matches!(*seen.lock(), 2 | 3);
+            }
+            async move {
+                sleep(4 * SECOND * u32::from(is_slow)).await;
+                honest.answer(errand).await
+            }
+            .boxed()
+        });
+        cluster.house(House::Courier).for_each(|it| it.set_courier_lie(Some(lie.clone())));
+        first.wallet().refresh();
+        while *batches.lock() < 3 {
+            sleep(SECOND / 100).await;
+        }
+        second.wallet().refresh();
+        sleep(600 * SECOND).await;
+        let [first, second] = [first, second].map(|it| it.wallet().balance());
+        assert_eq!(first.unspent + second.unspent, 8);
+        assert_eq!((first.standing_out, second.standing_out), (0, 0), "B325: tokens stand out");
+    });
+}

@@ -36,7 +36,7 @@ pub(super) async fn candidate(cluster: &Cluster, pass: &Pass, tokens: u32) -> Si
     new
 }
 
-async fn grant(by: &SimSteward, pass: &Pass, tokens: u32) {
+pub(super) async fn grant(by: &SimSteward, pass: &Pass, tokens: u32) {
     let (steward, grants) = (by.steward(), vec![(pass.key(), Grant::Tokens(tokens))]);
     let outcome = by.machine.spawn(async move { steward.mint().set_grants(grants).await });
     assert_eq!(outcome.await, Some(Ok(0)));

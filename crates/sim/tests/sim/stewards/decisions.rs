@@ -174,7 +174,11 @@ fn a_server_that_is_revoked_while_cut_off_hears_of_it() {
 }
 
 /// Asks for all that `server` is listed with, but for this many times its bandwidth.
-async fn apply(server: &SimServer, to: &SimSteward, factor: u64) -> Result<Progress, ApplyError> {
+pub(super) async fn apply(
+    server: &SimServer,
+    to: &SimSteward,
+    factor: u64,
+) -> Result<Progress, ApplyError> {
     let application = Application {
         address: server.member.contact.address,
         capacity: None,

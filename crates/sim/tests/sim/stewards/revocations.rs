@@ -1,5 +1,10 @@
 //! One of the bare majority that admitted a server cannot put it out alone.
 
+use std::sync::Arc;
+
+use shelf_net::{host::Pool, roster::House, rpc::Router};
+use shelf_server::{Node, gossip, steward::Progress};
+
 use super::{council::*, *};
 
 /// The first three of five stewards, or two of three, admit a server while the rest are down.
@@ -62,5 +67,73 @@ fn admitting_the_server_again_takes_a_proposal_back() {
         decide(&[ann], Order::Admit(new.member)).await;
         decide(&[bo], Order::Revoke(new.id())).await;
         assert_eq!(standing(&cluster, new), Standing::Present);
+    });
+}
+
+#[test]
+fn a_proposal_to_revoke_clears_the_application_that_a_majority_had_granted() {
+    World::run(4, async |world| {
+        let cluster = founded(&world, 5).await;
+        let [ann, bo, cy, di, ed] = &cluster.stewards[..] else { unreachable!() };
+        let new = cluster.servers.iter().rfind(|it| it.member.house == House::Guard).unwrap();
+        ed.machine.kill();
+        assert_eq!(super::decisions::apply(new, ann, 1).await, Ok(Progress::Queued(1)));
+        decide(&[bo, cy, di], Order::Admit(new.member)).await;
+        sleep(GRACE).await;
+        decide(&[di], Order::Revoke(new.id())).await;
+        assert_eq!(ann.steward().queue().len(), 1);
+        decide(&[ann], Order::Revoke(new.id())).await;
+        assert_eq!(standing(&cluster, new), Standing::Present);
+        assert_eq!(ann.steward().queue(), []);
+    });
+}
+
+#[test]
+fn a_change_of_stewards_does_not_carry_out_one_stewards_proposal() {
+    World::run(5, async |world| {
+        let cluster = founded(&world, 3).await;
+        let [ann, bo, _] = &cluster.stewards[..] else { unreachable!() };
+        let new = admit_barely(&cluster).await;
+        decide(&[ann], Order::Revoke(new.id())).await;
+        assert_eq!(change(&[bo, ann], &[ann, bo]).await, Err(OrderError::WouldDrop(1)));
+        let di = candidate(&cluster).await;
+        assert_eq!(change(&[bo, ann], &[ann, bo, &di]).await, Ok(()));
+        sleep(GRACE).await;
+        assert_eq!(standing(&cluster, new), Standing::Present);
+        assert_eq!(change(&[bo, ann], &[ann, bo]).await, Err(OrderError::WouldDrop(1)));
+        second(bo, ann).await;
+        assert_eq!(change(&[bo, ann], &[ann, bo]).await, Ok(()));
+        assert_eq!(standing(&cluster, new), Standing::Stranger);
+    });
+}
+
+#[test]
+fn a_proposal_becomes_a_revocation_when_a_steward_returns_that_cannot_read_it() {
+    World::run(6, async |world| {
+        let cluster = founded(&world, 3).await;
+        let [ann, _, cy] = &cluster.stewards[..] else { unreachable!() };
+        let new = admit_barely(&cluster).await;
+        decide(&[ann], Order::Revoke(new.id())).await;
+        sleep(GRACE).await;
+        assert_eq!(standing(&cluster, new), Standing::Present);
+
+        // Like version 0.4, it swaps lists, takes none of their votes over, and knows no new call.
+        let (host, mut router) = (cy.machine.restart(), Router::new());
+        let node =
+            Node::new(host.clone(), cy.identity.clone(), cy.directory(), cluster.plan.limits);
+        gossip::start(&node, &mut router);
+        let router = Arc::new(router);
+        host.clone().spawn(Pool::Work, async move {
+            while let Ok(mut accepted) = host.accept().await {
+                if let (Ok(_), Some(peer)) = (accepted.purpose().await, accepted.peer) {
+                    host.spawn(
+                        Pool::Work,
+                        router.clone().serve(host.clone(), accepted.stream, peer),
+                    );
+                }
+            }
+        });
+        sleep(2 * GRACE).await;
+        assert_eq!(standing(&cluster, new), Standing::Stranger);
     });
 }

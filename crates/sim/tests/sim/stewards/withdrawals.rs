@@ -133,3 +133,23 @@ fn a_change_is_not_taken_for_a_withdrawn_one_that_named_the_other_approved_addre
         assert_eq!(listed(&cluster, guard), faster(guard.member, 2));
     });
 }
+
+#[test]
+#[should_panic(expected = "B326:")]
+fn known_bug_b326_a_change_stays_withdrawn_although_its_approver_was_down_then() {
+    World::run(6, async |world| {
+        let cluster = founded(&world, 3).await;
+        let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+        let guard = &cluster.servers[3];
+        correct(guard, &[ann, bo, cy], faster(guard.member, 2)).await;
+        decide(&[ann], Order::Approve(faster(guard.member, 2))).await;
+        ann.machine.kill();
+        correct(guard, &[bo, cy], guard.member).await;
+        ann.restart();
+        let di = candidate(&cluster).await;
+        change(&[ann, bo], &[ann, bo, &di]).await.unwrap();
+        sleep(3 * GRACE).await;
+        second(&di, ann).await;
+        assert_eq!(listed(&cluster, guard), guard.member, "B326: the change took effect");
+    });
+}
