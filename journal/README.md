@@ -301,7 +301,16 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B252](b252-former-holders-among-many-guards.md): former holders were overlooked among many guards
 - [B253](b253-growth-with-absentees.md): growth stops posts if more newcomers are off than there were holders
 - [B255](b255-two-outages-respend-tokens.md): two outages in a row let tokens pay twice
+- [B256](b256-demo-refuses-itself.md): the demo refused to publish the program
+- [B257](b257-long-history-hides-a-secret.md): a pass was published inside an archive with a long history
+- [B258, B259](b258-tokens-in-a-solid-archive.md): tokens in a solid archive, and a closed terminal (open)
 - [B260](b260-dropped-pledges-return.md): a failed closing came back at a restart and erased later posts
+- [B261](b261-two-halves.md): two halves of the keepers each handed over
+- [B262](b262-upgraded-disks-outvoted.md): newcomers outvoted the holders after an upgrade
+- [B263](b263-upgrade-in-batches.md): an upgrade in two batches stopped every feed
+- [B264](b264-late-newcomers.md): newcomers that were switched on late could never catch up
+- [B265](b265-half-retire-one-down.md): feeds wait when half of the holders retire at once and another is down
+- [B266](b266-first-feed-waits.md): after an upgrade, the first feed waits for three dead founders
 - [B270](b270-backup-after-a-new-steward.md): a backup of a home lost its allowance after a change of steward
 - [B271](b271-lowered-pass.md): lowering a pass, and then a change of steward, destroyed its tokens
 - [B272](b272-approval-outlives-restore.md): a restored steward kept its approval of a withdrawn change
@@ -315,6 +324,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B294](b294-capacity-empties-spent.md): a change of capacity emptied `spent`
 - [B295](b295-guard-without-capacity.md): a former holder with no `capacity` never saved its roster
 - [B296](b296-restart-forgets-lost-blocks.md): a restart forgot the search for blocks with no copy
+- [B297](b297-retiring-copy-taken-for-lost.md): a retiring server's last copy is taken for lost
 - [B300](b300-check-crashes-in-a-release.md): the check for details crashed on nearly every file
 - [B301](b301-full-disk-keeps-spent-tokens.md): after a full disk, a home proved which file it had published
 - [B302](b302-interrupted-start.md): an interrupted `client start` left the client online
@@ -325,6 +335,20 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B307](b307-editors-and-times-unlisted.md): who changed a slide was unlisted in a "checked" file
 - [B308](b308-sound-case-fails-now-and-then.md): a browser case failed now and then in Firefox
 - [B310](b310-new-stripe-shown-to-feed-circuit.md): a slow publish could show its new stripe to a circuit that serves feeds
+- [B313, B314](b313-search-refuses-sound-archives.md): the search for secrets refused sound bzip2 files
+- [B315](b315-departed-partners.md): a reporter with one circuit kept partners that had left
+- [B320](b320-missed-draw-of-a-lowered-pass.md): a steward that missed a draw refused it once the pass was lowered
+- [B321](b321-backup-after-an-added-steward.md): a backup of a home lost its allowance after a steward was added
+- [B322](b322-approval-takes-back-a-revocation.md): clearing an `IN FORCE` line took back the steward's revocation
+- [B323](b323-old-steward-seconds-a-proposal.md): a steward on 0.4 seconded a proposal to revoke as an admission
+- [B324](b324-removal-carries-out-a-proposal.md): removing a steward carried out one steward's revocation
+- [B325](b325-racing-homes-split-the-signatures.md): two homes that drew at the same moment left tokens standing out
+- [B326](b326-withdrawn-while-its-approver-is-down.md): a change that was withdrawn while its approver was down can come into force
+- [B330](b330-rotten-remains-end-a-retirement.md): a retirement ended early if unsaved copies had rotted
+- [B331](b331-cut-off-steward-revokes.md): a steward whose own line was down revoked a retired holder that was running
+- [B332](b332-remains-sent-to-old-holders.md): remains are sent to holders of version 0.4 without end (open)
+- [B333 and B334](b333-guard-with-a-failing-disk.md): a draining guard hid that its disk was failing
+- [B335](b335-vote-outlives-a-retirement.md): a steward's vote to revoke a retired holder outlives the retirement (open)
 - [K1 to K3](k01-last-room.md): crowds at the last room
 - [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
 - [K6](k06-starved-twins.md): does demand tip a step-down when processors run short?

@@ -11,3 +11,5 @@ Zstandard's mark has only four bytes, so its flags and first block must look rig
 7z and zip's LZMA are read with the shorter history, so a secret behind their first longer match is still missed (B20).
 
 **Test.** `secrets::tests::a_part_that_needs_too_much_memory_is_not_called_free_of_secrets`. `damage_causes_no_panic` now accepts this refusal.
+
+**Found later** by a tester of the fix, a model: a zip in PPMd and a `.lzma` file are not opened either, and a pipe reaches the limit of eight layers sooner than a file. They are listed under B20.
