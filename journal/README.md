@@ -349,6 +349,9 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B332](b332-remains-sent-to-old-holders.md): remains are sent to holders of version 0.4 without end (open)
 - [B333 and B334](b333-guard-with-a-failing-disk.md): a draining guard hid that its disk was failing
 - [B335](b335-vote-outlives-a-retirement.md): a steward's vote to revoke a retired holder outlives the retirement (open)
+- [B340 to B342](b340-hand-overs-beside-old-holders.md): hand-overs of feeds beside version 0.4 (open)
+- [B343](b343-sound-disk-blamed.md): a holder that was briefly a guard blames its disk (open)
+- [B344](b344-histories-fill-a-small-file.md): a small holder never signed again after many changes of seats
 - [K1 to K3](k01-last-room.md): crowds at the last room
 - [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
 - [K6](k06-starved-twins.md): does demand tip a step-down when processors run short?

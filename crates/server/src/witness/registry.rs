@@ -15,7 +15,7 @@ use shelf_net::{
     },
     wire,
 };
-use shelf_store::{RecordId, Records};
+use shelf_store::{RecordId, Records, StoreError};
 
 use super::{
     SpendRefusal,
@@ -32,6 +32,8 @@ const UNSAVED_MAX: usize = 1 << 17;
 const ENTRY_BYTES: usize = 38;
 /// An old and a new history of every group, at their longest.
 const HISTORIES_BYTES: usize = 112 << 10;
+/// They leave most of a page for the records of pages that are nearly empty.
+const FEW_HISTORIES: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 enum Record {
@@ -169,15 +171,26 @@ impl Disk {
         // Entries go first, since a history says that they are all there.
         let written = self.records.put(changes.added.iter().map(record).collect()).and_then(|()| {
             changes.replaced.iter().for_each(|it| self.records.forget(&RecordId::of(&record(it))));
-            self.records
-                .put(histories.iter().map(|it| Record::Seats(it.clone()).encode()).collect())
+            match self.put_histories(histories) {
+                // The last ones were written first. Each few make room for the next.
+                Err(StoreError::Full) => {
+                    histories.rchunks(FEW_HISTORIES).try_for_each(|it| self.put_histories(it))
+                }
+                outcome => outcome,
+            }
         });
         match (&written, std::mem::replace(&mut self.is_failing, written.is_err())) {
-            (Ok(()), _) => histories.iter().for_each(|history| self.note_newest(history)),
             (Err(error), false) => log::warn!("cannot save spent tokens, and signs none: {error}"),
-            (Err(_), true) => {}
+            _ => {}
         }
         written.is_ok()
+    }
+
+    fn put_histories(&mut self, histories: &[History]) -> Result<(), StoreError> {
+        self.records
+            .put(histories.iter().map(|it| Record::Seats(it.clone()).encode()).collect())?;
+        histories.iter().for_each(|history| self.note_newest(history));
+        Ok(())
     }
 
     fn note_newest(&mut self, history: &History) {

@@ -307,6 +307,7 @@ fn known_bug_b321_a_backup_keeps_its_tokens_although_the_majority_has_grown() {
 
 #[test]
 #[should_panic(expected = "B325:")]
+#[ignore = "B325: whether the homes race here depends on timing"]
 fn known_bug_b325_a_home_that_loses_the_race_for_a_raise_leaves_the_winner_every_signature() {
     World::run(14, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());

@@ -119,6 +119,10 @@ fn known_bug_b265_feeds_go_on_when_half_of_the_holders_retire_at_once_and_anothe
         wait_for("retiring", 60 * SECOND, || all[..8].iter().all(|it| it.metric("retired") == 1.0))
             .await;
         all[..8].iter().for_each(|it| it.kill());
+        // With so many servers off, the stewards revoke nobody by themselves.
+        for retired in &all[..8] {
+            cluster.order(shelf_server::steward::Order::Revoke(retired.id())).await;
+        }
         all[9].restart();
         wait_for_drops(all[9], 15).await;
         assert_eq!(shelf_net::notices::admitted_holders(&all[9].directory().current()), 8);
