@@ -9,3 +9,5 @@ Found by the feeds tester, a model. It came with [the hand-over](keepers.md). **
 **Why it is still so.** Leaving the revoked out of the count could lose that post. A retired holder would have to stop voting and then hand over its notices, but feeds would then stop while half of the holders are retired and still running.
 
 **Test.** `known_bug_b265_…` in `feeds::outages::hand_overs`.
+
+Its test first waited for a size of the roster that it only passed through, and failed once revocations came together. It now revokes by hand, and waits until only running servers are listed.

@@ -119,12 +119,15 @@ fn known_bug_b265_feeds_go_on_when_half_of_the_holders_retire_at_once_and_anothe
         wait_for("retiring", 60 * SECOND, || all[..8].iter().all(|it| it.metric("retired") == 1.0))
             .await;
         all[..8].iter().for_each(|it| it.kill());
-        // With so many servers off, the stewards revoke nobody by themselves.
+        // With so many servers off, the stewards would wait long to do this by themselves.
         for retired in &all[..8] {
             cluster.order(shelf_server::steward::Order::Revoke(retired.id())).await;
         }
         all[9].restart();
-        wait_for_drops(all[9], 15).await;
+        let running = cluster.servers.iter().filter(|it| it.is_running());
+        let roster = all[9].directory().current();
+        wait_for_drops(all[9], running.filter(|it| roster.admitted(&it.id()).is_some()).count())
+            .await;
         assert_eq!(shelf_net::notices::admitted_holders(&all[9].directory().current()), 8);
         let answer = look_up(&cluster, &feed, all[9]).await;
         assert_eq!(answer, Ok(()), "B265: the retired holders count as lost");
