@@ -179,9 +179,9 @@ impl Disk {
                 outcome => outcome,
             }
         });
-        match (&written, std::mem::replace(&mut self.is_failing, written.is_err())) {
-            (Err(error), false) => log::warn!("cannot save spent tokens, and signs none: {error}"),
-            _ => {}
+        let was_failing = std::mem::replace(&mut self.is_failing, written.is_err());
+        if let (Err(error), false) = (&written, was_failing) {
+            log::warn!("cannot save spent tokens, and signs none: {error}");
         }
         written.is_ok()
     }
