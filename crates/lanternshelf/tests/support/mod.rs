@@ -121,12 +121,13 @@ impl Net {
         Self::up("--servers 12 --capacity 16MiB")
     }
 
-    /// One network for the tests that run at the same time and do it no harm.
+    /// One network for the tests that run at the same time and do it no harm. It must hold all
+    /// that they publish, since with many cores it lasts for the whole run.
     pub fn shared() -> Arc<Self> {
         static SHARED: Mutex<Weak<Net>> = Mutex::new(Weak::new());
         let mut shared = SHARED.lock().unwrap();
         let net =
-            shared.upgrade().unwrap_or_else(|| Self::up("--servers 12 --capacity 64MiB").into());
+            shared.upgrade().unwrap_or_else(|| Self::up("--servers 12 --capacity 160MiB").into());
         *shared = Arc::downgrade(&net);
         net
     }
