@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Times a new reader's first minutes through the command line, with default settings.
+"""Times a new reader's first minutes through the command line, with a fast start or without.
 
-It uses only commands that 0.3 has too, so LANTERNSHELF can name either version. Every byte is checked.
+It uses only commands that 0.3 has too, so LANTERNSHELF can name any version. Every byte is checked.
 """
 
 from __future__ import annotations
@@ -34,13 +34,13 @@ def make_feed(
     return address, stories
 
 
-def start_reader(net: Network, lane: str, name: str) -> Client:
+def start_reader(net: Network, args: argparse.Namespace, name: str) -> Client:
     reader = Client(net.folder / name)
     net.cleanup.callback(reader.run, "client", "stop")
-    options = ["--network", net.dir / "network.toml", "--lane", lane]
+    options = ["--network", net.dir / "network.toml", "--lane", args.lane]
     # Version 0.3 has no fast start, and refuses the flag.
     if "--no-steady" in reader.run("client", "start", "--help"):
-        options.append("--no-steady")
+        options.append("--steady" if args.steady else "--no-steady")
     reader.run("client", "start", *options)
     return reader
 
@@ -57,6 +57,9 @@ def main() -> None:
     parser.add_argument("--servers", type=int, default=60)
     parser.add_argument("--readers", type=int, default=5, help="of each kind")
     parser.add_argument("--lane", default="reader")
+    parser.add_argument(
+        "--steady", action="store_true", help="as clients are by default"
+    )
     args = parser.parse_args()
     with (
         network(args.servers, "--grace", f"{GRACE_SECONDS}s") as net,
@@ -71,12 +74,12 @@ def main() -> None:
         time.sleep(GRACE_SECONDS + 2)
 
         def paste(number: int) -> float:
-            reader = start_reader(net, args.lane, f"paster{number}")
+            reader = start_reader(net, args, f"paster{number}")
             return time_fetch(reader, documents[number])
 
         def follow(number: int) -> tuple[float, float]:
             start, titles = time.monotonic(), 0.0
-            reader = start_reader(net, args.lane, f"follower{number}")
+            reader = start_reader(net, args, f"follower{number}")
             for address, _ in feeds:
                 reader.run("follow", stdin=address)
             while True:

@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-"""Upgrades a loaded network of real 0.3 processes, one at a time and in a random order.
+"""Upgrades a loaded network of real 0.3 or 0.4 processes, one at a time and in a random order.
 
-    scripts/upgrade.py --old PATH_TO_0.3_PROGRAM [--servers 30] [--seed 1] [--no-pause]
+    scripts/upgrade.py --old PROGRAM [--servers 30] [--seed 1] [--no-pause]
 
 Clients of both versions read, follow, pay and post throughout. One holder is down during the
-upgrade, and comes back late with 0.3. One of the three stewards keeps 0.3 until then. New
-readers come with a fast start before, midway and after. Midway, some lose a guard and get one of
-the other version. The script fails if a promise is broken.
+upgrade, and comes back late with the old program, which one of the three stewards keeps until
+then. New readers come with a fast start before, midway and after. Midway, some lose a guard and
+get one of the other version. The script fails if a promise is broken.
 """
 
 from __future__ import annotations
@@ -14,6 +14,7 @@ from __future__ import annotations
 import argparse
 import hashlib
 import json
+import math
 import random
 import shutil
 import subprocess
@@ -41,7 +42,7 @@ FILE_SIZES = [10_000, 100_000, 400_000, 1_000_000] * 3
 # Every write stores one stripe.
 MEMO_BYTES = 10_000
 ALLOWANCE_TOKENS = 256
-# The 0.3 payer spends all of these in the end. A balance still counts tokens that 0.3 has spoiled.
+# The old payer spends all of these in the end. A balance still counts tokens that 0.3 has spoiled.
 OLD_PAYER_TOKENS = 48
 # The pass whose home is copied. Its owner spends most of it before the upgrade.
 COPIED_TOKENS, SPENT_BEFORE = 24, 18
@@ -94,24 +95,25 @@ class Fleet:
     """A test network that starts with the old program, and its clients."""
 
     def __init__(self, old: str, servers: int, cleanup: ExitStack) -> None:
-        self.programs = {"0.3": old, "0.4": PROGRAM}
+        self.programs = {"old": old, "new": PROGRAM}
+        self.is_from_0_3 = run("--version", program=old).split()[1].startswith("0.3.")
         self.servers, self.cleanup = servers, cleanup
         scratch = tempfile.TemporaryDirectory(prefix="shelf")
         self.folder = Path(cleanup.enter_context(scratch))
         self.dir = self.folder / "net"
         options = ["--servers", servers, "--grace", f"{GRACE_SECONDS}s"]
-        self.testnet("0.3", "up", *options, "--capacity", "80MiB")
-        cleanup.callback(self.testnet, "0.4", "down")
+        self.testnet("old", "up", *options, "--capacity", "80MiB")
+        cleanup.callback(self.testnet, "new", "down")
         self.upgraded: set[int] = set()
         self.index_of = {self.id_of(it): it for it in range(0, servers, 3)}
 
     def id_of(self, server: int) -> str:
         folder = self.dir / "servers" / str(server)
         words = ["server", "status", "--json", "--dir", folder]
-        return str(json.loads(run(*words, program=self.programs["0.3"]))["id"])
+        return str(json.loads(run(*words, program=self.programs["old"]))["id"])
 
     def version_of(self, server: int) -> str:
-        return "0.4" if server in self.upgraded else "0.3"
+        return "new" if server in self.upgraded else "old"
 
     def testnet(self, version: str, command: str, *words: object) -> None:
         program = self.programs[version]
@@ -121,17 +123,17 @@ class Fleet:
         flags = ["--stewards"] * (role == "steward")
         for fault in ["kill", "restart"]:
             self.testnet(version, "fault", *flags, fault, index)
-        if role == "server" and version == "0.4":
+        if role == "server" and version == "new":
             self.upgraded.add(index)
 
-    def status(self, version: str = "0.4", steward: int = 0) -> Json:
+    def status(self, version: str = "new", steward: int = 0) -> Json:
         """The command prints it even when it fails, as it does while a steward is down."""
         folder = str(self.dir / "stewards" / str(steward))
         words = [self.programs[version], "steward", "status", "--json", "--dir", folder]
         done = subprocess.run(words, capture_output=True, check=False)
         return dict(json.loads(done.stdout or "{}"))
 
-    def present(self, version: str = "0.4", steward: int = 0) -> int:
+    def present(self, version: str = "new", steward: int = 0) -> int:
         servers = self.status(version, steward).get("servers", [])
         return sum(it["standing"] == "present" for it in servers)
 
@@ -145,7 +147,7 @@ class Fleet:
     def new_pass(self, name: str, tokens: int) -> Path:
         path = self.folder / f"{name}.pass"
         size = tokens * STRIPE_BYTES
-        self.testnet("0.3", "pass", "--allowance", f"{size}B", "--output", path)
+        self.testnet("old", "pass", "--allowance", f"{size}B", "--output", path)
         return path
 
     def start(
@@ -154,7 +156,7 @@ class Fleet:
         client = Client(self.folder / name, self.programs[version])
         options = ["--network", self.dir / "network.toml", "--lane", lane]
         options += ["--pass", publish_pass] if publish_pass else []
-        options += ["--no-steady"] if version != "0.3" else []
+        options += ["--no-steady"] if version == "new" or not self.is_from_0_3 else []
         client.run("client", "start", *options)
         self.cleanup.callback(self.stop, client)
         if publish_pass and publish_pass.parent == self.folder:
@@ -186,22 +188,22 @@ class Workload:
         unlimited = fleet.dir / "publish.pass"
         self.passes = {
             name: fleet.new_pass(name.replace(" ", ""), ALLOWANCE_TOKENS)
-            for name in ["payer 0.4", "poster 0.3", "poster 0.4"]
+            for name in ["payer new", "poster old", "poster new"]
         }
-        self.passes["payer 0.3"] = fleet.new_pass("payer0.3", OLD_PAYER_TOKENS)
-        self.passes["owner 0.3"] = fleet.new_pass("copied", COPIED_TOKENS)
+        self.passes["payer old"] = fleet.new_pass("payerold", OLD_PAYER_TOKENS)
+        self.passes["owner old"] = fleet.new_pass("copied", COPIED_TOKENS)
         self.passes |= {f"unlimited {it}": unlimited for it in versions}
         readers = [f"{it} {v}" for it in ["reader", "follower"] for v in versions]
         names = [*self.passes, *readers]
         self.clients = dict(zip(names, in_parallel(self.start, names), strict=True))
-        self.documents = in_parallel(self.clients["unlimited 0.3"].publish, FILE_SIZES)
+        self.documents = in_parallel(self.clients["unlimited old"].publish, FILE_SIZES)
         # No server is upgraded yet, and a pass with no limit must work all the same.
-        self.publish("unlimited 0.4")
+        self.publish("unlimited new")
 
         self.secret = fleet.folder / "news.feed"
         words = ["feed", "create", "--output", self.secret, "--name", "News"]
-        address = run(*words, program=fleet.programs["0.3"])
-        self.outcomes["poster 0.3"].attempt(lambda: self.post("poster 0.3"))
+        address = run(*words, program=fleet.programs["old"])
+        self.outcomes["poster old"].attempt(lambda: self.post("poster old"))
         for version in versions:
             self.clients[f"follower {version}"].run("follow", stdin=address)
         self.copy_the_owners_home()
@@ -211,16 +213,16 @@ class Workload:
         return self.fleet.start(version, name, self.passes.get(name))
 
     def copy_the_owners_home(self) -> None:
-        owner = self.clients["owner 0.3"]
+        owner = self.clients["owner old"]
         owner.run("client", "stop")
-        for name in ["thief 0.3", "thief 0.4"]:
+        for name in ["thief old", "thief new"]:
             socket = shutil.ignore_patterns("control")
             shutil.copytree(owner.home, self.fleet.folder / name, ignore=socket)
-            self.passes[name] = self.passes["owner 0.3"]
-        self.start("owner 0.3")
+            self.passes[name] = self.passes["owner old"]
+        self.start("owner old")
         for _ in range(SPENT_BEFORE):
-            self.outcomes["owner 0.3"].attempt(lambda: self.publish("owner 0.3"))
-        self.clients["thief 0.3"] = self.start("thief 0.3")
+            self.outcomes["owner old"].attempt(lambda: self.publish("owner old"))
+        self.clients["thief old"] = self.start("thief old")
 
     def publish(self, name: str) -> None:
         """A file that failed is tried again, so that its token can still pay for it."""
@@ -266,7 +268,7 @@ class Workload:
         default = (lambda: self.publish(name), 6)
         return self.outcomes[name].repeat(*commands.get(name.split()[0], default))
 
-    def visit(self, version: str = "0.4") -> str:
+    def visit(self, version: str = "new") -> str:
         """Starts a new reader, with a fast start if it can have one, and returns its name."""
         name = f"visitor {version} {len(self.clients)}"
         self.clients[name] = self.fleet.start(version, name, None, "reader")
@@ -289,16 +291,14 @@ class Workload:
                 break
             self.clients[name].run("client", "stop")
         else:
-            raise TimeoutError(f"no reader drew a {old} guard and then a {new} one")
+            raise TimeoutError(f"no reader's first two guards are {old} and {new}")
         # A fast link takes a moment to come up.
         time.sleep(3)
         kill = threading.Timer(
             0.3, self.fleet.testnet, [old, "fault", "kill", guards[0]]
         )
         kill.start()
-        self.fetch_and_leave(
-            name, f"a {version} reader, from a {old} guard to a {new} one"
-        )
+        self.fetch_and_leave(name, f"{version} reader, from {old} guard to {new} guard")
         kill.join()
         self.fleet.restart(old, "server", guards[0])
         wait_for("it is back", lambda: self.fleet.present() == self.fleet.servers - 1)
@@ -309,28 +309,28 @@ class Workload:
         def fetch(name: str) -> None:
             guard = self.fleet.version_of(self.fleet.guards(self.clients[name])[0])
             self.fetch_and_leave(
-                name, f"a new reader on mixed servers, with a {guard} guard"
+                name, f"a new reader on mixed servers, whose guard is {guard}"
             )
 
         in_parallel(fetch, visitors)
         for version in self.fleet.programs:
-            self.change_guard(version, "0.3", "0.4")
-            self.change_guard(version, "0.4", "0.3")
+            self.change_guard(version, "old", "new")
+            self.change_guard(version, "new", "old")
 
     def has_written_since(self, moment: float) -> bool:
-        names = ["payer 0.4", "poster 0.4"]
+        names = ["payer new", "poster new"]
         return all(max(self.outcomes[it].successes, default=0) > moment for it in names)
 
     def upgrade_reporters(self) -> None:
         """Their homes work with the new program, and no copy of one finds a token to reuse."""
-        for name in ["payer 0.3", "poster 0.3", "owner 0.3"]:
+        for name in ["payer old", "poster old", "owner old"]:
             self.clients[name].run("client", "stop")
-            self.clients[name] = self.start(name, "0.4")
-        for name, write in [("poster 0.3", self.post), ("payer 0.3", self.publish)]:
+            self.clients[name] = self.start(name, "new")
+        for name, write in [("poster old", self.post), ("payer old", self.publish)]:
             if not self.outcomes[name].attempt(partial(write, name)):
                 self.breaches.append(f"{name} cannot write after its own upgrade")
-        self.clients["thief 0.4"] = self.start("thief 0.4")
-        for name in ["thief 0.4", "owner 0.3", "payer 0.3"]:
+        self.clients["thief new"] = self.start("thief new")
+        for name in ["thief new", "owner old", "payer old"]:
             self.spend_all(name)
 
     def spend_all(self, name: str) -> None:
@@ -339,20 +339,25 @@ class Workload:
                 return
 
     def check_tokens(self) -> None:
-        sharers = ["owner 0.3", "thief 0.3", "thief 0.4"]
+        sharers = ["owner old", "thief old", "thief new"]
         stored = sum(len(self.outcomes[it].successes) for it in sharers)
         print(f"three copies of a home with {COPIED_TOKENS} tokens stored {stored}")
         if not SPENT_BEFORE <= stored <= COPIED_TOKENS:
             self.breaches.append(f"{COPIED_TOKENS} tokens paid for {stored} stripes")
-        stored = len(self.outcomes["payer 0.3"].successes)
-        print(f"payer 0.3 stored {stored} stripes with all {OLD_PAYER_TOKENS} tokens")
-        for name in ["payer 0.4", "poster 0.3", "poster 0.4"]:
+        stored = len(self.outcomes["payer old"].successes)
+        print(f"payer old stored {stored} stripes with all {OLD_PAYER_TOKENS} tokens")
+        for name in ["payer new", "poster old", "poster new"]:
             left = allowance(self.clients[name])["left_bytes"] // STRIPE_BYTES
             stored = len(self.outcomes[name].successes)
             print(f"{name} paid {ALLOWANCE_TOKENS - left} tokens for {stored} writes")
+            # One more may be held for the file that failed last, and R24 excuses one in a hundred.
+            pending = (self.fleet.folder / f"{name}.memo").exists()
+            due = range(stored, stored + pending + math.ceil(stored / 100) + 1)
+            if name == "payer new" and ALLOWANCE_TOKENS - left not in due:
+                self.breaches.append(f"{name} did not pay one token for each file")
 
     def check_feed(self) -> None:
-        for name in ["follower 0.3", "follower 0.4"]:
+        for name in ["follower old", "follower new"]:
             self.await_posts(name)
         for title, number in self.posts.items():
             if self.titles_seen[number] != {title}:
@@ -372,16 +377,16 @@ class Workload:
 
 def upgrade(fleet: Fleet, work: Workload, options: argparse.Namespace) -> None:
     """Restarts all but two nodes with the new program, and waits until writes are taken again."""
-    fleet.testnet("0.3", "fault", "kill", LATE_SERVER)
+    fleet.testnet("old", "fault", "kill", LATE_SERVER)
     wait_for("the stopped server is dropped", lambda: fleet.present() < fleet.servers)
     nodes = [("server", it) for it in range(fleet.servers) if it != LATE_SERVER]
     nodes += [("steward", it) for it in range(LATE_STEWARD)]
     random.Random(options.seed).shuffle(nodes)
-    work.fetch_and_leave(work.visit(), "a new reader on 0.3 servers")
+    work.fetch_and_leave(work.visit(), "a new reader on old servers")
     start, paused = time.monotonic(), 0.0
     for role, index in nodes:
         time.sleep(options.rest)
-        fleet.restart("0.4", role, index)
+        fleet.restart("new", role, index)
         guards = fleet.index_of.values()
         is_midway = len(fleet.upgraded.intersection(guards)) == len(guards) // 2
         if is_midway and not paused and not options.no_pause:
@@ -401,26 +406,34 @@ def upgrade(fleet: Fleet, work: Workload, options: argparse.Namespace) -> None:
         gap = Outcomes(sorted(both[0] + both[1])).longest_gap(start, end)
         print(f"longest time in which no {role} of either version wrote: {gap:.0f} s")
     print(f"writes were back {end - restarted:.0f} s after the last restart")
-    work.fetch_and_leave(work.visit(), "a new reader on 0.4 servers")
+    work.fetch_and_leave(work.visit(), "a new reader on new servers")
 
 
 def bring_back_late_server(fleet: Fleet, work: Workload) -> None:
-    fleet.testnet("0.3", "fault", "restart", LATE_SERVER)
+    fleet.testnet("old", "fault", "restart", LATE_SERVER)
     time.sleep(3 * GRACE_SECONDS)
-    status = fleet.status()
-    old = [it["standing"] for it in status["servers"] if "older" in str(it["version"])]
-    if old != ["silent"]:
-        work.breaches.append(f"the server that came back with 0.3 is {old}")
-    fleet.restart("0.4", "server", LATE_SERVER)
+    if fleet.is_from_0_3:
+        servers = fleet.status()["servers"]
+        old = [it["standing"] for it in servers if "older" in str(it["version"])]
+        if old != ["silent"]:
+            work.breaches.append(f"the server that came back with 0.3 is {old}")
+    else:
+        wait_for("it serves as it is", lambda: fleet.present() == fleet.servers)
+    fleet.restart("new", "server", LATE_SERVER)
     wait_for("it is taken back", lambda: fleet.present() == fleet.servers)
     # That takes a second vote, so the old steward has accepted a list that switches over.
-    wait_for("0.3 agrees", lambda: fleet.present("0.3", LATE_STEWARD) == fleet.servers)
-    fleet.restart("0.4", "steward", LATE_STEWARD)
+    wait_for(
+        "the old steward agrees",
+        lambda: fleet.present("old", LATE_STEWARD) == fleet.servers,
+    )
+    fleet.restart("new", "steward", LATE_STEWARD)
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--old", required=True, help="the program of version 0.3")
+    parser.add_argument(
+        "--old", required=True, help="the program of version 0.3 or 0.4"
+    )
     parser.add_argument("--servers", type=int, default=30)
     parser.add_argument("--seed", type=int, default=1, help="picks the order")
     parser.add_argument(
@@ -437,7 +450,7 @@ def main() -> int:
         work.upgrade_reporters()
         work.check_tokens()
         work.check_feed()
-        in_parallel(work.read_back, ["reader 0.3", "reader 0.4"])
+        in_parallel(work.read_back, ["reader old", "reader new"])
     for name, it in sorted(work.outcomes.items()):
         print(f"{name}: {len(it.successes)} done, the slowest in {it.slowest:.1f} s")
         for error, times in it.errors.most_common():
