@@ -31,11 +31,11 @@ impl Drop for Scratch {
     }
 }
 
-/// Runs `work`, and drops it on Ctrl-C, so that what it started is cleaned up.
+/// Runs `work`, and drops it on Ctrl-C or when the terminal closes, so that what it started is cleaned up.
 pub async fn until_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::select! {
         biased;
-        _ = process::stop_requested() => bail!("interrupted"),
+        _ = process::interrupted() => bail!("interrupted"),
         result = work => result,
     }
 }

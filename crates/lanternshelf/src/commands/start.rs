@@ -192,8 +192,7 @@ impl Launched {
         thread::Builder::new().spawn(move || {
             let report = async { report.send(()) };
             // It listens from its first poll on.
-            if runtime.block_on(futures::future::join(process::stop_requested(), report)).0.is_ok()
-            {
+            if runtime.block_on(futures::future::join(process::interrupted(), report)).0.is_ok() {
                 let _ended = this.end();
                 std::process::exit(INTERRUPTED);
             }

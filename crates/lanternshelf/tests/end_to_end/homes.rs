@@ -330,9 +330,29 @@ fn an_interrupted_start_leaves_no_client_online() {
 }
 
 #[test]
-#[should_panic(expected = "B259:")]
-fn known_bug_b259_nor_does_a_start_whose_terminal_is_closed() {
-    assert!(!client_outlives_its_start(rustix::process::Signal::HUP), "B259: it runs on");
+fn nor_does_a_start_whose_terminal_is_closed_or_that_is_told_to_quit() {
+    assert!(!client_outlives_its_start(rustix::process::Signal::HUP));
+    assert!(!client_outlives_its_start(rustix::process::Signal::QUIT));
+}
+
+#[test]
+fn a_start_under_nohup_outlasts_its_terminal() {
+    let net = Net::shared();
+    let (client, mute) =
+        (net.newcomer("home"), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let (home, network) = (&client.path, net.dir().join("network.toml"));
+    let flags =
+        format!("--home {home:?} --network {network:?} --socks5 {}", mute.local_addr().unwrap());
+    let line = format!("echo -n $$ >command; exec nohup \"$PROGRAM\" client start {flags}");
+    let mut start = client.shell(&line).begin();
+    let _link = mute.accept().unwrap();
+    let command = String::from_utf8(client.read("command")).unwrap().parse().unwrap();
+    let (pid, command) = (client.pid(), rustix::process::Pid::from_raw(command).unwrap());
+    rustix::process::kill_process(command, rustix::process::Signal::HUP).unwrap();
+    sleep(Duration::from_secs(1));
+    assert!(start.try_wait().unwrap().is_none() && is_alive(pid));
+    rustix::process::kill_process(command, rustix::process::Signal::TERM).unwrap();
+    assert!(!start.wait().unwrap().success() && !is_alive(pid));
 }
 
 fn client_outlives_its_start(signal: rustix::process::Signal) -> bool {

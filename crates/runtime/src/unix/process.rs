@@ -198,3 +198,32 @@ pub async fn stop_requested() -> Result<()> {
         _ = interrupt.recv() => Ok(()),
     }
 }
+
+/// Waits for whatever ends a command in a terminal: [`stop_requested`], the terminal's closing or
+/// SIGQUIT. The last two count only if the caller has not had them ignored, as `nohup` does.
+pub async fn interrupted() -> Result<()> {
+    tokio::select! {
+        biased;
+        stopped = stop_requested() => stopped,
+        closed = unless_ignored(SignalKind::hangup()) => closed,
+        quit = unless_ignored(SignalKind::quit()) => quit,
+    }
+}
+
+async fn unless_ignored(signal: SignalKind) -> Result<()> {
+    if is_ignored(signal) {
+        return std::future::pending().await;
+    }
+    listen_for(signal)?.recv().await;
+    Ok(())
+}
+
+#[allow(unsafe_code, reason = "no crate that we use reads an action without changing it")]
+fn is_ignored(signal: SignalKind) -> bool {
+    // SAFETY: zeros are a valid action, and with no new one the call only writes to `old`.
+    unsafe {
+        let mut old: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(signal.as_raw_value(), std::ptr::null(), &mut old) == 0
+            && old.sa_sigaction == libc::SIG_IGN
+    }
+}

@@ -119,3 +119,17 @@ pub async fn stop_requested() -> anyhow::Result<()> {
     }
     Ok(())
 }
+
+/// Waits for whatever ends a command in a console: Ctrl-C, Ctrl-Break or the console's closing.
+pub async fn interrupted() -> anyhow::Result<()> {
+    use tokio::signal::windows::{ctrl_break, ctrl_close};
+    let (Ok(mut broken), Ok(mut closed)) = (ctrl_break(), ctrl_close()) else {
+        return stop_requested().await;
+    };
+    tokio::select! {
+        biased;
+        stopped = stop_requested() => stopped,
+        _ = broken.recv() => Ok(()),
+        _ = closed.recv() => Ok(()),
+    }
+}
