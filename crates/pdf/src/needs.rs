@@ -44,6 +44,10 @@ enum ObjectRole {
     /// One kind of resource, by name.
     ResourceList,
     Annotation,
+    /// An annotation's pictures: at rest, under the pointer and pressed.
+    Appearances,
+    /// One of those, or a list of them by the names that a form gives its states.
+    States,
     /// A form field above an annotation, or a field's value.
     Field,
     Other,
@@ -163,6 +167,9 @@ impl ObjectRole {
             (Self::Annotation | Self::Field, "Parent" | "V" | "T" | "Ff" | "Opt")
             | (Self::Field, "Length" | "Filter" | "DecodeParms") => Some(Self::Field),
             (Self::Field, _) => None,
+            (Self::Annotation, "AP") => Some(Self::Appearances),
+            (Self::Appearances, _) => Some(Self::States),
+            (Self::States, _) => Some(Self::Other),
             (Self::Annotation, key) if UNSEEN_IN_ANNOTATION.contains(&key) => None,
             (Self::Annotation | Self::Other, key) => {
                 (!UNSEEN.contains(&key)).then_some(Self::Other)

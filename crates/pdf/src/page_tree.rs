@@ -6,6 +6,9 @@ use crate::{Error, excerpt::Excerpt};
 
 /// Real trees are a few levels deep. A deeper one is a loop.
 const DEPTH_MAX: usize = 64;
+/// How many kids at one end of a list that seems to hold only pages are looked at. Reading them
+/// all would fetch most of a long file.
+const CHECKED_KIDS: usize = 8;
 
 /// A page has no kids, and counts as one.
 struct Node {
@@ -51,8 +54,8 @@ fn step_down(
     count: u32,
     index: u32,
 ) -> Result<(ObjRef, u32), Error> {
-    if kids.len() == count as usize {
-        return Ok((*kids.get(index as usize).ok_or(Error::Damaged)?, 0));
+    if index >= count {
+        return Err(Error::Damaged);
     }
     // Each kid may cost a fetch, so count from the nearer end.
     let backwards = index > count / 2;
@@ -61,6 +64,13 @@ fn step_down(
         kids.reverse();
     }
     let mut skip = from_end(index, count);
+    // Deleting pages leaves empty nodes, so equal numbers do not prove that each kid is a page.
+    if kids.len() == count as usize {
+        let (before, kid) = (&kids[..skip as usize], kids[skip as usize]);
+        if are_pages(excerpt, before.iter().copied().take(CHECKED_KIDS).chain([kid]).collect())? {
+            return Ok((kid, 0));
+        }
+    }
     for kid in kids {
         let pages = Node::read(excerpt, kid)?.count;
         if skip < pages {
@@ -69,6 +79,14 @@ fn step_down(
         skip -= pages;
     }
     Err(Error::Damaged)
+}
+
+/// Whether each of `kids` is a page, or plainly holds just one.
+fn are_pages(excerpt: &mut Excerpt<'_>, kids: Vec<ObjRef>) -> Result<bool, Error> {
+    excerpt.add(kids.iter().copied())?;
+    let pdf = excerpt.open(None)?;
+    let mut kids = kids.into_iter().filter_map(|kid| pdf.xref().get::<Dict<'_>>(kid.into()));
+    Ok(kids.all(|kid| !kid.contains_key("Kids") || kid.get("Count") == Some(1_u32)))
 }
 
 impl Node {

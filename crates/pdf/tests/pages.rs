@@ -388,3 +388,51 @@ fn a_letter_that_a_substitute_font_replaces_by_another_is_admitted() {
     let is_admitted = |code: &str| page_with(&format!("BT /U 9 Tf <{code}> Tj ET"), "").incomplete;
     assert!(is_admitted("00ad") && !is_admitted("002d") && !is_admitted("00e9"));
 }
+
+/// The text of each page of a tree whose root's kids hold so many pages each. 1 is a page itself.
+fn read_tree(counts: &[usize]) -> Vec<String> {
+    let (mut file, mut kids, mut pages) = (File::sample(), String::new(), 0);
+    file.end_with_table();
+    for (index, count) in counts.iter().enumerate() {
+        let own: String = (pages..pages + count).map(|it| format!("{} 0 R ", 100 + it)).collect();
+        file.object(300 + index, &format!("<</Type/Pages/Count {count}/Kids[{own}]>>"));
+        kids += &if *count == 1 { own } else { format!("{} 0 R ", 300 + index) };
+        pages += count;
+    }
+    for page in 0..pages {
+        file.object(100 + page, &format!("<</Type/Page/Contents {} 0 R>>", 200 + page));
+        file.stream(200 + page, "", &saying(&page.to_string()));
+    }
+    let shared = "/MediaBox[0 0 200 100]/Resources<</Font<</F 4 0 R>>>>";
+    file.object(2, &format!("<</Type/Pages/Count {pages}/Kids[{kids}]{shared}>>"));
+    file.end_with_table();
+    (0..pages as u32).map(|page| file.draw(page).0.unwrap().text()).collect()
+}
+
+fn numbers(count: usize) -> Vec<String> {
+    (0..count).map(|it| it.to_string()).collect()
+}
+
+#[test]
+fn nodes_that_deleting_has_emptied_do_not_shift_the_pages() {
+    let wide = [&[0, 1][..], &[1; 30], &[2, 1]].concat();
+    for counts in [&[0, 2][..], &[2, 0], &[0, 1, 2], &[1, 2, 1, 0, 1], &[1; 40], &wide] {
+        assert_eq!(read_tree(counts), numbers(counts.len()), "{counts:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "B375:")]
+fn known_bug_b375_nor_do_those_in_the_middle_of_a_long_list_of_pages() {
+    let counts = [&[1; 9][..], &[0, 1, 2], &[1; 20]].concat();
+    assert!(read_tree(&counts) == numbers(counts.len()), "B375: a wrong page is shown");
+}
+
+#[test]
+fn a_ticked_box_is_drawn_whatever_its_value_is_called() {
+    for state in ["Guardian", "Parent", "Metadata", "Alternates", "Resources"] {
+        let tick =
+            format!("<</Subtype/Widget/Rect[0 0 200 100]/AS/{state}/AP<</N<</{state} 6 0 R>>>>>>");
+        assert_eq!(page_with("", &tick).text(), "a form", "{state}");
+    }
+}
