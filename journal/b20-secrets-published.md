@@ -35,3 +35,20 @@ The worker uses it for a part that is too large for memory, for unknown formats,
 **Left.** What is encrypted, RAR and 7z's other methods are not opened. Nor is a container that spans two frames of Zstandard or LZ4.
 
 **Tests.** `unpack`'s `samples`, and in `secrets`: `…in_a_large_archive_inside_another`, `…at_the_end_of_a_large_mail_or_pdf…`, `…in_archives_that_the_check_for_details_does_not_open` and `an_app_needs_no_call…`. `known_bug_b20_…` has a 7z in PPMd.
+
+## Third fix: `.lzma`, more of 7z, long histories and deep layers
+
+- A `.lzma` file is known by its header.
+- A 7z lists its methods and sizes last, so each stream is tried as LZMA2, LZMA and Deflate. LZMA has no end mark there, and its decoder runs on into the next stream. That one is sought near the failure, as a place where 48 bytes decode well.
+- LZMA may remember 256 MiB, as 7-Zip's highest level does. A match that reaches further back makes the search give up.
+- The worker spent two of its eight levels on each layer of a pipe, and passed over what lay deeper in silence. There it now hands over to the plain search, which opens ten more layers and gives up at the next.
+
+**Trial.** 600 random folders were packed by `7z`, `lzma`, `cpio` and `zip` in 15 ways, with a key, a packed key, tokens or nothing. None was refused wrongly. One key was missed, behind a file of one byte whose Deflate also read as LZMA2, and that is mended.
+
+**Turned down.** Refusing what cannot be opened: RAR and encrypted archives are ordinary leaks. Parsing 7z's list: it comes after the data, and a pipe is read once.
+
+**Cost.** A hostile file can make the search hold about 1.2 GiB. A worker ends at 1 GiB, and the source is refused.
+
+**Left.** Encrypted files, RAR and PPMd, for which we have no library. LZMA with unusual settings. In a 7z: what follows a stream that cannot be opened, all but the first in Deflate64, and a match of over 256 MiB in the older LZMA, which looks like its end.
+
+**Tests.** Five more `samples`, `a_match_beyond_the_longest_history_is_not_called_free_of_secrets` and `secrets::a_secret_gets_no_key_under_any_number_of_layers`.

@@ -1,8 +1,17 @@
-# B258, B259: tokens in a solid archive, and a closed terminal (open)
+# B258: saved tokens were published inside a 7z, a cpio archive or a piped zip
 
-**Found by** a tester of the client's fixes, a model. No fix was tried for either.
+**Found by** a tester of the client's fixes, a model.
 
-**B258.** `saved-tokens` has no prefix. It is known by the checksum of its first record, at the start of a member. A solid 7z, a cpio archive and a zip that gives sizes after its members show the search no such start.
-A prefix would be found at any offset, and needs a new format. Test: `secrets::tests::known_bug_b258_…`.
+**Cause.** `saved-tokens` has no prefix. It was known by the checksum of its first record, at the start of a member. A solid 7z, a cpio archive and a zip that gives sizes after its members show the search no such start.
+A steward's ledger and the bare `secret` of 0.4 were missed in the same way.
 
-**B259.** A waiting `client start` stops its client on Ctrl-C and SIGTERM, but not on SIGHUP. A handler for that must stay off under `nohup`. Test: `homes::known_bug_b259_…`.
+**Fix.** Every wallet has an account's record, and every ledger an RSA key's. The search looks at each offset for a few bytes that these always have, and then tests their checksum.
+The home's own bare secret is sought at each offset by its first four bytes, and then by its hash.
+
+**Turned down.** A new format with a prefix: it would not cover the copies that exist. Testing every short record: tables of small numbers would cost a hash for every four bytes.
+
+**Cost.** The confined worker learns 32 of the secret's 256 bits. No format changes.
+
+**Left.** Another home's bare secret needs its file's name, which these archives do not show either (B97).
+
+**Tests.** `secrets::a_homes_files_are_refused_in_an_archive_that_shows_no_members_start` has the files that 0.4 wrote. `tokens_are_found_in_a_zip_that_gives_sizes_after_its_members` replaces the known bug's test, whose made-up wallet had no account.

@@ -20,3 +20,5 @@ Another home's is known by its name, `secret`, if it has 32 bytes that are not t
 **Cost.** A stranger's file of that name and shape is refused too. Another home's copy that was also renamed cannot be told from noise.
 
 **Test.** `secrets::a_copy_of_an_earlier_versions_secret_is_refused`.
+
+No fix is possible for the renamed copy: it is 32 random bytes, as any key or hash is. [B258](b258-tokens-in-a-solid-archive.md) finds tokens and the home's own secret at any offset.

@@ -9,7 +9,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use shelf_format::{printable::printable, secrets};
-use shelf_unpack::BareSecret;
+use shelf_unpack::{BareSecret, GAVE_UP};
 
 use crate::{
     Detail, Kind, Reason, Report, Unread,
@@ -125,18 +125,27 @@ impl<'a> Scan<'a> {
 
     /// If it looks for secrets, it does so in all that is packed in `stream`, whatever its format.
     pub fn seek_packed(&mut self, stream: &mut dyn Read) {
-        if !self.seeks_secrets() || self.depth >= DEPTH_MAX {
-            return;
-        }
-        let has_opened_all = shelf_unpack::for_each_part(stream, self.depth, &mut |name, part| {
-            let name = String::from_utf8_lossy(name);
-            self.nested("", |scan| {
-                scan.unpack(part, |file, scan| {
-                    scan.file(&name, file);
-                    Ok(())
-                })
-            });
-        });
+        let Some(bare) = self.sought else { return };
+        let tell = self.tell;
+        // A part and its format take a level each. Deeper down only decompressors are run.
+        let has_opened_all = if self.depth + 2 > DEPTH_MAX {
+            let outcome = shelf_unpack::packs_secret(stream, bare);
+            if matches!(outcome, Ok(true)) {
+                tell(Finding::Secret);
+            }
+            !outcome.is_err_and(|error| error.kind() == GAVE_UP)
+        } else {
+            let stream = &mut bare.watch(stream, || tell(Finding::Secret));
+            shelf_unpack::for_each_part(stream, self.depth, &mut |name, part| {
+                let name = String::from_utf8_lossy(name);
+                self.nested("", |scan| {
+                    scan.unpack(part, |file, scan| {
+                        scan.file(&name, file);
+                        Ok(())
+                    })
+                });
+            })
+        };
         if !has_opened_all {
             // The search has given up, as it does when its work is spent.
             let _ = self.spend(u64::MAX);
@@ -251,7 +260,7 @@ impl<'a> Scan<'a> {
     /// Checks a file inside this one. If its format is unknown, it is swept and listed as unread.
     pub fn file(&mut self, name: &str, input: Input) {
         self.part(name, |scan| {
-            // Tokens are known only by how their file starts, which the outer search cannot see.
+            // Some secrets are known by their file's name or start, which the outer search cannot see.
             if let Some(bare) = scan.sought {
                 let name = scan.path.last().map_or("", String::as_str);
                 if bare.is(name.as_bytes(), &input.up_to(BareSecret::BYTES as u64 + 1).bytes()?) {
@@ -311,7 +320,9 @@ impl<'a> Scan<'a> {
         self.work_limit.spend(UNPACK_COST)?;
         let room = UNPACKED_BYTES_MAX.saturating_sub(self.unpacked_bytes);
         let mut bytes = Vec::new();
-        let mut packed = Searched::new(self.metered(packed), self.seeks_secrets());
+        let (bare, tell) = (self.sought.unwrap_or_default(), self.tell);
+        let packed = bare.watch(self.metered(packed), move || tell(Finding::Secret));
+        let mut packed = Searched::new(packed, self.seeks_secrets());
         let unpacked = packed.by_ref().take(room + 1).read_to_end(&mut bytes);
         let len = bytes.len() as u64;
         let listed = (len > room).then(|| self.unread.clone());

@@ -8,29 +8,41 @@ use std::{
 
 use deflate64::Deflate64Decoder;
 use flate2::bufread::{DeflateDecoder, MultiGzDecoder, ZlibDecoder};
-use lzma_rust2::{Lzma2Reader, LzmaReader, XzReader};
+use lzma_rust2::XzReader;
 use oxiarc_bzip2::BzDecoder;
 use regex::bytes::{Regex, RegexBuilder};
 use ruzstd::decoding::{StreamingDecoder, errors::FrameDecoderError};
 
-use crate::{base64, secrets::ReadWith, window::Window};
+use crate::{ReadWith, base64, lzma, seven_zip, window::Window};
 
-/// What a decompressor may remember: enough for any usual level, or for all but the highest deep down.
-const OUTER_HISTORY_BYTES: u32 = 128 << 20;
-const INNER_HISTORY_BYTES: u32 = 64 << 20;
+/// What a decompressor may remember.
+#[derive(Clone, Copy)]
+pub struct History {
+    bytes: u32,
+    /// For 7z, zip and `.lzma`, since 7-Zip's highest level uses more.
+    pub lzma_bytes: u32,
+}
+
+/// Enough for any usual level, or for all but the highest deep down.
+const OUTER_HISTORY: History = History { bytes: 128 << 20, lzma_bytes: 256 << 20 };
+const INNER_HISTORY: History = History { bytes: 64 << 20, lzma_bytes: 64 << 20 };
 const OUTER_DEPTH_MAX: usize = 2;
 /// How a part fails that is no chance mark, but needs more history than that.
-const TOO_LONG_A_HISTORY: io::ErrorKind = io::ErrorKind::OutOfMemory;
+pub const TOO_LONG_A_HISTORY: io::ErrorKind = io::ErrorKind::OutOfMemory;
 const TAR_MARK_OFFSET: u64 = 257;
-const SEVEN_ZIP_HEADER_BYTES: usize = 32;
+/// The usual properties, a round length of history, and a size or none.
+const LZMA_MARK: &str = concat!(
+    r"\x5d\x00(?:[^\x00]\x00\x00|\x00[^\x00]\x00|\x00\x00[^\x00])",
+    r"(?:\xff{8}|[\x00-\xff]{5}\x00{3})\x00[\x00-\x7f]",
+);
 
 /// Takes a part's name, if it has one, and its unpacked bytes.
-type Visit<'a> = &'a mut dyn FnMut(&[u8], &mut dyn Read);
+pub type Visit<'a> = &'a mut dyn FnMut(&[u8], &mut dyn Read);
 /// Visits what starts at a mark. An error means that the mark may have been chance.
-type Unpack = fn(&mut Window, u32, Visit) -> io::Result<()>;
+type Unpack = fn(&mut Window, History, Visit) -> io::Result<()>;
 
 /// No two marks start with one byte, which is given first.
-const KINDS: [(&[u8], &str, Unpack); 10] = [
+const KINDS: [(&[u8], &str, Unpack); 11] = [
     (b"P", r"PK\x03\x04", zip_member),
     (b"u", r"ustar[\x00 ]", tar_member),
     (b"\x1f", r"\x1f\x8b\x08[\x00-\x1f]", |from, _, visit| pass(MultiGzDecoder::new(from), visit)),
@@ -38,7 +50,8 @@ const KINDS: [(&[u8], &str, Unpack); 10] = [
     (b"B", r"BZh[1-9]1AY&SY", bzip2),
     (b"\x28", r"\x28\xb5\x2f\xfd", zstandard),
     (b"\x04", r"\x04\x22\x4d\x18", lz4),
-    (b"7", r"7z\xbc\xaf\x27\x1c", seven_zip),
+    (b"7", r"7z\xbc\xaf\x27\x1c", seven_zip::archive),
+    (b"\x5d", LZMA_MARK, lzma::file),
     (b"s", r"stream\r?\n[\x08\x18\x28\x38\x48\x58\x68\x78]", pdf_stream),
     (b"Cc", r"(?i:content-transfer-encoding:[ \t]{0,8}base64)", attachment),
 ];
@@ -55,7 +68,7 @@ fn pattern(shape: &str) -> Regex {
 ///
 /// Says whether it had the memory for every part.
 pub fn for_each_part(stream: &mut dyn Read, depth: usize, visit: Visit) -> bool {
-    let history = if depth <= OUTER_DEPTH_MAX { OUTER_HISTORY_BYTES } else { INNER_HISTORY_BYTES };
+    let history = if depth <= OUTER_DEPTH_MAX { OUTER_HISTORY } else { INNER_HISTORY };
     let (mut window, mut has_opened_all) = (Window::new(stream), true);
     while window.find(&MARKS).is_some() {
         let (mark, first) = (window.position(), window.peek(1)[0]);
@@ -70,7 +83,8 @@ pub fn for_each_part(stream: &mut dyn Read, depth: usize, visit: Visit) -> bool 
     has_opened_all
 }
 
-fn pass(part: impl Read, visit: Visit) -> io::Result<()> {
+/// Visits a part that has no name.
+pub fn pass(part: impl Read, visit: Visit) -> io::Result<()> {
     pass_named(b"", part, visit)
 }
 
@@ -86,7 +100,7 @@ fn pass_and_step_back(part: impl Read, visit: Visit) -> io::Result<()> {
     pass(part, visit).and(Err(io::ErrorKind::Other.into()))
 }
 
-fn zip_member(from: &mut Window, history: u32, visit: Visit) -> io::Result<()> {
+fn zip_member(from: &mut Window, history: History, visit: Visit) -> io::Result<()> {
     let mut header = [0; 30];
     from.read_exact(&mut header)?;
     let short = |at: usize| u16::from_le_bytes([header[at], header[at + 1]]);
@@ -103,20 +117,18 @@ fn zip_member(from: &mut Window, history: u32, visit: Visit) -> io::Result<()> {
         14 => {
             let mut settings = [0; 9];
             from.read_exact(&mut settings)?;
-            let [.., properties, a, b, c, d] = settings;
-            let history = u32::from_le_bytes([a, b, c, d]).min(history);
+            let [_, _, _, _, settings @ ..] = settings;
             let has_end_mark = short(6) & 2 != 0;
             let size = u64::from(short(22)) | u64::from(short(24)) << 16;
-            let size = if has_end_mark { u64::MAX } else { size };
-            let member = LzmaReader::new_with_props(from, size, properties, history, None)?;
-            pass_and_step_back(member, visit)
+            let size = if has_end_mark { lzma::UNKNOWN_SIZE } else { size };
+            lzma::stream(from, settings, size, history, visit)
         }
         // The other methods have marks of their own.
         _ => Err(io::ErrorKind::Unsupported.into()),
     }
 }
 
-fn tar_member(from: &mut Window, _: u32, visit: Visit) -> io::Result<()> {
+fn tar_member(from: &mut Window, _: History, visit: Visit) -> io::Result<()> {
     let start = from.position().checked_sub(TAR_MARK_OFFSET).ok_or(io::ErrorKind::InvalidData)?;
     from.go_to(start);
     let mut archive = tar::Archive::new(from);
@@ -126,11 +138,11 @@ fn tar_member(from: &mut Window, _: u32, visit: Visit) -> io::Result<()> {
     pass_named(&name, member, visit)
 }
 
-fn xz(from: &mut Window, history: u32, visit: Visit) -> io::Result<()> {
-    pass_and_step_back(XzReader::new_mem_limit(from, true, (history >> 10) + 1024), visit)
+fn xz(from: &mut Window, history: History, visit: Visit) -> io::Result<()> {
+    pass_and_step_back(XzReader::new_mem_limit(from, true, (history.bytes >> 10) + 1024), visit)
 }
 
-fn bzip2(from: &mut Window, _: u32, visit: Visit) -> io::Result<()> {
+fn bzip2(from: &mut Window, _: History, visit: Visit) -> io::Result<()> {
     /// What the decoder is given at a time, and more than it holds besides.
     const STEP_BYTES: usize = 32;
     let (position, mut decoded_to) = (Cell::new(from.position()), from.position());
@@ -151,11 +163,11 @@ fn bzip2(from: &mut Window, _: u32, visit: Visit) -> io::Result<()> {
     Ok(())
 }
 
-fn zstandard(from: &mut Window, history: u32, visit: Visit) -> io::Result<()> {
+fn zstandard(from: &mut Window, history: History, visit: Visit) -> io::Result<()> {
     const HISTORY_BYTES_MAX: u64 = 1 << 31;
     // Four bytes come by chance in a large file, so the rest must look like the tool's work too.
     let has_usual_flags = from.peek(5).get(4).is_some_and(|flags| flags & 0x1b == 0);
-    match StreamingDecoder::new_with_max_window_size(&mut *from, history.into()) {
+    match StreamingDecoder::new_with_max_window_size(&mut *from, history.bytes.into()) {
         Ok(frame) => return pass(frame, visit),
         Err(FrameDecoderError::WindowSizeTooBig { requested: ..=HISTORY_BYTES_MAX, .. }) => {}
         Err(error) => return Err(io::Error::other(error)),
@@ -165,26 +177,16 @@ fn zstandard(from: &mut Window, history: u32, visit: Visit) -> io::Result<()> {
     Err(if has_usual_flags && has_block { TOO_LONG_A_HISTORY } else { io::ErrorKind::Other }.into())
 }
 
-fn lz4(from: &mut Window, _: u32, visit: Visit) -> io::Result<()> {
+fn lz4(from: &mut Window, _: History, visit: Visit) -> io::Result<()> {
     pass(lz4_flex::frame::FrameDecoder::new(from), visit)
 }
 
-/// The list of methods comes last. The usual one, LZMA2, needs nothing from there.
-fn seven_zip(from: &mut Window, history: u32, visit: Visit) -> io::Result<()> {
-    from.read_exact(&mut [0; SEVEN_ZIP_HEADER_BYTES])?;
-    // A stream's first chunk resets the history.
-    while let [1 | 0xe0.., ..] = from.peek(1) {
-        pass(Lzma2Reader::new(&mut *from, history, None), visit)?;
-    }
-    Ok(())
-}
-
-fn pdf_stream(from: &mut Window, _: u32, visit: Visit) -> io::Result<()> {
+fn pdf_stream(from: &mut Window, _: History, visit: Visit) -> io::Result<()> {
     from.skip_until(b'\n')?;
     pass(ZlibDecoder::new(from), visit)
 }
 
-fn attachment(from: &mut Window, _: u32, visit: Visit) -> io::Result<()> {
+fn attachment(from: &mut Window, _: History, visit: Visit) -> io::Result<()> {
     const HEADER_BYTES_MAX: usize = 8 << 10;
     let ahead = from.peek(HEADER_BYTES_MAX);
     let end = EMPTY_LINE.find(&ahead[..ahead.len().min(HEADER_BYTES_MAX)]).map(|it| it.end());

@@ -5,12 +5,12 @@ use std::{
     io::{self, Read},
 };
 
-use serde::{Deserialize, Serialize};
 use shelf_format::secrets::Search;
 
-use crate::for_each_part;
+use crate::{BareSecret, for_each_part};
 
-const DEPTH_MAX: usize = 8;
+/// The search gives up at a part that lies in so many others.
+const DEPTH_MAX: usize = 10;
 /// The bytes that may be unpacked at first, and for each byte of the stream. It stops a bomb.
 pub const FIRST_BYTES: u64 = 64 << 30;
 const BYTES_PER_BYTE: u64 = 4000;
@@ -18,32 +18,7 @@ const BYTES_PER_BYTE: u64 = 4000;
 /// How a search fails that could not go on to the end. That is not the same as "no secret".
 pub const GAVE_UP: io::ErrorKind = io::ErrorKind::FileTooLarge;
 
-/// Knows a home's secret in the form that version 0.4 wrote: random bytes, with no prefix.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct BareSecret {
-    /// Of the publisher's own secret. A parser is never given the secret itself.
-    hash: Option<[u8; 32]>,
-}
-
-impl BareSecret {
-    /// The size of such a file.
-    pub const BYTES: usize = 32;
-
-    /// Knows `secret` under any name. The default knows a secret only by its file's name.
-    pub fn of(secret: &[u8; Self::BYTES]) -> Self {
-        Self { hash: Some(blake3::hash(secret).into()) }
-    }
-
-    /// Whether the file at `path`, which holds just `bytes`, is such a secret.
-    pub fn is(&self, path: &[u8], bytes: &[u8]) -> bool {
-        let name = path.rsplit(|byte| b"/\\".contains(byte)).next();
-        bytes.len() == Self::BYTES
-            && (self.hash.is_some_and(|hash| blake3::hash(bytes) == hash)
-                || name == Some(b"secret") && str::from_utf8(bytes).is_err())
-    }
-}
-
-/// Whether one of our secrets is packed in `stream`. Its own bytes are the caller's to search.
+/// Whether one of our secrets is packed in `stream`. Its own bytes are searched only for `bare`.
 ///
 /// It runs decompressors in this process, but parses no document.
 pub fn packs_secret(stream: &mut dyn Read, bare: BareSecret) -> io::Result<bool> {
@@ -67,11 +42,14 @@ fn search_within(first_bytes: u64, stream: &mut dyn Read, bare: BareSecret) -> i
         Ok(count)
     });
     hunt.in_parts(&mut earning, 0);
-    if (hunt.is_over() || hunt.has_missed.get()) && !hunt.is_found.get() {
+    if hunt.is_found.get() {
+        return Ok(true);
+    }
+    if hunt.is_over() || hunt.has_missed.get() {
         return Err(GAVE_UP.into());
     }
     let is_interrupted = |error: &io::Error| error.kind() == io::ErrorKind::Interrupted;
-    error.filter(|error| !is_interrupted(error)).map_or(Ok(hunt.is_found.get()), Err)
+    error.filter(|error| !is_interrupted(error)).map_or(Ok(false), Err)
 }
 
 struct Hunt {
@@ -87,11 +65,12 @@ impl Hunt {
     }
 
     fn in_parts(&self, stream: &mut dyn Read, depth: usize) {
-        if depth == DEPTH_MAX {
-            let _ = io::copy(stream, &mut io::sink());
-            return;
-        }
+        let stream = &mut self.bare.watch(stream, || self.is_found.set(true));
         let has_opened_all = for_each_part(stream, depth, &mut |name, part| {
+            if depth == DEPTH_MAX {
+                let could_hold_one = part.read_exact(&mut [0; BareSecret::BYTES]).is_ok();
+                return self.has_missed.update(|had_missed| had_missed || could_hold_one);
+            }
             let (mut search, mut start) = (Search::default(), Vec::new());
             let mut searched = ReadWith(|buffer: &mut [u8]| {
                 if self.is_over() {
@@ -139,20 +118,30 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "B258:")]
-    fn known_bug_b258_tokens_are_found_in_a_zip_that_gives_sizes_after_its_members() {
-        let record = b"a batch of tokens";
-        let checksum = blake3::hash(record);
-        let tokens =
-            [&[1, record.len() as u8, 0, 0, 0], &record[..], &checksum.as_bytes()[..8]].concat();
+    fn tokens_are_found_in_a_zip_that_gives_sizes_after_its_members() {
+        let saved = |record: &[u8]| {
+            let length = (record.len() as u32).to_le_bytes();
+            [&length, record, &blake3::hash(record).as_bytes()[..8]].concat()
+        };
+        let tokens = [vec![1], saved(b"a batch of tokens"), saved(&[3; 78])].concat();
         let finds = |size: usize| {
             let mut header = [0; 30];
             header[..4].copy_from_slice(b"PK\x03\x04");
             (header[6], header[18]) = (if size == 0 { 8 } else { 0 }, size as u8);
-            packs_secret(&mut &[&header[..], &tokens].concat()[..], BareSecret::default()).unwrap()
+            let zip = [&header[..], &tokens].concat();
+            packs_secret(&mut GzEncoder::new(&zip[..], Compression::best()), BareSecret::default())
+                .unwrap()
         };
-        assert!(finds(tokens.len()));
-        assert!(finds(0), "B258: they would be published");
+        assert!(finds(tokens.len()) && finds(0));
+    }
+
+    #[test]
+    fn a_match_beyond_the_longest_history_is_not_called_free_of_secrets() {
+        // Each has a key behind a match that reaches 200 or 300 MiB back. A second layer shrinks it.
+        let search = |mut part: &[u8]| packs_secret(&mut part, BareSecret::default());
+        assert!(search(include_bytes!("../tests/far-200.7z.gz")).unwrap());
+        assert_eq!(search(include_bytes!("../tests/far-300.7z.gz")).unwrap_err().kind(), GAVE_UP);
+        assert_eq!(search(include_bytes!("../tests/far-300.zip.gz")).unwrap_err().kind(), GAVE_UP);
     }
 
     #[test]

@@ -11,7 +11,7 @@ fn samples() -> Vec<(String, Vec<u8>)> {
         |file: fs::DirEntry| (format!("{:?}", file.file_name()), fs::read(file.path()).unwrap());
     let mut samples: Vec<_> = folder.map(|file| read(file.unwrap())).collect();
     samples.sort();
-    assert_eq!(samples.len(), 11);
+    assert_eq!(samples.len(), 16);
     samples
 }
 

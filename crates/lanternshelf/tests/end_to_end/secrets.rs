@@ -16,10 +16,14 @@ use crate::support::{Home, Net, embedded, noise};
 const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../unpack/tests/samples");
 
 fn zipped(members: &[(&str, &[u8])]) -> Vec<u8> {
+    zipped_by(CompressionMethod::DEFLATE, members)
+}
+
+fn zipped_by(method: CompressionMethod, members: &[(&str, &[u8])]) -> Vec<u8> {
     // As to a pipe, so that the sizes follow the members.
     let mut zip = ZipWriter::new_stream(Cursor::new(Vec::new()));
     for (name, bytes) in members {
-        let options = SimpleFileOptions::default().compression_method(CompressionMethod::DEFLATE);
+        let options = SimpleFileOptions::default().compression_method(method);
         zip.start_file(*name, options).unwrap();
         zip.write_all(bytes).unwrap();
     }
@@ -102,7 +106,8 @@ fn copies_of_a_homes_secret_and_tokens_are_refused_and_a_refused_pipe_costs_noth
     for name in ["secret", "saved-tokens"] {
         client.write("backup/copy", client.read(&format!("home/{name}")));
         client.shell("tar -cf tar backup; tar -czf tgz backup").ok();
-        for source in ["backup", "tar", "tgz", "- <backup/copy", "- <tar"] {
+        client.shell("echo a header | cat - backup/copy >joined").ok();
+        for source in ["backup", "tar", "tgz", "- <backup/copy", "- <tar", "joined"] {
             client.shell(&format!("shelf publish --yes {source}")).fails_with(&["secrets"]);
         }
     }
@@ -225,6 +230,54 @@ fn a_copy_of_an_earlier_versions_secret_is_refused() {
     client.shell("cat copy | shelf publish --yes -").fails_with(&["secrets"]);
     for (name, bytes) in [("copy", &noise(32, 1)[..]), ("secret", &[b'a'; 32])] {
         publish(name, bytes).into_iter().for_each(|run| drop(run.ok()));
+    }
+}
+
+#[test]
+fn a_homes_files_are_refused_in_an_archive_that_shows_no_members_start() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    let stored = include_bytes!("stored/0.4.zip");
+    let mut stored = zip::ZipArchive::new(Cursor::new(stored)).unwrap();
+    let [tokens, ledger] = ["home/saved-tokens", "stewards/0/passes.ledger"].map(|name| {
+        let mut bytes = Vec::new();
+        std::io::copy(&mut stored.by_name(name).unwrap(), &mut bytes).unwrap();
+        bytes
+    });
+    let secret = shelf_sdk::home::Home::at(&client.path).unwrap().secret().unwrap().to_vec();
+    let publish = |bytes: &[u8]| {
+        let other = "Here it is. ".repeat(50);
+        client.write("cpio", [other.as_bytes(), bytes, other.as_bytes()].concat());
+        client.write("zip", zipped_by(CompressionMethod::STORE, &[("copy", bytes)]));
+        client.shell("gzip <cpio >solid").ok();
+        ["cpio", "solid", "- <cpio", "- <solid", "- <zip"]
+            .map(|source| client.shell(&format!("shelf publish --yes {source}")))
+    };
+    for bytes in [&tokens, &ledger, &secret] {
+        publish(bytes).into_iter().for_each(|run| drop(run.fails_with(&["holds one of"])));
+    }
+    publish(&noise(tokens.len(), 1)).into_iter().for_each(|run| drop(run.ok()));
+}
+
+#[test]
+fn a_secret_gets_no_key_under_any_number_of_layers() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    let prose = "Here it is. ".repeat(50);
+    let mut layers = [prose.clone() + &Pass::rationed([1; 32]).expose_text(), prose.clone()]
+        .map(String::into_bytes);
+    for depth in 1..=24 {
+        // The prose makes sure that each layer is packed, and not stored.
+        layers = layers.map(|it| zipped(&[("inner", &[&it, prose.repeat(9).as_bytes()].concat())]));
+        client.write("secret.zip", &layers[0]);
+        client.write("sound.zip", &layers[1]);
+        let words = if depth <= 12 { "holds one of" } else { "secrets" };
+        client.run("publish --dry-run secret.zip").fails_with(&[words]);
+        client.shell("shelf publish --yes - <secret.zip").fails_with(&[words]);
+        if depth == 12 {
+            client.run("publish --dry-run sound.zip").ok();
+            client.shell("shelf publish --yes - <sound.zip").ok();
+        }
     }
 }
 

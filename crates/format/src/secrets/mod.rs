@@ -2,6 +2,8 @@
 //!
 //! It reads them as the parsers of those secrets do, so whatever they would accept is found.
 
+mod records;
+
 use encoding_rs::{Decoder, Encoding, UTF_8};
 use memchr::memmem;
 use zeroize::Zeroizing;
@@ -35,11 +37,26 @@ pub const fn prefix(sentence: &'static str) -> &'static str {
     sentence.split_at(sentence.len() - " is a prefix".len()).0
 }
 
+/// The last bytes of a stream, so that what spans two of its pieces is seen whole.
+#[derive(Default)]
+pub struct Overlap(Zeroizing<Vec<u8>>);
+
+impl Overlap {
+    /// `piece`, after up to `kept` of the bytes that came before it.
+    pub fn join(&mut self, piece: &[u8], kept: usize) -> &[u8] {
+        let passed = self.0.len().saturating_sub(kept);
+        self.0.drain(..passed);
+        self.0.extend(piece);
+        &self.0
+    }
+}
+
 /// A search through one file or stream, which may come in pieces of any size.
 #[derive(Default)]
 pub struct Search {
     /// The first bytes, as far as they could be a byte order mark or a record.
     start: Zeroizing<Vec<u8>>,
+    before: Overlap,
     /// For UTF-16 with such a mark. Without one its zeros are dropped, like any other gap.
     decoder: Option<Decoder>,
     filter: Letters,
@@ -78,15 +95,15 @@ impl Search {
                 return;
             };
             self.start.extend(more);
-            if let Some(end) = record_end.filter(|end| *end == self.start.len()) {
-                let (record, checksum) = self.start.split_at(end - RECORD_CHECKSUM_BYTES);
+            if record_end == Some(self.start.len()) {
                 self.is_found |=
-                    blake3::hash(&record[RECORD_HEAD_BYTES..]).as_bytes().starts_with(checksum);
+                    records::starts_with_record(&self.start[1..], &(0..=RECORD_BYTES_MAX));
             }
         }
     }
 
     fn step(&mut self, bytes: &[u8], is_last: bool) {
+        self.is_found |= !bytes.is_empty() && records::ends_in(bytes, &mut self.before);
         let decoded = self.decoder.as_mut().map(|decoder| {
             let room = decoder.max_utf8_buffer_length(bytes.len()).expect("a step is small");
             let mut text = Zeroizing::new(String::with_capacity(room));
@@ -177,6 +194,19 @@ mod tests {
             for secret in [secrets()[0].as_bytes(), &wide] {
                 assert!(are_in(&[&noise[..offset], b"  ", secret, &noise[offset..]].concat()));
             }
+        }
+    }
+
+    #[test]
+    fn a_wallets_account_is_found_at_any_offset_unless_its_checksum_is_wrong() {
+        let account = [3; 78];
+        let record =
+            [&[78, 0, 0, 0], &account[..], &blake3::hash(&account).as_bytes()[..8]].concat();
+        for offset in (0..9).chain(STEP_BYTES - 100..STEP_BYTES + 9) {
+            let mut bytes = [&vec![0; offset], &record[..]].concat();
+            assert!(are_in(&bytes) && finds(&bytes, 1000), "{offset}");
+            *bytes.last_mut().unwrap() ^= 1;
+            assert!(!are_in(&bytes));
         }
     }
 

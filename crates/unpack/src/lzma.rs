@@ -1,0 +1,67 @@
+//! LZMA, as `.lzma` files, zip and 7z hold it. Its history grows only as the output does.
+
+use std::io::{self, Read};
+
+use lzma_rust2::LzmaReader;
+
+use crate::{
+    ReadWith,
+    parts::{History, TOO_LONG_A_HISTORY, Visit, pass},
+    window::Window,
+};
+
+/// The settings that every tool uses, unless it is told otherwise.
+pub const USUAL_PROPERTIES: u8 = 0x5d;
+/// The size of a stream that ends with a mark, or whose end is not known.
+pub const UNKNOWN_SIZE: u64 = u64::MAX;
+
+/// A decoder that gives all that came before any damage.
+pub fn reader<R: Read>(
+    from: R,
+    size: u64,
+    properties: u8,
+    history_bytes: u32,
+) -> io::Result<LzmaReader<R>> {
+    let mut reader = LzmaReader::new_with_props(from, size, properties, history_bytes, None)?;
+    reader.set_defer_errors(true);
+    Ok(reader)
+}
+
+/// Visits a `.lzma` file.
+pub fn file(from: &mut Window, history: History, visit: Visit) -> io::Result<()> {
+    let (mut settings, mut size) = ([0; 5], [0; 8]);
+    from.read_exact(&mut settings)?;
+    from.read_exact(&mut size)?;
+    stream(from, settings, u64::from_le_bytes(size), history, visit)
+}
+
+/// Visits a stream whose `settings` are its properties and the length of its history.
+pub fn stream(
+    from: &mut Window,
+    [properties, a, b, c, d]: [u8; 5],
+    size: u64,
+    history: History,
+    visit: Visit,
+) -> io::Result<()> {
+    let (wanted, allowed) = (u32::from_le_bytes([a, b, c, d]), history.lzma_bytes);
+    let part = reader(from, size, properties, wanted.min(allowed))?;
+    if wanted > allowed { pass_within(allowed, part, visit) } else { pass(part, visit) }?;
+    // The decoder has read past its end.
+    Err(io::ErrorKind::Other.into())
+}
+
+/// Visits `part`, whose decoder may have been given less history than it needs.
+pub fn pass_within(history_bytes: u32, mut part: impl Read, visit: Visit) -> io::Result<()> {
+    let mut total = 0;
+    let counted = |buffer: &mut [u8]| match part.read(buffer) {
+        // A match reaches too far back. The read that fails may have made some bytes too.
+        Err(error)
+            if error.kind() == io::ErrorKind::Other
+                && total + buffer.len() as u64 > history_bytes.into() =>
+        {
+            Err(TOO_LONG_A_HISTORY.into())
+        }
+        read => read.inspect(|count| total += *count as u64),
+    };
+    pass(ReadWith(counted), visit)
+}
