@@ -56,6 +56,8 @@ pub struct Source(pub Member);
 pub enum Whom {
     /// The first that another operator runs.
     FirstBut(Operator),
+    /// The first that is not in this house.
+    FirstOutside(House),
     All,
 }
 
@@ -112,6 +114,7 @@ impl Whom {
         let mut candidates = candidates.into_iter();
         match self {
             Self::FirstBut(except) => Vec::from_iter(candidates.find(|it| it.operator != except)),
+            Self::FirstOutside(house) => Vec::from_iter(candidates.find(|it| it.house != house)),
             Self::All => candidates.collect(),
         }
     }
@@ -125,6 +128,18 @@ pub fn claims<'a>(
     least: Held,
     limit: Duration,
 ) -> BoxStream<'a, Vec<Claim>> {
+    claims_by(node, peers, addresses, least, limit, |holder| holder.operator)
+}
+
+/// Like [`claims`], with each holder's word counted as that of the operator that `speaker` gives.
+pub fn claims_by<'a>(
+    node: &Node,
+    peers: &'a Peers,
+    addresses: Vec<BlockAddress>,
+    least: Held,
+    limit: Duration,
+    speaker: impl Fn(&Member) -> Operator,
+) -> BoxStream<'a, Vec<Claim>> {
     let (roster, mut questions) = (node.directory.current(), BTreeMap::new());
     for address in addresses {
         for holder in node.displaced.places(&roster, address.position()) {
@@ -134,10 +149,11 @@ pub fn claims<'a>(
     let answers = FuturesUnordered::new();
     for (holder, addresses) in questions.into_values() {
         if !peers.is_suspect(&holder.id()) {
+            let operator = speaker(&holder);
             answers.push(async move {
                 let said = holdings(peers, &holder, &addresses, limit).await.unwrap_or_default();
                 let held = addresses.into_iter().zip(said).filter(|(_, held)| *held >= least);
-                held.map(|(address, _)| (address, holder.operator)).collect()
+                held.map(|(address, _)| (address, operator)).collect()
             });
         }
     }

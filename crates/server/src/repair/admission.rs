@@ -25,6 +25,12 @@ use crate::{
 /// guards. Only a drain leads to that, so no guard learns of a read or a publish (R10).
 struct WithGuards<'a>(&'a Arc<Repair>);
 
+/// Asks as version 0.4 does, which counts a word from the source's house as the source's own.
+struct AsVersion04<'a> {
+    repair: &'a Arc<Repair>,
+    source: Member,
+}
+
 impl Repair {
     /// Those blocks that `source` may have invented. Each comes with another server that offered it.
     pub(super) async fn invented(
@@ -55,6 +61,21 @@ impl Repair {
         Source(source).invented(unseconded, self, &self.secret).await
     }
 
+    /// Those of this server's blocks that a holder on version 0.4 turns down, unless it has just
+    /// lost its disk.
+    pub(super) async fn refused_by_0_4(
+        self: &Arc<Self>,
+        blocks: Vec<BlockAddress>,
+    ) -> Vec<BlockAddress> {
+        let roster = self.node.directory.current();
+        // It makes an exception for a house of one.
+        let has_houses = HOLDER_HOUSES.iter().all(|house| roster.house(*house).len() > 1);
+        let Some(&source) = roster.member(&self.node.id).filter(|_| has_houses) else {
+            return Vec::new();
+        };
+        Source(source).invented(blocks, &AsVersion04 { repair: self, source }, &self.secret).await
+    }
+
     /// Whether there are so few holders that one may be the only one left with a disk.
     pub(super) fn is_network_tiny(&self) -> bool {
         let roster = self.node.directory.current();
@@ -70,6 +91,18 @@ impl LookUp for Arc<Repair> {
 
     fn claims(&self, addresses: Vec<BlockAddress>) -> BoxStream<'_, Vec<Claim>> {
         known::claims(&self.node, &self.peers, addresses, Held::Saved, CALL_TIMEOUT)
+    }
+}
+
+impl LookUp for AsVersion04<'_> {
+    async fn held(&self, addresses: Vec<BlockAddress>, _: Whom) -> BTreeSet<BlockAddress> {
+        self.repair.held(addresses, Whom::FirstOutside(self.source.house)).await
+    }
+
+    fn claims(&self, addresses: Vec<BlockAddress>) -> BoxStream<'_, Vec<Claim>> {
+        let Self { repair, source } = self;
+        let speaker = |it: &Member| if it.house == source.house { source } else { it }.operator;
+        known::claims_by(&repair.node, &repair.peers, addresses, Held::Saved, CALL_TIMEOUT, speaker)
     }
 }
 

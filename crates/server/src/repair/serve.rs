@@ -98,6 +98,7 @@ pub fn add_routes(repair: &Arc<Repair>, router: &mut Router) {
         if repair.is_network_tiny() {
             repair.offer_all_again();
         }
+        repair.unwanted.offer_all_to_0_4();
         repair.handle(Event::PeerWiped(peer));
     });
     let own = service.clone();

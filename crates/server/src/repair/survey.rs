@@ -168,8 +168,24 @@ impl Repair {
                 reply => return reply.ok(),
             }
         }
-        let offers = offers.iter().map(|it| (it.position, it.need.min(least_urgent)));
-        self.call(peer, &Supply(offers.collect())).await
+        self.supply(
+            peer,
+            offers.iter().map(|it| (it.position, it.need.min(least_urgent))).collect(),
+        )
+        .await
+    }
+
+    /// Leaves out what version 0.4 would accept, fetch and turn down. That still counts as accepted,
+    /// so the block goes on to the fallbacks no sooner than it would have.
+    async fn supply(&self, peer: ServerId, offers: Vec<(u64, Need)>) -> Option<Vec<bool>> {
+        let withheld =
+            Vec::from_iter(offers.iter().map(|it| self.unwanted.is_withheld_from_0_4(it.0)));
+        if !withheld.contains(&true) || !self.is_old(peer).await? {
+            return self.call(peer, &Supply(offers)).await;
+        }
+        let rest = offers.into_iter().zip(&withheld).filter(|it| !it.1).map(|it| it.0);
+        let mut accepted = self.call(peer, &Supply(rest.collect())).await?.into_iter();
+        withheld.into_iter().map(|it| if it { Some(true) } else { accepted.next() }).collect()
     }
 
     /// A retiring peer says that it lacks every block. This finds those that it still has.

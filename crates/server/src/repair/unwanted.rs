@@ -3,6 +3,8 @@
 //! A restart makes the remains of an unfinished upload permanent, and nobody takes a copy of them.
 //! If most of the stripe's holders still wait for its seal, they are unsaved again here too.
 //! Otherwise they stay, and are offered again if that changes.
+//!
+//! Version 0.4 has a stricter test. A block that fails only that one is kept from that version alone.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -44,12 +46,14 @@ struct State {
     /// Sent more often than a block has copies.
     doubtful: BTreeSet<u64>,
     withheld: BTreeSet<u64>,
+    withheld_from_0_4: BTreeSet<u64>,
 }
 
 impl Unwanted {
     pub fn new() -> Self {
-        let (doubtful, withheld) = Default::default();
-        let state = State { sent: Expiring::new(SENT_MAX, REPAIR_DEADLINE), doubtful, withheld };
+        let (doubtful, withheld, withheld_from_0_4) = Default::default();
+        let sent = Expiring::new(SENT_MAX, REPAIR_DEADLINE);
+        let state = State { sent, doubtful, withheld, withheld_from_0_4 };
         Self { state: Mutex::new(state), has_doubts: Notify::new(), has_withheld: Notify::new() }
     }
 
@@ -70,6 +74,16 @@ impl Unwanted {
         let state = self.state.lock();
         positions.retain(|position| !state.withheld.contains(position));
     }
+
+    /// Whether a holder on version 0.4 would only fetch this block and turn it down.
+    pub fn is_withheld_from_0_4(&self, position: u64) -> bool {
+        self.state.lock().withheld_from_0_4.contains(&position)
+    }
+
+    /// Call when a peer has lost its disk, since version 0.4 is then less strict.
+    pub fn offer_all_to_0_4(&self) {
+        self.state.lock().withheld_from_0_4.clear();
+    }
 }
 
 impl Repair {
@@ -85,10 +99,16 @@ impl Repair {
             } else {
                 pause = (2 * pause).min(PAUSE_MAX);
                 due = Instant::now() + pause;
-                unwanted.state.lock().withheld.clone()
+                let state = unwanted.state.lock();
+                &state.withheld | &state.withheld_from_0_4
             };
             for positions in Vec::from_iter(positions).chunks(CHECKS_AT_ONCE) {
-                let refused = self.refused(positions.to_vec()).await;
+                let [refused, refused_by_0_4] = self.refused(positions.to_vec()).await;
+                {
+                    let withheld = &mut unwanted.state.lock().withheld_from_0_4;
+                    positions.iter().for_each(|it| _ = withheld.remove(it));
+                    withheld.extend(refused_by_0_4);
+                }
                 self.offer_again(positions.iter().copied().filter(|it| !refused.contains(it)));
                 if !refused.is_empty() {
                     unwanted.state.lock().withheld.extend(refused);
@@ -137,9 +157,14 @@ impl Repair {
         }
     }
 
-    async fn refused(self: &Arc<Self>, positions: Vec<u64>) -> BTreeSet<u64> {
-        let blocks = self.addresses(positions).await.into_iter().map(|it| (it, None)).collect();
-        self.invented(blocks, self.node.id).await.iter().map(BlockAddress::position).collect()
+    /// Those that this version turns down, and those of the rest that version 0.4 does.
+    async fn refused(self: &Arc<Self>, positions: Vec<u64>) -> [BTreeSet<u64>; 2] {
+        let mut blocks = self.addresses(positions).await;
+        let refused =
+            self.invented(blocks.iter().map(|it| (*it, None)).collect(), self.node.id).await;
+        blocks.retain(|it| !refused.contains(it));
+        [refused, self.refused_by_0_4(blocks).await]
+            .map(|it| it.iter().map(BlockAddress::position).collect())
     }
 
     async fn addresses(self: &Arc<Self>, positions: Vec<u64>) -> Vec<BlockAddress> {

@@ -426,8 +426,7 @@ fn a_flood_of_repair_calls_takes_one_thread_and_one_turn_in_two() {
 
 /// As version 0.4 does with the remains of an upload, for want of a word from the other house.
 #[test]
-#[should_panic(expected = "B332:")]
-fn known_bug_b332_a_block_that_a_receiver_fetches_and_never_keeps_is_not_sent_for_ever() {
+fn a_block_that_a_receiver_fetches_and_never_keeps_is_not_sent_for_ever() {
     World::run(6, async |world| {
         let cluster = settled(&world, ClusterSpec::default()).await;
         super::retiring::upload(&cluster).await;
@@ -464,6 +463,6 @@ fn known_bug_b332_a_block_that_a_receiver_fetches_and_never_keeps_is_not_sent_fo
         let before = sent();
         assert!(before > 0.0);
         sleep(4 * cluster.plan.grace).await;
-        assert_eq!(sent(), before, "B332: the remains are still being sent");
+        assert_eq!(sent(), before, "the remains are still being sent");
     });
 }
