@@ -24,6 +24,7 @@ mod rhythm;
 mod saving;
 mod sdk;
 mod secrets;
+mod seeding;
 mod seized;
 mod stored;
 #[path = "../support/mod.rs"]
