@@ -6,7 +6,7 @@
 | Id | The disagreement | Today |
 |---|---|---|
 | D1 | A reporter on 0.3 loses nothing, or four tokens a stripe | Every page says four. K17 is open |
-| D2 | `capacity` covers every file, or is passed by 60 MiB | Narrowed here: the volunteers' guide names the two files that can pass it. After a shrink that [saves their records](b294-capacity-empties-spent.md). After an upgrade from 0.3 it is B312, which is open |
+| D2 | `capacity` covers every file, or is passed by 60 MiB | Narrowed here: the volunteers' guide names the two files that can pass it. After a shrink that [saves their records](b294-capacity-empties-spent.md). After an upgrade from 0.3 it was [B312](b312-files-pass-capacity.md) |
 | D3 | Nothing is paid for twice, or only within a period | The guide is exact. The wider claim is in the changelog of 0.4. K18, K41 and K62 are open |
 | D4 | No block is written without a pass, or two operators can | Narrowed: both pages say two operators. K42 is open |
 | D5 | A transfer fails after 60 s without progress, or stands still for longer | [Fixed](k11-progress-stood-still.md). The judge's 300 s bound a whole command |

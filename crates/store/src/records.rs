@@ -138,6 +138,11 @@ impl Records {
         self.move_if_they_fit();
     }
 
+    /// Whether the records could move to a disk of `len` bytes now.
+    pub fn would_fit(&self, len: u64) -> bool {
+        len > self.disk.len() || self.bytes <= capacity_of(len)
+    }
+
     /// Whether the records still wait for their move.
     pub fn is_moving(&self) -> bool {
         self.next.is_some()
@@ -163,10 +168,9 @@ impl Records {
     }
 
     fn move_if_they_fit(&mut self) {
-        let fits =
-            |(len, _): &mut (u64, _)| *len > self.disk.len() || self.bytes <= capacity_of(*len);
+        let fits = self.next.as_ref().is_some_and(|(len, _)| self.would_fit(*len));
         // In this order they take no more pages than they do here.
-        if let Some((_, mover)) = self.next.take_if(fits)
+        if let Some((_, mover)) = self.next.take_if(|_| fits)
             && let Some(moved) = mover(self.iter().cloned().collect())
         {
             *self.shown_disk.lock() = moved.disk.clone();

@@ -6,7 +6,7 @@ use std::{
     ops::{RangeBounds, RangeInclusive},
     sync::{
         Arc,
-        atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -47,6 +47,7 @@ pub struct Store {
     /// By slot, the top half of the next column's position. 0 until the slot is written or read.
     next_columns: Vec<AtomicU32>,
     unread: AtomicUsize,
+    is_given_up: AtomicBool,
 }
 
 struct Writer {
@@ -94,6 +95,7 @@ impl Store {
             writer: Mutex::new(writer),
             damage: Mutex::default(),
             written: Mutex::default(),
+            is_given_up: AtomicBool::new(false),
             next_columns: (0..layout.slots).map(|_| AtomicU32::new(0)).collect(),
         };
         // This also flushes what a killed process left in the cache, before it earns a receipt.
@@ -238,6 +240,9 @@ impl Store {
 
     /// Reads the headers from the device, and mends a damaged one. Fails if neither can be read.
     pub fn probe(&self) -> io::Result<()> {
+        if self.is_given_up.load(Relaxed) {
+            return Ok(());
+        }
         let [first, spare] = self.layout.header_offsets().map(|offset| {
             self.disk.forget_cached(offset, PAGE_BYTES);
             self.layout.is_header_at(&self.disk, &self.key, offset)
@@ -275,6 +280,18 @@ impl Store {
         writer.unreadable.clear();
         *self.index.write() = Index::new(vec![FREE; self.slots()]);
         Ok(())
+    }
+
+    /// Has `free` take the disk away, unless a slot is in use. No block can come meanwhile, and once
+    /// `free` has succeeded the store has no room.
+    pub fn give_up<E>(&self, free: impl FnOnce() -> Result<(), E>) -> Option<Result<(), E>> {
+        let mut writer = self.writer.lock();
+        (writer.free.len() == self.slots()).then(|| {
+            free()?;
+            writer.free.clear();
+            self.is_given_up.store(true, Relaxed);
+            Ok(())
+        })
     }
 
     /// One step of a search for the blocks whose next column lies where `wanted` says.
@@ -381,7 +398,7 @@ impl Store {
 
     /// How many more blocks fit.
     pub fn room(&self) -> usize {
-        self.index.read().free()
+        if self.is_given_up.load(Relaxed) { 0 } else { self.index.read().free() }
     }
 
     /// How many blocks fit in all.

@@ -19,6 +19,8 @@ use super::{Folder, Settings};
 
 pub(super) const NOTICES: &str = "notices";
 pub(super) const SPENT: &str = "spent";
+/// The files' sizes are multiples of this.
+pub(super) const STEP_BYTES: u64 = 64 << 10;
 /// A file hangs if one call is still unanswered after this long.
 const WATCH_PAUSE: Duration = Duration::from_secs(30);
 
@@ -31,7 +33,21 @@ impl Folder {
     }
 
     pub(super) fn open_spent(&self, settings: &Settings, identity: &Identity) -> Result<Records> {
-        self.open_records(SPENT, settings.capacity.map(spent_bytes), identity)
+        let store = self.file(&settings.blocks).metadata().map_or(0, |it| it.len());
+        self.open_records(SPENT, settings.spent_bytes_beside(store), identity)
+    }
+
+    /// How much longer than planned the two files stay, as their records may not fit a smaller one.
+    pub(super) fn records_excess(&self, settings: &Settings, key: &StoreKey) -> u64 {
+        let Some(capacity) = settings.capacity else { return 0 };
+        let excess = |name, size| {
+            let disk = FileDisk::inspect(&self.file(name)).ok()?;
+            let excess = disk.len().checked_sub(size).filter(|it| *it > 0)?;
+            let records = Records::open(Arc::new(disk), key, random());
+            (!records.is_ok_and(|it| it.would_fit(size))).then_some(excess)
+        };
+        let files = [(NOTICES, notices_bytes(capacity)), (SPENT, spent_bytes(capacity))];
+        files.into_iter().filter_map(|(name, size)| excess(name, size)).sum()
     }
 
     /// A missing file is made empty, since other holders refill it. With no capacity, a file stays
@@ -116,12 +132,12 @@ pub(super) async fn watch(files: [RecordsHealth; 2], alarm: &Gauge) -> Result<()
 
 /// It comes out of what the block store leaves of `capacity`. The largest holds 50,000 feeds.
 pub(super) fn notices_bytes(capacity: u64) -> u64 {
-    (capacity / 40).clamp(128 << 10, 52 << 20) / (64 << 10) * (64 << 10)
+    (capacity / 40).clamp(128 << 10, 52 << 20) / STEP_BYTES * STEP_BYTES
 }
 
 /// The largest holds 1.6 million tokens.
 pub(super) fn spent_bytes(capacity: u64) -> u64 {
-    (capacity / 128).clamp(192 << 10, 64 << 20) / (64 << 10) * (64 << 10)
+    (capacity / 128).clamp(192 << 10, 64 << 20) / STEP_BYTES * STEP_BYTES
 }
 
 impl Disk for NoDisk {
@@ -218,6 +234,21 @@ mod tests {
         let network = Network::new(vec![steward], WATCH_PAUSE, true);
         let directory = NetworkFile { network, lists: Vec::new() }.directory();
         folder.save_roster(&Settings::new(address, None), &directory).unwrap();
+    }
+
+    #[test]
+    fn the_spent_tokens_take_only_the_room_that_a_store_of_version_0_3_leaves() {
+        let (temp, identity) = (tempfile::tempdir().unwrap(), Identity::from_seed([1; 32]));
+        let folder = Folder::new(temp.path());
+        let settings = Settings::new(([127, 0, 0, 1], 1).into(), 4 << 30);
+        let spent_beside = |store_bytes| {
+            fs::File::create(folder.file(&settings.blocks)).unwrap().set_len(store_bytes).unwrap();
+            folder.open_spent(&settings, &identity).unwrap();
+            folder.file(SPENT).metadata().unwrap().len()
+        };
+        let others = settings.store_bytes_max() + notices_bytes(4 << 30) + (8 << 20);
+        assert!(others + spent_beside(settings.store_bytes_max()) <= 4 << 30);
+        assert_eq!(spent_beside(settings.store_bytes()), spent_bytes(4 << 30));
     }
 
     #[test]

@@ -15,7 +15,10 @@ use shelf_store::{
     slots_on,
 };
 
-use super::{Folder, Settings, folder};
+use super::{
+    Folder, Settings, folder,
+    records::{NOTICES, SPENT},
+};
 
 /// The slow part of growing is done beside the running server, so it is down only for a moment.
 pub fn run(folder: &Folder) -> Result<()> {
@@ -46,6 +49,13 @@ pub fn run(folder: &Folder) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Whether the store, the notices and the spent tokens take more than the capacity.
+pub(super) fn passes_capacity(folder: &Folder, settings: &Settings) -> bool {
+    let length = |name: &Path| folder.file(name).metadata().map_or(0, |it| it.len());
+    let used = length(&settings.blocks) + length(NOTICES.as_ref()) + length(SPENT.as_ref());
+    settings.capacity.is_some_and(|capacity| used > capacity)
 }
 
 /// Resizes a store that is not in use. Whatever happens, the file ends where the store does.
@@ -90,7 +100,11 @@ pub(super) fn plan(folder: &Folder, settings: &Settings) -> Result<(usize, usize
     let (path, key) = (folder.file(&settings.blocks), StoreKey::derive(&folder.identity()?));
     let inspect = || slots_on(&FileDisk::inspect(&path)?, &key);
     let old = inspect().map_err(|error| folder::explain(&path, error))?;
-    let slots = resized_slots(old, slots_in(settings.store_bytes())).context(
+    let fitting = |bytes: u64| resized_slots(old, slots_in(bytes));
+    let beside_records =
+        settings.store_bytes().saturating_sub(folder.records_excess(settings, &key));
+    // Records that leave no room for a store may be outdated, which only a running server can tell.
+    let slots = fitting(beside_records).or_else(|| fitting(settings.store_bytes())).context(
         "the store shrinks in steps of 170 MB, and cannot get that small. Raise the capacity, or \
          use `lanternshelf server retire` and then `server reset`",
     )?;
@@ -120,15 +134,18 @@ fn append(mut file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
 }
 
 /// Brings the store within the capacity before the server starts. Its file may be longer after a
-/// growth that was given up, and version 0.3 left no room beside it for spent tokens.
+/// growth that was given up, version 0.3 left no room beside it for spent tokens, and the records
+/// of a larger capacity may need more than is planned.
 pub(super) fn fit_capacity(folder: &Folder, settings: &Settings) -> Result<()> {
     let Ok(file) = folder.file(&settings.blocks).metadata() else { return Ok(()) };
-    if file.len() <= settings.store_bytes_allowed() {
+    let excess = folder.records_excess(settings, &StoreKey::derive(&folder.identity()?));
+    let allowed = settings.store_bytes_allowed().saturating_sub(excess);
+    if file.len() <= allowed {
         return Ok(());
     }
     let (old, slots) = plan(folder, settings)?;
     let size = disk_bytes_for(old);
-    if size <= settings.store_bytes_allowed() {
+    if size <= allowed || slots >= old {
         cut_to_store(folder, settings)?;
     } else if size <= settings.store_bytes_max() {
         resize(folder, settings, slots)?;

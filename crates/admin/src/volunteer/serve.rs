@@ -44,11 +44,12 @@ pub fn run(folder: &Folder) -> Result<()> {
     let directory = folder.directory(&settings)?;
     let fitted = resize::fit_capacity(folder, &settings);
     let store = Arc::new(folder.open_store(&settings, &identity)?);
-    if let Err(error) = &fitted {
-        log::error!("ALARM: the files pass the capacity, and the store cannot shrink: {error:#}");
+    if let Err(error) = fitted {
+        log::warn!("the block store cannot make room for the other files: {error:#}");
     }
     let notices = folder.open_notices(&settings, &identity)?;
     let spent = folder.open_spent(&settings, &identity)?;
+    let passes_capacity = resize::passes_capacity(folder, &settings);
     drop(folder.lock_port());
 
     shelf_runtime::run(settings.threads(), |machine| async move {
@@ -58,8 +59,12 @@ pub fn run(folder: &Folder) -> Result<()> {
         let mut registry = Registry::with_prefix(metrics::PREFIX);
         machine.traffic().register(&mut registry);
         let (over_capacity, roster_unsaved) = (Gauge::<i64>::default(), Gauge::default());
-        over_capacity.set(fitted.is_err().into());
-        registry.register(OVER_CAPACITY, "1 if the files pass the capacity", over_capacity);
+        over_capacity.set(passes_capacity.into());
+        registry.register(
+            OVER_CAPACITY,
+            "1 while the files pass the capacity",
+            over_capacity.clone(),
+        );
         registry.register(
             ROSTER_UNSAVED,
             "1 while the roster cannot be saved",
@@ -97,12 +102,18 @@ pub fn run(folder: &Folder) -> Result<()> {
         }
         let blocks = folder.file(&settings.blocks);
         let watch = async {
-            tokio::select! {
-                lost = watch_store(&host, &blocks) => return lost,
-                () = drained(&server, &store, &directory, &peers, &host) => {}
-            }
-            let own = folder.clone();
-            match host.blocking(move || upgrade::free_disk(&own)).await {
+            let freed = loop {
+                tokio::select! {
+                    lost = watch_store(&host, &blocks) => return lost,
+                    () = drained(&server, &store, &directory, &peers, &host) => {}
+                }
+                let (own, store) = (folder.clone(), store.clone());
+                let free = move || store.give_up(|| upgrade::free_disk(&own));
+                if let Some(outcome) = host.blocking(free).await {
+                    break outcome;
+                }
+            };
+            match freed {
                 Ok(()) => {
                     store_freed.set(1);
                     log::info!("a guard stores no blocks, so the block store's space is free again")
@@ -117,6 +128,7 @@ pub fn run(folder: &Folder) -> Result<()> {
             lost = watch => lost,
             failed = metrics::serve(metrics_listener, server.clone()) => failed,
             never = records::watch(files, &records_failing) => never,
+            never = end_capacity_alarm(&host, folder, &settings, &over_capacity) => never,
             never = keep_roster_saved(&host, folder, &settings, &directory, &roster_unsaved) => never,
         }
     })
@@ -184,6 +196,24 @@ async fn watch_store(host: &Host, path: &Path) -> Result<()> {
             }
         }
     }
+}
+
+/// `notices` and `spent` shrink once the server has forgotten enough of what they hold.
+async fn end_capacity_alarm(
+    host: &Host,
+    folder: &Folder,
+    settings: &Settings,
+    alarm: &Gauge,
+) -> Result<()> {
+    if alarm.get() == 1 {
+        log::error!("ALARM: the files pass the capacity");
+    }
+    while alarm.get() == 1 {
+        sleep(STORE_CHECK_INTERVAL).await;
+        let (folder, settings) = (folder.clone(), settings.clone());
+        alarm.set(host.blocking(move || resize::passes_capacity(&folder, &settings)).await.into());
+    }
+    std::future::pending().await
 }
 
 async fn keep_roster_saved(

@@ -14,7 +14,7 @@ use shelf_server::Limits;
 
 use super::{
     amounts::{self, exact_rate, exact_size},
-    records::{notices_bytes, spent_bytes},
+    records::{STEP_BYTES, notices_bytes, spent_bytes},
 };
 
 const VERSION: u32 = 1;
@@ -151,6 +151,15 @@ impl Settings {
         let records = self.capacity.map_or(0, |it| notices_bytes(it) + spent_bytes(it));
         let left = self.allowance().saturating_sub(records + LOG_AND_ROSTER_BYTES);
         left.clamp(self.store_bytes(), self.store_bytes_max())
+    }
+
+    /// The size of the file of spent tokens. It makes up for a store of version 0.3 that is too full
+    /// to shrink.
+    pub(super) fn spent_bytes_beside(&self, store_bytes: u64) -> Option<u64> {
+        let planned = spent_bytes(self.capacity?);
+        let excess = store_bytes.saturating_sub(self.store_bytes_allowed());
+        let left = planned.saturating_sub(excess.next_multiple_of(STEP_BYTES));
+        Some(left.max(planned.min(SPENT_AMONG_SMALL_FILES)))
     }
 
     fn store_bytes_beside(&self, more: u64) -> u64 {

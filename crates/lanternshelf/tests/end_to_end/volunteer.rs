@@ -17,9 +17,10 @@ use shelf_admin::volunteer::{Folder, Report};
 use shelf_format::{Pass, STRIPE_DATA_BYTES, Stripe};
 use shelf_net::{
     identity::{Contact, Identity, ServerId},
-    roster::{Network, NetworkFile},
+    roster::{House, Network, NetworkFile},
 };
-use shelf_store::{Disk, FileDisk, Store, StoreKey};
+use shelf_server::holder::DiskState;
+use shelf_store::{Disk, FileDisk, Records, Store, StoreKey};
 use tempfile::TempDir;
 
 use crate::support::{Net, eventually, program};
@@ -98,15 +99,18 @@ impl Volunteer {
         serde_json::from_str(&self.ok("status --json")).unwrap()
     }
 
+    fn key(&self) -> StoreKey {
+        StoreKey::derive(&Folder::new(self.file("")).identity().unwrap())
+    }
+
     fn plant(&self, stripe: &Stripe) {
-        let key = StoreKey::derive(&Folder::new(self.file("")).identity().unwrap());
         // A child that another test has forked keeps the last lock until it runs its program.
         let mut disk = None;
         eventually("the store is free", || {
             disk = FileDisk::open(&self.file("blocks")).ok();
             disk.is_some()
         });
-        let store = Store::open(Arc::new(disk.unwrap()), &key, [0; 32]);
+        let store = Store::open(Arc::new(disk.unwrap()), &self.key(), [0; 32]);
         let block = stripe.block(0, Pass::from_seed([1; 32]).stamp(&stripe.name()));
         store.unwrap().put(&[block]).unwrap();
     }
@@ -116,6 +120,24 @@ impl Volunteer {
         let mut settings = folder.settings().unwrap();
         settings.capacity = Some(capacity);
         folder.save_settings(&settings).unwrap();
+    }
+
+    /// Makes a store as large as version 0.3 did, in which holes stand for the noise.
+    fn make_store_of_0_3(&self, capacity: u64) {
+        self.set_capacity(capacity);
+        let size = Folder::new(self.file("")).settings().unwrap().store_bytes_max();
+        fs::remove_file(self.file("blocks")).unwrap();
+        let disk = WithHoles(FileDisk::create(&self.file("blocks"), size).unwrap());
+        Store::create(Arc::new(disk), &self.key(), [1; 32]).unwrap();
+    }
+
+    /// Makes a file of 1 MiB, with `pages` of records that the server never forgets.
+    fn make_records(&self, name: &str, pages: u8) {
+        let disk = FileDisk::create(&self.file(name), 1 << 20).unwrap();
+        Records::format(&disk, [1; 32]).unwrap();
+        let mut records = Records::open(Arc::new(disk), &self.key(), [2; 32]).unwrap();
+        let record = |it| [&[100; 4000][..], &[it]].concat().into();
+        records.put((0..pages).map(record).collect()).unwrap();
     }
 
     fn bytes_used(&self) -> u64 {
@@ -306,20 +328,35 @@ fn a_growth_that_is_given_up_takes_no_room_after_a_restart() {
 fn a_store_as_large_as_version_0_3_made_it_leaves_room_for_the_other_files() {
     const LARGE: u64 = 2100 << 20;
     let volunteer = Volunteer::new();
-    volunteer.set_capacity(LARGE);
-    let folder = Folder::new(volunteer.file(""));
-    let key = StoreKey::derive(&folder.identity().unwrap());
-    let size = folder.settings().unwrap().store_bytes_max();
-    // Holes stand for the noise.
-    fs::remove_file(volunteer.file("blocks")).unwrap();
-    let disk = WithHoles(FileDisk::create(&volunteer.file("blocks"), size).unwrap());
-    drop(Store::create(Arc::new(disk), &key, [1; 32]).unwrap());
+    volunteer.make_store_of_0_3(LARGE);
     (1..20).for_each(|seed| volunteer.plant(&Stripe::padded(&[], &[seed; 32])));
 
     let _running = volunteer.start();
     assert!(volunteer.bytes_used() + (1 << 20) < LARGE);
     let report = volunteer.report();
     assert_eq!((report.status.blocks, report.alarms().len()), (19, 0));
+}
+
+#[test]
+fn a_shrunk_store_leaves_room_for_records_that_cannot_shrink() {
+    for (pages, is_resized) in [(200, true), (200, false), (2, true)] {
+        let volunteer = Volunteer::new();
+        let store_bytes = || volunteer.file("blocks").metadata().unwrap().len();
+        let planned = store_bytes();
+        volunteer.plant(&Stripe::padded(&[], &[1; 32]));
+        ["notices", "spent"].iter().for_each(|name| volunteer.make_records(name, pages));
+        if is_resized {
+            volunteer.set_capacity(4 * CAPACITY);
+            volunteer.ok("resize");
+            volunteer.set_capacity(CAPACITY);
+            volunteer.ok("resize");
+        }
+        let _running = volunteer.start();
+        assert!(volunteer.bytes_used() < CAPACITY, "{pages} {is_resized}");
+        assert_eq!(store_bytes() == planned, pages == 2);
+        let report = volunteer.report();
+        assert_eq!((report.status.blocks, report.alarms().len()), (1, 0));
+    }
 }
 
 /// Writes only single pages.
@@ -392,6 +429,34 @@ fn a_holder_with_a_guards_store_raises_an_alarm_until_it_is_resized() {
     run("server resize").ok();
     net.fault("restart", [1]);
     eventually("the alarm ends", || run("server status").output().status.success());
+}
+
+#[test]
+fn a_holder_that_was_a_guard_since_it_started_does_not_blame_its_disk() {
+    let net = Net::small();
+    let folder = Folder::new(net.server(1));
+    let id = ServerId::of(&folder.identity().unwrap());
+    let card = Contact { id, address: folder.settings().unwrap().listen };
+    let report = || -> Report {
+        let status = program("server status --json").flag("--dir", net.server(1));
+        serde_json::from_slice(&status.output().stdout).unwrap()
+    };
+    let make = |house: House| {
+        for steward in 0..3 {
+            program(&format!("steward admit {card} --house {house} --capacity 16MiB"))
+                .flag("--operator", format!("a {house}"))
+                .flag("--dir", net.dir().join(format!("stewards/{steward}")))
+                .ok();
+        }
+        eventually("it has moved", || report().status.house == Some(house));
+    };
+    make(House::Guard);
+    eventually("its disk is free", || report().metrics["store_freed"].as_u64() == Some(1));
+    make(House::Middle);
+    net.publisher("--lane newsroom").publish(net.file(1000));
+    let report = report();
+    assert_eq!((report.status.disk, report.status.publish_room), (DiskState::Good, 0));
+    assert!(matches!(report.alarms()[..], [alarm] if alarm.contains("store of one slot")));
 }
 
 #[test]

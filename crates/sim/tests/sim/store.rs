@@ -161,6 +161,17 @@ fn a_blank_foreign_or_cut_disk_is_an_error_and_stays_untouched() {
 }
 
 #[test]
+fn a_store_is_given_up_only_while_it_is_empty() {
+    let ((_, store), block) = (new_store(4, 1), blocks(1));
+    assert_eq!(store.give_up(|| Err("it stays")), Some(Err("it stays")));
+    store.put(&block).unwrap();
+    assert_eq!(store.give_up(|| Err("it must not be asked")), None);
+    store.remove(&block[0].address).unwrap();
+    assert_eq!(store.give_up(|| Ok::<_, ()>(())), Some(Ok(())));
+    assert!(store.room() == 0 && matches!(store.put(&block), Err(StoreError::Full)));
+}
+
+#[test]
 fn a_read_only_disk_serves_and_refuses_writes() {
     let (disk, store) = new_store(4, 1);
     let blocks = blocks(2);

@@ -1,0 +1,19 @@
+# B312: `notices` and `spent` passed `capacity`
+
+**Found by** a check of the documents against each other ([B78](b78-documents-disagree.md)).
+
+**Cause.** Each of the three files was sized as if the others had their planned size. After a shrink, `notices` and `spent` keep their old size until their records fit ([B294](b294-capacity-empties-spent.md)).
+And a store of version 0.3 that was too full to shrink still got a whole `spent` beside it.
+
+**Fix.** Each file makes up for the one that cannot give way.
+
+- `server resize`, and a start, make the store smaller by what the two files keep beyond their plan. They only read those files, so that a `resize` as another user makes none.
+- Beside a store that cannot shrink, `spent` takes only what is left, which is at least 4 MiB. It grows at the first start at which the store has shrunk.
+
+The alarm now goes by the files' real sizes, and ends when they fit.
+
+**Cost.** After such a shrink the store is up to 116 MiB and one step smaller, until `server resize` is run again. A `spent` of 4 MiB holds 100,000 tokens.
+
+**Left.** If the records leave no room for any store that holds the blocks, the files pass `capacity`, with an alarm, because nothing may be dropped. While one of the two is copied to its new size, both exist for a moment.
+
+**Tests.** `volunteer::a_shrunk_store_leaves_room_for_records_that_cannot_shrink`, which failed before, and `records::tests::the_spent_tokens_take_only_the_room_that_a_store_of_version_0_3_leaves`.
