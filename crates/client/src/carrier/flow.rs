@@ -116,7 +116,7 @@ pub struct Nature {
     pub is_upload: bool,
     /// Its courier must have the bandwidth to store a stripe.
     pub stores: bool,
-    /// It names a stripe that is being published.
+    /// It names a stripe that is being published, or tokens that holders will see pay for one.
     pub names_own_stripe: bool,
 }
 
@@ -241,7 +241,10 @@ impl Nature {
             names_own_stripe: stores
                 || matches!(
                     errand,
-                    Errand::Seal { .. } | Errand::Abandon { .. } | Errand::Check { .. }
+                    Errand::Seal { .. }
+                        | Errand::Abandon { .. }
+                        | Errand::Check { .. }
+                        | Errand::LookUp { .. }
                 ),
         }
     }

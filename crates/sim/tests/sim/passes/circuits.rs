@@ -3,8 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::FutureExt;
-use shelf_net::{errand::Errand, identity::ServerId, roster::House, wire};
+use shelf_net::{
+    errand::Errand,
+    identity::ServerId,
+    permit::{Action, Permit},
+    roster::House,
+    wire,
+};
 use shelf_sim::{ClusterSpec, World};
+use tokio::time::timeout;
 
 use super::*;
 
@@ -96,7 +103,52 @@ fn only_a_stripes_own_name_is_shown_to_two_couriers() {
         let mut public: Vec<_> = other.iter().map(|(_, errand)| fields(errand)).collect();
         assert!(links(&own, &public).contains("seal"), "the control: names are found");
         public.extend(own.iter().flat_map(|(_, errand)| names(errand)).map(|it| it.0.to_vec()));
+        // Two circuits may draw the same courier for their picks. `transfer::publish` checks the draw.
+        public.extend(cluster.house(House::Courier).map(|it| it.id().as_bytes().to_vec()));
+        public.extend(shared_look_up_permits(&own, &other));
         assert_eq!(links(&own, &public), [].into());
+    });
+}
+
+/// A look-up's permit is the same from all who sign with one key, but a reporter makes too few
+/// look-ups to show each. These are the permits of `own` under keys that `other` uses too.
+fn shared_look_up_permits(
+    own: &[(ServerId, Errand)],
+    other: &[(ServerId, Errand)],
+) -> Vec<Vec<u8>> {
+    let key = |permit: &Permit| wire::encode(permit)[..32].to_vec();
+    let keys = BTreeSet::from_iter(other.iter().filter_map(|it| Some(key(it.1.permit()?.0))));
+    let mut by_key = BTreeMap::new();
+    for (_, errand) in other.iter().chain(own) {
+        if let Some((permit, Action::LookUp)) = errand.permit() {
+            assert_eq!(by_key.entry(key(permit)).or_insert(permit), &permit);
+        }
+    }
+    by_key.retain(|key, _| keys.contains(key));
+    by_key.into_values().map(wire::encode).collect()
+}
+
+/// Each holder of a new stripe is shown its token's id, and couriers are holders.
+#[test]
+fn on_a_slow_lane_no_circuit_that_serves_feeds_is_shown_a_publishs_tokens() {
+    World::run(3, async |world| {
+        let plan = ClusterSpec { servers: 30, seed_stripes: 16, ..ClusterSpec::default() };
+        let cluster = Cluster::start(&world, plan);
+        let (pass, asked) = (new_pass(&cluster, 24).await, Arc::new(Mutex::new(Vec::new())));
+        for courier in cluster.house(House::Courier) {
+            let (asked, id) = (asked.clone(), courier.id());
+            courier.set_courier_lie(Some(Arc::new(move |honest, errand| {
+                asked.lock().extend((errand.kind() == "look_up").then_some(id));
+                async move { honest.answer(errand).await }.boxed()
+            })));
+        }
+        let home = Home::launch(&cluster, &pass, Lane::Reader, Vec::new());
+        home.client.ready().await;
+        home.drawn().await;
+        sleep(300 * SECOND).await;
+        let lasting = home.client.carrier().long_lived()[0].courier();
+        assert!(timeout(60 * SECOND, home.file(&cluster, 20)).await.is_err());
+        assert_eq!(*asked.lock(), [lasting; 2], "20 tokens take two look-ups");
     });
 }
 
