@@ -20,7 +20,18 @@ Taking both stripes from the other circuit's courier would have been simpler, bu
 
 **Cost.** On a store that really is used up, a publish makes these extra picks until it has repeated four times. The courier that passes them on learns that the offers ran short.
 
-**What is left.** If every courier that the client has a circuit to lies, they can refuse to pass the pick on, and the client repeats. Failing instead would stop large publishes on a small network whose few other couriers are down.
+**Test.** `transfer::publish::one_courier_that_offers_only_used_stripes_makes_no_publish_repeat_one`, which fails without the fix.
+
+## Two such couriers
+
+If both of a client's couriers lied, they refused to pass the pick on, and the client repeated.
+
+**Fix.** When no running circuit passes a pick on, the publish waits for the next short-lived circuit, and asks through that. The timer brings it anyway, so the link shows nothing (R7), and the paths stay the same (R9).
+It repeats only once a whole turn has brought no courier that has not failed so.
+
+**Cost.** A large publish on a used-up store, whose few other couriers are down, waits one turn: 40 s on `desk`, 21 s on `reader` and 131 s on `pocket`. Two liars can add up to a turn each time that both are running.
+
+**What is left.** Liars at the end of all six paths still cause a repeat, or fewer if paths share couriers, as on a small network. Failing instead would stop large publishes on a small network whose other couriers are down.
 Before the switch-over no pick is passed on.
 
-**Tests.** `transfer::publish::one_courier_that_offers_only_used_stripes_makes_no_publish_repeat_one`, which fails without the fix, and `known_bug_k60_nor_do_both_couriers_together`.
+**Tests.** `nor_do_both_couriers_together`, which fails without the fix, `a_publish_on_a_used_up_store_waits_only_one_turn_…`, and `known_bug_k60_nor_do_all_that_the_client_has_a_path_to`.

@@ -14,11 +14,14 @@ use shelf_net::{
     identity::ServerId,
     permit::{Action, Permit},
 };
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::{
+    sync::OwnedSemaphorePermit,
+    time::{Instant, sleep},
+};
 
 use super::{PublishError, stock::Stock};
 use crate::{
-    carrier::{Failure, Route},
+    carrier::{Failure, Route, timing},
     transfer::{
         reading::Reading,
         session::{Session, Tries, Trouble},
@@ -75,6 +78,9 @@ struct Drawn {
     adopted: bool,
     vain_picks: u32,
     repeats: u32,
+    /// The couriers that were asked to pass a pick on, and brought none.
+    blockers: BTreeSet<ServerId>,
+    has_waited_in_vain: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -282,28 +288,59 @@ impl Picker {
     }
 
     /// The widest offer of a courier that no circuit ends at, since `by` alone must not be able to
-    /// make the store look used up (R2). It is asked through another courier, if there is one.
+    /// make the store look used up (R2). It is asked through another courier, if there is one, and
+    /// through the next circuit's if neither passes it on.
     async fn outside_offer(
         &self,
         by: ServerId,
         other: Option<Choice>,
     ) -> Result<Option<(Vec<Choice>, ServerId)>, Trouble> {
-        let via = self.session.carrier.couriers().into_iter().min_by_key(|it| *it == by);
-        let Some(via) = via.filter(|_| self.drawn.lock().repeats < VAIN_PICKS_MAX) else {
-            return Ok(None);
-        };
-        let (mut seconds, mut tries) = (self.stock.seconds.behind(via), self.picking.tries());
-        seconds.retain(|it| *it != by && other.is_none_or(|other| other.by != *it));
-        for by in seconds {
-            let picked = self.pick_via(by, PICK_COUNT_MAX, Route::Via(via), &mut tries).await?;
-            let names = picked.into_iter().flat_map(|it| it.0).take(PICK_COUNT_MAX.into());
-            let offer = names.map(|name| Choice { name, by }).filter(|it| it.goes_with(other));
-            let offer = Vec::from_iter(offer);
-            if !offer.is_empty() {
-                return Ok(Some((offer, by)));
+        loop {
+            let objections = |it: &ServerId| (self.drawn.lock().blockers.contains(it), *it == by);
+            let via = self.session.carrier.couriers().into_iter().min_by_key(objections);
+            let Some(via) = via.filter(|_| self.drawn.lock().repeats < VAIN_PICKS_MAX) else {
+                return Ok(None);
+            };
+            let (mut seconds, mut tries) = (self.stock.seconds.behind(via), self.picking.tries());
+            seconds.retain(|it| *it != by && other.is_none_or(|other| other.by != *it));
+            let mut is_blocked = !seconds.is_empty();
+            for by in seconds {
+                let picked = self.pick_via(by, PICK_COUNT_MAX, Route::Via(via), &mut tries).await?;
+                is_blocked &= picked.is_none();
+                let names = picked.into_iter().flat_map(|it| it.0).take(PICK_COUNT_MAX.into());
+                let offer = names.map(|name| Choice { name, by }).filter(|it| it.goes_with(other));
+                let offer = Vec::from_iter(offer);
+                if !offer.is_empty() {
+                    return Ok(Some((offer, by)));
+                }
+            }
+            if !is_blocked || !self.outwait(via).await {
+                return Ok(None);
             }
         }
-        Ok(None)
+    }
+
+    /// Notes that `blocker` passed no pick on, and waits for a circuit to a courier that has not
+    /// failed so. Only the timer brings one (R7). False if a turn has ever gone by without one.
+    async fn outwait(&self, blocker: ServerId) -> bool {
+        let (carrier, lane) = (&self.session.carrier, self.session.carrier.lane());
+        let turn = timing::lifetime(lane, false).end + 4 * timing::round_trip(lane);
+        self.drawn.lock().blockers.insert(blocker);
+        let began = Instant::now();
+        loop {
+            {
+                let mut drawn = self.drawn.lock();
+                drawn.has_waited_in_vain |= carrier.awake_since(began) >= turn;
+                // With nothing used, nothing can be repeated.
+                if drawn.has_waited_in_vain || drawn.used.is_empty() {
+                    return false;
+                }
+                if carrier.couriers().iter().any(|it| !drawn.blockers.contains(it)) {
+                    return true;
+                }
+            }
+            sleep(lane.tick()).await;
+        }
     }
 
     /// Up to `count` stripes that go with `other`, and the courier that offers them.

@@ -1,4 +1,9 @@
-use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all};
@@ -10,6 +15,7 @@ use shelf_net::{
     lane::Lane,
     placement,
     receipt::{Receipt, Stage, StripeReceipts},
+    roster::House,
     wire,
 };
 use shelf_sim::{World, cluster::addresses};
@@ -187,7 +193,10 @@ fn repeats_beside_narrow_offers(liars: usize, made_up: u8) -> bool {
         let rig = Rig::new(&world, 30, 600);
         let publisher = rig.publisher(Lane::Desk).await;
         let baits = rig.cluster.seed_stripes[..2].to_vec();
-        let (liars, names) = (publisher.carrier().couriers()[..liars].to_vec(), world.clone());
+        let all = rig.cluster.house(House::Courier).map(|it| it.id());
+        let liars =
+            Vec::from_iter(publisher.carrier().couriers().into_iter().chain(all).take(liars));
+        let names = world.clone();
         rig.meddle(move |courier, errand, answer| match errand {
             Errand::Pick { .. } if liars.contains(&courier) => {
                 let noise = (0..made_up).map(|_| StripeName(rand::Rng::random(&mut names.rng())));
@@ -208,9 +217,53 @@ fn one_courier_that_offers_only_used_stripes_makes_no_publish_repeat_one() {
 }
 
 #[test]
+fn nor_do_both_couriers_together() {
+    assert_eq!([0, 1].map(|made_up| repeats_beside_narrow_offers(2, made_up)), [false; 2]);
+}
+
+#[test]
 #[should_panic(expected = "K60:")]
-fn known_bug_k60_nor_do_both_couriers_together() {
-    assert!(!repeats_beside_narrow_offers(2, 0), "K60: some stripes serve twice");
+fn known_bug_k60_nor_do_all_that_the_client_has_a_path_to() {
+    assert!(!repeats_beside_narrow_offers(usize::MAX, 0), "K60: some stripes serve twice");
+}
+
+/// One that stayed from circuit to circuit would link them (R20).
+#[test]
+fn each_circuit_draws_its_own_couriers_to_pass_picks_on_to() {
+    World::run(1, async |world| {
+        let rig = Rig::with_servers(&world, 30, 30, 600);
+        let baits = rig.cluster.seed_stripes[..2].to_vec();
+        rig.meddle(move |_, errand, answer| match errand {
+            Errand::Pick { .. } => Ok(wire::encode(&baits).into()),
+            _ => answer,
+        });
+        let publisher = rig.publisher(Lane::Desk).await;
+        for _ in 0..4 {
+            publisher.publish_bytes("file", world.random_bytes(2_000_000)).await.unwrap();
+            sleep(Duration::from_secs(40)).await;
+        }
+        let mut first_asked = BTreeMap::new();
+        for (via, errand) in rig.heard() {
+            if let Errand::PickVia { courier, .. } = errand {
+                first_asked.entry(via).or_insert(courier);
+            }
+        }
+        assert!(first_asked.len() >= 4, "{first_asked:?}");
+        assert!(BTreeSet::from_iter(first_asked.values()).len() > 1);
+    });
+}
+
+/// No courier can pass a pick on, which looks like a lie.
+#[test]
+fn a_publish_on_a_used_up_store_waits_only_one_turn_for_a_third_courier_that_is_dead() {
+    World::run(1, async |world| {
+        let rig = Rig::with_servers(&world, 9, 2, 600);
+        rig.cluster.house(House::Courier).next().unwrap().kill();
+        let (publisher, content) = (rig.publisher(Lane::Desk).await, world.random_bytes(3_000_000));
+        let publish = publisher.publish_bytes("file", content.clone());
+        let key = timeout(Duration::from_secs(80), publish).await.unwrap().unwrap();
+        assert!(publisher.fetch_bytes(&key).await.unwrap() == content);
+    });
 }
 
 #[test]
@@ -218,7 +271,7 @@ fn replayed_receipts_give_no_key() {
     World::run(4, async |world| {
         let rig = Rig::new(&world, 4, 400);
         // Each seal is answered with the true receipts for the nonce of the seal before it.
-        let mut earlier = std::collections::BTreeMap::new();
+        let mut earlier = BTreeMap::new();
         rig.meddle(move |_, errand, answer| match errand {
             Errand::Seal { name, .. } => earlier.insert(*name, answer).unwrap_or(Ok(Bytes::new())),
             _ => answer,

@@ -46,8 +46,12 @@ impl Answers for Watched {
 
 impl Rig {
     pub fn new(world: &World, seed_stripes: usize, slots: usize) -> Self {
-        let cluster =
-            Cluster::start(world, ClusterSpec { seed_stripes, slots, ..ClusterSpec::default() });
+        Self::with_servers(world, ClusterSpec::default().servers, seed_stripes, slots)
+    }
+
+    pub fn with_servers(world: &World, servers: usize, seed_stripes: usize, slots: usize) -> Self {
+        let plan = ClusterSpec { servers, seed_stripes, slots, ..ClusterSpec::default() };
+        let cluster = Cluster::start(world, plan);
         let couriers = Arc::new(Couriers::default());
         for server in cluster.house(House::Courier) {
             let wrap = |honest| Arc::new(Watched(server.id(), honest, couriers.clone())) as _;
