@@ -13,12 +13,21 @@ That applies only if the lane carries it in 30 s (1 MB on `reader`), since one c
 
 **Test.** `feeds::starved::a_story_is_ready_in_time_while_fetches_fill_the_lane`.
 
-**Left,** as a tester of the links, a model, found. Beside a fetch a story gets a quarter of the lane, so 900 kB took 126 s on `reader`, against 57 s when idle. `known_bug_k27_…` shows it.
+**Not enough,** as a tester of the links, a model, found. Beside a fetch a story gets a quarter of the lane, so 900 kB took 126 s on `reader`, against 57 s when idle.
 
 ## Larger stories
 
 Fetches now ask nothing new of a short-lived circuit while it brings its feed's news, so such a story gets the same half of the lane as when the client is idle. Fetches keep the long-lived circuit.
 
-**Cost.** A fetch runs at half speed, in place of three quarters, for less long. The front page shares the long-lived circuit as before, since a feed that took both could stop a fetch.
+**Cost.** A fetch runs at half speed, in place of three quarters, for less long.
 
 **Test.** `feeds::starved::so_is_one_of_nearly_a_megabyte`.
+
+## The front page
+
+It uses the long-lived circuit, which we had left shared, since news that took both circuits could stop a fetch. It now has that circuit to itself only while the short-lived one is free for the fetch:
+it brings no news, is not taken by a draw, and has no overdue read. A read that must avoid the other courier still shares it.
+
+**Cost.** As for other feeds: beside a new story of a megabyte, a fetch of a megabyte takes a minute on `reader`, in place of 40 s. While the front page and a followed feed both bring large stories beside a fetch, the front page's has a quarter of the lane.
+
+**Tests.** `feeds::starved::so_is_one_on_the_front_page`, which fails without the fix, and `dispatch::tests::the_front_page_keeps_its_circuit_only_…`.

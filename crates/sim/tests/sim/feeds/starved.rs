@@ -138,8 +138,7 @@ fn so_is_one_of_nearly_a_megabyte() {
 }
 
 #[test]
-#[should_panic(expected = "K27:")]
-fn known_bug_k27_so_is_one_on_the_front_page() {
+fn so_is_one_on_the_front_page() {
     story_beside_a_fetch(900_000, true);
 }
 
@@ -161,7 +160,6 @@ fn story_beside_a_fetch(size: usize, is_front_page: bool) {
         }
         assert!(timeout(78 * SECOND, reader.client.fetch_bytes(&big)).await.is_err());
         assert_eq!(reader.titles(), ["News"]);
-        let id = if is_front_page { "K27: " } else { "" };
-        assert!(reader.ready().len() == 1, "{id}only its title has come");
+        assert!(reader.ready().len() == 1, "only its title has come");
     });
 }
