@@ -45,3 +45,5 @@ A courier whose acceptors gave too few votes now says whether the proposal named
 **Cost.** One lying courier can make a post that is failing anyway fail later. The roster itself is as slow as before behind a guard of 0.4.
 
 **Test.** `feeds::outages::a_poster_whose_roster_is_slow_to_come_waits_for_it`.
+
+The slow roster has a test too: `privacy::last_visit::known_bug_b69_…`. It makes a guard send whole lists, as one of 0.4 does, to a `pocket` client among 450 servers.

@@ -17,4 +17,4 @@ On real TCP, with one packet dropped for 0.55 s by a firewall rule, the old prog
 **Tests.** `guard_changes::a_guard_is_kept_when_one_packet_is_lost_twice_but_not_if_it_never_comes`, and `known_bug_k7_a_guard_is_kept_when_all_its_packets_are_lost_for_a_moment`.
 
 **Found later** by a tester of the fix, a model: it does nothing on `pocket`. TCP resends before the next tick there, so no later packet arrives to show that the guard lives. Ten of ten clients left a sound guard after three losses of one packet.
-The simulator has no congestion window, so its `pocket` cases pass and say nothing about this.
+The simulator has no congestion window, so its `pocket` cases pass and say nothing about this. `known_bug_k7_a_guard_is_kept_when_nothing_shows_behind_…` holds the later packets back, as TCP or a proxy would.

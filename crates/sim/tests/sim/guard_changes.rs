@@ -352,6 +352,16 @@ fn known_bug_k7_a_guard_is_kept_when_all_its_packets_are_lost_for_a_moment() {
     assert_eq!(changes_after_loss(Lane::Reader, burst, burst), 0, "K7: it left a sound guard");
 }
 
+/// On `pocket`, real TCP sends nothing new while it repeats one packet. And behind a proxy or outside
+/// Linux, later packets are not seen. So three losses of one packet come as a burst does.
+#[test]
+#[should_panic(expected = "K7:")]
+fn known_bug_k7_a_guard_is_kept_when_nothing_shows_behind_a_packet_that_is_lost_three_times() {
+    let late = SECOND * 14 / 10;
+    let changes = [Lane::Pocket, Lane::Reader].map(|lane| changes_after_loss(lane, late, late));
+    assert!(changes.contains(&0), "K7: both left a sound guard");
+}
+
 #[test]
 #[should_panic(expected = "K40:")]
 fn known_bug_k40_admitted_clients_keep_their_lane_at_guards_that_run_out_of_packets() {

@@ -94,3 +94,34 @@ fn a_guard_cannot_probe_for_a_clients_version_with_forged_updates() {
         }
     });
 }
+
+/// A guard of version 0.4 takes empty versions for no lists, as this one does versions of zero.
+#[test]
+#[should_panic(expected = "B69:")]
+fn known_bug_b69_a_client_catches_up_within_a_minute_behind_a_guard_of_version_0_4() {
+    World::run(2, async |world| {
+        let plan = ClusterSpec { servers: 450, seed_stripes: 0, slots: 4, ..Default::default() };
+        let cluster = Cluster::start(&world, plan);
+        sleep(10 * SECOND).await;
+        let (saved, key) =
+            (cluster.servers[0].directory().to_file(), Pass::from_seed([0; 32]).key());
+        assert_eq!(cluster.order(Order::AcceptPass { key, replace: false }).await, 3);
+        sleep(5 * SECOND).await;
+        let [(_, control), (machine, client)] =
+            [(); 2].map(|()| start(&cluster, Lane::Pocket, &saved));
+        let claim =
+            |body: &[u8]| [&frame::header(Kind::Roster, NO_CIRCUIT, body.len()), body].concat();
+        let (id, none, zero) = (machine.id(), claim(&[0, 0]), claim(&[0, 1, 0]));
+        let _tap = world.tap(move |it| {
+            if it.from == id
+                && let Some(at) = it.bytes.windows(none.len()).position(|it| it == none)
+            {
+                it.bytes.splice(at..at + none.len(), zero.clone());
+            }
+        });
+        sleep(60 * SECOND).await;
+        let has_caught_up = |it: &Client| it.carrier().directory().current().passes().count() == 2;
+        assert!(has_caught_up(&control) && client.carrier().status().ready);
+        assert!(has_caught_up(&client), "B69: whole lists are still on their way");
+    });
+}
