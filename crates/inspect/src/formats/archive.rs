@@ -10,7 +10,7 @@ use crate::{
     Kind,
     Reason::{Damaged, TooLarge},
     input::{Input, Result},
-    metadata::{date, decode, text},
+    metadata::{date, decode, owner, text},
     scan::Scan,
     sweep,
 };
@@ -56,6 +56,7 @@ fn member(header: &tar::Header, mut body: Input, scan: &mut Scan) -> Result {
     for name in [header.username_bytes(), header.groupname_bytes()].into_iter().flatten() {
         scan.add(Kind::Account, &decode(name));
     }
+    owner(header.uid().unwrap_or(0), header.gid().unwrap_or(0), scan);
     header.mtime().ok().and_then(date).into_iter().for_each(|time| scan.member_time(time));
     let path = header.path_bytes();
     sweep::text(&path, scan);

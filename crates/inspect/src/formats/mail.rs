@@ -207,6 +207,9 @@ pub fn headers<'a>(raw: &'a [u8], scan: &mut Scan) -> Option<mail_parser::Messag
             _ if is_id => scan.add(Id, &written),
             (HeaderName::Received, _) => scan.add(NetworkAddress, &written),
             (_, HeaderValue::Address(addresses)) if !name.starts_with("List-") => {
+                for group in addresses.as_group().unwrap_or_default() {
+                    scan.add(Correspondent, group.name.as_deref().unwrap_or_default());
+                }
                 for address in addresses.iter() {
                     scan.add(Correspondent, address.name().unwrap_or_default());
                     scan.add(MailAddress, address.address().unwrap_or_default());

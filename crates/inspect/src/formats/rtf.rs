@@ -23,6 +23,8 @@ enum Holds {
     Content,
     Detail(Kind),
     Property,
+    /// A number for [`packed_time`].
+    PackedTime,
     /// A file, in hexadecimal.
     Hex,
     /// A wrapper around a file, in hexadecimal.
@@ -63,7 +65,7 @@ pub fn scan(input: Input, scan: &mut Scan) -> Result {
         }
         let group = groups.last_mut().ok_or(Damaged)?;
         match byte {
-            b'\\' => control(&mut rest, group, &mut encoding)?,
+            b'\\' => control(&mut rest, group, &mut encoding, scan)?,
             b'\r' | b'\n' => {}
             b'}' => {
                 let inner = groups.pop().ok_or(Damaged)?;
@@ -91,7 +93,12 @@ pub fn scan(input: Input, scan: &mut Scan) -> Result {
 }
 
 /// Reads what follows a backslash.
-fn control(rest: &mut &[u8], group: &mut Group, encoding: &mut &'static Encoding) -> Result {
+fn control(
+    rest: &mut &[u8],
+    group: &mut Group,
+    encoding: &mut &'static Encoding,
+    scan: &mut Scan,
+) -> Result {
     let word = take_while(rest, u8::is_ascii_alphabetic);
     if word.is_empty() {
         match *rest.split_off_first().ok_or(Damaged)? {
@@ -127,6 +134,9 @@ fn control(rest: &mut &[u8], group: &mut Group, encoding: &mut &'static Encoding
         b"par" | b"line" | b"tab" | b"cell" if group.holds == Holds::Content => {
             group.bytes.push(b'\n');
         }
+        b"revdttm" | b"revdttmdel" | b"crdate" | b"prdate" | b"srdate" | b"trdate" | b"mvdate" => {
+            packed_time(number.into(), scan)
+        }
         b"yr" if number == 0 => group.holds = Holds::Content,
         b"yr" | b"mo" | b"dy" | b"hr" | b"min" | b"sec" if group.holds == Holds::Detail(Time) => {
             let before = match word {
@@ -150,6 +160,7 @@ fn holds(word: &[u8]) -> Option<Holds> {
         b"company" => Holds::Detail(Organisation),
         b"atnauthor" | b"atnid" | b"revtbl" | b"protusertbl" => Holds::Detail(Commenter),
         b"creatim" | b"revtim" | b"printim" | b"buptim" => Holds::Detail(Time),
+        b"atndate" => Holds::PackedTime,
         b"info" | b"userprops" | b"docvar" | b"template" => Holds::Property,
         b"pict" | b"themedata" | b"colorschememapping" | b"svb" => Holds::Hex,
         b"objdata" | b"datastore" => Holds::Object,
@@ -163,12 +174,25 @@ fn finish(group: Group, encoding: &'static Encoding, scan: &mut Scan) {
         Holds::Content => sweep::text(text().as_bytes(), scan),
         Holds::Detail(kind) => scan.add(kind, text().trim_end_matches(';')),
         Holds::Property => scan.field("property", &text()),
+        Holds::PackedTime => match text().trim().parse() {
+            Ok(number) => packed_time(number, scan),
+            Err(_) => scan.add(Time, &text()),
+        },
         Holds::Hex => scan.part("embedded file", |scan| {
             scan.unpack(&hex(&group.bytes)[..], super::document_part)
         }),
         Holds::Object => {
             scan.part("embedded object", |scan| scan.unpack(&hex(&group.bytes)[..], object))
         }
+    }
+}
+
+/// Reports the time of a comment or a change, which is packed into bits. One with no day is blank.
+fn packed_time(number: i64, scan: &mut Scan) {
+    let [minute, hour, day, month, year] = [(0, 6), (6, 5), (11, 5), (16, 4), (20, 9)]
+        .map(|(at, bits)| number >> at & ((1 << bits) - 1));
+    if day != 0 {
+        scan.add(Time, &format!("{}-{month:02}-{day:02} {hour:02}:{minute:02}", 1900 + year));
     }
 }
 

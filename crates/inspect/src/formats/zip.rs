@@ -9,7 +9,7 @@ use crate::{
     Kind,
     Reason::{Damaged, Encrypted, TooLarge, UnknownFormat},
     input::{Input, Reader, Result},
-    metadata::{decode, wide_text, xml},
+    metadata::{decode, owner, wide_text, xml},
     scan::Scan,
     sweep,
 };
@@ -53,6 +53,8 @@ pub fn scan(input: Input, scan: &mut Scan) -> Result {
         let start = entry.data_start().ok_or(Damaged)?;
         let packed = input.slice(start, entry.compressed_size())?;
         ranges.push(entry.header_start()..start + packed.len());
+        // Tools pad these fields with anything, so a flaw there is no damage.
+        let _ = input.after(entry.header_start()).and_then(|header| owners(header, scan));
         let read = |body: Input, scan: &mut Scan| {
             if is_document {
                 part_of_document(&name, is_office, body, scan)
@@ -79,6 +81,30 @@ pub fn scan(input: Input, scan: &mut Scan) -> Result {
     let list = input.after(archive.central_directory_start())?;
     let end = list.find(b"PK\x05\x06")?.ok_or(Damaged)? + END_RECORD_BYTES;
     scan.file("data after the end", list.after(end + archive.comment().len() as u64)?);
+    Ok(())
+}
+
+/// Reports the owner that Info-ZIP notes among the extra fields of a member's header.
+fn owners(header: Input, scan: &mut Scan) -> Result {
+    let mut header = header.after(26)?;
+    let (name_bytes, extra_bytes) = (header.le(2)?, header.le(2)?);
+    let mut fields = header.slice(name_bytes, extra_bytes)?;
+    while !fields.is_empty() {
+        let (id, len) = (fields.le(2)?, fields.le(2)?);
+        let field = fields.split(len)?;
+        // The newest form has a version, and the oldest two times.
+        let (mut numbers, is_counted) = match id {
+            0x7875 => (field.after(1)?, true),
+            0x7855 => (field, false),
+            0x5855 => (field.after(8)?, false),
+            _ => continue,
+        };
+        let mut next = || {
+            let width = if is_counted { numbers.le(1)?.min(8) } else { 2 };
+            numbers.le(width as usize)
+        };
+        owner(next()?, next()?, scan);
+    }
     Ok(())
 }
 

@@ -206,6 +206,11 @@ impl Walk<'_> {
                 };
                 position(angle(tag, b"S")?, angle(tag + 2, b"W")?, scan);
             }
+            // A tool that removes the angles may leave the height.
+            let height = find(6).filter(|_| find(2).is_none()).map(|it| self.tiff.degrees(it));
+            if let Some(metres) = height.transpose()?.filter(|it| *it != 0.0) {
+                scan.add(Position, &format!("altitude {metres:.0} m"));
+            }
         } else if table == Table::Main {
             // Only the first directories are chained. Cameras leave junk here in the others.
             if find(0x9000).is_none() {
@@ -294,6 +299,14 @@ impl Walk<'_> {
         match field.tag {
             28 => scan.add(Place, &self.coded_text(field.value?)?),
             27 => scan.field("located by", &self.coded_text(field.value?)?),
+            7 if !field.is_text() => {
+                let seconds = (self.tiff.degrees(field)? * 3600.0).round() as u64;
+                let (hour, minute) = (seconds / 3600, seconds / 60 % 60);
+                if seconds > 0 {
+                    scan.add(Time, &format!("{hour:02}:{minute:02}:{:02} UTC", seconds % 60));
+                }
+            }
+            7 | 29 => scan.add(Time, &text(field.value?)?),
             // Numbers and their units. The caller reads the angles.
             0..=31 => {}
             _ => other_field(field, scan)?,

@@ -55,6 +55,15 @@ pub fn position(north: f64, east: f64, scan: &mut Scan) {
     }
 }
 
+/// Reports the numbers of a member's user and group. A system's own and its first user's name nobody.
+pub fn owner(user: u64, group: u64, scan: &mut Scan) {
+    for (role, number) in [("user", user), ("group", group)] {
+        if number > 1000 {
+            scan.add(Kind::Account, &format!("{role} {number}"));
+        }
+    }
+}
+
 /// A time in seconds since 1970, unless it is blank or too far off to be one.
 pub fn date(seconds: u64) -> Option<String> {
     let time =

@@ -236,3 +236,42 @@ fn editors_of_slides_times_of_comments_and_names_of_tracks_are_listed() {
     }
     assert!(values(&track("VideoHandler"), Kind::Text).is_empty());
 }
+
+#[test]
+fn satellite_times_numbered_owners_times_of_changes_and_names_of_groups_are_listed() {
+    let gps = |tag, kind, bytes: &[u8]| {
+        join![tiff(&[(0x8825, 4, &le(26))]), directory(26, &[(tag, kind, bytes)])]
+    };
+    let mut member = tar::Header::new_gnu();
+    member.set_uid(70_001);
+    member.set_gid(70_002);
+    member.set_size(0);
+    member.set_cksum();
+    let zipped = |id: u16, field: &[u8]| {
+        let mut options = zip::write::FullFileOptions::default();
+        // The library writes no ids that are taken, so another stands in.
+        options.add_extra_field(0xbeef, field, false).unwrap();
+        let mut zip = zip::ZipWriter::new(std::io::Cursor::new(Vec::new()));
+        zip.start_file("a", options).unwrap();
+        let mut zip = zip.finish().unwrap().into_inner();
+        let at = zip.windows(2).position(|it| it == [0xef, 0xbe]).unwrap();
+        zip[at..at + 2].copy_from_slice(&id.to_le_bytes());
+        zip
+    };
+    let owned = zipped(0x7875, &join![[1, 4], le(70_001), [4], le(70_002)]);
+    for (file, kind, value) in [
+        (gps(7, 5, &[14, 1, 22, 1, 9, 1].map(le).concat()), Kind::Time, "14:22:09 UTC"),
+        (gps(29, 2, b"2020:03:04\0"), Kind::Time, "2020:03:04"),
+        (gps(6, 5, &[1893, 1].map(le).concat()), Kind::Position, "altitude 1893 m"),
+        (join![member.as_bytes(), [0; 1024]], Kind::Account, "user 70001"),
+        (join![member.as_bytes(), [0; 1024]], Kind::Account, "group 70002"),
+        (owned.clone(), Kind::Account, "user 70001"),
+        (owned, Kind::Account, "group 70002"),
+        (zipped(0x7855, &[0xd2, 4, 0, 0]), Kind::Account, "user 1234"),
+        (br"{\rtf1{\*\atndate 1206590358}}".into(), Kind::Time, "2026-11-03 14:22"),
+        (br"{\rtf1{\revised\revdttm-2014635114 a}}".into(), Kind::Time, "2026-11-03 14:22"),
+        (b"From: a@example.org\nTo: Payroll:;\n\na".into(), Kind::Correspondent, "Payroll"),
+    ] {
+        assert!(values(&file, kind).contains(&value.into()), "{value}: {:?}", values(&file, kind));
+    }
+}
