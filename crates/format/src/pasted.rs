@@ -115,7 +115,10 @@ pub(crate) fn list<const BYTES: usize>(
         let unprefixed = count_unprefixed(&letters[searched.min(at)..at], chars);
         found.extend((0..unprefixed).map(|_| Err(Flaw::Damaged)));
         searched = at;
-        if at < letters.len() && !is_prose(&letters, at, &start) {
+        if at < letters.len()
+            && !is_prose(&letters, at, &start)
+            && !is_label(&letters[at..], &start)
+        {
             found.push(secret_at(&letters, at, prefix, version));
             searched += chars;
         }
@@ -127,6 +130,16 @@ pub(crate) fn list<const BYTES: usize>(
 /// pass, 12 March". Every version so far puts a "q" after it.
 fn is_prose(letters: &str, at: usize, start: &str) -> bool {
     letters[..at].ends_with("lantern") && !letters[at + start.len()..].starts_with('q')
+}
+
+/// Whether the prefix `start`, with which `letters` begin, comes of a label such as "shelf 12". A
+/// secret that has lost its "q" still goes on with fewer vowels than words have.
+fn is_label(letters: &str, start: &str) -> bool {
+    const SAMPLE_CHARS: usize = 60;
+    let rest = &letters[start.len()..];
+    let sample = rest.get(..SAMPLE_CHARS).filter(|it| !it.contains(start));
+    let is_wordy = |it: &str| it.matches(['a', 'e', 'i', 'o', 'u']).count() >= SAMPLE_CHARS / 4;
+    !rest.starts_with('q') && sample.is_none_or(is_wordy)
 }
 
 /// The first whole secret in `text`, or else what is wrong with the first.

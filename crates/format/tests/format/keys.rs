@@ -103,6 +103,18 @@ fn a_list_shows_keys_whose_prefix_is_damaged_and_no_others() {
 }
 
 #[test]
+fn a_shelfs_number_in_a_list_is_no_damaged_key() {
+    let (key, text) = key(1);
+    let note = "Shelf 1 has the minutes of the meetings that were held in the spring of that year";
+    let list = format!("Court archive, shelf 12\n{text}\n{note}\n{text} (shelf-1)");
+    assert_eq!(FileKey::find_all(&list), [Ok(key.clone()), Ok(key)]);
+    // Misread throughout, or cut short, it is still noticed.
+    for damaged in [text.replace('q', "g").replace(['0', '6', 'c'], "o"), text[..12].into()] {
+        assert_eq!(FileKey::find_all(&damaged), [Err(KeyError::Damaged)]);
+    }
+}
+
+#[test]
 fn a_key_in_mixed_case_is_no_attachment() {
     let (key, text) = key(1);
     let mixed = text[..40].to_uppercase() + &text[40..];
