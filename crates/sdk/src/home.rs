@@ -287,8 +287,24 @@ impl Home {
 
     /// Remembers `settings` for the next start. A full disk is no failure if they are not new.
     pub fn save_settings(&self, settings: &Settings) -> Result<()> {
+        if settings.steady {
+            self.forget_unchosen_visits();
+        }
         let is_saved = || self.exists() && self.settings().is_ok_and(|old| old == *settings);
         self.write_toml(SETTINGS, settings).or_else(|error| is_saved().then_some(()).ok_or(error))
+    }
+
+    /// Version 0.4 had fast starts unasked, and recorded visits for them. A home that has never
+    /// chosen them needs no such record.
+    pub(crate) fn forget_unchosen_visits(&self) {
+        #[derive(Deserialize)]
+        struct Chosen {
+            steady: Option<bool>,
+        }
+        let chosen = files::read_toml::<Chosen>(&self.path.join(SETTINGS));
+        if chosen.is_ok_and(|it| it.steady.is_none()) {
+            let _ = fs::remove_file(self.path.join(VISITS));
+        }
     }
 
     /// Pins the client's guards and paths, so a damaged one is never quietly replaced (R9).

@@ -61,6 +61,7 @@ impl Service {
         let network = home.network()?.ok_or(HomeError::NoNetwork)?;
         let (settings, secret, pass) = (home.settings()?, home.secret()?, home.pass()?);
         home.mark_secret(&secret);
+        home.forget_unchosen_visits();
         let reach = Reach { private: network.network.private, socks5: settings.socks5.clone() };
         let mut carrier = guard_list::carrier_settings(&home, &settings, network.directory())?;
         carrier.offline = offline;

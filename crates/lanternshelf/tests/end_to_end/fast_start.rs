@@ -27,7 +27,11 @@ fn a_home_is_steady_until_its_user_asks_for_fast_starts() {
     let settings = "version = 1\nlane = \"pocket\"\nfront_page = true\n";
     home.run("client stop").ok();
     std::fs::write(home.path.join("client.toml"), settings).unwrap();
+    let visits = home.path.join("saved-visits.toml");
+    std::fs::write(&visits, "version = 1\nlinked_at = 60\nstarts = 1\n").unwrap();
     assert_eq!(start(""), (false, true));
+    home.run("client stop").ok();
+    assert!(!visits.exists(), "it has never chosen fast starts, so it needs no record");
     assert_eq!(start("--no-steady"), (true, false));
     assert_eq!([start("--steady"), start("")], [(false, true); 2]);
 }
