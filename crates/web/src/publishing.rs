@@ -29,6 +29,8 @@ pub struct Reviewed {
     id: String,
     source: Arc<Source>,
     hidden: bool,
+    /// The tokens that the summary said it would cost.
+    due: Option<u32>,
 }
 
 #[derive(Deserialize)]
@@ -68,7 +70,7 @@ pub async fn review(site: Shared, Json(selection): Json<Selection>) -> Answer<Re
     };
     let source = site.service.host().blocking(survey).await.map_err(|error| site.refusal(error))?;
     let cost = site.service.cost_of(&source).await.map_err(|error| site.refusal(error))?;
-    let surveyed = source.clone();
+    let (surveyed, due) = (source.clone(), cost.as_ref().map(|cost| cost.due));
     let summarise = move || -> Result<_> {
         let mut summary = Vec::new();
         shelf_summary::write_json(&surveyed, status.lane, cost.as_ref(), &mut summary)?;
@@ -78,20 +80,25 @@ pub async fn review(site: Shared, Json(selection): Json<Selection>) -> Answer<Re
     };
     let review = site.service.host().blocking(summarise).await;
     let review = review.map_err(|error| site.refusal(error))?;
-    *site.reviewed.lock() = Some(Reviewed { id: review.id.clone(), source, hidden });
+    *site.reviewed.lock() = Some(Reviewed { id: review.id.clone(), source, hidden, due });
     Ok(Json(review))
 }
 
-/// Starts the publish, or names a file that has changed since the summary.
+/// Starts the publish, or names what has changed since the summary.
 pub async fn publish(site: Shared, Json(named): Json<Named>) -> Answer {
     let reviewed = site.reviewed.lock().take_if(|reviewed| reviewed.id == named.id);
-    let Reviewed { source, hidden, .. } = reviewed.ok_or(Refusal::new(OUTDATED))?;
+    let Reviewed { source, hidden, due, .. } = reviewed.ok_or(Refusal::new(OUTDATED))?;
     let surveyed = source.clone();
     match site.service.host().blocking(move || surveyed.ensure_unchanged()).await {
         Err(SourceError::Changed(path) | SourceError::Removed(path)) => {
             return Ok(Json(json!({ "changed": printable_path(&path) })));
         }
         result => result.map_err(|error| site.refusal(error))?,
+    }
+    // An earlier try may have been finished or forgotten meanwhile.
+    let cost = site.service.cost_of(&source).await.map_err(|error| site.refusal(error))?;
+    if cost.map(|cost| cost.due) > due {
+        return Ok(Json(json!({ "changed": "its cost" })));
     }
     let size = source.size().unwrap_or_default();
     site.transfers.add(&site, Job::Publish { source, hidden, stand_out: named.stand_out }, size)?;

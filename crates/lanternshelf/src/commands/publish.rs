@@ -33,6 +33,8 @@ use crate::{
 const SUMMARY_LINES_MAX: usize = 20;
 const NO_TERMINAL: &str = "publishing cannot be undone, and there is no terminal to ask on. See \
     what would go with --dry-run, then add --yes";
+const COST_ROSE: &str = "nothing was published, because its cost has risen: an earlier try has been \
+    finished or forgotten meanwhile. Run this again for a new summary";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -103,6 +105,7 @@ pub fn run(args: Args) -> Result<()> {
             )?;
         }
         write_cost(cost.as_ref(), Some(&status), &mut text)?;
+        let due = cost.as_ref().map(|cost| cost.due);
         if let Some(why) = cost.and_then(|cost| cost.shortfall) {
             bail!(why);
         }
@@ -110,6 +113,9 @@ pub fn run(args: Args) -> Result<()> {
         ensure!(terminal.confirm(&question)?, "nothing was published");
         // The summary may have been on the screen for a long time.
         source.ensure_unchanged()?;
+        if due.is_some() {
+            ensure!(cost_of(&home, &source)?.map(|cost| cost.due) <= due, COST_ROSE);
+        }
     } else {
         summary::list_skipped(&source, usize::MAX, &mut io::stderr())?;
         match (&cost, &status.allowance) {

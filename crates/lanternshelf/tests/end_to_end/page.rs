@@ -146,6 +146,27 @@ fn a_paused_publish_does_not_pay_again_for_a_file_that_has_been_published_since(
 }
 
 #[test]
+fn a_publish_pays_no_more_than_its_summary_said() {
+    let net = Net::up("--servers 12 --capacity 32MiB");
+    let (pass, home) = (net.fresh_path(), net.newcomer("home"));
+    net.testnet("pass --allowance 4MiB").flag("--output", &pass).ok();
+    home.start("--lane newsroom").flag("--pass", &pass).ok();
+    let mut site = Site::at(&home.run("open --no-browser").flag("--downloads", home.at("")).ok());
+    site.enter();
+    home.write("memo", "text");
+    // A key that cannot be written leaves all paid for, until a later command prints it.
+    home.shell("shelf publish --yes memo >/dev/full").fails_with(&["is published"]);
+    let place = home.at("memo").into_os_string().into_encoded_bytes();
+    let review = site.call("review", json!({ "place": place, "hidden": false }));
+    assert_eq!(review["summary"]["cost"]["bytes"], 0);
+    let finish = || drop(home.run("publish --yes memo").ok());
+    let shown = crate::publishing::at_terminal_after(&home, "shelf publish memo", finish, "y");
+    assert!(shown.contains("cost has risen"), "{shown}");
+    assert_eq!(site.call("publish", json!({ "id": review["id"] }))["changed"], "its cost");
+    assert_eq!(home.status()["allowance"]["balance"]["unspent"], 8 - 1);
+}
+
+#[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn a_publish_whose_key_nobody_has_taken_is_not_paid_for_again_after_a_stop() {
     let (net, open) = (Net::up("--servers 12 --capacity 32MiB"), "open --no-browser");

@@ -14,6 +14,16 @@ use crate::support::{Home, Net, eventually, noise};
 
 /// Runs `line` on a terminal, answers its question, and returns all that the terminal showed.
 fn at_terminal(client: &Home<'_>, line: &str, answer: &str) -> String {
+    at_terminal_after(client, line, || (), answer)
+}
+
+/// As [`at_terminal`], and does something `meanwhile`, when the question is on the screen.
+pub fn at_terminal_after(
+    client: &Home,
+    line: &str,
+    meanwhile: impl FnOnce(),
+    answer: &str,
+) -> String {
     let mut script = Command::new("script");
     script.args(["--quiet", "--command", &client.shell_line(line), "/dev/null"]);
     let mut child = script.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
@@ -24,6 +34,7 @@ fn at_terminal(client: &Home<'_>, line: &str, answer: &str) -> String {
         assert!(read.is_ok(), "it never asked: {}", String::from_utf8_lossy(&shown));
         shown.extend(byte);
     }
+    meanwhile();
     writeln!(child.stdin.as_ref().unwrap(), "{answer}").unwrap();
     screen.read_to_end(&mut shown).unwrap();
     child.wait().unwrap();
