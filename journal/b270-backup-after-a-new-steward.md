@@ -8,6 +8,8 @@
 
 **Not chosen.** Room for a second try would give an altered client another allowance. Erasing the tokens that a steward leaves out would let one steward destroy them, and asking the witnesses then would tie them to the pass.
 
-**Cost.** 16 bytes in the ledger for each token that is signed again. The spent tokens show in the backup as standing out. A home that had them signed under 0.4 is not helped.
+**Cost.** 16 bytes in the ledger for each token that is signed again. The spent tokens show in the backup as standing out.
+
+**Still open.** If the home or the new steward ran 0.4 when the tokens were signed again, the steward has only the hash of the whole piece. It cannot tell the backup's request from a second allowance (`known_bug_b270_…`).
 
 **Test.** `passes::claims::a_backup_keeps_its_tokens_although_the_home_had_them_signed_again`.

@@ -4,12 +4,18 @@
 
 **Cause.** One steward signs a batch first, but the home that it refused went straight on to the next. The two batches then used up different stewards' room.
 
-**Tried, and not merged** (`wallet/round.rs`). A home that the first steward refuses, although its allowance covers the batch, waits ten seconds before it asks the others.
+There was a second cause. A steward took one draw of a pass at a time, and gave no answer to another that came meanwhile. That home took the steward for dead, and began with the next.
+
+**Fix** (`wallet/round.rs`, `mint/mod.rs`). A home that is refused by a steward that has counted more than the others waits until they have counted as much, or for a minute. It then asks the stewards without room first, so that it wastes no signature.
+A steward lets up to four draws of a pass wait their turn.
 
 **Not chosen.** Giving up after that refusal would let one steward, or a home that died with one signature, withhold the allowance.
 
-**Cost.** Ten seconds in such a round.
+**What failed.** A fixed wait of ten seconds: with real programs 5 of 12 pairs still failed. It left the second cause, and a winner can need half a minute for a circuit.
 
-**Still open.** This closes only the case in the test. With real programs on a busy machine the tester's script still failed in 2 of 2 runs (5 of 12 pairs), and why was not found. A winner may need more than ten seconds, since a new circuit can take thirty. A loser on 0.4 does not wait.
+**Cost.** While it waits, a home asks for its accounts every 2 s. A home that died with one signature, or a steward that lies, delays a round by a minute.
 
-**Test.** `passes::claims::known_bug_b325_a_home_that_loses_the_race_for_a_raise_leaves_the_winner_every_signature`.
+**Still open.** The winner is held up for over a minute, only one of the homes reaches the first steward, or the loser or that steward runs 0.4.
+
+**Tests.** In `passes::claims`: `a_home_that_loses_the_race_for_a_batch_leaves_the_winner_every_signature` and `a_steward_answers_two_homes_of_one_pass_at_once`, which failed before, and `known_bug_b325_…`.
+The first replaces a test in which the homes raced only by chance.

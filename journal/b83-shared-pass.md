@@ -29,4 +29,4 @@ If the client is killed at that moment too, its next round completes the batch w
 [Claims](b242-restore-burns-a-raise.md) tell a steward the sum without taking its room to sign, and a batch's saved claim is right after a kill too. That fixes both cases above.
 `absences::a_second_home_leaves_the_first_homes_tokens_room_to_be_signed` and `claims::homes_share_one_allowance_although_one_is_killed_as_a_steward_dies` show it.
 
-**Left over.** A steward on 0.4 is still levelled with throwaway tokens, and both cases remain if it is the one that lags (`known_bug_b83_so_they_do_with_a_steward_on_version_0_4`).
+**Left over.** A steward on 0.4 is still levelled with throwaway tokens, and both cases remain if it is the one that lags (`known_bug_b83_…` in `claims` and in `absences`).

@@ -48,6 +48,10 @@ pub struct Batch {
     /// as a record of its own.
     #[serde(skip)]
     pub before: Option<u32>,
+    /// Whether it has had a majority's signatures, which later stewards may need more of. It is
+    /// saved as a record of its own.
+    #[serde(skip)]
+    pub is_issued: bool,
 }
 
 /// One token.
@@ -116,6 +120,7 @@ pub enum Record {
     Blinded(Place, KeyId, Bytes),
     PredatesViews(u32),
     Before(u32, u32),
+    Issued(u32),
 }
 
 impl Tag {
@@ -158,6 +163,7 @@ impl Batch {
             owner: None,
             predates_views: false,
             before: None,
+            is_issued: false,
         }
     }
 
@@ -251,6 +257,9 @@ impl State for Contents {
             Record::Before(number, tokens) => {
                 self.batches.entry(number).and_modify(|batch| batch.before = Some(tokens));
             }
+            Record::Issued(number) => {
+                self.batches.entry(number).and_modify(|batch| batch.is_issued = true);
+            }
             Record::View(period, steward, keys) => drop(self.views.insert((period, steward), keys)),
             Record::Signed { batch, signer, signatures } => {
                 let Some(batch) = self.batches.get_mut(&batch) else { return };
@@ -288,6 +297,8 @@ impl State for Contents {
         let owners = owners.chain(old.map(|(number, _)| Record::PredatesViews(*number)));
         let before = |(number, it): (&u32, &Batch)| Some(Record::Before(*number, it.before?));
         let owners = owners.chain(self.batches.iter().filter_map(before));
+        let issued = self.batches.iter().filter(|(_, batch)| batch.is_issued);
+        let owners = owners.chain(issued.map(|(number, _)| Record::Issued(*number)));
         let details = self.slots().flat_map(|(place, slot)| {
             let salt = slot.salt.map(|salt| Record::Salt(place, salt));
             let purpose = slot.purpose.map(|tag| Record::Purpose(place, tag));
@@ -360,7 +371,8 @@ mod tests {
     #[test]
     fn the_records_that_version_0_5_added_keep_their_bytes() {
         let (steward, key) = (wire::decode(&[2; 32]).unwrap(), wire::decode(&[1; 8]).unwrap());
-        let pinned: [(Record, &[&[u8]]); 5] = [
+        let pinned: [(Record, &[&[u8]]); 6] = [
+            (Record::Issued(3), &[&[12, 3]]),
             (Record::Before(3, 9), &[&[11, 3, 9]]),
             (Record::PredatesViews(3), &[&[10, 3]]),
             (Record::Purpose((3, 9), Tag([7; 16])), &[&[7, 3, 9], &[7; 16]]),

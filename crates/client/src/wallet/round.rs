@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use shelf_net::token::{
     blind::Blinded,
     draw::{self, Claim, DRAW_TOKENS_MAX, Draw, READS_CLAIMS, Reply},
 };
+use tokio::time::{Instant, sleep};
 
 use super::{
     DrawState, Wallet, batch_tokens,
@@ -22,6 +24,9 @@ use super::{
 
 /// No honest majority grants more. It bounds the wallet's size.
 const TOKENS_MAX: u32 = 1 << 16;
+/// How long a home that was first has to get the other signatures. It may need a new circuit.
+const HEAD_START: Duration = Duration::from_secs(60);
+const HEAD_START_POLL: Duration = Duration::from_secs(2);
 
 pub(super) struct Round<'a> {
     wallet: &'a Wallet,
@@ -40,13 +45,15 @@ pub(super) struct Round<'a> {
     newest: Option<u32>,
     /// Whether this round has added to what the pass has drawn.
     has_drawn: bool,
+    /// Whether another home has let its head start pass, so that it gets no further one.
+    has_waited: bool,
 }
 
 impl<'a> Round<'a> {
     pub(super) fn new(wallet: &'a Wallet, issuers: Issuers, circuit: &'a mut DrawCircuit) -> Self {
         let accounts = issuers.all.iter().map(|_| None).collect();
         let (exhausted, uncounted) = (BTreeSet::new(), vec![0; issuers.all.len()]);
-        let (reads_claims, newest, has_drawn) = Default::default();
+        let (reads_claims, newest, has_drawn, has_waited) = Default::default();
         Self {
             wallet,
             issuers,
@@ -57,6 +64,7 @@ impl<'a> Round<'a> {
             uncounted,
             newest,
             has_drawn,
+            has_waited,
         }
     }
 
@@ -276,9 +284,42 @@ impl<'a> Round<'a> {
                 return Ok(signed.len() >= self.issuers.majority);
             }
             // One steward goes first, or homes that share a pass could each win a minority.
-            others.truncate(if signed.is_empty() { 1 } else { others.len() });
+            let (size, is_first) = (batch.tokens.len() as u32, signed.is_empty());
+            if is_first && !self.exhausted.is_empty() {
+                // A refusal costs nothing, but a signature that makes no majority wastes room.
+                others.sort_by_key(|it| self.has_room(*it, size));
+            }
+            others.truncate(if is_first { 1 } else { others.len() });
             asked.extend(others.iter().copied());
-            self.have_signed(number, batch, others).await?;
+            let first = (is_first && batch.signers.is_empty()).then_some(others[0]);
+            if let (Some(first), false) = (first, self.have_signed(number, batch, others).await?) {
+                self.give_way(first, size).await;
+            }
+        }
+    }
+
+    fn has_room(&self, steward: usize, size: u32) -> bool {
+        self.accounts[steward].as_ref().is_some_and(|it| unissued(it) >= size)
+    }
+
+    /// Waits while the steward that refused `size` tokens has signed for another home, which still
+    /// needs the other stewards' room.
+    async fn give_way(&mut self, first: usize, size: u32) {
+        let end = Instant::now() + HEAD_START;
+        while !self.has_waited
+            && self.left() >= size
+            && self.accounts[first].as_ref().is_some_and(|it| it.issued > self.drawn())
+        {
+            sleep(HEAD_START_POLL).await;
+            let others = (0..self.accounts.len()).filter(|it| self.has_room(*it, size));
+            let others = Vec::from_iter(others);
+            let replies = self.ask(others.iter().map(|it| (*it, Vec::new())).collect(), None).await;
+            for (steward, reply) in others.into_iter().zip(replies) {
+                if let Some(account) = reply.flatten() {
+                    self.accounts[steward] = Some(account);
+                }
+            }
+            self.has_waited = Instant::now() >= end;
         }
     }
 
@@ -290,11 +331,13 @@ impl<'a> Round<'a> {
         })
     }
 
-    async fn have_signed(&mut self, number: u32, batch: Batch, by: Vec<usize>) -> io::Result<()> {
+    /// Says whether any of them has signed.
+    async fn have_signed(&mut self, number: u32, batch: Batch, by: Vec<usize>) -> io::Result<bool> {
         let (wallet, host) = (self.wallet, self.wallet.host());
         let keys = by.iter().map(|it| (*it, self.issuers.all[*it].clone()));
         let keys: Vec<_> = keys.collect();
-        let is_new = batch.signers.len() < self.issuers.majority;
+        let is_new = !batch.is_issued && batch.signers.len() < self.issuers.majority;
+        let votes = (!batch.is_issued).then(|| batch.votes(&self.issuers.ids));
         let before = batch.before.or((!is_new).then_some(0));
         let claim = before.map(|before| Claim { before, is_new });
         let blinding = host.blocking(move || {
@@ -332,8 +375,13 @@ impl<'a> Round<'a> {
             }
             self.accounts[steward] = Some(account);
         }
+        let signers = records.len();
+        if votes.is_some_and(|it| it + signers >= self.issuers.majority) {
+            records.push(Record::Issued(number));
+        }
         records.extend(self.account_records(false));
-        wallet.record(&mut *wallet.saved.lock().await, records).await
+        wallet.record(&mut *wallet.saved.lock().await, records).await?;
+        Ok(signers > 0)
     }
 
     async fn save_accounts(&self, is_drawn: bool) -> io::Result<()> {

@@ -7,7 +7,7 @@ mod recovery;
 mod stops;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     io,
     sync::{
         Arc,
@@ -47,6 +47,8 @@ pub use self::{
 const SIGNERS: usize = 2;
 /// Passes whose draws are being signed or wait for it. A courier waits only 6 s for a reply.
 const DRAWING_MAX: usize = 32;
+/// Draws of one pass that are being signed or wait for it, since homes can share a pass.
+const DRAWS_PER_PASS_MAX: usize = 4;
 /// The last period, this one and the next, and one that a wrong clock made.
 const PERIODS_LISTED_MAX: usize = 4;
 
@@ -64,7 +66,7 @@ pub struct Mint {
     keys: Mutex<BTreeMap<Period, Arc<SecretKey>>>,
     signers: Semaphore,
     /// One draw at a time for each pass, so that repeating one cannot crowd out the others.
-    drawing: Mutex<BTreeSet<PassKey>>,
+    drawing: Mutex<BTreeMap<PassKey, Arc<Semaphore>>>,
     silent_stewards: Mutex<Vec<ServerId>>,
 }
 
@@ -207,14 +209,19 @@ impl Mint {
         let (pass, period) = (request.pass(), request.period);
         let key = self.keys.lock().get(&period).cloned();
         let key = key.filter(|_| period.is_drawable_at(self.host.unix_time()))?;
-        let has_turn = {
-            let mut drawing = self.drawing.lock();
-            drawing.len() < DRAWING_MAX && drawing.insert(pass)
-        };
-        has_turn.then_some(())?;
-        let reply = self.issue(key, request, claim).await;
-        self.drawing.lock().remove(&pass);
-        Some(channel.reply(&reply?, self.host.random()))
+        let line = self.join_line(pass)?;
+        let _turn = line.acquire().await;
+        let reply = self.issue(key, request, claim).await?;
+        Some(channel.reply(&reply, self.host.random()))
+    }
+
+    /// A place among the draws of `pass`, which lasts until it is dropped.
+    fn join_line(&self, pass: PassKey) -> Option<Arc<Semaphore>> {
+        let (mut drawing, draws) = (self.drawing.lock(), |it: &_| Arc::strong_count(it) - 1);
+        drawing.retain(|_, line| draws(line) > 0);
+        (drawing.len() < DRAWING_MAX || drawing.contains_key(&pass)).then_some(())?;
+        let line = drawing.entry(pass).or_insert_with(|| Arc::new(Semaphore::new(1)));
+        (draws(line) < DRAWS_PER_PASS_MAX).then(|| line.clone())
     }
 
     /// Sets which stewards reporters are told are down for everyone.

@@ -216,10 +216,13 @@ fn homes_share_one_allowance_although_a_steward_dies_during_a_draw() {
     }
 }
 
-#[test]
-fn a_second_home_leaves_the_first_homes_tokens_room_to_be_signed() {
-    World::run(9, async |world| {
+/// How many of a home's tokens stand out after Cy, who missed its draw, has signed a second home's.
+fn standing_out_after_a_second_home(is_cy_old: bool) -> u32 {
+    World::run(9, async move |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
+        if is_cy_old {
+            super::claims::read_no_claims(&cluster, vec![&cluster.stewards[2]], None);
+        }
         let pass = new_pass(&cluster, 8).await;
         let wallet = drawn_without_one(&cluster, &pass).await.stop();
         cluster.stewards[2].restart();
@@ -232,8 +235,19 @@ fn a_second_home_leaves_the_first_homes_tokens_room_to_be_signed() {
         sleep(2 * TEN_MINUTES).await;
         let balance = first.refresh().await;
         assert_eq!(balance.unspent, 8);
-        assert_eq!(balance.standing_out, 0, "its tokens stand out for good");
-    });
+        balance.standing_out
+    })
+}
+
+#[test]
+fn a_second_home_leaves_the_first_homes_tokens_room_to_be_signed() {
+    assert_eq!(standing_out_after_a_second_home(false), 0, "its tokens stand out for good");
+}
+
+#[test]
+#[should_panic(expected = "B83:")]
+fn known_bug_b83_it_does_with_a_steward_on_version_0_4() {
+    assert_eq!(standing_out_after_a_second_home(true), 0, "B83: its tokens stand out for good");
 }
 
 #[test]

@@ -6,7 +6,11 @@ use futures::FutureExt;
 use shelf_net::{
     errand::{Errand, Refusal},
     roster::House,
-    token::draw::{DrawKey, Question, READS_CLAIMS},
+    rpc::Peers,
+    token::{
+        Issuer, Period,
+        draw::{Draw, DrawKey, Question, READS_CLAIMS},
+    },
 };
 use shelf_sim::{
     ClusterSpec, World,
@@ -278,16 +282,19 @@ fn known_bug_b320_it_does_although_one_of_the_signers_was_lost_before_it_returne
     assert_eq!(tokens_after_a_missed_raise(true), (16, 0), "B320: tokens were lost");
 }
 
-#[test]
-#[should_panic(expected = "B321:")]
-fn known_bug_b321_a_backup_keeps_its_tokens_although_the_majority_has_grown() {
-    World::run(13, async |world| {
+/// A home draws 8 tokens from the only steward, spends 3, and has an added steward sign the rest.
+/// Returns how many good tokens its backup has then. `age` edits the wallet as it was drawn.
+fn backups_tokens_after_an_added_steward(age: fn(Vec<u8>) -> Vec<u8>, is_bo_old: bool) -> u32 {
+    World::run(13, async move |world| {
         let cluster = Cluster::start(&world, ClusterSpec { stewards: 1, ..ClusterSpec::default() });
         let (pass, ann) = (new_pass(&cluster, 8).await, &cluster.stewards[0]);
-        let (_, backup) = draw(&cluster, &pass, Vec::new()).await;
+        let backup = age(draw(&cluster, &pass, Vec::new()).await.1);
         let home = Home::open(&cluster, &pass, backup.clone()).await;
         home.file(&cluster, 3).await.unwrap();
         let (wallet, bo) = (home.stop(), candidate(&cluster, &pass, 8).await);
+        if is_bo_old {
+            read_no_claims(&cluster, vec![&bo], None);
+        }
         let cards = vec![ann.machine.contact(), bo.machine.contact()];
         let (steward, order) = (ann.steward(), shelf_server::steward::Order::Stewards(cards));
         assert_eq!(
@@ -300,50 +307,117 @@ fn known_bug_b321_a_backup_keeps_its_tokens_although_the_majority_has_grown() {
         home.stop();
         let home = reopen(&cluster, &pass, backup).await;
         let balance = home.wallet().balance();
-        assert_eq!(balance.unspent - balance.standing_out, 5, "B321: tokens were lost");
-        home.file(&cluster, 5).await.unwrap();
-    });
+        let good = balance.unspent - balance.standing_out;
+        if good > 0 {
+            home.file(&cluster, good as usize).await.unwrap();
+        }
+        good
+    })
+}
+
+/// Leaves out the records that say how a batch was drawn, which version 0.4 did not write.
+fn as_version_0_4_drew_it(wallet: Vec<u8>) -> Vec<u8> {
+    let (mut old, mut rest) = (wallet[..1].to_vec(), &wallet[1..]);
+    while let Some(length) = rest.first_chunk() {
+        let record = rest.split_off(..12 + u32::from_le_bytes(*length) as usize).unwrap();
+        if !matches!(record[4], 11 | 12) {
+            old.extend(record);
+        }
+    }
+    old
+}
+
+#[test]
+fn a_backup_keeps_its_tokens_although_the_majority_has_grown() {
+    assert_eq!(backups_tokens_after_an_added_steward(|it| it, false), 5);
+}
+
+#[test]
+#[should_panic(expected = "B321:")]
+fn known_bug_b321_so_does_one_whose_tokens_version_0_4_drew() {
+    let tokens = backups_tokens_after_an_added_steward(as_version_0_4_drew_it, false);
+    assert_eq!(tokens, 5, "B321: tokens were lost");
+}
+
+#[test]
+#[should_panic(expected = "B270:")]
+fn known_bug_b270_so_does_one_whose_new_steward_runs_version_0_4() {
+    assert_eq!(backups_tokens_after_an_added_steward(|it| it, true), 5, "B270: tokens were lost");
+}
+
+/// One steward has signed a home's batch when a second home asks. The first starts again after
+/// `delay`, and then waits over half a minute for a circuit. Returns each home's tokens, and how
+/// many of them stand out.
+fn tokens_after_a_race(delay: Duration) -> [(u32, u32); 2] {
+    World::run(14, async move |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let pass = new_pass(&cluster, 8).await;
+        read_no_claims(&cluster, Vec::new(), Some(&cluster.stewards[0]));
+        let (_, wallet) = draw(&cluster, &pass, Vec::new()).await;
+        read_no_claims(&cluster, Vec::new(), None);
+        let loser = Home::launch(&cluster, &pass, Lane::Desk, Vec::new());
+        loser.client.ready().await;
+        sleep(delay).await;
+        let winner = Home::open(&cluster, &pass, wallet).await;
+        sleep(120 * SECOND).await;
+        [winner, loser].map(|it| it.wallet().balance()).map(|it| (it.unspent, it.standing_out))
+    })
+}
+
+#[test]
+fn a_home_that_loses_the_race_for_a_batch_leaves_the_winner_every_signature() {
+    assert_eq!(tokens_after_a_race(2 * SECOND), [(8, 0), (0, 0)]);
 }
 
 #[test]
 #[should_panic(expected = "B325:")]
-#[ignore = "B325: whether the homes race here depends on timing"]
-fn known_bug_b325_a_home_that_loses_the_race_for_a_raise_leaves_the_winner_every_signature() {
-    World::run(14, async |world| {
-        let cluster = Cluster::start(&world, ClusterSpec::default());
-        let pass = new_pass(&cluster, 2).await;
-        let (first, second) = (Home::new(&cluster, &pass).await, Home::new(&cluster, &pass).await);
-        set_grant(&cluster, &pass, Grant::Tokens(8)).await;
-        sleep(120 * SECOND).await;
+fn known_bug_b325_it_does_although_the_winner_is_held_up_for_over_a_minute() {
+    assert_eq!(tokens_after_a_race(35 * SECOND), [(8, 0), (0, 0)], "B325: tokens stand out");
+}
 
-        // One steward signs the first home's batch, and it is slow to reach the other two.
-        let keys = Vec::from_iter(cluster.stewards.iter().map(|it| DrawKey::of(&it.identity)));
-        let batches = Arc::new(Mutex::new(0));
-        let seen = batches.clone();
-        let lie: Lie = Arc::new(move |honest, errand| {
-            let mut is_slow = false;
-            if let Errand::Draw { draw, .. } = &errand
-                && let Some((Question::Tokens(it, _), _)) = keys.iter().find_map(|it| it.open(draw))
-                && !it.blinded.is_empty()
-            {
-                *seen.lock() += 1;
-                is_slow = matches!(*seen.lock(), 2 | 3);
-            }
-            async move {
-                sleep(4 * SECOND * u32::from(is_slow)).await;
-                honest.answer(errand).await
-            }
-            .boxed()
+#[test]
+fn a_home_that_is_lost_with_one_signature_does_not_withhold_the_allowance() {
+    World::run(15, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let pass = new_pass(&cluster, 8).await;
+        read_no_claims(&cluster, Vec::new(), Some(&cluster.stewards[0]));
+        draw(&cluster, &pass, Vec::new()).await;
+        read_no_claims(&cluster, Vec::new(), None);
+        let home = Home::launch(&cluster, &pass, Lane::Desk, Vec::new());
+        sleep(120 * SECOND).await;
+        assert_eq!(home.unspent(), 8);
+    });
+}
+
+#[test]
+fn homes_that_draw_at_the_same_moment_share_the_allowance_and_no_token_stands_out() {
+    crate::in_parallel(0..6u64, |&seed| {
+        World::run(seed, async |world| {
+            let cluster = Cluster::start(&world, ClusterSpec::default());
+            let pass = new_pass(&cluster, 40).await;
+            let homes = [(); 3].map(|()| Home::launch(&cluster, &pass, Lane::Desk, Vec::new()));
+            sleep(180 * SECOND).await;
+            let balances = homes.map(|it| it.wallet().balance());
+            assert_eq!(balances.iter().map(|it| it.unspent).sum::<u32>(), 40, "seed {seed}");
+            assert_eq!(balances.map(|it| it.standing_out), [0; 3], "seed {seed}");
         });
-        cluster.house(House::Courier).for_each(|it| it.set_courier_lie(Some(lie.clone())));
-        first.wallet().refresh();
-        while *batches.lock() < 3 {
-            sleep(SECOND / 100).await;
-        }
-        second.wallet().refresh();
-        sleep(600 * SECOND).await;
-        let [first, second] = [first, second].map(|it| it.wallet().balance());
-        assert_eq!(first.unspent + second.unspent, 8);
-        assert_eq!((first.standing_out, second.standing_out), (0, 0), "B325: tokens stand out");
+    });
+}
+
+#[test]
+fn a_steward_answers_two_homes_of_one_pass_at_once() {
+    World::run(16, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let (pass, server) = (new_pass(&cluster, 8).await, &cluster.servers[0]);
+        let host = server.machine.host();
+        let issuers = Issuer::all(&server.directory().current(), Period::at(host.unix_time()));
+        let (issuer, peers) = (&issuers[0], Peers::new(host.clone(), server.id()));
+        let ask = async |seed| {
+            let blinded = issuer.keys.tokens.blind([(pass.key(), &[seed; 32])].into_iter());
+            let messages = blinded.unwrap().messages();
+            let (draw, _) = Draw::new(issuer, &pass, messages, &[seed; 32]).unwrap();
+            peers.call(&issuer.contact, &draw, 6 * SECOND).await.unwrap().is_some()
+        };
+        assert_eq!(join_all([1, 2].map(ask)).await, [true; 2]);
     });
 }
