@@ -14,4 +14,5 @@
 ## Stops from 0.4
 
 0.4 told no other steward of a stop. If Bo has stopped a pass and Ann's disk is lost, the disks that remain are the same whether or not Ann had stopped it too. So either a majority's stop can be undone, or a lone one made final, and a stolen pass is the greater harm.
-`passes::stops` runs both histories through one function: `a_stop_from_version_0_4_is_taken_over_unless_all_have_compared_since` and `known_bug_b219_…`.
+`passes::stops` runs both histories through one function: `a_stop_from_version_0_4_is_taken_over_unless_all_have_compared_since` and `known_bug_b219_…_by_a_restore`.
+A list from 0.4 has the same line for both too (`known_bug_b219_…_by_its_list_from_version_0_4`).

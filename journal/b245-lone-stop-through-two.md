@@ -9,6 +9,14 @@ Half still keep a pass from drawing while the number is even.
 
 **A wrong guess** was that a real stop would then be lost with its steward. It is signed, and the other steward has recorded it.
 
-**Left over.** A stop has no date. In a network that one steward founded and that has never had three, that steward's stop counts as a majority's (`known_bug_b245_…`).
-
 **Test.** `passes::stops::one_stewards_stop_does_not_outlast_a_time_with_two_stewards`.
+
+## A sole founder
+
+A stop has no date, so in a network that one steward founded and that has never had three, that steward's stop counted as a majority's.
+
+**Fix.** The second steward's first comparison serves as the date. It takes over a single stop only while it is joining, is restored, or has just come from 0.4.
+
+**Still open.** A restore of the second steward makes the founder's stop final (`known_bug_b245_…`). It may have been lost before the founder had recorded its stop, and a stolen pass is the greater harm.
+
+**Test.** `passes::stops::a_sole_founders_stop_is_final_only_if_it_was_made_before_the_second_steward_came`, which failed before.

@@ -160,7 +160,14 @@ impl Mint {
     async fn take_stops(&self, stops: Vec<Stop>, is_real: impl Fn(&PassKey) -> bool) -> Option<()> {
         let (network, me) = (self.directory.network(), ServerId::of(&self.identity));
         let stewards: BTreeSet<_> = network.councils().flatten().map(|it| it.id).collect();
-        let is_decided = |by: &BTreeSet<_>| by.contains(&me) || are_enough(&network, by);
+        // A stop has no date. Only one from before our first comparison can be a sole steward's.
+        let is_new = {
+            let ledger = self.ledger.lock().await;
+            ledger.state().awaited_through().is_some() || !ledger.state().has_all_stops
+        };
+        let is_decided = |by: &BTreeSet<_>| {
+            by.contains(&me) || are_enough(&network, by) || is_new && were_enough(&network, by)
+        };
         let mut new = Vec::new();
         {
             let (ledger, offered) = (self.ledger.lock().await, signers_by_pass(&stops));
@@ -207,9 +214,14 @@ pub(super) fn enough_of(stewards: usize) -> usize {
     stewards.div_ceil(2)
 }
 
+/// Whether the stop is in force. A sole steward's is taken over by the next one that joins.
+fn are_enough(network: &Network, signers: &BTreeSet<ServerId>) -> bool {
+    were_enough(network, signers) && (signers.len() > 1 || network.stewards.len() == 1)
+}
+
 /// Whether a majority of those who once served together have signed. Half of an even number keep a
 /// pass from drawing, but only while there are no more stewards.
-fn are_enough(network: &Network, signers: &BTreeSet<ServerId>) -> bool {
+fn were_enough(network: &Network, signers: &BTreeSet<ServerId>) -> bool {
     let councils: Vec<_> = network.councils().collect();
     councils.iter().enumerate().any(|(index, council)| {
         // A stop has no date, so the few who served early must not outvote the many who came later.

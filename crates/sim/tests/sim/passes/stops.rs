@@ -221,6 +221,25 @@ fn known_bug_b219_one_stewards_stop_from_version_0_4_is_not_made_final_by_a_rest
     assert!(!is_stopped, "B219: one steward stopped a pass for good");
 }
 
+/// Version 0.4 lists its grants as they are, with no mark for a stop that is not in force.
+#[test]
+#[should_panic(expected = "B219:")]
+fn known_bug_b219_one_stewards_stop_is_not_made_final_by_its_list_from_version_0_4() {
+    World::run(16, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+        let pass = new_pass(&cluster, 4).await;
+        stop(bo, &pass).await;
+        sleep(2 * MINUTE).await;
+        assert!(!has_stopped(cy, &pass).await);
+        for (_, listed) in bo.steward().mint().grants().await {
+            grant(ann, &pass, listed).await;
+        }
+        sleep(2 * MINUTE).await;
+        assert!(!has_stopped(cy, &pass).await, "B219: one steward stopped a pass for good");
+    });
+}
+
 #[test]
 fn one_stewards_stop_does_not_outlast_a_time_with_two_stewards() {
     let is_stopped = World::run(14, async |world| {
@@ -244,19 +263,46 @@ fn one_stewards_stop_does_not_outlast_a_time_with_two_stewards() {
     assert!(!is_stopped, "one steward stopped a pass for good");
 }
 
+/// Has the only steward add a second.
+async fn add_second(cluster: &Cluster, pass: &Pass) -> SimSteward {
+    let (ann, bo) = (&cluster.stewards[0], candidate(cluster, pass, 4).await);
+    let cards = [ann, &bo].map(|it| it.machine.contact()).to_vec();
+    ann.steward().order(shelf_server::steward::Order::Stewards(cards)).await.unwrap();
+    sleep(2 * MINUTE).await;
+    assert_eq!(bo.directory().network().stewards.len(), 2);
+    bo
+}
+
+#[test]
+fn a_sole_founders_stop_is_final_only_if_it_was_made_before_the_second_steward_came() {
+    World::run(15, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { stewards: 1, ..ClusterSpec::default() });
+        let ann = &cluster.stewards[0];
+        let (early, late) = (new_pass(&cluster, 4).await, new_pass(&cluster, 4).await);
+        assert_eq!(stop(ann, &early).await, StopState::InForce);
+        let bo = &add_second(&cluster, &early).await;
+        grant(bo, &late, Grant::Tokens(4)).await;
+        assert_eq!(stop(ann, &late).await, StopState::Recorded);
+        bo.restart();
+        sleep(3 * MINUTE).await;
+        assert!(has_stopped(bo, &early).await);
+        assert!(!has_stopped(bo, &late).await, "one of two stopped a pass for good");
+        assert_eq!(ann.steward().mint().lone_stops().await, [(late.key(), Some(4))]);
+        assert_eq!(stop(bo, &late).await, StopState::InForce);
+    });
+}
+
 /// A stop has no date, and the founder was once a majority.
 #[test]
 #[should_panic(expected = "B245:")]
-fn known_bug_b245_a_sole_founders_stop_is_not_final_once_there_are_two_stewards() {
+fn known_bug_b245_a_sole_founders_stop_is_not_made_final_by_a_restore_of_the_second_steward() {
     World::run(15, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec { stewards: 1, ..ClusterSpec::default() });
-        let (ann, pass) = (&cluster.stewards[0], new_pass(&cluster, 4).await);
-        let bo = &candidate(&cluster, &pass, 4).await;
-        let cards = [ann, bo].map(|it| it.machine.contact()).to_vec();
-        ann.steward().order(shelf_server::steward::Order::Stewards(cards)).await.unwrap();
-        sleep(2 * MINUTE).await;
-        assert_eq!(bo.directory().network().stewards.len(), 2);
-        stop(ann, &pass).await;
+        let pass = new_pass(&cluster, 4).await;
+        let bo = &add_second(&cluster, &pass).await;
+        stop(&cluster.stewards[0], &pass).await;
+        assert!(!has_stopped(bo, &pass).await);
+        restore(&cluster, std::slice::from_ref(bo), &pass, 4).await;
         assert!(!has_stopped(bo, &pass).await, "B245: one of two stopped a pass for good");
     });
 }
