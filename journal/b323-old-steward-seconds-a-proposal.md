@@ -8,7 +8,8 @@
 
 **Cost.** One call to each steward every ten seconds while a proposal waits. When an old steward returns, one steward's revocation puts the server out, as it does if the old one was up, and as it did in 0.4 (B37). No list can both keep the vote and read as a revocation to 0.4.
 
-**Left over.** Until the proposer has heard the old steward, as while it is down itself, `second` there still shows an admission.
+**Left over.** Until the proposer has heard the old steward, as while it is down itself, `second` there still shows an admission (`known_bug_b323_…`).
+The other stewards could revoke in its place, but then one steward's proposal would make a majority sign what nobody can take back.
 
 **First try.** The check had a task of its own. With it, `passes::seats::groups_go_on_when_most_holders_return_at_once_or_replace_revoked_ones` left 950 groups unready, although it should make no proposal. The check moved into an existing loop. Why the seats depend on that was not found, and may be a bug of theirs.
 

@@ -10,6 +10,5 @@
 That trust alone would not do, since a steward of three servers never doubts itself.
 
 **Cost.** If over a quarter of the servers are switched off at once, retired ones are revoked only when they are dropped: after 15 minutes, or by hand if half are off.
-A vote is not taken back if a server that really was dropped returns (B335).
 
 **Test.** `stewards::leavers::stewards_whose_own_lines_are_down_do_not_revoke_a_retired_holder_that_runs`, which failed before.

@@ -35,6 +35,26 @@ impl Draft {
         self.edit_notes(|notes| notes.passes.retain(|it| Some(it.0) != key));
     }
 
+    /// Takes back the vote or proposal of `me` to revoke this admission, unless it is in force.
+    pub fn take_back_revocation(&mut self, member: &Member, ballots: &Ballots, me: &ServerId) {
+        let is_same = |it: &Member| it.id() == member.id() && it.salt == member.salt;
+        if !ballots.roster.admitted(&member.id()).is_some_and(is_same)
+            || ballots.are_enough(1 + ballots.others_against(me, member))
+        {
+            return;
+        }
+        let revoked = self.list.entries.iter().find(|it| it.is_revoked() && is_same(&it.member));
+        if let Some(&entry) = revoked {
+            // It has a place already.
+            let _ = self.put(Entry {
+                standing: Standing::Present,
+                changed: self.list.version,
+                ..entry
+            });
+        }
+        self.withdraw_revocation(&member.id());
+    }
+
     /// Turns every proposal into a revocation.
     pub fn make_revocations(&mut self) {
         for id in Vec::from_iter(self.list.to_be_revoked().map(|it| it.member.id())) {
@@ -64,6 +84,12 @@ impl Draft {
 }
 
 impl Ballots {
+    /// Whether any steward's list still has this admission.
+    pub fn has_admission(&self, member: &Member) -> bool {
+        let entries = self.entries(&member.id());
+        entries.iter().any(|it| !it.is_revoked() && it.member.salt == member.salt)
+    }
+
     /// Whether the roster needs the vote of `me` for this admission, and too few others want it ended.
     fn rests_on(&self, me: &ServerId, member: &Member) -> bool {
         let admitted = self.roster.admitted(&member.id()).filter(|it| it.salt == member.salt);
@@ -90,6 +116,11 @@ impl Ballots {
 }
 
 impl SignedList {
+    /// Whether its steward has revoked this admission, or proposes to.
+    pub fn is_against(&self, member: &Member) -> bool {
+        self.list.is_against(member)
+    }
+
     /// Whether its steward has a revocation that waits for others to agree.
     pub fn proposes_a_revocation(&self) -> bool {
         self.list.notes.passes.iter().any(is_mark)

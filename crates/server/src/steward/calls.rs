@@ -76,6 +76,7 @@ impl Shared {
         self.mint.steward_routes(&mut router);
         self.oversight_routes(&mut router);
         self.farewell_route(&mut router);
+        self.withdrawal_route(&mut router);
         let shared = self.clone();
         // A call proves nothing about the listed address, so we go and look there.
         gossip::routes(&self.directory, &mut router, move |peer, _| {

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use shelf_net::{
     host::Pool,
     identity::ServerId,
-    roster::Standing,
+    roster::{Ballots, Draft, Member, Standing},
     rpc::{CallError, Router},
 };
 use tokio::time::{Instant, sleep};
@@ -40,9 +40,7 @@ impl Shared {
                 Ok(true) => {}
                 Ok(false) | Err(CallError::Unsupported) => return,
                 Err(_) => {
-                    if self.is_switched_off(&server)
-                        && self.order(vec![Order::Revoke(server)]).await.is_ok()
-                    {
+                    if self.is_switched_off(&server) && self.vote_out(member).await {
                         return log::info!(
                             "revoking a server that has retired and is switched off"
                         );
@@ -51,6 +49,21 @@ impl Shared {
             }
             sleep(CHECK).await;
         }
+    }
+
+    /// Says whether our list has the vote.
+    async fn vote_out(&self, member: Member) -> bool {
+        if self.edit_records(|it| self.note_unordered(it, member)).await.is_err() {
+            return false;
+        }
+        let may_propose = !self.hears_older_steward().await;
+        let revoke = |draft: &mut Draft| {
+            let (order, ballots) = (Order::Revoke(member.id()), Ballots::of(&self.directory));
+            // It may have returned meanwhile.
+            self.is_switched_off(&member.id())
+                && order.carry_out(draft, &self.id, &self.directory, &ballots, may_propose).is_ok()
+        };
+        self.amend(revoke).await == Ok(true)
     }
 
     /// Our own line may be at fault, so a majority must have dropped it too.

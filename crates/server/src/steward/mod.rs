@@ -14,6 +14,7 @@ mod oversight;
 mod probes;
 mod signer;
 mod switch;
+mod unordered;
 mod voting;
 mod withdrawals;
 
@@ -43,7 +44,7 @@ use shelf_net::{
     host::{Host, Pool, Task},
     identity::{Identity, ServerId},
     records::Saved,
-    roster::{Ballots, Directory, NetworkFile, SignedList},
+    roster::{Ballots, Directory, Member, NetworkFile, SignedList},
     rpc::Peers,
 };
 use tokio::time::{Instant, sleep};
@@ -81,6 +82,9 @@ pub struct Records {
     /// The one that it named then, empty for none.
     #[serde(default)]
     pub front_page_wanted: Option<Vec<u8>>,
+    /// The servers that this steward votes to revoke, or soon may, although nobody ordered it.
+    #[serde(default)]
+    pub unordered: Vec<Member>,
 }
 
 /// What a steward starts from.

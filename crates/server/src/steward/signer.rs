@@ -42,8 +42,12 @@ impl Shared {
         let orders = join_all(orders.into_iter().map(|it| self.wait_for_move(it))).await;
         let names_front_page = orders.iter().any(|it| matches!(it, Order::FrontPage(_)));
         let outdated = join_all(orders.iter().map(|it| self.admits_old_server(it))).await;
-        let revokes = orders.iter().any(|it| matches!(it, Order::Revoke(_)));
-        let may_propose = revokes && !self.hears_older_steward().await;
+        let withdrawn = self.withdrawn_elsewhere(&orders).await;
+        let revoked = BTreeSet::from_iter(orders.iter().filter_map(|order| match order {
+            Order::Revoke(id) => Some(*id),
+            _ => None,
+        }));
+        let may_propose = !revoked.is_empty() && !self.hears_older_steward().await;
         let admitted = orders.iter().filter_map(|order| match order {
             Order::Admit(member) | Order::Approve(member) => Some(member.id()),
             _ => None,
@@ -54,7 +58,9 @@ impl Shared {
             let changes = &self.records.lock().changes;
             let carry_out = |(order, is_outdated): (Order, bool)| match order {
                 _ if is_outdated => Err(OrderError::Outdated),
-                Order::Approve(it) if changes.is_withdrawn(&it, None, &ballots) => {
+                Order::Approve(it)
+                    if withdrawn.contains(&it) || changes.is_withdrawn(&it, None, &ballots) =>
+                {
                     Err(OrderError::Withdrawn)
                 }
                 _ => order.carry_out(draft, &self.id, &self.directory, &ballots, may_propose),
@@ -66,6 +72,8 @@ impl Shared {
             self.vote_for_proposed_page().await;
         }
         let dismiss = |it: &mut Records| {
+            // One may have been noted while the order waited.
+            it.unordered.retain(|it| !revoked.contains(&it.id()));
             it.queue.prune(&self.directory, self.own_list().as_ref(), self.host.unix_time());
             it.queue.dismiss_granted(|id| admitted.as_ref().is_none_or(|it| it.contains(id)));
         };
@@ -102,7 +110,7 @@ impl Shared {
     }
 
     /// Whether a steward answers that runs 0.4 or older, where `second` shows no proposal to revoke.
-    async fn hears_older_steward(&self) -> bool {
+    pub(super) async fn hears_older_steward(&self) -> bool {
         let network = self.directory.network();
         let is_up = |it: &&Contact| it.id != self.id && !self.probes.lock().is_silent(&it.id);
         let ask = |steward| self.peers.call(steward, &AmISilent, ORDER_PATIENCE);
@@ -143,6 +151,7 @@ impl Shared {
             for order in orders {
                 match order {
                     Order::Admit(member) => records.changes.overrule(&member.id()),
+                    Order::Revoke(id) => records.unordered.retain(|it| it.id() != *id),
                     Order::FrontPage(wanted) => {
                         let in_force = self.directory.current().front_page().map(Vec::from);
                         records.front_page_opposed = Some(in_force.unwrap_or_default());
@@ -197,7 +206,7 @@ impl Shared {
             let batch = self.probes.lock().beat(grace) / 2;
             let mut has_news = false;
             if self.caught_up.load(Ordering::Acquire) && signed_at.elapsed() >= batch {
-                let seen = (self.directory.revision(), self.absent_stewards());
+                let seen = (self.directory.revision(), self.absent_stewards(), self.returned());
                 has_news = followed.replace(seen.clone()) != Some(seen);
                 if self.sign_verdicts(signed_at.elapsed() >= RENEWAL, &mut readiness)
                     || (has_news && self.sign_what_follows())
@@ -217,7 +226,11 @@ impl Shared {
             if has_news {
                 let agreed = self.directory.agreed_front_page().map(Option::unwrap_or_default);
                 let is_settled = |it: &mut Vec<u8>| agreed.is_some_and(|agreed| agreed != *it);
-                let _ = self.edit_records(|it| it.front_page_opposed.take_if(is_settled)).await;
+                let review = |it: &mut Records| {
+                    it.front_page_opposed.take_if(is_settled);
+                    self.review_unordered(it);
+                };
+                let _ = self.edit_records(review).await;
             }
         }
     }
@@ -273,6 +286,7 @@ impl Shared {
         let mut draft = Draft::next(&ballots, &self.id, now);
         self.follow_front_page(&mut draft, &ballots, &[]);
         draft.set_absent(&self.absent_stewards());
+        self.take_back_unordered(&mut draft, &ballots);
         let records = self.records.lock();
         records.changes.take_back(&mut draft, &ballots);
         // Our own clock alone must not be able to end anything.

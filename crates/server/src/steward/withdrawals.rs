@@ -1,17 +1,28 @@
 //! Keeps a change that a volunteer has withdrawn, or replaced by another, from taking effect.
 
-use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
+use std::{collections::BTreeMap, future::ready, net::SocketAddr, sync::Arc, time::Duration};
 
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use shelf_net::{
     identity::ServerId,
     roster::{Ballots, Draft, House, Member, Network, SignedList},
+    rpc::{Call, Router},
 };
 
-use super::{Application, Queued, applications::LIFETIME};
+use super::{Application, Order, Queued, Shared, applications::LIFETIME, signer::ORDER_PATIENCE};
 
 /// For each server, so that none can fill the file.
 const CHANGES_MAX: usize = 8;
+
+/// Asks a steward which of these changes their volunteers have withdrawn. It answers only stewards.
+#[derive(Serialize, Deserialize)]
+struct AreWithdrawn(Vec<Member>);
+
+impl Call for AreWithdrawn {
+    const KIND: u8 = 110;
+    type Reply = Option<Vec<bool>>;
+}
 
 /// The changes that admitted servers have asked for, and that are not in force.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -148,7 +159,46 @@ impl Changes {
         }
     }
 
+    /// Whether `member` is a change, and its volunteer has not asked this steward for it.
+    fn is_hearsay(&self, member: &Member, ballots: &Ballots) -> bool {
+        ballots.in_force(&member.id()).is_some_and(|(listed, _)| listed != *member)
+            && !self.of(member.id()).any(|it| it.is_backed_by(member, None, ballots))
+    }
+
     fn of(&self, id: ServerId) -> impl Iterator<Item = &Change> {
         self.0.iter().filter(move |it| it.id == id)
+    }
+}
+
+impl Shared {
+    pub(super) fn withdrawal_route(self: &Arc<Self>, router: &mut Router) {
+        let shared = self.clone();
+        router.route::<AreWithdrawn>(move |peer, AreWithdrawn(members)| {
+            ready(shared.directory.network().steward(&peer).map(|_| {
+                let (ballots, records) = (Ballots::of(&shared.directory), shared.records.lock());
+                members.iter().map(|it| records.changes.is_withdrawn(it, None, &ballots)).collect()
+            }))
+        });
+    }
+
+    /// The changes among `orders` that another steward has heard withdrawn. One that is new, was
+    /// restored or was down has heard neither the application nor its withdrawal.
+    pub(super) async fn withdrawn_elsewhere(&self, orders: &[Order]) -> Vec<Member> {
+        let mut asked = Vec::from_iter(orders.iter().filter_map(|order| match order {
+            Order::Approve(member) => Some(*member),
+            _ => None,
+        }));
+        if !asked.is_empty() {
+            let (ballots, records) = (Ballots::of(&self.directory), self.records.lock());
+            asked.retain(|it| records.changes.is_hearsay(it, &ballots));
+        }
+        if asked.is_empty() {
+            return asked;
+        }
+        let (network, call) = (self.directory.network(), AreWithdrawn(asked));
+        let others = network.stewards.iter().filter(|it| it.id != self.id);
+        let replies = join_all(others.map(|it| self.peers.call(it, &call, ORDER_PATIENCE))).await;
+        let verdicts = replies.into_iter().flatten().flatten().flat_map(|it| call.0.iter().zip(it));
+        verdicts.filter(|(_, is_withdrawn)| *is_withdrawn).map(|(member, _)| *member).collect()
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use shelf_net::{host::Pool, roster::House, rpc::Router};
 use shelf_server::{Node, gossip, steward::Progress};
+use shelf_sim::cluster::SimSteward;
 
 use super::{council::*, *};
 
@@ -107,6 +108,22 @@ fn a_change_of_stewards_does_not_carry_out_one_stewards_proposal() {
     });
 }
 
+/// Like version 0.4, it swaps lists, takes none of their votes over, and knows no new call.
+fn restart_as_old(cluster: &Cluster, steward: &SimSteward) {
+    let (host, mut router) = (steward.machine.restart(), Router::new());
+    let node =
+        Node::new(host.clone(), steward.identity.clone(), steward.directory(), cluster.plan.limits);
+    gossip::start(&node, &mut router);
+    let router = Arc::new(router);
+    host.clone().spawn(Pool::Work, async move {
+        while let Ok(mut accepted) = host.accept().await {
+            if let (Ok(_), Some(peer)) = (accepted.purpose().await, accepted.peer) {
+                host.spawn(Pool::Work, router.clone().serve(host.clone(), accepted.stream, peer));
+            }
+        }
+    });
+}
+
 #[test]
 fn a_proposal_becomes_a_revocation_when_a_steward_returns_that_cannot_read_it() {
     World::run(6, async |world| {
@@ -116,24 +133,26 @@ fn a_proposal_becomes_a_revocation_when_a_steward_returns_that_cannot_read_it() 
         decide(&[ann], Order::Revoke(new.id())).await;
         sleep(GRACE).await;
         assert_eq!(standing(&cluster, new), Standing::Present);
-
-        // Like version 0.4, it swaps lists, takes none of their votes over, and knows no new call.
-        let (host, mut router) = (cy.machine.restart(), Router::new());
-        let node =
-            Node::new(host.clone(), cy.identity.clone(), cy.directory(), cluster.plan.limits);
-        gossip::start(&node, &mut router);
-        let router = Arc::new(router);
-        host.clone().spawn(Pool::Work, async move {
-            while let Ok(mut accepted) = host.accept().await {
-                if let (Ok(_), Some(peer)) = (accepted.purpose().await, accepted.peer) {
-                    host.spawn(
-                        Pool::Work,
-                        router.clone().serve(host.clone(), accepted.stream, peer),
-                    );
-                }
-            }
-        });
+        restart_as_old(&cluster, cy);
         sleep(2 * GRACE).await;
         assert_eq!(standing(&cluster, new), Standing::Stranger);
+    });
+}
+
+#[test]
+#[should_panic(expected = "B323:")]
+fn known_bug_b323_it_does_although_its_proposer_is_down_then() {
+    World::run(6, async |world| {
+        let cluster = founded(&world, 3).await;
+        let [ann, _, cy] = &cluster.stewards[..] else { unreachable!() };
+        let new = admit_barely(&cluster).await;
+        decide(&[ann], Order::Revoke(new.id())).await;
+        ann.machine.kill();
+        restart_as_old(&cluster, cy);
+        sleep(2 * GRACE).await;
+        // Version 0.4's `second` offers the members of the other steward's list that its own lacks.
+        let lists = |it| cluster.servers[0].directory().list_of(&id(it)).unwrap();
+        let is_offered = [ann, cy].map(|it| lists(it).member(&new.id()).is_some()) == [true, false];
+        assert!(!is_offered, "B323: the revocation reads as an admission");
     });
 }

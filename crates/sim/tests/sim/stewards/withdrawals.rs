@@ -134,22 +134,52 @@ fn a_change_is_not_taken_for_a_withdrawn_one_that_named_the_other_approved_addre
     });
 }
 
+/// Ann approves a change, and is down when it is withdrawn. Di then takes Cy's place.
+async fn withdraw_behind_anns_back(cluster: &Cluster) -> SimSteward {
+    let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+    let guard = &cluster.servers[3];
+    correct(guard, &[ann, bo, cy], faster(guard.member, 2)).await;
+    decide(&[ann], Order::Approve(faster(guard.member, 2))).await;
+    ann.machine.kill();
+    correct(guard, &[bo, cy], guard.member).await;
+    ann.restart();
+    let di = candidate(cluster).await;
+    change(&[ann, bo], &[ann, bo, &di]).await.unwrap();
+    sleep(3 * GRACE).await;
+    di
+}
+
 #[test]
-#[should_panic(expected = "B326:")]
-fn known_bug_b326_a_change_stays_withdrawn_although_its_approver_was_down_then() {
+fn a_new_steward_seconds_no_change_that_was_withdrawn_while_its_approver_was_down() {
     World::run(6, async |world| {
         let cluster = founded(&world, 3).await;
-        let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
-        let guard = &cluster.servers[3];
-        correct(guard, &[ann, bo, cy], faster(guard.member, 2)).await;
-        decide(&[ann], Order::Approve(faster(guard.member, 2))).await;
-        ann.machine.kill();
-        correct(guard, &[bo, cy], guard.member).await;
-        ann.restart();
-        let di = candidate(&cluster).await;
-        change(&[ann, bo], &[ann, bo, &di]).await.unwrap();
-        sleep(3 * GRACE).await;
-        second(&di, ann).await;
+        let (ann, guard) = (&cluster.stewards[0], &cluster.servers[3]);
+        let di = &withdraw_behind_anns_back(&cluster).await;
+        let [decision] = Ballots::of(&di.directory()).to_second(&id(di), &id(ann))[..] else {
+            panic!("Ann has one vote that waits");
+        };
+        assert_eq!(try_order(di, decision.into()).await, Err(OrderError::Withdrawn));
+        sleep(SPREAD).await;
+        assert_eq!(listed(&cluster, guard), guard.member);
+        // The volunteer's own word counts, although Bo does not hear it.
+        correct(guard, &[ann, di], faster(guard.member, 2)).await;
+        second(di, ann).await;
+        assert_eq!(listed(&cluster, guard), faster(guard.member, 2));
+    });
+}
+
+#[test]
+#[should_panic(expected = "B326:")]
+fn known_bug_b326_it_does_not_although_all_who_heard_the_withdrawal_are_down() {
+    World::run(6, async |world| {
+        let cluster = founded(&world, 3).await;
+        let (ann, guard) = (&cluster.stewards[0], &cluster.servers[3]);
+        let di = &withdraw_behind_anns_back(&cluster).await;
+        cluster.stewards[1].machine.kill();
+        for decision in Ballots::of(&di.directory()).to_second(&id(di), &id(ann)) {
+            let _ = try_order(di, decision.into()).await;
+        }
+        sleep(SPREAD).await;
         assert_eq!(listed(&cluster, guard), guard.member, "B326: the change took effect");
     });
 }
