@@ -413,7 +413,7 @@ fn a_steward_answers_two_homes_of_one_pass_at_once() {
         let issuers = Issuer::all(&server.directory().current(), Period::at(host.unix_time()));
         let (issuer, peers) = (&issuers[0], Peers::new(host.clone(), server.id()));
         let ask = async |seed| {
-            let blinded = issuer.keys.tokens.blind([(pass.key(), &[seed; 32])].into_iter());
+            let blinded = issuer.keys.tokens.blind([(pass.key(), &[seed; 32])]);
             let messages = blinded.unwrap().messages();
             let (draw, _) = Draw::new(issuer, &pass, messages, &[seed; 32]).unwrap();
             peers.call(&issuer.contact, &draw, 6 * SECOND).await.unwrap().is_some()
