@@ -58,6 +58,7 @@ pub struct Records {
 type Mover = Box<dyn FnOnce(Vec<Bytes>) -> Option<Records> + Send>;
 
 /// Shows how the disk of some [`Records`] is doing, even while a write hangs.
+#[derive(Clone)]
 pub struct RecordsHealth {
     disk: Arc<Mutex<Arc<Watched>>>,
     is_failing: Arc<AtomicBool>,
@@ -67,6 +68,13 @@ impl RecordsHealth {
     /// Whether the disk failed the last write or, before any, could not be read at its start.
     pub fn is_failing(&self) -> bool {
         self.is_failing.load(Relaxed)
+    }
+
+    /// Reads a page from the device, so that one which hangs shows although nothing is written.
+    pub fn probe(&self) {
+        let disk = self.disk.lock().clone();
+        disk.forget_cached(0, PAGE_BYTES);
+        let _ = disk.read_at(0, &mut [0; PAGE_BYTES]);
     }
 
     /// A number for the oldest call that the disk has not answered. It stays while that call hangs.

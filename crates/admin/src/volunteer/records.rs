@@ -4,6 +4,7 @@ use std::{
     fs,
     io::{self, ErrorKind},
     sync::Arc,
+    thread,
     time::Duration,
 };
 
@@ -130,6 +131,18 @@ pub(super) async fn watch(files: [RecordsHealth; 2], alarm: &Gauge) -> Result<()
     }
 }
 
+/// Reads both files again and again, so that [`watch`] sees a hang while nothing is written. It has
+/// a thread of its own, since the block store's must not hang with it.
+pub(super) fn keep_probing(files: [RecordsHealth; 2]) -> io::Result<()> {
+    let probe = move || {
+        loop {
+            files.iter().for_each(RecordsHealth::probe);
+            thread::sleep(WATCH_PAUSE);
+        }
+    };
+    thread::Builder::new().name("records-probe".into()).spawn(probe).map(drop)
+}
+
 /// It comes out of what the block store leaves of `capacity`. The largest holds 50,000 feeds.
 pub(super) fn notices_bytes(capacity: u64) -> u64 {
     (capacity / 40).clamp(128 << 10, 52 << 20) / STEP_BYTES * STEP_BYTES
@@ -190,6 +203,28 @@ mod tests {
 
         fn len(&self) -> u64 {
             self.0.len()
+        }
+    }
+
+    /// Its reads hang while the test holds the lock.
+    struct Gated(Arc<std::sync::Mutex<()>>);
+
+    impl Disk for Gated {
+        fn read_at(&self, _: u64, _: &mut [u8]) -> io::Result<()> {
+            drop(self.0.lock());
+            Ok(())
+        }
+
+        fn write_at(&self, _: u64, _: &[u8]) -> io::Result<()> {
+            Ok(())
+        }
+
+        fn sync(&self) -> io::Result<()> {
+            Ok(())
+        }
+
+        fn len(&self) -> u64 {
+            1 << 16
         }
     }
 
@@ -262,6 +297,20 @@ mod tests {
         drop(records);
         let found = Vec::from_iter(open().iter().cloned());
         assert!(all[..10].iter().chain([&"new".into()]).all(|it| found.contains(it)));
+    }
+
+    #[test]
+    fn a_file_that_hangs_is_an_alarm_although_nothing_is_written() {
+        let gate = Arc::new(std::sync::Mutex::new(()));
+        let (health, _closed) = (open(Gated(gate.clone())).health(), gate.lock().unwrap());
+        keep_probing([open(NoDisk(0)).health(), health.clone()]).unwrap();
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let runtime = runtime.enable_time().start_paused(true).build().unwrap();
+        let is_seen = |_| {
+            thread::sleep(Duration::from_millis(10));
+            runtime.block_on(is_raised(health.clone()))
+        };
+        assert!((0..3000).any(is_seen));
     }
 
     #[tokio::test(start_paused = true)]

@@ -71,6 +71,7 @@ pub fn run(folder: &Folder) -> Result<()> {
             roster_unsaved.clone(),
         );
         let (files, records_failing) = ([notices.health(), spent.health()], Gauge::default());
+        records::keep_probing(files.clone())?;
         registry.register(
             RECORDS_FAILING,
             "1 while `notices` or `spent` fails or hangs",
