@@ -252,6 +252,26 @@ fn known_bug_k1_a_file_that_fits_in_the_last_room_is_not_refused() {
     }
 }
 
+/// So the room stays unused, although the file fitted beside all that was ever uploaded.
+#[test]
+#[should_panic(expected = "K1:")]
+fn known_bug_k1_a_file_that_fits_is_not_told_busy_for_a_rival_that_then_fails() {
+    World::run(17, async |world| {
+        let cluster = with_room(&world, 12, 12_500_000, 300);
+        let (rival, client) =
+            (cluster.client(Lane::Newsroom).await, cluster.client(Lane::Newsroom).await);
+        let (_open, stuck) = tokio::io::duplex(1);
+        let draft = Draft::new("file", Kind::File).of_stripes(21);
+        let (start, progress) = (world.random_bytes(5 * MB), Progress::default());
+        let doomed = timeout(50 * SECOND, rival.publish(draft, start[..].chain(stuck), &progress));
+        let content = world.random_bytes(3 * MB);
+        let small = sleep(20 * SECOND).then(|()| client.publish_bytes("file", content));
+        let (doomed, small) = futures::join!(doomed, small);
+        assert!(doomed.is_err());
+        assert!(!matches!(small, Err(PublishError::RoomTaken)), "K1: a file that fits is refused");
+    });
+}
+
 #[test]
 fn room_that_a_running_publish_has_taken_is_not_called_full() {
     for head_start in [10, 30] {

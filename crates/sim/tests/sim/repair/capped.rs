@@ -1,7 +1,14 @@
 //! P4 under a cap at which a holder moves its own data in two hours, as at full size.
 
+use std::{future::ready, sync::Arc};
+
+use parking_lot::Mutex;
 use shelf_format::BLOCK_BYTES;
-use shelf_server::Limits;
+use shelf_net::rpc::Peers;
+use shelf_server::{
+    Limits,
+    repair::calls::{Digest, Digests, Intake, Need, Possession, Refill, Retiring, Supply, Which},
+};
 
 use super::*;
 
@@ -122,6 +129,55 @@ fn a_loss_heals_under_the_cap_while_others_retire_into_the_reserve() {
         sleep(P4).await;
         assert_eq!(short_of_copies(&cluster), 0, "hand-overs have used up the cap");
     });
+}
+
+/// One holder retires. Returns the needs with which its co-holders offer its blocks to another.
+fn needs_of_hand_overs(is_on_0_4: bool) -> Vec<Need> {
+    World::run(3, async |world| {
+        let cluster = settled(&world, ClusterSpec::default()).await;
+        let (all, needs) = (all_holders(&cluster), Arc::new(Mutex::new(Vec::new())));
+        for (server, room) in [(all[0], Intake::Closed), (all[1], Intake::Open)] {
+            let (held, needs) = (server.store().positions(..), needs.clone());
+            server.restart_answering(|_, router| {
+                let listed = if room == Intake::Open { held.clone() } else { Vec::new() };
+                let state = move |at| {
+                    if listed.contains(&at) { Possession::Holds } else { Possession::Lacks }
+                };
+                router.route::<Digest>(move |_, _| {
+                    ready(Digests { room, is_empty: false, summaries: Vec::new() })
+                });
+                router.route::<Which>(move |_, it| {
+                    ready((room, it.0.into_iter().map(&state).collect()))
+                });
+                router.route::<Supply>(move |_, Supply(offers)| {
+                    needs.lock().extend(offers.iter().map(|it| it.1));
+                    ready(vec![true; offers.len()])
+                });
+                if !is_on_0_4 {
+                    router.route::<Retiring>(move |_, it| {
+                        ready(Some(it.0.iter().map(|at| held.contains(at)).collect()))
+                    });
+                }
+            });
+        }
+        // This has the others survey its part of the ring.
+        let peers = Peers::new(all[0].machine.host(), all[0].id());
+        for holder in &all[2..] {
+            peers.call(&holder.member.contact, &Refill, PROMPT).await.unwrap();
+        }
+        sleep(PROMPT).await;
+        let needs = needs.lock().clone();
+        assert!(!needs.is_empty());
+        needs
+    })
+}
+
+#[test]
+#[should_panic(expected = "B223:")]
+fn known_bug_b223_the_blocks_of_a_holder_that_retires_on_version_0_4_give_way_to_missing_ones() {
+    let are_moves = |needs: Vec<Need>| needs.iter().all(|it| *it == Need::Move);
+    assert!(are_moves(needs_of_hand_overs(false)));
+    assert!(are_moves(needs_of_hand_overs(true)), "B223: hand-overs are as urgent as a loss");
 }
 
 /// A decode takes 16 blocks of its server's cap, while the copies that it has promised wait.
