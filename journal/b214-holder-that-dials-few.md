@@ -27,6 +27,17 @@ The caller keeps those that are left in a large outage from blaming themselves.
 
 **Cost.** Up to 32 dials in place of 8, in the minutes when the first one fails.
 
-**Left.** A holder that reaches just over a third misses all 20 candidates of about one block in 3,000. It matters only if it has that block's last copy: `known_bug_b214_so_is_one_that_can_dial_half_and_none_of_a_blocks_candidates`.
-
 **Tests.** In `repair::failing`: `a_last_holder_that_can_dial_few_of_a_large_fleet_is_replaced`, which failed before, and `the_holders_that_are_left_of_a_large_fleet_do_not_blame_their_lines`.
+
+## Holders that reach over a third
+
+**How it showed.** Such a holder stays on the roster, and misses all 20 candidates of about one block in 3,000. If it had that block's last copy, nobody else knew of the gap.
+
+**Fix** (`repair/jobs/stranded.rs`). Once the block is overdue, the holder tells one that it can reach (call 103, `Stranded`). That one asks the candidates itself.
+If the caller has the only copy, and none that should have one is silent there too, it sends the usual `Rebuild`. So a partition or an outage causes no decode, and the taker may run 0.4.
+
+**Turned down.** Leaving the roster over one such block, which would move all of the holder's data.
+
+**Cost.** One new call, at each survey of such a block, and 16 reads to decode it. The helper must be upgraded.
+
+**Test.** `repair::failing::a_last_holder_that_can_dial_half_and_none_of_a_blocks_candidates_gets_help`, which was the expected failure.

@@ -24,8 +24,8 @@ use crate::{
 const CALL_CONNECTIONS_MAX: usize = 8192;
 
 /// The kinds of the holder's calls, of repair's, and of those about notices, parcels and picks.
-const BLOCK_CALLS: [RangeInclusive<u8>; 6] =
-    [10..=19, 50..=59, 60..=69, 70..=79, 100..=100, 115..=115];
+const BLOCK_CALLS: [RangeInclusive<u8>; 7] =
+    [10..=19, 50..=59, 60..=69, 70..=79, 100..=100, 103..=103, 115..=115];
 /// A guard hands in the blocks that it held before, and says whether it has any left, and which.
 const DRAIN: u8 = 57;
 /// Holders that know of no feed also ask it for the notices that it had.

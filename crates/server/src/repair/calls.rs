@@ -18,6 +18,8 @@ pub const RANGES_MAX: usize = 256;
 pub const BLOCKS_MAX: usize = 16;
 /// Blocks that one call asks to have proved.
 pub const PROOFS_MAX: usize = 64;
+/// Blocks in one [`Stranded`].
+pub const STRANDED_MAX: usize = 256;
 
 /// How much a server will take. Past anything but `Open`, copies may lie with later candidates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -90,6 +92,10 @@ pub struct TakeOver(pub Vec<u64>);
 /// "These have no copy left." The reply says which of them the receiver has or will decode.
 #[derive(Serialize, Deserialize)]
 pub struct Rebuild(pub Vec<BlockAddress>);
+
+/// "I have the only copy of these, and those who should take them do not answer me."
+#[derive(Serialize, Deserialize)]
+pub struct Stranded(pub Vec<BlockAddress>);
 
 /// Fetches blocks from a server that offered to [`Supply`] them. The reply covers as many of the
 /// first positions as the sender's cap allows.
@@ -181,5 +187,6 @@ calls! {
     75: Retiring => Option<Vec<bool>>;
     76: Twins => Vec<Option<BlockAddress>>;
     77: StillHas => Option<Vec<bool>>;
+    103: Stranded => ();
     115: TakeOver => Vec<bool>;
 }

@@ -29,6 +29,7 @@ use futures::{
 };
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
+use shelf_format::BlockAddress;
 use shelf_net::{
     host::Pool,
     identity::ServerId,
@@ -184,6 +185,14 @@ impl Repair {
     ) -> T {
         let (_thread, repair) = (self.job_thread.acquire().await, self.clone());
         self.node.host.blocking(move || work(&repair)).await
+    }
+
+    /// The addresses of the blocks that are here at `positions`.
+    async fn addresses(self: &Arc<Self>, positions: Vec<u64>) -> Vec<BlockAddress> {
+        let read = |repair: &Self| {
+            positions.into_iter().filter_map(|it| repair.store.address_at(it).ok()?).collect()
+        };
+        self.work(read).await
     }
 
     async fn call<C: Call>(&self, peer: ServerId, call: &C) -> Option<C::Reply> {

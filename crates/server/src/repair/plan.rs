@@ -209,6 +209,13 @@ impl Group {
         self.one_per_operator((0..self.candidates.len()).filter(holds))
     }
 
+    /// Whether the block has one copy, and only silent candidates may take another.
+    pub fn is_stranded(&self, block: usize) -> bool {
+        self.holders(block).len() == 1
+            && self.candidates.iter().any(|it| matches!(it.answer, Answer::Silent))
+            && self.plan(block) == NextAction::Short
+    }
+
     /// Whether a retiring server says that it has yet to hand the block over.
     pub fn is_retiring(&self, block: usize) -> bool {
         (0..self.candidates.len()).any(|it| self.state(it, block) == Some(State::Retiring))

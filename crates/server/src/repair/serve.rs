@@ -22,7 +22,8 @@ use super::{
     Repair,
     calls::{
         BLOCKS_MAX, Digest, Digests, Drain, Drained, LIST_MAX, Need, Nudge, PROOFS_MAX, Prove,
-        Pull, RANGES_MAX, Rebuild, Refill, Retiring, Supply, TakeOver, Twins, Which, proof,
+        Pull, RANGES_MAX, Rebuild, Refill, Retiring, STRANDED_MAX, Stranded, Supply, TakeOver,
+        Twins, Which, proof,
     },
     machine::{Capacity, Event, FetchQueue},
 };
@@ -32,6 +33,8 @@ use crate::holder::Space;
 const DRAIN_TICK: Duration = Duration::from_millis(250);
 /// Each position of a nudge causes a survey, and costs the caller this much of its turn.
 const NUDGE_TIME: Duration = Duration::from_millis(1);
+/// One call for help makes this server ask many others, so a peer gets few.
+const HELP_REST: Duration = Duration::from_secs(5);
 
 struct Service {
     repair: Arc<Repair>,
@@ -40,6 +43,8 @@ struct Service {
     turns: Turns,
     /// Pulls wait for the cap, which must not hold up the same peer's questions.
     pull_turns: Turns,
+    /// So must not the calls that this server makes for a peer.
+    help_turns: Turns,
 }
 
 /// Lets each peer in once at a time. The roster bounds its size.
@@ -47,12 +52,13 @@ struct Service {
 struct Turns(Mutex<BTreeMap<ServerId, Arc<Turn<()>>>>);
 
 pub fn add_routes(repair: &Arc<Repair>, router: &mut Router) {
-    let (turns, pull_turns) = Default::default();
+    let (turns, pull_turns, help_turns) = Default::default();
     let service = Arc::new(Service {
         repair: repair.clone(),
         threads: [1, 1].map(Semaphore::new),
         turns,
         pull_turns,
+        help_turns,
     });
     service.route(router, |repair, _, call| repair.digests(&call));
     service.route(router, |repair, _, Which(positions)| {
@@ -105,6 +111,8 @@ pub fn add_routes(repair: &Arc<Repair>, router: &mut Router) {
     router.route::<Nudge>(move |peer, call| own.clone().nudge(peer, call));
     let own = service.clone();
     router.route::<Pull>(move |peer, call| own.clone().pull(peer, call));
+    let own = service.clone();
+    router.route::<Stranded>(move |peer, call| own.clone().help(peer, call));
     router.route::<Drain>(move |peer, call| service.clone().drain(peer, call));
 }
 
@@ -175,6 +183,12 @@ impl Service {
         let rest = NUDGE_TIME * positions.len().min(LIST_MAX) as u32;
         self.work(false, move |repair| repair.nudged(&peer, &positions)).await;
         sleep(rest).await;
+    }
+
+    async fn help(self: Arc<Self>, peer: ServerId, Stranded(blocks): Stranded) {
+        let _turn = self.help_turns.wait(peer).await;
+        self.repair.help(peer, at_most(&blocks, STRANDED_MAX).to_vec()).await;
+        sleep(HELP_REST).await;
     }
 
     /// A guard's blocks get only the bandwidth and the room that repair does not need.

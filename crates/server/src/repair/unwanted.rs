@@ -166,11 +166,4 @@ impl Repair {
         [refused, self.refused_by_0_4(blocks).await]
             .map(|it| it.iter().map(BlockAddress::position).collect())
     }
-
-    async fn addresses(self: &Arc<Self>, positions: Vec<u64>) -> Vec<BlockAddress> {
-        let read = |repair: &Self| {
-            positions.into_iter().filter_map(|it| repair.store.address_at(it).ok()?).collect()
-        };
-        self.work(read).await
-    }
 }

@@ -4,6 +4,7 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use shelf_format::CheckedBlock;
 use shelf_net::{
+    host::Pool,
     identity::ServerId,
     placement::{self, HOLDER_HOUSES, Placement},
     roster::{Member, Roster},
@@ -78,9 +79,12 @@ impl Repair {
                 repair.conclude(group, attempt, &mut surveyed);
                 twins.extend(repair.kept_twins(group).into_iter().map(|it| (it, attempt)));
             }
-            (surveyed, twins)
+            (surveyed, twins, Vec::from_iter(groups.iter().flat_map(stranded)))
         };
-        let (mut surveyed, twins) = self.work(conclude).await;
+        let (mut surveyed, twins, stranded) = self.work(conclude).await;
+        if !stranded.is_empty() {
+            self.node.host.spawn(Pool::Work, self.clone().ask_for_help(stranded));
+        }
         for ((keeper, position, blocks), attempt) in twins {
             if self.audit(keeper, &blocks).await.contains(&false) {
                 let range = position..=position;
@@ -187,6 +191,14 @@ impl Repair {
             surveyed.unsettled.push(Unsettled { range: group.range.clone(), attempt, is_short });
         }
     }
+}
+
+fn stranded(group: &Group) -> Vec<u64> {
+    let runs = if group.is_overdue { group.runs() } else { Vec::new() }.into_iter();
+    runs.filter(|run| group.is_stranded(run.start))
+        .flatten()
+        .map(|it| group.positions[it])
+        .collect()
 }
 
 /// The holders in `roster` that `other` lacks, or places differently.

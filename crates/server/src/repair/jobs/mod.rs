@@ -5,6 +5,7 @@ mod fetch;
 mod reports;
 mod scrub;
 mod siblings;
+mod stranded;
 mod surplus;
 mod sweep;
 

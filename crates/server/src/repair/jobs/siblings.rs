@@ -122,7 +122,7 @@ impl Repair {
     }
 
     /// Asks each block's takers in turn, until one accepts.
-    async fn request_rebuilds(&self, mut takers: BTreeMap<BlockAddress, Vec<ServerId>>) {
+    pub(super) async fn request_rebuilds(&self, mut takers: BTreeMap<BlockAddress, Vec<ServerId>>) {
         for turn in 0.. {
             takers.retain(|_, order| turn < order.len());
             let mut requests = BTreeMap::<_, Vec<_>>::new();

@@ -217,12 +217,14 @@ fn a_last_holder_that_can_dial_few_of_a_large_fleet_is_replaced() {
 }
 
 #[test]
-#[should_panic(expected = "B214:")]
-fn known_bug_b214_so_is_one_that_can_dial_half_and_none_of_a_blocks_candidates() {
+fn a_last_holder_that_can_dial_half_and_none_of_a_blocks_candidates_gets_help() {
     World::run(13, async |world| {
         let (cluster, _) = with_a_stranded_block(&world, 32).await;
         sleep(P4).await;
-        assert_eq!(short_of_copies(&cluster), 0, "B214: a block keeps its only copy");
+        assert_eq!(short_of_copies(&cluster), 0, "a block keeps its only copy");
+        let decoded = cluster.metric("repair_stripes_decoded");
+        sleep(P4 / 3).await;
+        assert_eq!(cluster.metric("repair_stripes_decoded"), decoded);
     });
 }
 
