@@ -6,7 +6,7 @@ use hayro::hayro_syntax::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::decode_string;
+use crate::{decode_string, layers};
 
 const NOTES_MAX: usize = 500;
 /// Of all the notes of a page.
@@ -46,6 +46,8 @@ pub fn notes(page: &Page<'_>, is_first: bool) -> (Vec<Note>, bool) {
         {
             continue;
         }
+        // It could not be taken out, so it may cover something.
+        lacks_marks |= layers::is_off(&annotation, page.xref(), page.xref().root_id().into());
         let is_drawn = annotation.contains_key("AP");
         let note =
             if kind == "Widget" { entry(&annotation, is_drawn) } else { comment(&annotation) };

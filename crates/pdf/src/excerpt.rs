@@ -88,6 +88,11 @@ impl<'a> Excerpt<'a> {
         }
     }
 
+    /// Puts `body` in the place of an object that has been copied.
+    pub fn replace(&mut self, id: ObjRef, body: &[u8]) {
+        self.write(id.obj_number, id.gen_number.unsigned_abs(), body);
+    }
+
     /// The excerpt as a PDF. Without a `catalog` it has no pages, and serves to read objects.
     pub fn open(&mut self, catalog: Option<ObjRef>) -> Result<Pdf, Error> {
         let (mut numbers, mut entries) = (String::new(), Vec::new());

@@ -6,20 +6,14 @@ use std::sync::{
 };
 
 use hayro::{
-    PixmapSettings, RenderCache, RenderSettings,
-    hayro_interpret::InterpreterSettings,
-    hayro_syntax::{
-        content::ops::TypedInstruction,
-        object::{Array, Stream},
-        page,
-    },
-    vello_cpu::color::palette::css::WHITE,
+    PixmapSettings, RenderCache, RenderSettings, hayro_interpret::InterpreterSettings,
+    hayro_syntax::page, vello_cpu::color::palette::css::WHITE,
 };
 
 use crate::{
-    Error, Page, Request, Transcriber, annotations, borders,
+    Error, Page, Request, Transcriber, annotations, borders, content,
     excerpt::{Excerpt, Fetch},
-    needs, page_tree,
+    layers, needs, page_tree,
 };
 
 /// The widest picture: enough for a sheet of A4 or Letter that was scanned at 600 dots an inch.
@@ -50,6 +44,7 @@ pub fn with_page<T>(
     let catalog = excerpt.start()?;
     let (count, path) = page_tree::find(excerpt, catalog, index)?;
     needs::gather(excerpt, catalog, &path)?;
+    layers::hide_annotations(excerpt, catalog, *path.last().ok_or(Error::Damaged)?)?;
     let (pdf, id) = (excerpt.open(Some(catalog))?, path.last().map(|id| (*id).into()));
     let page = pdf.pages().iter().find(|page| page.raw().obj_id() == id);
     take(page.ok_or(Error::Damaged)?, count)
@@ -61,7 +56,7 @@ fn render(page: &page::Page<'_>, count: u32, request: Request) -> Result<Page, E
     // The renderer guesses a size then, which may cut content off.
     let area = page.intersected_crop_box();
     let has_no_size = area.width().min(area.height()) < 1.0;
-    let incomplete = Arc::new(AtomicBool::new(has_no_size || has_broken_content(page)));
+    let incomplete = Arc::new(AtomicBool::new(has_no_size || content::is_broken(page)));
     let flag = incomplete.clone();
     let settings = InterpreterSettings {
         warning_sink: Arc::new(move |_| flag.store(true, Relaxed)),
@@ -77,19 +72,4 @@ fn render(page: &page::Page<'_>, count: u32, request: Request) -> Result<Page, E
     let incomplete =
         incomplete.load(Relaxed) || text.lacks_glyphs || text.is_misblended || lacks_marks;
     Ok(Page { count, png, words: text.words, notes, incomplete, scan_width: text.scan_width })
-}
-
-/// The renderer skips content and pictures that are absent or do not unpack, with no warning.
-fn has_broken_content(page: &page::Page<'_>) -> bool {
-    let parts = page.raw().get::<Array<'_>>("Contents");
-    let parts = parts.iter().flat_map(Array::filter_iter::<Stream<'_>>);
-    let mut instructions = page.typed_operations();
-    while let Some(instruction) = instructions.next() {
-        if let TypedInstruction::XObject(drawn) = instruction
-            && page.resources().get_x_object(drawn.0).is_none()
-        {
-            return true;
-        }
-    }
-    parts.chain(page.raw().get("Contents")).any(|part| part.decoded().is_err())
 }

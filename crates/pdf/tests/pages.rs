@@ -436,3 +436,49 @@ fn a_ticked_box_is_drawn_whatever_its_value_is_called() {
         assert_eq!(page_with("", &tick).text(), "a form", "{state}");
     }
 }
+
+#[test]
+fn content_that_the_renderer_breaks_off_is_admitted() {
+    let is_admitted = |content: &str, form: &str| {
+        let mut file = File::sample();
+        file.end_with_table().stream(20, "", content);
+        file.stream(6, "/Subtype/Form/BBox[0 0 200 100]", form);
+        file.end_with_table().draw(0).0.unwrap().incomplete
+    };
+    let line = |number: &str| format!("0 0 m 9 {number} l S {}", saying("more"));
+    assert!(is_admitted(&line("--5"), "") && is_admitted("/Form Do", &line("--5")));
+    assert!(is_admitted("BT /F 12 Tf (text) --5 Tj ET", ""));
+    for sound in [&line("5"), "/Form Do /Form Do", "BX 1 unknown EX % a comment", ""] {
+        assert!(!is_admitted(sound, &line("5")), "{sound}");
+    }
+}
+
+#[test]
+fn a_note_on_a_layer_that_is_off_is_not_drawn() {
+    let draw = |settings: &str, layer: &str, is_inline: bool| {
+        let mut file = File::sample();
+        let layers = format!("/OCProperties<</OCGs[30 0 R 31 0 R]/D<<{settings}>>>>");
+        file.end_with_table().object(1, &format!("<</Type/Catalog/Pages 2 0 R{layers}>>"));
+        (30..32).for_each(|number| file.object(number, "<</Type/OCG/Name(a)>>"));
+        let stamp = format!("<</Subtype/Stamp/Rect[0 0 200 100]/AP<</N 6 0 R>>/OC {layer}>>");
+        file.object(32, &stamp);
+        let listed = if is_inline { &stamp } else { "32 0 R" };
+        file.object(10, &format!("<</Type/Page/Annots[{listed}]>>"));
+        let page = file.end_with_table().draw(0).0.unwrap();
+        (page.text() == "a form", page.incomplete)
+    };
+    let both = |policy| format!("<</Type/OCMD/OCGs[30 0 R 31 0 R]{policy}>>");
+    for (settings, layer, is_drawn) in [
+        ("/OFF[30 0 R]", "30 0 R", false),
+        ("/OFF[31 0 R]", "30 0 R", true),
+        ("/BaseState/OFF", "30 0 R", false),
+        ("/BaseState/OFF/ON[30 0 R]", "30 0 R", true),
+        ("/OFF[30 0 R]", &both(""), true),
+        ("/OFF[30 0 R]", &both("/P/AllOn"), false),
+        ("/OFF[30 0 R]", "<</Type/OCMD/OCGs 30 0 R>>", false),
+    ] {
+        assert_eq!(draw(settings, layer, false), (is_drawn, false), "{settings} {layer}");
+    }
+    // One that is no object of its own cannot be taken out.
+    assert!(draw("/OFF[30 0 R]", "30 0 R", true).1);
+}
