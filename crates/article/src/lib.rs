@@ -114,7 +114,7 @@ pub struct Attributes {
     /// Of a table's cell.
     pub align: Option<Align>,
     /// The columns and rows that a cell covers.
-    pub span: Option<(u8, u8)>,
+    pub span: Option<(u16, u16)>,
     /// A list's first number.
     pub start: Option<i32>,
     /// The number of a list's item.

@@ -37,6 +37,8 @@ struct Context {
     level: usize,
     /// The author has set a direction.
     is_directed: bool,
+    /// It is quoted or struck out, so a heading in it is no title of the article.
+    is_disowned: bool,
     /// What styles do to the text.
     is_struck: bool,
     is_unseen: bool,
@@ -179,7 +181,8 @@ impl Builder<'_> {
 
         let (start, before) = (self.article.parts.len(), self.letters);
         self.article.parts.push(Part::End);
-        self.children(node, context)?;
+        let is_disowned = context.is_disowned || matches!(tag, Blockquote | Q | Del | S);
+        self.children(node, Context { is_disowned, ..context })?;
         let is_heading = matches!(tag, H1 | H2 | H3 | H4 | H5 | H6);
         let is_block = matches!(tag, P | Blockquote | Ul | Ol | Dl | Table | Figcaption);
         if (is_heading || is_block) && !context.is_directed {
@@ -187,7 +190,7 @@ impl Builder<'_> {
         }
         self.article.parts[start] = Part::Start(tag, attributes);
         self.article.parts.push(Part::End);
-        let leads = before.total() <= LETTERS_BEFORE_TITLE_MAX;
+        let leads = before.total() <= LETTERS_BEFORE_TITLE_MAX && !is_disowned;
         if tag == H1 && leads && self.heading.is_none() && !node.children.is_empty() {
             self.heading = Some(start..self.article.parts.len());
         }
@@ -287,14 +290,15 @@ fn attributes(node: &Node) -> Attributes {
     let styled = node.attribute("style").and_then(|style| style.strip_prefix("text-align:"));
     let align = node.attribute("align").or(styled).filter(|_| is_cell);
     let number = |name| node.attribute(name)?.trim().parse::<i32>().ok();
-    let count =
-        |name| number(name).filter(|it| *it >= 0).map_or(1, |it| it.min(u8::MAX.into()) as u8);
+    let count = |name, most| number(name).filter(|it| *it >= 0).map_or(1, |it| it.min(most) as u16);
+    // HTML's own limits.
+    let span = (count("colspan", 1000), count("rowspan", 65_534));
     let is_numbered = matches!(node.tag(), "ol" | "li");
     Attributes {
         dir: node.attribute("dir").and_then(named),
         lang: node.attribute("lang").filter(is_language).map(Into::into),
         align: align.and_then(|text| named(text.trim_matches([' ', ';']))),
-        span: Some((count("colspan"), count("rowspan"))).filter(|it| is_cell && *it != (1, 1)),
+        span: Some(span).filter(|it| is_cell && *it != (1, 1)),
         start: number("start").filter(|_| node.tag() == "ol"),
         value: number("value").filter(|_| node.tag() == "li"),
         numerals: node

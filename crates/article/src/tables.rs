@@ -37,7 +37,7 @@ pub fn check(parts: &[Part]) -> Result<(), Error> {
 }
 
 impl Grid {
-    fn add(&mut self, (columns, rows): (u8, u8)) {
+    fn add(&mut self, (columns, rows): (u16, u16)) {
         let columns = usize::from(columns.max(1));
         self.row += columns;
         self.widest = self.widest.max(self.row);

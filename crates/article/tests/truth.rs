@@ -172,3 +172,20 @@ fn every_word_of_a_markdown_file_is_shown() {
         assert_eq!((missing, article.left_out), (None, false), "{source}\n{shown}");
     }
 }
+
+#[test]
+fn a_tall_cell_keeps_its_rows() {
+    let (_, article) = read(Html, "<table><tr><td rowspan=300 colspan=300>a");
+    let spans = article.parts.iter().filter_map(|part| match part {
+        Part::Start(_, attributes) => attributes.span,
+        _ => None,
+    });
+    assert!(spans.map(|(columns, rows)| [usize::from(columns), rows.into()]).eq([[300, 300]]));
+}
+
+#[test]
+fn a_heading_that_is_quoted_or_struck_stays_where_it_is() {
+    assert_eq!(read(Markdown, "A forgery:\n\n> # Resigns").0, "A forgery:Resigns");
+    assert_eq!(read(Html, "Once: <del><h1>Resigns</h1></del>").0, "Once: Resigns");
+    assert_eq!(read(Html, "Menu<div><h1>Title</h1></div>").0, "TitleMenu");
+}
