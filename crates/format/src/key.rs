@@ -55,6 +55,12 @@ impl FileKey {
                 (_, found) => best = Some(found),
             }
         }
+        // The damaged one may be the one that was meant.
+        if let Some(Ok(key)) = &best
+            && pasted::has_rival(text, PREFIX, &key.expose_text())
+        {
+            return Err(KeyError::Damaged);
+        }
         best.unwrap_or_else(|| {
             // With its prefix damaged, a key still shows as a word far longer than any real one.
             let mut words = text.split(|c: char| !c.is_ascii_alphanumeric());

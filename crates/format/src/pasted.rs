@@ -142,6 +142,24 @@ fn is_label(letters: &str, start: &str) -> bool {
     !rest.starts_with('q') && sample.is_none_or(is_wordy)
 }
 
+/// Whether `text` has a good part of another secret beside the whole one that is spelled `whole`.
+pub(crate) fn has_rival(text: &str, prefix: Hrp, whole: &str) -> bool {
+    const PIECE_CHARS: usize = 20;
+    /// One wrong character spoils one piece of a copy of `whole`.
+    const FOREIGN_PIECES_MIN: usize = 2;
+    let letters = letters_and_digits(text);
+    starts(&letters, prefix).into_iter().any(|at| {
+        let body = &letters[at + prefix.len() + 1..letters.len().min(at + whole.len())];
+        // Each of our other kinds starts with that word too.
+        let body = body.split("shelf").next().unwrap_or_default();
+        let pieces = body.as_bytes().chunks_exact(PIECE_CHARS).flat_map(str::from_utf8);
+        let is_data =
+            |piece: &&str| piece.chars().all(|it| ALPHABET.contains(it)) && is_random(piece);
+        let foreign = pieces.filter(is_data).filter(|piece| !whole.contains(piece));
+        !is_label(&letters[at..], &format!("{prefix}1")) && foreign.count() >= FOREIGN_PIECES_MIN
+    })
+}
+
 /// The first whole secret in `text`, or else what is wrong with the first.
 pub(crate) fn best<const BYTES: usize>(
     text: &str,

@@ -115,6 +115,22 @@ fn a_shelfs_number_in_a_list_is_no_damaged_key() {
 }
 
 #[test]
+fn a_damaged_key_is_not_replaced_by_another_in_the_same_message() {
+    let ((older, quoted), (_, wanted)) = (key(1), key(2));
+    for damaged in [&wanted[..wanted.len() - 1], &wanted[..80], &wanted.replacen('q', "o", 2)] {
+        let message = format!("Use this one: {damaged}\n\n> Here it is: {quoted}");
+        assert_eq!(FileKey::find(&message), Err(KeyError::Damaged));
+    }
+    // A spoilt copy of the same key names nothing else.
+    let pass = Pass::from_seed([1; 32]).expose_text();
+    for copy in
+        [format!("{}{}", &quoted[..70], &quoted[71..]), format!("{} {}", &quoted[..9], *pass)]
+    {
+        assert_eq!(FileKey::find(&format!("{copy} {quoted}")), Ok(older.clone()));
+    }
+}
+
+#[test]
 fn a_key_in_mixed_case_is_no_attachment() {
     let (key, text) = key(1);
     let mixed = text[..40].to_uppercase() + &text[40..];
