@@ -43,7 +43,7 @@ pub(super) struct Feed {
     pub(super) queue: Vec<(Rank, Place)>,
     /// Entries after this one are new: the last of the kept ones, or else of the first page read.
     pub(super) known_through: Option<u64>,
-    /// Later editions are new too. It is set for a follow that was kept without its entries.
+    /// Later editions are new too. It is when the reader followed it, unless its entries were kept.
     pub(super) followed_at: Option<u64>,
 }
 

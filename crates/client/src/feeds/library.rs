@@ -79,6 +79,17 @@ impl Library {
         Ok(())
     }
 
+    /// As [`follow`](Self::follow), at the reader's wish. What appears from now on is new, however
+    /// long the feed's first lookup takes.
+    pub(super) fn follow_from_now(&mut self, addresses: &[Address]) -> Result<(), FollowError> {
+        let now = self.client.carrier().host().unix_time().as_secs();
+        let new = BTreeSet::from_iter(addresses.iter().filter(|it| !self.feeds.contains_key(it)));
+        self.follow(addresses, FOLLOWS_MAX)?;
+        let added = self.feeds.values_mut().filter(|feed| new.contains(&feed.address));
+        added.for_each(|feed| feed.followed_at = Some(now));
+        Ok(())
+    }
+
     /// A reader who unfollows the front page does not get the next one either.
     pub(super) fn unfollow(&mut self, address: &Address) -> bool {
         let was_followed = self.feeds.remove(address).is_some();

@@ -172,7 +172,7 @@ impl Feeds {
 
     /// Follows all of `addresses`, or none.
     pub fn follow_all(&self, addresses: &[Address]) -> Result<(), FollowError> {
-        self.shared.change(|library| library.follow(addresses, FOLLOWS_MAX))
+        self.shared.change(|library| library.follow_from_now(addresses))
     }
 
     /// Forgets a feed and its stories. Says whether it was followed.

@@ -35,9 +35,9 @@ pub struct Snapshot {
     /// version 0.4 must read too, leaves it out.
     #[serde(skip)]
     pub unchecked: BTreeSet<Address>,
-    /// When the feeds that [`Self::follow`] has added were followed, if that is known.
+    /// When those were followed, if that is known. The encoding leaves it out too.
     #[serde(skip)]
-    followed_at: BTreeMap<Address, u64>,
+    pub followed_at: BTreeMap<Address, u64>,
 }
 
 /// Names one feed's copy of a story.
@@ -142,8 +142,10 @@ impl Library {
         let (mut borrowed, follows): (Vec<_>, _) =
             self.feeds.values().map(keep).partition(is_borrowed);
         let unchecked = self.feeds.values().filter(|feed| feed.known_through.is_none());
+        let times = unchecked.clone().filter_map(|it| Some((it.address.clone(), it.followed_at?)));
+        let followed_at = times.collect();
         let unchecked = unchecked.map(|feed| feed.address.clone()).collect();
-        Snapshot { follows, front_page: borrowed.pop(), unchecked, followed_at: BTreeMap::new() }
+        Snapshot { follows, front_page: borrowed.pop(), unchecked, followed_at }
     }
 
     pub(super) fn arrived(&self) -> Vec<Arrived> {
@@ -173,7 +175,8 @@ impl Library {
         for kept in snapshot.follows.into_iter().chain(snapshot.front_page) {
             let Some(feed) = self.feeds.get_mut(&kept.address) else { continue };
             let was_checked = !snapshot.unchecked.contains(&kept.address);
-            feed.followed_at = snapshot.followed_at.get(&kept.address).copied();
+            feed.followed_at =
+                snapshot.followed_at.get(&kept.address).copied().or(feed.followed_at);
             feed.restore(kept, was_checked);
         }
         let feeds = Vec::from_iter(self.feeds.values());

@@ -185,6 +185,9 @@ fn the_first_entries_of_a_kept_feed_are_new_unless_it_was_never_checked() {
         (["empty", "old"].map(|it| reporter.at(it)), reporter.publish(net.file(3000)));
     let [empty_address, old_address] = [&empty, &old].map(|feed| create(feed, "Lantern"));
     post(&reporter, &old, "Before the follow", &key).ok();
+    // Once its edition has come, it is older than the follow.
+    reporter.run("follow").input(&old_address).ok();
+    ready_stories(&reporter, 1);
     keep(&reader, "--size 0");
     reader.run("follow").input(&empty_address).ok();
     eventually("the feed is checked", || reader.run("follows").json()[0]["checking"] == false);
@@ -196,7 +199,7 @@ fn the_first_entries_of_a_kept_feed_are_new_unless_it_was_never_checked() {
     post(&reporter, &empty, "While away", &key).ok();
     // The reporter sees the edition come, so that the reader's first lookup finds the entry.
     reporter.run("follow").input(&empty_address).ok();
-    ready_stories(&reporter, 1);
+    ready_stories(&reporter, 2);
     reader.start("").ok();
     keep(&reader, "");
     ready_stories(&reader, 2);
@@ -206,6 +209,15 @@ fn the_first_entries_of_a_kept_feed_are_new_unless_it_was_never_checked() {
 
 #[test]
 fn entries_are_new_since_a_follow_that_was_made_before_the_passphrase() {
+    assert_new_since_an_offline_follow(false);
+}
+
+#[test]
+fn entries_are_new_since_a_follow_whose_feed_was_not_read_before_the_stop() {
+    assert_new_since_an_offline_follow(true);
+}
+
+fn assert_new_since_an_offline_follow(is_unlocked: bool) {
     let net = Net::up(FLAGS);
     let (reporter, reader) = (net.publisher("--lane desk"), net.reader("--lane desk"));
     let (feed, key) = (reporter.at("feed"), reporter.publish(net.file(3000)));
@@ -215,6 +227,9 @@ fn entries_are_new_since_a_follow_that_was_made_before_the_passphrase() {
     ready_stories(&reporter, 1);
     keep(&reader, "--size 0");
     restart(&reader, "--offline");
+    if is_unlocked {
+        keep(&reader, "");
+    }
     reader.run("follow").input(address).ok();
     reader.run("client stop").ok();
 

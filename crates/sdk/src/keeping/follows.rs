@@ -2,7 +2,8 @@
 //!
 //! It is a version byte, a salt, a public key and the sealed, padded contents. Argon2id turns the
 //! passphrase and the salt into the key. Version 1 had no public key, and held only the follows.
-//! The padding begins with the unchecked feeds, where version 0.4 wrote zeros and reads nothing.
+//! The padding begins with the unchecked feeds and then the times of their follows, where version
+//! 0.4 wrote zeros and reads nothing.
 
 use std::{
     fs::{self, File},
@@ -91,8 +92,11 @@ impl FollowsFile {
         let text = unpad(padded).ok_or(KeepError::Wrong)?;
         let (secrets, mut snapshot): (_, Snapshot) =
             wire::decode(text).map_err(|_| KeepError::Wrong)?;
-        let unchecked = unpad(&padded[4 + text.len()..]).and_then(|it| wire::decode(it).ok());
-        snapshot.unchecked = unchecked.unwrap_or_default();
+        let rest = &padded[4 + text.len()..];
+        let unchecked = unpad(rest).unwrap_or_default();
+        let times = rest.get(4 + unchecked.len()..).and_then(unpad).unwrap_or_default();
+        snapshot.unchecked = wire::decode(unchecked).unwrap_or_default();
+        snapshot.followed_at = wire::decode(times).unwrap_or_default();
         let saved = Some(blake3::hash(text));
         Ok((Self { header: header.to_vec(), cipher, secrets, saved, bytes: 0 }, snapshot))
     }
@@ -109,10 +113,11 @@ impl FollowsFile {
     pub(super) fn save(&mut self, home: &Home, snapshot: &Snapshot) -> anyhow::Result<()> {
         let encoded = Zeroizing::new(wire::encode(&(&self.secrets, snapshot)));
         let unchecked = Zeroizing::new(wire::encode(&snapshot.unchecked));
-        self.bytes =
-            (8 + encoded.len() + unchecked.len()).next_power_of_two().max(PADDED_BYTES_MIN);
-        let lengths = [&encoded, &unchecked].map(|it| (it.len() as u32).to_le_bytes());
-        let parts = [&lengths[0][..], &encoded, &lengths[1], &unchecked];
+        let times = Zeroizing::new(wire::encode(&snapshot.followed_at));
+        let lengths = [&encoded, &unchecked, &times].map(|it| (it.len() as u32).to_le_bytes());
+        let parts = [&lengths[0][..], &encoded, &lengths[1], &unchecked, &lengths[2], &times];
+        let bytes: usize = parts.iter().map(|part| part.len()).sum();
+        self.bytes = bytes.next_power_of_two().max(PADDED_BYTES_MIN);
         let sealed = self.cipher.seal(&self.header, &parts, self.bytes);
         let hash = Some(blake3::hash(&encoded));
         let written =
