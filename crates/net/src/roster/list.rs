@@ -156,6 +156,16 @@ impl SignedList {
         silent.filter(move |entry| entry.changed < version).map(|entry| entry.member.id())
     }
 
+    /// The servers that have been silent ever since this steward admitted them, or last changed them.
+    /// Its first entries are left out, since it may have copied those from earlier stewards.
+    pub fn never_heard(&self) -> impl Iterator<Item = ServerId> {
+        let first = self.list.entries.iter().map(|entry| entry.described).min();
+        let silent = self.list.entries.iter().filter(|entry| entry.standing == Standing::Silent);
+        silent
+            .filter(move |entry| entry.changed == entry.described && Some(entry.described) > first)
+            .map(|entry| entry.member.id())
+    }
+
     pub fn member(&self, id: &ServerId) -> Option<&Member> {
         self.members().map(|(member, _)| member).find(|member| member.id() == *id)
     }

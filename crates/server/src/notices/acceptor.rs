@@ -2,10 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::future::join;
 use serde::{Deserialize, Serialize};
 use shelf_format::feed::{Ballot, FeedId, Notice};
 use shelf_net::{
     errand::Refusal,
+    identity::ServerId,
     notices::{Editions, SKEW_MAX, feed_subject, holders},
     permit::is_publisher,
     proposals::{ACCEPTORS, Outcome, Proposal, Step, Verdict, Vote, VoterRole, place_kept_for},
@@ -49,7 +51,7 @@ impl Call for Attest {
 
 pub(super) fn routes(notices: &Arc<Notices>, router: &mut Router) {
     let this = notices.clone();
-    router.route::<Propose>(move |_, Propose(proposal)| this.clone().vote(proposal));
+    router.route::<Propose>(move |courier, Propose(proposal)| this.clone().vote(proposal, courier));
     let this = notices.clone();
     router.route::<Attest>(move |_, Attest(proposal)| this.clone().attest(proposal));
 }
@@ -72,7 +74,7 @@ pub(super) fn check(node: &Node, proposal: &Proposal) -> Result<(), Refusal> {
 }
 
 impl Notices {
-    async fn vote(self: Arc<Self>, proposal: Proposal) -> Result<Vote, Refusal> {
+    async fn vote(self: Arc<Self>, proposal: Proposal, courier: ServerId) -> Result<Vote, Refusal> {
         let is_current = proposal.moment.abs_diff(self.now()) <= SKEW_MAX.as_secs();
         let roster = self.node.directory.current();
         let seats = proposal.voters(VoterRole::Acceptor, &roster);
@@ -83,7 +85,7 @@ impl Notices {
         }
         check(&self.node, &proposal)?;
         let outcome = match self.is_paid_for(&proposal) {
-            true => self.carry_out(&proposal).await?,
+            true => self.carry_out(&proposal, courier).await?,
             false => Outcome::Unpaid,
         };
         let (board, feed) = (self.node.board.lock(), proposal.feed());
@@ -94,15 +96,21 @@ impl Notices {
         Ok(Vote::sign(&self.node.identity, VoterRole::Acceptor, &proposal, verdict))
     }
 
-    async fn carry_out(self: &Arc<Self>, proposal: &Proposal) -> Result<Outcome, Refusal> {
+    async fn carry_out(
+        self: &Arc<Self>,
+        proposal: &Proposal,
+        courier: ServerId,
+    ) -> Result<Outcome, Refusal> {
         let (feed, moment) = (proposal.feed(), proposal.moment);
         let editions = Editions::of(&self.node.directory.network(), feed);
         match &proposal.step {
-            Step::Look => return Ok(Outcome::Agreed),
+            Step::Look => {
+                return self.find_missed(proposal, courier).await.map(|()| Outcome::Agreed);
+            }
             Step::Claim { place, .. } => {
                 let until = self.now() + place_kept_for(editions).as_secs();
                 self.lines.lock().join(feed, *place, moment, self.now(), until);
-                sleep(GATHER).await;
+                join(sleep(GATHER), self.find_missed(proposal, courier)).await.1?;
             }
             Step::Close(closing) => {
                 if may_close(&self.node.board.lock(), closing, editions.next(moment)) {
@@ -180,7 +188,11 @@ impl Notices {
             |it: &&Stamped| it.notice.rank() >= notice.rank() && !it.notice.contradicts(notice);
         let held =
             || self.node.board.lock().newest_stamped(&notice.feed()).filter(has_reached).cloned();
-        comes_true(|| held().is_some()).await;
+        let may_confirm = || self.may_confirm(&self.node.directory.current());
+        comes_true(|| held().is_some() && may_confirm()).await;
+        if !may_confirm() {
+            return Err(Refusal::Busy);
+        }
         // A notice from another holder is shown even if writing it failed.
         let _writing = self.writing.lock().await;
         let outcome = match held() {

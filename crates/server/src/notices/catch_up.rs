@@ -28,6 +28,8 @@ const SEARCH_PEERS: usize = 2 * HEARD_MAX;
 /// Enough that a few silent servers do not hold up the start.
 const PULLS_AT_ONCE: usize = 6;
 const RETRY: Duration = Duration::from_millis(500);
+/// How often a holder that waits asks again those that have answered.
+const ASK_AGAIN: Duration = Duration::from_secs(10);
 /// A guard refuses a holder that it has not heard of yet. One of version 0.4 always does.
 const REFUSAL_BELIEVED_AFTER: Duration = Duration::from_secs(60);
 
@@ -36,6 +38,7 @@ const REFUSAL_BELIEVED_AFTER: Duration = Duration::from_secs(60);
 struct Round {
     heard: Heard,
     searching_since: Option<Instant>,
+    asked_all_at: Option<Instant>,
 }
 
 impl Notices {
@@ -49,7 +52,7 @@ impl Notices {
             let mut round = Round::default();
             let keepers = self.catch_up(&mut round).await;
             let latest = round.heard.latest(&directory.current()).cloned().unwrap_or_default();
-            self.save(History { has_left: false, ..latest }).await;
+            self.save(History { has_left: false, ..latest.without(&self.never_ran()) }).await;
             self.seen_holders.lock().clear();
             *self.caught_up_among.lock() = keepers.clone();
             self.node.board.lock().is_caught_up = true;
@@ -82,6 +85,15 @@ impl Notices {
         is_caught_up && has_most_holders(roster) && !self.is_outdated(roster)
     }
 
+    /// Whether it has no hand-over to wait for. Acceptors of version 0.4 vote without one.
+    pub(super) fn may_confirm(&self, roster: &Roster) -> bool {
+        self.is_informed(roster) || self.names(&Keepers::of(roster))
+    }
+
+    fn names(&self, keepers: &Keepers) -> bool {
+        self.past.lock().history.as_ref().is_some_and(|it| it.names(keepers))
+    }
+
     fn is_outdated(&self, roster: &Roster) -> bool {
         self.has_lost_many(roster)
             || self.is_guard(roster)
@@ -112,12 +124,39 @@ impl Notices {
                 directory.changed(generation).await;
                 continue;
             }
+            let mut earlier = round.heard.servers();
+            earlier.remove(&self.node.id);
             round.heard.insert(self.node.id, Answer::Said(self.past.lock().clone()));
-            if self.has_heard_enough(&roster, round).await {
+            if self.has_heard_enough(&roster, round).await
+                && self.holds_together(&earlier, &roster, round).await
+            {
                 return Keepers::of(&roster);
             }
             sleep(RETRY).await;
         }
+    }
+
+    /// Whether enough of the last keepers answer at one time. One that was heard `earlier` and has
+    /// stopped since will not note this hand-over, and so could take part in another.
+    async fn holds_together(
+        self: &Arc<Self>,
+        earlier: &BTreeSet<ServerId>,
+        roster: &Roster,
+        round: &mut Round,
+    ) -> bool {
+        let last = round.heard.latest(roster).map(|it| &it.keepers);
+        let Some(last) = last.filter(|it| it.differ_from(&Keepers::of(roster))) else {
+            return true;
+        };
+        let doubted =
+            last.members(roster).map(|it| it.contact).filter(|it| earlier.contains(&it.id));
+        let doubted = Vec::from_iter(doubted);
+        if doubted.is_empty() {
+            return true;
+        }
+        doubted.iter().for_each(|it| round.heard.remove(&it.id));
+        self.compare_with(doubted, round, |_| false).await;
+        self.has_heard_enough(roster, round).await
     }
 
     /// Asks each server that matters once.
@@ -147,7 +186,20 @@ impl Notices {
         awaited.shuffle(&mut self.node.host.rng());
         awaited.sort_by_key(|it| roster.member(&it.id()).is_none());
         let awaited = awaited.iter().map(|it| it.contact).collect();
-        self.compare_with(awaited, round, |heard| heard.awaited(roster).is_empty()).await
+        let awaits_none = |heard: &Heard| heard.awaited(roster).is_empty();
+        if self.compare_with(awaited, round, awaits_none).await {
+            return true;
+        }
+        if round.asked_all_at.is_some_and(|it| it.elapsed() < ASK_AGAIN) {
+            return false;
+        }
+        // The other holders may have been upgraded since, or know of later keepers.
+        let awaited = round.heard.awaited(roster);
+        let mut peers = self.some_of(&others);
+        peers.retain(|it| round.heard.has(&it.id) || !awaited.contains_key(&it.id));
+        let is_enough = self.compare_with(peers, round, awaits_none).await;
+        round.asked_all_at = Some(Instant::now());
+        is_enough
     }
 
     /// Looks for earlier keepers, who may all be away or have been made guards. Says whether it has
@@ -184,22 +236,31 @@ impl Notices {
         admitted.filter(|it| seen.insert(it.id())).copied().collect()
     }
 
+    /// The servers that no steward has heard from.
+    fn never_ran(&self) -> BTreeSet<ServerId> {
+        let lists = self.node.directory.lists();
+        let each = lists.iter().map(|it| BTreeSet::from_iter(it.never_heard()));
+        each.reduce(|all, it| &all & &it).unwrap_or_default()
+    }
+
     /// Writes down `keepers` once most of them have caught up.
     async fn record_keepers(self: &Arc<Self>, keepers: Keepers, round: &mut Round) {
         let (directory, mut pause) = (&self.node.directory, RETRY);
         loop {
             let generation = directory.generation();
             let (roster, past) = (directory.current(), self.past.lock().clone());
-            if past.history.as_ref().is_some_and(|it| !it.keepers.differ_from(&keepers)) {
+            if self.names(&keepers) {
                 return;
             }
             round.heard.insert(self.node.id, Answer::Said(past));
+            let named = BTreeSet::from_iter(keepers.members(&roster).map(Member::id));
             let mut peers = self.others();
-            peers.retain(|it| !round.heard.has_history_of(&it.id));
+            peers.retain(|it| named.contains(&it.id) && !round.heard.has_history_of(&it.id));
             peers.shuffle(&mut self.node.host.rng());
-            peers.truncate(SEARCH_PEERS);
-            self.compare_with(peers, round, |heard| heard.next(&keepers, &roster).is_some()).await;
-            if let Some(next) = round.heard.next(&keepers, &roster) {
+            let has_feeds = self.node.board.lock().feeds() > 0;
+            let next = |heard: &Heard| heard.next(&keepers, &roster, has_feeds);
+            self.compare_with(peers, round, |heard| next(heard).is_some()).await;
+            if let Some(next) = next(&round.heard) {
                 return self.save(next).await;
             }
             // A newcomer catches up soon after it appears.
@@ -239,10 +300,15 @@ impl Notices {
 
     /// Some of `peers`, apart from those that are known to have kept the feeds.
     fn unknown(&self, peers: &[Contact], heard: &Heard) -> Vec<Contact> {
+        let mut peers = self.some_of(peers);
+        peers.retain(|peer| !heard.is_source(&peer.id));
+        peers
+    }
+
+    fn some_of(&self, peers: &[Contact]) -> Vec<Contact> {
         let mut peers = peers.to_vec();
         peers.shuffle(&mut self.node.host.rng());
         peers.truncate(SEARCH_PEERS);
-        peers.retain(|peer| !heard.is_source(&peer.id));
         peers
     }
 

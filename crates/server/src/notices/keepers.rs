@@ -23,6 +23,8 @@ const NAMES_MAX: usize = 128;
 pub(super) const LARGE_CHANGE: usize = 8;
 /// One server in so many may lie about the last keepers without holding anyone up.
 const LIARS: usize = 4;
+/// Many keepers are missing if over one in so many is.
+const MANY_MISSING: usize = 4;
 /// The first byte of a [`History`] on the disk. It follows the kinds of the board's records.
 const RECORD_KIND: u8 = 3;
 /// The record that goes with notices which a disk gets before it has a history. Without it, those
@@ -77,8 +79,12 @@ impl Keepers {
         self.0.symmetric_difference(&later.0).count() > allowed
     }
 
+    fn among(&self, others: &Self) -> Self {
+        Self(&self.0 & &others.0)
+    }
+
     /// Those that have not been revoked. A guard may have been one.
-    fn members<'a>(&'a self, roster: &'a Roster) -> impl Iterator<Item = &'a Member> {
+    pub fn members<'a>(&'a self, roster: &'a Roster) -> impl Iterator<Item = &'a Member> {
         let find = |wanted: &Name, house| {
             let sorted = roster.admitted_in(house);
             sorted.binary_search_by_key(wanted, |it| name(&it.id())).ok().map(|at| &sorted[at])
@@ -91,6 +97,26 @@ impl History {
     /// For a holder's disk of version 0.4, which kept the feeds among the holders that it last saw.
     pub fn inherited(last_seen: &Roster) -> Self {
         Self { keepers: Keepers::of(last_seen), ..Self::default() }
+    }
+
+    /// Whether it needs no hand-over to `keepers`.
+    pub fn names(&self, keepers: &Keepers) -> bool {
+        !self.has_left && !self.keepers.differ_from(keepers)
+    }
+
+    /// Version 0.4 does not tell which holders have never run. Those have voted for nothing, so a
+    /// holder that has caught up can leave them out, as if they had been admitted since.
+    pub fn without(self, never_ran: &BTreeSet<ServerId>) -> Self {
+        let keepers = Keepers(&self.keepers.0 - &never_ran.iter().map(name).collect());
+        match self.is_inherited() && keepers != self.keepers {
+            true => Self { revision: 1, keepers, ..self },
+            false => self,
+        }
+    }
+
+    /// A hand-over raises the revision.
+    fn is_inherited(&self) -> bool {
+        self.revision == 0
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -128,6 +154,14 @@ impl Heard {
         self.0.insert(server, answer);
     }
 
+    pub fn remove(&mut self, server: &ServerId) {
+        self.0.remove(server);
+    }
+
+    pub fn servers(&self) -> BTreeSet<ServerId> {
+        self.0.keys().copied().collect()
+    }
+
     pub fn has(&self, server: &ServerId) -> bool {
         self.0.contains_key(server)
     }
@@ -146,7 +180,8 @@ impl Heard {
 
     /// The latest history whose keepers have been heard well enough.
     pub fn latest(&self, roster: &Roster) -> Option<&History> {
-        let covered = self.histories().filter(|it| self.covers(&it.keepers, roster));
+        let admitted = Keepers::of(roster);
+        let covered = self.histories().filter(|it| self.covers(&it.keepers, &admitted, roster));
         covered.max_by_key(|it| (it.revision, it.keepers.0.len()))
     }
 
@@ -161,35 +196,52 @@ impl Heard {
 
     /// The last keepers that must still be heard. Empty if there are none.
     pub fn awaited(&self, roster: &Roster) -> BTreeMap<ServerId, Member> {
-        let from = self.latest(roster).map_or(0, |it| it.revision);
-        let is_open = |it: &&History| it.revision >= from && !self.covers(&it.keepers, roster);
-        let open = Vec::from_iter(self.histories().filter(is_open));
-        if open.len() * LIARS <= self.histories().count() {
-            return BTreeMap::new();
+        let (admitted, latest) = (Keepers::of(roster), self.latest(roster));
+        let covers = |keepers: &Keepers| self.covers(keepers, &admitted, roster);
+        let from = latest.map_or(0, |it| it.revision);
+        let mut open = Vec::from_iter(self.histories().filter(|it| !covers(&it.keepers)));
+        // Version 0.4 gave up the revoked, and whatever only they and a few others knew.
+        if self.have_gone_on_among(&admitted, roster) {
+            open.retain(|it| !it.is_inherited() || !self.are_most_left(&it.keepers, roster));
         }
+        let is_later = |it: &History| it.revision >= from;
+        let are_many =
+            open.iter().filter(|it| is_later(it)).count() * LIARS > self.histories().count();
+        // Growth may be known to only one. A liar that claims it holds up nobody unless the holders
+        // have really changed.
+        let known = latest.map(|it| it.keepers.among(&admitted)).unwrap_or_default();
+        let has_grown = |it: &History| {
+            let named = it.keepers.among(&admitted);
+            !known.0.is_empty()
+                && named != known
+                && named.0.is_superset(&known.0)
+                && !covers(&named)
+        };
+        open.retain(|it| are_many && is_later(it) || has_grown(it));
         let members = open.into_iter().flat_map(|it| it.keepers.members(roster));
         members.filter(|it| !self.is_whole(&it.id())).map(|it| (it.id(), *it)).collect()
     }
 
-    /// The history that names `keepers`, once so many of them have caught up that they can hand over
-    /// in their turn.
-    pub fn next(&self, keepers: &Keepers, roster: &Roster) -> Option<History> {
+    /// The history that names `keepers`, once so many of them can vote that they can hand over in
+    /// their turn.
+    pub fn next(&self, keepers: &Keepers, roster: &Roster, has_feeds: bool) -> Option<History> {
+        let last = self.latest(roster).map(|it| &it.keepers).filter(|it| !it.0.is_empty());
+        // A server of 0.4 that has no notices will lose its standing when it is upgraded. It is left
+        // out only while there is nothing to lose.
+        let counts_old = has_feeds || last.is_some();
         let mut ready = Vec::from_iter(keepers.members(roster).map(Member::id));
-        ready.retain(|it| self.has_history_of(it));
+        ready.retain(|it| self.has_history_of(it) || counts_old && self.is_whole(it));
         // While most newcomers cannot vote, each majority of the holders includes most of the last
         // keepers. Those then have more to spare than the new ones would.
-        if let Some(History { keepers: last, .. }) = self.latest(roster)
-            && !last.0.is_empty()
-        {
+        if let Some(last) = last {
             let joined = ready.iter().filter(|it| !last.0.contains(&name(it))).count();
             if last.0.len() + 2 * joined < keepers.0.len() {
                 return None;
             }
         }
-        let ready = ready.len();
         let after = |it: &History| it.revision.saturating_add((it.keepers != *keepers).into());
         let revision = self.histories().map(after).max().unwrap_or(0);
-        (2 * ready > keepers.0.len() || ready > HEARD_MAX).then(|| History {
+        (2 * ready.len() > keepers.0.len()).then(|| History {
             revision,
             has_left: false,
             keepers: keepers.clone(),
@@ -197,14 +249,36 @@ impl Heard {
     }
 
     /// Whether those heard know all that `keepers` confirmed, or else all that can still be known.
-    fn covers(&self, keepers: &Keepers, roster: &Roster) -> bool {
+    fn covers(&self, keepers: &Keepers, admitted: &Keepers, roster: &Roster) -> bool {
         let members = Vec::from_iter(keepers.members(roster).map(Member::id));
-        let whole = Vec::from_iter(members.iter().filter(|it| self.is_whole(it)).map(name));
+        let whole = Vec::from_iter(members.iter().copied().filter(|it| self.is_whole(it)));
+        let (count, is_hand_over) = (keepers.0.len(), keepers.differ_from(admitted));
+        // A server of 0.4 does not note a hand-over, so it could take part in two. While many are
+        // missing it counts half.
+        let is_close = is_hand_over && (count - whole.len()) * MANY_MISSING > count;
+        let halves = |it: &ServerId| if is_close && !self.has_history_of(it) { 1 } else { 2 };
         // Two halves must not both hand over, so the first keeper breaks the tie.
-        let has_first = whole.first() == keepers.0.first();
-        2 * whole.len() + usize::from(has_first) > keepers.0.len()
-            || keepers.0.len() > 2 * HEARD_MAX && whole.len() >= HEARD_MAX
+        let has_first =
+            whole.first().is_some_and(|it| keepers.0.first() == Some(&name(it)) && halves(it) == 2);
+        whole.iter().map(halves).sum::<usize>() + usize::from(has_first) > count
+            // Most admitted holders are present, so a sample of them will do.
+            || !is_hand_over && count > 2 * HEARD_MAX && whole.len() >= HEARD_MAX
             || members.iter().all(|it| self.has(it))
+    }
+
+    /// Whether most of those `keepers` that have not been revoked are whole.
+    fn are_most_left(&self, keepers: &Keepers, roster: &Roster) -> bool {
+        let whole = keepers.members(roster).filter(|it| self.is_whole(&it.id()));
+        2 * whole.count() > keepers.members(roster).count()
+    }
+
+    /// Whether most of the `admitted` holders already keep the feeds among themselves.
+    fn have_gone_on_among(&self, admitted: &Keepers, roster: &Roster) -> bool {
+        let answers = admitted.members(roster).filter_map(|it| self.0.get(&it.id()));
+        let has_gone_on = |it: &&Answer| {
+            matches!(it, Answer::Old) || it.history().is_some_and(|it| it.names(admitted))
+        };
+        2 * answers.filter(has_gone_on).count() > admitted.0.len()
     }
 
     fn is_whole(&self, server: &ServerId) -> bool {

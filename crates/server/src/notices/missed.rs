@@ -2,27 +2,57 @@
 //!
 //! Holders that were cut off can be a quorum of the acceptors without having started anew. Most
 //! holders have each confirmed notice, so a courier asks half of a sample before it passes on what
-//! the acceptors take for the newest.
+//! the acceptors take for the newest. One of version 0.4 does not, so the acceptors then do.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use shelf_format::feed::Notice;
 use shelf_net::{
     errand::Refusal,
+    identity::ServerId,
     notices::{admitted_holders, holders},
     proposals::{Proposal, VoterRole},
     roster::Member,
 };
 
-use super::{Pull, Stamped, Tell};
+use super::{Notices, Pull, Stamped, Tell, spread::Recall};
 use crate::Node;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(4);
 /// An acceptor that takes longer to store a notice is unlikely to vote in time.
 const TELL_TIMEOUT: Duration = Duration::from_secs(2);
+/// Leaves time to ask the sample if the courier does not answer.
+const VERSION_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The newest notice of the courier, and of each holder that has another.
+impl Notices {
+    /// Takes in what the sample has, unless `courier` sees to that.
+    pub(super) async fn find_missed(
+        self: &Arc<Self>,
+        proposal: &Proposal,
+        courier: ServerId,
+    ) -> Result<(), Refusal> {
+        if !self.is_upgraded(courier).await {
+            self.take_in(ask_sample(&self.node, proposal).await?, courier, true).await;
+        }
+        Ok(())
+    }
+
+    async fn is_upgraded(&self, courier: ServerId) -> bool {
+        if courier == self.node.id || self.upgraded_couriers.lock().contains(&courier) {
+            return true;
+        }
+        let Some(member) = self.node.directory.current().admitted(&courier).copied() else {
+            return false;
+        };
+        let is_upgraded =
+            self.node.peers.call(&member.contact, &Recall, VERSION_TIMEOUT).await.is_ok();
+        self.upgraded_couriers.lock().extend(is_upgraded.then_some(courier));
+        is_upgraded
+    }
+}
+
+/// The newest notice of this server, and of each holder that has another.
 pub(super) async fn ask_sample(node: &Node, proposal: &Proposal) -> Result<Vec<Stamped>, Refusal> {
     let (roster, feed) = (node.directory.current(), proposal.feed());
     let sample = proposal.voters(VoterRole::Sample, &roster);

@@ -89,6 +89,8 @@ struct Notices {
     /// The holders that were admitted then.
     caught_up_among: Mutex<Keepers>,
     past: Mutex<Past>,
+    /// Those that are known to be past version 0.4.
+    upgraded_couriers: Mutex<BTreeSet<ServerId>>,
     feeds: Gauge,
     refused: Counter,
 }
@@ -117,6 +119,7 @@ pub fn start(node: &Arc<Node>, records: Records, router: &mut Router, registry: 
         seen_holders: Mutex::default(),
         caught_up_among: Mutex::default(),
         past: Mutex::new(Past { history, had_notices: !stored.is_empty() }),
+        upgraded_couriers: Mutex::default(),
         feeds: Gauge::default(),
         refused: Counter::default(),
     });

@@ -50,7 +50,7 @@ pub struct Summary;
 
 /// Asks what a server's disk has been through, and for a digest of each bucket.
 #[derive(Serialize, Deserialize)]
-struct Recall;
+pub(super) struct Recall;
 
 /// Asks for the notices of one bucket, apart from those that the caller has.
 #[derive(Serialize, Deserialize)]

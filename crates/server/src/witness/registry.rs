@@ -208,7 +208,58 @@ impl Record {
 
 #[cfg(test)]
 mod tests {
+    use std::io;
+
+    use shelf_net::identity::Identity;
+    use shelf_store::StoreKey;
+
     use super::*;
+
+    struct Memory(Mutex<Vec<u8>>);
+
+    impl shelf_store::Disk for Memory {
+        fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+            bytes.copy_from_slice(&self.0.lock()[offset as usize..][..bytes.len()]);
+            Ok(())
+        }
+
+        fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+            self.0.lock()[offset as usize..][..bytes.len()].copy_from_slice(bytes);
+            Ok(())
+        }
+
+        fn sync(&self) -> io::Result<()> {
+            Ok(())
+        }
+
+        fn len(&self) -> u64 {
+            self.0.lock().len() as u64
+        }
+    }
+
+    #[test]
+    fn a_small_file_takes_new_histories_of_all_groups_after_many_smaller_changes() {
+        let file = Arc::new(Memory(Mutex::new(vec![0; 192 << 10])));
+        let key = StoreKey::derive(&Identity::from_seed([1; 32]));
+        let open = || Records::open(file.clone(), &key, [2; 32]).unwrap();
+        let mut disk = Disk { records: open(), histories: BTreeMap::new(), is_failing: false };
+        let histories = |revision: u64, step| {
+            let encode = |group| wire::encode(&(group, revision, vec![[7u8; 4]; WITNESSES]));
+            Vec::from_iter(Group::all().step_by(step).map(|it| wire::decode(&encode(it)).unwrap()))
+        };
+        // Each change leaves some histories of the one before on every page.
+        for (revision, step) in (0..).zip([1, 2, 4, 8, 16, 1]) {
+            assert!(
+                disk.write(&Changes::default(), &histories(revision, step)),
+                "change {revision}"
+            );
+        }
+        let stored = open();
+        let is_stored = |it: &History| {
+            stored.iter().any(|record| *record == Record::Seats(it.clone()).encode())
+        };
+        assert!(histories(5, 1).iter().all(is_stored));
+    }
 
     /// A record that cannot be read is skipped, so a change of layout would show nowhere else.
     #[test]

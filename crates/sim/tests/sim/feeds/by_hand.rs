@@ -12,8 +12,10 @@ use shelf_net::{
     identity::ServerId,
     notices::{Editions, FeedErrand},
     proposals::{
-        Outcome, Place, PostErrand, Proposal, Step, Tally, acceptors, acceptors_with_deputies,
+        Outcome, Place, PostErrand, Proposal, Step, Tally, Verdict, acceptors,
+        acceptors_with_deputies,
     },
+    roster::Roster,
     wire,
 };
 use shelf_server::courier::Courier;
@@ -64,12 +66,21 @@ impl<'a> ByHand<'a> {
 
     /// Puts the step that `make` gives for the coming edition.
     pub async fn put(&self, make: impl Fn(u64) -> Step) -> Result<Outcome, Refusal> {
+        let roster = self.cluster.servers[2].directory().current();
+        Ok(self.put_among(&roster, make).await?.outcome)
+    }
+
+    /// The same for the holders in `roster`, with all that their quorum said.
+    pub async fn put_among(
+        &self,
+        roster: &Roster,
+        make: impl Fn(u64) -> Step,
+    ) -> Result<Verdict, Refusal> {
         let (moment, nonce) = (self.next_moment(), self.cluster.world.rng().random());
         let step = make(self.editions.next(moment));
-        let roster = self.cluster.servers[2].directory().current();
         let seats = match self.asks_deputies {
-            true => acceptors_with_deputies(&roster, self.feed.address().id()).unwrap(),
-            false => acceptors(&roster, self.feed.address().id()),
+            true => acceptors_with_deputies(roster, self.feed.address().id()).unwrap(),
+            false => acceptors(roster, self.feed.address().id()),
         };
         let proposal = Proposal::new((self.feed, self.pass), seats.id(), step, moment, nonce);
         let ask = |errand| self.courier.answer(Errand::Feed(FeedErrand::Propose(errand)));
@@ -77,8 +88,7 @@ impl<'a> ByHand<'a> {
         sleep(Duration::from_secs(proposal.moment).saturating_sub(self.now())).await;
         let tally: Tally =
             wire::decode(&ask(PostErrand::Collect { courier: self.via, nonce }).await?).unwrap();
-        let verdict = tally.count(&proposal, &roster);
-        Ok(verdict.ok_or(Refusal::Unreachable)?.outcome)
+        tally.count(&proposal, roster).ok_or(Refusal::Unreachable)
     }
 
     /// Makes `pointer` the feed's state, whatever it was.

@@ -1,6 +1,9 @@
 //! The holders that know a feed's newest notice are all replaced by others.
 
 mod hand_overs;
+mod mixed;
+mod old_version;
+mod random;
 
 use futures::future::join_all;
 use shelf_client::feeds::PostError;
@@ -287,6 +290,12 @@ async fn found(world: &World, newcomers: usize) -> (Cluster, FeedSecret) {
 
 async fn admit(cluster: &Cluster, members: impl IntoIterator<Item = Member>) {
     join_all(members.into_iter().map(|it| cluster.order(Order::Admit(it)))).await;
+}
+
+async fn switch_on(cluster: &Cluster, newcomers: &[&SimServer]) {
+    admit(cluster, newcomers.iter().map(|it| it.member)).await;
+    newcomers.iter().for_each(|it| it.restart());
+    sleep(5 * cluster.plan.grace).await;
 }
 
 fn as_guard(server: &SimServer) -> Member {

@@ -1,23 +1,6 @@
 //! Hand-overs with few keepers to spare, and from disks of version 0.4.
 
-use shelf_store::Records;
-
-use super::*;
-
-/// Stops `server`, and leaves only the kinds of records that version 0.4 writes.
-fn give_disk_of_0_4(server: &SimServer) {
-    server.kill();
-    let open = || Records::open(server.notice_disk.clone(), &server.store_key(), [1; 32]).unwrap();
-    let old = Vec::from_iter(open().iter().filter(|it| it[0] < 3).cloned());
-    Records::format(&*server.notice_disk, [2; 32]).unwrap();
-    open().put(old).unwrap();
-}
-
-async fn switch_on(cluster: &Cluster, newcomers: &[&SimServer]) {
-    admit(cluster, newcomers.iter().map(|it| it.member)).await;
-    newcomers.iter().for_each(|it| it.restart());
-    sleep(5 * cluster.plan.grace).await;
-}
+use super::{old_version::give_disk_of_0_4, *};
 
 #[test]
 fn only_one_of_two_halves_of_the_keepers_can_hand_over() {
@@ -35,6 +18,71 @@ fn only_one_of_two_halves_of_the_keepers_can_hand_over() {
             assert_ne!(look_up(&cluster, &feed, other[0]).await.is_ok(), has_one);
         });
     }
+}
+
+/// It is the only one that both hand-overs hear.
+#[test]
+fn one_keeper_that_knows_of_later_ones_is_believed() {
+    World::run(25, async |world| {
+        let (cluster, feed) = found(&world, 21).await;
+        let mut all = holders(&cluster);
+        all[..8].sort_by_key(|it| it.id());
+        all[..3].iter().for_each(|it| it.kill());
+        switch_on(&cluster, &all[8..12]).await;
+        assert_eq!(look_up(&cluster, &feed, all[8]).await, Ok(()));
+        all[4..12].iter().for_each(|it| it.kill());
+        all[..3].iter().for_each(|it| it.restart());
+        switch_on(&cluster, &all[12..]).await;
+        assert_eq!(look_up(&cluster, &feed, all[12]).await, Err(Refusal::Busy));
+        all[4..12].iter().for_each(|it| it.restart());
+        sleep(3 * cluster.plan.grace).await;
+        assert_eq!(look_up(&cluster, &feed, all[12]).await, Ok(()));
+    });
+}
+
+#[test]
+fn a_keeper_that_has_answered_and_stopped_does_not_count_towards_a_hand_over() {
+    World::run(28, async |world| {
+        let (cluster, feed) = found(&world, 9).await;
+        let mut all = holders(&cluster);
+        all[..8].sort_by_key(|it| it.id());
+        all[..4].iter().for_each(|it| it.kill());
+        switch_on(&cluster, &all[8..]).await;
+        all[4].kill();
+        sleep(SECOND).await;
+        all[3].restart();
+        sleep(3 * cluster.plan.grace).await;
+        // Otherwise the first three and `all[4]` could hand over too.
+        for server in &all[8..] {
+            assert_eq!(look_up(&cluster, &feed, server).await, Err(Refusal::Busy));
+        }
+        all[4].restart();
+        sleep(3 * cluster.plan.grace).await;
+        assert_eq!(look_up(&cluster, &feed, all[8]).await, Ok(()));
+    });
+}
+
+#[test]
+fn only_most_of_over_48_keepers_can_hand_over() {
+    World::run(26, async |world| {
+        let plan = ClusterSpec {
+            servers: 78,
+            newcomers: 15,
+            slots: 32,
+            seed_stripes: 0,
+            ..Default::default()
+        };
+        let (cluster, feed) = (Cluster::start(&world, plan), new_feed(&world, "Lantern"));
+        sleep(10 * SECOND).await;
+        through(&cluster, &feed, &cluster.servers[2]).overwrite(&Pointer::default()).await;
+        let all = holders(&cluster);
+        all[25..52].iter().for_each(|it| it.kill());
+        switch_on(&cluster, &all[52..]).await;
+        assert_eq!(look_up(&cluster, &feed, all[52]).await, Err(Refusal::Busy));
+        all[25..27].iter().for_each(|it| it.restart());
+        sleep(3 * cluster.plan.grace).await;
+        assert_eq!(look_up(&cluster, &feed, all[52]).await, Ok(()));
+    });
 }
 
 #[test]
