@@ -24,6 +24,14 @@ If half do not answer the step fails, so the smaller side of a split no longer l
 
 **Turned down.** Refusing the step whenever a holder shows a newer notice: one liar with a stranded notice that nobody takes could stop the feed.
 
-**Cost.** Up to 36 more calls for each claim, during the acceptors' wait. Those holders learn the claim's moment and one byte of the feed's id. It rests on the courier: one of version 0.4 does not do it.
+**Cost.** Up to 36 more calls for each claim, during the acceptors' wait. Those holders learn the claim's moment and one byte of the feed's id.
 
 **Test.** `feeds::outages::a_quorum_of_acceptors_that_has_missed_a_post_does_not_let_the_next_overrule_it`.
+
+## Couriers on 0.4
+
+They ask no sample. An acceptor now tries call 100 on a courier, and asks the sample itself unless the courier has once answered it. Acceptors that run 0.4 too still cannot tell.
+
+**Cost.** One call to each courier after a start. Through a courier on 0.4, each of the 15 acceptors makes up to 36 calls for a look or a claim.
+
+**Test.** `feeds::outages::mixed::an_acceptor_finds_the_post_that_it_missed_when_a_courier_on_0_4_asks_it`.

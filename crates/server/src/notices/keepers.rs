@@ -75,8 +75,11 @@ impl Keepers {
 
     /// Whether `later` needs a hand-over from these. A large fleet is spared one for each server.
     pub fn differ_from(&self, later: &Self) -> bool {
-        let allowed = if self.0.len() > 2 * HEARD_MAX { self.0.len() / LARGE_CHANGE } else { 0 };
-        self.0.symmetric_difference(&later.0).count() > allowed
+        self.0.symmetric_difference(&later.0).count() > self.drift_max()
+    }
+
+    fn drift_max(&self) -> usize {
+        if self.0.len() > 2 * HEARD_MAX { self.0.len() / LARGE_CHANGE } else { 0 }
     }
 
     fn among(&self, others: &Self) -> Self {
@@ -260,7 +263,11 @@ impl Heard {
         // Two halves must not both hand over, so the first keeper breaks the tie.
         let has_first =
             whole.first().is_some_and(|it| keepers.0.first() == Some(&name(it)) && halves(it) == 2);
-        whole.iter().map(halves).sum::<usize>() + usize::from(has_first) > count
+        let are_most = whole.iter().map(halves).sum::<usize>() + usize::from(has_first) > count;
+        // A large fleet drifts from its keepers, before a catch-up and after it. Fewer than half of
+        // them then make a majority with the newcomers.
+        let unheard = members.iter().filter(|it| !self.has(it)).count();
+        are_most && 2 * (unheard + keepers.drift_max()) <= count
             // Most admitted holders are present, so a sample of them will do.
             || !is_hand_over && count > 2 * HEARD_MAX && whole.len() >= HEARD_MAX
             || members.iter().all(|it| self.has(it))

@@ -1,6 +1,9 @@
 //! Hand-overs with few keepers to spare, and from disks of version 0.4.
 
-use super::{old_version::give_disk_of_0_4, *};
+use super::{
+    old_version::{RECALL, give_disk_of_0_4},
+    *,
+};
 
 #[test]
 fn only_one_of_two_halves_of_the_keepers_can_hand_over() {
@@ -62,6 +65,32 @@ fn a_keeper_that_has_answered_and_stopped_does_not_count_towards_a_hand_over() {
     });
 }
 
+/// It answers the others, but is stopped before it has heard them itself.
+#[test]
+#[should_panic(expected = "B346:")]
+fn known_bug_b346_a_keeper_that_stops_in_the_middle_of_a_hand_over_takes_part_in_no_other() {
+    World::run(29, async |world| {
+        let (cluster, feed) = found(&world, 21).await;
+        let mut all = holders(&cluster);
+        all[..8].sort_by_key(|it| it.id());
+        all[..3].iter().for_each(|it| it.kill());
+        let machine = all[3].machine.id();
+        let slow = world.tap(move |packet| {
+            if packet.from == machine && packet.call_kind() == Some(RECALL) {
+                packet.delay = 1000 * SECOND;
+            }
+        });
+        switch_on(&cluster, &all[8..12]).await;
+        assert_eq!(look_up(&cluster, &feed, all[8]).await, Ok(()));
+        all[3..12].iter().for_each(|it| it.kill());
+        drop(slow);
+        all[..4].iter().for_each(|it| it.restart());
+        switch_on(&cluster, &all[12..]).await;
+        let answer = look_up(&cluster, &feed, all[12]).await;
+        assert_eq!(answer, Err(Refusal::Busy), "B346: it has stored nothing of the first");
+    });
+}
+
 #[test]
 fn only_most_of_over_48_keepers_can_hand_over() {
     World::run(26, async |world| {
@@ -79,7 +108,11 @@ fn only_most_of_over_48_keepers_can_hand_over() {
         all[25..52].iter().for_each(|it| it.kill());
         switch_on(&cluster, &all[52..]).await;
         assert_eq!(look_up(&cluster, &feed, all[52]).await, Err(Refusal::Busy));
-        all[25..27].iter().for_each(|it| it.restart());
+        // The other 24 and six newcomers could have confirmed a post without any hand-over.
+        all[25..28].iter().for_each(|it| it.restart());
+        sleep(cluster.plan.grace).await;
+        assert_eq!(look_up(&cluster, &feed, all[52]).await, Err(Refusal::Busy));
+        all[28..32].iter().for_each(|it| it.restart());
         sleep(3 * cluster.plan.grace).await;
         assert_eq!(look_up(&cluster, &feed, all[52]).await, Ok(()));
     });

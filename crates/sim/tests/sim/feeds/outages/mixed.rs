@@ -27,6 +27,25 @@ fn holders_that_join_on_0_4_become_keepers() {
 }
 
 #[test]
+#[should_panic(expected = "B341:")]
+fn known_bug_b341_a_post_outlasts_a_majority_that_joined_on_0_4_while_most_keepers_were_away() {
+    World::run(39, async |world| {
+        let (cluster, _) = found(&world, 36).await;
+        let (all, feed) = (holders(&cluster), new_feed(&world, "Other"));
+        let _old = OldServers::new(&world, all[8..18].iter().copied());
+        all[3..8].iter().for_each(|it| it.kill());
+        switch_on(&cluster, &all[8..18]).await;
+        wait_for_drops(all[1], 17).await;
+        through(&cluster, &feed, all[9]).overwrite(&Pointer::default()).await;
+        all[..18].iter().for_each(|it| it.kill());
+        all[3..8].iter().for_each(|it| it.restart());
+        switch_on(&cluster, &all[18..]).await;
+        let answer = look_up(&cluster, &feed, all[18]).await;
+        assert_eq!(answer, Err(Refusal::Busy), "B341: version 0.4 votes without a hand-over");
+    });
+}
+
+#[test]
 fn a_keeper_on_0_4_does_not_take_part_in_two_hand_overs() {
     World::run(36, async |world| {
         let (cluster, feed) = found(&world, 21).await;

@@ -8,7 +8,7 @@ use shelf_store::Records;
 use super::*;
 
 /// The call that asks for a server's history.
-const RECALL: u8 = 100;
+pub const RECALL: u8 = 100;
 
 /// Servers that neither tell a history nor hear one.
 pub struct OldServers {
