@@ -35,6 +35,8 @@ fn known_bug_b341_a_post_outlasts_a_majority_that_joined_on_0_4_while_most_keepe
         let _old = OldServers::new(&world, all[8..18].iter().copied());
         all[3..8].iter().for_each(|it| it.kill());
         switch_on(&cluster, &all[8..18]).await;
+        // Version 0.4 answers at once, and this one only if it has started with notices.
+        all[8..18].iter().for_each(|it| it.restart());
         wait_for_drops(all[1], 17).await;
         through(&cluster, &feed, all[9]).overwrite(&Pointer::default()).await;
         all[..18].iter().for_each(|it| it.kill());
