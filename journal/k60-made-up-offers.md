@@ -28,6 +28,7 @@ If both of a client's couriers lied, they refused to pass the pick on, and the c
 
 **Fix.** When no running circuit passes a pick on, the publish waits for the next short-lived circuit, and asks through that. The timer brings it anyway, so the link shows nothing (R7), and the paths stay the same (R9).
 It repeats only once a whole turn has brought no courier that has not failed so.
+One of ten fresh seeds still repeated. Among four couriers, the two drawn for the new circuit were the liar and the one that had chosen the pair's other half. The circuit's own courier is then asked.
 
 **Cost.** A large publish on a used-up store, whose few other couriers are down, waits one turn: 40 s on `desk`, 21 s on `reader` and 131 s on `pocket`. Two liars can add up to a turn each time that both are running.
 

@@ -302,7 +302,12 @@ impl Picker {
                 return Ok(None);
             };
             let (mut seconds, mut tries) = (self.stock.seconds.behind(via), self.picking.tries());
-            seconds.retain(|it| *it != by && other.is_none_or(|other| other.by != *it));
+            let may_pick = |it: &ServerId| *it != by && other.is_none_or(|other| other.by != *it);
+            // Among four couriers, those two may be all that were drawn.
+            if !seconds.is_empty() && !seconds.iter().any(may_pick) {
+                seconds.push(via);
+            }
+            seconds.retain(may_pick);
             let mut is_blocked = !seconds.is_empty();
             for by in seconds {
                 let picked = self.pick_via(by, PICK_COUNT_MAX, Route::Via(via), &mut tries).await?;

@@ -188,8 +188,8 @@ fn made_up_names_make_no_publish_repeat_a_randomizer() {
 
 /// Whether a publish repeats a randomizer, when so many of its couriers offer only the same two
 /// stripes, with or without made-up ones, and pass no pick on.
-fn repeats_beside_narrow_offers(liars: usize, made_up: u8) -> bool {
-    World::run(1, async |world| {
+fn repeats_beside_narrow_offers(seed: u64, liars: usize, made_up: u8) -> bool {
+    World::run(seed, async |world| {
         let rig = Rig::new(&world, 30, 600);
         let publisher = rig.publisher(Lane::Desk).await;
         let baits = rig.cluster.seed_stripes[..2].to_vec();
@@ -213,18 +213,22 @@ fn repeats_beside_narrow_offers(liars: usize, made_up: u8) -> bool {
 
 #[test]
 fn one_courier_that_offers_only_used_stripes_makes_no_publish_repeat_one() {
-    assert_eq!([0, 1].map(|made_up| repeats_beside_narrow_offers(1, made_up)), [false; 2]);
+    assert_eq!([0, 1].map(|made_up| repeats_beside_narrow_offers(1, 1, made_up)), [false; 2]);
 }
 
 #[test]
 fn nor_do_both_couriers_together() {
-    assert_eq!([0, 1].map(|made_up| repeats_beside_narrow_offers(2, made_up)), [false; 2]);
+    assert_eq!(
+        [(1, 0), (1, 1), (301, 1)]
+            .map(|(seed, made_up)| repeats_beside_narrow_offers(seed, 2, made_up)),
+        [false; 3]
+    );
 }
 
 #[test]
 #[should_panic(expected = "K60:")]
 fn known_bug_k60_nor_do_all_that_the_client_has_a_path_to() {
-    assert!(!repeats_beside_narrow_offers(usize::MAX, 0), "K60: some stripes serve twice");
+    assert!(!repeats_beside_narrow_offers(1, usize::MAX, 0), "K60: some stripes serve twice");
 }
 
 /// One that stayed from circuit to circuit would link them (R20).
