@@ -33,7 +33,23 @@ With only two working paths nothing can replace it, and it stays. It then counts
 | Wait up to 60 s, which is all that `client start` has | 44 | 2 |
 | A later long-lived circuit | about 500 | 25 |
 
-Only a wait hides a visitor, and no wait that fits in a minute gives the crowd of a later circuit. A wait of 14 s would pass the test below and keep P3. We did not build it: it gives ten candidates only on a full network,
-a change of guard cannot wait without stalling every fetch, a link that builds nothing while it opens needs minutes for its spares on `pocket`, and an excess client could no longer hear "busy" within 20 s. Those last two are by calculation.
+Only a wait hides a visitor, and no wait that fits in a minute gives the crowd of a later circuit.
+
+## The wait was tried, and undone
+
+A client built no circuit for a random time of up to 18 s after its start. The test below then passed. Twenty starts on each lane, in the simulator:
+
+| Seconds until ready: median, worst | Today | With the wait |
+|---|---|---|
+| `desk` | under 1 | 10, 16 |
+| `reader` | 2, 2 | 12, 18 |
+| `pocket` | 4, 4 | 21, 26 |
+
+It also failed 16 of 57 tests of links and admission, beside two known bugs that stopped showing. Most only assume a quick start.
+But `pocket` misses its opening, so it lacks spares for minutes: a fetch that today outlasts the loss of a tenth failed as "offline" (P3).
+
+For that it gives about 13 candidates among 2 million clients, and under one among 100,000. It does nothing for a change of guard, which cannot wait without stalling every fetch. So the test would have passed with the leak still there.
+
+Another design was not built: running clients could rehearse a start about twice an hour, with six new circuits and the checklists. By calculation that hides a follower's start among 18 at full size, at no wait. It does little for a visitor, whose fetch begins with the real start.
 
 **Tests.** `privacy::starts::the_circuits_of_a_start_or_a_change_of_guard_are_all_gone_within_minutes`, and for what is left, `known_bug_b111_a_courier_cannot_tell_when_a_steady_client_started`.

@@ -14,3 +14,4 @@ It needed a publish of two stripes or more, and to hold a block of the stripe or
 **Cost.** None that we could see. A token that the first courier calls spent is still shown to a second, or one liar could empty a wallet. So is a look-up that the first refuses.
 
 **Test.** `passes::circuits::on_a_slow_lane_no_circuit_that_serves_feeds_is_shown_a_publishs_tokens`, which fails without the fix.
+On real processes, a `reader` publish of 10 MB made its two look-ups at two couriers before the fix, and at one after it.

@@ -10,7 +10,7 @@
 | `feeds::twins` | Withdrawn | [K22](k22-order-of-key-circuits.md) is fixed. It holds on 8 of 8, and all 64 pairs agree. Only `pocket` may now show a title in place of a story. Frames of the last second are still not compared, which is right, since the watch ends among them |
 | `privacy::cache` leaves out the narrow, lossy line | Stands | [K20](k20-narrow-lossy-lines.md) is open. The other settings hold on 8 of 8 |
 | `feeds::grants` scores no exact times, and has an exposed control | Stands | K19 and K23 are open, and each has its test. The quick test holds on 8 of 8 |
-| `feeds::own_guard` runs only at 300 s | Stands | Short grace periods still leak. That was in no list, and is now B311, which is open and has no test. The threat model says it |
+| `feeds::own_guard` runs only at 300 s | Stands | Short grace periods still leak. That was in no list, and is now [B311](b311-short-grace-periods.md), which is open. The threat model says it |
 | `passes::paying` cancels at the seal | Stands | Right: it waits for the state that it needs, and not for a time. Those of its tests that were run hold on 3 of 3 fresh seeds |
 | `scenarios` has seeds 0 to 11 | Stands | Right for CI, with six more of partial faults. Other seeds are the job of the `seeds` example |
 | The simulator's P1 checker | Stands | [K30](k30-key-with-two-copies.md) is open |

@@ -17,4 +17,7 @@ Six couriers and no guard gave 48 s, which is the worst that we found. Only all 
 **K4: a `desk` publish on an uneven fleet.** `wide_area -- scripts/uneven.py` passed five runs of five, unchanged, on a machine that was busy with other work. It had failed so in two runs of seven.
 The suspected cause was a `desk` client that loses its circuits' room, which [B159](b159-one-circuit-cannot-publish.md) covers.
 
-**K8 and K9** were seen in a rush on a hundred machines, which was not repeated. **K13** is a rate of about 2 in 69,000 seeds, with no failing seed left. **K21** needs packet captures on an idle machine. These four were not tried.
+**K8 and K9** were seen in a rush on a hundred machines, which was not repeated. **K13** is a rate of about 2 in 69,000 seeds, with no failing seed left. **K21** needs packet captures on an idle machine. These four were not tried then.
+
+**Later,** `scripts/uneven.py` was run unchanged to look for K8 and K9. It passed five runs of five on loopback, and five of five behind `wide_area`, on a machine with a load of 33 to 84 on 32 cores.
+So K8, K9, K13 and K21 still have no test. One that nobody has seen fail would show nothing.
