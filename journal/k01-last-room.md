@@ -76,3 +76,15 @@ The second and third pull the margin in opposite directions, so no margin fixes 
 
 **What failed.** A waiting publish that fits beside all uploads was made to wait until 7 s, in place of 4.5 s. The two seeds that failed before failed with the same shares, as did two of four more. It was not kept.
 So the `room` tests still do not hold on 30 fresh seeds.
+
+## Another look at the failing seeds
+
+The test of mixed sizes failed on 3 of 23 fresh seeds. Printing each refusal, and the estimate afterwards, showed two kinds.
+
+| Kind | What was seen |
+|---|---|
+| "Full" by one stripe | Files of 6 stacks were refused where the estimate then showed 5, and 6 could be stored. The margin for uneven disks is 7% of so little room |
+| "Busy" for nothing | Files of 1 stack gave up after 5 s, with 6 or 7 stripes of the test's count unused. In one run the publish that had the last reservation was refused at 8 s |
+
+Neither has a small safe fix, and none was built. Whether the last stripes fit depends on their random names, so only storing them shows it. Letting a file try that exceeds the estimate makes it pay before it is refused, and takes the room that others have reserved.
+A small file could wait for its rivals to end, but a refusal must come within 10 s. The second kind now has a test that needs no luck: `known_bug_k1_a_file_that_fits_is_not_told_busy_for_a_rival_that_then_fails`.

@@ -6,7 +6,7 @@ use futures::{
     StreamExt,
     stream::{self, BoxStream, FuturesUnordered},
 };
-use shelf_format::BlockAddress;
+use shelf_format::{BlockAddress, DATA_COLUMNS};
 use shelf_net::{
     identity::ServerId,
     placement::{self, COPIES, HOLDER_HOUSES},
@@ -20,6 +20,9 @@ use crate::{
     holder::calls::Held,
     known::{self, Claim, LookUp, Source, Whom},
 };
+
+/// Among more operators of holders, two that are lost leave others with every stripe.
+const FEW_OPERATORS: usize = 10;
 
 /// Also asks the guards that have blocks left, since all the holders of a block may have become
 /// guards. Only a drain leads to that, so no guard learns of a read or a publish (R10).
@@ -58,7 +61,40 @@ impl Repair {
         if unseconded.iter().any(is_displaced) {
             displaced::refresh(&self.node).await;
         }
-        Source(source).invented(unseconded, self, &self.secret).await
+        let mut invented = Source(source).invented(unseconded, self, &self.secret).await;
+        if !invented.is_empty() && self.may_be_last_operator(&source) {
+            let stripes = BTreeSet::from_iter(invented.iter().map(|it| it.stripe));
+            let claims = self.claims(stripes.into_iter().flat_map(known::columns).collect());
+            let held = BTreeSet::from_iter(claims.concat().await.into_iter().map(|it| it.0));
+            let columns = |stripe| known::columns(stripe).filter(|it| held.contains(it)).count();
+            invented.retain(|it| columns(it.stripe) < DATA_COLUMNS);
+        }
+        invented
+    }
+
+    /// Whether losses may have left whole stripes with the operator of `source` alone. Its own word
+    /// must then do, or they would never be repaired.
+    fn may_be_last_operator(&self, source: &Member) -> bool {
+        let (now, directory) = (Instant::now(), &self.node.directory);
+        let (lost, has_just_joined) = {
+            let departures = &self.machine.lock().departures;
+            (departures.operators(now, source.operator), departures.has_just_joined(now))
+        };
+        // A new holder has not seen who was lost, and a revocation does not tell.
+        let revoked = || {
+            let (roster, lists) = (directory.current(), directory.lists());
+            let ids = BTreeSet::from_iter(lists.iter().flat_map(|it| it.revoked()));
+            ids.iter().filter(|it| roster.admitted(it).is_none()).count()
+        };
+        let unseen = if self.has_started_empty && has_just_joined { revoked() } else { 0 };
+        lost + unseen >= COPIES - 1 && self.has_few_operators()
+    }
+
+    /// Whether one operator can have most columns of a stripe.
+    pub(super) fn has_few_operators(&self) -> bool {
+        let roster = self.node.directory.current();
+        let holders = HOLDER_HOUSES.iter().flat_map(|house| roster.house(*house));
+        BTreeSet::from_iter(holders.map(|it| it.operator)).len() <= FEW_OPERATORS
     }
 
     /// Those of this server's blocks that a holder on version 0.4 turns down, unless it has just
@@ -77,7 +113,7 @@ impl Repair {
     }
 
     /// Whether there are so few holders that one may be the only one left with a disk.
-    pub(super) fn is_network_tiny(&self) -> bool {
+    fn is_network_tiny(&self) -> bool {
         let roster = self.node.directory.current();
         HOLDER_HOUSES.iter().map(|house| roster.house(*house).len()).sum::<usize>() <= COPIES + 1
     }

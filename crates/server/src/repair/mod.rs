@@ -78,6 +78,7 @@ pub struct Repair {
     /// The permanent copies that [`remains`] has found to be of unfinished uploads.
     remains: Mutex<remains::Count>,
     unwanted: Unwanted,
+    has_started_empty: bool,
 }
 
 impl Repair {
@@ -109,6 +110,7 @@ impl Repair {
             counting: OnceLock::new(),
             remains: Mutex::default(),
             unwanted: Unwanted::new(),
+            has_started_empty: holder.store().is_empty(),
             secret: node.host.random(),
             node,
             holder,

@@ -101,7 +101,7 @@ pub fn add_routes(repair: &Arc<Repair>, router: &mut Router) {
         at_most(&addresses, PROOFS_MAX).iter().map(|it| repair.twin_of(it)).collect()
     });
     service.route(router, |repair, peer, Refill| {
-        if repair.is_network_tiny() {
+        if repair.has_few_operators() {
             repair.offer_all_again();
         }
         repair.unwanted.offer_all_to_0_4();

@@ -143,7 +143,7 @@ impl Repair {
         }
     }
 
-    /// Call when a peer has lost its disk, since in a tiny network it then takes any block.
+    /// Call when a peer has lost its disk, since in a small network it then takes more.
     pub(super) fn offer_all_again(&self) {
         let withheld = self.unwanted.state.lock().withheld.clone();
         self.offer_again(withheld.into_iter());

@@ -1,6 +1,7 @@
 //! All of repair's state. [`Event`]s and the time go in, and [`Job`]s come out. No I/O, no clock.
 
 mod cap;
+mod departures;
 mod losses;
 mod messages;
 mod queue;
@@ -37,6 +38,7 @@ pub use self::{
     schedule::Attempt,
 };
 use self::{
+    departures::Departures,
     losses::{LOSSES_KEPT_FOR, Searches},
     routines::{HURRIED_SCRUB_PAUSE, Scrub},
     schedule::Schedule,
@@ -76,6 +78,8 @@ pub struct Machine {
     pub send_cap: SendCap,
     /// Surplus copies that are about to be removed. This server proves none of them.
     pub leaving: BTreeSet<u64>,
+    /// Who has lately left the roster.
+    pub departures: Departures,
 
     me: ServerId,
     grace: Duration,
@@ -119,6 +123,7 @@ impl Machine {
             queue: FetchQueue::new(now, rate, fetch_within(grace)),
             send_cap: SendCap::new(now, rate),
             leaving: BTreeSet::new(),
+            departures: Departures::new(now, &me, &roster),
             me,
             grace,
             is_active: is_listed_holder(&roster, &me),
@@ -327,6 +332,8 @@ impl Machine {
     fn roster_changed(&mut self, now: Instant, roster: Arc<Roster>) {
         let was_active =
             std::mem::replace(&mut self.is_active, is_listed_holder(&roster, &self.me));
+        let before = placement::HOLDER_HOUSES.iter().flat_map(|house| self.roster.house(*house));
+        self.departures.note(now, &self.me, before, &roster);
         self.roster = roster.clone();
         // A random wait also makes many changes one.
         let spread = stagger::window(&roster);

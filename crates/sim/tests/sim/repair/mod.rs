@@ -7,6 +7,7 @@ mod growth;
 mod healing;
 mod late_losses;
 mod one_house;
+mod one_operator;
 mod refilling;
 mod remains;
 mod retiring;

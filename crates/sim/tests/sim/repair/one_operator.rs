@@ -1,0 +1,72 @@
+//! A stripe whose last copies are all with one operator looks like one that it has invented.
+
+use shelf_server::steward::Order;
+
+use super::*;
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// Leaves all of a saved stripe on one holder, and nowhere else. Returns the other holders.
+fn leave_with_one(cluster: &Cluster) -> Vec<&SimServer> {
+    let (stripe, mut others) = (cluster.seed_stripes[0], all_holders(cluster));
+    let keeper = others.remove(0);
+    for address in blocks(cluster).filter(|it| it.stripe == stripe) {
+        let block = holders(cluster, &address)[0].store().get(&address).unwrap().unwrap();
+        keeper.store().put(&[block]).unwrap();
+        others.iter().for_each(|it| it.store().remove(&address).unwrap());
+    }
+    others
+}
+
+async fn revoke(cluster: &Cluster, lost: &[&SimServer]) {
+    for server in lost {
+        server.kill();
+        assert_eq!(cluster.order(Order::Revoke(server.id())).await, 3);
+    }
+}
+
+#[test]
+fn it_is_repaired_once_two_other_operators_have_lost_holders_and_not_before() {
+    for is_revoked in [false, true] {
+        World::run(1, async |world| {
+            let cluster = settled(&world, ClusterSpec::default()).await;
+            let others = leave_with_one(&cluster);
+            others[0].kill();
+            sleep(P4 / 6).await;
+            assert_eq!(short_of_copies(&cluster), COLUMNS);
+            others[1].kill();
+            revoke(&cluster, if is_revoked { &others[..2] } else { &[] }).await;
+            heals_within(&cluster, P4).await;
+        });
+    }
+}
+
+/// Two holders were lost too long ago to count. Returns how many blocks stay short.
+fn short_after_old_losses(has_newcomer: bool) -> usize {
+    World::run(2, async |world| {
+        let cluster = settled(&world, ClusterSpec { newcomers: 3, ..Default::default() }).await;
+        let all = all_holders(&cluster);
+        let (old, newcomer) = (&all[..8], all[8]);
+        revoke(&cluster, &old[6..]).await;
+        sleep(HOUR + PROMPT).await;
+        leave_with_one(&cluster);
+        if has_newcomer {
+            assert_eq!(cluster.order(Order::Admit(newcomer.member)).await, 3);
+        } else {
+            old[0].restart();
+        }
+        sleep(P4 / 3).await;
+        short_of_copies(&cluster)
+    })
+}
+
+#[test]
+fn a_new_holder_takes_it_although_the_losses_were_before_its_time() {
+    assert_eq!(short_after_old_losses(true), 0);
+}
+
+#[test]
+#[should_panic(expected = "B365:")]
+fn known_bug_b365_so_does_an_old_one() {
+    assert_eq!(short_after_old_losses(false), 0, "B365: a stripe keeps its one copy");
+}
