@@ -8,6 +8,6 @@
 
 **Cost.** One new record in `passes.ledger`.
 
-**Left over.** A stopped pass is signed nothing, so its tokens end once a majority have new keys. Signing them again would give a thief new ones.
+**Left over.** A stopped pass is signed nothing, so its tokens end once a majority have new keys. Signing them again would give a thief new ones ([B357](b357-stopped-pass-and-restores.md)).
 
 **Test.** `passes::claims::tokens_are_signed_again_although_their_pass_has_been_lowered_since`.

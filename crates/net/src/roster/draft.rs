@@ -118,12 +118,7 @@ impl Draft {
         if !(1..=BANDWIDTH_MAX).contains(&member.bandwidth) {
             return Err(DraftError::Bandwidth);
         }
-        let is_rival = |other: &&Member| {
-            other.operator == member.operator
-                && other.house != member.house
-                && other.id() != member.id()
-        };
-        if let Some(rival) = self.members().find(is_rival) {
+        if let Some(rival) = self.members().find(|it| it.is_rival_of(&member)) {
             return Err(DraftError::OtherHouse(rival.house));
         }
         let entry = Entry::new(member, self.list.version);

@@ -97,7 +97,9 @@ impl Draft {
             self.list.entries.iter().map(|it| (it.member.id(), *it)).collect();
         self.judge(|id, old| if ballots.is_voted_out(&own[id]) { Standing::Stranger } else { old });
         let admitted = House::ALL.into_iter().flat_map(|house| ballots.roster.admitted_in(house));
-        for member in admitted {
+        // Any two majorities share a list, so an operator stays in one house if it does in each list.
+        let waiting = self.waiting_admissions(ballots);
+        for member in admitted.filter(|it| !waiting.iter().any(|own| own.is_rival_of(it))) {
             let mut entry = ballots.entry_for(member);
             if let Some(own) = own.get(&member.id()) {
                 if (own.member, own.alternate) == (entry.member, entry.alternate)
@@ -114,6 +116,16 @@ impl Draft {
             // A full list goes without it.
             let _ = self.put(entry);
         }
+    }
+
+    /// The admissions that this list votes for, and that are neither in force nor overruled.
+    fn waiting_admissions(&self, ballots: &Ballots) -> Vec<Member> {
+        let is_waiting = |own: &&Entry| {
+            ballots.roster.admitted(&own.member.id()).is_none_or(|it| {
+                !it.is_same_admission(&own.member) && !ballots.has_decided_since(it, own)
+            })
+        };
+        self.list.admitted().filter(is_waiting).map(|it| it.member).collect()
     }
 
     fn follow_passes(&mut self, ballots: &Ballots) {

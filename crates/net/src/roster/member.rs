@@ -113,6 +113,11 @@ impl Member {
         self.contact.id
     }
 
+    /// Whether the two servers would put one operator in two houses.
+    pub(super) fn is_rival_of(&self, other: &Self) -> bool {
+        self.operator == other.operator && self.house != other.house && self.id() != other.id()
+    }
+
     /// Whether the two differ at most in what can change in place: address, points and bandwidth.
     pub fn is_same_admission(&self, other: &Self) -> bool {
         let fixed = |it: &Self| (it.id(), it.house, it.operator, it.salt);

@@ -40,6 +40,7 @@ impl Draft {
         let is_same = |it: &Member| it.id() == member.id() && it.salt == member.salt;
         if !ballots.roster.admitted(&member.id()).is_some_and(is_same)
             || ballots.are_enough(1 + ballots.others_against(me, member))
+            || self.members().any(|it| it.is_rival_of(member))
         {
             return;
         }
@@ -93,7 +94,9 @@ impl Ballots {
     /// Whether the roster needs the vote of `me` for this admission, and too few others want it ended.
     fn rests_on(&self, me: &ServerId, member: &Member) -> bool {
         let admitted = self.roster.admitted(&member.id()).filter(|it| it.salt == member.salt);
-        let votes = self.others(me).flat_map(|it| &it.entries);
+        // Another proposer may be giving up its vote at this very moment.
+        let staying = self.others(me).filter(|it| !it.proposes_to_revoke(member));
+        let votes = staying.flat_map(|it| &it.entries);
         let votes = Vec::from_iter(votes.filter(|it| it.member.id() == member.id()));
         admitted.is_some_and(|it| agreed_member(&votes, self.network.majority()) != Some(*it))
             && !self.are_enough(1 + self.others_against(me, member))

@@ -306,3 +306,21 @@ fn known_bug_b245_a_sole_founders_stop_is_not_made_final_by_a_restore_of_the_sec
         assert!(!has_stopped(bo, &pass).await, "B245: one of two stopped a pass for good");
     });
 }
+
+/// A blind signature under a new key could as well be for a new token.
+#[test]
+#[should_panic(expected = "B357:")]
+fn known_bug_b357_a_stopped_pass_keeps_tokens_from_version_0_4_through_restores() {
+    World::run(17, async |world| {
+        let cluster = super::restores::start_with_random_keys(&world).await;
+        let pass = new_pass(&cluster, 4).await;
+        let wallet = Home::new(&cluster, &pass).await.stop();
+        set_grant(&cluster, &pass, Grant::Stopped).await;
+        for steward in cluster.stewards[..2].chunks(1) {
+            restore(&cluster, steward, &pass, 4).await;
+        }
+        let home = Home::launch(&cluster, &pass, Lane::Desk, wallet);
+        sleep(3 * MINUTE).await;
+        assert_eq!(home.unspent(), 4, "B357: its tokens were lost");
+    });
+}

@@ -2,7 +2,11 @@
 
 use std::sync::Arc;
 
-use shelf_net::{host::Pool, roster::House, rpc::Router};
+use shelf_net::{
+    host::Pool,
+    roster::{DraftError, House},
+    rpc::Router,
+};
 use shelf_server::{Node, gossip, steward::Progress};
 use shelf_sim::cluster::SimSteward;
 
@@ -154,5 +158,60 @@ fn known_bug_b323_it_does_although_its_proposer_is_down_then() {
         let lists = |it| cluster.servers[0].directory().list_of(&id(it)).unwrap();
         let is_offered = [ann, cy].map(|it| lists(it).member(&new.id()).is_some()) == [true, false];
         assert!(!is_offered, "B323: the revocation reads as an admission");
+    });
+}
+
+#[test]
+fn two_of_five_who_propose_a_revocation_do_not_count_on_each_others_votes() {
+    World::run(7, async |world| {
+        let cluster = founded(&world, 5).await;
+        let [ann, bo, cy, di, ed] = &cluster.stewards[..] else { unreachable!() };
+        let new = admit_barely(&cluster).await;
+        decide(&[ann, bo], Order::Revoke(new.id())).await;
+        for steward in [di, ed] {
+            steward.restart();
+            sleep(GRACE).await;
+            assert_eq!(standing(&cluster, new), Standing::Present);
+        }
+        decide(&[cy], Order::Revoke(new.id())).await;
+        assert_eq!(standing(&cluster, new), Standing::Stranger);
+    });
+}
+
+#[test]
+#[should_panic(expected = "B355:")]
+fn known_bug_b355_nor_do_two_that_revoke_at_the_same_moment() {
+    World::run(8, async |world| {
+        let cluster = founded(&world, 5).await;
+        let new = admit_barely(&cluster).await;
+        cluster.stewards[3].restart();
+        sleep(GRACE).await;
+        let orders = cluster.stewards[..2].iter().map(|it| try_order(it, Order::Revoke(new.id())));
+        assert_eq!(futures::future::join_all(orders).await, [Ok(()), Ok(())]);
+        sleep(GRACE).await;
+        assert_eq!(standing(&cluster, new), Standing::Present, "B355: two of five put it out");
+    });
+}
+
+#[test]
+fn a_stewards_waiting_vote_and_a_copied_one_put_no_operator_in_two_houses() {
+    World::run(9, async |world| {
+        let cluster = founded(&world, 3).await;
+        let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+        let last_in = |house| cluster.servers.iter().rfind(|it| it.member.house == house).unwrap();
+        let (guard, courier) = (last_in(House::Guard), last_in(House::Courier));
+        let rival = Member { operator: guard.member.operator, ..courier.member };
+        let standings = || [guard, courier].map(|it| standing(&cluster, it));
+        decide(&[cy], Order::Admit(rival)).await;
+        decide(&[ann, bo], Order::Admit(guard.member)).await;
+        decide(&[bo], Order::Revoke(guard.id())).await;
+        let outcome = try_order(bo, Order::Admit(rival)).await;
+        sleep(GRACE).await;
+        assert_eq!(standings(), [Standing::Present, Standing::Stranger]);
+        assert_eq!(outcome, Err(DraftError::OtherHouse(House::Guard).into()));
+        decide(&[ann], Order::Revoke(guard.id())).await;
+        decide(&[bo], Order::Admit(rival)).await;
+        sleep(GRACE).await;
+        assert_eq!(standings(), [Standing::Stranger, Standing::Present]);
     });
 }
