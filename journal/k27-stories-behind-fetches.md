@@ -28,7 +28,7 @@ Fetches now ask nothing new of a short-lived circuit while it brings its feed's 
 It uses the long-lived circuit, which we had left shared, since news that took both circuits could stop a fetch. It now has that circuit to itself only while the short-lived one is free for the fetch:
 it brings no news, is not taken by a draw, and has no overdue read. A read that must avoid the other courier still shares it.
 
-**Cost.** As for other feeds: beside a new story of a megabyte, a fetch of a megabyte takes a minute on `reader`, in place of 40 s. While the front page and a followed feed both bring large stories beside a fetch, the front page's has a quarter of the lane.
+**Cost.** As for other feeds: beside a new story of a megabyte, a fetch of a megabyte takes a minute on `reader`, in place of 40 s. While the front page and a followed feed both bring large stories beside a fetch, the front page's has a quarter of the lane. `known_bug_k27_…` shows that.
 
 **Tests.** `feeds::starved::so_is_one_on_the_front_page`, which fails without the fix, and `dispatch::tests::the_front_page_keeps_its_circuit_only_…`.
 On real processes, 900 kB beside a fetch took 81 s before the fix, and 59 s after it.

@@ -163,3 +163,29 @@ fn story_beside_a_fetch(size: usize, is_front_page: bool) {
         assert!(reader.ready().len() == 1, "only its title has come");
     });
 }
+
+#[test]
+#[should_panic(expected = "K27:")]
+fn known_bug_k27_the_front_pages_story_is_in_time_beside_a_fetch_and_other_news() {
+    World::run(3, async |world| {
+        let cluster = start(&world, 18);
+        let [front, other] = ["Front", "Other"].map(|name| new_feed(&world, name));
+        let reporter = User::reporter(&cluster, Lane::Newsroom).await;
+        let (big, mut posted) = (reporter.publish(&world, 8 << 20).await, Vec::new());
+        for feed in [&front, &other] {
+            posted
+                .push(reporter.post(feed, "News", &reporter.publish(&world, 950_000).await).await);
+        }
+        reporter.client.machine.kill();
+        let reader = User::reader(&cluster).await;
+        for posted in posted {
+            reader.wait_for_edition(posted).await;
+        }
+        reader.follow(&other);
+        cluster.order(Order::FrontPage(Some(front.address().to_bytes().into()))).await;
+        assert!(timeout(78 * SECOND, reader.client.fetch_bytes(&big)).await.is_err());
+        assert_eq!(reader.titles(), ["News"; 2]);
+        assert!(!reader.ready().is_empty());
+        assert!(reader.ready().len() == 2, "K27: only one story has come");
+    });
+}
