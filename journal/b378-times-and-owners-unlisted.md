@@ -4,6 +4,6 @@
 
 **Cause.** Each was passed over as structure.
 
-**Fix.** They are listed. So are the times of changes in RTF, and a photo's height if its position has been removed. Owners' numbers up to 1000 are left out, since they are the same on most computers.
+**Fix.** They are listed. So are the source that draw.io keeps in an SVG, the times of changes in RTF, and a photo's height if its position has been removed. Owners' numbers up to 1000 are left out, since they are the same on most computers.
 
 **Test.** `spellings::satellite_times_numbered_owners_times_of_changes_and_names_of_groups_are_listed`.

@@ -318,7 +318,9 @@ fn named<T: DeserializeOwned>(name: &str) -> Option<T> {
 /// The marks and isolates that right-to-left text needs stay.
 pub fn shown(text: &str) -> String {
     let is_code = |it: char| it.is_control() && !matches!(it, '\n' | '\t');
-    let kept = text.chars().filter(|it| !is_code(*it) && !matches!(it, '\u{202d}' | '\u{202e}'));
+    let spaced =
+        text.chars().map(|it| if matches!(it, '\x0b' | '\x0c' | '\u{85}') { ' ' } else { it });
+    let kept = spaced.filter(|it| !is_code(*it) && !matches!(it, '\u{202d}' | '\u{202e}'));
     let mut accents = 0;
     let is_within_limit = |it: &char| {
         let joins = matches!(bidi_class(*it), BidiClass::NSM | BidiClass::BN);

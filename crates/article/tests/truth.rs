@@ -189,3 +189,8 @@ fn a_heading_that_is_quoted_or_struck_stays_where_it_is() {
     assert_eq!(read(Html, "Once: <del><h1>Resigns</h1></del>").0, "Once: Resigns");
     assert_eq!(read(Html, "Menu<div><h1>Title</h1></div>").0, "TitleMenu");
 }
+
+#[test]
+fn a_break_of_line_or_page_does_not_join_two_numbers() {
+    assert_eq!(read(Html, "12\x0b34\x0c56\u{85}78").0, "12 34 56 78");
+}

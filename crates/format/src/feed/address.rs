@@ -63,6 +63,10 @@ pub enum SecretError {
     Newer,
     #[error("a feed's name must have something visible in it, and at most {NAME_BYTES_MAX} bytes")]
     Name,
+    #[error(
+        "the name holds one of Lanternshelf's own secrets, and all readers would see it. Choose another"
+    )]
+    SecretInName,
 }
 
 impl FeedId {
@@ -133,6 +137,9 @@ impl FeedSecret {
     pub fn new(seed: [u8; 32], name: &str) -> Result<Self, SecretError> {
         if is_blank(name) || name.len() > NAME_BYTES_MAX {
             return Err(SecretError::Name);
+        }
+        if crate::secrets::are_in(name.as_bytes()) {
+            return Err(SecretError::SecretInName);
         }
         Ok(Self { key: SigningKey::from_seed(seed), name: name.to_owned() })
     }

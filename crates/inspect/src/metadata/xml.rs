@@ -244,6 +244,8 @@ impl Context {
                 | ("threadedComment", "dT") => scan.add(Time, &value),
                 ("dbPr", "connection") | ("connectString", "val") => scan.add(Account, &value),
                 ("permStart", "ed") => scan.add(Account, &value),
+                // draw.io keeps the diagram there, with when and where it was saved.
+                ("svg", "content") => scan.field("source", &value),
                 ("absPath", "url") => scan.add(Folder, &value),
                 (_, "fmtid" | "pid" | "value-type" | "type") => {}
                 (_, key) => {

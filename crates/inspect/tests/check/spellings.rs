@@ -271,6 +271,11 @@ fn satellite_times_numbered_owners_times_of_changes_and_names_of_groups_are_list
         (br"{\rtf1{\*\atndate 1206590358}}".into(), Kind::Time, "2026-11-03 14:22"),
         (br"{\rtf1{\revised\revdttm-2014635114 a}}".into(), Kind::Time, "2026-11-03 14:22"),
         (b"From: a@example.org\nTo: Payroll:;\n\na".into(), Kind::Correspondent, "Payroll"),
+        (
+            b"<svg content='&lt;a host=\"pc7\"/&gt;'/>".into(),
+            Kind::Text,
+            "source: <a host=\"pc7\"/>",
+        ),
     ] {
         assert!(values(&file, kind).contains(&value.into()), "{value}: {:?}", values(&file, kind));
     }

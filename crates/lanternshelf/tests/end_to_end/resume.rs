@@ -113,3 +113,16 @@ fn a_killed_publish_keeps_the_stacks_that_it_had_stored() {
     assert!(!client.path.join("saved-progress").exists());
     assert!(client.read("copy") == bytes);
 }
+
+#[test]
+#[should_panic(expected = "B387:")]
+fn known_bug_b387_a_folder_is_resumed_although_the_shell_has_emptied_its_key_file_again() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("memo"), "text").unwrap();
+    let [first, second] = [1, 2].map(|day| {
+        let key_file = fs::File::create(folder.path().join("key.txt")).unwrap();
+        key_file.set_modified(std::time::UNIX_EPOCH + Duration::from_secs(day * 86_400)).unwrap();
+        shelf_sdk::source::Source::survey(folder.path(), false).unwrap().ticket().unwrap()
+    });
+    assert!(first == second, "B387: all of it is paid for again");
+}

@@ -282,6 +282,18 @@ fn a_secret_gets_no_key_under_any_number_of_layers() {
 }
 
 #[test]
+fn a_secret_is_refused_as_a_title_or_a_feeds_name() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    let (feed, pass) = (client.at("feed"), Pass::rationed([1; 32]).expose_text());
+    crate::feeds::create(&feed, "Lantern");
+    crate::feeds::post(&client, &feed, &pass, &client.publish(net.file(100)))
+        .fails_with(&["secrets"]);
+    let create = crate::support::program("feed create").flag("--output", client.at("other"));
+    create.flag("--name", &*pass).fails_with(&["secrets"]);
+}
+
+#[test]
 #[should_panic(expected = "B20:")]
 fn known_bug_b20_a_secret_is_refused_in_an_archive_of_any_method() {
     let net = Net::shared();

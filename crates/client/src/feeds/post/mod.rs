@@ -67,6 +67,10 @@ pub struct Posted {
 pub enum PostError {
     #[error("a title must have something visible in it, and at most {TITLE_BYTES_MAX} bytes")]
     Title,
+    #[error(
+        "the title holds one of Lanternshelf's own secrets, which is never posted. Choose another"
+    )]
+    SecretInTitle,
     #[error("a story can have 1 to {COPIES_MAX} copies")]
     Copies,
     #[error("one step can add 1 to {PAGE_ENTRIES_MAX} entries")]
@@ -222,6 +226,9 @@ impl Post {
     pub fn check(&self) -> Result<(), PostError> {
         if is_blank(&self.title) || self.title.len() > TITLE_BYTES_MAX {
             return Err(PostError::Title);
+        }
+        if shelf_format::secrets::are_in(self.title.as_bytes()) {
+            return Err(PostError::SecretInTitle);
         }
         if (1..=COPIES_MAX).contains(&self.copies) { Ok(()) } else { Err(PostError::Copies) }
     }
