@@ -23,12 +23,12 @@ Fetches now ask nothing new of a short-lived circuit while it brings its feed's 
 
 **Test.** `feeds::starved::so_is_one_of_nearly_a_megabyte`.
 
-## The front page
+## The front page: tried and undone
 
-It uses the long-lived circuit, which we had left shared, since news that took both circuits could stop a fetch. It now has that circuit to itself only while the short-lived one is free for the fetch:
-it brings no news, is not taken by a draw, and has no overdue read. A read that must avoid the other courier still shares it.
+It shares the long-lived circuit with fetches, so its story has a quarter of the lane. It was given that circuit to itself whenever the short-lived one was free for the fetch.
+On real processes, 900 kB beside a fetch then took 59 s, in place of 81 s.
 
-**Cost.** As for other feeds: beside a new story of a megabyte, a fetch of a megabyte takes a minute on `reader`, in place of 40 s. While the front page and a followed feed both bring large stories beside a fetch, the front page's has a quarter of the lane. `known_bug_k27_…` shows that.
+But every new reader has the front page. Beside three stories of 900 kB, with no fault, four new readers' fetches of 1 MiB took 62 to 65 s, against 49 to 51 s before. That breaks P3, which is worse than a late story.
+The lane cannot carry both in a minute. We expected a followed feed's stories to do the same to a fetch, but in the simulator it came in time.
 
-**Tests.** `feeds::starved::so_is_one_on_the_front_page`, which fails without the fix, and `dispatch::tests::the_front_page_keeps_its_circuit_only_…`.
-On real processes, 900 kB beside a fetch took 81 s before the fix, and 59 s after it.
+**Tests.** `feeds::starved::known_bug_k27_…` shows the late story, and `a_megabyte_comes_in_a_minute_…` guards the fetch.

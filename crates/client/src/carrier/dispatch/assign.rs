@@ -123,7 +123,6 @@ impl Dispatcher {
         let asked: usize = willing().map(|load| load.reading(flow)).sum();
         let waiting: usize = queue.reads.iter().map(|part| part.range.len()).sum();
         let even = (asked + waiting).div_ceil(willing().count().max(1));
-        let has_other = willing().any(Load::is_left_to_fetches);
 
         let mut index = 0;
         while let Some(part) = queue.reads.get_mut(index) {
@@ -139,7 +138,7 @@ impl Dispatcher {
                 let (level, window) = (level(load), window(load));
                 let slice_min = if level == window { part.range.len().min(window / 3) } else { 1 };
                 load.has_room_for_read()
-                    && (!flow.is_fetch() || load.has_room_for_fetch(is_free && has_other))
+                    && (!flow.is_fetch() || load.has_room_for_fetch())
                     && load.reading(flow) + slice_min <= level
             };
             let best = eligible(&mut self.circuits, flow, route, part, |_| ())

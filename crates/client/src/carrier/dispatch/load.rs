@@ -44,7 +44,7 @@ pub struct Load {
     reading: [BTreeMap<Serial, usize>; 2],
     /// The part of that which is for fetches.
     fetching: usize,
-    /// Whether it is bringing a feed's news.
+    /// Whether it is a short-lived circuit that is bringing its feed's news.
     brings_news: bool,
     /// Reads that were asked again elsewhere, and that this courier still owes.
     overdue: usize,
@@ -183,30 +183,19 @@ impl Load {
         let reads = || self.sent.values().filter(|sent| sent.reading > 0 && !sent.is_idle);
         let others = BTreeSet::from_iter(reads().filter(|it| !it.is_fetch).map(|it| it.flow));
         self.fetching = reads().filter(|sent| sent.is_fetch).map(|sent| sent.reading).sum();
-        self.brings_news = reads().any(|sent| sent.is_pinned);
+        self.brings_news =
+            self.pipe.role == CircuitRole::ShortLived && reads().any(|sent| sent.is_pinned);
         others.len()
     }
 
     /// Whether a fetch may ask for more. However many there are, together they ask only so far
     /// ahead, since whatever else is read waits behind them at the courier. News keeps to its circuit
     /// and needs all of it to be in time (R19), while fetches have the other.
-    ///
-    /// The front page may keep the long-lived circuit only from a read that `has_other` to go to.
-    pub fn has_room_for_fetch(&self, has_other: bool) -> bool {
+    pub fn has_room_for_fetch(&self) -> bool {
         let ahead = timing::lane_ahead(self.lane) / (1 + u32::from(self.is_pace_steady));
-        let gives_way = match self.pipe.role {
-            CircuitRole::ShortLived => true,
-            CircuitRole::LongLived => has_other,
-            _ => false,
-        };
-        !(self.brings_news && gives_way)
+        !self.brings_news
             && (self.flows() <= FEW_FLOWS
                 || self.fetching < self.lane.circuit_bytes_in(Direction::Down, ahead))
-    }
-
-    /// Whether it is a short-lived circuit that no news keeps from fetches.
-    pub fn is_left_to_fetches(&self) -> bool {
-        self.pipe.role == CircuitRole::ShortLived && !self.brings_news
     }
 
     pub fn message_bytes(&self) -> usize {

@@ -322,23 +322,3 @@ fn a_slow_lane_shows_no_store_to_a_short_lived_circuit_as_the_long_lived_one_end
         |side: usize| rig.dispatcher.circuits[&rig.pipes[side].serial].message_bytes() > 0;
     assert_eq!([0, 1].map(has_got_it), [true, false]);
 }
-
-#[test]
-fn the_front_page_keeps_its_circuit_only_from_reads_that_can_use_the_other() {
-    // Whether the other brings news too, the fetch's route, and whether it shares the front page's.
-    let avoid = Route::Avoid(vec![courier(1)]);
-    for (is_taken, route, shares) in
-        [(0, Route::Any, false), (1, Route::Any, true), (0, avoid, true)]
-    {
-        let (mut rig, mut news) = (Rig::new(), Vec::new());
-        for side in 0..=is_taken {
-            let reach = Reach::Only(rig.pipes[side].serial);
-            rig.flow = FlowState::new(rig.dispatcher.mailbox.serial(), false, reach);
-            news.push(rig.read(0..20_000, Route::Any));
-            assert_eq!(rig.asked(side).len(), 1);
-        }
-        rig.flow = FlowState::new(rig.dispatcher.mailbox.serial(), false, Reach::Fastest);
-        let _outcome = rig.read(0..20_000, route);
-        assert_eq!([0, 1].map(|side| !rig.asked(side).is_empty()), [shares, !shares]);
-    }
-}

@@ -138,7 +138,8 @@ fn so_is_one_of_nearly_a_megabyte() {
 }
 
 #[test]
-fn so_is_one_on_the_front_page() {
+#[should_panic(expected = "K27:")]
+fn known_bug_k27_so_is_one_on_the_front_page() {
     story_beside_a_fetch(900_000, true);
 }
 
@@ -160,32 +161,43 @@ fn story_beside_a_fetch(size: usize, is_front_page: bool) {
         }
         assert!(timeout(78 * SECOND, reader.client.fetch_bytes(&big)).await.is_err());
         assert_eq!(reader.titles(), ["News"]);
-        assert!(reader.ready().len() == 1, "only its title has come");
+        let id = if is_front_page { "K27: " } else { "" };
+        assert!(reader.ready().len() == 1, "{id}only its title has come");
     });
 }
 
 #[test]
-#[should_panic(expected = "K27:")]
-fn known_bug_k27_the_front_pages_story_is_in_time_beside_a_fetch_and_other_news() {
+fn a_megabyte_comes_in_a_minute_beside_the_front_pages_stories() {
+    fetch_beside_stories(true);
+}
+
+#[test]
+fn so_does_it_beside_a_followed_feeds() {
+    fetch_beside_stories(false);
+}
+
+fn fetch_beside_stories(is_front_page: bool) {
     World::run(3, async |world| {
-        let cluster = start(&world, 18);
-        let [front, other] = ["Front", "Other"].map(|name| new_feed(&world, name));
+        let (cluster, feed) = (start(&world, 18), new_feed(&world, "Lantern"));
         let reporter = User::reporter(&cluster, Lane::Newsroom).await;
-        let (big, mut posted) = (reporter.publish(&world, 8 << 20).await, Vec::new());
-        for feed in [&front, &other] {
-            posted
-                .push(reporter.post(feed, "News", &reporter.publish(&world, 950_000).await).await);
+        let (file, mut posted) = (reporter.publish(&world, 1 << 20).await, Vec::new());
+        for title in ["One", "Two", "Three"] {
+            let story = reporter.publish(&world, 900_000).await;
+            posted.push(reporter.post(&feed, title, &story).await);
         }
         reporter.client.machine.kill();
         let reader = User::reader(&cluster).await;
         for posted in posted {
             reader.wait_for_edition(posted).await;
         }
-        reader.follow(&other);
-        cluster.order(Order::FrontPage(Some(front.address().to_bytes().into()))).await;
-        assert!(timeout(78 * SECOND, reader.client.fetch_bytes(&big)).await.is_err());
-        assert_eq!(reader.titles(), ["News"; 2]);
-        assert!(!reader.ready().is_empty());
-        assert!(reader.ready().len() == 2, "K27: only one story has come");
+        match is_front_page {
+            true => {
+                _ = cluster.order(Order::FrontPage(Some(feed.address().to_bytes().into()))).await
+            }
+            false => reader.follow(&feed),
+        }
+        wait_for("the titles", 78 * SECOND, || reader.titles().len() == 3).await;
+        let fetched = timeout(60 * SECOND, reader.client.fetch_bytes(&file)).await;
+        fetched.expect("the fetch took over a minute").unwrap();
     });
 }
