@@ -2,6 +2,7 @@
 //!
 //! A write only ever goes to a page that holds nothing needed, so a torn one loses nothing. Free
 //! pages are drawn at random and carry no sequence number, so the disk shows no order (R14).
+//! One page always stays free, since merging others needs one.
 
 use std::{
     collections::BTreeMap,
@@ -52,6 +53,8 @@ pub struct Records {
     bytes: usize,
     /// The length of the disk that they wait to move to.
     next: Option<(u64, Mover)>,
+    /// To a disk of the same length, if no page is free.
+    rescue: Option<Mover>,
 }
 
 /// Puts all these records on a new disk, which then replaces the old one for good.
@@ -65,7 +68,7 @@ pub struct RecordsHealth {
 }
 
 impl RecordsHealth {
-    /// Whether the disk failed the last write or, before any, could not be read at its start.
+    /// Whether the last write failed or found no room or, before any, the disk could not be read.
     pub fn is_failing(&self) -> bool {
         self.is_failing.load(Relaxed)
     }
@@ -109,8 +112,9 @@ impl Records {
         let is_failing = !pages.is_empty() && disk.read_at(0, &mut [0; PAGE_BYTES]).is_err();
         let (disk, is_failing) = (Arc::new(Watched::new(disk)), Arc::new(is_failing.into()));
         let (shown_disk, page_of) = (Arc::new(Mutex::new(disk.clone())), BTreeMap::new());
+        let (bytes, next, rescue) = (0, None, None);
         let mut this =
-            Self { disk, shown_disk, is_failing, key, rng, pages, page_of, bytes: 0, next: None };
+            Self { disk, shown_disk, is_failing, key, rng, pages, page_of, bytes, next, rescue };
         for page in 0..this.pages.len() {
             for record in this.read_page(page)? {
                 this.assign(page, (RecordId::of(&record), record));
@@ -146,6 +150,12 @@ impl Records {
         self.move_if_they_fit();
     }
 
+    /// Has `mover` take the records to a new disk of the same length if a write finds no free page.
+    /// Earlier versions left such disks, on which no page can be written safely.
+    pub fn rescue_with(&mut self, mover: impl FnOnce(Vec<Bytes>) -> Option<Self> + Send + 'static) {
+        self.rescue = Some(Box::new(mover));
+    }
+
     /// Whether the records could move to a disk of `len` bytes now.
     pub fn would_fit(&self, len: u64) -> bool {
         len > self.disk.len() || self.bytes <= capacity_of(len)
@@ -162,8 +172,8 @@ impl Records {
         assert!(new.iter().all(|(_, record)| (1..=RECORD_BYTES_MAX).contains(&record.len())));
         new.retain(|(id, _)| !self.page_of.contains_key(id));
         while !new.is_empty() {
-            let outcome = self.put_some(&mut new);
-            self.is_failing.store(matches!(outcome, Err(StoreError::Io(_))), Relaxed);
+            let outcome = self.regain_a_free_page().and_then(|()| self.put_some(&mut new));
+            self.is_failing.store(outcome.is_err(), Relaxed);
             outcome?;
         }
         Ok(())
@@ -177,13 +187,38 @@ impl Records {
 
     fn move_if_they_fit(&mut self) {
         let fits = self.next.as_ref().is_some_and(|(len, _)| self.would_fit(*len));
-        // In this order they take no more pages than they do here.
-        if let Some((_, mover)) = self.next.take_if(|_| fits)
-            && let Some(moved) = mover(self.iter().cloned().collect())
-        {
-            *self.shown_disk.lock() = moved.disk.clone();
-            (self.disk, self.pages, self.page_of) = (moved.disk, moved.pages, moved.page_of);
+        if let Some((_, mover)) = self.next.take_if(|_| fits) {
+            self.move_with(mover);
         }
+    }
+
+    fn move_with(&mut self, mover: Mover) {
+        // In this order they take no more pages than they do here.
+        let Some(moved) = mover(self.iter().cloned().collect()) else { return };
+        *self.shown_disk.lock() = moved.disk.clone();
+        (self.disk, self.pages, self.page_of) = (moved.disk, moved.pages, moved.page_of);
+    }
+
+    /// Merged records are still on their old pages, so opening may have counted them on the free one.
+    fn regain_a_free_page(&mut self) -> Result<(), StoreError> {
+        if self.pages.is_empty() || self.pages.iter().any(Vec::is_empty) {
+            return Ok(());
+        }
+        self.disk.sync()?;
+        self.disk.forget_cached(0, self.pages.len() * PAGE_BYTES);
+        let mut copies = BTreeMap::new();
+        for page in 0..self.pages.len() {
+            let ids = self.read_page(page)?.into_iter().map(|it| RecordId::of(&it));
+            let is_copy = |id: &RecordId| self.page_of.get(id).is_some_and(|it| *it != page);
+            copies.extend(ids.filter(is_copy).map(|id| (id, page)));
+        }
+        let copied = self.pages.iter().find(|it| it.iter().all(|(id, _)| copies.contains_key(id)));
+        if let Some(records) = copied.cloned() {
+            records.into_iter().for_each(|record| self.assign(copies[&record.0], record));
+        } else if let Some(mover) = self.rescue.take() {
+            self.move_with(mover);
+        }
+        Ok(())
     }
 
     fn unassign(&mut self, id: &RecordId) {
@@ -194,7 +229,8 @@ impl Records {
     }
 
     /// Writes as many of `new` as the free pages take, with one sync. Each page is topped up with
-    /// the records of the emptiest ones, which frees those.
+    /// the records of the emptiest ones, which frees those. The last free page takes those first, and
+    /// is written only if that frees another.
     fn put_some(&mut self, new: &mut Vec<(RecordId, Bytes)>) -> Result<(), StoreError> {
         let (mut free, mut used): (Vec<_>, Vec<_>) =
             (0..self.pages.len()).partition(|page| self.pages[*page].is_empty());
@@ -205,12 +241,18 @@ impl Records {
             && let Some(page) = free.pop()
         {
             let mut content = Vec::new();
+            let freed = if free.is_empty() { self.merge(&mut used, &mut content) } else { 0 };
+            if free.is_empty() && freed == 0 {
+                break;
+            }
+            let waiting = new.len();
             while let Some(record) = new.pop_if(|it| fits(&content, std::slice::from_ref(it))) {
                 content.push(record);
             }
-            while let Some(old) = used.pop_if(|old| fits(&content, &self.pages[*old])) {
-                content.extend(self.pages[old].iter().cloned());
+            if freed == 1 && new.len() == waiting {
+                break;
             }
+            self.merge(&mut used, &mut content);
             content.sort_by_key(|(id, _)| *id);
             self.write_page(page, &content)?;
             written.push((page, content));
@@ -229,6 +271,15 @@ impl Records {
             content.into_iter().for_each(|record| self.assign(page, record));
         }
         Ok(())
+    }
+
+    /// Adds the records of the last of `used` pages to `content` while they fit, and counts those pages.
+    fn merge(&self, used: &mut Vec<usize>, content: &mut Vec<(RecordId, Bytes)>) -> usize {
+        let before = used.len();
+        while let Some(old) = used.pop_if(|old| fits(content, &self.pages[*old])) {
+            content.extend(self.pages[old].iter().cloned());
+        }
+        before - used.len()
     }
 
     fn assign(&mut self, page: usize, record: (RecordId, Bytes)) {
@@ -281,6 +332,8 @@ fn fits(content: &[(RecordId, Bytes)], more: &[(RecordId, Bytes)]) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use rand::Rng;
     use shelf_format::signing::SigningKey;
 
@@ -290,6 +343,60 @@ mod tests {
     fn open(disk: &Arc<dyn Disk>) -> Records {
         let key = StoreKey::derive(&SigningKey::from_seed([1; 32]));
         Records::open(disk.clone(), &key, [2; 32]).unwrap()
+    }
+
+    fn blank(pages: usize) -> (tempfile::TempDir, Arc<dyn Disk>) {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = FileDisk::create(&folder.path().join("file"), (pages * PAGE_BYTES) as u64);
+        (folder, Arc::new(disk.unwrap()))
+    }
+
+    fn numbered(numbers: std::ops::Range<u32>) -> Vec<Bytes> {
+        numbers.map(|it| it.to_le_bytes().repeat(14).into()).collect()
+    }
+
+    #[test]
+    fn batches_that_each_leave_a_few_records_on_every_page_never_use_up_the_pages() {
+        for (batch, is_reopened) in [(700, false), (700, true), (70, false), (70, true)] {
+            let (_folder, disk) = blank(48);
+            let (mut records, mut needed) = (open(&disk), BTreeSet::new());
+            for first in (0..14_000).step_by(batch as usize) {
+                let new = numbered(first..first + batch);
+                records.put(new.clone()).unwrap();
+                needed.extend(new.into_iter().step_by(20));
+                if is_reopened {
+                    records = open(&disk);
+                }
+                let outdated = records.iter().filter(|it| !needed.contains(*it));
+                let outdated = Vec::from_iter(outdated.map(|it| RecordId::of(it)));
+                outdated.iter().for_each(|it| records.forget(it));
+                assert_eq!(records.iter().count(), needed.len());
+            }
+        }
+    }
+
+    /// A restart finds merged records on two pages, and may count them on the one that was free.
+    #[test]
+    fn a_page_whose_records_are_all_on_others_too_is_used_again() {
+        let (_folder, disk) = blank(3);
+        let (mut records, all) = (open(&disk), numbered(0..5));
+        for (page, content) in [&all[..2], &all[2..4], &all[1..3]].into_iter().enumerate() {
+            let content = Vec::from_iter(content.iter().map(|it| (RecordId::of(it), it.clone())));
+            records.write_page(page, &content).unwrap();
+        }
+        open(&disk).put(all[4..].to_vec()).unwrap();
+        assert_eq!(open(&disk).iter().count(), all.len());
+    }
+
+    #[test]
+    fn a_full_disk_is_failing_until_records_are_forgotten_on_any_pages() {
+        let (_folder, disk) = blank(8);
+        let (mut records, all) = (open(&disk), numbered(0..600));
+        assert!(matches!(records.put(all.clone()), Err(StoreError::Full)));
+        assert!(records.health().is_failing());
+        all.iter().step_by(4).for_each(|it| records.forget(&RecordId::of(it)));
+        records.put(numbered(600..700)).unwrap();
+        assert!(!records.health().is_failing());
     }
 
     #[test]

@@ -75,14 +75,18 @@ impl Folder {
             }
             disk => disk?,
         };
-        let has_capacity_changed = disk.len() != size;
-        let mut records = Records::open(Arc::new(disk), key, random())?;
-        if has_capacity_changed {
+        let mover = |size, failure: &'static str| {
             let (folder, name, key) = (self.clone(), name.to_owned(), key.clone());
-            records.move_to(size, move |all| {
+            move |all| {
                 let made = folder.make_records(&name, size, &key, all);
-                made.inspect_err(|it| log::warn!("`{name}` keeps its old size: {it}")).ok()
-            });
+                made.inspect_err(|it| log::warn!("`{name}` {failure}: {it}")).ok()
+            }
+        };
+        let old_size = disk.len();
+        let mut records = Records::open(Arc::new(disk), key, random())?;
+        records.rescue_with(mover(old_size, "cannot be written anew"));
+        if old_size != size {
+            records.move_to(size, mover(size, "keeps its old size"));
         }
         if records.is_moving() {
             log::info!("`{name}` keeps its old size until what it must remember fits the new one");
@@ -297,6 +301,29 @@ mod tests {
         drop(records);
         let found = Vec::from_iter(open().iter().cloned());
         assert!(all[..10].iter().chain([&"new".into()]).all(|it| found.contains(it)));
+    }
+
+    /// Earlier versions left such files.
+    #[test]
+    fn a_file_with_a_needed_record_on_every_page_takes_new_ones() {
+        let (temp, identity) = (tempfile::tempdir().unwrap(), Identity::from_seed([1; 32]));
+        let (folder, key) = (Folder::new(temp.path()), StoreKey::derive(&identity));
+        let disk = FileDisk::create(&folder.file(SPENT), 64 << 12).unwrap();
+        let pairs = (0..63).flat_map(|it| [vec![it; 100].into(), vec![it; 3900].into()]);
+        Records::open(Arc::new(disk), &key, [2; 32]).unwrap().put(pairs.collect()).unwrap();
+        fs::File::options().write(true).open(folder.file(SPENT)).unwrap().set_len(8 << 12).unwrap();
+
+        let open = || folder.open_records(SPENT, Some(8 << 12), &identity).unwrap();
+        let mut records = open();
+        let (mut needed, outdated): (Vec<_>, Vec<_>) =
+            records.iter().cloned().partition(|it| it.len() == 100);
+        assert_eq!(needed.len(), 8);
+        outdated.iter().for_each(|it| records.forget(&shelf_store::RecordId::of(it)));
+        needed.push("new".into());
+        records.put(needed.clone()).unwrap();
+        drop(records);
+        let found = Vec::from_iter(open().iter().cloned());
+        assert!(needed.iter().all(|it| found.contains(it)));
     }
 
     #[test]

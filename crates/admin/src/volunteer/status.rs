@@ -71,7 +71,7 @@ impl Report {
             (
                 is_holder && is_set(RECORDS_FAILING),
                 "it cannot write `notices` or `spent`, so it has no vote on posts or tokens. Check \
-                 the disk of the server's folder, then restart",
+                 the disk of the server's folder, or raise `capacity` if the log says full. Then restart",
             ),
             (
                 is_set(OVER_CAPACITY),
