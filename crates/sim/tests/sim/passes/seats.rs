@@ -529,3 +529,21 @@ fn a_witness_signs_nothing_that_its_disk_does_not_take_or_before_the_switch_over
         assert_eq!(spender.offer(1, Ok(())).await, 8);
     });
 }
+
+#[test]
+#[should_panic(expected = "B401:")]
+fn known_bug_b401_a_token_stays_spent_when_all_its_witnesses_retire_together() {
+    World::run(3, async |world| {
+        let cluster = Cluster::start(&world, plan(60));
+        let spender = Spender::new(&cluster, 1).await;
+        assert_eq!(spender.offer(1, Ok(())).await, 12);
+        let leaving = spender.witnesses(&spender.0.tokens[0].0);
+        leaving.iter().for_each(|it| _ = it.with(|server| server.retire()));
+        sleep(3 * GRACE).await;
+        assert!(leaving.iter().all(|it| it.metric("retired") == 1.0));
+        leaving.iter().for_each(|it| it.kill());
+        sleep(6 * GRACE).await;
+        assert_eq!(spender.0.roster().len(), 48);
+        assert_eq!(spender.offer(2, Ok(())).await, 0, "B401: the token pays for a second stripe");
+    });
+}

@@ -47,6 +47,21 @@ fn unfinished_uploads_do_not_hold_up_a_retirement() {
 }
 
 #[test]
+#[should_panic(expected = "B402:")]
+fn known_bug_b402_most_holders_can_retire_at_once_if_the_rest_have_room() {
+    World::run(1, async |world| {
+        let plan = ClusterSpec { servers: 45, seed_stripes: 4, slots: 600, ..Default::default() };
+        let cluster = settled(&world, plan).await;
+        let houses = [House::Middle, House::Courier].into_iter();
+        let leaving = Vec::from_iter(houses.flat_map(|it| cluster.house(it).skip(3)));
+        leaving.iter().for_each(|it| _ = it.with(|server| server.retire()));
+        sleep(10 * PROMPT).await;
+        let left: usize = leaving.into_iter().map(waiting).sum();
+        assert_eq!(left, 0, "B402: blocks with under three staying candidates wait for ever");
+    });
+}
+
+#[test]
 fn saved_blocks_that_cannot_be_handed_over_are_not_taken_for_remains() {
     World::run(2, async |world| {
         let cluster = settled(&world, ClusterSpec::default()).await;
