@@ -42,6 +42,6 @@ The tests are in `feeds::outages::mixed`. The simulator runs no 0.4, so they hid
 
 **Turned down.** Leaving out all that are silent, or doing so from the stored roster before catching up. Either drops keepers that may have a post.
 
-**What is left.** If the upgraded holders never were a majority, as when half never ran, none catches up, and feeds still wait for the dead. An entry that every steward changed while its server was silent also looks as if that never ran.
+**What is left.** On 0.4 only `steward approve` lists a newcomer as silent, so holders that were added with `steward admit` still stall posts. If the upgraded holders never were a majority, as when half never ran, none catches up, and feeds still wait for the dead. An entry that every steward changed while its server was silent also looks as if that never ran.
 
 **Tests.** `holders_that_never_ran_on_0_4_catch_up_although_two_founders_have_failed`, `holders_that_were_only_off_during_the_upgrade_stay_keepers`, and `known_bug_b342_…`.

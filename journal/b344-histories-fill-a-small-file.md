@@ -8,6 +8,6 @@
 
 **Fix.** If the file is full, it saves 16 at a time, and each few free the room of those that they replace. It costs more flushes, only then.
 
-**Test.** That test failed without the fix and passed with it, on the fixer's timing. Its seed no longer fills the file. `a_small_file_takes_new_histories_of_all_groups_after_many_smaller_changes` in `witness::registry` does so directly, and fails without the fix.
+**Test.** That test failed without the fix and passed with it, on the fixer's timing. Its seed no longer fills the file. `a_small_file_takes_new_histories_after_many_changes_of_seats` in `witness::registry` does so directly, and fails without the fix.
 
 **A lead from the same change.** `passes::circuits::only_a_stripes_own_name_…` once found bytes of a look-up at two couriers. That was not traced.

@@ -129,6 +129,7 @@ impl Notices {
             round.heard.insert(self.node.id, Answer::Said(self.past.lock().clone()));
             if self.has_heard_enough(&roster, round).await
                 && self.holds_together(&earlier, &roster, round).await
+                && self.takes_unseconded(&roster, round).await
             {
                 return Keepers::of(&roster);
             }
@@ -157,6 +158,37 @@ impl Notices {
         doubted.iter().for_each(|it| round.heard.remove(&it.id));
         self.compare_with(doubted, round, |_| false).await;
         self.has_heard_enough(roster, round).await
+    }
+
+    /// A confirmed notice may be left with one operator. Its word is taken if the other servers are
+    /// too few to know all that was confirmed. Says whether all that were needed have answered.
+    async fn takes_unseconded(self: &Arc<Self>, roster: &Roster, round: &mut Round) -> bool {
+        let contacts = |servers: &BTreeSet<ServerId>| {
+            Vec::from_iter(servers.iter().filter_map(|it| Some(roster.admitted(it)?.contact)))
+        };
+        let doubted_of = |heard: &Heard| &*self.unseconded.lock() & &heard.servers();
+        let can_do_without = |heard: &Heard| !heard.rests_on(&doubted_of(heard), roster);
+        if can_do_without(&round.heard) {
+            return true;
+        }
+        // Others may second them, or make up for them.
+        let unheard = round.heard.unheard_keepers(roster);
+        self.compare_with(unheard, round, can_do_without).await;
+        for believes in [false, true] {
+            if can_do_without(&round.heard) {
+                break;
+            }
+            let doubted = doubted_of(&round.heard);
+            doubted.iter().for_each(|it| round.heard.remove(it));
+            self.unseconded.lock().retain(|it| !doubted.contains(it));
+            self.believed.lock().extend(doubted.iter().filter(|_| believes));
+            self.compare_with(contacts(&doubted), round, |_| false).await;
+            self.believed.lock().retain(|it| !doubted.contains(it));
+            if !doubted.iter().all(|it| round.heard.has(it)) {
+                return false;
+            }
+        }
+        true
     }
 
     /// Asks each server that matters once.

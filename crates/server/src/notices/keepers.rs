@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use shelf_net::{
-    identity::ServerId,
+    identity::{Contact, ServerId},
     placement::HOLDER_HOUSES,
     roster::{House, Member, Roster},
     seats::lot,
@@ -60,6 +60,7 @@ pub(super) struct Past {
 #[derive(Default)]
 pub(super) struct Heard(BTreeMap<ServerId, Answer>);
 
+#[derive(Clone)]
 pub(super) enum Answer {
     Said(Past),
     /// From an older version, which keeps no history, that has notices or has caught up.
@@ -186,6 +187,29 @@ impl Heard {
         let admitted = Keepers::of(roster);
         let covered = self.histories().filter(|it| self.covers(&it.keepers, &admitted, roster));
         covered.max_by_key(|it| (it.revision, it.keepers.0.len()))
+    }
+
+    /// Whether the last keepers have been heard well enough only with `servers`.
+    pub fn rests_on(&self, servers: &BTreeSet<ServerId>, roster: &Roster) -> bool {
+        if servers.is_empty() {
+            return false;
+        }
+        let others = self.0.iter().filter(|(id, _)| !servers.contains(id));
+        let others = Self(others.map(|(id, answer)| (*id, answer.clone())).collect());
+        !others.covers(&self.last_keepers(roster), &Keepers::of(roster), roster)
+    }
+
+    /// The present ones among the last keepers that have not been heard.
+    pub fn unheard_keepers(&self, roster: &Roster) -> Vec<Contact> {
+        let keepers = self.last_keepers(roster);
+        let unheard = keepers.members(roster).filter(|it| !self.has(&it.id()));
+        unheard.filter(|it| roster.member(&it.id()).is_some()).map(|it| it.contact).collect()
+    }
+
+    /// The admitted holders stand in if nobody names any.
+    fn last_keepers(&self, roster: &Roster) -> Keepers {
+        let named = self.latest(roster).map(|it| &it.keepers).filter(|it| !it.0.is_empty());
+        named.cloned().unwrap_or_else(|| Keepers::of(roster))
     }
 
     /// Whether nobody names any keepers, and the unheard holders outnumber those that have kept

@@ -84,6 +84,10 @@ struct Notices {
     changed: Notify,
     /// Who has offered each notice whose stamp can no longer be checked.
     first_offers: Mutex<Expiring<[u8; 32], Operator>>,
+    /// The servers that have offered such a notice, which no other operator had.
+    unseconded: Mutex<BTreeSet<ServerId>>,
+    /// The servers whose word is enough just now, since a catch-up rests on them.
+    believed: Mutex<BTreeSet<ServerId>>,
     /// The holders that have been present since this server last caught up.
     seen_holders: Mutex<BTreeSet<ServerId>>,
     /// The holders that were admitted then.
@@ -116,6 +120,8 @@ pub fn start(node: &Arc<Node>, records: Records, router: &mut Router, registry: 
         reserve: Mutex::default(),
         changed: Notify::new(),
         first_offers: Mutex::new(Expiring::new(OFFERS_MAX, OFFERS_KEPT_FOR)),
+        unseconded: Mutex::default(),
+        believed: Mutex::default(),
         seen_holders: Mutex::default(),
         caught_up_among: Mutex::default(),
         past: Mutex::new(Past { history, had_notices: !stored.is_empty() }),
@@ -216,6 +222,7 @@ impl Notices {
         let (roster, key) = (self.node.directory.current(), &stamped.stamp.pass);
         if roster.pass(key) == PassState::Retired
             || is_publisher(&roster, key, self.node.host.unix_time())
+            || self.believed.lock().contains(from)
         {
             return true;
         }
@@ -225,6 +232,7 @@ impl Notices {
         let (mut offers, digest) = (self.first_offers.lock(), stamped.notice.digest());
         let is_seconded = offers.get(&digest).is_some_and(|first| *first != operator);
         offers.insert(digest, operator);
+        self.unseconded.lock().extend((!is_seconded).then_some(*from));
         is_seconded
     }
 

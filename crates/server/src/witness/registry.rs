@@ -238,27 +238,25 @@ mod tests {
     }
 
     #[test]
-    fn a_small_file_takes_new_histories_of_all_groups_after_many_smaller_changes() {
+    fn a_small_file_takes_new_histories_after_many_changes_of_seats() {
         let file = Arc::new(Memory(Mutex::new(vec![0; 192 << 10])));
         let key = StoreKey::derive(&Identity::from_seed([1; 32]));
         let open = || Records::open(file.clone(), &key, [2; 32]).unwrap();
         let mut disk = Disk { records: open(), histories: BTreeMap::new(), is_failing: false };
-        let histories = |revision: u64, step| {
-            let encode = |group| wire::encode(&(group, revision, vec![[7u8; 4]; WITNESSES]));
-            Vec::from_iter(Group::all().step_by(step).map(|it| wire::decode(&encode(it)).unwrap()))
+        // Each change leaves a few histories of the one before on every page.
+        let histories = |revision: u64| {
+            let changed = (0..).zip(Group::all()).filter(|(at, _)| at % 32 >= revision);
+            let encode = |(_, group)| wire::encode(&(group, revision, vec![[7u8; 4]; WITNESSES]));
+            Vec::from_iter(changed.map(|it| wire::decode(&encode(it)).unwrap()))
         };
-        // Each change leaves some histories of the one before on every page.
-        for (revision, step) in (0..).zip([1, 2, 4, 8, 16, 1]) {
-            assert!(
-                disk.write(&Changes::default(), &histories(revision, step)),
-                "change {revision}"
-            );
+        for revision in 0..=5 {
+            assert!(disk.write(&Changes::default(), &histories(revision)), "change {revision}");
         }
         let stored = open();
         let is_stored = |it: &History| {
             stored.iter().any(|record| *record == Record::Seats(it.clone()).encode())
         };
-        assert!(histories(5, 1).iter().all(is_stored));
+        assert!(histories(5).iter().all(is_stored));
     }
 
     /// A record that cannot be read is skipped, so a change of layout would show nowhere else.

@@ -1,5 +1,8 @@
 //! Hand-overs with few keepers to spare, and from disks of version 0.4.
 
+use shelf_format::Pass;
+use shelf_sim::world::Snapshot;
+
 use super::{
     old_version::{RECALL, give_disk_of_0_4},
     *,
@@ -232,5 +235,72 @@ fn known_bug_b266_an_upgraded_network_without_feeds_does_not_wait_for_its_three_
         let holder = rest.iter().find(|it| it.member.house != House::Guard).unwrap();
         let answer = look_up(&cluster, &feed, holder).await;
         assert_eq!(answer, Ok(()), "B266: whole disks without notices are taken for new ones");
+    });
+}
+
+/// Gives `servers` a new feed's notice with the stamp of `pass`, on the word of two of `senders`.
+async fn tell_feed(world: &World, pass: &Pass, senders: &[&SimServer], servers: &[&SimServer]) {
+    let ballot = Ballot { round: 5, draw: [0; 8] };
+    let notice = new_feed(world, "Other").notice(ballot, 0, None, &Pointer::default());
+    let stamp = pass.stamp(&shelf_net::notices::subject(&notice));
+    let tell = Tell(vec![Stamped { notice, stamp }]);
+    for server in servers {
+        for sender in senders.iter().filter(|it| it.id() != server.id()).take(2) {
+            let peers = Peers::new(sender.machine.host(), sender.id());
+            peers.call(&server.member.contact, &tell, 5 * SECOND).await.unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_notice_with_an_old_stamp_is_copied_from_the_only_operator_that_still_has_it() {
+    World::run(40, async |world| {
+        let (cluster, _) = found(&world, 6).await;
+        let mut all = holders(&cluster);
+        all[..8].sort_by_key(|it| it.id());
+        all[..3].iter().for_each(|it| it.kill());
+        tell_feed(&world, &Pass::from_seed([1; 32]), &all[3..8], &all[3..8]).await;
+        all[4..8].iter().for_each(|it| it.kill());
+        all[..3].iter().for_each(|it| it.restart());
+        switch_on(&cluster, &all[8..]).await;
+        assert!(all[..4].iter().chain(&all[8..]).all(|it| it.metric("feeds") == 2.0));
+    });
+}
+
+#[test]
+fn one_operator_cannot_slip_a_feed_into_a_catch_up_that_can_do_without_it() {
+    World::run(41, async |world| {
+        let (cluster, feed) = found(&world, 6).await;
+        let all = holders(&cluster);
+        tell_feed(&world, &Pass::from_seed([1; 32]), &all[..8], &all[..1]).await;
+        all[1].kill();
+        all[2..5].iter().for_each(|it| it.restart());
+        switch_on(&cluster, &all[8..]).await;
+        assert_eq!(all[0].metric("feeds"), 2.0);
+        for server in &all[2..] {
+            assert_eq!(look_up(&cluster, &feed, server).await, Ok(()));
+            assert_eq!(server.metric("feeds"), 1.0);
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "B348:")]
+fn known_bug_b348_feeds_outlast_the_retirement_of_all_holders_that_have_room_for_them() {
+    World::run(42, async |world| {
+        let (cluster, _) = found(&world, 15).await;
+        let all = holders(&cluster);
+        for _ in 0..40 {
+            tell_feed(&world, &cluster.pass, &all[..8], &all[..1]).await;
+        }
+        all[8..].iter().for_each(|it| it.notice_disk.restore(Snapshot::blank(16 << 10)));
+        switch_on(&cluster, &all[8..]).await;
+        assert_eq!(all[8].metric("feeds"), 41.0);
+        all[..8].iter().for_each(|it| _ = it.with(shelf_server::Server::retire));
+        sleep(3 * cluster.plan.grace).await;
+        all[..8].iter().filter(|it| it.metric("retired") == 1.0).for_each(|it| it.kill());
+        all[8..].iter().for_each(|it| it.restart());
+        sleep(3 * cluster.plan.grace).await;
+        assert_eq!(all[8].metric("feeds"), 41.0, "B348: retiring hands over only blocks");
     });
 }
