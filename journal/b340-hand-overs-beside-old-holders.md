@@ -38,7 +38,7 @@ The tests are in `feeds::outages::mixed`. The simulator runs no 0.4, so they hid
 
 **Cause.** The inherited keepers included the ten, and their empty disks looked wiped.
 
-**Fix.** A steward lists a new server as silent until it has heard it, so its entry shows that it never ran. A holder that has caught up leaves such servers out of its inherited keepers.
+**Fix.** A steward lists a server that it approves as silent until it has heard it, so its entry shows that it never ran. A holder that has caught up leaves such servers out of its inherited keepers.
 
 **Turned down.** Leaving out all that are silent, or doing so from the stored roster before catching up. Either drops keepers that may have a post.
 

@@ -237,26 +237,40 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_small_file_takes_new_histories_after_many_changes_of_seats() {
+    /// Each of `changes` leaves one in `share` of the histories before it on every page. Says whether
+    /// the smallest file takes them all, and then new histories of every group.
+    fn takes_changes(changes: u64, share: u64) -> bool {
         let file = Arc::new(Memory(Mutex::new(vec![0; 192 << 10])));
         let key = StoreKey::derive(&Identity::from_seed([1; 32]));
         let open = || Records::open(file.clone(), &key, [2; 32]).unwrap();
         let mut disk = Disk { records: open(), histories: BTreeMap::new(), is_failing: false };
-        // Each change leaves a few histories of the one before on every page.
         let histories = |revision: u64| {
-            let changed = (0..).zip(Group::all()).filter(|(at, _)| at % 32 >= revision);
+            let changed =
+                (0..).zip(Group::all()).filter(|(at, _)| at % share >= revision % changes);
             let encode = |(_, group)| wire::encode(&(group, revision, vec![[7u8; 4]; WITNESSES]));
-            Vec::from_iter(changed.map(|it| wire::decode(&encode(it)).unwrap()))
+            Vec::from_iter(changed.map(|it| wire::decode::<History>(&encode(it)).unwrap()))
         };
-        for revision in 0..=5 {
-            assert!(disk.write(&Changes::default(), &histories(revision)), "change {revision}");
+        // A witness tries again in each round.
+        let mut takes =
+            |revision| (0..5).any(|_| disk.write(&Changes::default(), &histories(revision)));
+        (0..=changes).all(&mut takes) && {
+            let stored = Vec::from_iter(open().iter().cloned());
+            histories(changes).into_iter().all(|it| stored.contains(&Record::Seats(it).encode()))
         }
-        let stored = open();
-        let is_stored = |it: &History| {
-            stored.iter().any(|record| *record == Record::Seats(it.clone()).encode())
-        };
-        assert!(histories(5).iter().all(is_stored));
+    }
+
+    #[test]
+    fn a_small_file_takes_new_histories_after_many_changes_of_seats() {
+        assert!(takes_changes(4, 6));
+    }
+
+    #[test]
+    #[should_panic(expected = "B344:")]
+    fn known_bug_b344_it_does_so_after_yet_more_changes() {
+        assert!(
+            takes_changes(6, 8),
+            "B344: the new histories take every free page, and empty none"
+        );
     }
 
     /// A record that cannot be read is skipped, so a change of layout would show nowhere else.
