@@ -68,6 +68,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [posting](posting.md): Order posts by Paxos, at fixed moments.
 - [finding-entries](finding-entries.md): Send every feed's notices to every client.
 - [catching-up](catching-up.md): Find the feeds with news from checklists.
+- [keepers](keepers.md): Holders hand feeds over from a recorded set of keepers.
 - [kept-stories](kept-stories.md): Keep stories in a file of noise.
 - [page](page.md): The client saves files, and a tab gets in with a one-time link.
 - [articles](articles.md): Rebuild articles from a fixed list of elements.
@@ -303,7 +304,8 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B255](b255-two-outages-respend-tokens.md): two outages in a row let tokens pay twice
 - [B256](b256-demo-refuses-itself.md): the demo refused to publish the program
 - [B257](b257-long-history-hides-a-secret.md): a pass was published inside an archive with a long history
-- [B258, B259](b258-tokens-in-a-solid-archive.md): tokens in a solid archive, and a closed terminal (open)
+- [B258](b258-tokens-in-a-solid-archive.md): saved tokens were published inside a 7z, a cpio archive or a piped zip
+- [B259](b259-closed-terminal.md): closing the terminal of a waiting `client start` left the client running
 - [B260](b260-dropped-pledges-return.md): a failed closing came back at a restart and erased later posts
 - [B261](b261-two-halves.md): two halves of the keepers each handed over
 - [B262](b262-upgraded-disks-outvoted.md): newcomers outvoted the holders after an upgrade
@@ -335,6 +337,8 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B307](b307-editors-and-times-unlisted.md): who changed a slide was unlisted in a "checked" file
 - [B308](b308-sound-case-fails-now-and-then.md): a browser case failed now and then in Firefox
 - [B310](b310-new-stripe-shown-to-feed-circuit.md): a slow publish could show its new stripe to a circuit that serves feeds
+- [B311](b311-short-grace-periods.md): at a short grace period, a guard with an acceptor gains evidence of a poster (open)
+- [B312](b312-files-pass-capacity.md): `notices` and `spent` passed `capacity`
 - [B313, B314](b313-search-refuses-sound-archives.md): the search for secrets refused sound bzip2 files
 - [B315](b315-departed-partners.md): a reporter with one circuit kept partners that had left
 - [B320](b320-missed-draw-of-a-lowered-pass.md): a steward that missed a draw refused it once the pass was lowered
@@ -346,12 +350,36 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B326](b326-withdrawn-while-its-approver-is-down.md): a change that was withdrawn while its approver was down can come into force
 - [B330](b330-rotten-remains-end-a-retirement.md): a retirement ended early if unsaved copies had rotted
 - [B331](b331-cut-off-steward-revokes.md): a steward whose own line was down revoked a retired holder that was running
-- [B332](b332-remains-sent-to-old-holders.md): remains are sent to holders of version 0.4 without end (open)
+- [B332](b332-remains-sent-to-old-holders.md): remains were sent to holders of version 0.4 without end
 - [B333 and B334](b333-guard-with-a-failing-disk.md): a draining guard hid that its disk was failing
-- [B335](b335-vote-outlives-a-retirement.md): a steward's vote to revoke a retired holder outlives the retirement (open)
-- [B340 to B342](b340-hand-overs-beside-old-holders.md): hand-overs of feeds beside version 0.4 (open)
-- [B343](b343-sound-disk-blamed.md): a holder that was briefly a guard blames its disk (open)
+- [B335](b335-vote-outlives-a-retirement.md): a steward's vote to revoke a retired holder outlives the retirement
+- [B340 to B342](b340-hand-overs-beside-old-holders.md): hand-overs of feeds beside version 0.4
+- [B343](b343-sound-disk-blamed.md): a holder that was briefly a guard blamed its disk
 - [B344](b344-histories-fill-a-small-file.md): a small holder never signed again after many changes of seats
+- [B345](b345-one-keeper-ignored.md): the one keeper that knew of a hand-over was taken for a liar
+- [B346](b346-keeper-in-two-hand-overs.md): one keeper took part in two hand-overs (partly fixed)
+- [B347](b347-notice-left-with-one-operator.md): a notice that was left with one operator was never copied
+- [B348](b348-small-holders-forget-feeds.md): small holders forget feeds once the large ones have retired (open)
+- [B355](b355-two-of-five-revoke.md): two of five stewards put a server out
+- [B356](b356-operator-in-two-houses.md): one operator had a guard and a courier
+- [B357](b357-stopped-pass-and-restores.md): after an upgrade from 0.4, restores end a stopped pass's tokens (open)
+- [B365](b365-stripes-left-with-one-operator.md): stripes that were left with one operator were never repaired
+- [B375](b375-wrong-page-of-a-pdf.md): the page showed the wrong page of a PDF
+- [B376](b376-tick-named-parent.md): a ticked box whose value is "Parent" was drawn empty
+- [B377](b377-publish-costs-more-than-said.md): a publish paid more than its summary had said
+- [B378](b378-times-and-owners-unlisted.md): times and owners were unlisted in "checked" files
+- [B379](b379-shelf-12-is-no-key.md): `check` counted the label "shelf 12" as a damaged key
+- [B380](b380-upgraded-home-records-visits.md): a home from 0.4 became steady, and still recorded its visits
+- [B381](b381-new-misses-an-entry.md): `stories --new` left out entries that were posted after the follow
+- [B382](b382-damaged-key-replaced.md): a quoted older key was used in place of a damaged one
+- [B383](b383-tall-cells-and-quoted-titles.md): an article's tall cell was cut, and a quoted heading became its title
+- [B384, B385](b384-hidden-layer-drawn.md): a PDF's page was drawn wrongly, with no notice
+- [B386](b386-pass-in-a-title.md): a pass in a post's title was posted for good
+- [B387](b387-key-file-in-the-folder.md): a repeated `publish . >key.txt` pays in full again (open)
+- [B390](b390-look-up-shown-to-feed-circuit.md): a slow publish showed its tokens to a circuit that serves feeds
+- [B400](b400-no-free-page.md): growth left a small holder's `spent` with no free page, for good
+- [B401](b401-witnesses-retire-together.md): holders that retire together take the spent tokens with them (open)
+- [B402](b402-most-holders-retire.md): when most holders retire at once, `retire` waits without end (open)
 - [K1 to K3](k01-last-room.md): crowds at the last room
 - [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
 - [K6](k06-starved-twins.md): does demand tip a step-down when processors run short?
@@ -361,6 +389,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [K12](k12-slow-couriers.md): slow couriers alone could not publish
 - [K16](k16-capped-repair.md): capped repair has little to spare
 - [K18](k18-token-with-silent-witnesses.md): a token whose witnesses are silent is lost (open)
+- [K17, K19, K39 and K40](k19-what-the-links-leave-open.md): why they stay open
 - [K20](k20-narrow-lossy-lines.md): reply times show recent reads on a narrow, lossy line (open)
 - [K22](k22-order-of-key-circuits.md): an idle and a busy twin ran different key circuits
 - [K24](k24-font-overflow.md): an addition overflowed in the font library
