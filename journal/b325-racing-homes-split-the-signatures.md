@@ -15,6 +15,8 @@ A steward lets up to four draws of a pass wait their turn.
 
 **Cost.** While it waits, a home asks for its accounts every 2 s. A home that died with one signature, or a steward that lies, delays a round by a minute.
 
+**On real programs** the tester's script was lost. A new one left no token standing out in 12 pairs, but did not before the fix either, so only the simulator shows the fix.
+
 **Still open.** The winner is held up for over a minute, only one of the homes reaches the first steward, or the loser or that steward runs 0.4.
 
 **Tests.** In `passes::claims`: `a_home_that_loses_the_race_for_a_batch_leaves_the_winner_every_signature` and `a_steward_answers_two_homes_of_one_pass_at_once`, which failed before, and `known_bug_b325_…`.

@@ -10,5 +10,6 @@
 
 **Still open.** If a fourth steward lists the server and the fifth has been down since its admission, two that are told to revoke it in the same second each count on the other, and it is out.
 Closing that takes the round of asking that front pages have, before every revocation. It was not built.
+On real programs the tester's script now passes 4 of 4 tries of the first case, and fails 1 of 4 of this one.
 
 **Tests.** In `stewards::revocations`: `two_of_five_who_propose_a_revocation_do_not_count_on_each_others_votes`, which failed before, and `known_bug_b355_…`.

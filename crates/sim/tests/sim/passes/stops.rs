@@ -324,3 +324,22 @@ fn known_bug_b357_a_stopped_pass_keeps_tokens_from_version_0_4_through_restores(
         assert_eq!(home.unspent(), 4, "B357: its tokens were lost");
     });
 }
+
+#[test]
+#[should_panic(expected = "B358:")]
+fn known_bug_b358_removing_a_steward_does_not_carry_out_one_stewards_stop() {
+    World::run(18, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let pass = new_pass(&cluster, 4).await;
+        stop(&cluster.stewards[0], &pass).await;
+        let mut cards = Vec::from_iter(cluster.stewards[..2].iter().map(|it| it.machine.contact()));
+        cards.sort_by_key(|card| card.id);
+        for voter in &cluster.stewards[..2] {
+            // A refusal would do too.
+            let _ =
+                voter.steward().order(shelf_server::steward::Order::Stewards(cards.clone())).await;
+        }
+        sleep(2 * MINUTE).await;
+        assert_eq!(drawn_by_a_new_home(&cluster, &pass).await, 4, "B358: one steward stopped it");
+    });
+}
