@@ -363,6 +363,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B355](b355-two-of-five-revoke.md): two of five stewards put a server out
 - [B356](b356-operator-in-two-houses.md): one operator had a guard and a courier
 - [B357](b357-stopped-pass-and-restores.md): after an upgrade from 0.4, restores end a stopped pass's tokens (open)
+- [B358](b358-removal-carries-out-a-stop.md): removing a steward gives effect to one steward's stop (open)
 - [B365](b365-stripes-left-with-one-operator.md): stripes that were left with one operator were never repaired
 - [B375](b375-wrong-page-of-a-pdf.md): the page showed the wrong page of a PDF
 - [B376](b376-tick-named-parent.md): a ticked box whose value is "Parent" was drawn empty
@@ -380,6 +381,8 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B400](b400-no-free-page.md): growth left a small holder's `spent` with no free page, for good
 - [B401](b401-witnesses-retire-together.md): holders that retire together take the spent tokens with them (open)
 - [B402](b402-most-holders-retire.md): when most holders retire at once, `retire` waits without end (open)
+- [B450](b450-browser-click-misses.md): a browser case clicked beside its button
+- [B451](b451-two-bad-couriers-stop-a-publish.md): a lying and a dawdling courier stop a publish (open)
 - [K1 to K3](k01-last-room.md): crowds at the last room
 - [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
 - [K6](k06-starved-twins.md): does demand tip a step-down when processors run short?

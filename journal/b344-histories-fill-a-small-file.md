@@ -10,6 +10,6 @@
 
 **Test.** That test failed without the fix and passed with it, on the fixer's timing. Its seed no longer fills the file. `a_small_file_takes_new_histories_after_many_changes_of_seats` in `witness::registry` does so directly, and fails without the fix.
 
-**What is left.** After yet more changes, the first try takes every free page and empties none, so no room is left for the 16. `known_bug_b344_…` there shows it. Always saving a few at a time might cure it, and was not tried.
+**Not enough.** After yet more changes, the first try took every free page and emptied none, so no room was left for the 16. [B400](b400-no-free-page.md) ended that, and `it_does_so_after_yet_more_changes` shows it.
 
-**A lead from the same change.** `passes::circuits::only_a_stripes_own_name_…` once found bytes of a look-up at two couriers. That was not traced.
+**A lead from the same change.** `passes::circuits::only_a_stripes_own_name_…` once found bytes of a look-up at two couriers. It was [no leak](b77-fragile-tests.md).

@@ -7,7 +7,7 @@ import re
 import time
 from pathlib import Path
 
-from .browser import query, wait_for
+from .browser import every, query, wait_for
 from .desk import MEGABYTE, NEWEST, Desk, Suite
 
 RATE = 32 * 1024
@@ -116,6 +116,8 @@ def files_of_one_name_resume_in_any_order_or_are_removed(desk: Desk) -> None:
         desk.look_up(keys[index])
         desk.start()
         desk.reach(kept[index] + 1)
+        # The page gets shorter when the save leaves this list, which moves the button.
+        tab.until(f"{every('#unfinished li')}.length == {index + 1}")
         pause(desk)
         assert moved(desk) <= desk.progress() - kept[index] and name in tab.text(NEWEST)
         desk.steer("Cancel")

@@ -265,12 +265,8 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "B344:")]
-    fn known_bug_b344_it_does_so_after_yet_more_changes() {
-        assert!(
-            takes_changes(6, 8),
-            "B344: the new histories take every free page, and empty none"
-        );
+    fn it_does_so_after_yet_more_changes() {
+        assert!(takes_changes(6, 8), "the new histories take every free page, and empty none");
     }
 
     /// A record that cannot be read is skipped, so a change of layout would show nowhere else.

@@ -28,6 +28,13 @@ fn the_first_seeds_with_partial_faults_keep_every_promise() {
     keep_every_promise(FIRST_PARTIAL_SEED..FIRST_PARTIAL_SEED + QUICK_SEEDS / 2, &Story::PARTIAL);
 }
 
+/// Any change to the protocol can give the seed another course.
+#[test]
+#[should_panic(expected = "B451:")]
+fn known_bug_b451_a_publish_outlasts_a_lying_and_a_dawdling_courier() {
+    assert_eq!(Scenario::from_seed(71_001_562).run().violations, [], "B451: it gave up");
+}
+
 fn keep_every_promise(seeds: Range<u64>, all: &[Story]) {
     let runs = in_parallel(seeds.clone(), |&seed| {
         let scenario = Scenario::from_seed(seed);
