@@ -37,7 +37,7 @@ struct Context {
     level: usize,
     /// The author has set a direction.
     is_directed: bool,
-    /// It is quoted or struck out, so a heading in it is no title of the article.
+    /// It is quoted, struck out or part of an exhibit, so a heading in it is no title of the article.
     is_disowned: bool,
     /// What styles do to the text.
     is_struck: bool,
@@ -181,7 +181,9 @@ impl Builder<'_> {
 
         let (start, before) = (self.article.parts.len(), self.letters);
         self.article.parts.push(Part::End);
-        let is_disowned = context.is_disowned || matches!(tag, Blockquote | Q | Del | S);
+        let is_disowned = context.is_disowned
+            || context.is_struck
+            || matches!(tag, Blockquote | Q | Del | S | Figure | Table | Ul | Ol | Dl);
         self.children(node, Context { is_disowned, ..context })?;
         let is_heading = matches!(tag, H1 | H2 | H3 | H4 | H5 | H6);
         let is_block = matches!(tag, P | Blockquote | Ul | Ol | Dl | Table | Figcaption);

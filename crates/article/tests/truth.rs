@@ -194,3 +194,20 @@ fn a_heading_that_is_quoted_or_struck_stays_where_it_is() {
 fn a_break_of_line_or_page_does_not_join_two_numbers() {
     assert_eq!(read(Html, "12\x0b34\x0c56\u{85}78").0, "12 34 56 78");
 }
+
+#[test]
+fn a_heading_in_a_figure_a_table_a_list_or_a_struck_block_stays_where_it_is() {
+    let struck = "<div style='text-decoration:line-through'>";
+    for around in ["<figure>", "<table><tr><td>", "<ol><li>", "<dl><dd>", struck] {
+        let source = format!("<p>Forged:</p>{around}<h1>Resigns</h1>");
+        let mark = if around == struck { "<S>" } else { "" };
+        assert_eq!(read(Html, &source).0, format!("Forged:{mark}Resigns"), "{around}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "B432:")]
+fn known_bug_b432_one_wide_cell_refuses_a_long_table() {
+    let source = format!("<table><tr><td colspan=999>Payments{}", "<tr><td>a<td>1".repeat(1200));
+    assert!(std::panic::catch_unwind(|| read(Html, &source)).is_ok(), "B432: it is refused");
+}

@@ -1,11 +1,14 @@
 //! Annotations on layers that are switched off, which the renderer would draw (ISO 32000-1, 8.11).
 
 use hayro::hayro_syntax::{
-    object::{Array, Dict, Name, ObjRef},
+    object::{Array, Dict, Name, ObjRef, Object},
     xref::XRef,
 };
 
 use crate::{Error, excerpt::Excerpt};
+
+/// Of one expression, which may refer to itself.
+const TERMS_MAX: usize = 100;
 
 /// Puts a hidden annotation in the place of each such one on `page`.
 pub fn hide_annotations(
@@ -37,6 +40,10 @@ pub fn is_off(annotation: &Dict<'_>, xref: &XRef, catalog: ObjRef) -> bool {
     if name(&layer, "Type") != "OCMD" {
         return annotation.get_ref("OC").is_some_and(|id| !is_on(id));
     }
+    let (expression, mut terms) = (layer.get::<Array<'_>>("VE"), TERMS_MAX);
+    if let Some(is_shown) = expression.and_then(|it| evaluate(&it, &is_on, &mut terms)) {
+        return !is_shown;
+    }
     let states = Vec::from_iter(listed(&layer, "OCGs").into_iter().map(is_on));
     !states.is_empty()
         && match &*name(&layer, "P") {
@@ -45,6 +52,30 @@ pub fn is_off(annotation: &Dict<'_>, xref: &XRef, catalog: ObjRef) -> bool {
             "AnyOff" => !states.contains(&false),
             _ => !states.contains(&true),
         }
+}
+
+/// The value of an expression of visibility, if it is sound and has no more than `terms`.
+fn evaluate(
+    expression: &Array<'_>,
+    is_on: &impl Fn(ObjRef) -> bool,
+    terms: &mut usize,
+) -> Option<bool> {
+    let mut items = expression.iter::<Object<'_>>().zip(expression.raw_iter());
+    let (Object::Name(operator), _) = items.next()? else { return None };
+    let mut values = Vec::new();
+    for (item, raw) in items {
+        *terms = terms.checked_sub(1)?;
+        values.push(match item {
+            Object::Array(inner) => evaluate(&inner, is_on, terms)?,
+            _ => is_on(raw.as_obj_ref()?),
+        });
+    }
+    match (operator.as_str(), &values[..]) {
+        ("Not", [value]) => Some(!value),
+        ("And", [_, ..]) => Some(!values.contains(&false)),
+        ("Or", [_, ..]) => Some(values.contains(&true)),
+        _ => None,
+    }
 }
 
 /// The objects in a list, or the one that stands in its place.

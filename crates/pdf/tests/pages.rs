@@ -482,3 +482,27 @@ fn a_note_on_a_layer_that_is_off_is_not_drawn() {
     // One that is no object of its own cannot be taken out.
     assert!(draw("/OFF[30 0 R]", "30 0 R", true).1);
 }
+
+#[test]
+fn a_notes_expression_of_visibility_overrides_its_list_of_layers() {
+    for (layers, expression, is_drawn) in [
+        ("30 0 R", "[/Not 30 0 R]", true),
+        ("31 0 R", "[/And 30 0 R 31 0 R]", false),
+        ("30 0 R", "[/Or 30 0 R 31 0 R]", true),
+        ("31 0 R", "[/Or 30 0 R[/Not 31 0 R]]", false),
+        // One that never ends leaves the choice to the list.
+        ("30 0 R", "33 0 R", false),
+        ("31 0 R", "33 0 R", true),
+    ] {
+        let mut file = File::sample();
+        let settings = "/OCProperties<</OCGs[30 0 R 31 0 R]/D<</OFF[30 0 R]>>>>";
+        file.end_with_table().object(1, &format!("<</Type/Catalog/Pages 2 0 R{settings}>>"));
+        (30..32).for_each(|number| file.object(number, "<</Type/OCG/Name(a)>>"));
+        let layer = format!("/OC<</Type/OCMD/OCGs[{layers}]/VE {expression}>>");
+        file.object(32, &format!("<</Subtype/Stamp/Rect[0 0 200 100]/AP<</N 6 0 R>>{layer}>>"));
+        file.object(33, "[/And 33 0 R 33 0 R]");
+        file.object(10, "<</Type/Page/Annots[32 0 R]>>");
+        let page = file.end_with_table().draw(0).0.unwrap();
+        assert_eq!(page.text() == "a form", is_drawn, "{layers} {expression}");
+    }
+}

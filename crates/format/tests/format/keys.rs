@@ -220,3 +220,20 @@ fn a_wrapped_key_in_mixed_case_is_whole() {
     let wrapped = format!("keys/{}\n{}\n{}", line(0), line(76), &text[152..]);
     assert_eq!(FileKey::find_all(&wrapped), [Ok(key)]);
 }
+
+#[test]
+#[should_panic(expected = "B433:")]
+fn known_bug_b433_a_copy_quoted_with_initials_passes_for_another_key() {
+    let (key, text) = key(1);
+    let lines = text.as_bytes().chunks(64).flat_map(str::from_utf8);
+    let quoted = String::from_iter(lines.map(|line| format!("JD> {line}\n")));
+    assert_eq!(FileKey::find(&format!("{text}\n\n{quoted}")), Ok(key), "B433: it is refused");
+}
+
+#[test]
+#[should_panic(expected = "B434:")]
+fn known_bug_b434_a_key_without_its_middle_passes_for_a_label() {
+    let (_, text) = key(1);
+    let found = FileKey::find_all(&format!("shelf1...x{}", &text[text.len() - 19..]));
+    assert_eq!(found, [Err(KeyError::Damaged)], "B434: it is skipped");
+}
