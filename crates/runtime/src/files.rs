@@ -9,6 +9,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use data_encoding::HEXLOWER_PERMISSIVE;
 use serde::de::DeserializeOwned;
+use shelf_format::printable::printable_path;
 use shelf_net::{identity::Identity, roster::NetworkFile};
 use zeroize::Zeroizing;
 
@@ -40,7 +41,7 @@ pub fn create_private_dir(path: &Path) -> Result<()> {
         // Or a power cut could take the folder, with all that was flushed in it.
         disk::flush_folder(folder_of(folder))
     });
-    created.with_context(|| format!("cannot create the folder {}", path.display()))
+    created.with_context(|| format!("cannot create the folder {}", printable_path(path)))
 }
 
 /// Replaces `path` whole or not at all, durably, readable only by this user.
@@ -64,7 +65,7 @@ fn replace(path: &Path, bytes: &[u8], is_public: bool) -> Result<()> {
         draft(path, bytes, is_public)?.persist(path)?;
         disk::flush_folder(folder_of(path))
     };
-    replace().with_context(|| format!("cannot write {}", path.display()))
+    replace().with_context(|| format!("cannot write {}", printable_path(path)))
 }
 
 /// A flushed and closed file beside `path`. Its name is random, so it cannot be renamed in another
@@ -124,7 +125,7 @@ pub fn open_appending(path: &Path) -> Result<File> {
         Ok(new) => disk::give_to_owner(&new, folder_of(path)).map(|()| new),
         Err(_) => options.create(true).open(path),
     };
-    file.with_context(|| format!("cannot write {}", path.display()))
+    file.with_context(|| format!("cannot write {}", printable_path(path)))
 }
 
 fn folder_of(path: &Path) -> &Path {
@@ -136,11 +137,11 @@ pub fn read_text(path: &Path) -> Result<Zeroizing<String>> {
     let mut bytes = Zeroizing::new(Vec::with_capacity(4096));
     File::open(path)
         .and_then(|file| file.take(TEXT_BYTES_MAX + 1).read_to_end(&mut bytes))
-        .with_context(|| format!("cannot read {}", path.display()))?;
+        .with_context(|| format!("cannot read {}", printable_path(path)))?;
     ensure!(
         bytes.len() as u64 <= TEXT_BYTES_MAX,
         "{} is too large to be the right file",
-        path.display()
+        printable_path(path)
     );
     Ok(decode_text(&bytes))
 }
@@ -152,12 +153,14 @@ pub fn decode_text(bytes: &[u8]) -> Zeroizing<String> {
 
 /// Reads a settings file. Errors quote the bad line, so it must hold no secret.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    toml::from_str(&read_text(path)?).with_context(|| format!("{} has a mistake", path.display()))
+    toml::from_str(&read_text(path)?)
+        .with_context(|| format!("{} has a mistake", printable_path(path)))
 }
 
 /// Reads and checks a network file.
 pub fn read_network(path: &Path) -> Result<NetworkFile> {
-    NetworkFile::parse(&read_text(path)?).with_context(|| format!("cannot use {}", path.display()))
+    NetworkFile::parse(&read_text(path)?)
+        .with_context(|| format!("cannot use {}", printable_path(path)))
 }
 
 /// Saves a server's or steward's secret key.
@@ -173,7 +176,7 @@ pub fn read_identity(path: &Path) -> Result<Identity> {
     ensure!(
         hex.len() == 64 && HEXLOWER_PERMISSIVE.decode_mut(hex, &mut *seed).is_ok(),
         "{} is damaged or is not a key file. Restore it from your backup",
-        path.display()
+        printable_path(path)
     );
     Ok(Identity::from_seed(*seed))
 }
@@ -183,6 +186,15 @@ mod tests {
     use std::os::unix::fs::PermissionsExt;
 
     use super::*;
+
+    #[test]
+    fn an_error_shows_no_control_code_of_a_path() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("a\x1b[2Jb/key");
+        for error in [read_text(&path).unwrap_err(), write_secret(&path, "").unwrap_err()] {
+            assert!(error.to_string().contains(r"a\u{1b}[2Jb"), "{error:?}");
+        }
+    }
 
     #[test]
     fn a_secret_replaces_a_public_file_and_leaves_no_draft() {

@@ -14,6 +14,13 @@ use crate::{
 pub const USUAL_PROPERTIES: u8 = 0x5d;
 /// The size of a stream that ends with a mark, or whose end is not known.
 pub const UNKNOWN_SIZE: u64 = u64::MAX;
+/// Other bytes hardly ever decode as LZMA for so long, and no secret packs into fewer.
+pub const PROOF_BYTES: usize = 48;
+
+/// Whether a stream starts with many zeros. They decode well, but no encoder writes them.
+pub fn is_mostly_zeros(ahead: &[u8]) -> bool {
+    ahead.iter().take(PROOF_BYTES).filter(|byte| **byte == 0).count() >= PROOF_BYTES / 4
+}
 
 /// A decoder that gives all that came before any damage.
 pub fn reader<R: Read>(
@@ -32,6 +39,9 @@ pub fn file(from: &mut Window, history: History, visit: Visit) -> io::Result<()>
     let (mut settings, mut size) = ([0; 5], [0; 8]);
     from.read_exact(&mut settings)?;
     from.read_exact(&mut size)?;
+    if is_mostly_zeros(from.peek(PROOF_BYTES)) {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
     stream(from, settings, u64::from_le_bytes(size), history, visit)
 }
 

@@ -9,7 +9,7 @@ use flate2::bufread::DeflateDecoder;
 use lzma_rust2::Lzma2Reader;
 
 use crate::{
-    lzma::{self, UNKNOWN_SIZE, USUAL_PROPERTIES},
+    lzma::{self, PROOF_BYTES, UNKNOWN_SIZE, USUAL_PROPERTIES},
     parts::{History, TOO_LONG_A_HISTORY, Visit, pass},
     window::Window,
 };
@@ -18,8 +18,6 @@ use crate::{
 const OVERRUN_BYTES_MAX: u64 = 32 << 10;
 /// How far after that the next stream is sought, since tiny ones may lie between.
 const GAP_BYTES_MAX: u64 = 4 << 10;
-/// Other bytes hardly ever decode as LZMA for so long, and no secret packs into fewer.
-const PROOF_BYTES: usize = 48;
 
 /// Visits the streams of an archive, as far as they can be found.
 pub fn archive(from: &mut Window, history: History, visit: Visit) -> io::Result<()> {
@@ -95,8 +93,7 @@ fn is_lzma2(ahead: &[u8]) -> bool {
 
 fn is_lzma(ahead: &[u8]) -> bool {
     let Some(proof @ [0, 0..0x80, ..]) = ahead.get(..PROOF_BYTES) else { return false };
-    // Mostly zeros decode well too, but no encoder writes them.
-    proof.iter().filter(|byte| **byte == 0).count() < PROOF_BYTES / 4
+    !lzma::is_mostly_zeros(proof)
         && lzma::reader(proof, UNKNOWN_SIZE, USUAL_PROPERTIES, 1 << 20)
             .and_then(|mut part| io::copy(&mut part, &mut io::sink()))
             .is_err_and(|error| error.kind() == io::ErrorKind::UnexpectedEof)

@@ -89,3 +89,42 @@ fn damage_causes_no_panic() {
         }
     }
 }
+
+#[test]
+fn small_numbers_and_zeros_are_not_unpacked_as_lzma() {
+    let table = [[93, 40, 100, 0].map(i32::to_le_bytes).concat(), vec![0; 4096]].concat();
+    for_each_part(&mut &table[..], 0, &mut |_, _| panic!("the table was taken for a part"));
+}
+
+#[test]
+#[should_panic(expected = "B411:")]
+fn known_bug_b411_late_damage_in_a_7z_with_a_short_history_is_no_reason_to_give_up() {
+    // 300 MiB of zeros from `7z -mx1`, with 8 bytes changed near the end. A second layer shrinks it.
+    let mut archive: &[u8] = include_bytes!("damaged-300.7z.gz");
+    assert!(packs_secret(&mut archive, BareSecret::default()).is_ok(), "B411: it is refused");
+}
+
+fn note() -> Vec<u8> {
+    let (packed, mut note) = (include_bytes!("samples/note.gz"), Vec::new());
+    io::copy(&mut flate2::read::GzDecoder::new(&packed[..]), &mut note).unwrap();
+    assert!(shelf_format::secrets::are_in(&note));
+    note
+}
+
+#[test]
+#[should_panic(expected = "B415:")]
+fn known_bug_b415_a_secret_is_found_in_an_object_of_git() {
+    let (note, mut object) = (note(), Vec::new());
+    let blob = [format!("blob {}\0", note.len()).as_bytes(), &note].concat();
+    let mut packed = flate2::read::ZlibEncoder::new(&blob[..], flate2::Compression::best());
+    io::copy(&mut packed, &mut object).unwrap();
+    assert!(finds(&object), "B415: it is missed");
+}
+
+#[test]
+#[should_panic(expected = "B415:")]
+fn known_bug_b415_a_secret_is_found_in_a_data_address() {
+    let digits = data_encoding::BASE64.encode(&note());
+    let page = format!("<a href=\"data:text/plain;base64,{digits}\">note</a>");
+    assert!(finds(page.as_bytes()), "B415: it is missed");
+}

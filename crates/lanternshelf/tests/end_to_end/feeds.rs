@@ -162,6 +162,18 @@ fn mistakes_are_named_and_lose_nothing() {
     assert_eq!(post(&reporter, &feed, "Title", &key).ok().trim(), "1");
 }
 
+#[test]
+fn a_closing_after_more_entries_than_there_are_calls_none_unreadable() {
+    let net = Net::up(FLAGS);
+    let reporter = net.publisher("--lane desk");
+    let (feed, key) = (reporter.at("feed"), reporter.publish(net.file(1000)));
+    create(&feed, "Short");
+    post(&reporter, &feed, "Title", &key).ok();
+    let closed = reporter.run("feed close --after 99 --yes").flag("--feed", &feed).output();
+    let said = String::from_utf8(closed.stderr).unwrap();
+    assert!(said.contains("newest entry is 1.") && !said.contains("could not be read"), "{said}");
+}
+
 /// The count of each class in a benchmark's report.
 fn benchmark(flags: &str) -> (Value, impl Fn(&str) -> u64) {
     let report = program(&format!("bench {FLAGS} --lane desk --size-max 20KB {flags}")).json();

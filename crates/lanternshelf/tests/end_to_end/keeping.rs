@@ -8,6 +8,7 @@ use shelf_sdk::{FeedSecret, FileKey, Machine, Service, feeds::Post};
 
 use crate::{
     feeds::{FLAGS, assert_shows_none, create, post, ready_stories},
+    publishing::type_at_prompt,
     support::{Home, Net, Run, embedded, eventually, kill, program, proxy::Proxy, timed},
 };
 
@@ -250,6 +251,16 @@ fn a_client_that_was_started_offline_refuses_a_post_in_words() {
     create(&feed, "Lantern");
     restart(&reporter, "--offline");
     post(&reporter, &feed, "Memo", &key).fails_with(&["started without the network"]);
+}
+
+#[test]
+#[should_panic(expected = "B414:")]
+fn known_bug_b414_a_passphrase_with_a_tab_is_the_same_from_a_pipe_and_a_terminal() {
+    let (net, passphrase) = (Net::shared(), "correct horse\tbattery");
+    let reader = net.reader("--offline");
+    reader.run("keep --size 0").input(passphrase).ok();
+    let shown = type_at_prompt(&reader, "shelf keep", "Passphrase: ", || (), passphrase);
+    assert!(!shown.contains("wrong"), "B414: {shown}");
 }
 
 #[test]

@@ -24,11 +24,22 @@ pub fn at_terminal_after(
     meanwhile: impl FnOnce(),
     answer: &str,
 ) -> String {
+    type_at_prompt(client, line, "[y/N] ", meanwhile, answer)
+}
+
+/// As [`at_terminal_after`], for a question that ends in `prompt`.
+pub fn type_at_prompt(
+    client: &Home,
+    line: &str,
+    prompt: &str,
+    meanwhile: impl FnOnce(),
+    answer: &str,
+) -> String {
     let mut script = Command::new("script");
     script.args(["--quiet", "--command", &client.shell_line(line), "/dev/null"]);
     let mut child = script.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     let (mut screen, mut shown) = (child.stdout.take().unwrap(), Vec::new());
-    while !shown.ends_with(b"[y/N] ") {
+    while !shown.ends_with(prompt.as_bytes()) {
         let mut byte = [0];
         let read = screen.read_exact(&mut byte);
         assert!(read.is_ok(), "it never asked: {}", String::from_utf8_lossy(&shown));

@@ -239,7 +239,8 @@ impl Post {
     }
 
     fn repeats(&self, entry: &Entry) -> bool {
-        (&entry.title, &entry.keys[0], entry.replaces) == (&self.title, &self.key, self.replaces)
+        entry.title.trim() == self.title.trim()
+            && (&entry.keys[0], entry.replaces) == (&self.key, self.replaces)
     }
 }
 

@@ -151,10 +151,16 @@ fn show_closing(closing: &Closing, endorsed: &[(u64, Entry)]) {
         eprintln!("{number:>5}  {}  {}{corrects}", date(entry.edition), printable(&entry.title));
         entry.keys.iter().for_each(|key| eprintln!("       {}", *key.expose_text()));
     }
-    let unseen = number.saturating_sub(endorsed.len() as u64);
+    let unseen = number.min(last).saturating_sub(endorsed.len() as u64);
     if unseen > 0 {
         eprintln!(
             "warning: {unseen} more up to number {number} could not be read, and count as yours too"
+        );
+    }
+    if number > last {
+        eprintln!(
+            "warning: the newest entry is {last}. If followers have seen more, those up to number \
+             {number} count as yours too"
         );
     }
     if number < last {

@@ -55,6 +55,19 @@ fn machines_that_post_at_once_lose_nothing() {
     }
 }
 
+/// The page trims a title, and the command does not.
+#[test]
+fn a_title_that_differs_only_by_a_space_at_its_end_is_not_posted_twice() {
+    World::run(1, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        let key = reporter.publish(&world, 1000).await;
+        for (title, number) in [("One ", 1), ("One", 1), ("Two", 2), ("Two ", 2)] {
+            assert_eq!(reporter.post(&feed, title, &key).await.number, number, "{title:?}");
+        }
+    });
+}
+
 #[test]
 fn a_post_whose_answer_comes_after_its_edition_is_not_posted_twice() {
     World::run(1, async |world| {

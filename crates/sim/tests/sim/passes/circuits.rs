@@ -42,15 +42,24 @@ async fn errands_of_a_reporter(
     }
     home.client.publish_bytes("", cluster.world.random_bytes(bytes)).await.unwrap();
     sleep(5 * SECOND).await;
+    let paths = home.client.carrier().paths().concat();
+    for (_, errand) in seen.lock().iter() {
+        assert!(!matches!(errand, Errand::PickVia { courier, .. } if paths.contains(courier)));
+    }
     home.machine.kill();
     std::mem::take(&mut seen.lock())
 }
 
-/// The bytes of an errand, less the stripe that an upload carries.
+/// The bytes of an errand, less the stripe that an upload carries and the courier that a pick is
+/// passed on to. Two circuits may draw the same one, and `transfer::publish` checks that draw.
 fn fields(errand: &Errand) -> Vec<u8> {
     let mut errand = errand.clone();
-    if let Errand::Store { used, .. } = &mut errand {
-        used.clear();
+    match &mut errand {
+        Errand::Store { used, .. } => used.clear(),
+        Errand::PickVia { count, nonce, permit, courier: _ } => {
+            return wire::encode(&(count, nonce, permit));
+        }
+        _ => {}
     }
     wire::encode(&errand)
 }
@@ -103,8 +112,6 @@ fn only_a_stripes_own_name_is_shown_to_two_couriers() {
         let mut public: Vec<_> = other.iter().map(|(_, errand)| fields(errand)).collect();
         assert!(links(&own, &public).contains("seal"), "the control: names are found");
         public.extend(own.iter().flat_map(|(_, errand)| names(errand)).map(|it| it.0.to_vec()));
-        // Two circuits may draw the same courier for their picks. `transfer::publish` checks the draw.
-        public.extend(cluster.house(House::Courier).map(|it| it.id().as_bytes().to_vec()));
         public.extend(shared_look_up_permits(&own, &other));
         assert_eq!(links(&own, &public), [].into());
     });

@@ -253,7 +253,7 @@ fn each_circuit_draws_its_own_couriers_to_pass_picks_on_to() {
             }
         }
         assert!(first_asked.len() >= 4, "{first_asked:?}");
-        assert!(BTreeSet::from_iter(first_asked.values()).len() > 1);
+        assert!(BTreeSet::from_iter(first_asked.values()).len() >= 3, "{first_asked:?}");
     });
 }
 
