@@ -78,6 +78,22 @@ impl Options {
     }
 }
 
+/// Takes a network down again if its start fails or is interrupted.
+struct Starting<'a> {
+    net: &'a mut Testnet,
+    is_undone: bool,
+}
+
+impl Drop for Starting<'_> {
+    fn drop(&mut self) {
+        if self.is_undone
+            && let Err(error) = self.net.down()
+        {
+            eprintln!("cannot stop the network: {error:#}");
+        }
+    }
+}
+
 impl Testnet {
     /// Starts whatever is down, and returns once a client can publish.
     pub async fn up(machine: &Machine, dir: &Path, options: &Options) -> Result<Self> {
@@ -92,11 +108,11 @@ impl Testnet {
         net.check_unchanged(options)?;
         net.tune(options)?;
         let was_down = net.plan.nodes().all(|node| net.pid(node).is_none());
-        let started = net.start(machine).await;
-        if started.is_err() && was_down {
-            net.down()?;
-        }
-        started.map(|()| net)
+        let mut starting = Starting { net: &mut net, is_undone: was_down };
+        starting.net.start(machine).await?;
+        starting.is_undone = false;
+        drop(starting);
+        Ok(net)
     }
 
     async fn start(&mut self, machine: &Machine) -> Result<()> {

@@ -110,3 +110,23 @@ fn a_killed_benchmark_takes_its_servers_with_it() {
     assert_eq!(before, 15, "{started:?}");
     eventually("the servers end", || running() == 0);
 }
+
+#[test]
+fn an_interrupted_up_leaves_no_node_running() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path().join("net");
+    let mut up = Command::new(env!("CARGO_BIN_EXE_lanternshelf"));
+    up.args(["testnet", "up", "--servers", "12", "--capacity", "16MiB", "--dir"]).arg(&dir);
+    let mut up = up.spawn().unwrap();
+    let running = |net: &Testnet| net.plan.nodes().filter_map(|node| net.pid(node)).count();
+    while !Testnet::open(&dir).is_ok_and(|net| running(&net) > 0) {
+        assert!(up.try_wait().unwrap().is_none());
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    let command = rustix::process::Pid::from_child(&up);
+    rustix::process::kill_process(command, rustix::process::Signal::HUP).unwrap();
+    let (status, net) = (up.wait().unwrap(), Testnet::open(&dir).unwrap());
+    let left = running(&net);
+    net.down().unwrap();
+    assert_eq!((status.success(), left), (false, 0));
+}
