@@ -18,5 +18,7 @@ A stop has no date, so in a network that one steward founded and that has never 
 **Fix.** The second steward's first comparison serves as the date. It takes over a single stop only while it is joining, is restored, or has just come from 0.4.
 
 **Still open.** A restore of the second steward makes the founder's stop final (`known_bug_b245_…`). It may have been lost before the founder had recorded its stop, and a stolen pass is the greater harm.
+Replacing the second steward does the same, since its successor is joining. The eighth stewards' tester, a model, found that, and it has a `known_bug_b245_…` of its own.
+The tester also saw the founder's `pass list` show a final stop as `stopped-here` for up to a minute after `change add`, which version 0.4's `pass accept` cannot read. Neither was tried.
 
 **Test.** `passes::stops::a_sole_founders_stop_is_final_only_if_it_was_made_before_the_second_steward_came`, which failed before.

@@ -4,10 +4,10 @@
 
 **Cause.** The rule holds for the roster only if it holds for each list, since any two majorities share one. Cy copied the guard from the majority with no check, so that list voted for both.
 
-**Fix** (`roster/following.rs`). A steward does not copy a server while it has a waiting vote that puts the same operator in another house. Bo's revocation is then a proposal, and the approval is refused until the guard is out.
+**Fix** (`roster/following.rs`). A steward that copies a server gives up its waiting votes that put the same operator in another house. The first fix left the server uncopied, which caused [B440](b440-outvoted-steward-does-not-watch.md).
 
-**Not chosen.** Dropping the waiting vote would read as a revocation. Checking orders against the roster would miss two admissions that complete at once.
+**Not chosen.** Checking orders against the roster would miss two admissions that complete at once.
 
-**Cost.** Until that steward revokes its waiting server, it does not watch the other one, and `second` there is refused for it. An operator that is in two houses already stays so until one server is revoked.
+**Cost.** An operator that is in two houses already stays so until one server is revoked.
 
 **Test.** `stewards::revocations::a_stewards_waiting_vote_and_a_copied_one_put_no_operator_in_two_houses`, which failed before.

@@ -16,7 +16,7 @@ pub fn run(remote: &Remote, steward: &str, confirmed: bool) -> Result<()> {
     ensure!(other.id != remote.id(), "that is this steward. Name the one whose decisions you back");
     directory.list_of(&other.id).context("that steward has decided nothing yet")?;
     let usual = directory.network().usual_capacity;
-    let decisions = Ballots::of(&directory).to_second(&remote.id(), &other.id).into_iter();
+    let decisions = Ballots::of(&directory).to_back(&remote.id(), &other.id).into_iter();
     let decisions: Vec<_> = decisions.map(|it| (in_words(it, usual), Order::from(it))).collect();
     if decisions.is_empty() {
         eprintln!("That steward has decided nothing that this one has not.");

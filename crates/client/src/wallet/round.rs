@@ -285,7 +285,7 @@ impl<'a> Round<'a> {
             }
             // One steward goes first, or homes that share a pass could each win a minority.
             let (size, is_first) = (batch.tokens.len() as u32, signed.is_empty());
-            if is_first && !self.exhausted.is_empty() {
+            if is_first && (!self.exhausted.is_empty() || self.left() < size) {
                 // A refusal costs nothing, but a signature that makes no majority wastes room.
                 others.sort_by_key(|it| self.has_room(*it, size));
             }

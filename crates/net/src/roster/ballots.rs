@@ -52,6 +52,15 @@ impl Ballots {
         self.entries_of(other).filter_map(decision).collect()
     }
 
+    /// What `me` orders when it seconds `other`. That includes each revocation that both wait
+    /// for, since a steward takes back a vote that no person has ordered.
+    pub fn to_back(&self, me: &ServerId, other: &ServerId) -> Vec<Decision> {
+        let waiting = self.entries_of(other).filter(|it| it.is_revoked() && self.is_in_force(it));
+        let waiting = waiting.filter_map(|it| self.roster.admitted(&it.member.id()));
+        let shared = waiting.filter(|it| self.list_of(me).is_some_and(|own| own.is_against(it)));
+        self.to_second(me, other).into_iter().chain(shared.copied().map(Decision::Revoke)).collect()
+    }
+
     /// The salt to admit `member` with. Stewards who admit it at once come to agree, and a vote
     /// for an admission that was revoked never counts for the new one.
     pub fn salt_for(&self, member: &Member) -> [u8; 8] {

@@ -97,9 +97,8 @@ impl Draft {
             self.list.entries.iter().map(|it| (it.member.id(), *it)).collect();
         self.judge(|id, old| if ballots.is_voted_out(&own[id]) { Standing::Stranger } else { old });
         let admitted = House::ALL.into_iter().flat_map(|house| ballots.roster.admitted_in(house));
-        // Any two majorities share a list, so an operator stays in one house if it does in each list.
         let waiting = self.waiting_admissions(ballots);
-        for member in admitted.filter(|it| !waiting.iter().any(|own| own.is_rival_of(it))) {
+        for member in admitted {
             let mut entry = ballots.entry_for(member);
             if let Some(own) = own.get(&member.id()) {
                 if (own.member, own.alternate) == (entry.member, entry.alternate)
@@ -111,11 +110,22 @@ impl Draft {
                     entry.standing = own.standing;
                 }
             }
-            // Dated as early as an update allows, so that it outranks no waiting proposal.
-            (entry.described, entry.changed) = (self.previous + 1, self.list.version);
-            // A full list goes without it.
-            let _ = self.put(entry);
+            // Any two majorities share a list, so an operator stays in one house if it does in each.
+            for outvoted in waiting.iter().filter(|it| it.is_rival_of(member)) {
+                match ballots.roster.admitted(&outvoted.id()) {
+                    Some(agreed) => self.put_copy(ballots.entry_for(agreed)),
+                    None => self.set_standing(&outvoted.id(), Standing::Stranger),
+                }
+            }
+            self.put_copy(entry);
         }
+    }
+
+    fn put_copy(&mut self, entry: Entry) {
+        // Dated as early as an update allows, so that it outranks no waiting proposal.
+        let (described, changed) = (self.previous + 1, self.list.version);
+        // A full list goes without it.
+        let _ = self.put(Entry { described, changed, ..entry });
     }
 
     /// The admissions that this list votes for, and that are neither in force nor overruled.

@@ -376,6 +376,28 @@ fn known_bug_b325_it_does_although_the_winner_is_held_up_for_over_a_minute() {
 }
 
 #[test]
+fn a_steward_that_was_down_during_a_race_signs_for_the_winner_although_the_loser_asks_first() {
+    World::run(14, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let pass = new_pass(&cluster, 8).await;
+        cluster.stewards[0].machine.kill();
+        sleep(120 * SECOND).await;
+        // No steward gets the loser's batch.
+        read_no_claims(&cluster, Vec::new(), Some(&cluster.stewards[0]));
+        let (_, loser) = draw(&cluster, &pass, Vec::new()).await;
+        read_no_claims(&cluster, Vec::new(), None);
+        let (drawn, winner) = draw(&cluster, &pass, Vec::new()).await;
+        assert_eq!(drawn, 8);
+        cluster.stewards[0].restart();
+        assert_eq!(reopen(&cluster, &pass, loser).await.unspent(), 0);
+        let winner = reopen(&cluster, &pass, winner).await;
+        sleep(900 * SECOND).await;
+        let balance = winner.wallet().balance();
+        assert_eq!((balance.unspent, balance.standing_out), (8, 0));
+    });
+}
+
+#[test]
 fn a_home_that_is_lost_with_one_signature_does_not_withhold_the_allowance() {
     World::run(15, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());

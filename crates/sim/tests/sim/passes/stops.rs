@@ -343,3 +343,22 @@ fn known_bug_b358_removing_a_steward_does_not_carry_out_one_stewards_stop() {
         assert_eq!(drawn_by_a_new_home(&cluster, &pass).await, 4, "B358: one steward stopped it");
     });
 }
+
+#[test]
+#[should_panic(expected = "B245:")]
+fn known_bug_b245_nor_is_a_sole_founders_stop_when_the_second_steward_is_replaced() {
+    World::run(15, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { stewards: 1, ..ClusterSpec::default() });
+        let (ann, pass) = (&cluster.stewards[0], new_pass(&cluster, 4).await);
+        let bo = &add_second(&cluster, &pass).await;
+        stop(ann, &pass).await;
+        let cy = &candidate(&cluster, &pass, 4).await;
+        let cards = [ann, cy].map(|it| it.machine.contact()).to_vec();
+        for voter in [ann, bo] {
+            let order = shelf_server::steward::Order::Stewards(cards.clone());
+            voter.steward().order(order).await.unwrap();
+        }
+        sleep(3 * MINUTE).await;
+        assert!(!has_stopped(cy, &pass).await, "B245: one of two stopped a pass for good");
+    });
+}

@@ -54,7 +54,7 @@ pub async fn decide(stewards: &[&SimSteward], order: Order) {
 
 /// As `steward second`.
 pub async fn second(steward: &SimSteward, other: &SimSteward) -> Vec<Decision> {
-    let decisions = Ballots::of(&steward.directory()).to_second(&id(steward), &id(other));
+    let decisions = Ballots::of(&steward.directory()).to_back(&id(steward), &id(other));
     for decision in &decisions {
         try_order(steward, Order::from(*decision)).await.unwrap();
     }

@@ -134,6 +134,28 @@ fn a_vote_stays_if_a_person_ordered_it_or_it_is_in_force() {
 }
 
 #[test]
+fn a_vote_stays_if_a_person_has_seconded_the_same_revocation() {
+    World::run(7, async |world| {
+        let cluster = founded(&world, 5).await;
+        let [ann, bo, cy, ..] = &cluster.stewards[..] else { unreachable!() };
+        let leaver = &cluster.servers[1];
+        leaver.with(Server::retire);
+        sleep(GRACE).await;
+        leaver.kill();
+        cluster.stewards[1..].iter().for_each(|it| it.restart());
+        sleep(3 * GRACE).await;
+        decide(&[bo], Order::Revoke(leaver.id())).await;
+        assert_eq!(votes_against(&cluster, leaver), [true, true, false, false, false]);
+        second(ann, bo).await;
+        leaver.restart();
+        sleep(2 * GRACE).await;
+        second(cy, bo).await;
+        assert_eq!(standing(&cluster, leaver), Standing::Stranger);
+        assert_eq!(second(ann, bo).await, []);
+    });
+}
+
+#[test]
 fn a_persons_vote_stays_although_the_holder_then_retires_and_returns() {
     World::run(5, async |world| {
         let cluster = settled(&world, 12).await;

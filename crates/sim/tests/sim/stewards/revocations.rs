@@ -205,13 +205,50 @@ fn a_stewards_waiting_vote_and_a_copied_one_put_no_operator_in_two_houses() {
         decide(&[cy], Order::Admit(rival)).await;
         decide(&[ann, bo], Order::Admit(guard.member)).await;
         decide(&[bo], Order::Revoke(guard.id())).await;
-        let outcome = try_order(bo, Order::Admit(rival)).await;
-        sleep(GRACE).await;
-        assert_eq!(standings(), [Standing::Present, Standing::Stranger]);
-        assert_eq!(outcome, Err(DraftError::OtherHouse(House::Guard).into()));
-        decide(&[ann], Order::Revoke(guard.id())).await;
         decide(&[bo], Order::Admit(rival)).await;
         sleep(GRACE).await;
+        assert_eq!(standings(), [Standing::Present, Standing::Stranger]);
+        for steward in [ann, cy] {
+            let outcome = try_order(steward, Order::Admit(rival)).await;
+            assert_eq!(outcome, Err(DraftError::OtherHouse(House::Guard).into()));
+        }
+        decide(&[ann], Order::Revoke(guard.id())).await;
+        decide(&[ann], Order::Admit(rival)).await;
+        sleep(GRACE).await;
         assert_eq!(standings(), [Standing::Stranger, Standing::Present]);
+    });
+}
+
+#[test]
+fn a_steward_that_was_outvoted_on_an_operators_house_watches_the_server_that_won() {
+    World::run(10, async |world| {
+        let cluster = founded(&world, 3).await;
+        let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+        let last_in = |house| cluster.servers.iter().rfind(|it| it.member.house == house).unwrap();
+        let (guard, courier) = (last_in(House::Guard), last_in(House::Courier));
+        let rival = Member { operator: courier.member.operator, ..guard.member };
+        decide(&[cy], Order::Admit(rival)).await;
+        decide(&[ann, bo], Order::Admit(courier.member)).await;
+        ann.machine.kill();
+        courier.kill();
+        sleep(3 * GRACE).await;
+        assert_eq!(standing(&cluster, courier), Standing::Silent, "it was not dropped");
+        assert_eq!(standing(&cluster, guard), Standing::Stranger);
+    });
+}
+
+#[test]
+fn a_server_stays_in_when_a_vote_to_give_it_to_that_operator_is_outvoted() {
+    World::run(11, async |world| {
+        let cluster = founded(&world, 3).await;
+        let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+        let guard = cluster.house(House::Guard).next().unwrap();
+        let courier = cluster.house(House::Courier).last().unwrap();
+        let rival = Member { operator: courier.member.operator, ..guard.member };
+        decide(&[cy], Order::Admit(rival)).await;
+        decide(&[ann, bo], Order::Admit(courier.member)).await;
+        let list = ann.directory().list_of(&id(cy)).unwrap();
+        let operators = [guard, courier].map(|it| list.member(&it.id()).map(|it| it.operator));
+        assert_eq!(operators, [guard, courier].map(|it| Some(it.member.operator)));
     });
 }

@@ -183,3 +183,21 @@ fn known_bug_b326_it_does_not_although_all_who_heard_the_withdrawal_are_down() {
         assert_eq!(listed(&cluster, guard), guard.member, "B326: the change took effect");
     });
 }
+
+#[test]
+#[should_panic(expected = "B442:")]
+fn known_bug_b442_a_new_steward_seconds_a_change_that_was_asked_for_again() {
+    World::run(7, async |world| {
+        let cluster = founded(&world, 3).await;
+        let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+        let guard = &cluster.servers[3];
+        let wanted = faster(guard.member, 2);
+        correct(guard, &[ann, bo, cy], wanted).await;
+        correct(guard, &[ann, bo, cy], guard.member).await;
+        correct(guard, &[ann, bo], wanted).await;
+        decide(&[ann], Order::Approve(wanted)).await;
+        let di = candidate(&cluster).await;
+        change(&[ann, bo], &[ann, cy, &di]).await.unwrap();
+        assert_eq!(try_order(&di, Order::Approve(wanted)).await, Ok(()), "B442: it was refused");
+    });
+}
