@@ -12,4 +12,4 @@
 
 **Not enough.** After yet more changes, the first try took every free page and emptied none, so no room was left for the 16. [B400](b400-no-free-page.md) ended that, and `it_does_so_after_yet_more_changes` shows it.
 
-**A lead from the same change.** `passes::circuits::only_a_stripes_own_name_…` once found bytes of a look-up at two couriers. It was [no leak](b77-fragile-tests.md).
+**A lead from the same change.** `passes::circuits::only_a_stripes_own_name_…` once found bytes of a look-up at two couriers. It was [no leak](b390-look-up-shown-to-feed-circuit.md).

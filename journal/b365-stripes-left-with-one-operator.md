@@ -17,6 +17,11 @@ Remains of an upload that one operator has 16 columns of can spread then too.
 
 **Turned down.** Going by revocations alone. They stay in the lists, so the rule would be off for good in any small network with a past.
 
+**Not enough,** as a tester of this fix, a model, showed. The lost holders may come back on new disks, so that nobody has left the roster. And a newcomer sees no losses if they were never revoked, or if 0.4 erased the revocations.
+So the source's word is also enough for an hour on a holder that finds its store empty where others have blocks for it.
+
+**Tried first.** Any holder that started empty took it in its first hour. That healed all four of the tester's cases, but opened every new network to writes with no pass, which `no_way_of_writing_works_without_a_pass` caught.
+
 **Left.** Outside those hours the stripe keeps its one copy, until a new holder joins: `known_bug_b365_so_does_an_old_one`. So it does among over ten operators, where it takes the loss or absence of most of them.
 
 **Tests.** `repair::one_operator`.

@@ -76,9 +76,10 @@ impl Repair {
     /// must then do, or they would never be repaired.
     fn may_be_last_operator(&self, source: &Member) -> bool {
         let (now, directory) = (Instant::now(), &self.node.directory);
-        let (lost, has_just_joined) = {
-            let departures = &self.machine.lock().departures;
-            (departures.operators(now, source.operator), departures.has_just_joined(now))
+        let (lost, has_just_joined, was_wiped) = {
+            let machine = self.machine.lock();
+            let lost = machine.departures.operators(now, source.operator);
+            (lost, machine.departures.has_just_joined(now), machine.was_wiped(now))
         };
         // A new holder has not seen who was lost, and a revocation does not tell.
         let revoked = || {
@@ -87,7 +88,8 @@ impl Repair {
             ids.iter().filter(|it| roster.admitted(it).is_none()).count()
         };
         let unseen = if self.has_started_empty && has_just_joined { revoked() } else { 0 };
-        lost + unseen >= COPIES - 1 && self.has_few_operators()
+        // One whose disk is empty in a network with blocks may itself be one of the losses.
+        (was_wiped || lost + unseen >= COPIES - 1) && self.has_few_operators()
     }
 
     /// Whether one operator can have most columns of a stripe.

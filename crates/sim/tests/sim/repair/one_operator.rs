@@ -41,6 +41,19 @@ fn it_is_repaired_once_two_other_operators_have_lost_holders_and_not_before() {
     }
 }
 
+#[test]
+fn holders_with_new_disks_take_it_although_nobody_has_left_the_roster() {
+    World::run(3, async |world| {
+        let cluster = settled(&world, ClusterSpec::default()).await;
+        sleep(HOUR + PROMPT).await;
+        for server in &leave_with_one(&cluster)[..2] {
+            server.wipe();
+            server.restart();
+        }
+        heals_within(&cluster, P4).await;
+    });
+}
+
 /// Two holders were lost too long ago to count. Returns how many blocks stay short.
 fn short_after_old_losses(has_newcomer: bool) -> usize {
     World::run(2, async |world| {
