@@ -381,6 +381,19 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B400](b400-no-free-page.md): growth left a small holder's `spent` with no free page, for good
 - [B401](b401-witnesses-retire-together.md): holders that retire together take the spent tokens with them (open)
 - [B402](b402-most-holders-retire.md): when most holders retire at once, `retire` waits without end (open)
+- [B410](b410-numbers-taken-for-lzma.md): plain numbers were taken for `.lzma`
+- [B411](b411-late-damage-in-a-7z.md): a 7z that is damaged past 256 MiB of output is refused (open)
+- [B412, B413, B416](b412-three-small-slips.md): a title's last space, raw paths, and a closing after too many entries
+- [B414](b414-tab-in-a-passphrase.md): a tab in a passphrase is dropped at the terminal and kept in a pipe (open)
+- [B415](b415-secrets-in-git-and-data-addresses.md): a secret is not found in an object of Git or a `data:` address (open)
+- [B430, B431](b430-expressions-and-exhibits.md): a PDF's visible note was hidden, and an exhibit's heading became the title
+- [B432, B433, B434](b432-costs-of-three-fixes.md): what the fixes for B383, B382 and B379 cost (B432 and B433 are open)
+- [B435](b435-interrupted-up.md): an interrupted `testnet up` left its nodes running
+- [B440](b440-outvoted-steward-does-not-watch.md): a dead holder was never dropped while one steward was down
+- [B441](b441-seconding-over-an-unordered-vote.md): three of five stewards revoked a server, and it stayed in
+- [B442](b442-change-asked-for-again.md): a change that was asked for again is refused as withdrawn (open)
+- [B443](b443-losers-batch-takes-the-room.md): a returning steward signed the batch of a home that had lost a race
+- [B444](b444-racing-homes-lose-a-raise.md): homes that draw at once while a steward is down can lose a raise (open)
 - [B450](b450-browser-click-misses.md): a browser case clicked beside its button
 - [B451](b451-two-bad-couriers-stop-a-publish.md): a lying and a dawdling courier stop a publish (open)
 - [K1 to K3](k01-last-room.md): crowds at the last room

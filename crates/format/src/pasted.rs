@@ -110,6 +110,9 @@ pub(crate) fn list<const BYTES: usize>(
     let mut kept = Zeroizing::new(String::with_capacity(text.len()));
     kept.extend(words);
     let letters = letters_and_digits(&kept);
+    // A label has a gap before its number, which a secret that has lost its middle lacks.
+    let has_stump =
+        kept.match_indices(&start).any(|it| !kept[it.0 + start.len()..].starts_with('q'));
     let (mut found, mut searched) = (Vec::new(), 0);
     for at in letters.match_indices(&start).map(|(at, _)| at).chain([letters.len()]) {
         let unprefixed = count_unprefixed(&letters[searched.min(at)..at], chars);
@@ -117,7 +120,7 @@ pub(crate) fn list<const BYTES: usize>(
         searched = at;
         if at < letters.len()
             && !is_prose(&letters, at, &start)
-            && !is_label(&letters[at..], &start)
+            && (has_stump || !is_label(&letters[at..], &start))
         {
             found.push(secret_at(&letters, at, prefix, version));
             searched += chars;

@@ -231,9 +231,8 @@ fn known_bug_b433_a_copy_quoted_with_initials_passes_for_another_key() {
 }
 
 #[test]
-#[should_panic(expected = "B434:")]
-fn known_bug_b434_a_key_without_its_middle_passes_for_a_label() {
+fn a_key_without_its_middle_is_no_label() {
     let (_, text) = key(1);
     let found = FileKey::find_all(&format!("shelf1...x{}", &text[text.len() - 19..]));
-    assert_eq!(found, [Err(KeyError::Damaged)], "B434: it is skipped");
+    assert_eq!(found, [Err(KeyError::Damaged)]);
 }
