@@ -15,7 +15,7 @@
 
 **Wrong guess.** Keepers seemed slow to notice newcomers that start late. But a first start changes the roster, which wakes them.
 
-**Cost.** A hand-over needs its keepers up at one time, and takes one more call to each if it has had to wait.
+**Cost.** A hand-over needs its keepers up at one time, and takes one more call to each if it has had to wait. Counting half can stall posts during an upgrade: [B460](b460-posts-stall-in-mid-upgrade.md).
 
 **What is left.** A keeper that answers, and stops before it has caught up itself, stores nothing. That is usually a few seconds. Closing it needs a promise on the keeper's disk, and a way to end one whose hand-over never finished.
 

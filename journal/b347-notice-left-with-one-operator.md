@@ -6,7 +6,7 @@
 
 **Cause.** A notice whose stamp cannot be checked takes the word of two operators. A catch-up dropped it, and still counted its holder as heard.
 
-**Fix.** A catch-up that has dropped such a notice asks the other keepers. If it cannot do without the servers that offered it, it takes their word. If it can, the notice was never confirmed, or a second operator has it.
+**Fix.** A catch-up that has dropped such a notice asks the other keepers. If it cannot do without the servers that offered it, it takes their word. If it can, the notice was never confirmed, or a second operator has it. That does not hold if the newcomers joined on 0.4: [B461](b461-notice-left-by-0-4.md).
 
 **Turned down.** Counting those servers as unheard: all feeds would wait for a second operator that never comes.
 

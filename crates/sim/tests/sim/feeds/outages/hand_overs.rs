@@ -267,6 +267,28 @@ fn a_notice_with_an_old_stamp_is_copied_from_the_only_operator_that_still_has_it
     });
 }
 
+/// Newcomers on 0.4 drop such a notice. To leave the same disks, these join before it is told.
+#[test]
+#[should_panic(expected = "B461:")]
+fn known_bug_b461_a_notice_that_0_4_left_with_one_operator_is_copied_after_the_upgrade() {
+    World::run(44, async |world| {
+        let (cluster, feed) = found(&world, 6).await;
+        let all = holders(&cluster);
+        switch_on(&cluster, &all[8..]).await;
+        let others = Vec::from_iter(all[..3].iter().chain(&all[8..]));
+        others.iter().for_each(|it| it.kill());
+        tell_feed(&world, &Pass::from_seed([1; 32]), &all[3..8], &all[3..8]).await;
+        sleep(SECOND).await;
+        all.iter().for_each(|it| super::old_version::give_disk_of_0_4(it));
+        all[..4].iter().chain(&all[8..]).for_each(|it| it.restart());
+        sleep(5 * cluster.plan.grace).await;
+        assert_eq!(look_up(&cluster, &feed, all[1]).await, Ok(()));
+        assert_eq!(all[3].metric("feeds"), 2.0);
+        let is_copied = others.iter().all(|it| it.metric("feeds") == 2.0);
+        assert!(is_copied, "B461: holders that dropped it on 0.4 count as whole keepers");
+    });
+}
+
 #[test]
 fn one_operator_cannot_slip_a_feed_into_a_catch_up_that_can_do_without_it() {
     World::run(41, async |world| {

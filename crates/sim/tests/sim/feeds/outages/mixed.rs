@@ -78,6 +78,43 @@ fn a_fleet_on_0_4_hands_over_to_a_newcomer_while_one_holder_is_down() {
     });
 }
 
+/// Of eight holders, `down` fail and two more are revoked. Returns what one of the `upgraded` then
+/// says when it is asked to vote.
+async fn revoke_two(world: &World, upgraded: usize, down: usize) -> Result<(), Refusal> {
+    let (cluster, feed) = found(world, 0).await;
+    let mut all = holders(&cluster);
+    // The first keeper breaks ties, so it is not among the first to be upgraded.
+    all.sort_by_key(|it| std::cmp::Reverse(it.id()));
+    let _old = OldServers::new(world, all[upgraded..].iter().copied());
+    all[6 - down..6].iter().for_each(|it| it.kill());
+    sleep(3 * cluster.plan.grace).await;
+    join_all(all[6..].iter().map(|it| cluster.order(Order::Revoke(it.id())))).await;
+    all[6..].iter().for_each(|it| it.kill());
+    sleep(5 * cluster.plan.grace).await;
+    let seats = acceptors(&all[0].directory().current(), feed.address().id());
+    let acceptor = all[..upgraded].iter().find(|it| it.is_running() && seats.include(&it.id()));
+    let acceptor = acceptor.unwrap();
+    let peers = Peers::new(all[2].machine.host(), all[2].id());
+    let propose = Propose(proposal(&cluster, &feed, acceptor, claim(1)));
+    peers.call(&acceptor.member.contact, &propose, 4 * SECOND).await.unwrap().map(drop)
+}
+
+#[test]
+fn feeds_go_on_after_two_revocations_if_all_holders_are_upgraded_or_none_is_down() {
+    for (upgraded, down) in [(8, 1), (2, 0)] {
+        World::run(43, async |world| assert_eq!(revoke_two(&world, upgraded, down).await, Ok(())));
+    }
+}
+
+#[test]
+#[should_panic(expected = "B460:")]
+fn known_bug_b460_feeds_go_on_after_two_revocations_while_most_run_0_4_and_one_is_down() {
+    World::run(43, async |world| {
+        let answer = revoke_two(&world, 2, 1).await;
+        assert_eq!(answer, Ok(()), "B460: keepers on 0.4 count half while many are missing");
+    });
+}
+
 fn proposal(cluster: &Cluster, feed: &FeedSecret, asked: &SimServer, step: Step) -> Proposal {
     let seats = acceptors(&asked.directory().current(), feed.address().id());
     let now = asked.machine.host().unix_time().as_secs();
