@@ -396,6 +396,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B444](b444-racing-homes-lose-a-raise.md): homes that draw at once while a steward is down can lose a raise (open)
 - [B450](b450-browser-click-misses.md): a browser case clicked beside its button
 - [B451](b451-two-bad-couriers-stop-a-publish.md): a lying and a dawdling courier stop a publish (open)
+- [B452](b452-pocket-and-a-guard-that-cannot-dial.md): on `pocket`, a guard that cannot dial out cost a fetch a minute (open)
 - [K1 to K3](k01-last-room.md): crowds at the last room
 - [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
 - [K6](k06-starved-twins.md): does demand tip a step-down when processors run short?

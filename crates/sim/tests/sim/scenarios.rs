@@ -35,6 +35,12 @@ fn known_bug_b451_a_publish_outlasts_a_lying_and_a_dawdling_courier() {
     assert_eq!(Scenario::from_seed(71_001_562).run().violations, [], "B451: it gave up");
 }
 
+#[test]
+#[should_panic(expected = "B452:")]
+fn known_bug_b452_pocket_leaves_a_guard_that_cannot_dial_in_time() {
+    assert_eq!(Scenario::from_seed(1_000_711_947).run().violations, [], "B452: it was late");
+}
+
 fn keep_every_promise(seeds: Range<u64>, all: &[Story]) {
     let runs = in_parallel(seeds.clone(), |&seed| {
         let scenario = Scenario::from_seed(seed);

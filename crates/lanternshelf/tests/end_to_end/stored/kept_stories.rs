@@ -1,4 +1,5 @@
 //! The formats that came with version 0.4: kept stories, spent tokens and the switch-over.
+//! Version 0.5 added records to several of them.
 //!
 //! Tokens lapse with their period. So unit tests also pin the bytes of their records.
 
@@ -26,6 +27,12 @@ fn the_home_that_version_0_4_stored_gives_its_story_offline() {
 #[test]
 fn the_network_that_version_0_4_stored_remembers_what_was_spent() {
     assert_opens_online(&archive("0.4"));
+}
+
+#[test]
+fn what_version_0_5_stored_opens_offline_and_online() {
+    assert_opens_offline(&archive("0.5"));
+    assert_opens_online(&archive("0.5"));
 }
 
 /// No server runs, so nothing here can have come from one.
