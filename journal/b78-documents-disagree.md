@@ -25,4 +25,4 @@
 | D19 | A publication holds 32 GiB, or 4 TiB | The format allows 4 TiB, and a client publishes 32 GiB. The reference says both |
 | D20 | Guards hold no blocks, or keep those of 0.2 | R10 holds once they have handed those over, since [erasing them lost files](b140-guards-erased-saved-blocks.md) |
 
-The list had no D9. The figures in `performance.md` are still those of 0.3 and 0.4.
+The list had no D9. In `performance.md`, only the first minutes were measured again on 0.5. Stories with a fast start had slowed from 12 s to 16 s, and the cause was not traced.
