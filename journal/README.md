@@ -397,6 +397,9 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B450](b450-browser-click-misses.md): a browser case clicked beside its button
 - [B451](b451-two-bad-couriers-stop-a-publish.md): a lying and a dawdling courier stop a publish (open)
 - [B452](b452-pocket-and-a-guard-that-cannot-dial.md): on `pocket`, a guard that cannot dial out cost a fetch a minute (open)
+- [B460](b460-posts-stall-in-mid-upgrade.md): posts stall during an upgrade when the holders change (open)
+- [B461](b461-notice-left-by-0-4.md): a notice that 0.4 left with one operator is not copied after the upgrade (open)
+- [B462](b462-one-courier-left.md): with one courier left, writes fail as "busy" (open)
 - [K1 to K3](k01-last-room.md): crowds at the last room
 - [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
 - [K6](k06-starved-twins.md): does demand tip a step-down when processors run short?
