@@ -24,4 +24,6 @@ So the source's word is also enough for an hour on a holder that finds its store
 
 **Left.** Outside those hours the stripe keeps its one copy, until a new holder joins: `known_bug_b365_so_does_an_old_one`. So it does among over ten operators, where it takes the loss or absence of most of them.
 
+The last tester, a model, found that a restart ends the hour too, since only memory knows that the disk was empty. Two holders that restarted while they were being refilled stopped at 11 to 32 of 288 blocks, and three more deaths lost the files, in 3 runs of 3. No fix was tried for that, and it has no test of its own.
+
 **Tests.** `repair::one_operator`.

@@ -9,3 +9,4 @@ Counting a piece as foreign only if both its halves are was tried. It cured this
 
 **B434.** `check` took `shelf1...` and a key's last 20 letters for a label, skipped it and exited 0. Before, a label such as "shelf 12" failed the check and shifted the number of every later key.
 A label has a gap before its number. So if the unbroken prefix stands anywhere without its "q", nothing in that text passes for a label. `a_key_without_its_middle_is_no_label` shows it.
+The last tester, a model, found that this missed `Shelf1`, which is mended. A name such as `shelf1.txt` in a list counts as a damaged key, as it did before B379's fix.

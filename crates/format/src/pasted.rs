@@ -111,8 +111,10 @@ pub(crate) fn list<const BYTES: usize>(
     kept.extend(words);
     let letters = letters_and_digits(&kept);
     // A label has a gap before its number, which a secret that has lost its middle lacks.
-    let has_stump =
-        kept.match_indices(&start).any(|it| !kept[it.0 + start.len()..].starts_with('q'));
+    let has_stump = kept.as_bytes().windows(start.len() + 1).any(|it| {
+        it[..start.len()].eq_ignore_ascii_case(start.as_bytes())
+            && !it[start.len()].eq_ignore_ascii_case(&b'q')
+    });
     let (mut found, mut searched) = (Vec::new(), 0);
     for at in letters.match_indices(&start).map(|(at, _)| at).chain([letters.len()]) {
         let unprefixed = count_unprefixed(&letters[searched.min(at)..at], chars);

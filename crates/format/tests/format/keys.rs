@@ -233,6 +233,8 @@ fn known_bug_b433_a_copy_quoted_with_initials_passes_for_another_key() {
 #[test]
 fn a_key_without_its_middle_is_no_label() {
     let (_, text) = key(1);
-    let found = FileKey::find_all(&format!("shelf1...x{}", &text[text.len() - 19..]));
-    assert_eq!(found, [Err(KeyError::Damaged)]);
+    for prefix in ["shelf1", "Shelf1"] {
+        let found = FileKey::find_all(&format!("{prefix}...x{}", &text[text.len() - 19..]));
+        assert_eq!(found, [Err(KeyError::Damaged)]);
+    }
 }
