@@ -7,7 +7,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::{
     fast_start::Tier,
-    host::{Host, Stream},
+    host::{Host, Stream, is_other_version},
     lane::Lane,
     link::LinkError,
 };
@@ -15,7 +15,7 @@ use crate::{
 /// The hardest puzzle that a guard sets and a client solves: about half a second of one core.
 pub const PUZZLE_BITS_MAX: u8 = 22;
 /// The guard's first byte when it has no room. Any other is a puzzle's bits, and 0 is no puzzle.
-const FULL: u8 = u8::MAX;
+const FULL: u8 = 0xfd;
 /// Set in a fast link's first byte when it asks for a remainder.
 const REMAINDER: u8 = 0x10;
 
@@ -37,11 +37,12 @@ struct Puzzle {
 /// The client's side. It returns once the link may start.
 pub async fn enter(host: &Host, stream: &mut dyn Stream, lane: Lane) -> Result<(), LinkError> {
     send(stream, &[lane as u8]).await?;
-    // A server that is no guard now, or that speaks another version, hangs up or says so in words.
+    // A server that is no guard now hangs up.
     let no_guard = || io::Error::from(io::ErrorKind::InvalidData);
     let bits = match stream.read_u8().await.map_err(|_| no_guard())? {
         0 => return Ok(()),
         FULL => return Err(LinkError::Refused),
+        byte if is_other_version(&[byte]) => Err(io::Error::from(io::ErrorKind::Unsupported))?,
         bits if bits > PUZZLE_BITS_MAX => return Err(no_guard().into()),
         bits => bits,
     };
@@ -53,7 +54,7 @@ pub async fn enter(host: &Host, stream: &mut dyn Stream, lane: Lane) -> Result<(
 }
 
 /// The client's side of a fast link. It returns the tier that the guard grants: `asked`, or a lower
-/// one. A guard from before fast starts hangs up, which counts as a refusal.
+/// one.
 pub async fn enter_fast(stream: &mut dyn Stream, asked: FastRequest) -> Result<Tier, LinkError> {
     send(stream, &[asked.tier.byte() | (REMAINDER * u8::from(asked.is_remainder))]).await?;
     let answer = stream.read_u8().await.ok();

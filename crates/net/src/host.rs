@@ -22,15 +22,20 @@ use crate::{
 };
 
 /// The first byte on every connection.
-pub const PROTOCOL_VERSION: u8 = 2;
+pub const PROTOCOL_VERSION: u8 = 3;
 /// All that a listener says to a caller of another version. No link or call starts this way.
 pub const OTHER_VERSION: &[u8] =
-    b"\xff\xff\xff\xffthis server speaks Lanternshelf protocol 2 only\n";
+    b"\xfe\xff\xff\xffthis server speaks Lanternshelf protocol 3 only\n";
 const _: () = assert!(OTHER_VERSION[OTHER_VERSION.len() - 7] == b'0' + PROTOCOL_VERSION);
 /// Larger than a batch of a reader's link, a warm link or an idle one.
 pub const FAST_BATCH_BYTES: usize = 4096;
 
 const UNREAD_BYTES_MAX: u64 = 1 << 16;
+
+/// Whether a listener's first few bytes turn down our version. Before version 3 they began with 255.
+pub fn is_other_version(start: &[u8]) -> bool {
+    matches!(start, [0xfe | 0xff, rest @ ..] if OTHER_VERSION[1..].starts_with(rest))
+}
 
 /// A private, reliable byte stream whose listening end has proved its identity.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
@@ -191,16 +196,22 @@ impl Accepted {
         let mut hello = [0; 2];
         self.stream.read_exact(&mut hello).await?;
         if hello[0] != PROTOCOL_VERSION {
-            self.stream.write_all(OTHER_VERSION).await?;
-            self.stream.shutdown().await?;
-            // Closing with the caller's bytes unread would reset the connection, and lose the line.
-            let _ = copy(&mut (&mut self.stream).take(UNREAD_BYTES_MAX), &mut sink()).await;
+            self.turn_away().await?;
             return Err(io::Error::new(io::ErrorKind::Unsupported, "another protocol version"));
         }
         [Purpose::ClientLink, Purpose::RelayLink, Purpose::Calls]
             .into_iter()
             .find(|purpose| hello[1] == *purpose as u8)
             .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "unknown purpose"))
+    }
+
+    /// Tells the caller that this program speaks another version.
+    pub async fn turn_away(&mut self) -> io::Result<()> {
+        self.stream.write_all(OTHER_VERSION).await?;
+        self.stream.shutdown().await?;
+        // Closing with the caller's bytes unread would reset the connection, and lose the line.
+        let _ = copy(&mut (&mut self.stream).take(UNREAD_BYTES_MAX), &mut sink()).await;
+        Ok(())
     }
 }
 

@@ -167,6 +167,10 @@ impl Status {
                 "offline: the guards in your network file have gone or changed, or something turns \
                  connections to them away. Try later, or get a newer network file"
             }
+            Some(Outage::OtherVersion) => {
+                "offline: the network's servers run another version of Lanternshelf, which this \
+                 one cannot talk to. Try later if they are being upgraded, or get their version"
+            }
             _ if self.socks5.is_some() => {
                 "offline: no guard answers through the proxy. Check that the proxy works; if it \
                  does, get a newer network file"

@@ -3,7 +3,7 @@
 use std::{
     io::{
         self,
-        ErrorKind::{ConnectionRefused, InvalidData},
+        ErrorKind::{ConnectionRefused, InvalidData, Unsupported},
     },
     sync::Arc,
 };
@@ -60,7 +60,8 @@ async fn keep(shared: &Arc<Shared>, guard: Guard) {
     let Err(end) = dial_and_run(shared, guard).await;
     let loss = match end {
         LinkError::Refused => Loss::Full,
-        // Nothing listens there, TLS found another key, or it is no guard of this version.
+        LinkError::Io(error) if error.kind() == Unsupported => Loss::OtherVersion,
+        // Nothing listens there, TLS found another key, or it is no guard.
         LinkError::Io(error) if matches!(error.kind(), ConnectionRefused | InvalidData) => {
             Loss::Gone
         }

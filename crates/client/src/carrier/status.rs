@@ -36,6 +36,8 @@ pub enum Outage {
     NoGuardAnswers,
     /// The roster has no guard, or most of the addresses answer but no longer as guards.
     GuardsGone,
+    /// The guards that answer speak another version of the protocol.
+    OtherVersion,
     /// A guard answers, but no middle and courier behind it do.
     NoPath,
     /// Servers have no room for this lane, or have given its room to slower ones.

@@ -127,21 +127,45 @@ impl Deframer {
         }
     }
 
-    /// The next whole frame, if there is one.
+    /// The next whole frame, if there is one. Those of unknown kinds are skipped, so that a later
+    /// version can add some.
     pub fn next_frame(&mut self) -> Result<Option<Frame<'_>>, LinkError> {
-        let unread = &self.buffer[self.start..self.end];
-        self.start += unread.iter().position(|byte| *byte != 0).unwrap_or(unread.len());
-        let unread = &mut self.buffer[self.start..self.end];
-        let Some((&mut [kind, c0, c1, l0, l1, l2], rest)) = unread.split_first_chunk_mut() else {
-            return Ok(None);
-        };
-        let kind = Kind::from_byte(kind).ok_or(LinkError::Violation)?;
-        let length = u32::from_le_bytes([l0, l1, l2, 0]) as usize;
-        if length > self.body_bytes_max {
-            return Err(LinkError::Violation);
+        loop {
+            let unread = &self.buffer[self.start..self.end];
+            self.start += unread.iter().position(|byte| *byte != 0).unwrap_or(unread.len());
+            let Some(&[kind, c0, c1, l0, l1, l2]) = self.buffer[self.start..self.end].first_chunk()
+            else {
+                return Ok(None);
+            };
+            let length = u32::from_le_bytes([l0, l1, l2, 0]) as usize;
+            if length > self.body_bytes_max {
+                return Err(LinkError::Violation);
+            }
+            let body = self.start + HEADER_BYTES..self.start + HEADER_BYTES + length;
+            if body.end > self.end {
+                return Ok(None);
+            }
+            self.start = body.end;
+            if let Some(kind) = Kind::from_byte(kind) {
+                let circuit = u16::from_le_bytes([c0, c1]);
+                return Ok(Some(Frame { kind, circuit, body: &mut self.buffer[body] }));
+            }
         }
-        let Some(body) = rest.get_mut(..length) else { return Ok(None) };
-        self.start += HEADER_BYTES + length;
-        Ok(Some(Frame { kind, circuit: u16::from_le_bytes([c0, c1]), body }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_frame_of_an_unknown_kind_is_skipped_whole() {
+        let mut deframer = Deframer::new(100);
+        let inner = header(Kind::Close, 1, 0);
+        deframer.extend(&[200, 1, 0, 6, 0, 0]);
+        assert!(deframer.next_frame().unwrap().is_none());
+        deframer.extend(&[inner, header(Kind::Ping, 7, 0)].concat());
+        let frame = deframer.next_frame().unwrap().unwrap();
+        assert_eq!((frame.kind, frame.circuit), (Kind::Ping, 7));
     }
 }

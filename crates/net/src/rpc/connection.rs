@@ -63,13 +63,22 @@ pub struct Health {
     /// The peer has answered on this connection.
     pub proven: bool,
     pub ended_at: Option<Instant>,
+    /// The connection ended because the peer speaks another version.
+    other_version: bool,
+}
+
+impl Health {
+    /// What the calls on a connection that has ended fail with.
+    fn error(&self) -> CallError {
+        if self.other_version { CallError::OtherVersion } else { CallError::Unreachable }
+    }
 }
 
 impl Connection {
     /// A connection that starts with whatever doubts `earlier` ended with.
     pub fn new(contact: Contact, earlier: Health) -> Self {
         let state = State {
-            health: Health { proven: false, ended_at: None, ..earlier },
+            health: Health { proven: false, ended_at: None, other_version: false, ..earlier },
             used_at: Instant::now(),
             kept: Instant::now()..Instant::now(),
             pinged_at: None,
@@ -106,7 +115,7 @@ impl Connection {
             return Err(CallError::Busy);
         }
         self.state.lock().used_at = Instant::now();
-        self.send(request()?)?.await.map_err(|_| CallError::Unreachable)
+        self.send(request()?)?.await.map_err(|_| self.health().error())
     }
 
     /// Asks for a sign of life, which shows in [`Self::health`].
@@ -156,7 +165,7 @@ impl Connection {
     fn send(&self, request: Frame) -> Result<oneshot::Receiver<Arrival>, CallError> {
         let mut state = self.state.lock();
         if state.health.ended_at.is_some() {
-            return Err(CallError::Unreachable);
+            return Err(state.health.error());
         }
         if state.unanswered.len() >= 2 * CALLS_PER_CONNECTION_MAX {
             state.unanswered.retain(|_, caller| !caller.is_closed());
@@ -179,8 +188,10 @@ impl Connection {
         state.unanswered.clear();
         state.health.ended_at = Some(Instant::now());
         state.health.failed = outcome.is_err() && owed;
+        let cause = outcome.err().map(|error| error.kind());
+        state.health.other_version = cause == Some(io::ErrorKind::Unsupported);
         // A refusal is prompt, so trying the peer again costs its caller no wait.
-        if !outcome.is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
+        if cause != Some(io::ErrorKind::TimedOut) {
             (state.health.silent_since, state.health.deaf_since) = (None, None);
         }
     }

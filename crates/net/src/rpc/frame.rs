@@ -11,6 +11,7 @@ use tokio::{
 };
 
 use super::{CallError, STALL_MAX};
+use crate::host::is_other_version;
 
 /// The largest request or reply. The roster of a full fleet fits several times.
 pub const BODY_BYTES_MAX: usize = 4 << 20;
@@ -56,6 +57,9 @@ impl Frame {
     ) -> io::Result<Self> {
         let mut header = [0; HEADER_BYTES];
         from.read_exact(&mut header).await?;
+        if is_other_version(&header) {
+            return Err(io::ErrorKind::Unsupported.into());
+        }
         let [a, b, c, d, ..] = header;
         let mut left = u32::from_le_bytes([a, b, c, d]) as usize;
         if left > BODY_BYTES_MAX {

@@ -34,6 +34,9 @@ pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
 pub enum CallError {
     #[error("the server could not be reached")]
     Unreachable,
+    /// It is running, so this says nothing of what it holds.
+    #[error("the server speaks another version of the protocol")]
+    OtherVersion,
     #[error("the server did not answer in time")]
     TimedOut,
     #[error("too many calls to the server are waiting")]

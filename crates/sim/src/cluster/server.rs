@@ -233,6 +233,18 @@ impl SimServer {
         });
     }
 
+    /// Restarts as a program that turns every caller away, as one of another version does.
+    pub fn restart_as_another_version(&self) {
+        self.restart_as(self.disk.clone(), |host, _| {
+            host.clone().spawn(Pool::Work, async move {
+                while let Ok(mut accepted) = host.accept().await {
+                    host.spawn(Pool::Work, async move { drop(accepted.turn_away().await) });
+                }
+            });
+            None
+        });
+    }
+
     pub fn directory(&self) -> Directory {
         self.state.lock().directory.clone()
     }

@@ -1,11 +1,16 @@
 //! The cluster's verbs, over the real servers and stewards.
 
+use std::time::Duration;
+
+use shelf_client::carrier::Outage;
 use shelf_format::COLUMNS;
 use shelf_net::{
     host::{OTHER_VERSION, PROTOCOL_VERSION},
     lane::Lane,
     roster::House,
+    rpc::{CallError, Peers},
 };
+use shelf_server::control::Inspect;
 use shelf_sim::{Cluster, ClusterSpec, World};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -64,5 +69,22 @@ fn a_caller_of_another_version_is_told_so() {
                 assert_eq!(reply, OTHER_VERSION);
             }
         }
+    });
+}
+
+#[test]
+fn callers_and_clients_know_a_server_of_another_version() {
+    World::run(1, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        cluster.house(House::Guard).for_each(|guard| guard.restart_as_another_version());
+        let caller = &cluster.servers[1];
+        let peers = Peers::new(caller.machine.host(), caller.id());
+        let guard = cluster.servers[0].machine.contact();
+        let reply = peers.call(&guard, &Inspect, Duration::from_secs(5)).await;
+        assert_eq!(reply.err(), Some(CallError::OtherVersion));
+
+        let reader = cluster.reader();
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(reader.carrier().status().outage, Some(Outage::OtherVersion));
     });
 }

@@ -66,6 +66,8 @@ pub enum Loss {
     Full,
     /// Something at its address answers, but not as this guard.
     Gone,
+    /// It speaks another version of the protocol.
+    OtherVersion,
     Other,
 }
 
@@ -343,12 +345,14 @@ impl GuardSet {
     /// The likeliest reason why no circuit runs.
     pub fn outage(&self, now: Instant) -> Outage {
         let answers = |link: &Link| link.heard.is_some() && !link.health.silent;
-        let is_gone = |entry: &&Entry| matches!(entry.last_loss, Some((Loss::Gone, _)));
+        let losses = || self.entries.iter().filter_map(|entry| Some(entry.last_loss?.0));
         if self.refused_lately(now) {
             Outage::Full
         } else if self.entries.iter().filter_map(Entry::link).any(answers) {
             Outage::NoPath
-        } else if 2 * self.entries.iter().filter(is_gone).count() >= self.entries.len() {
+        } else if losses().any(|loss| loss == Loss::OtherVersion) {
+            Outage::OtherVersion
+        } else if 2 * losses().filter(|loss| *loss == Loss::Gone).count() >= self.entries.len() {
             Outage::GuardsGone
         } else {
             Outage::NoGuardAnswers
