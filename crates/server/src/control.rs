@@ -21,6 +21,8 @@ pub struct Status {
     pub retiring: bool,
     /// Those of a retiring server's blocks that nobody needs, as their upload was never finished.
     pub remains: usize,
+    /// What a retiring server has yet to hand over, in words.
+    pub waits: Vec<String>,
     /// Set while a guard still has blocks from version 0.2.
     pub drain: Option<DrainProgress>,
 }

@@ -12,9 +12,9 @@ use shelf_net::{
     roster::House,
     rpc::{Call, Router},
 };
-use tokio::{sync::Notify, time::sleep};
+use tokio::time::sleep;
 
-use crate::{Node, holder::Holder, repair::Repair};
+use crate::{Node, holder::Holder, repair::Repair, retirement::Wait};
 
 /// `server retire` waits this long for a steward that is down.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -44,7 +44,8 @@ pub(crate) struct Leaver {
     node: Arc<Node>,
     holder: Arc<Holder>,
     repair: Arc<Repair>,
-    begun: Notify,
+    blocks: Wait,
+    unreadable: Wait,
     retired: Gauge,
 }
 
@@ -56,28 +57,32 @@ impl Leaver {
         router: &mut Router,
         registry: &mut Registry,
     ) -> Arc<Self> {
-        let (begun, retired) = (Notify::new(), Gauge::default());
+        let retired = Gauge::default();
         let help = "1 once the server has retired, and has told the stewards that answer";
         registry.register("retired", help, retired.clone());
-        let this = Arc::new(Self { node, holder, repair, begun, retired });
+        let blocks = node.retirement.wait_for("blocks still wait for three other holders");
+        let unreadable = node.retirement.wait_for("blocks cannot be read from the disk");
+        let this = Arc::new(Self { node, holder, repair, blocks, unreadable, retired });
         let asked = this.clone();
         router.route::<HasRetired>(move |_, HasRetired| ready(asked.has_retired()));
         this.node.host.spawn(Pool::Work, this.clone().say_farewell());
         this
     }
 
-    /// The server has begun to retire.
-    pub(crate) fn begin(&self) {
-        self.begun.notify_one();
+    /// Counts afresh, so that nobody is told of a retirement on an old count.
+    pub(crate) fn waits(&self) -> Vec<String> {
+        let store = self.holder.store();
+        self.blocks.set(store.len().saturating_sub(self.repair.remains()));
+        self.unreadable.set(store.unlisted());
+        self.node.retirement.waits()
     }
 
     fn has_retired(&self) -> bool {
-        let store = self.holder.store();
-        self.holder.is_retiring() && store.len() <= self.repair.remains() && store.unlisted() == 0
+        self.node.retirement.has_begun() && self.waits().is_empty()
     }
 
     async fn say_farewell(self: Arc<Self>) {
-        self.begun.notified().await;
+        self.node.retirement.begun().await;
         loop {
             while !self.has_retired() {
                 self.retired.set(0);

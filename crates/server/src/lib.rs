@@ -18,6 +18,7 @@ mod node;
 pub mod notices;
 pub mod relay;
 pub mod repair;
+mod retirement;
 pub mod seats;
 mod server;
 mod stagger;

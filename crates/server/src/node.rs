@@ -15,6 +15,7 @@ use crate::{
     courier::SpareReads,
     displaced::Displaced,
     notices::{Board, Checklists},
+    retirement::Retirement,
     throttle::Throttle,
 };
 
@@ -46,6 +47,7 @@ pub struct Node {
     pub(crate) board: Mutex<Board>,
     pub(crate) checklists: Checklists,
     pub(crate) displaced: Displaced,
+    pub(crate) retirement: Retirement,
 }
 
 /// What a server's links send, in bytes a second. None of it follows demand (R7).
@@ -101,6 +103,7 @@ impl Node {
             board: Mutex::default(),
             checklists: Checklists::default(),
             displaced: Displaced::default(),
+            retirement: Retirement::default(),
         })
     }
 

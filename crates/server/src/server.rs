@@ -161,6 +161,7 @@ impl Parts {
             disk: holder.disk_state(),
             retiring: holder.is_retiring(),
             remains: self.repair.remains(),
+            waits: self.leaver.waits(),
             drain: self.drainer.progress(),
         }
     }
@@ -174,6 +175,6 @@ impl Parts {
     fn retire(&self) {
         self.holder.retire();
         self.repair.hand_over_all(self.drainer.clone());
-        self.leaver.begin();
+        self.node.retirement.begin();
     }
 }

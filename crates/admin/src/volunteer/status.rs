@@ -130,7 +130,7 @@ impl Folder {
                 );
             }
             // Twice, in case a write was already on its way to the disk.
-            let is_done = waiting == 0 && unreadable == 0 && gauge("retired") != Some(0);
+            let is_done = status.waits.is_empty() && gauge("retired") != Some(0);
             if std::mem::replace(&mut was_done, is_done) && was_done {
                 return finish_retiring(&status);
             }
@@ -145,8 +145,8 @@ impl Folder {
                      over. The server keeps trying: keep its folder, and tell the stewards"
                 );
             }
-            if waiting > 0 && next_report <= Instant::now() {
-                eprintln!("{waiting} blocks still wait for three other holders");
+            if !status.waits.is_empty() && next_report <= Instant::now() {
+                status.waits.iter().for_each(|wait| eprintln!("{wait}"));
                 next_report = Instant::now() + RETIRE_REPORT_INTERVAL;
             }
         }
