@@ -75,6 +75,11 @@ pub fn accepts_permit(roster: &Roster, key: &PassKey, time: Duration) -> bool {
     periods.any(|keys| keys.permits == *key && keys.period.is_spendable_at(time))
 }
 
+/// Whether reporters have signed permits with `key` in any period that the roster tells of.
+pub fn was_permit_key(roster: &Roster, key: &PassKey) -> bool {
+    published(roster).flat_map(|(_, keys)| keys.periods).any(|keys| keys.permits == *key)
+}
+
 /// The stewards that have published keys, for any period.
 pub fn published(roster: &Roster) -> impl Iterator<Item = (Contact, IssuerKeys)> {
     let issuers = roster.issuers().iter();
