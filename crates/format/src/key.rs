@@ -9,6 +9,7 @@ use crate::{
     hashing::Hash,
     layout::PIECE_BYTES,
     pasted::{self, Flaw},
+    rival,
     stack::{Span, Stack},
     stripe::STRIPE_DATA_BYTES,
 };
@@ -32,7 +33,9 @@ pub struct FileKey {
 pub enum KeyError {
     #[error("no key found: a key starts with \"shelf1\". Paste the whole key")]
     Missing,
-    #[error("the key is damaged: a character is wrong, missing or extra. Copy the key again")]
+    #[error(
+        "the key is damaged: a character is wrong, missing or extra. Copy the key again, and paste it alone"
+    )]
     Damaged,
     #[error("the key was made by a newer Lanternshelf. Update the program")]
     Newer,
@@ -46,6 +49,7 @@ impl FileKey {
     /// Finds the one key in `text`, as mail and chat deliver it: in a sentence, wrapped and
     /// quoted, in upper case, percent-encoded, or with invisible characters.
     pub fn find(text: &str) -> Result<Self, KeyError> {
+        let text = &*pasted::unquoted::<BODY_BYTES>(text, PREFIX, VERSION);
         let mut best = None;
         for found in Self::search(text) {
             match (&best, found) {
@@ -57,7 +61,7 @@ impl FileKey {
         }
         // The damaged one may be the one that was meant.
         if let Some(Ok(key)) = &best
-            && pasted::has_rival(text, PREFIX, &key.expose_text())
+            && rival::is_in(text, &format!("{PREFIX}1"), &key.expose_text())
         {
             return Err(KeyError::Damaged);
         }

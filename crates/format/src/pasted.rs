@@ -14,6 +14,8 @@ pub(crate) const ALPHABET: &str = "qpzry9x8gf2tvdw0s3jn54khce6mua7l";
 const RUN_CHARS_MIN: usize = 100;
 /// Nearly a line of a mail's attachment.
 const ATTACHMENT_CHARS_MIN: usize = 60;
+/// Initials or a name, with the space around them.
+const QUOTER_BYTES_MAX: usize = 24;
 
 pub(crate) enum Flaw {
     Damaged,
@@ -35,7 +37,7 @@ pub(crate) fn find<const BYTES: usize>(
     prefix: Hrp,
     version: u8,
 ) -> impl Iterator<Item = Result<Zeroizing<[u8; BYTES]>, Flaw>> {
-    let letters = letters_and_digits(text);
+    let letters = letters_and_digits(&unquoted::<BYTES>(text, prefix, version));
     let starts = starts(&letters, prefix);
     starts.into_iter().map(move |at| secret_at(&letters, at, prefix, version))
 }
@@ -46,7 +48,8 @@ pub(crate) fn find_short<const BYTES: usize>(
     prefix: Hrp,
     version: u8,
 ) -> Vec<Result<Zeroizing<[u8; BYTES]>, Flaw>> {
-    let (letters, start) = (letters_and_digits(text), format!("{prefix}1"));
+    let text = unquoted::<BYTES>(text, prefix, version);
+    let (letters, start) = (letters_and_digits(&text), format!("{prefix}1"));
     let data_chars = text_chars(prefix, BYTES) - start.len();
     let is_data = |at: &usize| {
         let data = letters.get(*at..at + data_chars).filter(|it| it.starts_with('q'));
@@ -90,25 +93,7 @@ pub(crate) fn list<const BYTES: usize>(
 ) -> Vec<Result<Zeroizing<[u8; BYTES]>, Flaw>> {
     let start = format!("{prefix}1");
     let chars = text_chars(prefix, BYTES);
-    // JSON, HTML and web addresses escape some of base 64's signs.
-    let ends_word = |it: char| !it.is_ascii_alphanumeric() && !r"+/\%-_&#;".contains(it);
-    let parts = text.split_inclusive(ends_word).flat_map(|word| {
-        let is_noise = word.len() >= ATTACHMENT_CHARS_MIN && is_mixed(word);
-        word.split_inclusive(['+', '/', '\\', '_', '-']).map(move |part| (part, is_noise))
-    });
-    // How many letters may still belong to the last secret.
-    let mut rest = 0;
-    let words = parts.filter_map(|(part, is_noise)| {
-        let mut windows = part.as_bytes().windows(start.len());
-        let at = windows.rposition(|it| it.eq_ignore_ascii_case(start.as_bytes()));
-        let is_plain = part.len() >= ATTACHMENT_CHARS_MIN && !is_mixed(part);
-        let is_kept = !is_noise || at.is_some() || rest > 0 || is_plain;
-        let letters = part.bytes().skip(at.unwrap_or(0)).filter(u8::is_ascii_alphanumeric);
-        rest = at.map_or(rest, |_| chars).saturating_sub(letters.count());
-        is_kept.then_some(part)
-    });
-    let mut kept = Zeroizing::new(String::with_capacity(text.len()));
-    kept.extend(words);
+    let kept = without_attachments(&unquoted::<BYTES>(text, prefix, version), &start, chars);
     let letters = letters_and_digits(&kept);
     // A label has a gap before its number, which a secret that has lost its middle lacks.
     let has_stump = kept.as_bytes().windows(start.len() + 1).any(|it| {
@@ -131,6 +116,58 @@ pub(crate) fn list<const BYTES: usize>(
     found
 }
 
+/// `text` without base 64, but with the `chars` letters after each prefix `start`.
+pub(crate) fn without_attachments(text: &str, start: &str, chars: usize) -> Zeroizing<String> {
+    // JSON, HTML and web addresses escape some of base 64's signs.
+    let ends_word = |it: char| !it.is_ascii_alphanumeric() && !r"+/\%-_&#;".contains(it);
+    let parts = text.split_inclusive(ends_word).flat_map(|word| {
+        let is_noise = word.len() >= ATTACHMENT_CHARS_MIN && is_mixed(word);
+        word.split_inclusive(['+', '/', '\\', '_', '-']).map(move |part| (part, is_noise))
+    });
+    // How many letters may still belong to the last secret.
+    let mut rest = 0;
+    let words = parts.filter_map(|(part, is_noise)| {
+        let mut windows = part.as_bytes().windows(start.len());
+        let at = windows.rposition(|it| it.eq_ignore_ascii_case(start.as_bytes()));
+        let is_plain = part.len() >= ATTACHMENT_CHARS_MIN && !is_mixed(part);
+        let is_kept = !is_noise || at.is_some() || rest > 0 || is_plain;
+        let letters = part.bytes().skip(at.unwrap_or(0)).filter(u8::is_ascii_alphanumeric);
+        rest = at.map_or(rest, |_| chars).saturating_sub(letters.count());
+        is_kept.then_some(part)
+    });
+    let mut kept = Zeroizing::new(String::with_capacity(text.len()));
+    kept.extend(words);
+    kept
+}
+
+/// `text` without the names that quote its lines, as in "JD> ", if that makes more secrets whole.
+pub(crate) fn unquoted<const BYTES: usize>(
+    text: &str,
+    prefix: Hrp,
+    version: u8,
+) -> Zeroizing<String> {
+    let mut bare = Zeroizing::new(String::with_capacity(text.len()));
+    for mut line in text.split_inclusive(['\n', '\r']) {
+        while let Some((name, rest)) = line.split_once(['>', '|'])
+            && name.len() <= QUOTER_BYTES_MAX
+            && name.chars().all(|it| it.is_alphabetic() || " \t.-".contains(it))
+        {
+            line = rest;
+        }
+        bare.push_str(line);
+    }
+    let whole = |text: &str| {
+        let letters = letters_and_digits(text);
+        let is_whole = |at: &usize| secret_at::<BYTES>(&letters, *at, prefix, version).is_ok();
+        starts(&letters, prefix).into_iter().filter(is_whole).count()
+    };
+    if bare.len() < text.len() && whole(&bare) > whole(text) {
+        bare
+    } else {
+        text.to_owned().into()
+    }
+}
+
 /// Whether the prefix `start` at `at` comes of the program's name and a number, as in "Lanternshelf
 /// pass, 12 March". Every version so far puts a "q" after it.
 fn is_prose(letters: &str, at: usize, start: &str) -> bool {
@@ -147,24 +184,6 @@ fn is_label(letters: &str, start: &str) -> bool {
     !rest.starts_with('q') && sample.is_none_or(is_wordy)
 }
 
-/// Whether `text` has a good part of another secret beside the whole one that is spelled `whole`.
-pub(crate) fn has_rival(text: &str, prefix: Hrp, whole: &str) -> bool {
-    const PIECE_CHARS: usize = 20;
-    /// One wrong character spoils one piece of a copy of `whole`.
-    const FOREIGN_PIECES_MIN: usize = 2;
-    let letters = letters_and_digits(text);
-    starts(&letters, prefix).into_iter().any(|at| {
-        let body = &letters[at + prefix.len() + 1..letters.len().min(at + whole.len())];
-        // Each of our other kinds starts with that word too.
-        let body = body.split("shelf").next().unwrap_or_default();
-        let pieces = body.as_bytes().chunks_exact(PIECE_CHARS).flat_map(str::from_utf8);
-        let is_data =
-            |piece: &&str| piece.chars().all(|it| ALPHABET.contains(it)) && is_random(piece);
-        let foreign = pieces.filter(is_data).filter(|piece| !whole.contains(piece));
-        !is_label(&letters[at..], &format!("{prefix}1")) && foreign.count() >= FOREIGN_PIECES_MIN
-    })
-}
-
 /// The first whole secret in `text`, or else what is wrong with the first.
 pub(crate) fn best<const BYTES: usize>(
     text: &str,
@@ -175,7 +194,7 @@ pub(crate) fn best<const BYTES: usize>(
 }
 
 /// Whether `word` mixes capitals and small letters as base 64 does. A secret has one case.
-fn is_mixed(word: &str) -> bool {
+pub(crate) fn is_mixed(word: &str) -> bool {
     let count = |is: fn(&u8) -> bool| word.bytes().filter(is).count();
     count(u8::is_ascii_uppercase).min(count(u8::is_ascii_lowercase)) >= word.len() / 6
 }
@@ -188,7 +207,7 @@ fn count_unprefixed(letters: &str, chars: usize) -> usize {
         .sum()
 }
 
-fn is_random(run: &str) -> bool {
+pub(crate) fn is_random(run: &str) -> bool {
     let seen = run.bytes().fold(0_u128, |seen, letter| seen | 1 << (letter % 128));
     seen.count_ones() as usize > (run.len() / 4).min(20)
 }
@@ -212,7 +231,7 @@ fn decode<const BYTES: usize>(text: &str, version: u8) -> Result<Zeroizing<[u8; 
     }
 }
 
-fn letters_and_digits(text: &str) -> Zeroizing<String> {
+pub(crate) fn letters_and_digits(text: &str) -> Zeroizing<String> {
     let mut letters = Zeroizing::new(Vec::new());
     Letters::default().push(text.as_bytes(), true, &mut letters);
     Zeroizing::new(str::from_utf8(&letters).expect("they are ASCII").into())

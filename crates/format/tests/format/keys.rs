@@ -222,12 +222,85 @@ fn a_wrapped_key_in_mixed_case_is_whole() {
 }
 
 #[test]
-#[should_panic(expected = "B433:")]
-fn known_bug_b433_a_copy_quoted_with_initials_passes_for_another_key() {
-    let (key, text) = key(1);
-    let lines = text.as_bytes().chunks(64).flat_map(str::from_utf8);
-    let quoted = String::from_iter(lines.map(|line| format!("JD> {line}\n")));
-    assert_eq!(FileKey::find(&format!("{text}\n\n{quoted}")), Ok(key), "B433: it is refused");
+fn a_key_that_is_quoted_with_a_name_is_whole() {
+    let ((key, text), (_, other)) = (key(1), key(2));
+    for name in ["JD> ", "> Jane> ", "    Zoë B.>> ", "jd| ", "JD> > AB> "] {
+        for width in [20, 64, 75] {
+            let quote = |text| format!("{name}{}", wrapped(text, width, &format!("\r\n{name}")));
+            let (quoted, cut) = (quote(&text), quote(&text[..150]));
+            for mail in [quoted.clone(), format!("{text}\n{quoted}"), format!("{text}\n{cut}")] {
+                assert_eq!(FileKey::find(&mail).as_ref(), Ok(&key), "{mail}");
+            }
+            assert_eq!(FileKey::find_all(&quoted), [Ok(key.clone())]);
+            assert_eq!(FileKey::find(&format!("{other}\n{quoted}")), Err(KeyError::Several));
+            assert_eq!(FileKey::find(&format!("{other}\n{cut}")), Err(KeyError::Damaged));
+        }
+    }
+    // The end of a link in angle brackets is no name.
+    let at = text.rfind(|it: char| it.is_ascii_digit()).unwrap() + 1;
+    assert_eq!(FileKey::find(&format!("<x:{}\n{}>", &text[..at], &text[at..])), Ok(key));
+}
+
+/// What mail, chat and people leave of a key.
+fn remnants(text: &str) -> [String; 10] {
+    [
+        text[1..].into(),
+        text[6..].into(),
+        text.replacen('1', "l", 1),
+        text[..14].into(),
+        format!("{}…{}", &text[..12], &text[219..]),
+        text[..40].to_uppercase(),
+        text[187..].into(),
+        wrapped(&text[76..], 16, "\n> "),
+        wrapped(&text[..70], 4, " "),
+        format!("https://example.org/#{}", &text[..30]),
+    ]
+}
+
+#[test]
+fn no_remnant_of_another_key_is_passed_over() {
+    // One shelf gives each file other stripes.
+    let mut shelf = Shelf::default();
+    let key = shelf.publish(0, "memo", b"text");
+    let text = key.expose_text().to_string();
+    for salt in 1..100 {
+        for remnant in remnants(&shelf.publish(salt, "memo", b"text").expose_text()) {
+            for mail in [format!("Use {remnant} now\n> {text}"), format!("{text}\nNo: {remnant}")] {
+                assert_eq!(FileKey::find(&mail), Err(KeyError::Damaged), "{mail}");
+            }
+        }
+    }
+    for copy in remnants(&text) {
+        assert_eq!(
+            FileKey::find(&format!("{copy} as sent\n> {text}")).as_ref(),
+            Ok(&key),
+            "{copy}"
+        );
+    }
+}
+
+#[test]
+fn what_else_a_mail_holds_is_no_other_key() {
+    use shelf_format::feed::FeedSecret;
+    for salt in 0..100 {
+        let ((key, text), hash) = (key(salt), blake3::hash(&[salt]));
+        let coin = |hrp, bytes| bech32::encode::<Bech32>(Hrp::parse(hrp).unwrap(), bytes).unwrap();
+        let feed = FeedSecret::new([salt; 32], "The Evening Lantern").unwrap();
+        let others = [
+            "See shelf 1, quarterly tax returns 2024 and 2025; the rest stays unread".into(),
+            format!("SHA-256: {hash}"),
+            format!("https://example.org/d/{}", &self::key(salt + 1).1[100..140]),
+            coin("bc", &hash.as_bytes()[..20]),
+            coin("npub", hash.as_bytes()),
+            wrapped(&feed.address().expose_text(), 40, "\n"),
+            Pass::from_seed([salt; 32]).expose_text().to_string(),
+            "2000 3550 ".repeat(20),
+        ];
+        for other in others {
+            let mail = format!("{other}\n{text}\n{other}\nThanks");
+            assert_eq!(FileKey::find(&mail).as_ref(), Ok(&key), "{mail}");
+        }
+    }
 }
 
 #[test]
