@@ -3,6 +3,11 @@
 use bytesize::ByteSize;
 use serde::{Deserialize, Deserializer, de::Error};
 
+const MBIT: u64 = 125_000;
+/// 800 Gbit/s, the fastest port that is sold.
+const RATE_MAX: u64 = 800_000 * MBIT;
+const MONTH_SECONDS: u64 = 31 * 24 * 3600;
+
 /// A number of bytes, such as `500 GB` or `64MiB`.
 pub fn parse_size(text: &str) -> Result<u64, String> {
     let size = text.trim().parse::<ByteSize>().map(|size| size.0);
@@ -10,7 +15,37 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
 }
 
 /// Bytes a second, from `100 Mbit/s`, `100 Mbps`, `12 MB/s` or a bare number of bytes.
+///
+/// It refuses what looks like a hosting plan's traffic for a month.
 pub fn parse_rate(text: &str) -> Result<u64, String> {
+    let rate = parse_stored_rate(text);
+    let (amount, period) = text.split_once('/').unwrap_or((text, ""));
+    let is_monthly = period.trim().to_ascii_lowercase().starts_with("mo");
+    let is_size = period.is_empty() && amount.trim_end().ends_with('B');
+    let is_too_fast = rate.as_ref().is_ok_and(|rate| *rate > RATE_MAX);
+    match parse_size(amount) {
+        Ok(bytes) if is_monthly || is_size || is_too_fast => {
+            let mbit = bytes / MONTH_SECONDS / MBIT;
+            let even = if mbit > 0 {
+                format!(" Spread over a month, that is {mbit} Mbit/s.")
+            } else {
+                String::new()
+            };
+            Err(format!(
+                "{text:?} is not a line's speed.{even} Write what may be sent each second, like \
+                 \"{}Mbit/s\" or \"12MB/s\"",
+                if mbit > 0 { mbit } else { 100 }
+            ))
+        }
+        _ if is_too_fast => {
+            Err(format!("{text:?} is faster than any line. Write it like \"100 Mbit/s\""))
+        }
+        _ => rate,
+    }
+}
+
+/// As [`parse_rate`], but a size counts as that much each second, as settings may have it.
+fn parse_stored_rate(text: &str) -> Result<u64, String> {
     let unclear = || format!("{text:?} is not a clear rate. Write \"100 Mbit/s\" or \"12 MB/s\"");
     let text = text.trim();
     let amount = text.strip_suffix("/s").unwrap_or(text);
@@ -37,7 +72,6 @@ pub fn exact_size(bytes: u64) -> String {
 
 /// Text that [`parse_rate`] reads back exactly.
 pub fn exact_rate(bytes_per_second: u64) -> String {
-    const MBIT: u64 = 125_000;
     if bytes_per_second.is_multiple_of(MBIT) {
         format!("{} Mbit/s", bytes_per_second / MBIT)
     } else {
@@ -79,7 +113,7 @@ pub fn some_size<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::E
 }
 
 pub fn rate<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
-    read(from, parse_rate).map(Some)
+    read(from, parse_stored_rate).map(Some)
 }
 
 #[cfg(test)]
@@ -97,10 +131,22 @@ mod tests {
     }
 
     #[test]
+    fn a_months_traffic_is_no_rate() {
+        for text in ["2TB", " 2 TB ", "2TB/month", "2 tb/mo", "2000GB", "2TB/s", "2000000000000"] {
+            assert!(parse_rate(text).is_err_and(|it| it.contains("\"5Mbit/s\"")), "{text}");
+        }
+        for text in ["12MB", "1 GiB", "16 Tbit/s"] {
+            assert!(parse_rate(text).is_err_and(|it| it.contains("Mbit/s")), "{text}");
+        }
+        assert_eq!(parse_stored_rate("12 MB"), Ok(12_000_000));
+        assert_eq!(parse_stored_rate("16000000 Mbit/s"), Ok(2_000_000_000_000));
+    }
+
+    #[test]
     fn written_amounts_read_back_exactly() {
         for amount in [1, 125_000, 1_234_567, 64 << 20, 270_000_000_000, (4 << 40) + 1] {
             assert_eq!(parse_size(&exact_size(amount)), Ok(amount));
-            assert_eq!(parse_rate(&exact_rate(amount)), Ok(amount));
+            assert_eq!(parse_stored_rate(&exact_rate(amount)), Ok(amount));
         }
     }
 }
