@@ -27,6 +27,12 @@ impl Entrance {
     /// Reads a network file and a pass that has no limit.
     pub fn read(network: &Path, pass: &Path) -> Result<Self, HomeError> {
         let (file, read) = (files::read_network(network)?, read_pass(pass)?);
+        if !file.network.private
+            && let Some((variable, _)) = crate::proxy::named()
+        {
+            let why = "names a proxy, and this can only connect directly. Unset it to do that";
+            return Err(HomeError::File(format!("{variable} {why}")));
+        }
         match read.is_rationed() {
             true => Err(HomeError::Rationed(pass.to_owned())),
             false => Ok(Self { file, pass: Some(read) }),

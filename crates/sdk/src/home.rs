@@ -87,6 +87,13 @@ pub enum HomeError {
     /// Two clients in one home would overwrite each other's tokens and follows.
     #[error("a client is already running in {}. Stop it first", .0.display())]
     InUse(PathBuf),
+    /// The environment names a proxy, and the client has none.
+    #[error(
+        "{variable} names a proxy, which the client does not use by itself, so it has not connected. \
+         Start it with `--socks5 {address}` to use a SOCKS5 proxy, or with `--no-socks5` or without \
+         that variable to connect directly"
+    )]
+    Proxy { variable: String, address: String },
     /// The home has never been given a network.
     #[error("this home knows no network yet. Give it the network's network.toml")]
     NoNetwork,

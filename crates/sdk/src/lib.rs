@@ -15,6 +15,7 @@ mod feed_secret;
 mod guard_list;
 pub mod home;
 mod keeping;
+pub mod proxy;
 mod publishing;
 pub mod saving;
 mod service;

@@ -60,6 +60,9 @@ impl Service {
         shelf_runtime::files::remove_drafts(home.path());
         let network = home.network()?.ok_or(HomeError::NoNetwork)?;
         let (settings, secret, pass) = (home.settings()?, home.secret()?, home.pass()?);
+        if settings.socks5.is_none() && !offline {
+            crate::proxy::ensure_none_is_named()?;
+        }
         home.mark_secret(&secret);
         home.forget_unchosen_visits();
         let reach = Reach { private: network.network.private, socks5: settings.socks5.clone() };

@@ -146,7 +146,7 @@ fn stop(home: &Home) -> Result<()> {
     let answer = early.or_else(|| answer.recv_timeout(ANSWER_PATIENCE).ok());
     let last_words = match answer {
         Some(Err(error)) if daemon::tells_of_failed_save(&error) => error,
-        // An older client answers before it saves, or not at all.
+        // A client that had to be signalled, as one of another version is, has only its log.
         _ => Some(process::last_words(&home.log_path()))
             .filter(|it| *it != old_words)
             .unwrap_or_default(),

@@ -16,6 +16,7 @@ use shelf_runtime::{disk::FolderLock, files, process};
 use shelf_sdk::{
     Status,
     home::{self, Home, Settings},
+    proxy,
 };
 
 use crate::{
@@ -57,7 +58,7 @@ pub struct StartArgs {
     /// Make every connection through this proxy, such as Tor or a bridge
     #[arg(long, value_name = "HOST:PORT", value_parser = proxy_address)]
     socks5: Option<String>,
-    /// Forget the remembered proxy
+    /// Connect directly: forget the remembered proxy, and ignore ALL_PROXY and its like
     #[arg(long, conflicts_with = "socks5")]
     no_socks5: bool,
     /// Do not follow the feed that the network names as its front page
@@ -104,6 +105,9 @@ pub fn start_until(args: &StartArgs, will_do: fn(&Status) -> bool) -> Result<Sta
     settings.socks5 = args.socks5.clone().or(old.socks5.clone()).filter(|_| !args.no_socks5);
     settings.front_page = (old.front_page || args.front_page) && !args.no_front_page;
     settings.steady = (old.steady || args.steady) && !args.no_steady;
+    if settings.socks5.is_none() && !args.no_socks5 && !args.offline {
+        proxy::ensure_none_is_named()?;
+    }
     // What is given replaces what is remembered, even if that is damaged.
     let old_network =
         home.network().or_else(|error| given_network.as_ref().map(|_| None).ok_or(error))?;
@@ -267,6 +271,8 @@ fn launch(
     // An old log would be a record of when the client ran.
     files::empty(&home.log_path())?;
     let mut command = process::myself()?;
+    // This command has answered for them, and the client would refuse again.
+    proxy::variables().for_each(|name| _ = command.env_remove(name));
     let mut child = process::spawn_daemon(
         command
             .args(["client", "run", "--home"])

@@ -5,7 +5,12 @@
 
 pub mod feeds;
 
-use std::{ffi::OsString, io, sync::Arc, time::Duration};
+use std::{
+    ffi::OsString,
+    io,
+    sync::{Arc, Once},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
@@ -30,7 +35,7 @@ use zeroize::Zeroizing;
 use self::feeds::{FeedReply, FeedRequest};
 
 /// Sent first, so that a client left running across an upgrade says so.
-pub const VERSION: u8 = 5;
+pub const VERSION: u8 = 6;
 /// Room for a network file of many thousand servers.
 pub const REQUEST_BYTES_MAX: usize = 256 * CHUNK_BYTES;
 const REPLY_BYTES_MAX: usize = 32 * MANIFEST_BYTES_MAX;
@@ -167,6 +172,9 @@ impl Connection {
                 _ => anyhow!("cannot reach the client in {home}: {error}. Check --home"),
             }
         })?;
+        if !matches!(request, Request::Status | Request::Stop) {
+            warn_of_unused_proxy(home);
+        }
         let (replies, socket) = tokio::io::split(socket);
         let (socket, aborted) = (Arc::new(Mutex::new(socket)), CancellationToken::new());
         let uploader = Uploader { socket, aborted, runtime };
@@ -218,6 +226,18 @@ impl Uploader {
 
     fn write(&self, bytes: &[u8]) -> io::Result<()> {
         self.runtime.block_on(async { self.socket.lock().await.write_all(bytes).await })
+    }
+}
+
+/// A variable that is set for one command cannot move the running client's links.
+fn warn_of_unused_proxy(home: &Home) {
+    static WARNED: Once = Once::new();
+    if let Some((variable, _)) = shelf_sdk::proxy::named()
+        && home.settings().is_ok_and(|it| it.socks5.is_none())
+    {
+        WARNED.call_once(|| {
+            eprintln!("warning: {variable} is set, but the running client uses no proxy")
+        });
     }
 }
 

@@ -56,3 +56,27 @@ fn the_status_tells_dead_middles_from_silent_guards_and_from_guards_that_have_go
     let text = String::from_utf8([status.stdout, status.stderr].concat()).unwrap();
     assert!(text.contains("newer network file") && !text.contains("your connection"), "{text}");
 }
+
+#[test]
+fn a_proxy_in_the_environment_is_never_passed_by_in_silence() {
+    let (net, proxy) = (Net::shared(), Proxy::start());
+    let (client, named) = (net.newcomer("home"), format!("socks5h://{}/", proxy.address));
+    let through_proxy = format!("--socks5 {}", proxy.address);
+    for variable in ["ALL_PROXY", "all_proxy", "https_proxy", "SOCKS_PROXY"] {
+        client.start("").env(variable, &named).fails_with(&[variable, &through_proxy]);
+    }
+    let said = client.start("").env("HTTP_PROXY", "http://ada:hush@proxy:8").fails_with(&["proxy"]);
+    assert!(!said.contains("hush"));
+    client.run("client status").fails_with(&["not running"]);
+
+    client.start("--no-socks5").env("ALL_PROXY", &named).ok();
+    client.start("").env("ALL_PROXY", "").ok();
+    client.start("").env("ALL_PROXY", &named).fails_with(&["ALL_PROXY"]);
+    let said = client.run("stories").env("ALL_PROXY", &named).output().stderr;
+    assert!(String::from_utf8(said).unwrap().contains("uses no proxy"));
+    client.run("client stop").ok();
+    client.run("client run").env("ALL_PROXY", &named).fails_with(&["ALL_PROXY"]);
+
+    client.start(&through_proxy).env("ALL_PROXY", &named).ok();
+    assert_eq!(client.status()["socks5"], proxy.address.to_string());
+}

@@ -34,6 +34,7 @@ pub struct Run {
 pub fn program(words: &str) -> Run {
     let mut command = Command::new(env!("CARGO_BIN_EXE_lanternshelf"));
     command.args(words.split_whitespace());
+    shelf_sdk::proxy::variables().for_each(|name| _ = command.env_remove(name));
     Run { command, input: Vec::new() }
 }
 
