@@ -108,7 +108,7 @@ fn one_couriers_word_does_not_make_a_file_unreadable() {
         let cluster = start(&world);
         let key = cluster.publish(&world.random_bytes(10_000)).await.unwrap();
         let client = cluster.client(Lane::Desk).await;
-        // This is what a courier of version 0.4 says when it reaches nobody.
+        // It claims that every holder has answered, and that none has a copy.
         let nothing = || ready(Ok(shelf_net::wire::encode(&vec![0u8; 24]).into())).boxed();
         let courier = cluster.server(&client.carrier().long_lived()[0].courier());
         courier.set_courier_lie(Some(Arc::new(move |honest, errand| match errand {

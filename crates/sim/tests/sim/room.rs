@@ -15,10 +15,9 @@ use shelf_net::{
     ring::DEPTH,
     room::{SignedSlots, Slots, Vacancy, sample},
     roster::{House, Member},
-    rpc::Call,
     wire,
 };
-use shelf_server::{holder::calls::ReserveRoom, version::AskVersion};
+use shelf_server::holder::calls::ReserveRoom;
 use shelf_sim::{
     Cluster, ClusterSpec, World,
     cluster::{Lie, SimClient},
@@ -153,22 +152,6 @@ fn a_file_that_cannot_fit_is_refused_before_it_uploads_and_leaves_the_room_free(
         assert!(try_publish(&client, &world.random_bytes(10_000)).await.is_some());
         // Its compressed size is what counts.
         assert!(try_publish(&client, &vec![0; 100 * MB]).await.is_some());
-    });
-}
-
-#[test]
-fn a_file_that_cannot_fit_is_refused_before_the_switch_over_too() {
-    World::run(16, async |world| {
-        let plan = ClusterSpec { slots: 200, switched_over: false, ..ClusterSpec::default() };
-        let cluster = Cluster::start(&world, plan);
-        // A guard that does not tell its version keeps the network from switching over.
-        cluster.servers[0]
-            .restart_answering(|_, router| router.filter(|_, kind| kind != AskVersion::KIND));
-        let client = cluster.client(Lane::Newsroom).await;
-        assert_cannot_fit(&client, world.random_bytes(20 * MB)).await;
-        assert_eq!(stripes_written(&cluster), 0);
-        assert!(try_publish(&client, &world.random_bytes(4 * MB)).await.is_some());
-        assert!(!cluster.servers[1].directory().current().is_switched_over());
     });
 }
 

@@ -2,10 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::FutureExt;
 use shelf_net::{
-    errand::Errand,
-    roster::{House, Roster, Standing},
+    roster::{Roster, Standing},
     rpc::Call,
 };
 use shelf_server::{
@@ -13,7 +11,7 @@ use shelf_server::{
     version::AskVersion,
 };
 use shelf_sim::{Cluster, ClusterSpec, World, cluster::SimServer};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 const SECOND: Duration = Duration::from_secs(1);
 const GRACE: Duration = Duration::from_secs(5);
@@ -122,24 +120,6 @@ fn a_steward_that_votes_late_gives_a_server_that_is_down_its_grace_period() {
         let own = late.directory().list_of(&late.machine.contact().id).unwrap();
         assert!(own.is_switched_over());
         assert!(own.members().all(|(_, standing)| standing == Standing::Present));
-    });
-}
-
-#[test]
-fn a_pass_with_no_limit_publishes_through_couriers_of_version_0_3() {
-    World::run(4, async |world| {
-        let plan = ClusterSpec { switched_over: false, ..ClusterSpec::default() };
-        let cluster = Cluster::start(&world, plan);
-        cluster.stewards.iter().for_each(|it| it.machine.kill());
-        for courier in cluster.house(House::Courier) {
-            courier.set_courier_lie(Some(Arc::new(|honest, errand| match errand {
-                Errand::Measure { .. } | Errand::LookUp { .. } => std::future::pending().boxed(),
-                _ => async move { honest.answer(errand).await }.boxed(),
-            })));
-        }
-        let content = world.random_bytes(10_000);
-        let key = timeout(60 * SECOND, cluster.publish(&content)).await.unwrap().unwrap();
-        assert_eq!(cluster.fetch(&key).await.unwrap(), content);
     });
 }
 

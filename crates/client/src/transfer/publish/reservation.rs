@@ -5,7 +5,7 @@
 
 use shelf_format::Pass;
 use shelf_net::{
-    errand::{Errand, ROOM_RESERVED_FOR, Refusal, RoomAnswer, RoomRequest},
+    errand::{Errand, ROOM_RESERVED_FOR, RoomAnswer, RoomRequest},
     wire,
 };
 use tokio::time::{Instant, timeout};
@@ -20,8 +20,6 @@ pub(super) struct Reservation {
     reserved: Option<(u32, Instant)>,
     /// Whether that reservation was made for a ticket whose circuit has ended.
     has_moved: bool,
-    /// Whether the last answer was that the publish would not fit even by itself.
-    is_too_large: bool,
 }
 
 impl Reservation {
@@ -52,19 +50,11 @@ impl Reservation {
         self.reserved.filter(|(_, at)| at.elapsed() < ROOM_RESERVED_FOR).map_or(0, |it| it.0)
     }
 
-    /// One courier's word that the last request would not fit even by itself.
-    pub(super) fn is_too_large(&self) -> bool {
-        self.is_too_large
-    }
-
     async fn send(&mut self, pass: &Pass, stripes: u32) -> bool {
         let Some((flow, request)) = &mut self.asked else { return true };
         *request = RoomRequest { serial: request.serial + 1, stripes, ..*request };
         let answer = flow.call(Errand::room(*request, pass), Route::Any);
-        let answer = timeout(ROOM_RESERVED_FOR, answer).await;
-        self.is_too_large =
-            matches!(answer, Ok(Err(Failure::Refused { refusal: Refusal::Full, .. })));
-        match answer {
+        match timeout(ROOM_RESERVED_FOR, answer).await {
             Ok(Ok(answer)) => match wire::decode(&answer.bytes) {
                 Ok(RoomAnswer::Reserved) => {
                     (self.reserved, self.has_moved) = (Some((stripes, Instant::now())), false);

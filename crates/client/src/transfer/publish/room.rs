@@ -10,7 +10,7 @@ use futures::{FutureExt, StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
 use shelf_format::{BlockAddress, COLUMNS, Pass, StripeName};
 use shelf_net::{
-    errand::{Errand, ROOM_RESERVED_FOR, Refusal, RoomAnswer, RoomRequest, upload_kept_for},
+    errand::{Errand, ROOM_RESERVED_FOR, Refusal, upload_kept_for},
     host::Pool,
     identity::ServerId,
     placement::{COPIES, Placement},
@@ -106,7 +106,7 @@ impl Room {
     /// Learns whether room is short, and asks for none.
     pub(super) async fn probe(&self) -> Result<bool, Trouble> {
         self.measure(Route::Any).await?;
-        Ok(self.is_short() || !self.can_measure())
+        Ok(self.is_short())
     }
 
     /// Returns once another upload may start, and all that is known to be needed fits.
@@ -124,7 +124,7 @@ impl Room {
     /// False if the holders' word shows that some block of this stripe would find no place, as all
     /// its candidates in one house are full. That can be so while the network has much room.
     pub(super) async fn has_place(&self, stripe: StripeName) -> bool {
-        if self.can_measure() && self.state.lock().full.is_none() {
+        if self.state.lock().full.is_none() {
             // `keep` has this while it takes the first look.
             drop(self.reservation.lock().await);
         }
@@ -186,8 +186,7 @@ impl Room {
             let vacancy = self.measure(Route::Any).await?;
             let error = match vacancy.filter(|it| it.is_tight) {
                 None if waited < PATIENCE => continue,
-                None if self.can_measure() => PublishError::Busy,
-                None => PublishError::NetworkFull,
+                None => PublishError::Busy,
                 Some(_) if Instant::now() < settled_at => continue,
                 // The room is all our own, with a part of the stripe that was refused.
                 Some(vacancy) if vacancy.uploading <= self.state.lock().stored + 1 => {
@@ -284,45 +283,11 @@ impl Room {
                     self.state.lock().hold_back();
                     continue;
                 }
-            } else if !self.can_measure() {
-                return Ok(self.ask_couriers(reservation, needed).await?);
             }
             let usable = vacancy.map_or(u32::MAX, |it| it.usable);
             self.state.lock().grant(needed, usable, reservation.reserved() >= needed.max(1));
             return Ok(());
         }
-    }
-
-    /// Asks as version 0.3 did, on the couriers' unsigned word.
-    async fn ask_couriers(
-        &self,
-        reservation: &mut Reservation,
-        needed: u32,
-    ) -> Result<(), Trouble> {
-        let (session, key) = (&self.session, self.payer.permit_key().await);
-        reservation.take(&session.carrier, &key, needed).await;
-        if reservation.is_too_large() {
-            // Other couriers must agree. Each gets a ticket of its own, which links no circuits.
-            let mut tries = session.tries_to_write();
-            loop {
-                let request =
-                    RoomRequest { ticket: session.host().random(), serial: 1, stripes: needed };
-                let route = tries.route();
-                if tries.ask::<RoomAnswer>(Errand::room(request, &key), route).await?.is_some() {
-                    break;
-                }
-            }
-        }
-        let mut state = self.state.lock();
-        // Nothing tells how much is left, so the publish asks again as it grows, and cleans up.
-        state.grant(needed, needed, true);
-        state.is_short = true;
-        Ok(())
-    }
-
-    /// A courier of version 0.3 would never answer a request for the holders' signed word.
-    fn can_measure(&self) -> bool {
-        self.session.carrier.directory().current().is_switched_over()
     }
 
     /// Whether others have really uploaded. A reservation costs nothing, so alone it stops nobody.
@@ -333,9 +298,6 @@ impl Room {
 
     /// The room that the holders have signed for. `None` if it is ample, or too few of them have.
     async fn measure(&self, route: Route) -> Result<Option<Vacancy>, Trouble> {
-        if !self.can_measure() {
-            return Ok(None);
-        }
         let measure = |key| self.measure_with(key, route.clone());
         self.payer.permitted(&self.session, measure).await.map_err(|trouble| match trouble {
             Trouble::Refused(Refusal::Full) => Trouble::Refused(Refusal::Busy),

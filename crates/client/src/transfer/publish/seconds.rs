@@ -81,7 +81,7 @@ impl Seconds {
 
     fn draw(&self, via: ServerId) -> Option<VecDeque<ServerId>> {
         let (roster, paths) = (self.carrier.directory().current(), self.carrier.paths());
-        let operator = roster.admitted(&via).filter(|_| roster.is_switched_over())?.operator;
+        let operator = roster.admitted(&via)?.operator;
         let weights = Weights::of(roster.admitted_in(House::Courier));
         let is_other = |it: &&Member| {
             it.operator != operator && paths.iter().all(|path| !path.contains(&it.id()))

@@ -79,9 +79,9 @@ impl<'a> Shipper<'a> {
         Self { carrier, payer, turn: Mutex::new(()) }
     }
 
-    /// Whether loads are shipped at all. Couriers of version 0.3 take no parcels.
+    /// Whether loads are shipped at all.
     pub(super) fn is_in_use(&self) -> bool {
-        !self.carrier.lane().is_fast() && self.carrier.directory().current().is_switched_over()
+        !self.carrier.lane().is_fast()
     }
 
     /// `None` if the load is to be uploaded whole. `kept` counts the bytes that need no more shipping.

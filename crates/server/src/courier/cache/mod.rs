@@ -15,8 +15,7 @@ use shelf_format::{BlockAddress, COLUMNS, CheckedBlock};
 use shelf_net::{
     errand::{Answer, Refusal},
     host::{Pool, Task},
-    identity::{Contact, ServerId},
-    rpc::{CONNECTIONS_MAX, CallError},
+    identity::Contact,
 };
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -28,7 +27,7 @@ use self::{
 use super::gather::{Gatherer, Lack, Loaded, Shortage};
 use crate::{
     expiring::Expiring,
-    holder::calls::{Has, Held, MimicGet},
+    holder::calls::{Held, MimicGet},
     node::Node,
 };
 
@@ -43,7 +42,6 @@ const SWEEP_EVERY: Duration = Duration::from_secs(4);
 /// Otherwise a story that everyone reads would send all its calls to the same few holders.
 const POPULAR_AFTER: u32 = 6;
 const POPULAR_ASK_EVERY: Duration = Duration::from_secs(60);
-const OLD_FOR: Duration = Duration::from_secs(3600);
 const HITS_MAX: usize = 16_384;
 
 /// One courier's cache.
@@ -52,8 +50,6 @@ pub struct Cache {
     lags: Lags,
     /// For each block: the hits that asked a holder. It lasts until the next one is due.
     hits: Mutex<Expiring<BlockAddress, (u32, Instant)>>,
-    /// Those of version 0.4, which know no [`MimicGet`] and make [`Has`] wait behind blocks.
-    old_holders: Mutex<Expiring<ServerId, ()>>,
     _tasks: [Task; 2],
 }
 
@@ -72,7 +68,6 @@ impl Cache {
             blocks,
             lags: Lags::new(node.host.rng()),
             hits: Mutex::new(Expiring::new(HITS_MAX, 2 * POPULAR_ASK_EVERY)),
-            old_holders: Mutex::new(Expiring::new(CONNECTIONS_MAX, OLD_FOR)),
             _tasks: [sweep, node.host.spawn_owned(Pool::Work, warm::keep_warm(node.clone()))],
         })
     }
@@ -164,7 +159,7 @@ impl Cache {
             None => {
                 let (started, was_connected) =
                     (Instant::now(), from.peers.is_connected(&holder.id));
-                if self.ask_without_bytes(from, holder, at).await? == Held::No {
+                if from.ask(holder, &MimicGet { address: at }).await? == Held::No {
                     self.hits.lock().remove(&at);
                     return Err(Lack::Absent);
                 }
@@ -178,22 +173,6 @@ impl Cache {
             self.lags.mimic(LagKind::Transfer(holder.id)).await;
         }
         Ok(())
-    }
-
-    /// One call, since the later of two would take longer than a load.
-    async fn ask_without_bytes(
-        &self,
-        from: &Gatherer,
-        holder: &Contact,
-        address: BlockAddress,
-    ) -> Result<Held, CallError> {
-        if self.old_holders.lock().get(&holder.id).is_none() {
-            match from.ask(holder, &MimicGet { address }).await {
-                Err(CallError::Unsupported) => self.old_holders.lock().insert(holder.id, ()),
-                answer => return answer,
-            }
-        }
-        from.ask(holder, &Has { address }).await
     }
 
     /// Counts a hit, and says whether it may skip its call.

@@ -254,20 +254,6 @@ fn a_fast_lane_cannot_flood_the_depots() {
 }
 
 #[test]
-fn a_network_that_may_have_couriers_of_0_3_is_sent_no_parcels() {
-    World::run(5, async |world| {
-        let spec = ClusterSpec { switched_over: false, ..ClusterSpec::default() };
-        let cluster = Cluster::start(&world, spec);
-        // Stewards would switch it over.
-        cluster.stewards.iter().for_each(|it| it.machine.kill());
-        let client = cluster.client(Lane::Reader).await;
-        client.publish_bytes("file", world.random_bytes(20_000)).await.unwrap();
-        assert_eq!(cluster.metric(r#"courier_errands_total{kind="deposit",outcome="done"}"#), 0.0);
-        assert_eq!(cluster.metric(r#"courier_errands_total{kind="store",outcome="done"}"#), 1.0);
-    });
-}
-
-#[test]
 fn a_load_goes_up_whole_where_parcels_are_refused_or_always_lost() {
     let lies: [fn(&Errand, bool) -> Option<Answer>; 4] = [
         |errand, _| (errand.kind() == "deposit").then_some(Err(Refusal::Malformed)),
