@@ -161,7 +161,7 @@ impl Folder {
         let log = self.log_path();
         match (peers.call(&server, call, ANSWER_TIMEOUT).await, process::running(self.path())) {
             (Ok(reply), _) => Ok(reply),
-            (Err(CallError::Malformed), _) => {
+            (Err(CallError::Malformed | CallError::OtherVersion), _) => {
                 bail!("the running server is another version of Lanternshelf. Restart it")
             }
             (Err(error), Some(pid)) => {
