@@ -1,6 +1,7 @@
 //! Machines, a network and disks, on a clock that jumps to the next event. One seed replays a run.
 
 mod disk;
+mod heap;
 mod machine;
 mod network;
 mod pipe;
@@ -43,6 +44,7 @@ impl World {
     ///
     /// Use `tokio::time` freely inside, but start tasks with [`Machine::spawn`] or a `Host`.
     pub fn run<F: Future>(seed: u64, main: impl FnOnce(World) -> F) -> F::Output {
+        heap::grow_in_large_steps();
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_time()
             .start_paused(true)
@@ -56,7 +58,7 @@ impl World {
         }));
         // That stops every thread for a moment, and fuzzing runs thousands of small worlds.
         if began.elapsed() >= Duration::from_secs(1) {
-            return_freed_memory();
+            heap::return_freed_memory();
         }
         output
     }
@@ -137,15 +139,5 @@ impl Drop for Ending {
         let parts = &self.0.0;
         parts.scheduler.shut_down();
         parts.network.lock().shut_down();
-    }
-}
-
-/// A world's disks can take gigabytes, and glibc would keep each thread's heap at its largest.
-#[allow(unsafe_code, reason = "no crate that we use wraps this call")]
-fn return_freed_memory() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    // SAFETY: it takes no pointers, and touches only memory that is free.
-    unsafe {
-        libc::malloc_trim(0);
     }
 }

@@ -1,7 +1,7 @@
 //! Connections between machines, behaving as TCP does under delay, loss, cuts and crashes.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeSet, VecDeque},
     io::{self, ErrorKind},
     sync::Arc,
     task::{Context, Poll, Waker},
@@ -10,6 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use rand::{Rng, rngs::StdRng};
+use rustc_hash::FxHashMap;
 use shelf_net::{host::Purpose, identity::ServerId};
 use tokio::{io::ReadBuf, time::Instant};
 
@@ -56,7 +57,7 @@ pub(super) struct Network {
     rng: StdRng,
     stations: Vec<Station>,
     cuts: BTreeSet<(MachineId, MachineId)>,
-    connections: BTreeMap<u64, Connection>,
+    connections: FxHashMap<u64, Connection>,
     last_connection: u64,
 }
 
@@ -120,7 +121,7 @@ impl Network {
             rng,
             stations: Vec::new(),
             cuts: BTreeSet::new(),
-            connections: BTreeMap::new(),
+            connections: FxHashMap::default(),
             last_connection: 0,
         }
     }
@@ -379,7 +380,11 @@ impl Network {
             let (from, to) = self.route(*end);
             wanted(from, to)
         };
-        self.connections.keys().flat_map(both).filter(is_wanted).collect()
+        BTreeSet::from_iter(self.connections.keys())
+            .into_iter()
+            .flat_map(both)
+            .filter(is_wanted)
+            .collect()
     }
 
     /// Whether what `end` sends is held back.
@@ -400,7 +405,7 @@ impl Network {
     }
 }
 
-fn open(connections: &mut BTreeMap<u64, Connection>, end: End) -> Option<&mut Connection> {
+fn open(connections: &mut FxHashMap<u64, Connection>, end: End) -> Option<&mut Connection> {
     connections.get_mut(&end.connection).filter(|connection| connection.open[end.side()])
 }
 

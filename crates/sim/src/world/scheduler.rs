@@ -15,6 +15,7 @@ use std::{
 use futures::{future::BoxFuture, task::AtomicWaker};
 use parking_lot::Mutex;
 use rand::{rngs::StdRng, seq::SliceRandom};
+use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep_until};
 
 use super::trace::Trace;
@@ -39,7 +40,7 @@ pub(super) struct Scheduler {
 #[derive(Default)]
 struct Tasks {
     last_id: u64,
-    table: BTreeMap<u64, Task>,
+    table: FxHashMap<u64, Task>,
     living: BTreeSet<Life>,
     /// For each paused life, the tasks that were woken meanwhile.
     paused: BTreeMap<Life, Vec<u64>>,
@@ -104,8 +105,8 @@ impl Scheduler {
         let tasks = &mut *self.tasks.lock();
         tasks.living.remove(&life);
         tasks.paused.remove(&life);
-        let ended = tasks.table.extract_if(.., |_, task| task.life == life);
-        tasks.ended.extend(ended.map(|(_, task)| task));
+        let ended = BTreeMap::from_iter(tasks.table.extract_if(|_, task| task.life == life));
+        tasks.ended.extend(ended.into_values());
     }
 
     pub fn pause(&self, life: Life) {
