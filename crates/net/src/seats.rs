@@ -13,7 +13,7 @@ use crate::{
 
 /// Few enough that a server shares groups with few others, and that a thief who tries many keys
 /// has few sets of seats to choose from.
-const GROUPS: u16 = 1024;
+pub const GROUPS: u16 = 1024;
 
 /// One of the groups.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -47,6 +47,45 @@ impl Group {
     pub fn hashes(self) -> std::ops::RangeInclusive<[u8; 16]> {
         let first = u128::from(self.0) << 118;
         first.to_be_bytes()..=(first | u128::MAX >> 10).to_be_bytes()
+    }
+
+    /// The place of each of `holders`: those who have the group's `seats`, then those who would
+    /// have them next, then the others, each best first.
+    pub fn ranking(self, holders: &[Member], seats: usize) -> Vec<usize> {
+        let mut ranked = Vec::from_iter(holders.iter().map(|it| rank(it, self)).zip(0..));
+        ranked.sort_unstable();
+        let (mut tiers, mut others) = ([Vec::new(), Vec::new()], Vec::new());
+        for (_, place) in ranked {
+            let is_rival = |it: &usize| holders[*it].operator == holders[place].operator;
+            let open = tiers.iter_mut().find(|it| it.len() < seats && !it.iter().any(is_rival));
+            open.unwrap_or(&mut others).push(place);
+        }
+        [tiers.concat(), others].concat()
+    }
+
+    /// True only if `member` is not among the first `count` of the [ranking](Self::ranking). In a
+    /// large fleet that is nearly always so, and shows after a few of the holders.
+    pub fn surely_leaves_out(
+        self,
+        member: &Member,
+        holders: &[Member],
+        seats: usize,
+        count: usize,
+    ) -> bool {
+        let (own, mut operators, mut fellows) = (rank(member, self), Vec::new(), 0);
+        holders.iter().filter(|it| rank(it, self) < own).zip(1..).any(|(better, seen)| {
+            fellows += usize::from(better.operator == member.operator);
+            if operators.len() < 2 * seats && !operators.contains(&better.operator) {
+                operators.push(better.operator);
+            }
+            seen >= count && (operators.len() == 2 * seats || fellows >= 2)
+        })
+    }
+}
+
+impl From<Group> for u16 {
+    fn from(group: Group) -> Self {
+        group.0
     }
 }
 
@@ -151,4 +190,35 @@ fn rank(member: &Member, group: Group) -> u64 {
     mixed = (mixed ^ (mixed >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
     mixed ^ (mixed >> 31)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        identity::{Contact, Identity},
+        roster::{House, Operator},
+    };
+
+    #[test]
+    fn a_ranking_starts_with_the_seats_and_its_shortcut_leaves_out_no_keeper() {
+        for operators in [3, 13, 30, 200] {
+            let holder = |n: u8| {
+                let id = ServerId::of(&Identity::from_seed([n; 32]));
+                let contact = Contact { id, address: ([10, 0, 0, n], 1).into() };
+                let operator = Operator([n % operators; 4]);
+                Member { operator, ..Member::new(contact, House::Middle, [n; 8]) }
+            };
+            let (holders, mut cut_short) = (Vec::from_iter((0..200).map(holder)), 0);
+            for group in Group::all().take(40) {
+                let ranking =
+                    Vec::from_iter(group.ranking(&holders, 12).iter().map(|it| holders[*it]));
+                assert!(ranking.starts_with(Seats::among(holders.iter(), group, 12).members()));
+                let is_out = |it: &&Member| group.surely_leaves_out(it, &holders, 12, 24);
+                assert_eq!(ranking[..24].iter().filter(is_out).count(), 0);
+                cut_short += ranking[24..].iter().filter(is_out).count();
+            }
+            assert!(cut_short > 40 * 160, "{operators}: {cut_short}");
+        }
+    }
 }

@@ -16,7 +16,7 @@ pub const WITNESSES: usize = 12;
 const LABEL: &str = "lanternshelf 4 token spent";
 
 /// How witnesses remember a token.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TokenId(pub [u8; 16]);
 
 /// What a witness signs: that a token pays for one stripe and nothing else.
@@ -47,8 +47,10 @@ impl TokenId {
         Group::of(&self.0)
     }
 
+    /// Among three operators they have deputies, so that one bad disk stops no token.
     pub fn witnesses(&self, roster: &Roster) -> Seats {
-        Seats::of(roster, self.group(), WITNESSES)
+        let seats = Seats::of(roster, self.group(), WITNESSES);
+        seats.with_deputies(roster, self.group()).unwrap_or(seats)
     }
 }
 
@@ -82,7 +84,7 @@ impl Voucher {
                 };
                 let witnesses = token.witnesses(roster);
                 let mut signers = witnesses.members().iter().filter(has_signed);
-                roster.is_switched_over() && signers.nth(witnesses.quorum() - 1).is_some()
+                signers.nth(witnesses.quorum() - 1).is_some()
             }
         }
     }

@@ -34,6 +34,10 @@ impl Hearsay {
         self.0.entry(from).or_default().insert(id, entry);
     }
 
+    pub fn names(&self, id: TokenId) -> bool {
+        self.0.values().any(|named| named.contains_key(&id))
+    }
+
     /// Whether someone says that the token has paid for anything but `entry`.
     pub fn contradicts(&self, id: TokenId, entry: Entry) -> bool {
         self.0.values().any(|named| named.get(&id).is_some_and(|it| *it != entry))

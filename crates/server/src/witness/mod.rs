@@ -1,22 +1,21 @@
 //! A holder's part in rationed passes: it signs for each token of its groups on one stripe only.
 //!
-//! A token is on the disk before the witness signs, and [`crate::seats`] brings it to later seats.
+//! A token is on the disk before the witness signs, and [`crate::spread`] brings it to the
+//! holders who are next in line for a seat.
 
 mod hearsay;
-mod inherit;
 mod lookup;
 mod objections;
 mod redeem;
 mod registry;
 mod spent;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 use shelf_format::{StripeName, signing::Signature};
 use shelf_net::{
-    host::Pool,
     rpc::{Call, Router},
     seats::SeatsId,
     token::{
@@ -25,6 +24,7 @@ use shelf_net::{
     },
 };
 use shelf_store::Records;
+use tokio::time::{sleep, timeout};
 
 pub use self::{lookup::look_up, redeem::redeem};
 use self::{
@@ -32,7 +32,10 @@ use self::{
     registry::SpendRegistry,
     spent::Entry,
 };
-use crate::{Node, seats::Handover};
+use crate::{Node, spread::Set};
+
+/// How long a payment waits for a witness that has just started, or has just got its seat.
+const CATCH_UP_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Asks a witness to sign that a token pays for one stripe.
 #[derive(Clone, Serialize, Deserialize)]
@@ -63,17 +66,13 @@ pub enum SpendRefusal {
 struct Witness {
     node: Arc<Node>,
     spent: Arc<SpendRegistry>,
-    handover: Arc<Handover<SpendRegistry>>,
     intents: Intents,
 }
 
 /// Loads the spent tokens from `records`, answers the calls to a witness, and keeps it caught up.
 pub fn start(node: &Arc<Node>, records: Records, router: &mut Router, registry: &mut Registry) {
-    let (spent, histories) = SpendRegistry::open(node.clone(), records, registry);
-    let handover = Handover::start(node, spent.clone(), histories, router);
-    node.host.spawn(Pool::Work, inherit::until_switched_over(node.clone(), spent.clone()));
-    let witness =
-        Arc::new(Witness { node: node.clone(), spent, handover, intents: Intents::default() });
+    let spent = SpendRegistry::start(node, records, router, registry);
+    let witness = Arc::new(Witness { node: node.clone(), spent, intents: Intents::default() });
     let spent = witness.spent.clone();
     router.route::<lookup::IsSpent>(move |_, token| std::future::ready(spent.contains(token.0)));
     let asked = witness.clone();
@@ -95,15 +94,20 @@ impl Witness {
     }
 
     async fn spend(self: Arc<Self>, spend: Spend) -> Result<Signature, SpendRefusal> {
-        let Node { directory, host, identity, .. } = &*self.node;
+        let Node { directory, host, identity, id, .. } = &*self.node;
         let (Spend { name, salt, token, seats }, spending) = (&spend, spend.spending());
         let subject = subject(name, *salt);
-        let require_seat = || {
-            let own = self.handover.seats(spending.token.group());
-            own.filter(|own| own.id() == *seats).ok_or(SpendRefusal::NotReady)
+        let seated = || {
+            let own = spending.token.witnesses(&directory.current());
+            (own.id() == *seats && own.include(id)).then_some(own).ok_or(SpendRefusal::NotReady)
         };
-        self.handover.hurry(spending.token.group()).await;
-        let own = require_seat()?;
+        let own = seated()?;
+        let caught_up = async {
+            while !self.spent.spread().is_caught_up(spending.token.group().into()) {
+                sleep(CATCH_UP_PATIENCE / 40).await;
+            }
+        };
+        timeout(CATCH_UP_PATIENCE, caught_up).await.map_err(|_| SpendRefusal::NotReady)?;
         if !token.period.is_spendable_at(host.unix_time())
             || !token.is_genuine(&directory.current(), &subject)
         {
@@ -117,7 +121,7 @@ impl Witness {
             return Err(SpendRefusal::Spent);
         }
         self.spent.spend(spending.token, entry).await?;
-        require_seat()?;
+        seated()?;
         Ok(spending.sign(identity))
     }
 }

@@ -42,7 +42,6 @@ async fn spend(
     salt: Option<Salt>,
 ) -> Result<Voucher, Refusal> {
     let (roster, id) = (node.directory.current(), TokenId::of(&token.stamp.pass));
-    roster.require_switched_over().map_err(|_| Refusal::Busy)?;
     // Checked here too, so that a false token costs the fleet no call.
     if !token.period.is_spendable_at(node.host.unix_time())
         || !token.is_genuine(&roster, &subject(name, salt))

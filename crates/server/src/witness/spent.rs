@@ -1,6 +1,6 @@
 //! The table of spent tokens, in memory.
 
-use std::{collections::BTreeMap, ops::Bound};
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use shelf_format::StripeName;
@@ -12,9 +12,10 @@ use shelf_net::{
 };
 
 use super::hearsay::Hearsay;
-use crate::seats::Summary;
+use crate::{expiring::Expiring, spread::Digest};
 
-const PAGE_ENTRIES: usize = 4096;
+/// Far more than one holder hears of in a grace period.
+const YOUNG_MAX: usize = 1 << 17;
 
 /// What one token paid for.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,14 +27,26 @@ pub struct Entry {
 }
 
 /// Only tokens that this witness was shown can fill it, and it forgets each period at its end.
-#[derive(Default)]
 pub struct SpentTokens {
     entries: BTreeMap<TokenId, Entry>,
-    /// For each group, how many entries it has and the XOR of their hashes.
-    summaries: BTreeMap<Group, (u64, u128)>,
+    /// For each group, the XOR of its entries' hashes.
+    digests: BTreeMap<Group, u64>,
     forgotten_before: Option<Period>,
     changes: Changes,
     hearsay: Hearsay,
+    young: Expiring<TokenId, Young>,
+    /// The directory's. Under another, the seats may have changed.
+    pub generation: u64,
+}
+
+/// A token that this witness, while caught up, has lately heard of for the first time.
+///
+/// Whoever has signed for it still sits, and objects for itself. So the witness goes only by what
+/// it has signed, or any server that sees a payment could spoil it by pushing a false entry.
+#[derive(Clone, Copy)]
+struct Young {
+    generation: u64,
+    signed: Option<Entry>,
 }
 
 /// What the disk does not know yet.
@@ -65,6 +78,13 @@ impl Changes {
 }
 
 impl SpentTokens {
+    /// A token is [`Young`] for `youth`.
+    pub fn new(youth: Duration) -> Self {
+        let (entries, digests, forgotten_before, changes, hearsay, generation) = Default::default();
+        let young = Expiring::new(YOUNG_MAX, youth);
+        Self { entries, digests, forgotten_before, changes, hearsay, young, generation }
+    }
+
     pub fn len(&self) -> usize {
         self.entries.len()
     }
@@ -74,35 +94,51 @@ impl SpentTokens {
     }
 
     /// Whether the token has paid for anything but `entry`, or someone says so.
-    pub fn contradicts(&self, id: TokenId, entry: Entry) -> bool {
-        self.entries.get(&id).is_some_and(|it| *it != entry) || self.hearsay.contradicts(id, entry)
-    }
-
-    /// Records `entry`, and says whether the token has paid for nothing else.
-    pub fn spend(&mut self, id: TokenId, entry: Entry) -> bool {
-        if self.hearsay.contradicts(id, entry) {
-            return false;
-        }
-        if !self.entries.contains_key(&id) {
-            self.merge(id, entry);
-        }
-        self.entries.get(&id) == Some(&entry)
-    }
-
-    /// Takes in another witness's entries. A token that is new to us needs a second operator's word,
-    /// and stays hearsay once we have `room` entries.
-    pub fn hear(&mut self, from: Operator, entries: Vec<(TokenId, Entry)>, room: usize) {
-        for (id, entry) in entries {
-            if self.entries.contains_key(&id) {
-                self.merge(id, entry);
-            } else if let Some(other) = self.hearsay.hear(from, id, entry) {
-                if self.entries.len() < room {
-                    self.merge(id, entry.with(other));
-                } else {
-                    self.hearsay.keep(from, id, entry.with(other));
-                }
+    pub fn contradicts(&mut self, id: TokenId, entry: Entry) -> bool {
+        match self.young.get(&id).filter(|it| it.generation == self.generation) {
+            Some(young) => young.signed.is_some_and(|it| it != entry),
+            None => {
+                self.entries.get(&id).is_some_and(|it| *it != entry)
+                    || self.hearsay.contradicts(id, entry)
             }
         }
+    }
+
+    /// Records `entry`, unless something contradicts it. Says whether it may be signed for.
+    pub fn spend(&mut self, id: TokenId, entry: Entry) -> bool {
+        if self.contradicts(id, entry) || Some(entry.period) < self.forgotten_before {
+            return false;
+        }
+        self.note_if_new(id);
+        if let Some(young) = self.young.get_mut(&id) {
+            young.signed = Some(entry);
+        }
+        self.merge(id, entry);
+        true
+    }
+
+    /// Takes in another holder's entry. A token that is new to us needs a second operator's word,
+    /// and stays hearsay once we have `room` entries.
+    pub fn hear(&mut self, from: Operator, (id, entry): (TokenId, Entry), room: usize) {
+        if self.entries.contains_key(&id) {
+            self.merge(id, entry);
+        } else if let Some(other) = self.hearsay.hear(from, id, entry) {
+            if self.entries.len() < room {
+                self.merge(id, entry.with(other));
+            } else {
+                self.hearsay.keep(from, id, entry.with(other));
+            }
+        }
+    }
+
+    /// Makes a token young, if nothing is known of it. Only for a witness that is caught up.
+    pub fn note_if_new(&mut self, id: TokenId) {
+        if !self.entries.contains_key(&id) && !self.hearsay.names(id) {
+            self.young.insert(id, Young { generation: self.generation, signed: None });
+        }
+    }
+
+    pub fn trim_hearsay(&mut self) {
         self.hearsay.trim();
     }
 
@@ -113,9 +149,8 @@ impl SpentTokens {
             return;
         }
         self.entries.insert(id, new);
-        let (count, digest) = self.summaries.entry(id.group()).or_default();
-        *count += u64::from(old.is_none());
-        *digest ^= hash(id, new) ^ old.map_or(0, |old| hash(id, old));
+        *self.digests.entry(id.group()).or_default() ^=
+            hash(id, new) ^ old.map_or(0, |old| hash(id, old));
         self.changes.added.push((id, new));
         self.changes.replaced.extend(old.map(|old| (id, old)));
     }
@@ -128,23 +163,19 @@ impl SpentTokens {
         self.hearsay.forget_before(oldest);
         self.changes.added.retain(|(_, entry)| entry.period >= oldest);
         for (id, entry) in self.entries.extract_if(.., |_, entry| entry.period < oldest) {
-            let (count, digest) = self.summaries.entry(id.group()).or_default();
-            (*count, *digest) = (*count - 1, *digest ^ hash(id, entry));
+            *self.digests.entry(id.group()).or_default() ^= hash(id, entry);
             self.changes.expired.push((id, entry));
         }
     }
 
-    pub fn summary(&self, group: Group) -> Summary {
-        let (entries, digest) = self.summaries.get(&group).copied().unwrap_or_default();
-        Summary { entries, digest: digest.to_le_bytes() }
+    pub fn digest(&self, group: Group) -> Digest {
+        self.digests.get(&group).copied().unwrap_or(0).to_le_bytes()
     }
 
-    /// The first entries of `group` that follow `after`.
-    pub fn page(&self, group: Group, after: Option<TokenId>) -> Vec<(TokenId, Entry)> {
-        let first = Bound::Included(TokenId(*group.hashes().start()));
-        let onward = self.entries.range((after.map_or(first, Bound::Excluded), Bound::Unbounded));
-        let own = onward.take_while(|(id, _)| id.group() == group);
-        own.take(PAGE_ENTRIES).map(|(id, entry)| (*id, *entry)).collect()
+    pub fn items(&self, group: Group) -> Vec<(Digest, (TokenId, Entry))> {
+        let (first, last) = group.hashes().into_inner();
+        let own = self.entries.range(TokenId(first)..=TokenId(last));
+        own.map(|(id, entry)| (hash(*id, *entry).to_le_bytes(), (*id, *entry))).collect()
     }
 
     /// How many entries wait for the disk.
@@ -168,9 +199,9 @@ impl SpentTokens {
     }
 }
 
-fn hash(id: TokenId, entry: Entry) -> u128 {
+fn hash(id: TokenId, entry: Entry) -> u64 {
     let hash = blake3::hash(&wire::encode(&(id, entry)));
-    u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
 #[cfg(test)]
@@ -183,7 +214,8 @@ mod tests {
 
     #[test]
     fn a_token_pays_for_one_stripe_and_for_none_once_forgotten_or_disputed() {
-        let (mut spent, [one, other]) = (SpentTokens::default(), [1, 2].map(|n| TokenId([n; 16])));
+        let (mut spent, [one, other]) =
+            (SpentTokens::new(Duration::ZERO), [1, 2].map(|n| TokenId([n; 16])));
         assert!(spent.spend(one, entry(5, 1)) && spent.spend(one, entry(5, 1)));
         assert!(!spent.spend(one, entry(5, 2)));
         spent.merge(other, entry(6, 1));
@@ -191,22 +223,19 @@ mod tests {
         spent.merge(other, entry(5, 2));
         spent.forget_before(Period(6));
         assert_eq!(spent.len(), 1);
-        assert_eq!(spent.summary(one.group()), Summary::default());
+        assert_eq!(spent.digest(one.group()), Digest::default());
         assert!(!spent.spend(one, entry(5, 2)));
         assert!(!spent.spend(other, entry(6, 1)) && !spent.spend(other, entry(6, 2)));
     }
 
     #[test]
-    fn pages_give_every_entry_of_a_group_once_and_make_an_equal_summary() {
-        let (mut spent, mut copy) = (SpentTokens::default(), SpentTokens::default());
-        let ids = (0..40_000u32).map(|n| u128::from(n % 3) << 118 | u128::from(n));
-        ids.for_each(|id| spent.merge(TokenId(id.to_be_bytes()), entry(1, 1)));
-        let (group, mut after, mut paged) = (Group::try_from(1).unwrap(), None, 0);
-        while let page @ [.., (last, _)] = &spent.page(group, after)[..] {
-            page.iter().rev().for_each(|(id, entry)| copy.merge(*id, *entry));
-            (after, paged) = (Some(*last), paged + page.len());
-        }
-        assert!(paged == 13_333 && copy.len() == paged && paged > 3 * PAGE_ENTRIES);
-        assert_eq!(copy.summary(group), spent.summary(group));
+    fn false_word_spoils_no_young_token_and_counts_once_the_seats_may_have_changed() {
+        let (mut spent, id) = (SpentTokens::new(Duration::from_secs(600)), TokenId([1; 16]));
+        spent.note_if_new(id);
+        [1, 2].into_iter().for_each(|it| spent.hear(Operator([it; 4]), (id, entry(5, 9)), 10));
+        assert!(spent.spend(id, entry(5, 1)) && spent.spend(id, entry(5, 1)));
+        assert!(!spent.spend(id, entry(5, 9)));
+        spent.generation += 1;
+        assert!(!spent.spend(id, entry(5, 1)) && !spent.spend(id, entry(5, 9)));
     }
 }

@@ -1,11 +1,10 @@
 //! The dead give up their seats, and no change of seats lets a token pay twice.
 
 use shelf_net::{
-    errand::{Errand, Refusal},
     roster::{House, Member},
     seats::Group,
     token::{
-        Payment, Period, Token,
+        Period, Token,
         witness::{TokenId, Voucher},
     },
     wire,
@@ -20,7 +19,8 @@ use shelf_store::Records;
 use super::{thieves::Thief, *};
 
 const GRACE: Duration = Duration::from_secs(10);
-const ASK_PROGRESS: u8 = 46;
+/// The kinds of the calls that spread spent tokens.
+const SPREAD: std::ops::RangeInclusive<u8> = 160..=162;
 
 fn plan(servers: usize) -> ClusterSpec {
     ClusterSpec { servers, grace: GRACE, slots: 32, seed_stripes: 0, ..ClusterSpec::default() }
@@ -218,15 +218,15 @@ fn three_witnesses_who_object_stop_no_token() {
 }
 
 #[test]
-#[should_panic(expected = "K44:")]
-fn known_bug_k44_a_group_that_loses_half_its_seats_goes_on() {
+fn a_group_that_loses_half_its_seats_goes_on() {
     World::run(3, async |world| {
         let cluster = Cluster::start(&world, plan(36));
         let spender = Spender::new(&cluster, 1).await;
         spender.spend_quietly().await[..6].iter().for_each(|it| it.lose_power());
         sleep(6 * GRACE).await;
         assert_eq!(spender.0.roster().len(), 30);
-        assert_eq!(spender.offer(1, Ok(())).await, 12, "K44: the new seats never get ready");
+        assert_eq!(spender.offer(1, Ok(())).await, 12);
+        assert_eq!(spender.offer(2, Err(SpendRefusal::Spent)).await, 12);
     });
 }
 
@@ -258,38 +258,31 @@ fn every_group_has_all_its_witnesses_after_three_waves_of_losses() {
     });
 }
 
-#[test]
-#[ignore = "takes half a minute"]
-fn a_large_fleet_spreads_its_handovers_and_a_token_does_not_wait_for_them() {
-    World::run(10, async |world| {
-        let cluster = Cluster::start(&world, ClusterSpec { slots: 8, ..plan(204) });
-        let spender = Spender::new(&cluster, 8).await;
-        let (directory, courier) = (cluster.servers[0].directory(), cluster.courier());
-        let pay = |(key, token): &(Pass, Token), stripe| {
-            let name = StripeName([stripe; 32]);
-            let payment = Payment::Token(Token { stamp: key.stamp(&name), ..token.clone() });
-            courier.answer(Errand::Pay { name, payment })
-        };
-        let (spent, fresh) = spender.0.tokens.split_first().unwrap();
-        pay(spent, 1).await.unwrap();
-        cluster.house(House::Middle).take(3).for_each(SimServer::kill);
-        sleep(GRACE / 2).await;
-
-        let recording = world.record(|it| it.call_kind() == Some(ASK_PROGRESS));
-        let bytes = || recording.take().iter().map(|it| it.bytes.len()).sum::<usize>();
-        while directory.current().len() > 201 {
-            directory.changed(directory.generation()).await;
-        }
-        sleep(SECOND).await;
-        let early = bytes();
-        assert_eq!(pay(spent, 2).await, Err(Refusal::Spent));
-        assert!(join_all(fresh.iter().map(|it| pay(it, 1))).await.iter().all(Result::is_ok));
+/// The calls about spent tokens, and the peers, that one holder's start takes on average.
+fn cost_of_a_start(servers: usize) -> [usize; 2] {
+    const STARTS: usize = 8;
+    World::run(10, async move |world| {
+        // So that no comparison falls due, and nobody is missed.
+        let cluster =
+            Cluster::start(&world, ClusterSpec { slots: 8, grace: 60 * GRACE, ..plan(servers) });
+        new_pass(&cluster, 1).await;
         sleep(GRACE).await;
-        let late = bytes();
-        assert!(early < late, "{early} bytes were asked at once, and {late} later");
-        sleep(GRACE / 2).await;
-        assert_eq!(bytes(), 0);
-    });
+        let recording = world.record(|it| it.call_kind().is_some_and(|it| SPREAD.contains(&it)));
+        let starters = &holders(&cluster)[..STARTS];
+        starters.iter().for_each(|it| it.restart());
+        sleep(GRACE).await;
+        let calls = recording.take();
+        let peers = BTreeSet::from_iter(calls.iter().map(|it| (it.from, it.to)));
+        [calls.len(), peers.len()].map(|it| it / STARTS)
+    })
+}
+
+#[test]
+#[ignore = "the full-size run that journal/spent-tokens-merge.md quotes"]
+fn a_holders_start_among_3000_costs_no_more_than_among_1000() {
+    let [small, large] = [1000, 3000].map(cost_of_a_start);
+    println!("calls and peers: {small:?} among 1,000, {large:?} among 3,000");
+    assert!(large[1] > 0 && large[0] <= small[0] && large[1] <= small[1]);
 }
 
 #[test]
@@ -307,7 +300,7 @@ fn a_token_stays_spent_when_all_who_signed_for_it_are_lost_in_two_waves() {
 }
 
 #[test]
-fn a_group_that_loses_all_who_signed_at_once_stops_until_they_return() {
+fn a_token_stays_spent_when_all_who_signed_are_lost_at_once_and_some_return_empty() {
     World::run(3, async |world| {
         let cluster = Cluster::start(&world, plan(36));
         let spender = Spender::new(&cluster, 1).await;
@@ -315,12 +308,11 @@ fn a_group_that_loses_all_who_signed_at_once_stops_until_they_return() {
         signers.iter().for_each(|it| it.lose_power());
         sleep(6 * GRACE).await;
         assert_eq!(spender.0.roster().len(), 29);
-        assert_eq!(spender.offer(2, Err(SpendRefusal::NotReady)).await, 12);
-        // Empty disks do not count towards a majority of the last seats.
+        assert_eq!(spender.offer(2, Err(SpendRefusal::Spent)).await, 12);
         signers[..2].iter().for_each(|it| it.wipe());
         signers[..2].iter().for_each(|it| it.restart());
         sleep(2 * GRACE).await;
-        assert_eq!(spender.offer(2, Err(SpendRefusal::NotReady)).await, 12);
+        assert_eq!(spender.offer(2, Err(SpendRefusal::Spent)).await, 12);
         signers[2..4].iter().for_each(|it| it.restart());
         sleep(2 * GRACE).await;
         assert_eq!(spender.offer(2, Err(SpendRefusal::Spent)).await, 12);
@@ -345,12 +337,12 @@ async fn spend_among_the_last_seven<'a>(
 }
 
 #[test]
-fn tokens_stay_spent_when_those_who_went_in_waves_return_as_their_witnesses_go() {
+fn tokens_count_as_spent_once_their_witnesses_rejoin_those_who_went_in_waves() {
     the_absent_return_as_the_witnesses_go(5);
 }
 
 #[test]
-fn tokens_stay_spent_when_those_who_went_one_by_one_return_as_their_witnesses_go() {
+fn tokens_count_as_spent_once_their_witnesses_rejoin_those_who_went_one_by_one() {
     the_absent_return_as_the_witnesses_go(1);
 }
 
@@ -362,12 +354,15 @@ fn the_absent_return_as_the_witnesses_go(wave: usize) {
         last.iter().for_each(|it| it.kill());
         away.iter().for_each(|it| it.restart());
         sleep(4 * GRACE).await;
-        for token in &spender.0.tokens {
-            assert_eq!(spender.count(token, 2, &away, Ok(())).await, 0);
-        }
+        // A stated limit: nobody who runs knows the tokens.
+        let (unknown, others) = spender.0.tokens.split_last().unwrap();
+        assert_eq!(spender.count(unknown, 2, &away, Ok(())).await, 12);
         last.iter().for_each(|it| it.restart());
         sleep(3 * GRACE).await;
-        assert_eq!(spender.offer(2, Err(SpendRefusal::Spent)).await, 12);
+        for token in others {
+            let witnesses = spender.witnesses(&token.0);
+            assert_eq!(spender.count(token, 2, &witnesses, Err(SpendRefusal::Spent)).await, 12);
+        }
         assert_eq!(spender.unready_groups().await, 0);
     });
 }
@@ -512,16 +507,10 @@ fn a_witness_with_an_empty_disk_catches_up_on_over_half_a_million_tokens() {
 }
 
 #[test]
-fn a_witness_signs_nothing_that_its_disk_does_not_take_or_before_the_switch_over() {
+fn a_witness_signs_nothing_that_its_disk_does_not_take() {
     World::run(7, async |world| {
-        let cluster = Cluster::start(&world, ClusterSpec { switched_over: false, ..plan(12) });
-        let old = &cluster.servers[3];
-        old.restart_answering(|_, router| router.filter(|_, kind| kind != 38));
+        let cluster = Cluster::start(&world, plan(12));
         let spender = Spender::new(&cluster, 1).await;
-        sleep(2 * GRACE).await;
-        assert_eq!(spender.offer(1, Err(SpendRefusal::NotReady)).await, 8);
-        old.restart();
-        sleep(4 * SECOND).await;
         cluster.servers[1].spent_disk.set_read_only(true);
         assert_eq!(spender.offer(1, Ok(())).await, 7);
         assert_eq!(spender.offer(1, Ok(())).await, 7);
@@ -531,8 +520,7 @@ fn a_witness_signs_nothing_that_its_disk_does_not_take_or_before_the_switch_over
 }
 
 #[test]
-#[should_panic(expected = "B401:")]
-fn known_bug_b401_a_token_stays_spent_when_all_its_witnesses_retire_together() {
+fn a_token_stays_spent_when_all_its_witnesses_retire_together() {
     World::run(3, async |world| {
         let cluster = Cluster::start(&world, plan(60));
         let spender = Spender::new(&cluster, 1).await;
@@ -544,6 +532,29 @@ fn known_bug_b401_a_token_stays_spent_when_all_its_witnesses_retire_together() {
         leaving.iter().for_each(|it| it.kill());
         sleep(6 * GRACE).await;
         assert_eq!(spender.0.roster().len(), 48);
-        assert_eq!(spender.offer(2, Ok(())).await, 0, "B401: the token pays for a second stripe");
+        assert_eq!(spender.offer(2, Ok(())).await, 0);
+    });
+}
+
+#[test]
+fn a_token_stays_spent_when_all_24_who_keep_it_retire_together() {
+    World::run(3, async |world| {
+        let cluster = Cluster::start(&world, plan(60));
+        let spender = Spender::new(&cluster, 1).await;
+        assert_eq!(spender.offer(1, Ok(())).await, 12);
+        sleep(GRACE).await;
+        let mut leaving = holders(&cluster);
+        leaving.retain(|it| it.metric("witness_spent_tokens") == 1.0);
+        assert_eq!(leaving.len(), 24);
+        leaving.iter().for_each(|it| _ = it.with(|server| server.retire()));
+        while leaving.iter().any(|it| it.metric("retired") == 0.0) {
+            sleep(SECOND / 10).await;
+        }
+        leaving.iter().for_each(|it| it.kill());
+        // The stewards would not take the silence of so many at its word.
+        join_all(leaving.iter().map(|it| cluster.order(Order::Revoke(it.id())))).await;
+        sleep(2 * GRACE).await;
+        assert_eq!(spender.0.roster().len(), 36);
+        assert_eq!(spender.offer(2, Err(SpendRefusal::Spent)).await, 12);
     });
 }

@@ -1,0 +1,268 @@
+//! Who keeps which buckets, and with whom this server has compared them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
+
+use shelf_net::{
+    host::Pool,
+    identity::{Contact, ServerId},
+    placement::HOLDER_HOUSES,
+    roster::{Member, Operator, Roster},
+    seats::{GROUPS, Group},
+};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep},
+};
+
+use super::{Bucket, OPERATORS, Set, hand_over::hand_over};
+use crate::stagger;
+
+/// The keepers at the front of a circle, who compare with each other at once. The others compare
+/// with the first few.
+const PARTNERS: usize = 12;
+/// A new keeper waits this long for the partners beyond the third, who may know more.
+const PATIENCE: Duration = Duration::from_secs(3);
+const CATCH_UP_MAX: Duration = Duration::from_secs(60);
+/// A raid changes the roster many times.
+const PAUSE_MIN: Duration = Duration::from_millis(100);
+
+/// Who keeps a set.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Keepers {
+    /// Every present holder keeps all of 256 buckets.
+    All,
+    /// Each [`Group`] is a bucket, kept by the first so many in its ranking.
+    Best(usize),
+}
+
+/// Buckets that have the same keepers: all of them, or one group.
+pub(super) type CircleId = u16;
+
+/// The circles that this server is in.
+pub(super) struct Circles {
+    keepers: Keepers,
+    /// The present ones, sorted by id.
+    holders: Vec<Member>,
+    own: BTreeMap<CircleId, Circle>,
+    pub changed: Arc<Notify>,
+}
+
+struct Circle {
+    /// Places in `holders`, in the order of the ranking. This server is at `me`.
+    keepers: Vec<usize>,
+    me: usize,
+    joined: Instant,
+    /// Those that have been keepers ever since a comparison with them.
+    compared: Vec<usize>,
+    /// Whether every partner has been tried.
+    has_tried: bool,
+    is_caught_up: bool,
+}
+
+impl Keepers {
+    pub fn buckets(self) -> Range<Bucket> {
+        0..if self == Self::All { 256 } else { GROUPS }
+    }
+
+    pub(super) fn circles(self) -> Range<CircleId> {
+        0..if self == Self::All { 1 } else { GROUPS }
+    }
+
+    pub(super) fn buckets_of(self, circle: CircleId) -> Range<Bucket> {
+        if self == Self::All { self.buckets() } else { circle..circle + 1 }
+    }
+
+    fn circle_of(self, bucket: Bucket) -> CircleId {
+        if self == Self::All { 0 } else { bucket }
+    }
+
+    /// Every holder's place, keepers first. Where all keep, each server counts from itself.
+    pub(super) fn ranking(self, holders: &[Member], circle: CircleId, me: &ServerId) -> Vec<usize> {
+        match Group::try_from(circle) {
+            Ok(group) if self != Self::All => group.ranking(holders, PARTNERS),
+            _ => {
+                let first = holders.partition_point(|it| it.id() < *me);
+                (first..holders.len()).chain(0..first).collect()
+            }
+        }
+    }
+
+    /// The circle's keepers, if `me` is one.
+    fn with(self, holders: &[Member], circle: CircleId, me: &Member) -> Option<Vec<usize>> {
+        let count = match self {
+            Self::All => holders.len(),
+            Self::Best(count) => count,
+        };
+        if Group::try_from(circle).ok()?.surely_leaves_out(me, holders, PARTNERS, count) {
+            return None;
+        }
+        Some(self.ranking(holders, circle, &me.id()).into_iter().take(count).collect())
+    }
+}
+
+/// The present holders, sorted by id.
+pub(super) fn holders(roster: &Roster) -> Vec<Member> {
+    let mut all = Vec::from_iter(HOLDER_HOUSES.iter().flat_map(|it| roster.house(*it)).copied());
+    all.sort_by_key(Member::id);
+    all
+}
+
+fn place(holders: &[Member], id: &ServerId) -> Option<usize> {
+    holders.binary_search_by_key(id, Member::id).ok()
+}
+
+/// Keeps the circles as the roster has them, and hands over what is outside them, once.
+pub(super) async fn follow_roster<S: Set>(set: Arc<S>) {
+    let (spread, mut handed) = (set.spread(), BTreeSet::new());
+    let node = &spread.node;
+    loop {
+        let (generation, roster) = (node.directory.generation(), node.directory.current());
+        if set.is_in_use(&roster) {
+            let own = spread.circles.lock().update(holders(&roster), &node.id);
+            handed.retain(|it| !own.contains(it));
+            // A silent server will be a keeper again.
+            let others = S::KEEPERS.circles().filter(|_| roster.member(&node.id).is_some());
+            let left = Vec::from_iter(others.filter(|it| !own.contains(it) && handed.insert(*it)));
+            if !left.is_empty() {
+                node.host.spawn(Pool::Work, hand_over(set.clone(), left, drop));
+            }
+        }
+        sleep(PAUSE_MIN + stagger::window(&roster) / 10).await;
+        drop(roster);
+        node.directory.changed(generation).await;
+    }
+}
+
+impl Circles {
+    pub fn new(keepers: Keepers) -> Self {
+        Self { keepers, holders: Vec::new(), own: BTreeMap::new(), changed: Arc::default() }
+    }
+
+    /// Returns the circles that `me` is in.
+    fn update(&mut self, holders: Vec<Member>, me: &ServerId) -> BTreeSet<CircleId> {
+        if holders != self.holders {
+            let (mut old, me) = (std::mem::take(&mut self.own), place(&holders, me));
+            let moved = Vec::from_iter(self.holders.iter().map(|it| place(&holders, &it.id())));
+            let circle = |id| {
+                let keepers = self.keepers.with(&holders, id, &holders[me?])?;
+                let me = keepers.iter().position(|it| Some(*it) == me)?;
+                let mut circle = old.remove(&id).unwrap_or_else(Circle::new);
+                let stay = circle.compared.iter().filter_map(|it| moved[*it]);
+                circle.compared = stay.filter(|it| keepers.contains(it)).collect();
+                (circle.keepers, circle.me) = (keepers, me);
+                circle.settle(&holders);
+                Some((id, circle))
+            };
+            self.own = self.keepers.circles().filter_map(circle).collect();
+            self.holders = holders;
+            self.changed.notify_one();
+        }
+        self.own.keys().copied().collect()
+    }
+
+    pub fn is_caught_up(&mut self, bucket: Bucket) -> bool {
+        let circle = self.own.get_mut(&self.keepers.circle_of(bucket));
+        circle.is_some_and(|it| it.settle(&self.holders))
+    }
+
+    /// The keepers 1, 2, 4 and so on places further. So an item reaches all in few steps and by
+    /// many ways, over connections that stay open.
+    pub fn neighbours(&self, bucket: Bucket) -> Vec<Contact> {
+        let Some(Circle { keepers, me, .. }) = self.own.get(&self.keepers.circle_of(bucket)) else {
+            return Vec::new();
+        };
+        let steps = (0..usize::BITS).map(|bit| 1 << bit).take_while(|step| *step < keepers.len());
+        steps.map(|step| self.holders[keepers[(me + step) % keepers.len()]].contact).collect()
+    }
+
+    /// The buckets that both keep, ascending.
+    pub fn shared_with(&self, peer: &ServerId) -> Vec<Bucket> {
+        let Some(peer) = place(&self.holders, peer) else { return Vec::new() };
+        let shared = self.own.iter().filter(|(_, it)| it.keepers.contains(&peer));
+        shared.flat_map(|(id, _)| self.keepers.buckets_of(*id)).collect()
+    }
+
+    /// Every other keeper of every circle.
+    pub fn peers(&self) -> Vec<Member> {
+        self.members(self.own.values().flat_map(Circle::others))
+    }
+
+    /// The partners with whom some circle has not been compared.
+    pub fn new_partners(&self) -> Vec<Member> {
+        self.members(self.own.values().flat_map(|circle| {
+            circle.partners(&self.holders).into_iter().filter(|it| !circle.compared.contains(it))
+        }))
+    }
+
+    /// `buckets` ascend.
+    pub fn note_compared(&mut self, peer: &ServerId, buckets: &[Bucket]) {
+        let Some(peer) = place(&self.holders, peer) else { return };
+        for (id, circle) in &mut self.own {
+            let is_whole =
+                self.keepers.buckets_of(*id).all(|it| buckets.binary_search(&it).is_ok());
+            if is_whole && !circle.compared.contains(&peer) {
+                circle.compared.push(peer);
+            }
+        }
+    }
+
+    /// Every partner of the circles that were joined by `then` has been tried.
+    pub fn note_tried(&mut self, then: Instant) {
+        for circle in self.own.values_mut() {
+            circle.has_tried |= circle.joined <= then;
+            circle.settle(&self.holders);
+        }
+    }
+
+    fn members(&self, places: impl Iterator<Item = usize>) -> Vec<Member> {
+        BTreeSet::from_iter(places).into_iter().map(|it| self.holders[it]).collect()
+    }
+}
+
+impl Circle {
+    fn new() -> Self {
+        let (keepers, compared, joined) = (Vec::new(), Vec::new(), Instant::now());
+        Self { keepers, me: 0, joined, compared, has_tried: false, is_caught_up: false }
+    }
+
+    fn others(&self) -> impl Iterator<Item = usize> {
+        self.keepers.iter().copied().filter(|it| *it != self.keepers[self.me])
+    }
+
+    /// The first keepers, and then the first of further operators until there are enough of those.
+    fn partners(&self, holders: &[Member]) -> Vec<usize> {
+        let first = if self.me < PARTNERS { PARTNERS - 1 } else { OPERATORS };
+        let mut operators = vec![holders[self.keepers[self.me]].operator];
+        let mut is_needed = |operator: Operator| {
+            let is_new = operators.len() <= OPERATORS && !operators.contains(&operator);
+            operators.extend(is_new.then_some(operator));
+            is_new
+        };
+        let chosen =
+            |(rank, it): &(usize, usize)| is_needed(holders[*it].operator) || *rank < first;
+        self.others().enumerate().filter(chosen).map(|(_, it)| it).collect()
+    }
+
+    /// Says whether it is caught up, which it then stays.
+    fn settle(&mut self, holders: &[Member]) -> bool {
+        if !self.is_caught_up {
+            let waited = self.joined.elapsed();
+            let has_enough = || {
+                let operators = |places: &[usize]| {
+                    let others = places.iter().map(|it| holders[*it].operator);
+                    let own = holders[self.keepers[self.me]].operator;
+                    BTreeSet::from_iter(others.filter(|it| *it != own)).len().min(OPERATORS)
+                };
+                operators(&self.compared) >= operators(&self.keepers)
+            };
+            self.is_caught_up =
+                waited >= CATCH_UP_MAX || (self.has_tried || waited >= PATIENCE) && has_enough();
+        }
+        self.is_caught_up
+    }
+}

@@ -1,0 +1,117 @@
+//! Comparing with another keeper. Afterwards each has been offered all that the other had.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    marker::PhantomData,
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::future::join_all;
+use rand::{Rng, seq::IndexedRandom};
+use shelf_net::roster::Member;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep, timeout},
+};
+
+use super::{
+    Arrival, Bucket, CALL_TIMEOUT, Digest, Keepers, Set,
+    calls::{Page, Pull, Summary, tell},
+};
+
+const RETRY_MIN: Duration = Duration::from_millis(250);
+const INTERVAL_MAX: Duration = Duration::from_secs(60);
+/// Bounds a peer whose pages never end. What has arrived by then is kept.
+const COPY_TIME_MAX: Duration = Duration::from_secs(60);
+/// A [`Pull`] takes no further bucket once it names so many items.
+const KNOWN_MAX: usize = 1 << 14;
+
+/// Compares with each new partner, and tries again ever more slowly.
+pub(super) async fn with_partners<S: Set>(set: Arc<S>) {
+    let circles = &set.spread().circles;
+    let changed = circles.lock().changed.clone();
+    // Partners that have the same buckets take turns, or each would send the same items.
+    let turns = Semaphore::new(if S::KEEPERS == Keepers::All { 2 } else { 8 });
+    let mut pause = RETRY_MIN;
+    loop {
+        let (began, partners) = (Instant::now(), circles.lock().new_partners());
+        join_all(partners.into_iter().map(|peer| compare(&set, peer, &turns))).await;
+        circles.lock().note_tried(began);
+        let is_done = circles.lock().new_partners().is_empty();
+        let wait = if is_done { Duration::MAX } else { pause };
+        pause = match timeout(wait, changed.notified()).await {
+            Ok(()) => RETRY_MIN,
+            Err(_) => (pause * 3 / 2).min(INTERVAL_MAX),
+        };
+    }
+}
+
+/// Compares with a random keeper about once a grace period, or once a minute.
+pub(super) async fn now_and_then<S: Set>(set: Arc<S>) {
+    let spread = set.spread();
+    let mut rng = spread.node.host.rng();
+    let interval = spread.node.directory.network().grace.clamp(4 * RETRY_MIN, INTERVAL_MAX);
+    loop {
+        sleep(rng.random_range(interval / 2..interval * 3 / 2)).await;
+        let peer = spread.circles.lock().peers().choose(&mut rng).copied();
+        if let Some(peer) = peer {
+            with(&set, peer).await;
+        }
+    }
+}
+
+pub(super) async fn with<S: Set>(set: &Arc<S>, peer: Member) -> bool {
+    compare(set, peer, &Semaphore::new(1)).await.is_some()
+}
+
+async fn compare<S: Set>(set: &Arc<S>, peer: Member, turns: &Semaphore) -> Option<()> {
+    let spread = set.spread();
+    let asked = Summary::<S>(spread.circles.lock().shared_with(&peer.id()), PhantomData);
+    let digests = spread.node.peers.call(&peer.contact, &asked, CALL_TIMEOUT).await.ok()?;
+    let theirs = asked.0.into_iter().zip(digests).filter_map(|(it, digest)| Some((it, digest?)));
+    let theirs = BTreeMap::from_iter(theirs);
+    let differing = || -> VecDeque<_> {
+        theirs.keys().copied().filter(|it| set.digest(*it) != theirs[it]).collect()
+    };
+    if !differing().is_empty() {
+        let _turn = turns.acquire().await;
+        timeout(COPY_TIME_MAX, exchange(set, peer, differing())).await.ok()??;
+    }
+    spread.circles.lock().note_compared(&peer.id(), &Vec::from_iter(theirs.keys().copied()));
+    (!theirs.is_empty()).then_some(())
+}
+
+async fn exchange<S: Set>(set: &Arc<S>, peer: Member, mut buckets: VecDeque<Bucket>) -> Option<()> {
+    let mut from = (0, Digest::default());
+    while !buckets.is_empty() {
+        let (mut pull, mut named) =
+            (Pull::<S> { known: BTreeMap::new(), from, set: PhantomData }, 0);
+        for bucket in &buckets {
+            let known = BTreeSet::from_iter(set.items(*bucket).into_iter().map(|(it, _)| it));
+            named += known.len();
+            pull.known.insert(*bucket, known);
+            if named >= KNOWN_MAX {
+                break;
+            }
+        }
+        let reply = set.spread().node.peers.call(&peer.contact, &pull, CALL_TIMEOUT).await;
+        let Page { items, lacking, next } = reply.ok()??;
+        if items.len() > S::ITEMS_MAX || next.is_some_and(|next| next <= from) {
+            return None;
+        }
+        if !items.is_empty() {
+            set.take_in(peer, items, Arrival::Compared).await;
+        }
+        let mut ours = Vec::new();
+        for (bucket, lacking) in lacking.iter().filter(|(it, _)| pull.known.contains_key(it)) {
+            let items = set.items(*bucket).into_iter();
+            ours.extend(items.filter(|(it, _)| lacking.contains(it)).map(|(_, item)| item));
+        }
+        tell(&**set, &peer.contact, &ours, Arrival::Compared).await;
+        let is_done = |it: &Bucket| pull.known.contains_key(it) && next.is_none_or(|at| *it < at.0);
+        buckets.retain(|it| !is_done(it));
+        from = next.unwrap_or(from);
+    }
+    Some(())
+}
