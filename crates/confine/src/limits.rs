@@ -41,8 +41,16 @@ pub fn this_process() -> Option<()> {
     ];
 
     set_parent_process_death_signal(Some(Signal::KILL)).ok()?;
-    let memory = Some(getrlimit(Resource::Data).maximum.unwrap_or(u64::MAX).min(MEMORY_BYTES_MAX));
-    setrlimit(Resource::Data, Rlimit { current: memory, maximum: memory }).ok()?;
+    // The limit on data leaves out shared mappings, stacks, and the tables for read-only pages.
+    let pages: u64 =
+        std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').next()?.parse().ok()?;
+    let mapped = pages * rustix::param::page_size() as u64;
+    for (resource, bytes) in
+        [(Resource::Data, MEMORY_BYTES_MAX), (Resource::As, mapped + MEMORY_BYTES_MAX)]
+    {
+        let most = Some(getrlimit(resource).maximum.unwrap_or(u64::MAX).min(bytes));
+        setrlimit(resource, Rlimit { current: most, maximum: most }).ok()?;
+    }
     // A core dump would put the document on the disk.
     set_dumpable_behavior(DumpableBehavior::NotDumpable).ok()?;
     let _ = nice(5);
@@ -123,7 +131,22 @@ mod tests {
             Command::new(&program).arg("--list").spawn().err(),
         ];
         let refused = errors.map(|error| error.map(|error| error.kind()));
-        let is_bounded = Vec::<u8>::new().try_reserve(2 << 30).is_err();
+        let (open, private) = (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE);
+        let kinds = [
+            (open, private),
+            (open, libc::MAP_SHARED),
+            (open, private | libc::MAP_GROWSDOWN),
+            (libc::PROT_READ, private),
+        ];
+        #[allow(unsafe_code, reason = "a flawed parser could make this call")]
+        let maps = |bytes, (access, flags)| {
+            let (anywhere, flags) = (std::ptr::null_mut(), flags | libc::MAP_ANONYMOUS);
+            // SAFETY: the kernel picks a free place, and nothing uses the mapping.
+            unsafe { libc::mmap(anywhere, bytes, access, flags, -1, 0) != libc::MAP_FAILED }
+        };
+        let is_bounded = kinds.iter().all(|kind| !maps(2 << 30, *kind))
+            && maps(900 << 20, kinds[0])
+            && !maps(900 << 20, kinds[1]);
         let holds = is_bounded && refused == [Some(ErrorKind::PermissionDenied); 3];
         std::process::exit(if holds { 42 } else { 1 });
     }
