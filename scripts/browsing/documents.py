@@ -223,12 +223,13 @@ def what_a_pdfs_picture_lacks_is_shown_and_admitted(desk: Desk) -> None:
     entry = "/Annots[<</Subtype/Widget/FT/Tx/T(Paid to)/V(<b>Ann</b>)/Rect[0 0 9 9]>>]"
     read(desk, pdf([japanese.encode()], page=entry))
     assert "something may be missing" in tab.text("#viewer > .notice")
-    assert "".join(tab.texts(".words .undrawn")) == "内部告発"
+    assert "".join(tab.texts(".words .undrawn")) == "内部告発<b>Ann</b>"
     colours = f"{every('.words span')}.map((it) => getComputedStyle(it).color)"
     assert set(tab.value(colours)) == {"rgb(0, 0, 0)"}
     tab.shows("#viewer .notes", "Paid to: <b>Ann</b>")
-    for words in ("告発", "ann"):
-        find(tab, words, "Match 1 of 1")
+    # The entry is on the sheet, and in the list under it.
+    for words, count in [("告発", 1), ("ann", 2)]:
+        find(tab, words, f"Match 1 of {count}")
         assert tab.sees("#viewer .current")
     tab.check_fit()
     tab.check_accessibility()

@@ -25,8 +25,10 @@ fn main() -> std::io::Result<()> {
                 let piece = |at: u64| (at, file.slice(at as usize..size.min(at + PIECE) as usize));
                 Ok(starts.into_iter().map(piece).collect())
             };
-            let drawn =
-                draw(Request { file_bytes: size, page: index as u32, width: WIDTH }, &mut fetch);
+            let drawn = draw(
+                Request { file_bytes: size, page: index as u32, width: WIDTH, is_thorough: false },
+                &mut fetch,
+            );
             let (width, height) = page.render_dimensions();
             let scale = (f32::from(WIDTH) / width).min(7100.0 / height);
             let settings = PixmapSettings { x_scale: scale, y_scale: scale, bg_color: WHITE };

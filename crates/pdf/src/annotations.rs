@@ -6,7 +6,7 @@ use hayro::hayro_syntax::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{decode_string, layers};
+use crate::{decode_string, layers::Layers};
 
 const NOTES_MAX: usize = 500;
 /// Of all the notes of a page.
@@ -16,7 +16,7 @@ const ATTACHED: &str = "Attached, and only in the saved file";
 const DEPTH_MAX: usize = 16;
 /// An annotation's flags Hidden and NoView, and a field's flag Password.
 pub const UNSEEN: u32 = 1 << 1 | 1 << 5;
-const PASSWORD: u32 = 1 << 13;
+pub const PASSWORD: u32 = 1 << 13;
 
 /// A comment or a form entry.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +38,7 @@ pub fn notes(page: &Page<'_>, is_first: bool) -> (Vec<Note>, bool) {
     if let Some(files) = files.filter(|_| is_first) {
         lacks_marks |= attachments(files, &mut notes).is_none();
     }
+    let layers = Layers::of(page.xref(), page.xref().root_id().into());
     let annotations = page.raw().get::<Array<'_>>("Annots");
     for annotation in annotations.iter().flat_map(Array::filter_iter::<Dict<'_>>) {
         let kind = annotation.get::<Name<'_>>("Subtype");
@@ -47,7 +48,7 @@ pub fn notes(page: &Page<'_>, is_first: bool) -> (Vec<Note>, bool) {
             continue;
         }
         // It could not be taken out, so it may cover something.
-        lacks_marks |= layers::is_off(&annotation, page.xref(), page.xref().root_id().into());
+        lacks_marks |= layers.is_off(&annotation) || layers.is_in_doubt(&annotation, b"OC");
         let is_drawn = annotation.contains_key("AP");
         let note =
             if kind == "Widget" { entry(&annotation, is_drawn) } else { comment(&annotation) };
@@ -93,13 +94,20 @@ fn comment(annotation: &Dict<'_>) -> Option<Note> {
     Some(Note { label: annotation.get("T").and_then(text_of).unwrap_or_default(), text })
 }
 
-/// A field may leave its value and its name to the fields above it.
-fn entry(widget: &Dict<'_>, is_drawn: bool) -> Option<Note> {
-    let inherited = |key: &str| {
-        let fields = std::iter::successors(Some(widget.clone()), |field| field.get("Parent"));
-        fields.take(DEPTH_MAX).find_map(|field| field.get::<Object<'_>>(key))
-    };
-    if inherited("Ff").and_then(Object::into_i32).unwrap_or(0).cast_unsigned() & PASSWORD != 0 {
+/// A field may leave its value, its name and its kind to the fields above it.
+pub fn inherited<'a>(widget: &Dict<'a>, key: &str) -> Option<Object<'a>> {
+    let fields = std::iter::successors(Some(widget.clone()), |field| field.get("Parent"));
+    fields.take(DEPTH_MAX).find_map(|field| field.get(key))
+}
+
+pub fn field_flags(widget: &Dict<'_>) -> u32 {
+    inherited(widget, "Ff").and_then(Object::into_i32).unwrap_or(0).cast_unsigned()
+}
+
+/// A field's name and value.
+pub fn entry(widget: &Dict<'_>, is_drawn: bool) -> Option<Note> {
+    let inherited = |key| inherited(widget, key);
+    if field_flags(widget) & PASSWORD != 0 {
         return None;
     }
     // A list may keep a code for the choice that it shows.
@@ -121,6 +129,7 @@ fn entry(widget: &Dict<'_>, is_drawn: bool) -> Option<Note> {
             .map(shown)
             .collect::<Vec<_>>()
             .join(", "),
+        Object::Number(number) => number.to_string(),
         value => shown(text_of(value)?),
     };
     Some(Note { label: inherited("T").and_then(text_of).unwrap_or_default(), text })

@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Error, Transcriber, annotations,
     excerpt::{Excerpt, Fetch},
+    fields,
     render::with_page,
+    text,
 };
 
 /// A long document is read in several goes, so that a page can be drawn between them.
@@ -40,7 +42,9 @@ pub fn read_arrived(file_bytes: u64, from: u32, fetch: Fetch<'_>) -> Texts {
         return Texts::default();
     }
     collect(from, |index| {
-        with_page(&mut excerpt, index, |page, _| Ok(text_of(page, &mut Transcriber::default())))
+        with_page(&mut excerpt, index, false, |page, _| {
+            Ok(text_of(page, &mut Transcriber::default()))
+        })
     })
 }
 
@@ -63,7 +67,8 @@ fn collect(from: u32, mut read: impl FnMut(u32) -> Result<String, Error>) -> Tex
 }
 
 fn text_of<'a>(page: &Page<'a>, transcriber: &mut Transcriber<'a>) -> String {
-    let text = transcriber.page(page).joined();
+    let stale = fields::stale(page, transcriber);
+    let text = text::joined(&fields::with_values(transcriber.page(page).words, stale));
     let notes = annotations::notes(page, false).0;
     notes.iter().fold(text, |text, note| text + "\n" + &note.text)
 }

@@ -1,5 +1,7 @@
 //! The borders of links and of empty form fields, which the renderer leaves out. A dashed or bevelled one is drawn plain.
 
+use std::ops::Range;
+
 use hayro::{
     hayro_interpret::TransformExt,
     hayro_syntax::{
@@ -18,7 +20,10 @@ pub fn draw_borders(page: &Page<'_>, scale: f32, picture: &mut Pixmap) {
     let annotations = page.raw().get::<Array<'_>>("Annots");
     for annotation in annotations.iter().flat_map(Array::filter_iter::<Dict<'_>>) {
         let Some((sides, colour)) = border(&annotation) else { continue };
-        sides.iter().for_each(|side| fill(picture, to_pixels.transform_rect_bbox(*side), colour));
+        for side in sides {
+            let rows = rows_of(to_pixels.transform_rect_bbox(side), picture);
+            rows.for_each(|row| picture.data_mut()[row].fill(colour));
+        }
     }
 }
 
@@ -69,15 +74,14 @@ fn numbers(dict: &Dict<'_>, key: &str) -> Option<Vec<f64>> {
     Some(dict.get::<Array<'_>>(key)?.filter_iter::<f64>().take(5).collect())
 }
 
-/// However thin `area` is, it gets a pixel.
-fn fill(picture: &mut Pixmap, area: Rect, colour: PremulRgba8) {
+/// The pixels of each row of `area`. However thin it is, it gets one.
+pub fn rows_of(area: Rect, picture: &Pixmap) -> impl Iterator<Item = Range<usize>> + use<> {
     let (width, height) = (usize::from(picture.width()), usize::from(picture.height()));
     let span = |start: f64, end: f64, limit: usize| {
         let (start, end) = (start.round(), end.round().max(start.round() + 1.0));
         (start as usize).min(limit)..(end as usize).min(limit)
     };
     let columns = span(area.x0, area.x1, width);
-    for row in span(area.y0, area.y1, height).filter(|_| !columns.is_empty()) {
-        picture.data_mut()[row * width..][columns.clone()].fill(colour);
-    }
+    span(area.y0, area.y1, height)
+        .map(move |row| row * width + columns.start..row * width + columns.end)
 }

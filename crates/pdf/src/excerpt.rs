@@ -23,7 +23,9 @@ use crate::{
 };
 
 /// Our own objects start here, past the highest number that the standard allows a file.
-const OWN: u32 = 9_000_000;
+pub const OWN: u32 = 9_000_000;
+/// The unit in which the network delivers a file.
+const PIECE_BYTES: u64 = 32 * 1024;
 
 /// Brings the file's bytes for some ranges. It may bring more, or nothing if they are not to be had.
 pub type Fetch<'a> = &'a mut dyn FnMut(Vec<Range<u64>>) -> Result<Vec<Chunk>, Error>;
@@ -69,6 +71,14 @@ impl<'a> Excerpt<'a> {
         &self.settled
     }
 
+    /// The objects that it has.
+    pub fn copied(&self) -> Vec<ObjRef> {
+        let id = |(number, (_, generation)): (&u32, &(Place, u32))| {
+            ObjRef::new(*number, generation.cast_signed())
+        };
+        self.places.iter().map(id).collect()
+    }
+
     /// Copies objects in. Whatever they all lack is fetched together, to save round trips.
     pub fn add(&mut self, objects: impl IntoIterator<Item = ObjRef>) -> Result<(), Error> {
         let numbers: Vec<_> = objects.into_iter().map(|it| it.obj_number).collect();
@@ -85,6 +95,34 @@ impl<'a> Excerpt<'a> {
                 return Ok(());
             }
             self.bring(missing)?;
+        }
+    }
+
+    /// How many of `objects`, from the first, start in no more than so many pieces of the file.
+    pub fn within(&mut self, objects: &[ObjRef], pieces_max: usize) -> Result<usize, Error> {
+        let mut pieces = BTreeSet::new();
+        for (index, object) in objects.iter().enumerate() {
+            let place = match self.place(object.obj_number)? {
+                Some(Place::Packed { stream, .. }) => self.place(stream)?,
+                place => place,
+            };
+            if let Some(Place::Offset(offset)) = place
+                && pieces.insert(offset / PIECE_BYTES)
+                && pieces.len() > pieces_max
+            {
+                return Ok(index);
+            }
+        }
+        Ok(objects.len())
+    }
+
+    fn place(&mut self, number: u32) -> Result<Option<Place>, Error> {
+        loop {
+            match self.xref.find(&self.file, number) {
+                Ok(place) => return Ok(place),
+                Err(Stop::Missing(range)) => self.bring(vec![range])?,
+                Err(Stop::Damaged) => return Err(Error::Damaged),
+            }
         }
     }
 

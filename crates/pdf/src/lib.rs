@@ -9,8 +9,10 @@ mod blending;
 mod borders;
 mod content;
 mod excerpt;
+mod fields;
 mod layers;
 mod needs;
+mod numbers;
 mod objects;
 mod page_tree;
 mod render;
@@ -62,6 +64,8 @@ pub struct Request {
     pub page: u32,
     /// The picture's width in pixels. A very tall page comes out narrower.
     pub width: u16,
+    /// Whether to make sure of the page's number, however much that fetches.
+    pub is_thorough: bool,
 }
 
 /// A drawn page.
@@ -69,6 +73,8 @@ pub struct Request {
 pub struct Page {
     /// How many pages the PDF has.
     pub count: u32,
+    /// Whether it is known to be the page that was asked for. See [`Request::is_thorough`].
+    pub is_number_checked: bool,
     /// The picture.
     pub png: Bytes,
     /// The page's text, in the order of reading.

@@ -3,7 +3,7 @@
 //! Pages often share one list of all the file's fonts and pictures. So a resource is needed only
 //! once some content on the page mentions its name.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hayro::hayro_syntax::{
     object::{Dict, FromBytes, MaybeRef, Name, ObjRef, Object},
@@ -48,7 +48,7 @@ enum ObjectRole {
     Appearances,
     /// One of those, or a list of them by the names that a form gives its states.
     States,
-    /// A form field above an annotation, or a field's value.
+    /// The form, a field above an annotation, or a field's value.
     Field,
     Other,
 }
@@ -67,11 +67,15 @@ struct Walk<'a> {
 #[derive(Default)]
 struct Mentions {
     names: BTreeSet<Vec<u8>>,
-    streams: BTreeSet<u32>,
+    streams: BTreeMap<u32, ObjRef>,
 }
 
-/// `path` runs from the root of the page tree to the page.
-pub fn gather(excerpt: &mut Excerpt<'_>, catalog: ObjRef, path: &[ObjRef]) -> Result<(), Error> {
+/// `path` runs from the root of the page tree to the page. Gives the streams of content.
+pub fn gather(
+    excerpt: &mut Excerpt<'_>,
+    catalog: ObjRef,
+    path: &[ObjRef],
+) -> Result<Vec<ObjRef>, Error> {
     let mut mentions = Mentions::default();
     loop {
         let (pdf, known) = (excerpt.open(None)?, mentions.names.len());
@@ -86,7 +90,7 @@ pub fn gather(excerpt: &mut Excerpt<'_>, catalog: ObjRef, path: &[ObjRef]) -> Re
             continue;
         }
         if missing.is_empty() {
-            return Ok(());
+            return Ok(mentions.streams.into_values().collect());
         }
         excerpt.add(missing)?;
     }
@@ -118,9 +122,10 @@ impl<'a> Walk<'a> {
                         .iter()
                         .filter_map(|key| stream.dict().get_ref(key))
                         .all(|id| self.settled.contains(&id.obj_number));
+                    let id = ObjRef::new(stream.obj_id().obj_number, stream.obj_id().gen_number);
                     if is_content
                         && is_ready
-                        && self.mentions.streams.insert(stream.obj_id().obj_number)
+                        && self.mentions.streams.insert(id.obj_number, id).is_none()
                     {
                         self.mentions.read(&stream.decoded().unwrap_or_default());
                     }
@@ -144,6 +149,7 @@ impl ObjectRole {
     fn of_entry(self, key: &Name<'_>, mentions: &Mentions) -> Option<Self> {
         match (self, key.as_str()) {
             (Self::Catalog, "OCProperties") => Some(Self::Other),
+            (Self::Catalog, "AcroForm") => Some(Self::Field),
             (Self::Page, "Contents") | (Self::Other, "CharProcs") | (Self::Content, _) => {
                 Some(Self::Content)
             }
@@ -164,8 +170,10 @@ impl ObjectRole {
             (Self::ResourceList, name) => (name.starts_with("Default")
                 || mentions.names.contains(&**key))
             .then_some(Self::Other),
-            (Self::Annotation | Self::Field, "Parent" | "V" | "T" | "Ff" | "Opt")
-            | (Self::Field, "Length" | "Filter" | "DecodeParms") => Some(Self::Field),
+            (Self::Annotation | Self::Field, "Parent" | "V" | "T" | "FT" | "Ff" | "Opt")
+            | (Self::Field, "Length" | "Filter" | "DecodeParms" | "NeedAppearances") => {
+                Some(Self::Field)
+            }
             (Self::Field, _) => None,
             (Self::Annotation, "AP") => Some(Self::Appearances),
             (Self::Appearances, _) => Some(Self::States),

@@ -6,9 +6,19 @@ use crate::{Error, excerpt::Excerpt};
 
 /// Real trees are a few levels deep. A deeper one is a loop.
 const DEPTH_MAX: usize = 64;
-/// How many kids at one end of a list that seems to hold only pages are looked at. Reading them
-/// all would fetch most of a long file.
-const CHECKED_KIDS: usize = 8;
+/// How many pieces of the file are fetched unasked to check that some kids are all pages. Checking
+/// every one would fetch half of a long scan for one page.
+const CHECKED_PIECES: usize = 8;
+
+/// The way to a page.
+pub struct Found {
+    /// The number of pages.
+    pub count: u32,
+    /// The nodes from the root down to the page.
+    pub path: Vec<ObjRef>,
+    /// Whether every kid that was passed on the way was read.
+    pub is_checked: bool,
+}
 
 /// A page has no kids, and counts as one.
 struct Node {
@@ -16,25 +26,31 @@ struct Node {
     count: u32,
 }
 
-/// The number of pages, and the nodes from the root down to page `index`.
+/// Finds page `index`. If `is_thorough`, the result is checked.
 pub fn find(
     excerpt: &mut Excerpt<'_>,
     catalog: ObjRef,
     mut index: u32,
-) -> Result<(u32, Vec<ObjRef>), Error> {
+    is_thorough: bool,
+) -> Result<Found, Error> {
     let root = root(excerpt, catalog)?;
-    let (mut node, mut path) = (Node::read(excerpt, root)?, vec![root]);
-    let count = node.count;
-    if index >= count {
-        return Err(if count == 0 { Error::Damaged } else { Error::NoSuchPage });
+    let mut node = Node::read(excerpt, root)?;
+    let mut found = Found { count: node.count, path: vec![root], is_checked: true };
+    if index >= node.count {
+        return Err(if node.count == 0 { Error::Damaged } else { Error::NoSuchPage });
     }
-    while let Some(kids) = node.kids.filter(|_| path.len() < DEPTH_MAX) {
-        let kid;
-        (kid, index) = step_down(excerpt, kids, node.count, index)?;
-        node = Node::read(excerpt, kid)?;
-        path.push(kid);
+    while let Some(kids) = node.kids.filter(|_| found.path.len() < DEPTH_MAX) {
+        let (kid, within, is_checked) = step_down(excerpt, &kids, node.count, index, is_thorough)?;
+        let count = node.count;
+        (node, index) = (Node::read(excerpt, kid)?, within);
+        // A list of pages with a wrong count would hide some, or show some twice.
+        if node.kids.is_none() && kids.len() != count as usize && total(excerpt, &kids)? != count {
+            return Err(Error::Damaged);
+        }
+        found.is_checked &= is_checked;
+        found.path.push(kid);
     }
-    Ok((count, path))
+    Ok(found)
 }
 
 /// The number of pages, which is not zero.
@@ -47,19 +63,22 @@ fn root(excerpt: &mut Excerpt<'_>, catalog: ObjRef) -> Result<ObjRef, Error> {
     read(excerpt, catalog, |dict| dict.get_ref("Pages"))?.ok_or(Error::Damaged)
 }
 
-/// The kid that holds page `index` of a node's `count`, and that page's index within the kid.
+/// The kid that holds page `index` of a node's `count`, that page's index within the kid, and
+/// whether the kids before it were all read.
 fn step_down(
     excerpt: &mut Excerpt<'_>,
-    mut kids: Vec<ObjRef>,
+    kids: &[ObjRef],
     count: u32,
     index: u32,
-) -> Result<(ObjRef, u32), Error> {
+    is_thorough: bool,
+) -> Result<(ObjRef, u32, bool), Error> {
     if index >= count {
         return Err(Error::Damaged);
     }
     // Each kid may cost a fetch, so count from the nearer end.
     let backwards = index > count / 2;
     let from_end = |index: u32, count: u32| if backwards { count - 1 - index } else { index };
+    let mut kids = kids.to_vec();
     if backwards {
         kids.reverse();
     }
@@ -67,26 +86,36 @@ fn step_down(
     // Deleting pages leaves empty nodes, so equal numbers do not prove that each kid is a page.
     if kids.len() == count as usize {
         let (before, kid) = (&kids[..skip as usize], kids[skip as usize]);
-        if are_pages(excerpt, before.iter().copied().take(CHECKED_KIDS).chain([kid]).collect())? {
-            return Ok((kid, 0));
+        let read =
+            if is_thorough { before.len() } else { excerpt.within(before, CHECKED_PIECES)? };
+        if counts(excerpt, &[&before[..read], &[kid]].concat())?.iter().all(|pages| *pages == 1) {
+            return Ok((kid, 0, read == before.len()));
         }
+        excerpt.add(before.iter().copied())?;
     }
     for kid in kids {
         let pages = Node::read(excerpt, kid)?.count;
         if skip < pages {
-            return Ok((kid, from_end(skip, pages)));
+            return Ok((kid, from_end(skip, pages), true));
         }
         skip -= pages;
     }
     Err(Error::Damaged)
 }
 
-/// Whether each of `kids` is a page, or plainly holds just one.
-fn are_pages(excerpt: &mut Excerpt<'_>, kids: Vec<ObjRef>) -> Result<bool, Error> {
+fn total(excerpt: &mut Excerpt<'_>, kids: &[ObjRef]) -> Result<u32, Error> {
+    Ok(counts(excerpt, kids)?.into_iter().fold(0, u32::saturating_add))
+}
+
+/// How many pages each of `kids` holds. They are fetched together.
+fn counts(excerpt: &mut Excerpt<'_>, kids: &[ObjRef]) -> Result<Vec<u32>, Error> {
     excerpt.add(kids.iter().copied())?;
     let pdf = excerpt.open(None)?;
-    let mut kids = kids.into_iter().filter_map(|kid| pdf.xref().get::<Dict<'_>>(kid.into()));
-    Ok(kids.all(|kid| !kid.contains_key("Kids") || kid.get("Count") == Some(1_u32)))
+    let count = |kid: &ObjRef| match pdf.xref().get::<Dict<'_>>((*kid).into()) {
+        Some(page) if !page.contains_key("Kids") => Ok(1),
+        _ => Ok(Node::read(excerpt, *kid)?.count),
+    };
+    kids.iter().map(count).collect()
 }
 
 impl Node {

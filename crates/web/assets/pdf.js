@@ -15,6 +15,7 @@ const [WIDTH_MIN, WIDTH_MAX] = [1400, 5200];
 const PAGES_MAX = 1_000_000;
 const KEYS = "Keys: ← and → or P and N turn, Home and End jump, + and − zoom, 0 fits, / finds.";
 const INCOMPLETE = "A part of this page could not be drawn as its author meant, so something may be missing.";
+const UNCHECKED = "This page's number is not checked. In a few edited PDFs it is wrong, and a page is skipped.";
 
 /** Shows how much of the page that is loading has arrived. */
 let showProgress = null;
@@ -35,6 +36,7 @@ export function pdfReader(file, note, closed) {
   let count = PAGES_MAX;
   let scanWidth = null;
   let askedWidth = 0;
+  let thorough = false;
 
   function say(text, className = "quiet") {
     note.className = className;
@@ -53,6 +55,7 @@ export function pdfReader(file, note, closed) {
       show(await draw(signal));
     } catch (error) {
       if (signal.aborted || error instanceof Locked) return;
+      thorough = false;
       say(sentence(error.message), "error");
       if (part("drawn").contains(document.activeElement)) byId("viewer").focus();
       part("drawn").hidden = true;
@@ -76,7 +79,7 @@ export function pdfReader(file, note, closed) {
   /** Puts the picture on the canvas, and gives the rest of the client's reply. */
   async function draw(signal) {
     askedWidth = neededWidth();
-    const drawn = await call("pdf", { item: file.item, entry: file.entry, page: page && page - 1, width: askedWidth }, { signal });
+    const drawn = await call("pdf", { item: file.item, entry: file.entry, page: page && page - 1, width: askedWidth, thorough }, { signal });
     const picture = await createImageBitmap(new Blob([decoded(drawn.png)]));
     signal.throwIfAborted();
     Object.assign(canvas, { width: picture.width, height: picture.height });
@@ -103,6 +106,7 @@ export function pdfReader(file, note, closed) {
     part("tools").hidden = part("drawn").hidden = part("find").hidden = false;
     if (drawn.incomplete) say(`Page ${number(page)}: ${INCOMPLETE}${drawn.notes.length > 0 ? " Its comments and form entries are listed under it." : ""}`, "notice");
     else say(`Page ${number(page)} of ${number(count)}`);
+    part("unchecked").hidden = drawn.isNumberChecked;
     zoom.show();
     zoom.frame.scrollTop = 0;
     const pieces = showText(drawn, canvas.height / canvas.width, layer, part("notes"));
@@ -125,6 +129,10 @@ export function pdfReader(file, note, closed) {
   part("again").onclick = () => {
     byId("viewer").focus();
     turnTo(page);
+  };
+  part("check").onclick = () => {
+    thorough = true;
+    part("again").onclick();
   };
   part("go").onclick = () => turnTo(part("number").valueAsNumber);
   onEnter(part("number"), part("go").onclick);
@@ -155,6 +163,7 @@ function layout(zoom, search) {
     make(
       "div",
       { className: "drawn", hidden: true },
+      make("p", { className: "unchecked quiet" }, UNCHECKED, " ", control("check", "Check by fetching more")),
       zoom.frame,
       make("div", { className: "notes" }),
       make("p", { className: "foot pager actions" }, turner("Previous"), make("span", { className: "place quiet" }), turner("Next")),

@@ -68,6 +68,9 @@ pub struct Wanted {
     /// If there is none, the one that was last shown, or the first.
     page: Option<u32>,
     width: u16,
+    /// Whether the reader has asked to make sure of the pages' numbers.
+    #[serde(default)]
+    thorough: bool,
 }
 
 #[derive(Deserialize)]
@@ -86,7 +89,13 @@ pub async fn page(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
     }
     let document = (blake3::hash(item.key.expose_text().as_bytes()), wanted.entry);
     let index = wanted.page.or(site.drawing.places.lock().get(&document).copied()).unwrap_or(0);
-    let request = Request { file_bytes: file.end - file.start, page: index, width: wanted.width };
+    let is_thorough = wanted.thorough || item.publication.has_arrived();
+    let request = Request {
+        file_bytes: file.end - file.start,
+        page: index,
+        width: wanted.width,
+        is_thorough,
+    };
     if let Some(fast) = site.service.client().carrier().fast_start() {
         let ends = ends_of(&file, fast.tier.down_rate());
         site.drawing.pieces(&item, ends).await.map_err(|error| site.refusal(error))?;
@@ -151,7 +160,8 @@ fn describe(index: u32, mut page: Page) -> Value {
     let notes = page.notes.iter_mut().flat_map(|note| [&mut note.label, &mut note.text]);
     page.words.iter_mut().map(|word| &mut word.text).chain(notes).for_each(clean);
     json!({
-        "page": index, "count": page.count, "png": BASE64.encode(&page.png),
+        "page": index, "count": page.count, "isNumberChecked": page.is_number_checked,
+        "png": BASE64.encode(&page.png),
         "text": page.text(), "words": page.words, "notes": page.notes,
         "incomplete": page.incomplete, "scanWidth": page.scan_width.map(|it| it.min(WIDTH_MAX)),
     })

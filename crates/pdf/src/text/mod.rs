@@ -9,7 +9,10 @@ mod lines;
 use std::sync::LazyLock;
 
 use hayro::{
-    hayro_interpret::{Context, InterpreterCache, TransformExt, interpret, interpret_page},
+    hayro_interpret::{
+        Context, InterpreterCache, InterpreterSettings, RenderContent, TransformExt, interpret,
+        interpret_page,
+    },
     hayro_syntax::{
         Pdf,
         content::TypedIter,
@@ -85,8 +88,17 @@ pub struct Transcriber<'a> {
 impl<'a> Transcriber<'a> {
     /// What a reader sees on `page`, and the invisible text under a scan.
     pub fn page(&mut self, page: &Page<'a>) -> Text {
+        self.part_of(page, RenderContent::all())
+    }
+
+    /// The same, of its annotations' pictures alone.
+    pub(crate) fn annotations(&mut self, page: &Page<'a>) -> Text {
+        self.part_of(page, RenderContent::ANNOTATIONS)
+    }
+
+    fn part_of(&mut self, page: &Page<'a>, part: RenderContent) -> Text {
         let scale = Affine::scale(1.0 / f64::from(page.render_dimensions().0));
-        let mut context = self.context(page.xref());
+        let mut context = self.context(page.xref(), part);
         let mut letters =
             Letters::new(&mut self.fonts, scale * page.initial_transform(true).to_kurbo());
         interpret_page(page, &mut context, &mut letters);
@@ -95,14 +107,15 @@ impl<'a> Transcriber<'a> {
 
     /// What drawing `instructions` would say with every layer switched on.
     pub fn content(&mut self, instructions: &[u8], resources: &Resources<'a>) -> Text {
-        let mut context = self.context(UNLAYERED.xref());
+        let mut context = self.context(UNLAYERED.xref(), RenderContent::all());
         let mut letters = Letters::new(&mut self.fonts, Affine::FLIP_Y);
         interpret(TypedIter::new(instructions), resources, &mut context, &mut letters);
         letters.into_text()
     }
 
-    fn context(&self, xref: &'a XRef) -> Context<'a> {
+    fn context(&self, xref: &'a XRef, render_content: RenderContent) -> Context<'a> {
         let everywhere = Rect::new(-1e6, -1e6, 1e6, 1e6);
-        Context::new(Affine::IDENTITY, everywhere, &self.cache, xref, self.fonts.settings())
+        let settings = InterpreterSettings { render_content, ..self.fonts.settings() };
+        Context::new(Affine::IDENTITY, everywhere, &self.cache, xref, settings)
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! `examples/compare.rs` does the same with real files.
 
+mod doubts;
+
 use std::{fmt::Write, ops::Range};
 
 use bytes::Bytes;
@@ -77,6 +79,10 @@ impl File {
 
     /// The page, and how many bytes were fetched for it.
     fn draw(&self, page: u32) -> (Result<Page, Error>, usize) {
+        self.draw_checking(page, false)
+    }
+
+    fn draw_checking(&self, page: u32, is_thorough: bool) -> (Result<Page, Error>, usize) {
         let (file, mut fetched) = (Bytes::from(self.text.clone()), 0);
         let mut fetch = |ranges: Vec<Range<u64>>| {
             let chunk = |range: Range<u64>| {
@@ -85,7 +91,8 @@ impl File {
             };
             Ok(ranges.into_iter().map(chunk).collect())
         };
-        (draw(Request { file_bytes: file.len() as u64, page, width: 200 }, &mut fetch), fetched)
+        let request = Request { file_bytes: file.len() as u64, page, width: 200, is_thorough };
+        (draw(request, &mut fetch), fetched)
     }
 
     /// The page's text, which must have come without the ballast.
@@ -303,7 +310,8 @@ async fn a_worker_that_hangs_or_dies_is_given_up() {
     for program in ["sleep", "false"] {
         let mut command = std::process::Command::new(program);
         command.arg("1000");
-        let request = shelf_pdf::Task::Draw(Request { file_bytes: 1, page: 0, width: 1 });
+        let request =
+            shelf_pdf::Task::Draw(Request { file_bytes: 1, page: 0, width: 1, is_thorough: false });
         assert_eq!(shelf_pdf::Worker::start(command, request).await.err(), Some(Error::TooMuch));
     }
 }
@@ -389,8 +397,8 @@ fn a_letter_that_a_substitute_font_replaces_by_another_is_admitted() {
     assert!(is_admitted("00ad") && !is_admitted("002d") && !is_admitted("00e9"));
 }
 
-/// The text of each page of a tree whose root's kids hold so many pages each. 1 is a page itself.
-fn read_tree(counts: &[usize]) -> Vec<String> {
+/// A tree whose root's kids hold so many pages each. 1 is a page itself. Pages lie `gap` bytes apart.
+fn tree(counts: &[usize], stated: usize, gap: usize) -> File {
     let (mut file, mut kids, mut pages) = (File::sample(), String::new(), 0);
     file.end_with_table();
     for (index, count) in counts.iter().enumerate() {
@@ -402,10 +410,18 @@ fn read_tree(counts: &[usize]) -> Vec<String> {
     for page in 0..pages {
         file.object(100 + page, &format!("<</Type/Page/Contents {} 0 R>>", 200 + page));
         file.stream(200 + page, "", &saying(&page.to_string()));
+        file.text += &" ".repeat(gap);
     }
     let shared = "/MediaBox[0 0 200 100]/Resources<</Font<</F 4 0 R>>>>";
-    file.object(2, &format!("<</Type/Pages/Count {pages}/Kids[{kids}]{shared}>>"));
+    file.object(2, &format!("<</Type/Pages/Count {stated}/Kids[{kids}]{shared}>>"));
     file.end_with_table();
+    file
+}
+
+/// The text of each of its pages.
+fn read_tree(counts: &[usize]) -> Vec<String> {
+    let pages = counts.iter().sum();
+    let file = tree(counts, pages, 0);
     (0..pages as u32).map(|page| file.draw(page).0.unwrap().text()).collect()
 }
 
@@ -422,10 +438,29 @@ fn nodes_that_deleting_has_emptied_do_not_shift_the_pages() {
 }
 
 #[test]
-#[should_panic(expected = "B375:")]
-fn known_bug_b375_nor_do_those_in_the_middle_of_a_long_list_of_pages() {
+fn nor_do_those_in_the_middle_of_a_long_list_of_pages() {
     let counts = [&[1; 9][..], &[0, 1, 2], &[1; 20]].concat();
-    assert!(read_tree(&counts) == numbers(counts.len()), "B375: a wrong page is shown");
+    assert_eq!(read_tree(&counts), numbers(counts.len()));
+}
+
+#[test]
+fn a_number_that_would_cost_much_of_a_scan_to_check_is_not_passed_off_as_checked() {
+    let file = tree(&[&[1; 9][..], &[0, 1, 2], &[1; 20]].concat(), 32, 40_000);
+    for index in 0..32 {
+        let [quick, thorough] = [false, true].map(|it| file.draw_checking(index, it).0.unwrap());
+        assert!(thorough.is_number_checked && thorough.text() == index.to_string());
+        assert!(!quick.is_number_checked || quick.text() == index.to_string(), "{index}");
+        assert!(quick.is_number_checked || (9..23).contains(&index), "{index}");
+    }
+}
+
+#[test]
+fn a_list_of_pages_with_a_wrong_count_hides_and_repeats_none() {
+    for stated in [3, 8] {
+        let file = tree(&[1; 5], stated, 0);
+        assert_eq!(file.draw(0).0.unwrap().count, 5);
+        assert_eq!(file.draw(2).0.unwrap().text(), "2");
+    }
 }
 
 #[test]
@@ -504,5 +539,6 @@ fn a_notes_expression_of_visibility_overrides_its_list_of_layers() {
         file.object(10, "<</Type/Page/Annots[32 0 R]>>");
         let page = file.end_with_table().draw(0).0.unwrap();
         assert_eq!(page.text() == "a form", is_drawn, "{layers} {expression}");
+        assert_eq!(page.incomplete, expression == "33 0 R");
     }
 }

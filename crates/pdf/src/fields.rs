@@ -1,0 +1,140 @@
+//! Form fields whose picture does not show their value. The value is shown in its place.
+
+use hayro::{
+    hayro_interpret::TransformExt,
+    hayro_syntax::{
+        object::{self, Array, Dict, Name, Object},
+        page::Page,
+    },
+    kurbo::{Affine, Point, Rect},
+};
+
+use crate::{
+    Transcriber, Word,
+    annotations::{PASSWORD, UNSEEN, entry, field_flags, inherited},
+};
+
+const DROP_DOWN: u32 = 1 << 17;
+/// In points.
+const FONT_SIZE_MAX: f64 = 11.0;
+/// In units of the font's size.
+const LETTER_WIDTH: f64 = 0.55;
+const LINE_HEIGHT: f64 = 1.2;
+
+/// Such a field.
+pub struct Stale {
+    /// In widths of the page, as a word's place is.
+    pub area: Rect,
+    /// Where the words of its picture start.
+    old: Vec<(f32, f32)>,
+    /// Its value, for the browser to draw.
+    pub words: Vec<Word>,
+    /// Whether other viewers may show something else than the value.
+    pub is_disputed: bool,
+}
+
+pub fn stale<'a>(page: &Page<'a>, transcriber: &mut Transcriber<'a>) -> Vec<Stale> {
+    let annotations = page.raw().get::<Array<'_>>("Annots");
+    let mut widgets = Vec::from_iter(annotations.iter().flat_map(Array::filter_iter::<Dict<'_>>));
+    widgets.retain(|it| it.get::<u32>("F").unwrap_or(0) & UNSEEN == 0 && !kind(it).is_empty());
+    if widgets.is_empty() {
+        return Vec::new();
+    }
+    let catalog = page.xref().get::<Dict<'_>>(page.xref().root_id());
+    let form = catalog.and_then(|it| it.get::<Dict<'_>>("AcroForm"));
+    let wants_redrawing = form.is_some_and(|it| it.get("NeedAppearances") == Some(true));
+    let scale = 1.0 / f64::from(page.render_dimensions().0);
+    let to_page = Affine::scale(scale) * page.initial_transform(true).to_kurbo();
+    let pictured = transcriber.annotations(page).words;
+    let judge = |widget: &Dict<'_>| {
+        let object::Rect { x0, y0, x1, y1 } = widget.get("Rect")?;
+        let area = to_page.transform_rect_bbox(Rect::new(x0, y0, x1, y1));
+        let (kind, flags) = (kind(widget), field_flags(widget));
+        // A script formats such a value, and a list shows all its choices.
+        let is_styled = inherited(widget, "AA").is_some() || kind == "Ch" && flags & DROP_DOWN == 0;
+        let is_compared = wants_redrawing || !is_styled && inherited(widget, "V").is_some();
+        let inside = pictured.iter().filter(|word| covers(area, word));
+        let value = match &*kind {
+            "Btn" => wrong_tick(widget)?.into(),
+            "Tx" | "Ch" if is_compared && flags & PASSWORD == 0 => {
+                let value = entry(widget, true).map(|note| note.text).unwrap_or_default();
+                let is_ink = |letter: &char| !letter.is_whitespace();
+                let shown = inside.clone().flat_map(|word| word.text.chars()).filter(is_ink);
+                shown.ne(value.chars().filter(is_ink)).then_some(value)?
+            }
+            _ => return None,
+        };
+        let words = lines(&value, area, FONT_SIZE_MAX * scale);
+        let old = inside.map(|word| (word.x, word.y)).collect();
+        Some(Stale { area, old, words, is_disputed: is_styled || !wants_redrawing })
+    };
+    widgets.iter().filter_map(judge).filter(|field| field.area.area() > 0.0).collect()
+}
+
+/// The page's `words`, with each field's value in the place of its picture's text.
+pub fn with_values(mut words: Vec<Word>, fields: Vec<Stale>) -> Vec<Word> {
+    words.retain(|word| !fields.iter().any(|field| field.old.contains(&(word.x, word.y))));
+    words.extend(fields.into_iter().flat_map(|field| field.words));
+    words
+}
+
+fn covers(area: Rect, word: &Word) -> bool {
+    // A point within its first letter.
+    let within = Point::new(word.size.min(word.width) as f64 / 2.0, -word.size as f64 / 3.0);
+    let place =
+        Affine::translate((word.x as f64, word.y as f64)) * Affine::rotate(word.angle.into());
+    area.contains(place * within)
+}
+
+fn kind(widget: &Dict<'_>) -> String {
+    inherited(widget, "FT")
+        .and_then(Object::into_name)
+        .map(|it| it.as_str().into())
+        .unwrap_or_default()
+}
+
+/// The mark that a box should show, if it shows the other.
+fn wrong_tick(widget: &Dict<'_>) -> Option<&'static str> {
+    let value = inherited(widget, "V")?.into_name()?;
+    let states = widget.get::<Dict<'_>>("AP")?.get::<Object<'_>>("N")?.into_dict()?;
+    let is_tick = |state: &Name<'_>| state.as_str() != "Off" && states.contains_key(&**state);
+    let is_shown = widget.get("AS").is_some_and(|state| is_tick(&state));
+    (is_shown != is_tick(&value)).then_some(if is_shown { "☐" } else { "☑" })
+}
+
+/// `value` in lines that fit `area`, as large as can be.
+fn lines(value: &str, area: Rect, size_max: f64) -> Vec<Word> {
+    let (mut size, letters) =
+        (size_max.min(area.height() / LINE_HEIGHT), |it: &str| it.chars().count());
+    let rows = loop {
+        let mut rows = Vec::new();
+        for line in value.lines() {
+            rows.push(String::new());
+            for word in line.split_inclusive(' ') {
+                let row = rows.last_mut().expect("there is one");
+                let length = (letters(row) + letters(word)) as f64 * LETTER_WIDTH * size;
+                if row.is_empty() || length <= area.width() {
+                    row.push_str(word)
+                } else {
+                    rows.push(word.into())
+                }
+            }
+        }
+        if rows.len() as f64 * LINE_HEIGHT * size <= area.height() * 1.001 || !size.is_normal() {
+            break rows;
+        }
+        size *= 0.8;
+    };
+    let top = area.center().y - rows.len() as f64 * LINE_HEIGHT * size / 2.0;
+    let margin = (size / 5.0).min(area.width() / 10.0);
+    let word = |(index, row): (usize, String)| Word {
+        text: format!("{}\n", row.trim_end()),
+        x: (area.x0 + margin) as f32,
+        y: (top + (index as f64 * LINE_HEIGHT + 0.9) * size) as f32,
+        width: (area.width() - 2.0 * margin) as f32,
+        size: size as f32,
+        angle: 0.0,
+        undrawn: true,
+    };
+    rows.into_iter().enumerate().map(word).collect()
+}
