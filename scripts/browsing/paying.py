@@ -49,6 +49,41 @@ def a_stopped_publish_is_listed_and_is_not_paid_for_twice(desk: Desk) -> None:
     assert not (desk.home / "saved-progress").exists()
 
 
+def keys_that_are_left_in_the_home_are_told_of_and_counted(desk: Desk) -> None:
+    tab, notes = desk.tab, [desk.write(f"{it}.txt", os.urandom(9)) for it in "abc"]
+    for note in notes[:2]:
+        desk.review(note)
+        desk.confirm()
+    tab.shows(f"{NEWEST} .key", "Until you copy")
+    desk.stop()
+    tab.shows("#locked")
+    tab.click(f"{NEWEST} .key button")
+    tab.shows(f"{NEWEST} .key", "The client stopped first")
+    assert "nobody can" not in tab.text()
+    tab.go("about:blank")
+    tab.go(desk.link())
+    tab.shows("#unpublished", "2 finished publishes have keys")
+    assert "unfinished" not in tab.text("#unpublished")
+
+    desk.review(notes[2])
+    key = desk.confirm()
+    desk.review(desk.write("long.bin", os.urandom(30 * MEGABYTE)))
+    desk.start("#confirm")
+    desk.reach(1)
+    tab.click("#forget-unpublished")
+    tab.shows("#question-title", "Forget 2 keys?")
+    tab.click("#question-yes")
+    tab.until(f"{query('#unpublished-card')}.hidden")
+    # What the listed publishes need has stayed: a checkpoint each, and one's mark.
+    assert len(list((desk.home / "saved-progress").iterdir())) == 3
+    desk.steer("Pause")
+    desk.review(notes[2])
+    assert desk.confirm() == key
+    tab.click(f"{NEWEST} .key button")
+    tab.shows(f"{NEWEST} .key", "nobody can make it again")
+    assert len(list((desk.home / "saved-progress").iterdir())) == 1
+
+
 def a_post_is_priced_first_and_keeps_its_draft_if_it_fails(desk: Desk) -> None:
     tab, feed = desk.tab, desk.folder / "quay.feed"
     run("feed", "create", "--output", feed, "--name", "Quay News")
@@ -133,12 +168,11 @@ def tokens_that_stand_out_are_spent_only_after_a_question(desk: Desk) -> None:
 
 
 SUITES = [
-    Suite(
-        "desk",
-        [
-            a_stopped_publish_is_listed_and_is_not_paid_for_twice,
-            a_post_is_priced_first_and_keeps_its_draft_if_it_fails,
-        ],
-    ),
-    Suite("desk", [tokens_that_stand_out_are_spent_only_after_a_question]),
+    Suite("desk", [case])
+    for case in (
+        a_stopped_publish_is_listed_and_is_not_paid_for_twice,
+        keys_that_are_left_in_the_home_are_told_of_and_counted,
+        a_post_is_priced_first_and_keeps_its_draft_if_it_fails,
+        tokens_that_stand_out_are_spent_only_after_a_question,
+    )
 ]

@@ -3,12 +3,15 @@
 from __future__ import annotations
 
 import os
+import re
 from functools import partial
+
+from selenium.webdriver.common.keys import Keys
 
 from .articles import INSIDE
 from .browser import query, wait_for
-from .desk import Desk, Suite
-from .samples import png, write_noise
+from .desk import MEGABYTE, NEWEST, Desk, Suite
+from .samples import page_saying, pdf, png, write_noise
 from .stories import Feed, keep, row
 
 
@@ -67,6 +70,63 @@ def only_a_picture_without_its_end_is_called_cut(desk: Desk) -> None:
       return verdicts;
     })""")
     assert verdicts == [False, False, True] * 3, verdicts
+
+
+def a_wait_counts_compression_and_what_has_arrived(desk: Desk) -> None:
+    tab = desk.tab
+
+    def wait_s() -> int:
+        return int(re.findall(r"^about (\d+) seconds?$", tab.text("#item-wait"))[0])
+
+    # The lane brings 2 MB in a minute.
+    content = os.urandom(MEGABYTE) + bytes(20 * MEGABYTE)
+    desk.look_up(desk.publish(desk.write("sparse.bin", content)))
+    assert 25 < wait_s() < 45
+    key = desk.publish(desk.write("dense.bin", os.urandom(MEGABYTE)))
+    desk.look_up(key)
+    tab.shows("#item-name", "dense.bin")
+    whole_s = wait_s()
+    desk.start()
+    desk.reach(MEGABYTE // 3)
+    desk.steer("Pause")
+    wait_for(lambda: wait_s() < whole_s * 0.75)
+    desk.reopen("reader")
+    desk.look_up(key)
+    assert whole_s * 0.1 < wait_s() < whole_s * 0.75
+
+
+def a_folder_has_the_size_of_its_files(desk: Desk) -> None:
+    for number in range(1000):
+        desk.write(f"many/{number:070}.txt", b"x" * 129)
+    desk.review(desk.files / "many")
+    key = desk.confirm()
+    desk.tab.shows(NEWEST, "129 kB")
+    desk.look_up(key)
+    desk.tab.until(f"{query('#item-size')}.innerText == '129 kB'")
+    desk.save()
+    assert "129 kB" in desk.tab.text(NEWEST)
+
+
+def a_pdf_shows_values_and_says_when_a_number_is_unchecked(desk: Desk) -> None:
+    tab = desk.tab
+    field = "/Subtype/Widget/FT/Tx/V(95,000)/Rect[0 0 595 420]/AP<</N 5 0 R>>"
+    form = pdf(
+        [b""],
+        catalog="/AcroForm<</NeedAppearances true>>",
+        page=f"/Annots[<<{field}>>]",
+    )
+    show(desk, "form.pdf", form)
+    tab.shows(".sheet .undrawn", "95,000")
+    show(desk, "scan.pdf", pdf([page_saying(str(it), 33_000) for it in range(1, 25)]))
+    tab.shows(".pdf .count", "of 24")
+    assert not tab.sees(".unchecked")
+    tab.click(".pdf .number")
+    tab.control("a")
+    tab.press("12", Keys.ENTER)
+    tab.shows(".unchecked", "not checked")
+    tab.click(".unchecked button")
+    tab.until(f"{query('.unchecked')}.hidden")
+    assert tab.text(".sheet .words").strip() == "12"
 
 
 def a_damaged_key_closes_the_last_card(desk: Desk) -> None:
@@ -197,6 +257,14 @@ SUITES = [
             a_damaged_key_closes_the_last_card,
             a_question_never_takes_over_another,
             the_next_story_does_not_inherit_a_correction,
+        ],
+    ),
+    Suite("reader", [a_wait_counts_compression_and_what_has_arrived]),
+    Suite(
+        "desk",
+        [
+            a_folder_has_the_size_of_its_files,
+            a_pdf_shows_values_and_says_when_a_number_is_unchecked,
         ],
     ),
     Suite("reader", [a_fourth_browser_download_is_refused_in_words]),

@@ -25,6 +25,19 @@ use crate::{home::Home, service::derive};
 const VERSION: u8 = 1;
 /// A period of the allowance and a day, so that a publish can wait for a renewal.
 const AGE_MAX: Duration = Duration::from_secs(31 * 24 * 3600);
+/// An empty file with this ending says that its checkpoint's publish has given a key.
+const FINISHED: &str = "finished";
+
+/// The checkpoints that publishes and posts have left in a home.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LeftPublishing {
+    /// How many are of a finished publish, whose key was not passed on.
+    pub keys: usize,
+    /// Whether there are others. One from before 0.6 may be of a finished publish too.
+    pub has_unfinished: bool,
+    /// When the newest was written.
+    pub written: SystemTime,
+}
 
 /// A home's checkpoints, one file for each ticket.
 pub struct Journals {
@@ -85,9 +98,7 @@ impl Checkpoints for Journals {
 
     fn remove(&self, ticket: &Ticket) {
         let _turn = self.turn.lock();
-        let _ = fs::remove_file(self.of(ticket).path);
-        // Left empty, the folder would still show when the last publish ended.
-        let _ = fs::remove_dir(&self.folder);
+        let _ = remove(&self.folder, [self.of(ticket).path]);
     }
 }
 
@@ -146,11 +157,52 @@ pub(crate) fn exists(home: &Home, ticket: &Ticket) -> bool {
     folder.exists() && home.secret().is_ok_and(|secret| folder.join(name(&secret, ticket)).exists())
 }
 
-/// When the newest checkpoint was written, of those that got beyond their header.
-pub fn last_written(folder: &Path) -> Option<SystemTime> {
+/// Notes that the publish with this ticket has given its key.
+pub(crate) fn note_finished(home: &Home, ticket: &Ticket) {
+    let Ok(secret) = home.secret() else { return };
+    let path = home.checkpoints_path().join(name(&secret, ticket));
+    if path.exists() {
+        let _ = private_options().create(true).append(true).open(path.with_extension(FINISHED));
+    }
+}
+
+/// Every checkpoint of `home` but those under these tickets.
+pub(crate) fn all_except(home: &Home, tickets: &[Ticket]) -> io::Result<Vec<PathBuf>> {
+    let folder = home.checkpoints_path();
+    let entries = match folder.read_dir() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries?,
+    };
+    let secret = home.secret().map_err(io::Error::other)?;
+    let spared = Vec::from_iter(tickets.iter().map(|ticket| folder.join(name(&secret, ticket))));
+    let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    paths.retain(|path| path.extension().is_none() && !spared.contains(path));
+    Ok(paths)
+}
+
+/// What those of these checkpoints stand for that got beyond their header.
+pub(crate) fn describe(paths: &[PathBuf]) -> Option<LeftPublishing> {
     let bare = (4 + NONCE_LEN + CHECKPOINT_HEADER_BYTES + AES_256_GCM.tag_len()) as u64;
-    let files = folder.read_dir().ok()?.flatten().filter_map(|entry| entry.metadata().ok());
-    files.filter(|file| file.len() != bare).filter_map(|file| file.modified().ok()).max()
+    let begun = Vec::from_iter(paths.iter().filter_map(|path| {
+        let written = path.metadata().ok().filter(|file| file.len() != bare)?.modified().ok()?;
+        Some((written, path.with_extension(FINISHED).exists()))
+    }));
+    let keys = begun.iter().filter(|(_, is_finished)| *is_finished).count();
+    let written = begun.iter().map(|(written, _)| *written).max()?;
+    Some(LeftPublishing { keys, has_unfinished: keys < begun.len(), written })
+}
+
+/// Removes these checkpoints from their `folder`.
+pub(crate) fn remove(folder: &Path, paths: impl IntoIterator<Item = PathBuf>) -> io::Result<()> {
+    for path in paths.into_iter().flat_map(|path| [path.with_extension(FINISHED), path]) {
+        match fs::remove_file(path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => {}
+        }
+    }
+    // Left empty, the folder would still show when the last publish ended.
+    let _ = fs::remove_dir(folder);
+    Ok(())
 }
 
 /// Removes the checkpoints of publishes that nobody came back to. Their age goes by the stewards'
@@ -163,10 +215,8 @@ fn expire_in(folder: &Path, signed_at: Duration) {
     let Ok(entries) = folder.read_dir() else { return };
     let now = SystemTime::now().min(SystemTime::UNIX_EPOCH + signed_at);
     let age = |it: &fs::DirEntry| now.duration_since(it.metadata().ok()?.modified().ok()?).ok();
-    for entry in entries.flatten().filter(|it| age(it).is_some_and(|age| age > AGE_MAX)) {
-        let _ = fs::remove_file(entry.path());
-    }
-    let _ = fs::remove_dir(folder);
+    let old = entries.flatten().filter(|it| age(it).is_some_and(|age| age > AGE_MAX));
+    let _ = remove(folder, old.map(|entry| entry.path()));
 }
 
 /// Dates a file that a slow clock has just written, or it would look old once the clock is set.
@@ -218,7 +268,7 @@ mod tests {
         fs::write(&journal.path, []).unwrap();
         for is_unfinished in [false, true] {
             journal.append(&[3; CHECKPOINT_HEADER_BYTES], false).unwrap();
-            assert_eq!(last_written(folder.path()).is_some(), is_unfinished);
+            assert_eq!(describe(std::slice::from_ref(&journal.path)).is_some(), is_unfinished);
         }
     }
 

@@ -25,6 +25,7 @@ mod token_file;
 mod visits;
 
 pub use allowance::Allowance;
+pub use checkpoint::LeftPublishing;
 pub use entrance::Entrance;
 pub use error::Error;
 pub use feed_secret::{FeedFileError, write_feed_secret};

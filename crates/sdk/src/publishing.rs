@@ -1,6 +1,6 @@
 //! Publishing through a running client. The paid work itself is [`shelf_client::Work`].
 
-use std::{io, sync::Arc, thread, time::SystemTime};
+use std::{io, sync::Arc, thread};
 
 use bytes::Bytes;
 use futures::stream;
@@ -10,7 +10,7 @@ use tokio::{io::AsyncRead, sync::mpsc};
 use tokio_util::io::StreamReader;
 
 use crate::{
-    Error, Service, checkpoint,
+    Error, LeftPublishing, Service, checkpoint,
     home::Home,
     source::{Source, SourceError, no_worker},
 };
@@ -83,7 +83,9 @@ impl Service {
             },
             error => error.into(),
         })?;
+        let ticket = source.ticket();
         self.host().blocking(move || source.ensure_unchanged()).await?;
+        self.note_finished(ticket).await;
         Ok(key)
     }
 
@@ -113,7 +115,17 @@ impl Service {
         progress: &Progress,
     ) -> Result<FileKey, PublishError> {
         let ticket = ticket.or(draft.ticket);
-        self.client().publish(Draft { ticket, ..draft }, source, progress).await
+        let key = self.client().publish(Draft { ticket, ..draft }, source, progress).await?;
+        self.note_finished(ticket).await;
+        Ok(key)
+    }
+
+    /// Has [`Self::unfinished_publishing`] count this publish's key until its checkpoint is removed.
+    pub async fn note_finished(&self, ticket: Option<Ticket>) {
+        if let Some(ticket) = ticket {
+            let home = self.home().clone();
+            self.host().blocking(move || checkpoint::note_finished(&home, &ticket)).await;
+        }
     }
 
     /// Removes what would let the publish of this source resume.
@@ -121,26 +133,28 @@ impl Service {
         self.client().remove_checkpoint(*ticket).await;
     }
 
-    /// When a publish or a post that has not finished last got further. `None` if there is none,
-    /// or while one is running.
-    pub async fn unfinished_publishing(&self) -> Option<SystemTime> {
-        let folder = self.home().checkpoints_path();
-        let written = self.host().blocking(move || checkpoint::last_written(&folder)).await;
-        written.filter(|_| !self.client().is_publishing())
+    /// What publishes and posts have left, apart from running ones and those with these tickets.
+    pub async fn unfinished_publishing(&self, mut except: Vec<Ticket>) -> Option<LeftPublishing> {
+        except.extend(self.client().tickets_in_use());
+        let home = self.home().clone();
+        let describe = move || checkpoint::describe(&checkpoint::all_except(&home, &except).ok()?);
+        self.host().blocking(describe).await
     }
 
-    /// Removes every checkpoint, so that what they have paid for is lost.
-    pub async fn forget_unfinished_publishing(&self) -> Result<(), PublishError> {
-        if self.client().is_publishing() {
+    /// Removes every checkpoint but those with these tickets. What they have paid for is lost, and
+    /// so are the keys that they could give again.
+    pub async fn forget_unfinished_publishing(
+        &self,
+        except: Vec<Ticket>,
+    ) -> Result<(), PublishError> {
+        if self.client().tickets_in_use().iter().any(|ticket| !except.contains(ticket)) {
             return Err(PublishError::UnderWay);
         }
-        let folder = self.home().checkpoints_path();
-        match self.host().blocking(move || std::fs::remove_dir_all(folder)).await {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                Err(PublishError::Checkpoint(error))
-            }
-            _ => Ok(()),
-        }
+        let home = self.home().clone();
+        let remove = move || {
+            checkpoint::remove(&home.checkpoints_path(), checkpoint::all_except(&home, &except)?)
+        };
+        self.host().blocking(remove).await.map_err(PublishError::Checkpoint)
     }
 
     async fn draft_of(&self, source: &Arc<Source>) -> Result<Draft, SourceError> {

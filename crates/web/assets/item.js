@@ -35,11 +35,13 @@ export async function openItem(key, { into, signal, onClose, copies = [], keepsL
   signal = AbortSignal.any([nextOpening(), signal].filter(Boolean));
   const found = await call("open", { key }, { signal });
   const stories = await call("item-stories", { item: found.item }, { signal });
+  const savedShare = await call("saved-share", { item: found.item }, { signal });
   closeItem();
-  item = { ...found, key, into, onClose, copies, changes: state.feeds.changes };
+  item = { ...found, savedShare, key, into, onClose, copies, changes: state.feeds.changes };
   showStories(stories);
   setText(byId("item-name"), (copies.length > 0 && stories[0]?.title) || item.name || "Untitled");
-  setText(byId("item-size"), bytes(item.size));
+  // A folder's size counts its list of files until that has come.
+  setText(byId("item-size"), `${item.folder ? "at most " : ""}${bytes(item.size)}`);
   byId("other-copy").hidden = copies.length < 2;
   setText(byId("save"), item.folder ? "Save the whole folder" : "Save");
   offerToView(found);
@@ -50,7 +52,7 @@ export async function openItem(key, { into, signal, onClose, copies = [], keepsL
   focusItem();
   // A story takes the place of the list, which may have been scrolled far down.
   if (byId("item-name").getBoundingClientRect().top < 0) scrollTo(0, 0);
-  if (item.folder) showListing(item.item, { save: (file) => inItem(() => save(file)), view: show, listed: () => inItem(showFront) });
+  if (item.folder) showListing(item.item, { save: (file) => inItem(() => save(file)), view: show, sized: showSize, listed: () => inItem(showFront) });
   // These cost a few seconds of the lane at most, and are what the reader came for.
   const isQuiet = item.viewer === "text" || item.viewer === "image";
   const isCheap = item.isReady || (copies.length > 0 && item.size <= SMALL_BYTES_MAX);
@@ -110,12 +112,29 @@ const showPosts = onChange((stories) => {
   byId("item-posts").replaceChildren(...(stories.length > 0 ? stories.flatMap(post) : [nobody]));
 });
 
+function showSize(size) {
+  setText(byId("item-size"), bytes(size));
+}
+
 function showWait() {
-  setText(byId("item-wait"), item.isReady ? "None: it has arrived" : `about ${duration(fetchSeconds(item.size) + ADDED_SECONDS)}`);
+  const { isReady, size, storedBytes, savedShare, storyShare } = item;
+  const seconds = fetchSeconds((storedBytes ?? size) * (1 - Math.max(savedShare, storyShare))) + ADDED_SECONDS;
+  setText(byId("item-wait"), isReady ? "None: it has arrived" : `${storedBytes === null ? "at most" : "about"} ${duration(seconds)}`);
+}
+
+/** What is on the disk changes as saves go on or are cancelled. */
+async function updateSavedShare(transfers) {
+  const saves = JSON.stringify(transfers.filter(({ kind }) => kind === "save").map(({ id, done, phase }) => [id, done, phase]));
+  if (!item || item.isMeasuring || item.saves === saves) return;
+  const asked = Object.assign(item, { saves, isMeasuring: true });
+  asked.savedShare = await call("saved-share", { item: item.item }).catch(() => 0);
+  asked.isMeasuring = false;
+  if (item === asked) showWait();
 }
 
 function showStories(stories) {
   item.isReady = stories.some(({ ready }) => ready);
+  item.storyShare = Math.max(0, ...stories.map(({ arrived }) => Math.min(1, arrived / item.size || 0)));
   showWait();
   showPosts(stories);
 }
@@ -157,10 +176,11 @@ async function download(href) {
   make("a", { href, download: "" }).click();
 }
 
-onState(({ saveFolder, feeds }) => {
+onState(({ saveFolder, feeds, transfers }) => {
   setText(byId("save-folder"), saveFolder);
   if (item) showWait();
   updateStories(feeds);
+  updateSavedShare(transfers);
 });
 byId("other-copy").onclick = () => replaceItem(item.copies[(item.copies.indexOf(item.key) + 1) % item.copies.length], item.copies);
 byId("save").onclick = () => inItem(() => save(item));

@@ -13,7 +13,7 @@ const list = byId("files");
 const nextListing = latest();
 let folder = null;
 
-/** `actions` has a `save` and a `view`, which each take a file, and `listed`, which runs when the list has come. */
+/** `actions` has a `save` and a `view`, which each take a file, `sized`, which takes the size of all files, and `listed`, which runs when the list has come. */
 export function showListing(item, actions) {
   folder = { item, actions };
   byId("listing").hidden = false;
@@ -46,7 +46,8 @@ async function showPage(skip) {
 
 async function fetchPage(skip) {
   const search = { item: folder.item, filter: byId("filter").value, skip };
-  const { files, matches } = await call("files", search, { signal: nextListing() });
+  const { files, matches, bytes: size } = await call("files", search, { signal: nextListing() });
+  folder.actions.sized(size);
   const rows = files.map((file) => row({ ...file, item: folder.item }));
   if (skip === 0) list.replaceChildren();
   list.append(...rows);

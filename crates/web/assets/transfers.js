@@ -12,13 +12,17 @@ import { isMoving, onState, refresh } from "/state.js";
 import { longList } from "/summary.js";
 import { showCard } from "/tabs.js";
 import { announce, attempt, button, byId, foreign, keyedRows, make, relabel, setText } from "/view.js";
-import { fetchSeconds } from "/waits.js";
+import { fetchSeconds, lineRate } from "/waits.js";
 
 /** The time left follows the speed over this long. */
 const SPEED_WINDOW_MS = 30_000;
 const SPEED_SETTLE_MS = 2000;
 
-const KEY_ADVICE = "Keep this key somewhere safe. It is not stored. Once you copy, post or clear it, nobody can make it again.";
+const KEY_ADVICE = "Keep this key somewhere safe.";
+const KEY_IS_GONE = "It is not stored, and nobody can make it again.";
+const KEY_IS_LEFT = "Until you copy, post or clear it, whoever has this computer and the unchanged file can make it again.";
+const KEY_STAYS_LEFT =
+  "The client stopped first, so copying it no longer keeps whoever has this computer and the unchanged file from making it again. To end that, run `lanternshelf open` and press “Forget it”.";
 const FAILURES = { save: "no file was saved", publish: "there is no key", post: "the post is not confirmed" };
 
 const act = (work) => () => attempt("transfers-error", work);
@@ -85,6 +89,11 @@ class Row {
     setText(this.origin, facts.filter(Boolean).join(" · "));
     setText(this.detail, this.describe());
     if (transfer.phase !== this.element.dataset.phase) this.enterPhase();
+    if (transfer.key) this.advise(transfer.resumable ? KEY_IS_LEFT : KEY_IS_GONE);
+  }
+
+  advise(text) {
+    setText(this.advice, `${KEY_ADVICE} ${text}`);
   }
 
   enterPhase() {
@@ -103,9 +112,10 @@ class Row {
     if (focused.hidden) byId("transfers-title").focus({ preventScroll: true });
     if (key) {
       const toFeed = Object.assign(button("Post to a feed", this.about(), () => draftPost(key)), { className: "to-feed" });
-      const box = keyBox(key, this.about(), "key", KEY_ADVICE, toFeed);
-      // If the client has gone, its notes of this publish expire by themselves.
-      box.addEventListener("copied", () => this.steer("copied").catch(() => {}));
+      this.advice = make("span");
+      const box = keyBox(key, this.about(), "key", this.advice, toFeed);
+      box.addEventListener("copied", act(() => this.steer("copied")));
+      addEventListener("locked", () => this.transfer.resumable && this.advise(KEY_STAYS_LEFT));
       this.element.append(box);
     }
     if (renamed?.length > 0) this.element.append(longList("Names that had to be changed", renamed, (line) => foreign(line)));
@@ -133,7 +143,7 @@ class Row {
 
   /** The speed counts only what crosses the network, and not what an earlier try had kept. */
   timeLeft() {
-    const { kind, size, done, moved } = this.transfer;
+    const { kind, size, storedBytes, done, moved } = this.transfer;
     const now = { at: performance.now(), moved };
     // Until the first bytes arrive, the wait says nothing about the speed.
     this.samples = moved === 0 ? [] : [...this.samples.filter(({ at }) => now.at - at < SPEED_WINDOW_MS), now];
@@ -141,7 +151,9 @@ class Row {
     if (now.at - first.at < SPEED_SETTLE_MS) return "";
     if (moved === first.moved) return ", waiting for the network";
     const rate = (1000 * (moved - first.moved)) / (now.at - first.at);
-    return `, about ${duration(kind === "save" ? fetchSeconds(size - done, rate) : (size - done) / rate)} left`;
+    // Content that comes faster than the line carries it is compressed.
+    const packing = Math.min((storedBytes ?? size) / size, lineRate() / rate);
+    return `, about ${duration(kind === "save" ? fetchSeconds((size - done) * packing, rate * packing) : (size - done) / rate)} left`;
   }
 }
 

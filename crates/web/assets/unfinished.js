@@ -1,7 +1,7 @@
 // What earlier saves and publishes have left on the disk, so that nothing stays there unseen.
 
 import { call } from "/api.js";
-import { bytes, moment } from "/format.js";
+import { bytes, counted, moment } from "/format.js";
 import { arrowKeys } from "/input.js";
 import { ask } from "/question.js";
 import { onState } from "/state.js";
@@ -20,19 +20,32 @@ async function load() {
   showRows(saves);
 }
 
-/** A listed transfer says more than the home can, which keeps no names. */
-async function loadPublishing(transfers) {
-  const isListed = transfers.some(({ kind, phase, resumable }) => resumable || (kind !== "save" && phase !== "done"));
-  const since = isListed ? null : await call("unfinished-publishing");
-  showCard(byId("unpublished-card"), since !== null);
-  if (since !== null) setText(byId("unpublished"), `A publish or post was left unfinished, or its key was not copied. It last got further at ${moment(since)}.`);
+/** Leaves out what a listed transfer stands for, which says more than the home can. */
+async function loadPublishing() {
+  const left = await call("unfinished-publishing");
+  showCard(byId("unpublished-card"), left !== null);
+  if (!left) return null;
+  const facts = [
+    left.keys > 0 && `${counted(left.keys, "finished publish has a key that was", "finished publishes have keys that were")} not copied while the client ran.`,
+    left.hasUnfinished && "A publish or post was left unfinished.",
+    `The latest progress was at ${moment(left.written)}.`,
+  ];
+  setText(byId("unpublished"), facts.filter(Boolean).join(" "));
+  return left;
 }
 
 async function forgetPublishing() {
-  const loss = "Whatever allowance it has used is lost, and publishing the same thing again is paid for in full.";
-  if (!(await ask("Forget all unfinished publishing?", { yes: "Forget it", no: "Keep it" }, loss))) return;
-  await call("forget-publishing");
-  await loadPublishing([]);
+  const left = await loadPublishing();
+  if (!left) return;
+  const { keys, hasUnfinished } = left;
+  const agreed = await ask(
+    keys > 0 ? `Forget ${counted(keys, "key")}${hasUnfinished ? " and all unfinished publishing" : ""}?` : "Forget all unfinished publishing?",
+    { yes: "Forget it", no: "Keep it" },
+    keys > 0 && `This destroys the way to ${counted(keys, "key")}. Without a copy of a key, nobody can get its file. To see a key again, publish the same file, unchanged, which costs nothing.`,
+    hasUnfinished && "If a publish that is counted as unfinished had just ended, or is from an older Lanternshelf, its key goes too.",
+    "Whatever allowance was used is lost, and publishing the same thing again is paid for in full.",
+  );
+  if (agreed) await call("forget-publishing", { keys }).finally(loadPublishing);
 }
 
 function row({ place, folder, size, modified }) {
@@ -56,7 +69,7 @@ onState(({ saveFolder, transfers }) => {
   // Listing locks each for a moment, which could hide it from a save that is just looking for its pieces.
   if (transfers.some(({ kind, phase, moved }) => kind === "save" && phase === "running" && moved === 0)) return;
   const now = JSON.stringify([saveFolder, transfers.map(({ id, phase, resumable }) => [id, phase, resumable])]);
-  if (now !== cause) inCard(() => Promise.all([load(), loadPublishing(transfers)]));
+  if (now !== cause) inCard(() => Promise.all([load(), loadPublishing()]));
   cause = now;
 });
 addEventListener("focus", () => (cause = null));

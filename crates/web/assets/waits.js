@@ -2,6 +2,9 @@
 
 import { state } from "/state.js";
 
+/** The bytes that the link brings each second, for now. */
+export const lineRate = () => Math.max(state.lane.rate, state.fastStart?.secondsLeft > 0 ? state.fastStart.rate : 0);
+
 /** A fast start brings what it has time for, and the lane the rest. Neither counts as faster than `measured`. */
 export function fetchSeconds(size, measured = Infinity) {
   const { secondsLeft = 0, rate } = state.fastStart ?? {};

@@ -35,6 +35,7 @@ pub fn routes(site: &Arc<Site>) -> Router {
         .route("/api/find", post(shelf::find))
         .route("/api/open", post(shelf::open))
         .route("/api/arrived", post(shelf::arrived))
+        .route("/api/saved-share", post(shelf::saved_share))
         .route("/api/close", post(shelf::close))
         .route("/api/files", post(listing::files))
         .route("/api/front", post(article::front))

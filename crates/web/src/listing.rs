@@ -86,8 +86,14 @@ impl Listing {
             let (name, size) = (path(index), entry(index).size());
             json!({ "entry": index, "viewer": names::presentation(&name).0, "name": name, "size": size })
         });
-        json!({ "files": files.collect::<Vec<_>>(), "matches": matches.len() })
+        let bytes = file_bytes(&self.manifest);
+        json!({ "files": files.collect::<Vec<_>>(), "matches": matches.len(), "bytes": bytes })
     }
+}
+
+/// A folder's size as people mean it, without its list of files.
+pub fn file_bytes(manifest: &Manifest) -> u64 {
+    manifest.entries().iter().filter_map(|entry| entry.size()).sum()
 }
 
 impl Words {

@@ -100,7 +100,11 @@ pub async fn post(site: Shared, Json(draft): Json<Draft>) -> Answer<String> {
     let stand_out = draft.stand_out;
     let (feed, post) = draft.check(&site).await?;
     site.transfers
-        .add(&site, Job::Post { feed: Arc::new(feed), post: post.into(), stand_out }, 0)
+        .add(
+            &site,
+            Job::Post { feed: Arc::new(feed), post: post.into(), stand_out },
+            Default::default(),
+        )
         .map(Json)
 }
 

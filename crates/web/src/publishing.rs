@@ -17,10 +17,11 @@ use zeroize::Zeroizing;
 use super::{
     Site,
     api::{Answer, Refusal, Shared},
+    listing::file_bytes,
     picker::Place,
     random_id,
     shelf::Pasted,
-    transfers::Job,
+    transfers::{Job, Size},
 };
 
 const OUTDATED: &str = "this summary is old. Choose the file again";
@@ -100,7 +101,9 @@ pub async fn publish(site: Shared, Json(named): Json<Named>) -> Answer {
     if cost.map(|cost| cost.due) > due {
         return Ok(Json(json!({ "changed": "its cost" })));
     }
-    let size = source.size().unwrap_or_default();
+    let content = source.size().unwrap_or_default();
+    let files = source.folder().map_or(content, |survey| file_bytes(&survey.manifest));
+    let size = Size { content, files, stored: None };
     site.transfers.add(&site, Job::Publish { source, hidden, stand_out: named.stand_out }, size)?;
     Ok(Json(json!({})))
 }

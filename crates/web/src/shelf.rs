@@ -158,6 +158,7 @@ pub async fn open(site: Shared, Json(opening): Json<Opening>) -> Answer {
         "item": item.id,
         "name": printable(&about.name),
         "size": about.size,
+        "storedBytes": item.publication.stored_bytes(),
         "folder": folder,
         "viewer": names::presentation(&item.part(None)?.save_name).0.filter(|_| !folder),
     });
@@ -168,6 +169,16 @@ pub async fn open(site: Shared, Json(opening): Json<Opening>) -> Answer {
 
 pub async fn arrived(site: Shared, Json(choice): Json<Choice>) -> Answer<usize> {
     Ok(Json(site.shelf.find(&choice.item)?.arrived.load(Ordering::Relaxed)))
+}
+
+/// The share of a publication that an unfinished save holds already.
+pub async fn saved_share(site: Shared, Json(choice): Json<Choice>) -> Answer<f64> {
+    let item = site.shelf.find(&choice.item)?;
+    let bytes = match site.transfers.bytes_arrived(&item.key) {
+        Some(listed) => listed,
+        None => site.service.bytes_arrived(&item.key).await,
+    };
+    Ok(Json((bytes as f64 / item.publication.about().size.max(1) as f64).min(1.0)))
 }
 
 pub async fn close(site: Shared, Json(choice): Json<Choice>) -> Json<()> {

@@ -1,14 +1,20 @@
 //! What earlier saves and publishes have left on the disk.
 
 use axum::Json;
-use serde_json::json;
+use serde::Deserialize;
+use serde_json::{Value, json};
 
 use super::{
-    api::{Answer, Shared},
+    api::{Answer, Refusal, Shared},
     names,
     picker::Place,
     unix_seconds,
 };
+
+#[derive(Deserialize)]
+pub struct Agreed {
+    keys: usize,
+}
 
 /// Those that no listed transfer can resume, newest first.
 pub async fn list(site: Shared) -> Answer {
@@ -28,13 +34,24 @@ pub async fn list(site: Shared) -> Answer {
     Ok(Json(views.collect()))
 }
 
-/// When an unfinished publish or post last got further, if there is one. The home knows no more.
-pub async fn publishing(site: Shared) -> Answer<Option<u64>> {
-    Ok(Json(site.service.unfinished_publishing().await.map(unix_seconds)))
+/// What the home has of publishes and posts that no listed transfer stands for. It knows no names.
+pub async fn publishing(site: Shared) -> Json<Option<Value>> {
+    let left = site.service.unfinished_publishing(site.transfers.checkpoints()).await;
+    Json(left.map(|left| {
+        let written = unix_seconds(left.written);
+        json!({ "keys": left.keys, "hasUnfinished": left.has_unfinished, "written": written })
+    }))
 }
 
-pub async fn forget_publishing(site: Shared) -> Answer<()> {
-    site.service.forget_unfinished_publishing().await.map(Json).map_err(|error| site.refusal(error))
+/// Forgets that, unless more keys would go than the user has agreed to.
+pub async fn forget_publishing(site: Shared, Json(agreed): Json<Agreed>) -> Answer<()> {
+    let listed = site.transfers.checkpoints();
+    let left = site.service.unfinished_publishing(listed.clone()).await;
+    if left.is_some_and(|left| left.keys > agreed.keys) {
+        return Err(Refusal::new("nothing was forgotten, since one more key would go by now"));
+    }
+    let forgotten = site.service.forget_unfinished_publishing(listed).await;
+    forgotten.map(Json).map_err(|error| site.refusal(error))
 }
 
 pub async fn remove(site: Shared, Json(place): Json<Place>) -> Answer<()> {

@@ -204,9 +204,9 @@ impl Client {
         self.publish_from(draft, || Some(&content[..]), &Progress::default()).await
     }
 
-    /// Whether a publish is writing a checkpoint now.
-    pub fn is_publishing(&self) -> bool {
-        self.publisher().is_ok_and(|publisher| publisher.tickets.any_in_use())
+    /// The tickets of the checkpoints that are being written now.
+    pub fn tickets_in_use(&self) -> Vec<Ticket> {
+        self.publisher().map(|publisher| publisher.tickets.in_use()).unwrap_or_default()
     }
 
     /// Removes what would let the publish with this ticket be repeated at no cost.

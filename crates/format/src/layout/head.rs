@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::{
-    Fields, NAME_BYTES_MAX, OpenError, SIZE_MAX,
-    node::{Node, Piece},
+    Fields, NAME_BYTES_MAX, OpenError, PIECE_BYTES, SIZE_MAX,
+    node::{ENTRY_BYTES, Node, Piece, RUN_BYTES_MAX},
     piece::{self, Salt},
     top_level,
 };
@@ -15,6 +15,7 @@ use crate::{
     hashing::{Hash, Label},
     key::FileKey,
     stack::Span,
+    stripe::STRIPE_DATA_BYTES,
 };
 
 /// A head's length without its name and its node.
@@ -91,6 +92,30 @@ impl Head {
     /// The top of the index.
     pub fn top(&self) -> &Node {
         &self.top
+    }
+
+    /// How many bytes a fetch of all the content brings. Past 16 MiB it is an estimate, and past
+    /// 8 GiB the head does not tell.
+    pub fn stored_bytes(&self) -> Option<u64> {
+        let pieces = self.top.pieces(&(0..u64::MAX));
+        match self.top.level() {
+            0 => Some(pieces.iter().map(|piece| piece.span.bytes.len() as u64).sum()),
+            1 if self.coding == Coding::Deflate => {
+                // A node's length shows how many stacks it names. It shares one with the next node.
+                let further_stacks = |node: &Piece| {
+                    let listed =
+                        (node.content.end - node.content.start).div_ceil(PIECE_BYTES as u64);
+                    let runs = node.span.bytes.len().saturating_sub(listed as usize * ENTRY_BYTES);
+                    runs.div_ceil(RUN_BYTES_MAX).saturating_sub(1) as u64
+                };
+                let stacks: u64 = pieces.iter().map(further_stacks).sum();
+                // The stack before the root may have any length.
+                let halves = (2 * stacks).saturating_sub(1);
+                let bytes = halves * STRIPE_DATA_BYTES as u64 / 2 + u64::from(self.root.bytes.end);
+                Some(bytes.min(self.about.size))
+            }
+            _ => (self.coding == Coding::Plain).then_some(self.about.size),
+        }
     }
 
     /// The verified content of a piece of level 0, from the bytes at its span.

@@ -25,6 +25,18 @@ fn files_around_every_boundary_come_back_exact() {
 }
 
 #[test]
+fn the_head_tells_about_how_much_a_fetch_brings() {
+    let mixed = [noise("a", NODE), text(NODE), vec![0; NODE]].concat();
+    for source in [&text(NODE / 2)[..], &vec![0; 2 * NODE], &mixed[..NODE + 1], &mixed] {
+        let mut shelf = Shelf::default();
+        let key = shelf.publish(1, "memo", source);
+        let stored: usize = shelf.loads.values().map(|load| load.len()).sum();
+        let told = shelf.head(&key).unwrap().stored_bytes().unwrap() as usize;
+        assert!(told.abs_diff(stored) < stored / 20, "{told} for {stored}");
+    }
+}
+
+#[test]
 fn the_root_never_overflows_however_closely_the_tail_fits() {
     let (source, name) = (noise("b", 2 * STACK), "n".repeat(NAME_BYTES_MAX));
     for size in (STACK - 2500..STACK).chain(2 * STACK - 3000..2 * STACK).step_by(17) {

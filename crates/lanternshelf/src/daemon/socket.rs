@@ -177,6 +177,7 @@ async fn perform(
             };
             let client = service.client().standing_out(stand_out);
             let key = client.publish_from(draft, open, progress).await?;
+            service.note_finished(ticket).await;
             Reply::Published(key.expose_text())
         }
         Request::Cost { stripes, ticket } => {

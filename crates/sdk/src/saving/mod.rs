@@ -173,6 +173,13 @@ impl Service {
         self.host().blocking(move || unfinished::list(found)).await
     }
 
+    /// About how much of this publication an unfinished save in the home's save folders holds.
+    pub async fn bytes_arrived(&self, key: &FileKey) -> u64 {
+        let Ok(path) = self.partial_path(key, &Destination::new("any")) else { return 0 };
+        let found = self.unfinished_elsewhere().await;
+        self.host().blocking(move || unfinished::bytes_arrived(&path, &found)).await
+    }
+
     async fn unfinished_elsewhere(&self) -> Vec<PathBuf> {
         let home = self.home().clone();
         elsewhere::search(self.host().blocking(move || home.save_folders()).await).await

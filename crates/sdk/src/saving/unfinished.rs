@@ -57,11 +57,22 @@ pub(super) fn create(path: &Path) -> io::Result<Option<FolderLock>> {
     }
 }
 
+/// The part of an unfinished save's name that stands for what is saved.
+fn content(path: &Path) -> Option<&str> {
+    path.file_name()?.to_str()?.get(..PREFIX.len() + CONTENT_CHARS + 1)
+}
+
+/// About the most that any of `others` holds of the content of a save at `path`. It locks none.
+pub(super) fn bytes_arrived(path: &Path, others: &[PathBuf]) -> u64 {
+    let held = |other: &PathBuf| {
+        let files = tree_of(other).filter_map(|entry| entry.ok()?.metadata().ok());
+        files.filter(|it| it.is_file()).map(|it| disk::bytes_held(&it).min(it.len())).sum()
+    };
+    others.iter().filter(|other| content(other) == content(path)).map(held).max().unwrap_or(0)
+}
+
 /// Fills the empty `folder` at `path` from an idle save of the same content among `others`.
 pub(super) fn adopt(path: &Path, folder: &FolderLock, others: &[PathBuf]) {
-    let content = |path: &Path| {
-        Some(path.file_name()?.to_str()?.get(..PREFIX.len() + CONTENT_CHARS + 1)?.to_owned())
-    };
     for other in others.iter().filter(|other| content(other) == content(path)) {
         let Ok(Some(lock)) = lock(other) else { continue };
         if !is_empty(other) {

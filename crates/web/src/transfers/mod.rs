@@ -10,13 +10,15 @@ use axum::Json;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::Value;
+use shelf_client::Ticket;
 use shelf_sdk::{FileKey, Service, saving::Destination};
 
-pub use self::transfer::Job;
+pub use self::transfer::{Job, Size};
 use self::transfer::{Phase, Save, Transfer};
 use super::{
     Site,
     api::{Answer, Refusal, Shared},
+    listing::file_bytes,
     names,
     shelf::Choice,
 };
@@ -53,19 +55,45 @@ impl Transfers {
     }
 
     /// Removes the checkpoints of the publishes that gave `key`, which is safe elsewhere now.
-    async fn release(&self, key: &FileKey, service: &Service) {
-        let tickets: Vec<_> = {
-            let mut list = self.0.lock();
-            let same = list.iter_mut().filter(|transfer| transfer.key() == Some(key));
-            same.filter_map(Transfer::take_checkpoint).collect()
-        };
+    async fn release(&self, key: &FileKey, service: &Service) -> Result<(), Refusal> {
+        let gave_key = |transfer: &Transfer| transfer.key() == Some(key);
+        let tickets: Vec<_> = self
+            .0
+            .lock()
+            .iter()
+            .filter(|it| gave_key(it))
+            .filter_map(Transfer::checkpoint)
+            .collect();
         for ticket in tickets {
             service.remove_checkpoint(&ticket).await;
+            if !matches!(service.client().has_checkpoint(ticket).await, Ok(false)) {
+                return Err(Refusal::new(
+                    "this computer can still make that key again, since its notes of the publish \
+                     are in use or cannot be deleted. Try again later",
+                ));
+            }
         }
+        for transfer in self.0.lock().iter_mut().filter(|it| gave_key(it)) {
+            transfer.phase = Phase::Published { key: key.clone(), checkpoint: None };
+        }
+        Ok(())
+    }
+
+    /// The checkpoints that listed publishes can use.
+    pub fn checkpoints(&self) -> Vec<Ticket> {
+        self.0.lock().iter().filter_map(Transfer::checkpoint).collect()
+    }
+
+    /// How far the listed save of all of this publication has got, once it knows.
+    pub fn bytes_arrived(&self, key: &FileKey) -> Option<u64> {
+        let is_whole = |save: &Save| save.key == *key && save.to.only.is_none();
+        let list = self.0.lock();
+        let same = list.iter().find(|it| it.unfinished_save().is_some_and(is_whole));
+        same.map(Transfer::done).filter(|done| *done > 0)
     }
 
     /// Lists and starts a job, and returns its id.
-    pub fn add(&self, site: &Arc<Site>, job: Job, size: u64) -> Result<String, Refusal> {
+    pub fn add(&self, site: &Arc<Site>, job: Job, size: Size) -> Result<String, Refusal> {
         let (ticket, mut list) = (job.ticket(), self.0.lock());
         // The new row goes on from a stopped one of the same source, which would then pay again.
         list.retain(|it| !(it.is_stopped() && ticket.is_some() && it.job.ticket() == ticket));
@@ -129,9 +157,20 @@ pub async fn save(site: Shared, Json(choice): Json<Choice>) -> Answer<()> {
         return resume(&site, &id, true).await.map(Json);
     }
     let path = free_path(&site, part.save_name, None).await?;
+    let content = part.range.end - part.range.start;
+    let is_whole = part.only.is_none();
+    let size = Size {
+        content,
+        files: item
+            .listing
+            .get()
+            .filter(|_| is_whole)
+            .map_or(content, |it| file_bytes(&it.manifest)),
+        stored: item.publication.stored_bytes().filter(|_| is_whole),
+    };
     let to = Destination { only: part.only, ..Destination::new(path) };
     let job = Job::Save(Box::new(Save { key: item.key.clone(), name: part.name, to }));
-    site.transfers.add(&site, job, part.range.end - part.range.start).map(|_| Json(()))
+    site.transfers.add(&site, job, size).map(|_| Json(()))
 }
 
 pub async fn steer(site: Shared, Json(steering): Json<Steering>) -> Answer<()> {
@@ -139,15 +178,12 @@ pub async fn steer(site: Shared, Json(steering): Json<Steering>) -> Answer<()> {
     match steering.action {
         Action::Pause => site.transfers.with(id, Transfer::pause)?,
         Action::Resume => resume(&site, id, false).await?,
-        Action::Clear => {
-            let checkpoint = site.transfers.take(id, true)?.take_checkpoint();
-            if let Some(ticket) = checkpoint {
-                site.service.remove_checkpoint(&ticket).await;
-            }
-        }
-        Action::Copied => {
+        Action::Clear | Action::Copied => {
             if let Some(key) = site.transfers.with(id, |it| it.key().cloned())? {
-                site.transfers.release(&key, &site.service).await;
+                site.transfers.release(&key, &site.service).await?;
+            }
+            if matches!(steering.action, Action::Clear) {
+                site.transfers.take(id, true)?;
             }
         }
         Action::Cancel => {

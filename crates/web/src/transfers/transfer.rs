@@ -51,11 +51,22 @@ pub struct Save {
     pub to: Destination,
 }
 
+/// How much a transfer moves.
+#[derive(Clone, Copy, Default)]
+pub struct Size {
+    /// As its progress is counted. A folder's has the list of files.
+    pub content: u64,
+    /// As the user is told.
+    pub files: u64,
+    /// As it is sent, after compression, if that is known.
+    pub stored: Option<u64>,
+}
+
 pub struct Transfer {
     pub id: String,
     pub job: Job,
     pub phase: Phase,
-    size: u64,
+    size: Size,
     started: SystemTime,
     progress: Progress,
     /// How far earlier runs got. A resumed run counts from zero again, quickly.
@@ -86,7 +97,7 @@ pub enum Phase {
 
 impl Transfer {
     /// It starts out paused.
-    pub fn new(job: Job, size: u64) -> Self {
+    pub fn new(job: Job, size: Size) -> Self {
         let (id, started, progress) = (random_id(), SystemTime::now(), Progress::default());
         let phase = Phase::Paused;
         Self { id, job, phase, size, started, progress, reached: 0 }
@@ -112,12 +123,12 @@ impl Transfer {
         if let Phase::Published { key, .. } = &self.phase { Some(key) } else { None }
     }
 
-    /// The ticket of a finished publish's checkpoint, once.
-    pub fn take_checkpoint(&mut self) -> Option<Ticket> {
-        if let Phase::Published { checkpoint, .. } = &mut self.phase {
-            checkpoint.take()
+    /// The ticket of the checkpoint that this can still use.
+    pub fn checkpoint(&self) -> Option<Ticket> {
+        if let Phase::Published { checkpoint, .. } = self.phase {
+            checkpoint
         } else {
-            None
+            self.job.ticket()
         }
     }
 
@@ -165,10 +176,13 @@ impl Transfer {
                 ("post", printable(&post.title), printable(feed.name()))
             }
         };
+        let Size { content, files, stored } = self.size;
+        let shown = |bytes: u64| (bytes as f64 / content.max(1) as f64 * files as f64).round();
         let mut view = json!({
             "id": self.id, "kind": kind, "name": name, "where": place,
-            "started": unix_seconds(self.started), "size": self.size, "done": self.done(),
-            "moved": self.progress.done().saturating_sub(self.progress.reused()),
+            "started": unix_seconds(self.started), "size": files, "storedBytes": stored,
+            "done": shown(self.done()) as u64,
+            "moved": shown(self.progress.done().saturating_sub(self.progress.reused())) as u64,
         });
         view["phase"] = json!(match &self.phase {
             Phase::Running { .. } if self.progress.sealing() => "sealing",
@@ -199,8 +213,8 @@ impl Transfer {
         view
     }
 
-    fn done(&self) -> u64 {
-        self.progress.done().max(self.reached).min(self.size)
+    pub fn done(&self) -> u64 {
+        self.progress.done().max(self.reached).min(self.size.content)
     }
 }
 
@@ -239,7 +253,8 @@ impl Job {
                 let key = post.key.clone();
                 let posted =
                     site.service.feeds().post_standing_out(&feed, *post, stand_out).await?;
-                site.transfers.release(&key, &site.service).await;
+                // The key's row says so if this fails.
+                let _ = site.transfers.release(&key, &site.service).await;
                 Ok(Phase::Posted(posted))
             }
         }

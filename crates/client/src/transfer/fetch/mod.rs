@@ -91,6 +91,11 @@ impl Publication {
         self.0.head.about()
     }
 
+    /// About how many bytes the network sends for all of it, if the head tells.
+    pub fn stored_bytes(&self) -> Option<u64> {
+        self.0.head.stored_bytes()
+    }
+
     /// Whether all of it was fetched ahead, so that reading it asks nothing of the network.
     pub fn has_arrived(&self) -> bool {
         self.0.origin.prefetched.as_ref().is_some_and(|prefetched| prefetched.is_whole())

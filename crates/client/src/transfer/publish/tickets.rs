@@ -62,8 +62,8 @@ impl Tickets {
         *self.store.lock() = store;
     }
 
-    pub(in crate::transfer) fn any_in_use(&self) -> bool {
-        !self.in_use.lock().is_empty()
+    pub(in crate::transfer) fn in_use(&self) -> Vec<Ticket> {
+        self.in_use.lock().iter().copied().collect()
     }
 
     /// `None` if another publish still has the checkpoint after `patience`.
