@@ -108,6 +108,7 @@ fn replay(seed: u64, brief: bool) -> bool {
     let violations: String = report.violations.iter().map(|it| format!(" | {it}")).collect();
     println!(
         "{seed} {} {:?} digest={:016x} seconds={} faults={} publishes={} fetches={} \
+         posts={} closings={} forks={} tokens={} decisions={} \
          fast_fetches={} surrounded={} slowest_fetch={:.1} slowest_repair={}{violations}",
         if violations.is_empty() { "ok" } else { "FAILED" },
         scenario.story,
@@ -116,6 +117,11 @@ fn replay(seed: u64, brief: bool) -> bool {
         report.faults,
         report.publishes,
         report.fetches,
+        report.posts,
+        report.closings,
+        report.forks,
+        report.tokens,
+        report.decisions,
         report.fast_fetches,
         report.surrounded,
         report.slowest_fetch.as_secs_f64(),

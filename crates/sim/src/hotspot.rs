@@ -90,9 +90,13 @@ impl Hotspot {
             for (index, numbers) in batches.enumerate() {
                 run.read(numbers).await;
                 if index == 0 {
-                    let _ =
-                        repaired::wait(&run.cluster, &[destroyed.stripe].into(), since, |_| true)
-                            .await;
+                    let _ = repaired::wait(
+                        &run.cluster,
+                        &Vec::from_iter(addresses(destroyed.stripe)),
+                        since,
+                        |_| true,
+                    )
+                    .await;
                     run.outcome.repair_took = since.elapsed();
                     run.outcome.copies_back = run.cluster.census().holders(&destroyed).count();
                     run.outcome.blocks_written = run.blocks_written() - written;

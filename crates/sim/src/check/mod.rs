@@ -1,14 +1,18 @@
 //! One checker for each promise. They look only at disks, wires, logs and what clients return.
 
+pub mod entries;
 pub mod exact;
 mod fast;
 pub mod kept;
 pub mod noise;
+pub mod notices;
 pub mod reclaimed;
 pub mod repaired;
+pub mod rows;
 pub mod saved;
 pub mod steady;
 pub mod timely;
+pub mod tokens;
 
 use std::{fmt, time::Duration};
 
@@ -28,8 +32,39 @@ pub enum Promise {
     P6,
     /// Nothing is evicted, and a full network says so.
     P7,
-    /// Sealed copies never give way, and the remains of other uploads do.
+    /// Sealed copies never give way (C3), and the remains of other uploads do.
     R17,
+    /// An unharmed holder has every notice that it signed for on its disk, or a descendant.
+    F1,
+    /// After the faults and one more post, a new follower lists every confirmed entry that has an
+    /// unharmed signer, unless the feed is closed.
+    F2,
+    /// Holders that have compared have equal heads.
+    F3,
+    /// Replays never take a feed past its bound.
+    F4,
+    /// With at most a tenth at fault, confirmed numbers are unique and rise.
+    F5,
+    /// A holder never loses its strictest closing.
+    F6,
+    /// A confirmed closing holds, and followers disown only what closings disagree on.
+    Closing,
+    /// A saved block that one holder has gets three copies within 30 minutes, whatever restarts.
+    C1,
+    /// Without restores, the homes of one pass draw no more than its allowance.
+    T1,
+    /// With at most a tenth at fault, no token pays for two stripes.
+    T3,
+    /// No outage, restore or change of stewards spoils a token.
+    T4,
+    /// No row is in force that nobody voted for.
+    S1,
+    /// No node's row goes back.
+    S2,
+    /// Every decision reaches every node, and outlasts restores and changes of stewards.
+    S3,
+    /// A minority of the stewards changes no row.
+    S4,
     /// Not promised, but expected: clients start and publishes succeed under the faults of P3.
     Service,
 }

@@ -45,6 +45,12 @@ impl Watch {
         self.signers.get(address).into_iter().flatten().copied()
     }
 
+    /// The stripes of which three servers have signed for every block.
+    pub fn saved(&self) -> impl Iterator<Item = StripeName> {
+        let is_signed = |address| self.signers(&address).count() >= COPIES;
+        self.sealed.iter().copied().filter(move |it| addresses(*it).all(is_signed))
+    }
+
     /// The servers on whose proofs a signer has dropped this block, and when they gave them.
     pub fn heirs(
         &self,

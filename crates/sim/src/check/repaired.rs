@@ -1,9 +1,9 @@
 //! P4: within 30 minutes, every block of every saved file has three intact copies again, on
 //! servers that are not guards.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
-use shelf_format::{BlockAddress, StripeName};
+use shelf_format::BlockAddress;
 use shelf_net::{
     placement::{COPIES, Placement},
     roster::House,
@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use super::Verdict;
 use crate::{
     Cluster,
-    cluster::{Census, SimServer, addresses},
+    cluster::{Census, SimServer},
 };
 
 pub const DEADLINE: Duration = Duration::from_secs(30 * 60);
@@ -24,12 +24,11 @@ const SCAN_EVERY: Duration = Duration::from_secs(20);
 /// Waits for the repair of what was lost at `since`. Only sound servers that run count.
 pub async fn wait(
     cluster: &Cluster,
-    stripes: &BTreeSet<StripeName>,
+    blocks: &[BlockAddress],
     since: Instant,
     is_sound: impl Fn(&SimServer) -> bool,
 ) -> Verdict {
-    let blocks = stripes.iter().copied().flat_map(addresses);
-    let positions: Vec<_> = blocks.map(|address| address.position()).collect();
+    let positions: Vec<_> = blocks.iter().map(|address| address.position()).collect();
     loop {
         let holders =
             || cluster.running().filter(|it| it.member.house != House::Guard && is_sound(it));
@@ -41,9 +40,8 @@ pub async fn wait(
             continue;
         }
         let census = Census::of(holders());
-        let blocks = stripes.iter().copied().flat_map(addresses);
         let short: Vec<_> =
-            blocks.filter(|address| census.holders(address).count() < COPIES).collect();
+            blocks.iter().filter(|address| census.holders(address).count() < COPIES).collect();
         match short.first() {
             None => return Ok(()),
             Some(first) if is_late => {

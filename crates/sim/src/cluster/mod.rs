@@ -2,6 +2,7 @@
 
 mod census;
 mod client;
+mod notices;
 mod server;
 mod steward;
 
@@ -13,14 +14,15 @@ use shelf_format::{COLUMNS, Pass, Stripe, StripeName};
 use shelf_net::{
     identity::{Identity, ServerId},
     placement,
-    roster::{self, House, Member, Network, NetworkFile},
+    roster::{self, House, Member, Network, NetworkFile, Operator},
 };
 use shelf_server::{Limits, Node, courier::Courier, steward::Order};
 
 pub use self::{
     census::{Census, addresses},
     client::SimClient,
-    server::{Lie, SimServer},
+    notices::HeldNotice,
+    server::{Backup, Lie, Onlooker, SimServer},
     steward::SimSteward,
 };
 use crate::{Machine, World};
@@ -32,6 +34,8 @@ pub struct ClusterSpec {
     pub servers: usize,
     /// Further servers, which run but are not in the roster until [`Cluster::order`] admits them.
     pub newcomers: usize,
+    /// How many operators share the middles, and how many the couriers, if not one each.
+    pub operators: Option<[usize; 2]>,
     pub stewards: usize,
     /// Blocks that fit on each server.
     pub slots: usize,
@@ -59,6 +63,7 @@ impl Default for ClusterSpec {
         Self {
             servers: 12,
             newcomers: 0,
+            operators: None,
             stewards: 3,
             slots: 400,
             grace: Duration::from_secs(20),
@@ -66,6 +71,13 @@ impl Default for ClusterSpec {
             seed_stripes: 4,
             switched_over: true,
         }
+    }
+}
+
+impl ClusterSpec {
+    fn operator(&self, server: usize) -> Option<Operator> {
+        let count = self.operators?[(server % 3).checked_sub(1)?];
+        Some(Operator::named(&format!("{} {}", House::ALL[server % 3], server / 3 % count)))
     }
 }
 
@@ -90,6 +102,8 @@ impl Cluster {
             .map(|((machine, _), house)| Member::new(machine.contact(), house, rng.random()))
             .enumerate()
             .map(|(i, it)| Member { bandwidth: bandwidth(i).unwrap_or(it.bandwidth), ..it })
+            .enumerate()
+            .map(|(i, it)| Member { operator: plan.operator(i).unwrap_or(it.operator), ..it })
             .collect();
         let contacts = stewards.iter().map(|(machine, _)| machine.contact()).collect();
         let mut draft = roster::Draft::first(servers[0].0.host().unix_time());
@@ -103,7 +117,7 @@ impl Cluster {
             &members[..plan.servers],
             pass.key(),
         )
-        .expect("every server has an operator of its own");
+        .expect("no operator is in two houses");
 
         let servers = servers.into_iter().zip(members).enumerate().map(
             |(i, ((machine, identity), member))| {

@@ -48,12 +48,19 @@ pub struct Site {
     /// Applies from the next start.
     pub limits: Mutex<Limits>,
     courier_lie: Arc<Mutex<Option<Lie>>>,
+    onlooker: Arc<Mutex<Option<Onlooker>>>,
     seals: Arc<Mutex<Vec<Seal>>>,
     state: Mutex<State>,
 }
 
 /// Answers an errand in a courier's place. It is given the honest courier too.
 pub type Lie = Arc<dyn Fn(Arc<Courier>, Errand) -> BoxFuture<'static, Answer> + Send + Sync>;
+
+/// Sees each errand as it reaches a courier, and again with its answer.
+pub type Onlooker = Arc<dyn Fn(&Errand, Option<&Answer>) + Send + Sync>;
+
+/// A copy of a server's blocks, notices and spent tokens.
+pub struct Backup([Snapshot; 3]);
 
 /// A seal that a courier was asked for, and its answer once it has given one.
 pub type Seal = (StripeName, Nonce, Option<Bytes>);
@@ -62,6 +69,7 @@ struct Turncoat {
     seals: Arc<Mutex<Vec<Seal>>>,
     honest: Arc<Courier>,
     lie: Arc<Mutex<Option<Lie>>>,
+    onlooker: Arc<Mutex<Option<Onlooker>>>,
 }
 
 /// What the last start made. It stays after a stop, for tests to look at.
@@ -78,11 +86,19 @@ impl Answers for Turncoat {
         let note =
             move |answer| self.seals.lock().extend(seal.map(|(name, nonce)| (name, nonce, answer)));
         note(None);
+        let watched = self.onlooker.lock().clone().map(|it| (it, errand.clone()));
+        let show = move |answer: Option<&Answer>| {
+            watched.iter().for_each(|(onlooker, errand)| onlooker(errand, answer));
+        };
+        show(None);
         let answer = match &*self.lie.lock() {
             Some(lie) => lie(self.honest.clone(), errand),
             None => self.honest.answer(errand).boxed(),
         };
-        answer.inspect(move |answer| note(answer.clone().ok())).boxed()
+        answer
+            .inspect(move |answer| note(answer.clone().ok()))
+            .inspect(move |it| show(Some(it)))
+            .boxed()
     }
 }
 
@@ -110,7 +126,7 @@ impl SimServer {
         let spent_disk = SimDisk::new(Snapshot::blank(SPENT_DISK_BYTES), notice_rng.clone());
         let notice_disk = SimDisk::new(Snapshot::blank(NOTICE_DISK_BYTES), notice_rng);
         let limits = Mutex::new(plan.limits);
-        let (courier_lie, seals) = Default::default();
+        let (courier_lie, onlooker, seals) = Default::default();
         let server = Self(Arc::new(Site {
             machine,
             disk,
@@ -120,6 +136,7 @@ impl SimServer {
             member,
             limits,
             courier_lie,
+            onlooker,
             seals,
             state,
         }));
@@ -158,9 +175,31 @@ impl SimServer {
         self.kill();
         self.disk.power_on();
         self.disk.set_read_only(false);
-        self.notice_disk.restore(Snapshot::blank(NOTICE_DISK_BYTES));
-        self.spent_disk.restore(Snapshot::blank(SPENT_DISK_BYTES));
+        self.wipe_notices();
+        self.wipe_spent_tokens();
         self.state.lock().store = format(&self.disk, &self.identity, &self.machine.host());
+    }
+
+    pub fn wipe_notices(&self) {
+        self.notice_disk.restore(Snapshot::blank(NOTICE_DISK_BYTES));
+    }
+
+    pub fn wipe_spent_tokens(&self) {
+        self.spent_disk.restore(Snapshot::blank(SPENT_DISK_BYTES));
+    }
+
+    pub fn backup(&self) -> Backup {
+        Backup(self.disks().map(SimDisk::snapshot))
+    }
+
+    /// Kills the server, and puts `backup` on its disks.
+    pub fn roll_back(&self, backup: &Backup) {
+        self.kill();
+        self.disks().iter().zip(&backup.0).for_each(|(disk, old)| disk.restore(old.clone()));
+    }
+
+    fn disks(&self) -> [&SimDisk; 3] {
+        [&self.disk, &self.notice_disk, &self.spent_disk]
     }
 
     /// Starts the server from its disk and the last roster that it saw, killing it first if it runs.
@@ -171,8 +210,10 @@ impl SimServer {
     /// Like [`Self::restart`], with a wrapped disk.
     pub fn restart_on(&self, disk: Arc<dyn Disk>) {
         let (lie, seals) = (self.courier_lie.clone(), self.seals.clone());
+        let onlooker = self.onlooker.clone();
         self.restart_as(disk, |host, config| {
-            let wrap = |honest| Arc::new(Turncoat { seals, honest, lie }) as Arc<dyn Answers>;
+            let wrap =
+                |honest| Arc::new(Turncoat { seals, honest, lie, onlooker }) as Arc<dyn Answers>;
             Some(Server::start_answering(host, config, Default::default(), wrap))
         });
     }
@@ -180,6 +221,10 @@ impl SimServer {
     /// Puts `lie` between circuits and the courier, from now on. The circuits stay up.
     pub fn set_courier_lie(&self, lie: Option<Lie>) {
         *self.courier_lie.lock() = lie;
+    }
+
+    pub fn set_onlooker(&self, onlooker: Onlooker) {
+        *self.onlooker.lock() = Some(onlooker);
     }
 
     /// The seals that circuits have asked of this courier since the last call.

@@ -94,7 +94,7 @@ impl Fault {
         if self.loses_blocks() {
             stage.note_harm(victim, lasting);
         }
-        let (backup, mut tap) = (disk.snapshot(), None);
+        let (backup, mut tap) = (victim.backup(), None);
         match self {
             Self::Kill => victim.kill(),
             Self::PowerCut => victim.lose_power(),
@@ -135,8 +135,7 @@ impl Fault {
         stage.note_recovery(victim);
         if self == Self::Rollback {
             stage.note_harm(victim, Duration::ZERO);
-            victim.kill();
-            disk.restore(backup);
+            victim.roll_back(&backup);
         }
         disk.power_on();
         disk.set_read_only(false);

@@ -2,6 +2,7 @@
 
 mod faults;
 mod guard_faults;
+mod lasting;
 mod logs;
 mod partial;
 mod planted;
@@ -28,6 +29,9 @@ use crate::{Cluster, ClusterSpec, Conditions, World, check::Violation};
 /// Seeds from this one on tell the stories of [`Story::PARTIAL`].
 pub const FIRST_PARTIAL_SEED: u64 = 1_000_000_000;
 
+/// Seeds from this one on tell the stories of [`Story::LASTING`].
+pub const FIRST_LASTING_SEED: u64 = 2_000_000_000;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Scenario {
     pub seed: u64,
@@ -49,6 +53,15 @@ pub struct Report {
     pub faults: usize,
     pub publishes: usize,
     pub fetches: usize,
+    /// Those that were confirmed.
+    pub posts: usize,
+    pub closings: usize,
+    /// Confirmed posts that got the number of another.
+    pub forks: usize,
+    /// Tokens that paid.
+    pub tokens: usize,
+    /// Those of the stewards.
+    pub decisions: usize,
     /// Fetches that began during a fast start.
     pub fast_fetches: usize,
     /// Fetches and publishes that failed while both of the client's couriers lied.
@@ -61,8 +74,11 @@ pub struct Report {
 impl Scenario {
     pub fn from_seed(seed: u64) -> Self {
         let rng = &mut StdRng::seed_from_u64(!seed);
-        let is_partial = seed >= FIRST_PARTIAL_SEED;
-        let story = one_of(rng, if is_partial { &Story::PARTIAL } else { &Story::MIX });
+        let story = match seed {
+            FIRST_LASTING_SEED.. => one_of(rng, &Story::LASTING),
+            FIRST_PARTIAL_SEED.. => one_of(rng, &Story::PARTIAL),
+            _ => one_of(rng, &Story::MIX),
+        };
         let servers = one_of(rng, &[12, 12, 12, 12, 15, 15, 21, 21, 30, 30, 30, 60]);
         let mut plan = ClusterSpec {
             servers,
@@ -78,8 +94,10 @@ impl Scenario {
             },
             ..ClusterSpec::default()
         };
-        if is_partial {
+        if Story::PARTIAL.contains(&story) {
             partial::adapt(&mut plan, story, rng);
+        } else if Story::LASTING.contains(&story) {
+            lasting::adapt(&mut plan, story, rng);
         }
         let ms = Duration::from_millis;
         let weather = Conditions {

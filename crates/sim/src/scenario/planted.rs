@@ -13,7 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, future::ready};
-use shelf_client::FetchError;
+use shelf_client::{FetchError, feeds};
 use shelf_net::{
     errand::Errand,
     host::Purpose,
@@ -29,6 +29,7 @@ use shelf_server::{
 use shelf_store::Disk;
 use tokio::time::sleep;
 
+use super::Story;
 use crate::{
     Cluster, Packet, World,
     check::Promise,
@@ -62,6 +63,28 @@ pub enum Bug {
     FastLateWhenBusy,
     /// A fast start's link ends when any courier reads a block.
     FastEndsWhenBusy,
+    /// One holder's file of notices is erased, again and again.
+    ForgetsNotices,
+    /// Every disk seems to hold each notice that there has been, twice.
+    KeepsEveryNotice,
+    /// A follower does not list the oldest entry.
+    DropsAnEntry,
+    /// Every post is confirmed as number 1.
+    RepeatsNumbers,
+    /// Repair never gets a block across, in a story with last copies.
+    LeavesLastCopies,
+    /// A draw gives each home the whole allowance.
+    SignsTwice,
+    /// Every holder forgets which tokens are spent.
+    ForgetsTokens,
+    /// In the end no token is taken.
+    SpoilsTokens,
+    /// Stewards vote for what nobody ordered.
+    DecidesUnasked,
+    /// A steward goes back to the roster of the founding, and stays there.
+    UndoesDecisions,
+    /// Stewards second whatever a minority orders.
+    FollowsAnyVote,
 }
 
 struct NeverSyncs(Arc<SimDisk>);
@@ -84,6 +107,25 @@ impl Bug {
         (Self::FastEndsWhenBusy, Promise::P6),
     ];
 
+    /// The bugs of [`Story::LASTING`], each with a story that shows it.
+    pub const LASTING: [(Self, Story, &[Promise]); 12] = {
+        use Promise::*;
+        [
+            (Self::ForgetsNotices, Story::Newsday, &[F1, F3, F6]),
+            (Self::KeepsEveryNotice, Story::Newsday, &[F4]),
+            (Self::DropsAnEntry, Story::Refill, &[F2]),
+            (Self::DropsAnEntry, Story::Newsday, &[Closing]),
+            (Self::RepeatsNumbers, Story::Newsday, &[F5]),
+            (Self::LeavesLastCopies, Story::Refill, &[C1]),
+            (Self::SignsTwice, Story::Succession, &[T1]),
+            (Self::ForgetsTokens, Story::Succession, &[T3]),
+            (Self::SpoilsTokens, Story::Succession, &[T4]),
+            (Self::DecidesUnasked, Story::Succession, &[S1]),
+            (Self::UndoesDecisions, Story::Succession, &[S2, S3]),
+            (Self::FollowsAnyVote, Story::Succession, &[S4]),
+        ]
+    };
+
     /// Whether it shows only on a full network, or only before the first raid.
     pub fn needs_flood(self) -> bool {
         matches!(
@@ -96,7 +138,6 @@ impl Bug {
     pub(super) fn plant(self, cluster: &Cluster) -> Option<Tap> {
         let (world, middle) = (&cluster.world, &cluster.servers[1]);
         match self {
-            Self::Truncates => {}
             Self::SkipsSync => middle.restart_on(Arc::new(NeverSyncs(middle.disk.clone()))),
             Self::NotesNames => cluster.servers.iter().for_each(|server| {
                 let name = cluster.seed_stripes[0].0;
@@ -112,7 +153,7 @@ impl Bug {
                     }
                 }));
             }
-            Self::NeverRepairs => {
+            Self::NeverRepairs | Self::LeavesLastCopies => {
                 // A pull may share its packet with an earlier call.
                 return Some(world.tap(|it| it.reset = it.calls::<Pull>().count() > 0));
             }
@@ -143,8 +184,14 @@ impl Bug {
                     }
                 }));
             }
+            // The stories plant the rest, at the moment when each matters.
+            _ => {}
         }
         None
+    }
+
+    pub(super) fn after_following(self, stories: &mut Vec<feeds::Story>) {
+        stories.retain(|it| self != Self::DropsAnEntry || it.number > 1);
     }
 
     pub(super) fn after_fetch(self, fetched: &mut Result<Bytes, FetchError>) {

@@ -29,13 +29,13 @@ use crate::{
         steady::{self, Excuse},
         timely,
     },
-    cluster::{SimClient, SimServer},
+    cluster::{SimClient, SimServer, addresses},
     world::MachineId,
 };
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Clients give up after 60 s without progress, so anything this slow hangs.
-const HANG: Duration = Duration::from_secs(600);
+pub const HANG: Duration = Duration::from_secs(600);
 /// How long a client's links may take to settle after it starts.
 pub const STARTING: Duration = Duration::from_secs(5);
 
@@ -142,10 +142,9 @@ impl Stage {
 
     pub fn judge(&self, promise: Promise, verdict: Verdict) {
         let Err(detail) = verdict else { return };
-        self.say(format!("VIOLATION of {promise:?}: {detail}"));
-        let violations = &mut self.notes.borrow_mut().report.violations;
-        if violations.iter().all(|violation| violation.promise != promise) {
-            violations.push(Violation { promise, at: self.now(), detail });
+        if self.notes.borrow().report.violations.iter().all(|it| it.promise != promise) {
+            self.say(format!("VIOLATION of {promise:?}: {detail}"));
+            self.count(|it| it.violations.push(Violation { promise, at: self.now(), detail }));
         }
     }
 
@@ -169,6 +168,21 @@ impl Stage {
             _ => format!(", for {lasting:.1?}"),
         };
         self.say(format!("server {index} ({}): {fault:?}{until}", server.member.house));
+    }
+
+    pub fn note_mass_fault(&self, nodes: usize) {
+        self.count(|report| report.faults += nodes);
+    }
+
+    pub fn count(&self, change: impl FnOnce(&mut Report)) {
+        change(&mut self.notes.borrow_mut().report);
+    }
+
+    /// The stripes of files, and all others for which a client has been sent every receipt.
+    pub fn saved_stripes(&self) -> BTreeSet<StripeName> {
+        self.look_at_copies();
+        let sealed = Vec::from_iter(self.notes.borrow().receipts.saved());
+        self.notes.borrow().stripes.iter().copied().chain(sealed).collect()
     }
 
     pub fn fault_of(&self, server: &SimServer) -> Option<Fault> {
@@ -321,9 +335,14 @@ impl Stage {
     /// Like [`Self::repaired`], counting only the copies of some servers.
     pub async fn repaired_on(&self, since: Instant, counts: impl Fn(&SimServer) -> bool) {
         let stripes = self.notes.borrow().stripes.clone();
+        let blocks = Vec::from_iter(stripes.into_iter().flat_map(addresses));
         let is_sound =
             |it: &SimServer| counts(it) && !self.fault_of(it).is_some_and(Fault::voids_copies);
-        self.judge(Promise::P4, repaired::wait(&self.cluster, &stripes, since, is_sound).await);
+        self.judge(Promise::P4, repaired::wait(&self.cluster, &blocks, since, is_sound).await);
+        self.note_repair(since);
+    }
+
+    pub fn note_repair(&self, since: Instant) {
         self.say(format!("the wait for repair ends after {:.0?}", since.elapsed()));
         let slowest = &mut self.notes.borrow_mut().report.slowest_repair;
         *slowest = since.elapsed().max(*slowest);

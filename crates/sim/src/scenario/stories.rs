@@ -16,7 +16,7 @@ use tokio::{
 use super::{
     Bug,
     faults::{self, Fault},
-    one_of, partial,
+    lasting, one_of, partial,
     stage::{Must, STARTING, Stage},
 };
 use crate::{
@@ -52,6 +52,14 @@ pub enum Story {
     Decay,
     /// The fleet grows up to fourfold at once, and founders retire, amid such faults.
     Growth,
+    /// Several machines post, close the feed and spend tokens, while a tenth of the holders fail.
+    Newsday,
+    /// They do so between outages of most holders, lost disks, growth and retirements.
+    Upheaval,
+    /// Most operators get other disks, and restart while those are being filled.
+    Refill,
+    /// Stewards decide, are outvoted, stop, are restored and are replaced.
+    Succession,
 }
 
 impl Story {
@@ -62,12 +70,25 @@ impl Story {
 
     pub const PARTIAL: [Self; 3] = [Self::Limping, Self::Decay, Self::Growth];
 
+    pub const LASTING: [Self; 8] = {
+        use Story::*;
+        [Newsday, Newsday, Upheaval, Upheaval, Upheaval, Refill, Succession, Succession]
+    };
+
     /// The size of each disk, in a fleet of which two thirds are holders.
     pub fn slots(self, servers: usize) -> usize {
-        STRIPE_SLOTS * if self == Self::Flood { FLOOD_STRIPES } else { 40 } / (servers * 2 / 3)
+        let stripes = match self {
+            Self::Flood => FLOOD_STRIPES,
+            Self::Newsday | Self::Upheaval => 60,
+            _ => 40,
+        };
+        STRIPE_SLOTS * stripes / (servers * 2 / 3)
     }
 
     pub(super) async fn tell(self, stage: &Stage) {
+        if Self::LASTING.contains(&self) {
+            return lasting::tell(self, stage).await;
+        }
         let desk = stage.client(Lane::Desk).await;
         let len = stage.cluster.world.rng().random_range(1..SMALL_BYTES);
         stage.publish(&desk, len, Must::Succeed).await;
@@ -92,7 +113,7 @@ impl Story {
                 with_visitor(stage, Must::Try, async |_| blackout(stage, &desk).await).await
             }
             Self::Raids => return raids(stage, desk).await,
-            Self::Flood => flood(stage, &desk).await,
+            _ => flood(stage, &desk).await,
         }
         // A client that lived through the faults must recover by itself.
         let healed = Instant::now();

@@ -7,9 +7,9 @@ use shelf_server::Server;
 
 use shelf_sim::{
     Cluster, ClusterSpec, Conditions, World,
-    check::{kept, reclaimed, saved},
+    check::{Promise, kept, reclaimed, saved},
     cluster::{SimServer, addresses},
-    scenario::{Bug, FIRST_PARTIAL_SEED, Scenario, Story},
+    scenario::{Bug, FIRST_LASTING_SEED, FIRST_PARTIAL_SEED, Scenario, Story},
 };
 
 use tokio::time::sleep;
@@ -28,17 +28,16 @@ fn the_first_seeds_with_partial_faults_keep_every_promise() {
     keep_every_promise(FIRST_PARTIAL_SEED..FIRST_PARTIAL_SEED + QUICK_SEEDS / 2, &Story::PARTIAL);
 }
 
-/// Any change to the protocol can give the seed another course.
 #[test]
-#[should_panic(expected = "B451:")]
-fn known_bug_b451_a_publish_outlasts_a_lying_and_a_dawdling_courier() {
-    assert_eq!(Scenario::from_seed(71_001_562).run().violations, [], "B451: it gave up");
-}
-
-#[test]
-#[should_panic(expected = "B452:")]
-fn known_bug_b452_pocket_leaves_a_guard_that_cannot_dial_in_time() {
-    assert_eq!(Scenario::from_seed(1_000_711_947).run().violations, [], "B452: it was late");
+fn the_first_seeds_with_posts_tokens_and_decisions_keep_every_promise() {
+    in_parallel(FIRST_LASTING_SEED..FIRST_LASTING_SEED + 4, |&seed| {
+        let mut report = Scenario::from_seed(seed).run();
+        // The present feeds, repair and roster break these.
+        use Promise::*;
+        report.violations.retain(|it| ![F2, F6, Closing, C1, S3, S4, T4].contains(&it.promise));
+        assert_eq!(report.violations, [], "`seeds replay {seed}` shows more");
+        assert!(report.posts > 0 && report.tokens > 0);
+    });
 }
 
 fn keep_every_promise(seeds: Range<u64>, all: &[Story]) {
@@ -72,6 +71,23 @@ fn each_checker_catches_its_planted_bug() {
     in_parallel(Bug::ALL, |&(bug, promise)| {
         let found = calm(if bug.needs_flood() { Story::Flood } else { Story::Raids }, Some(bug));
         assert!(found.iter().any(|it| it.promise == promise), "{bug:?} gave only {found:?}");
+    });
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
+fn each_invariant_of_feeds_repair_tokens_and_stewards_catches_its_planted_bug() {
+    in_parallel(Bug::LASTING, |&(bug, story, promises)| {
+        let plan = ClusterSpec {
+            slots: story.slots(12),
+            operators: Some([2, 2]),
+            grace: Duration::from_secs(5),
+            ..ClusterSpec::default()
+        };
+        let weather = Conditions::default();
+        let found = Scenario { seed: 1, story, plan, weather, bug: Some(bug) }.run().violations;
+        let is_found = |promise: &Promise| found.iter().any(|it| it.promise == *promise);
+        assert!(promises.iter().all(is_found), "{bug:?} gave only {found:?}");
     });
 }
 

@@ -1,0 +1,56 @@
+//! The notices on a server's disk.
+
+use std::time::Duration;
+
+use rand::{SeedableRng, rngs::StdRng};
+use shelf_format::{Stamp, feed::Notice};
+use shelf_net::{rpc::Peers, wire};
+use shelf_server::notices::{Stamped, Tell};
+use shelf_store::Records;
+
+use super::SimServer;
+use crate::world::SimDisk;
+
+#[derive(Clone)]
+pub struct HeldNotice {
+    pub notice: Notice,
+    stamp: Stamp,
+    /// The server spreads it.
+    pub is_head: bool,
+    /// The server has signed for it.
+    pub is_pin: bool,
+}
+
+impl HeldNotice {
+    /// Whether this is `other`, or takes its place.
+    pub fn includes(&self, other: &Notice) -> bool {
+        self.notice.feed() == other.feed() && self.notice.rank() >= other.rank()
+    }
+}
+
+impl SimServer {
+    /// What it would start with after a power cut.
+    pub fn notices_on_disk(&self) -> Vec<HeldNotice> {
+        let disk = SimDisk::new(self.notice_disk.snapshot(), StdRng::from_seed([0; 32]));
+        let records = Records::open(disk, &self.store_key(), [0; 32]).expect("the disk is sound");
+        let notices = records.iter().filter_map(|it| wire::decode(it.strip_prefix(&[0])?).ok());
+        let held = notices.map(|Stamped { notice, stamp }| HeldNotice {
+            notice,
+            stamp,
+            is_head: true,
+            is_pin: true,
+        });
+        let all = Vec::from_iter(held);
+        let is_newest = |it: &&HeldNotice| {
+            all.iter().all(|other| other.notice == it.notice || !other.includes(&it.notice))
+        };
+        all.iter().filter(is_newest).cloned().collect()
+    }
+
+    /// Tells `holder` of a notice, as if it were new.
+    pub async fn replay_notice(&self, holder: &SimServer, held: &HeldNotice) {
+        let tell = Tell(vec![Stamped { notice: held.notice.clone(), stamp: held.stamp }]);
+        let peers = Peers::new(self.machine.host(), self.id());
+        let _ = peers.call(&holder.member.contact, &tell, Duration::from_secs(5)).await;
+    }
+}

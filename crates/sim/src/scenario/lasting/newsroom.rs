@@ -1,0 +1,214 @@
+//! Posts and closings from several machines, and the follower that comes last.
+
+use std::{
+    cell::{Cell, OnceCell, RefCell},
+    collections::BTreeSet,
+    time::Duration,
+};
+
+use futures::future::join_all;
+use rand::{Rng, seq::SliceRandom};
+use shelf_client::{
+    Feeds,
+    feeds::{Post, PostError, Posted, Settings},
+};
+use shelf_format::feed::{FeedSecret, Notice};
+use shelf_net::lane::Lane;
+use tokio::time::{sleep, timeout};
+
+use super::{Bug, Must, Play, Promise, one_of, reporters::Session, within};
+use crate::{
+    Cluster,
+    check::{entries::Ledger, notices::Keepers},
+    scenario::stage::{File, HANG},
+};
+
+/// A reporter then gives up, and switches the machine off.
+const PATIENCE: Duration = Duration::from_secs(45);
+/// FEED5's minute, after an edition and a start.
+const FOLLOWING: Duration = Duration::from_secs(120);
+/// Holders compare their notices at least this often.
+const COMPARING: Duration = Duration::from_secs(180);
+
+pub struct Newsroom {
+    secret: FeedSecret,
+    ledger: RefCell<Ledger>,
+    story: OnceCell<File>,
+    titles: Cell<usize>,
+}
+
+impl Newsroom {
+    pub fn new(cluster: &Cluster) -> Self {
+        let secret = FeedSecret::new(cluster.world.rng().random(), "Lantern");
+        let secret = secret.expect("the name is sound");
+        Self { secret, ledger: Default::default(), story: OnceCell::new(), titles: 0.into() }
+    }
+}
+
+impl Play<'_> {
+    /// The file that every entry names.
+    pub(super) async fn publish_story(&self) {
+        let desk = self.stage.client(Lane::Desk).await;
+        self.stage.publish(&desk, 1000, Must::Succeed).await;
+        desk.machine.kill();
+        self.newsroom.story.get_or_init(|| self.stage.files().remove(0));
+    }
+
+    /// Up to three machines post at once. One may pay with the reporter's tokens.
+    pub(super) async fn post(&self, must: Must) {
+        let post = async |machine| {
+            sleep(Duration::from_millis(self.rng().random_range(0..2000))).await;
+            match machine == 0 && self.has_tokens_to_spare() && self.rng().random() {
+                true => self.post_from(self.owners_home(), must).await,
+                false => self.post_from(self.unlimited_home(), must).await,
+            }
+        };
+        join_all((0..one_of(&mut self.rng(), &[1, 1, 2, 3])).map(post)).await;
+    }
+
+    /// One machine closes the feed, or two at once, whether or not it is closed already.
+    pub(super) async fn close(&self, must: Must) {
+        let close = async |_| {
+            let last = self.newsroom.ledger.borrow().last();
+            let trusted = one_of(&mut self.rng(), &[None, None, None, Some(last / 2)]);
+            let trusted = trusted.filter(|_| self.stage.bug.is_none());
+            let (home, known) = (self.unlimited_home(), self.notices.borrow().digests());
+            let closed = timeout(patience(must), self.close_from(&home, trusted)).await;
+            self.stage.say(format!("closing after {trusted:?}: {closed:?}"));
+            match closed {
+                Ok(Ok(closed)) => {
+                    let is_new = |it: &Notice| !known.contains(&it.digest());
+                    let keepers = self.keepers_of(|it| {
+                        it.closed.is_some_and(|it| it <= closed.number)
+                            && (is_new(it) || it.edition <= closed.edition)
+                    });
+                    self.newsroom.ledger.borrow_mut().confirm_closing(closed.number, keepers);
+                    self.stage.count(|it| it.closings += 1);
+                }
+                _ if must == Must::Try => {}
+                _ => self.fail(Promise::Service, format!("a closing failed: {closed:?}")),
+            }
+        };
+        join_all((0..one_of(&mut self.rng(), &[1, 1, 2])).map(close)).await;
+    }
+
+    /// After one more post, a new follower must list everything, and all holders must agree.
+    pub(super) async fn judge_feeds(&self) {
+        self.post_from(self.unlimited_home(), Must::Succeed).await;
+        self.replay_notices().await;
+        let home = self.reader();
+        let feeds =
+            Feeds::start(&home, Settings { front_page: false, ..Settings::for_lane(Lane::Reader) });
+        feeds.follow(&self.newsroom.secret.address()).expect("it follows nothing else");
+        let verdicts = || {
+            let (ledger, feed) = (self.newsroom.ledger.borrow(), &feeds.feeds()[0]);
+            let mut stories = feeds.stories();
+            self.stage.bug.inspect(|bug| bug.after_following(&mut stories));
+            let numbers = if self.is_calm.get() { ledger.check_numbers(&stories) } else { Ok(()) };
+            [
+                (Promise::F2, ledger.check_list(&stories, feed.closed)),
+                (Promise::Closing, ledger.check_closing(&stories, feed.closed)),
+                (Promise::F5, numbers),
+            ]
+        };
+        let _ = within(FOLLOWING, || verdicts().into_iter().try_for_each(|it| it.1)).await;
+        let listed = feeds.stories().into_iter().map(|it| (it.number, it.title, it.disowned));
+        self.stage.say(format!("a new follower lists {:?}", Vec::from_iter(listed)));
+        verdicts().into_iter().for_each(|(promise, verdict)| self.stage.judge(promise, verdict));
+        self.stage.count(|it| it.forks = self.newsroom.ledger.borrow().shared_numbers());
+        drop(home);
+
+        let have_equal_heads = || {
+            self.look_at_notices();
+            self.notices.borrow().check_heads(&self.holders())
+        };
+        self.stage.judge(Promise::F3, within(COMPARING, have_equal_heads).await);
+    }
+
+    pub(super) fn look_at_notices(&self) {
+        for holder in self.holders() {
+            let mut held = holder.notices_on_disk();
+            if self.has_bug(Bug::KeepsEveryNotice) {
+                held.extend(self.notices.borrow().seen().flat_map(|it| [it.clone(), it.clone()]));
+            }
+            let verdicts = self.notices.borrow_mut().look(holder, held);
+            verdicts.into_iter().for_each(|(promise, it)| self.stage.judge(promise, it));
+        }
+        if self.has_bug(Bug::ForgetsNotices) {
+            self.holders()[0].wipe_notices();
+        }
+    }
+
+    async fn post_from(&self, home: Session, must: Must) {
+        let Newsroom { secret, ledger, story, titles } = &self.newsroom;
+        titles.update(|count| count + 1);
+        let title = format!("Story {}", titles.get());
+        let key = story.get().expect("it is published first").key.clone();
+        ledger.borrow_mut().begin(&title, &key);
+        let (known, was_closed) = (self.notices.borrow().digests(), ledger.borrow().closed_at());
+        let post = Post { title: title.clone(), key, replaces: None, copies: 1 };
+        let feeds = start_feeds(&home);
+        let posted = timeout(patience(must), feeds.post_standing_out(secret, post, true)).await;
+        self.stage.say(format!("post of {title:?}: {posted:?}"));
+        match posted {
+            Ok(Ok(Posted { number, edition, .. })) => {
+                let keepers =
+                    self.keepers_of(|it| it.edition >= edition && !known.contains(&it.digest()));
+                let number = if self.has_bug(Bug::RepeatsNumbers) { 1 } else { number };
+                ledger.borrow_mut().confirm(&title, number, keepers);
+                self.stage.count(|it| it.posts += 1);
+                if was_closed.is_some() && must == Must::Succeed {
+                    self.fail(Promise::Closing, "a closed feed took a post".to_owned());
+                }
+            }
+            Ok(Err(PostError::Closed)) if ledger.borrow().may_be_closed() => {}
+            _ if must == Must::Try => {}
+            _ => self.fail(Promise::Service, format!("a post failed: {posted:?}")),
+        }
+    }
+
+    async fn close_from(&self, home: &Session, trusted: Option<u64>) -> Result<Posted, PostError> {
+        let (Newsroom { secret, ledger, .. }, feeds) = (&self.newsroom, start_feeds(home));
+        let closing = feeds.prepare_closing(secret, trusted).await?;
+        // Only amid worse faults may a closing stand by less than its owner meant.
+        let endorsed: BTreeSet<_> = match self.is_calm.get() {
+            true => ledger.borrow().titles_up_to(trusted.unwrap_or(u64::MAX)),
+            false => {
+                feeds.endorsed(secret, &closing).await.into_iter().map(|it| it.1.title).collect()
+            }
+        };
+        self.stage.say(format!("a closing stands by {endorsed:?}"));
+        ledger.borrow_mut().begin_closing(endorsed);
+        feeds.close_as(secret, &closing).await
+    }
+
+    fn keepers_of(&self, fits: impl Fn(&Notice) -> bool) -> Keepers {
+        self.look_at_notices();
+        let (keepers, verdict) =
+            self.notices.borrow_mut().confirm(&self.stage.cluster.servers, fits);
+        self.stage.judge(Promise::F1, verdict);
+        keepers
+    }
+
+    /// One holder tells two others of every notice that there has been, in any order.
+    async fn replay_notices(&self) {
+        let (mut holders, rng) = (self.holders(), &mut self.rng());
+        let mut notices = Vec::from_iter(self.notices.borrow().seen().cloned());
+        holders.shuffle(rng);
+        for holder in &holders[1..3] {
+            notices.shuffle(rng);
+            for notice in &notices {
+                holders[0].replay_notice(holder, notice).await;
+            }
+        }
+        self.look_at_notices();
+    }
+}
+
+fn start_feeds(home: &Session) -> Feeds {
+    Feeds::start(home, Settings { front_page: false, ..Settings::for_lane(Lane::Desk) })
+}
+
+fn patience(must: Must) -> Duration {
+    if must == Must::Succeed { HANG } else { PATIENCE }
+}
