@@ -1,463 +1,416 @@
 #!/usr/bin/env python3
-"""Upgrades a loaded network of real 0.3 or 0.4 processes, one at a time and in a random order.
+"""Upgrades a network of real 0.5 processes that is 80% full, and checks that nothing is lost.
 
-    scripts/upgrade.py --old PROGRAM [--servers 30] [--seed 1] [--no-pause]
+    scripts/upgrade.py --old PROGRAM [--order random|changelog] [--seed 1]
 
-Clients of both versions read, follow, pay and post throughout. One holder is down during the
-upgrade, and comes back late with the old program, which one of the three stewards keeps until
-then. New readers come with a fast start before, midway and after. Midway, some lose a guard and
-get one of the other version. The script fails if a promise is broken.
+The nodes restart one at a time, with pauses of several grace periods. Clients of both versions
+keep trying to publish and post, and may fail. Whatever was confirmed must be there afterwards.
 """
 
 from __future__ import annotations
 
 import argparse
-import hashlib
+import filecmp
 import json
-import math
 import random
 import shutil
-import subprocess
 import sys
 import tempfile
 import threading
 import time
-import tomllib
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import count, pairwise
+from itertools import count
 from pathlib import Path
 from typing import Any
 
-from history.load import Job, running
+from history.load import running
 from testnet import PROGRAM, Client, CommandError, Document, in_parallel, run
 
-GRACE_SECONDS = 10
-STRIPE_BYTES = 512 << 10
-FETCH_SECONDS_MAX, WAIT_SECONDS_MAX = 60, 300
-FILE_SIZES = [10_000, 100_000, 400_000, 1_000_000] * 3
-# Every write stores one stripe.
+GRACE_SECONDS, WAIT_SECONDS_MAX = 5, 180
+SERVERS, STEWARDS, REVOKED_GUARD = 15, 3, 12
+PAUSES, PAUSE_SECONDS = 3, 4 * GRACE_SECONDS
+FULL_SHARE = 0.8
+STRIPE_BYTES, STRIPE_COPIES = 512 << 10, 72
+# Each takes one stripe and one token.
 MEMO_BYTES = 10_000
-ALLOWANCE_TOKENS = 256
-# The old payer spends all of these in the end. A balance still counts tokens that 0.3 has spoiled.
-OLD_PAYER_TOKENS = 48
-# The pass whose home is copied. Its owner spends most of it before the upgrade.
-COPIED_TOKENS, SPENT_BEFORE = 24, 18
-LATE_SERVER, LATE_STEWARD = 1, 2
-VISITORS_MAX = 60
+# A writer rests after a success, so that all its writes fit in the room that is left.
+WRITES_MAX, REST_SECONDS = 6, 15
+SAVER_TOKENS, SPENT_BEFORE = 6, 3
+PASSPHRASE = "a lantern on the shelf"
 
 Json = dict[str, Any]
 
 
-@dataclass
-class Outcomes:
-    """When one client's commands succeeded, and why the others failed."""
-
-    successes: list[float] = field(default_factory=list)
-    errors: Counter[str] = field(default_factory=Counter)
-    slowest: float = 0
-
-    def attempt(self, command: Callable[[], object]) -> bool:
-        start = time.monotonic()
-        try:
-            command()
-        except CommandError as error:
-            self.errors[str(error)] += 1
-            return False
-        self.successes.append(time.monotonic())
-        self.slowest = max(self.slowest, time.monotonic() - start)
-        return True
-
-    def repeat(self, command: Callable[[], object], rest_seconds: float) -> Job:
-        def job(stop: threading.Event) -> None:
-            while not stop.wait(rest_seconds):
-                self.attempt(command)
-
-        return job
-
-    def longest_gap(self, start: float, end: float) -> float:
-        times = [start, *(it for it in self.successes if start < it < end), end]
-        return max(later - earlier for earlier, later in pairwise(times))
-
-
-def wait_for(what: str, is_done: Callable[[], bool]) -> None:
+def wait_until(is_done: Callable[[], bool]) -> bool:
     until = time.monotonic() + WAIT_SECONDS_MAX
-    while not is_done():
-        if time.monotonic() > until:
-            raise TimeoutError(f"waited {WAIT_SECONDS_MAX} s until {what}")
-        time.sleep(0.5)
+    while time.monotonic() < until:
+        with suppress(CommandError):
+            if is_done():
+                return True
+        time.sleep(1)
+    return False
+
+
+def works(command: Callable[[], object]) -> bool:
+    try:
+        command()
+    except CommandError:
+        return False
+    return True
+
+
+@dataclass
+class Feed:
+    secret: Path
+    address: str
+    confirmed: dict[str, int] = field(default_factory=dict)
 
 
 class Fleet:
-    """A test network that starts with the old program, and its clients."""
+    """A test network that starts with the old program."""
 
-    def __init__(self, old: str, servers: int, cleanup: ExitStack) -> None:
-        self.programs = {"old": old, "new": PROGRAM}
-        self.is_from_0_3 = run("--version", program=old).split()[1].startswith("0.3.")
-        self.servers, self.cleanup = servers, cleanup
+    def __init__(self, old: str, cleanup: ExitStack) -> None:
+        self.old, self.cleanup = old, cleanup
         scratch = tempfile.TemporaryDirectory(prefix="shelf")
         self.folder = Path(cleanup.enter_context(scratch))
         self.dir = self.folder / "net"
-        options = ["--servers", servers, "--grace", f"{GRACE_SECONDS}s"]
-        self.testnet("old", "up", *options, "--capacity", "80MiB")
-        cleanup.callback(self.testnet, "new", "down")
-        self.upgraded: set[int] = set()
-        self.index_of = {self.id_of(it): it for it in range(0, servers, 3)}
+        options = ["--servers", SERVERS, "--grace", f"{GRACE_SECONDS}s"]
+        self.testnet(old, "up", *options, "--capacity", "64MiB")
+        cleanup.callback(self.testnet, PROGRAM, "down")
+        self.servers = [it for it in range(SERVERS) if it != REVOKED_GUARD]
 
-    def id_of(self, server: int) -> str:
-        folder = self.dir / "servers" / str(server)
-        words = ["server", "status", "--json", "--dir", folder]
-        return str(json.loads(run(*words, program=self.programs["old"]))["id"])
+    def testnet(self, program: str, command: str, *words: object) -> str:
+        return run("testnet", command, "--dir", self.dir, *words, program=program)
 
-    def version_of(self, server: int) -> str:
-        return "new" if server in self.upgraded else "old"
+    def steward(self, program: str, index: int, *words: object) -> str:
+        folder = self.dir / "stewards" / str(index)
+        return run("steward", "--dir", folder, *words, program=program)
 
-    def testnet(self, version: str, command: str, *words: object) -> None:
-        program = self.programs[version]
-        run("testnet", command, "--dir", self.dir, *words, program=program)
+    def decide(self, *words: object) -> None:
+        """A bare majority runs the command."""
+        for index in range(STEWARDS // 2 + 1):
+            self.steward(self.old, index, *words)
 
-    def restart(self, version: str, role: str, index: int) -> None:
-        flags = ["--stewards"] * (role == "steward")
-        for fault in ["kill", "restart"]:
-            self.testnet(version, "fault", *flags, fault, index)
-        if role == "server" and version == "new":
-            self.upgraded.add(index)
+    def server(self, program: str, index: int) -> Json:
+        words = ["--json", "--dir", self.dir / "servers" / str(index)]
+        return dict(json.loads(run("server", "status", *words, program=program)))
 
-    def status(self, version: str = "new", steward: int = 0) -> Json:
-        """The command prints it even when it fails, as it does while a steward is down."""
-        folder = str(self.dir / "stewards" / str(steward))
-        words = [self.programs[version], "steward", "status", "--json", "--dir", folder]
-        done = subprocess.run(words, capture_output=True, check=False)
-        return dict(json.loads(done.stdout or "{}"))
+    def census(self, program: str) -> Json:
+        return dict(json.loads(self.testnet(program, "census", "--json")))
 
-    def present(self, version: str = "new", steward: int = 0) -> int:
-        servers = self.status(version, steward).get("servers", [])
-        return sum(it["standing"] == "present" for it in servers)
+    def decisions(self, program: str, index: int) -> Json:
+        """What one steward says is in force."""
+        status = json.loads(self.steward(program, index, "status", "--json"))
+        columns = ["card", "house", "operator", "points", "bandwidth", "standing"]
+        rows = [[it[name] for name in columns] for it in status["servers"]]
+        return {
+            "roster": sorted(it for it in rows if it[-1] in ("present", "silent")),
+            "fingerprint": status["fingerprint"],
+            "front page": status["front_page"],
+            "passes": sorted((it["id"], it["state"]) for it in status["passes"]),
+            "grants": sorted(self.steward(program, index, "pass", "list").split()),
+        }
 
-    def guards(self, client: Client) -> list[int]:
-        """The indexes of the client's guards, the active one first."""
-        saved = client.home / "saved-guards.toml"
-        wait_for("the guards are saved", saved.exists)
-        ids = tomllib.loads(saved.read_text())["direct"]
-        return [self.index_of[it] for it in ids]
+    def used_share(self) -> float:
+        """Of the room that publishes may take."""
+        rows = in_parallel(partial(self.server, self.old), self.servers)
+        used = sum(it["blocks"] for it in rows)
+        room = sum(it["publish_room"] for it in rows if it["house"] != "guard")
+        return float(used / (used + room))
 
     def new_pass(self, name: str, tokens: int) -> Path:
-        path = self.folder / f"{name}.pass"
-        size = tokens * STRIPE_BYTES
-        self.testnet("old", "pass", "--allowance", f"{size}B", "--output", path)
+        path, size = self.folder / f"{name}.pass", f"{tokens * STRIPE_BYTES}B"
+        self.testnet(self.old, "pass", "--allowance", size, "--output", path)
         return path
 
-    def start(
-        self, version: str, name: str, publish_pass: Path | None, lane: str = "desk"
-    ) -> Client:
-        client = Client(self.folder / name, self.programs[version])
-        options = ["--network", self.dir / "network.toml", "--lane", lane]
-        options += ["--pass", publish_pass] if publish_pass else []
-        options += ["--no-steady"] if version == "new" or not self.is_from_0_3 else []
-        client.run("client", "start", *options)
-        self.cleanup.callback(self.stop, client)
-        if publish_pass and publish_pass.parent == self.folder:
-            wait_for("a draw ends", lambda: allowance(client)["supply"] != "drawing")
+    def client(self, program: str, name: str) -> Client:
+        client = Client(self.folder / name, program)
+        self.cleanup.callback(works, partial(client.run, "client", "stop"))
         return client
 
-    def stop(self, client: Client) -> None:
-        # A home that has been upgraded is stopped by the newer program.
-        with suppress(CommandError):
-            client.run("client", "stop")
+    def start(self, client: Client, *flags: object, lane: str = "desk") -> Client:
+        options = ["--network", self.dir / "network.toml", "--lane", lane]
+        client.run("client", "start", *options, *flags)
+        return client
+
+    def upgrade(self, order: str, rng: random.Random) -> None:
+        servers = [[str(it)] for it in rng.sample(self.servers, len(self.servers))]
+        stewards = [["--stewards", str(it)] for it in range(STEWARDS)]
+        nodes = servers + stewards
+        if order == "random":
+            rng.shuffle(nodes)
+        else:
+            self.testnet(self.old, "fault", "kill", "--stewards", *range(STEWARDS))
+        pauses = rng.sample(range(len(nodes) - 1), PAUSES)
+        for place, node in enumerate(nodes):
+            if order == "random" or node in servers:
+                self.testnet(PROGRAM, "fault", "kill", *node)
+            self.testnet(PROGRAM, "fault", "restart", *node)
+            print(f"upgraded {' '.join(node)}{', and pause' * (place in pauses)}")
+            time.sleep(PAUSE_SECONDS if place in pauses else 2)
 
 
-def allowance(client: Client) -> Json:
-    return dict(json.loads(client.run("client", "allowance", "--json")))
-
-
-class Workload:
-    """Clients of both versions, and what they saw."""
+class Check:
+    """What was stored before and during the upgrade, and what is wrong with it afterwards."""
 
     def __init__(self, fleet: Fleet) -> None:
         self.fleet = fleet
-        self.outcomes: defaultdict[str, Outcomes] = defaultdict(Outcomes)
         self.breaches: list[str] = []
-        self.posts: dict[str, int] = {}
-        self.titles_seen: defaultdict[int, set[str]] = defaultdict(set)
-        self.post_numbers = count()
+        self.outcomes: Counter[str] = Counter()
+        self.documents: list[Document] = []
+        self.titles = count(1)
+        self.unlimited = ["--pass", fleet.dir / "publish.pass"]
 
-        versions = list(fleet.programs)
-        unlimited = fleet.dir / "publish.pass"
-        self.passes = {
-            name: fleet.new_pass(name.replace(" ", ""), ALLOWANCE_TOKENS)
-            for name in ["payer new", "poster old", "poster new"]
+        desk = fleet.client(fleet.old, "desk")
+        fleet.start(desk, *self.unlimited, lane="newsroom")
+        self.documents += in_parallel(desk.publish, [0, MEMO_BYTES, 1_000_000])
+        self.store_folder(desk)
+        self.store_feeds(desk)
+        self.store_tokens()
+        self.store_decisions()
+        while fleet.used_share() < FULL_SHARE:
+            self.documents += in_parallel(desk.publish, [3 * STRIPE_BYTES // 2] * 3)
+        desk.run("client", "stop")
+        self.keep_stories()
+        self.decided = fleet.decisions(fleet.old, 0)
+        self.blocks = {
+            it: fleet.server(fleet.old, it)["blocks"] for it in fleet.servers
         }
-        self.passes["payer old"] = fleet.new_pass("payerold", OLD_PAYER_TOKENS)
-        self.passes["owner old"] = fleet.new_pass("copied", COPIED_TOKENS)
-        self.passes |= {f"unlimited {it}": unlimited for it in versions}
-        readers = [f"{it} {v}" for it in ["reader", "follower"] for v in versions]
-        names = [*self.passes, *readers]
-        self.clients = dict(zip(names, in_parallel(self.start, names), strict=True))
-        self.documents = in_parallel(self.clients["unlimited old"].publish, FILE_SIZES)
-        # No server is upgraded yet, and a pass with no limit must work all the same.
-        self.publish("unlimited new")
+        self.stripes = fleet.census(fleet.old)["stripes"]
+        print(f"{fleet.used_share():.0%} full, with {self.stripes} stripes")
 
-        self.secret = fleet.folder / "news.feed"
-        words = ["feed", "create", "--output", self.secret, "--name", "News"]
-        address = run(*words, program=fleet.programs["old"])
-        self.outcomes["poster old"].attempt(lambda: self.post("poster old"))
-        for version in versions:
-            self.clients[f"follower {version}"].run("follow", stdin=address)
-        self.copy_the_owners_home()
+    def expect(self, holds: bool, breach: str) -> None:
+        if not holds:
+            self.breaches.append(breach)
+            print(f"BROKEN: {breach}")
 
-    def start(self, name: str, version: str | None = None) -> Client:
-        version = version or name.split()[1]
-        return self.fleet.start(version, name, self.passes.get(name))
+    def publish(self, client: Client) -> None:
+        self.documents.append(client.publish(MEMO_BYTES))
 
-    def copy_the_owners_home(self) -> None:
-        owner = self.clients["owner old"]
-        owner.run("client", "stop")
-        for name in ["thief old", "thief new"]:
-            socket = shutil.ignore_patterns("control")
-            shutil.copytree(owner.home, self.fleet.folder / name, ignore=socket)
-            self.passes[name] = self.passes["owner old"]
-        self.start("owner old")
+    def post(self, client: Client, feed: Feed) -> int:
+        title = f"Story {next(self.titles)}"
+        words = ["feed", "post", "--feed", feed.secret, "--title", title]
+        feed.confirmed[title] = int(client.run(*words, stdin=self.documents[1].key))
+        return feed.confirmed[title]
+
+    def store_folder(self, desk: Client) -> None:
+        self.source = self.fleet.folder / "leak"
+        self.paths = ["memo.txt", "mail/1.eml", "mail/2024/ä b.bin"]
+        for size, path in enumerate(self.paths):
+            (self.source / path).parent.mkdir(parents=True, exist_ok=True)
+            (self.source / path).write_bytes(random.randbytes(size * 300_000))
+        self.folder_key = desk.run("publish", "--yes", self.source)
+
+    def store_feeds(self, desk: Client) -> None:
+        self.feeds: dict[str, Feed] = {}
+        for name in ["quiet", "busy", "closed"]:
+            secret = self.fleet.folder / f"{name}.feed"
+            words = ["feed", "create", "--output", secret, "--name", name]
+            self.feeds[name] = Feed(secret, run(*words, program=desk.program).strip())
+        in_parallel(partial(self.post, desk), [*self.feeds.values()] * 2)
+        closed = self.feeds["closed"].secret
+        desk.run("feed", "close", "--feed", closed, "--after", 1, "--yes")
+
+    def store_tokens(self) -> None:
+        """A home spends half of its tokens. A copy of it was made before."""
+        self.savers_pass = self.fleet.new_pass("saver", SAVER_TOKENS)
+        saver = self.fleet.client(self.fleet.old, "saver")
+        self.fleet.start(saver, "--pass", self.savers_pass)
+        self.expect(tokens_left(saver) == SAVER_TOKENS, "the first draw failed")
+        socket = shutil.ignore_patterns("control")
+        shutil.copytree(saver.home, self.fleet.folder / "copy", ignore=socket)
         for _ in range(SPENT_BEFORE):
-            self.outcomes["owner old"].attempt(lambda: self.publish("owner old"))
-        self.clients["thief old"] = self.start("thief old")
+            self.publish(saver)
+        saver.run("client", "stop")
 
-    def publish(self, name: str) -> None:
-        """A file that failed is tried again, so that its token can still pay for it."""
-        path = self.fleet.folder / f"{name}.memo"
-        if not path.exists():
-            path.write_bytes(random.randbytes(MEMO_BYTES))
-        key = self.clients[name].run("publish", "--yes", path).strip()
-        digest = hashlib.sha256(path.read_bytes()).hexdigest()
-        self.documents.append(Document(key, MEMO_BYTES, digest))
-        path.unlink()
+    def store_decisions(self) -> None:
+        fleet = self.fleet
+        self.undrawn_pass = fleet.new_pass("undrawn", SAVER_TOKENS)
+        self.writers_passes = [fleet.new_pass(it, 64) for it in ["old", "new"]]
+        known = set(fleet.steward(fleet.old, 0, "pass", "list").split())
+        self.stopped_pass = fleet.new_pass("stopped", SAVER_TOKENS)
+        (grant,) = set(fleet.steward(fleet.old, 0, "pass", "list").split()) - known
+        fleet.decide("pass", "stop", grant.partition(":")[0])
+        fleet.decide("front-page", self.feeds["quiet"].address)
+        fleet.decide("revoke", fleet.server(fleet.old, REVOKED_GUARD)["id"])
+        fleet.testnet(fleet.old, "fault", "kill", REVOKED_GUARD)
 
-    def post(self, name: str) -> None:
-        title = f"Story {next(self.post_numbers)}"
-        words = ["feed", "post", "--feed", self.secret, "--title", title]
-        story = random.choice(self.documents)
-        self.posts[title] = int(self.clients[name].run(*words, stdin=story.key))
+    def keep_stories(self) -> None:
+        keeper = self.fleet.start(self.fleet.client(self.fleet.old, "keeper"))
+        keeper.run("keep", "--size", "4MiB", stdin=PASSPHRASE)
+        keeper.run("follow", stdin=self.feeds["busy"].address)
+        self.kept = [*self.feeds["quiet"].confirmed, *self.feeds["busy"].confirmed]
+        has_all = wait_until(lambda: ready_titles(keeper) == set(self.kept))
+        self.expect(has_all, "the old follower lacks stories")
+        keeper.run("client", "stop")
 
-    def fetch(self, name: str, document: Document) -> None:
-        start = time.monotonic()
-        outcome = self.clients[name].fetch(document)
-        seconds = time.monotonic() - start
-        if outcome != "exact" or seconds > FETCH_SECONDS_MAX:
-            self.breaches.append(f"{name}: a fetch was {outcome} after {seconds:.0f} s")
+    def write_until(self, stop: threading.Event, client: Client, own: Path) -> None:
+        """A poster pays with tokens. A new client cannot start until it meets new servers."""
+        name = client.home.name
+        is_poster = name.endswith("poster")
+        flags = ["--pass", own] if is_poster else self.unlimited
+        while not stop.wait(1) and self.outcomes[f"{name}: confirmed"] < WRITES_MAX:
+            try:
+                if not works(partial(client.run, "client", "status")):
+                    self.fleet.start(client, *flags)
+                if is_poster:
+                    self.post(client, self.feeds["busy"])
+                else:
+                    self.publish(client)
+            except CommandError as error:
+                self.outcomes[f"{name}: {error}"] += 1
+            else:
+                self.outcomes[f"{name}: confirmed"] += 1
+                stop.wait(REST_SECONDS)
 
-    def stories(self, name: str) -> dict[str, Json]:
-        """Notes what a follower lists, and opens one story that is ready."""
-        rows = json.loads(self.clients[name].run("stories", "--json"))
-        for row in rows:
-            self.titles_seen[row["number"]].add(row["title"])
-            if row["forked"]:
-                self.breaches.append(f"{name}: entry {row['number']} is forked")
-        ready = {row["key"] for row in rows if row["ready"]}
-        if stories := [it for it in self.documents if it.key in ready]:
-            self.fetch(name, random.choice(stories))
-        return {row["title"]: row for row in rows}
-
-    def job(self, name: str) -> Job:
-        commands: dict[str, tuple[Callable[[], object], float]] = {
-            "reader": (lambda: self.fetch(name, random.choice(self.documents)), 0.3),
-            "follower": (lambda: self.stories(name), 2),
-            "poster": (lambda: self.post(name), 3),
+    def upgrade_amid_writes(self, order: str, seed: int) -> None:
+        fleet = self.fleet
+        versions = zip(["old", "new"], [fleet.old, PROGRAM], self.writers_passes)
+        writers = {
+            fleet.client(program, f"{version}-{role}"): own
+            for version, program, own in versions
+            for role in ["publisher", "poster"]
         }
-        default = (lambda: self.publish(name), 6)
-        return self.outcomes[name].repeat(*commands.get(name.split()[0], default))
+        jobs = [partial(self.write_until, client=it, own=writers[it]) for it in writers]
+        with running(*jobs):
+            fleet.upgrade(order, random.Random(seed))
+            has_posted = wait_until(lambda: self.outcomes["new-poster: confirmed"] > 0)
+            self.expect(has_posted, "no new client could post after the upgrade")
+        for client in writers:
+            works(partial(client.run, "client", "stop"))
+        for outcome, times in sorted(self.outcomes.items()):
+            print(f"{times} times {outcome}")
 
-    def visit(self, version: str = "new") -> str:
-        """Starts a new reader, with a fast start if it can have one, and returns its name."""
-        name = f"visitor {version} {len(self.clients)}"
-        self.clients[name] = self.fleet.start(version, name, None, "reader")
-        return name
+    def check_decisions(self) -> None:
+        for index in range(STEWARDS):
+            now = partial(self.fleet.decisions, PROGRAM, index)
+            wait_until(partial(lambda now: bool(now() == self.decided), now))
+            for name, value in now().items():
+                was = self.decided[name]
+                self.expect(value == was, f"steward {index}: {name} {was} is {value}")
 
-    def fetch_and_leave(self, name: str, what: str) -> None:
-        start = time.monotonic()
-        self.fetch(name, self.documents[FILE_SIZES.index(max(FILE_SIZES))])
-        status = json.loads(self.clients[name].run("client", "status", "--json"))
-        pace = "fast" if status.get("fast_seconds_left") else "steady"
-        print(f"{what}: 1 MB in {time.monotonic() - start:.1f} s, then {pace}")
-        self.clients[name].run("client", "stop")
+    def check_blocks(self) -> None:
+        """Only what was written amid the upgrade may have been placed elsewhere at first."""
+        fleet = self.fleet
+        is_whole = wait_until(lambda: fleet.census(PROGRAM)["under_replicated"] == 0)
+        census = fleet.census(PROGRAM)
+        self.expect(is_whole and not census["missing"], f"copies lack: {census}")
+        moved = 0
+        for index, blocks in self.blocks.items():
+            status = fleet.server(PROGRAM, index)
+            moved += status["metrics"]["holder_repaired_blocks_total"]
+            self.expect(status["blocks"] >= blocks, f"server {index} has lost blocks")
+        written = (census["stripes"] - self.stripes) * STRIPE_COPIES
+        print(f"{written} copies were written, and 0.6 repaired {moved}")
+        self.expect(moved <= written, f"{moved} copies have moved")
 
-    def change_guard(self, version: str, old: str, new: str) -> None:
-        """Kills a reader's guard in mid-fetch, where the next guard has the other version."""
-        for _ in range(VISITORS_MAX):
-            name = self.visit(version)
-            guards = self.fleet.guards(self.clients[name])[:2]
-            if [self.fleet.version_of(it) for it in guards] == [old, new]:
-                break
-            self.clients[name].run("client", "stop")
-        else:
-            raise TimeoutError(f"no reader's first two guards are {old} and {new}")
-        # A fast link takes a moment to come up.
-        time.sleep(3)
-        kill = threading.Timer(
-            0.3, self.fleet.testnet, [old, "fault", "kill", guards[0]]
-        )
-        kill.start()
-        self.fetch_and_leave(name, f"{version} reader, from {old} guard to {new} guard")
-        kill.join()
-        self.fleet.restart(old, "server", guards[0])
-        wait_for("it is back", lambda: self.fleet.present() == self.fleet.servers - 1)
+    def check_feeds(self) -> None:
+        """The homes of the old writers go on, with the new program."""
+        poster = self.fleet.start(self.fleet.client(PROGRAM, "old-poster"))
+        for name in ["quiet", "busy"]:
+            last = max(self.feeds[name].confirmed.values())
+            number = self.post(poster, self.feeds[name])
+            # A post that was not confirmed may have taken a number too.
+            is_next = number == last + 1 if name == "quiet" else number > last
+            self.expect(is_next, f"the {name} feed went from {last} to {number}")
+        is_open = works(partial(self.post, poster, self.feeds["closed"]))
+        self.expect(not is_open, "the closed feed took a post")
 
-    def try_mixed_servers(self) -> None:
-        visitors = [self.visit() for _ in range(6)]
+        reader = self.fleet.start(self.fleet.client(PROGRAM, "follower"))
+        for name in ["busy", "closed"]:
+            reader.run("follow", stdin=self.feeds[name].address)
+        due = {
+            (name, title, number)
+            for name, feed in self.feeds.items()
+            for title, number in feed.confirmed.items()
+            if name != "closed" or number == 1
+        }
 
-        def fetch(name: str) -> None:
-            guard = self.fleet.version_of(self.fleet.guards(self.clients[name])[0])
-            self.fetch_and_leave(
-                name, f"a new reader on mixed servers, whose guard is {guard}"
-            )
+        def standing() -> set[tuple[str, str, int]]:
+            rows = json.loads(reader.run("stories", "--json"))
+            rows = [it for it in rows if not it["disowned"]]
+            return {(it["feed"], it["title"], it["number"]) for it in rows}
 
-        in_parallel(fetch, visitors)
-        for version in self.fleet.programs:
-            self.change_guard(version, "old", "new")
-            self.change_guard(version, "new", "old")
+        wait_until(lambda: standing() >= due)
+        self.expect(standing() >= due, f"a new follower lacks {due - standing()}")
+        disowned = {it for it in standing() - due if it[0] == "closed"}
+        self.expect(not disowned, f"{disowned} stands again")
 
-    def has_written_since(self, moment: float) -> bool:
-        names = ["payer new", "poster new"]
-        return all(max(self.outcomes[it].successes, default=0) > moment for it in names)
-
-    def upgrade_reporters(self) -> None:
-        """Their homes work with the new program, and no copy of one finds a token to reuse."""
-        for name in ["payer old", "poster old", "owner old"]:
-            self.clients[name].run("client", "stop")
-            self.clients[name] = self.start(name, "new")
-        for name, write in [("poster old", self.post), ("payer old", self.publish)]:
-            if not self.outcomes[name].attempt(partial(write, name)):
-                self.breaches.append(f"{name} cannot write after its own upgrade")
-        self.clients["thief new"] = self.start("thief new")
-        for name in ["thief new", "owner old", "payer old"]:
-            self.spend_all(name)
-
-    def spend_all(self, name: str) -> None:
-        for _ in range(max(COPIED_TOKENS, OLD_PAYER_TOKENS)):
-            if not self.outcomes[name].attempt(lambda: self.publish(name)):
-                return
+    def check_kept_stories(self) -> None:
+        keeper = self.fleet.client(PROGRAM, "keeper")
+        keeper.run("client", "start", "--offline")
+        keeper.run("keep", stdin=PASSPHRASE)
+        self.expect(ready_titles(keeper) == set(self.kept), "kept stories are lost")
+        self.expect(keeper.fetch(self.documents[1]) == "exact", "a kept story is wrong")
 
     def check_tokens(self) -> None:
-        sharers = ["owner old", "thief old", "thief new"]
-        stored = sum(len(self.outcomes[it].successes) for it in sharers)
-        print(f"three copies of a home with {COPIED_TOKENS} tokens stored {stored}")
-        if not SPENT_BEFORE <= stored <= COPIED_TOKENS:
-            self.breaches.append(f"{COPIED_TOKENS} tokens paid for {stored} stripes")
-        stored = len(self.outcomes["payer old"].successes)
-        print(f"payer old stored {stored} stripes with all {OLD_PAYER_TOKENS} tokens")
-        for name in ["payer new", "poster old", "poster new"]:
-            left = allowance(self.clients[name])["left_bytes"] // STRIPE_BYTES
-            stored = len(self.outcomes[name].successes)
-            print(f"{name} paid {ALLOWANCE_TOKENS - left} tokens for {stored} writes")
-            # One more may be held for the file that failed last, and R24 excuses one in a hundred.
-            pending = (self.fleet.folder / f"{name}.memo").exists()
-            due = range(stored, stored + pending + math.ceil(stored / 100) + 1)
-            if name == "payer new" and ALLOWANCE_TOKENS - left not in due:
-                self.breaches.append(f"{name} did not pay one token for each file")
+        homes = [
+            ("saver", self.savers_pass, SAVER_TOKENS - SPENT_BEFORE),
+            ("copy", self.savers_pass, 0),
+            ("second-home", self.savers_pass, 0),
+            ("stopped", self.stopped_pass, 0),
+            ("undrawn", self.undrawn_pass, SAVER_TOKENS),
+        ]
+        for name, own, due in homes:
+            client = self.fleet.start(self.fleet.client(PROGRAM, name), "--pass", own)
+            left, stored = tokens_left(client), 0
+            while stored <= due and works(partial(self.publish, client)):
+                stored += 1
+            self.expect(stored == due, f"{name} had {left}, stored {stored}, not {due}")
+            client.run("client", "stop")
 
-    def check_feed(self) -> None:
-        for name in ["follower old", "follower new"]:
-            self.await_posts(name)
-        for title, number in self.posts.items():
-            if self.titles_seen[number] != {title}:
-                self.breaches.append(f"entry {number} was {self.titles_seen[number]}")
-        print(f"both followers have all {len(self.posts)} confirmed posts")
-
-    def await_posts(self, name: str) -> None:
-        def has_all() -> bool:
-            ready = {it for it, row in self.stories(name).items() if row["ready"]}
-            return ready >= self.posts.keys()
-
-        wait_for(f"{name} has every post", has_all)
-
-    def read_back(self, name: str) -> None:
-        in_parallel(lambda document: self.fetch(name, document), self.documents)
+    def check_files(self) -> None:
+        reader = self.fleet.client(PROGRAM, "desk")
+        self.fleet.start(reader, lane="newsroom")
+        outcomes = reader.fetch_all(self.documents)
+        self.expect(outcomes.keys() == {"exact"}, f"the fetches were {outcomes}")
+        fetched = self.fleet.folder / "fetched"
+        reader.run("fetch", "--output", fetched, stdin=self.folder_key)
+        same, _, _ = filecmp.cmpfiles(self.source, fetched, self.paths, shallow=False)
+        self.expect(same == self.paths, "the folder differs")
+        print(f"{len(self.documents)} files and a folder were read back")
 
 
-def upgrade(fleet: Fleet, work: Workload, options: argparse.Namespace) -> None:
-    """Restarts all but two nodes with the new program, and waits until writes are taken again."""
-    fleet.testnet("old", "fault", "kill", LATE_SERVER)
-    wait_for("the stopped server is dropped", lambda: fleet.present() < fleet.servers)
-    nodes = [("server", it) for it in range(fleet.servers) if it != LATE_SERVER]
-    nodes += [("steward", it) for it in range(LATE_STEWARD)]
-    random.Random(options.seed).shuffle(nodes)
-    work.fetch_and_leave(work.visit(), "a new reader on old servers")
-    start, paused = time.monotonic(), 0.0
-    for role, index in nodes:
-        time.sleep(options.rest)
-        fleet.restart("new", role, index)
-        guards = fleet.index_of.values()
-        is_midway = len(fleet.upgraded.intersection(guards)) == len(guards) // 2
-        if is_midway and not paused and not options.no_pause:
-            pause = time.monotonic()
-            work.try_mixed_servers()
-            paused = time.monotonic() - pause
-    restarted = time.monotonic()
-    wait_for("the network switches", lambda: fleet.status().get("switched_over", False))
-    switched = time.monotonic()
-    wait_for("writes are taken", lambda: work.has_written_since(restarted))
-    end = time.monotonic()
-    print(f"{len(nodes)} restarts took {restarted - start:.0f} s")
-    print(f"{paused:.0f} s of that was a pause for new readers")
-    print(f"switched over at most {switched - restarted:.0f} s after the last")
-    for role in ["unlimited", "payer", "poster"]:
-        both = [work.outcomes[f"{role} {it}"].successes for it in fleet.programs]
-        gap = Outcomes(sorted(both[0] + both[1])).longest_gap(start, end)
-        print(f"longest time in which no {role} of either version wrote: {gap:.0f} s")
-    print(f"writes were back {end - restarted:.0f} s after the last restart")
-    work.fetch_and_leave(work.visit(), "a new reader on new servers")
+def ready_titles(client: Client) -> set[str]:
+    rows = json.loads(client.run("stories", "--json"))
+    return {it["title"] for it in rows if it["ready"]}
 
 
-def bring_back_late_server(fleet: Fleet, work: Workload) -> None:
-    fleet.testnet("old", "fault", "restart", LATE_SERVER)
-    time.sleep(3 * GRACE_SECONDS)
-    if fleet.is_from_0_3:
-        servers = fleet.status()["servers"]
-        old = [it["standing"] for it in servers if "older" in str(it["version"])]
-        if old != ["silent"]:
-            work.breaches.append(f"the server that came back with 0.3 is {old}")
-    else:
-        wait_for("it serves as it is", lambda: fleet.present() == fleet.servers)
-    fleet.restart("new", "server", LATE_SERVER)
-    wait_for("it is taken back", lambda: fleet.present() == fleet.servers)
-    # That takes a second vote, so the old steward has accepted a list that switches over.
-    wait_for(
-        "the old steward agrees",
-        lambda: fleet.present("old", LATE_STEWARD) == fleet.servers,
-    )
-    fleet.restart("new", "steward", LATE_STEWARD)
+def tokens_left(client: Client) -> int:
+    def allowance() -> Json:
+        return dict(json.loads(client.run("client", "allowance", "--json")))
+
+    wait_until(lambda: allowance()["supply"] != "drawing")
+    return int(allowance()["left_bytes"] // STRIPE_BYTES)
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument(
-        "--old", required=True, help="the program of version 0.3 or 0.4"
-    )
-    parser.add_argument("--servers", type=int, default=30)
+    parser.add_argument("--old", required=True, help="the program of version 0.5")
+    parser.add_argument("--order", choices=["random", "changelog"], default="random")
     parser.add_argument("--seed", type=int, default=1, help="picks the order")
-    parser.add_argument(
-        "--rest", type=float, default=3, help="seconds between restarts"
-    )
-    parser.add_argument("--no-pause", action="store_true", help="no readers midway")
     options = parser.parse_args()
     with ExitStack() as cleanup:
-        fleet = Fleet(options.old, options.servers, cleanup)
-        work = Workload(fleet)
-        with running(*map(work.job, work.clients)):
-            upgrade(fleet, work, options)
-            bring_back_late_server(fleet, work)
-        work.upgrade_reporters()
-        work.check_tokens()
-        work.check_feed()
-        in_parallel(work.read_back, ["reader old", "reader new"])
-    for name, it in sorted(work.outcomes.items()):
-        print(f"{name}: {len(it.successes)} done, the slowest in {it.slowest:.1f} s")
-        for error, times in it.errors.most_common():
-            print(f"    {times} times: {error}")
-    for breach in work.breaches:
-        print(f"BROKEN: {breach}")
-    return int(bool(work.breaches))
+        check = Check(Fleet(options.old, cleanup))
+        check.upgrade_amid_writes(options.order, options.seed)
+        for step in [
+            check.check_decisions,
+            check.check_blocks,
+            check.check_feeds,
+            check.check_kept_stories,
+            check.check_tokens,
+            check.check_files,
+        ]:
+            try:
+                step()
+            except CommandError as error:
+                check.expect(False, f"a command failed: {error}")
+    print(f"{len(check.breaches)} promises were broken")
+    return int(bool(check.breaches))
 
 
 if __name__ == "__main__":
