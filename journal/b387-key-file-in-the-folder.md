@@ -7,3 +7,5 @@
 **No fix was tried.** Leaving that time out changes the tickets of unfinished publishes that 0.4 began, so both forms would have to be looked up. Until then, write the key outside the folder.
 
 **Test.** `resume::known_bug_b387_…`.
+
+**Fixed later,** in [b502-changed-source.md](b502-changed-source.md).

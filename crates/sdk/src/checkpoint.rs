@@ -64,8 +64,7 @@ impl Journals {
     }
 
     fn of(&self, ticket: &Ticket) -> Journal {
-        let key = derive(&self.secret, "lanternshelf 1 checkpoint key", &[ticket]);
-        Journal::at(self.folder.join(name(&self.secret, ticket)), key.as_bytes())
+        Journal::of(&self.folder, &self.secret, ticket)
     }
 
     fn if_it_matters<T: Default>(&self, outcome: io::Result<T>) -> io::Result<T> {
@@ -103,6 +102,11 @@ impl Checkpoints for Journals {
 }
 
 impl Journal {
+    fn of(folder: &Path, secret: &[u8; 32], ticket: &Ticket) -> Self {
+        let key = derive(secret, "lanternshelf 1 checkpoint key", &[ticket]);
+        Self::at(folder.join(name(secret, ticket)), key.as_bytes())
+    }
+
     fn at(path: PathBuf, key: &[u8; 32]) -> Self {
         let key = UnboundKey::new(&AES_256_GCM, key).expect("it has 32 bytes");
         Self { path, key: LessSafeKey::new(key) }
@@ -124,17 +128,23 @@ impl Journal {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
             opened => opened?,
         };
-        let (mut stored, mut text) = (Vec::new(), Vec::new());
+        let mut stored = Vec::new();
         file.read_to_end(&mut stored)?;
-        let mut rest = stored.as_slice();
+        let (text, whole_bytes) = self.open(&stored);
+        if whole_bytes < stored.len() {
+            file.set_len(whole_bytes as u64)?;
+        }
+        Ok(text)
+    }
+
+    /// The text of the whole records, and how much of `stored` they take.
+    fn open(&self, stored: &[u8]) -> (Vec<u8>, usize) {
+        let (mut text, mut rest) = (Vec::new(), stored);
         while let Some((record, after)) = self.open_record(rest) {
             text.extend(record);
             rest = after;
         }
-        if !rest.is_empty() {
-            file.set_len((stored.len() - rest.len()) as u64)?;
-        }
-        Ok(text)
+        (text, stored.len() - rest.len())
     }
 
     fn append(&self, text: &[u8], flushes: bool) -> io::Result<()> {
@@ -151,10 +161,11 @@ pub(crate) fn name(secret: &[u8; 32], ticket: &Ticket) -> String {
     derive(secret, "lanternshelf 1 checkpoint name", &[ticket]).to_hex()[..32].into()
 }
 
-/// Whether `home` has a checkpoint under `ticket`.
-pub(crate) fn exists(home: &Home, ticket: &Ticket) -> bool {
-    let folder = home.checkpoints_path();
-    folder.exists() && home.secret().is_ok_and(|secret| folder.join(name(&secret, ticket)).exists())
+/// The checkpoint that `home` has under `ticket`. It writes nothing, since a client may be running.
+pub(crate) fn peek(home: &Home, ticket: &Ticket) -> Option<Vec<u8>> {
+    let folder = Some(home.checkpoints_path()).filter(|it| it.exists())?;
+    let journal = Journal::of(&folder, &*home.secret().ok()?, ticket);
+    Some(journal.open(&fs::read(&journal.path).ok()?).0)
 }
 
 /// Notes that the publish with this ticket has given its key.

@@ -1,6 +1,6 @@
 //! The one error type of a [`Service`](crate::Service).
 
-use shelf_client::{FetchError, PublishError};
+use shelf_client::{FetchError, PublishError, wallet::Amount};
 use shelf_format::folder::FolderError;
 
 use crate::{home::HomeError, saving::SaveError, source::SourceError};
@@ -20,6 +20,13 @@ pub enum Error {
     /// What was to be published cannot be read, or has changed.
     #[error(transparent)]
     Source(#[from] SourceError),
+    /// The same, once this many tokens had been spent on it.
+    #[error(
+        "{cause}. At least {} of the allowance has been spent on it. A repeat pays only for the \
+         rest, unless what has gone up has changed, or a folder's names or sizes have",
+        Amount(*spent)
+    )]
+    Stopped { cause: SourceError, spent: u32 },
     /// What was fetched cannot be put on the disk.
     #[error(transparent)]
     Save(#[from] SaveError),
@@ -32,4 +39,19 @@ pub enum Error {
     /// A client that keeps nothing on disk was not ready in time.
     #[error("a client got no circuit in 60 s. Are the servers up, and not full?")]
     NoCircuit,
+}
+
+impl Error {
+    /// The error for a source that failed after `spent` tokens had been spent on it.
+    pub fn of_source(cause: SourceError, spent: u32) -> Self {
+        if spent > 0 { Self::Stopped { cause, spent } } else { Self::Source(cause) }
+    }
+
+    /// Whether a publish needs a new summary, as its source or its cost has changed.
+    pub fn is_outdated(&self) -> bool {
+        match self {
+            Self::Source(cause) | Self::Stopped { cause, .. } => cause.is_change(),
+            error => matches!(error, Self::Publish(PublishError::CostRose)),
+        }
+    }
 }

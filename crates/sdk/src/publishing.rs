@@ -4,9 +4,12 @@ use std::{io, sync::Arc, thread};
 
 use bytes::Bytes;
 use futures::stream;
-use shelf_client::{Cost, Draft, Kind, Progress, PublishError, Ticket};
+use shelf_client::{Cost, Draft, Kind, Progress, PublishError, Reuse, Ticket};
 use shelf_format::FileKey;
-use tokio::{io::AsyncRead, sync::mpsc};
+use tokio::{
+    io::AsyncRead,
+    sync::{mpsc, oneshot},
+};
 use tokio_util::io::StreamReader;
 
 use crate::{
@@ -18,9 +21,11 @@ use crate::{
 const CHUNKS_AHEAD: usize = 4;
 
 impl Source {
-    /// What the client is told of this source. For a pass with an allowance, its size is exact.
-    pub fn draft(&self, is_rationed: bool) -> Result<Draft, SourceError> {
-        let draft = Draft { ticket: self.ticket(), ..Draft::new(self.name.clone(), self.kind()) };
+    /// What the client of `home` is told of this source. For a pass with an allowance, its size is exact.
+    pub fn draft(&self, home: &Home, is_rationed: bool) -> Result<Draft, SourceError> {
+        let reuse = self.resume_in(home)?;
+        let draft =
+            Draft { ticket: self.ticket(), reuse, ..Draft::new(self.name.clone(), self.kind()) };
         Ok(if is_rationed {
             draft.of_stripes(self.stripes()?.unwrap_or(0))
         } else {
@@ -35,11 +40,14 @@ impl Source {
 
 impl Service {
     /// What publishing `source` would cost and leave. `None` for a pipe, or a pass with no limit.
+    /// The next publish of `source` is refused if it would cost more.
     pub async fn cost_of(&self, source: &Arc<Source>) -> Result<Option<Cost>, Error> {
         if source.size().is_none() || self.client().wallet().is_none() {
             return Ok(None);
         }
-        Ok(self.client().cost(&self.draft_of(source).await?.plan()).await?)
+        let cost = self.client().cost(&self.draft_of(source).await?.plan()).await?;
+        *source.quoted.lock() = cost.as_ref().map(|cost| cost.due);
+        Ok(cost)
     }
 
     /// Publishes a surveyed source, resuming an earlier try. It gives a key only once every block
@@ -69,7 +77,34 @@ impl Service {
             let search = move || source.refuse_packed_secrets(&home, |_, _| no_worker());
             self.host().blocking(search).await?;
         }
-        let draft = self.draft_of(&source).await?;
+        let due_max = *source.quoted.lock();
+        let draft = Draft { due_max, ..self.draft_of(&source).await? };
+        let plan = Draft { reuse: Reuse::ALL, ..draft.clone() }.plan();
+        let outcome = tokio::select! {
+            biased;
+            outcome = self.upload(&source, draft, has_agreed, progress) => outcome,
+            Ok(change) = watch_in_background(source.clone()) => Err(change.into()),
+        };
+        let Err(Error::Source(cause)) = outcome else {
+            return outcome.inspect(|_| *source.quoted.lock() = None);
+        };
+        let spent = self.client().cost(&plan).await.ok().flatten().map_or(0, |cost| cost.paid);
+        let (home, from) = (self.home().clone(), source.ticket());
+        if let Some((from, to)) =
+            from.zip(self.host().blocking(move || source.successor_in(&home)).await)
+        {
+            self.client().hand_over_checkpoint(from, to).await?;
+        }
+        Err(Error::of_source(cause, spent))
+    }
+
+    async fn upload(
+        &self,
+        source: &Arc<Source>,
+        draft: Draft,
+        has_agreed: bool,
+        progress: &Progress,
+    ) -> Result<FileKey, Error> {
         let work = self.client().standing_out(has_agreed).begin(&draft.plan()).await?;
         let mut is_unread = true;
         let open = || {
@@ -83,7 +118,7 @@ impl Service {
             },
             error => error.into(),
         })?;
-        let ticket = source.ticket();
+        let (ticket, source) = (source.ticket(), source.clone());
         self.host().blocking(move || source.ensure_unchanged()).await?;
         self.note_finished(ticket).await;
         Ok(key)
@@ -160,12 +195,19 @@ impl Service {
     async fn draft_of(&self, source: &Arc<Source>) -> Result<Draft, SourceError> {
         let (source, is_rationed) = (source.clone(), self.client().wallet().is_some());
         let home = self.home().clone();
-        let draft = move || {
-            source.resume_in(&home);
-            source.draft(is_rationed)
-        };
-        self.host().blocking(draft).await
+        self.host().blocking(move || source.draft(&home, is_rationed)).await
     }
+}
+
+/// It looks on a thread of its own, since the source's disk may hang.
+async fn watch_in_background(
+    source: Arc<Source>,
+) -> Result<SourceError, oneshot::error::RecvError> {
+    let ((_running, running), (report, change)) = (std::sync::mpsc::channel(), oneshot::channel());
+    let watch = move || source.wait_for_change(&running).map(|change| report.send(change));
+    // Without it, the last reading still holds the key back.
+    let _ = thread::Builder::new().spawn(watch);
+    change.await
 }
 
 fn read_in_background(source: Arc<Source>, home: Home) -> impl AsyncRead + Send {

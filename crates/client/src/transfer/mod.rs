@@ -31,8 +31,8 @@ pub use self::{
     fetch::{FetchError, Publication, Sink},
     progress::Progress,
     publish::{
-        CHECKPOINT_HEADER_BYTES, Checkpoint, Checkpoints, CheckpointsInMemory, Cost, Draft, Meter,
-        PUBLISH_BYTES_MAX, Plan, PublishError, Ticket, Work,
+        CHECKPOINT_HEADER_BYTES, Checkpoint, Checkpoints, CheckpointsInMemory, Cost, Draft,
+        Likeness, Meter, PUBLISH_BYTES_MAX, Plan, PublishError, Reuse, Ticket, Work,
     },
 };
 use self::{
@@ -214,6 +214,11 @@ impl Client {
         if let Ok(publisher) = self.publisher() {
             publisher.forget(ticket).await;
         }
+    }
+
+    /// Lets the source with the ticket `to`, which has replaced that of `from`, go on from its try.
+    pub async fn hand_over_checkpoint(&self, from: Ticket, to: Ticket) -> Result<(), PublishError> {
+        self.publisher()?.tickets.hand_over(from, to).await
     }
 
     /// Whether a publish with this ticket would go on from an earlier one.

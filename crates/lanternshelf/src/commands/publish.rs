@@ -7,12 +7,16 @@ use std::{
     path::PathBuf,
     sync::{Arc, mpsc},
     thread,
+    time::Instant,
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use shelf_client::{Cost, Draft, Kind, PublishError};
+use shelf_client::{Cost, Draft, Kind, PublishError, Reuse};
 use shelf_format::{layout::NAME_BYTES_MAX, secrets};
-use shelf_runtime::terminal::{is_discarded, stderr_file, stdout_file};
+use shelf_runtime::{
+    disk::place_of,
+    terminal::{is_discarded, stderr_file, stdout_file},
+};
 use shelf_sdk::{
     Allowance, Status,
     home::Home,
@@ -33,8 +37,6 @@ use crate::{
 const SUMMARY_LINES_MAX: usize = 20;
 const NO_TERMINAL: &str = "publishing cannot be undone, and there is no terminal to ask on. See \
     what would go with --dry-run, then add --yes";
-const COST_ROSE: &str = "nothing was published, because its cost has risen: an earlier try has been \
-    finished or forgotten meanwhile. Run this again for a new summary";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -75,7 +77,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let home = args.home.locate()?;
+    let (home, began) = (args.home.locate()?, Instant::now());
     if args.dry_run {
         let (source, mut out) = (survey(&args)?, io::BufWriter::new(io::stdout()));
         let (lane, cost) = (home.settings()?.lane, cost_if_running(&home, &source)?);
@@ -91,8 +93,11 @@ pub fn run(args: Args) -> Result<()> {
     let status = control::status(&home)?;
     ensure!(status.has_pass, "publishing needs a pass. Start the client with --pass FILE");
     let source = survey(&args)?;
-    let draft = source.draft(status.allowance.is_some())?;
-    let cost = if status.allowance.is_some() { cost_of(&home, &source)? } else { None };
+    let mut draft = source.draft(&home, status.allowance.is_some())?;
+    let cost = status.allowance.is_some().then(|| cost_of(&home, &source, draft.reuse, began));
+    let cost = cost.transpose()?.flatten();
+    ensure!(!cost.as_ref().is_some_and(Cost::is_under_way), PublishError::UnderWay);
+    draft.due_max = cost.as_ref().map(|cost| cost.due);
     let mut stand_out = args.stand_out;
     if let Some(terminal) = terminal {
         stand_out |= caution(cost.as_ref(), &status).is_some();
@@ -105,7 +110,6 @@ pub fn run(args: Args) -> Result<()> {
             )?;
         }
         write_cost(cost.as_ref(), Some(&status), &mut text)?;
-        let due = cost.as_ref().map(|cost| cost.due);
         if let Some(why) = cost.and_then(|cost| cost.shortfall) {
             bail!(why);
         }
@@ -113,9 +117,6 @@ pub fn run(args: Args) -> Result<()> {
         ensure!(terminal.confirm(&question)?, "nothing was published");
         // The summary may have been on the screen for a long time.
         source.ensure_unchanged()?;
-        if due.is_some() {
-            ensure!(cost_of(&home, &source)?.map(|cost| cost.due) <= due, COST_ROSE);
-        }
     } else {
         summary::list_skipped(&source, usize::MAX, &mut io::stderr())?;
         match (&cost, &status.allowance) {
@@ -133,8 +134,13 @@ pub fn run(args: Args) -> Result<()> {
         None => draft,
     };
     let upload = Arc::new(Upload { source, held });
-    let key =
-        publish(&home, &upload, draft, stand_out).inspect_err(|_| upload.source.end_program())?;
+    let key = publish(&home, &upload, draft, stand_out).map_err(|error| {
+        upload.source.end_program();
+        match error.downcast() {
+            Ok(cause) => stopped(&home, &upload.source, cause, status.allowance.is_some()).into(),
+            Err(error) => error,
+        }
+    })?;
     print_key(&key)?;
     // Only now, or a command that is killed at the very end would pay for the file again.
     // If the client has just stopped, the checkpoint expires like any other.
@@ -143,6 +149,22 @@ pub fn run(args: Args) -> Result<()> {
         let _ = told.and_then(|connection| connection.finish(drop));
     }
     if args.qr { terminal::write_qr(&key, &mut io::stderr()) } else { Ok(()) }
+}
+
+/// Says what a publish whose source has failed has spent, and keeps that for a repeat.
+fn stopped(
+    home: &Home,
+    source: &Source,
+    cause: SourceError,
+    is_rationed: bool,
+) -> shelf_sdk::Error {
+    let cost =
+        is_rationed.then(|| cost_of(home, source, Reuse::ALL, Instant::now()).ok()?).flatten();
+    if let Some((from, to)) = source.ticket().zip(source.successor_in(home)) {
+        let _ =
+            Connection::open(home, &Request::Replaced { from, to }).and_then(|it| it.finish(drop));
+    }
+    shelf_sdk::Error::of_source(cause, cost.map_or(0, |cost| cost.paid))
 }
 
 /// A source, and all that it gave if it is a pipe that must be paid for.
@@ -163,9 +185,9 @@ fn hold(home: &Home, source: &Source, allowance: &Allowance) -> Result<HeldPipe,
 }
 
 /// Asks the running client. `None` for a pipe, or if its pass has no limit.
-fn cost_of(home: &Home, source: &Source) -> Result<Option<Cost>> {
+fn cost_of(home: &Home, source: &Source, reuse: Reuse, began: Instant) -> Result<Option<Cost>> {
     let Some(stripes) = source.stripes()? else { return Ok(None) };
-    let request = Request::Cost { stripes, ticket: source.ticket() };
+    let request = Request::Cost { stripes, ticket: source.ticket(), reuse, age: began.elapsed() };
     let Reply::Cost(cost) = Connection::open(home, &request)?.finish(drop)? else {
         bail!(UNEXPECTED)
     };
@@ -175,9 +197,16 @@ fn cost_of(home: &Home, source: &Source) -> Result<Option<Cost>> {
 /// A dry run needs no client. Without one, it cannot say what is left.
 fn cost_if_running(home: &Home, source: &Source) -> Result<Option<Cost>> {
     match control::status(home) {
-        Ok(status) if status.allowance.is_some() => cost_of(home, source),
+        Ok(status) if status.allowance.is_some() => {
+            cost_of(home, source, source.resume_in(home)?, Instant::now())
+        }
         Ok(status) if status.has_pass => Ok(None),
-        _ => Ok(source.stripes()?.map(Cost::without_client)),
+        status => {
+            if let Some(error) = status.err().filter(|_| home.running().is_some()) {
+                eprintln!("warning: {error}");
+            }
+            Ok(source.stripes()?.map(Cost::without_client))
+        }
     }
 }
 
@@ -206,8 +235,11 @@ fn write_cost(
 }
 
 fn survey(args: &Args) -> Result<Source> {
+    // A dry run's output would be in the folder by the time of the publish, so it is listed.
+    let outputs = [stdout_file(), stderr_file()].into_iter().flatten().filter(|_| !args.dry_run);
+    let outputs = outputs.filter_map(|it| place_of(&it.metadata().ok()?)).collect();
     let mut source = match &args.path {
-        Some(path) => Source::survey(path, args.hidden)?,
+        Some(path) => Source::survey_without(path, args.hidden, outputs)?,
         None => Source::output_of(args.exec[0].clone().into(), args.exec[1..].to_vec()),
     };
     if let Some(name) = &args.name {
@@ -217,7 +249,6 @@ fn survey(args: &Args) -> Result<Source> {
     ensure!(!secrets::are_in(source.name.as_bytes()), SourceError::Secret("the name".into()));
     let home = args.home.locate()?;
     summary::refuse_packed_secrets(&source, &home)?;
-    source.resume_in(&home);
     Ok(source)
 }
 
@@ -250,18 +281,28 @@ fn publish(
     draft: Draft,
     stand_out: bool,
 ) -> Result<Zeroizing<String>> {
-    let Draft { name, kind, ticket, stored_bytes_min, .. } = draft;
+    let Draft { name, kind, ticket, reuse, due_max, stored_bytes_min, .. } = draft;
     let request = Request::Publish {
         name,
         folder: kind == Kind::Folder,
         ticket,
+        reuse,
+        due_max,
         stored_bytes_min,
         stand_out,
     };
     let mut connection = Connection::open(home, &request)?;
     let bar = Bar::new("Publishing", upload.source.size());
+    let ((report, source_error), (_running, running)) = (mpsc::channel(), mpsc::channel());
+    let uploader = connection.uploader();
+    let fail = move |error| {
+        let _ = report.send(error);
+        uploader.abort();
+    };
+    let (watched, on_change) = (upload.clone(), fail.clone());
+    thread::spawn(move || watched.source.wait_for_change(&running).map(on_change));
     loop {
-        let source_error = send(home.clone(), upload.clone(), connection.uploader());
+        send(home.clone(), upload.clone(), connection.uploader(), fail.clone());
         let reply = connection.next(|step| bar.show(step));
         if let Ok(error) = source_error.try_recv() {
             return Err(error.into());
@@ -279,8 +320,12 @@ fn publish(
 
 /// Sends the whole source on a thread that is never joined, since a pipe may stay silent after
 /// the client has refused.
-fn send(home: Home, upload: Arc<Upload>, uploader: Uploader) -> mpsc::Receiver<SourceError> {
-    let (report, source_error) = mpsc::channel();
+fn send(
+    home: Home,
+    upload: Arc<Upload>,
+    uploader: Uploader,
+    fail: impl FnOnce(SourceError) + Send + 'static,
+) {
     thread::spawn(move || {
         let end = |()| uploader.send(Vec::new()).map_err(SourceError::Cancelled);
         // A failure to send is the client's to explain.
@@ -292,9 +337,7 @@ fn send(home: Home, upload: Arc<Upload>, uploader: Uploader) -> mpsc::Receiver<S
         if let Err(error) = read.and_then(end)
             && !matches!(error, SourceError::Cancelled(_))
         {
-            let _ = report.send(error);
-            uploader.abort();
+            fail(error);
         }
     });
-    source_error
 }

@@ -15,7 +15,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use shelf_client::{Cost, Health};
+use shelf_client::{Cost, Health, Reuse};
 use shelf_format::folder::MANIFEST_BYTES_MAX;
 use shelf_net::{awake::timeout, wire};
 use shelf_runtime::local;
@@ -67,6 +67,8 @@ pub enum Request {
         name: String,
         folder: bool,
         ticket: Option<[u8; 32]>,
+        reuse: Reuse,
+        due_max: Option<u32>,
         stored_bytes_min: u64,
         stand_out: bool,
     },
@@ -85,6 +87,14 @@ pub enum Request {
     Cost {
         stripes: u32,
         ticket: Option<[u8; 32]>,
+        reuse: Reuse,
+        /// How long the command has run. It fails if another has published the source meanwhile.
+        age: Duration,
+    },
+    /// Says that another source has taken the place of a stopped publish's. The reply is the status.
+    Replaced {
+        from: [u8; 32],
+        to: [u8; 32],
     },
     /// Asks the client to save and end. The reply is the status.
     Stop,
@@ -219,13 +229,15 @@ impl Uploader {
         self.write(&frame(&Bytes::from(chunk)))
     }
 
-    /// Makes [`Connection::finish`] fail at once.
+    /// Makes [`Connection::finish`] and all sending fail at once.
     pub fn abort(&self) {
         self.aborted.cancel();
     }
 
     fn write(&self, bytes: &[u8]) -> io::Result<()> {
-        self.runtime.block_on(async { self.socket.lock().await.write_all(bytes).await })
+        let write = async { self.socket.lock().await.write_all(bytes).await };
+        let written = self.runtime.block_on(self.aborted.run_until_cancelled(write));
+        written.unwrap_or(Err(io::ErrorKind::BrokenPipe.into()))
     }
 }
 

@@ -41,9 +41,14 @@ pub fn run(home: Home, offline: bool) -> Result<()> {
     shelf_runtime::run(Threads { paced: 1, work }, async |machine| {
         let listener = socket::bind(&home)?;
         let service = Service::start_claimed(&machine, claim.clone(), offline)?;
-        let (page, last_save) = Default::default();
-        let daemon =
-            socket::Daemon { service: service.clone(), claim: claim.clone(), page, last_save };
+        let (page, last_save, finished) = Default::default();
+        let daemon = socket::Daemon {
+            service: service.clone(),
+            claim: claim.clone(),
+            page,
+            last_save,
+            finished,
+        };
         let daemon = Arc::new(daemon);
         let mut commands = Box::pin(socket::serve(listener, daemon.clone()));
         tokio::select! {

@@ -1,11 +1,16 @@
 //! The running client's end of the control socket.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use shelf_client::{Draft, Kind, Plan, Progress};
+use shelf_client::{Draft, Kind, Plan, Progress, Ticket};
 use shelf_format::FileKey;
 use shelf_net::{awake, host::Pool, roster::NetworkFile};
 use shelf_runtime::{
@@ -35,6 +40,10 @@ const REQUEST_PATIENCE: Duration = Duration::from_secs(60);
 /// Also how soon a killed command is noticed.
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
+const FINISHED_MAX: usize = 256;
+const JUST_PUBLISHED: &str = "another command has just published this, and has printed its key. \
+    Run this again to pay for a second copy";
+
 /// A disk that takes longer is no proof that the home has gone.
 const HOME_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -48,6 +57,8 @@ pub struct Daemon {
     pub page: Page,
     /// A command that has asked for a stop listens until it has its answer.
     pub last_save: watch::Sender<LastSave>,
+    /// The publishes whose keys were printed last, and when.
+    pub finished: Mutex<VecDeque<(Ticket, Instant)>>,
 }
 
 pub fn bind(home: &Home) -> Result<Listener> {
@@ -107,7 +118,7 @@ async fn perform(
     progress: &Progress,
     interim: &mpsc::UnboundedSender<Reply>,
 ) -> Result<Reply> {
-    let Daemon { service, claim, page, last_save } = daemon;
+    let Daemon { service, claim, page, last_save, finished } = daemon;
     let body = awake::timeout(REQUEST_PATIENCE, control::receive(&mut reader, REQUEST_BYTES_MAX))
         .await??;
     let Some((&control::VERSION, request)) = body.split_first() else {
@@ -165,9 +176,10 @@ async fn perform(
         Request::Check { key } => {
             Reply::Checked(service.client().check(&FileKey::find(&key)?).await?)
         }
-        Request::Publish { name, folder, ticket, stored_bytes_min, stand_out } => {
+        Request::Publish { name, folder, ticket, reuse, due_max, stored_bytes_min, stand_out } => {
             let kind = if folder { Kind::Folder } else { Kind::File };
-            let draft = Draft { stored_bytes_min, ticket, ..Draft::new(name, kind) };
+            let draft =
+                Draft { stored_bytes_min, ticket, reuse, due_max, ..Draft::new(name, kind) };
             let (reader, mut is_unread) = (&Mutex::new(reader), true);
             // Only a pipe has no ticket, and it cannot be sent twice.
             let open = || {
@@ -180,10 +192,23 @@ async fn perform(
             service.note_finished(ticket).await;
             Reply::Published(key.expose_text())
         }
-        Request::Cost { stripes, ticket } => {
-            Reply::Cost(service.client().cost(&Plan::of(stripes, ticket)).await?)
+        Request::Cost { stripes, ticket, reuse, age } => {
+            let asked_at = Instant::now();
+            let cost = service.client().cost(&Plan::reusing(stripes, ticket, reuse)).await?;
+            let is_rival =
+                |&(it, at): &(Ticket, Instant)| Some(it) == ticket && at + age > asked_at;
+            ensure!(!finished.lock().await.iter().any(is_rival), JUST_PUBLISHED);
+            Reply::Cost(cost)
+        }
+        Request::Replaced { from, to } => {
+            service.client().hand_over_checkpoint(from, to).await?;
+            Reply::Status(service.status())
         }
         Request::KeyPrinted { ticket } => {
+            let mut finished = finished.lock().await;
+            finished.truncate(FINISHED_MAX);
+            finished.push_front((ticket, Instant::now()));
+            drop(finished);
             service.remove_checkpoint(&ticket).await;
             Reply::Status(service.status())
         }

@@ -75,6 +75,8 @@ fn many_small_files_are_packed_together() {
 fn publish_as_folder(client: &Home<'_>, records: &[u8]) -> String {
     let home = HomeArg { home: Some(client.path.clone()) }.locate().unwrap();
     let request = Request::Publish {
+        reuse: shelf_client::Reuse::ALL,
+        due_max: None,
         name: "../x".into(),
         folder: true,
         ticket: None,

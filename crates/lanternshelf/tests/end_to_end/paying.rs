@@ -1,8 +1,134 @@
 //! What the commands say that paid work will cost, and what it then costs.
 
-use std::fs;
+use std::{fs, io::Write, process::Child, sync::Arc, time::SystemTime};
 
-use crate::support::Net;
+use shelf_format::STRIPE_DATA_BYTES as STRIPE;
+use shelf_sdk::{Error, Progress, source::Source};
+
+use crate::support::{Home, Net, embedded, eventually, noise};
+
+/// Enough that a publish on `desk` is far from its end when its first stripes are paid for.
+const STRIPES: u64 = 16;
+
+fn reporter(net: &Net) -> Home<'_> {
+    let (pass, home) = (net.fresh_path(), net.newcomer("home"));
+    net.testnet("pass --allowance 32MiB").flag("--output", &pass).ok();
+    home.start("--lane desk").flag("--pass", &pass).ok();
+    home
+}
+
+fn left(home: &Home) -> u64 {
+    home.status()["allowance"]["balance"]["unspent"].as_u64().unwrap()
+}
+
+/// Starts `publish`, and returns once it has paid for two stripes.
+fn under_way(home: &Home, publish: impl FnOnce() -> Child) -> Child {
+    let (before, publish) = (left(home), publish());
+    eventually("two stripes are paid for", || left(home) + 2 <= before);
+    publish
+}
+
+/// `change` gives the source's new name. Returns what both tries have paid beyond one publish.
+fn overpaid_after(change: impl FnOnce(&Home) -> &'static str) -> u64 {
+    let net = Net::up("--servers 12 --capacity 64MiB");
+    let home = reporter(&net);
+    home.write("video", noise(STRIPES as usize * STRIPE - 100_000, 1));
+    let before = left(&home);
+    let publish = under_way(&home, || home.run("publish --yes video").begin());
+    let name = change(&home);
+    let output = publish.wait_with_output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(output.stdout.is_empty() && said.contains("allowance has been spent"), "{said}");
+    assert!(before - left(&home) < STRIPES / 2, "it went on paying");
+
+    let quoted = home.run("publish --dry-run").arg(name).json()["cost"]["bytes"].as_u64().unwrap();
+    let between = left(&home);
+    home.assert_fetches(&home.publish(name), &home.at(name));
+    assert!(between - left(&home) <= quoted / STRIPE as u64);
+    assert!(!home.path.join("saved-progress").exists());
+    before - left(&home) - STRIPES
+}
+
+#[test]
+fn a_source_that_is_touched_added_to_and_renamed_stops_soon_and_is_paid_for_once() {
+    let change = |home: &Home| {
+        let mut file = fs::File::options().append(true).open(home.at("video")).unwrap();
+        file.set_modified(SystemTime::now()).unwrap();
+        file.write_all(b"the end").unwrap();
+        fs::rename(home.at("video"), home.at("film")).unwrap();
+        "film"
+    };
+    assert_eq!(overpaid_after(change), 0);
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
+fn an_editors_new_file_goes_on_from_the_old_one() {
+    let change = |home: &Home| {
+        let mut bytes = home.read("video");
+        *bytes.last_mut().unwrap() ^= 1;
+        home.write("draft", bytes);
+        fs::rename(home.at("draft"), home.at("video")).unwrap();
+        "video"
+    };
+    assert_eq!(overpaid_after(change), 0);
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
+fn a_source_that_has_lost_bytes_which_went_up_starts_afresh() {
+    let change = |home: &Home| {
+        let file = fs::File::options().write(true).open(home.at("video")).unwrap();
+        std::os::unix::fs::FileExt::write_all_at(&file, b"[redacted]", STRIPE as u64 + 9).unwrap();
+        "video"
+    };
+    assert!(overpaid_after(change) >= 2);
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
+fn a_folder_that_takes_its_own_key_is_paid_for_once_and_so_is_one_that_an_app_publishes() {
+    let net = Net::up("--servers 12 --capacity 64MiB");
+    let home = reporter(&net);
+    home.write("leak/video", noise(STRIPES as usize * STRIPE - 100_000, 2));
+    let before = left(&home);
+    let mut first = under_way(&home, || home.run("publish --yes leak").begin());
+    first.kill().and_then(|()| first.wait()).unwrap();
+
+    embedded(home.hand_over(), async |service| {
+        let source = Arc::new(Source::survey(&home.at("leak"), false).unwrap());
+        let progress = Progress::default();
+        let touch = async {
+            while progress.done() == 0 {
+                tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+            }
+            let file = fs::File::open(home.at("leak/video")).unwrap();
+            file.set_modified(SystemTime::now()).unwrap();
+        };
+        let (outcome, ()) = tokio::join!(service.publish_source(source, &progress), touch);
+        assert!(matches!(outcome, Err(Error::Stopped { spent: 2..8, .. })), "{outcome:?}");
+    });
+
+    home.start("--lane newsroom").ok();
+    home.shell("shelf publish --yes leak >leak/key.txt 2>leak/errors.txt").ok();
+    assert_eq!(before - left(&home), STRIPES);
+    let listed = home.run("list").input(home.read("leak/key.txt")).ok();
+    assert!(listed.contains("video") && !listed.contains(".txt"), "{listed}");
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
+fn a_publish_that_starts_as_another_of_its_source_ends_pays_nothing() {
+    let net = Net::up("--servers 12 --capacity 32MiB");
+    let home = reporter(&net);
+    home.write("video", noise(4 * STRIPE - 100_000, 3));
+    let (before, first) = (left(&home), home.run("publish --yes video").begin());
+    eventually("it has begun", || home.path.join("saved-progress").exists());
+    let second = home.run("publish --yes video").output();
+    let first = first.wait_with_output().unwrap();
+    assert!(first.status.success() && (second.stdout.is_empty() || second.stdout == first.stdout));
+    assert_eq!(before - left(&home), 4);
+}
 
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]

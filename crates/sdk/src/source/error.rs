@@ -18,7 +18,7 @@ pub enum SourceError {
     Changed(PathBuf),
     /// A surveyed file is gone.
     #[error(
-        "{} was moved or deleted after it was chosen, so there is no key. Publish again without it",
+        "{} was moved or deleted after it was chosen, so there is no key. Publish it from its new place, or do without it",
         printable_path(.0)
     )]
     Removed(PathBuf),
@@ -70,4 +70,11 @@ pub enum SourceError {
     /// Whoever was taking the bytes has stopped.
     #[error("the publish was stopped: {0}")]
     Cancelled(io::Error),
+}
+
+impl SourceError {
+    /// Whether the source is no longer what was surveyed.
+    pub fn is_change(&self) -> bool {
+        matches!(self, Self::Changed(_) | Self::Removed(_))
+    }
 }

@@ -21,7 +21,22 @@ pub(super) struct Snapshot {
     identity: u64,
     /// Whether `identity` lasts only until the disk is mounted again.
     pub(super) is_renumbered: bool,
+    pub(super) origin: Option<Origin>,
     hash: blake3::Hash,
+}
+
+/// Tells a file from all others for as long as it exists, and cannot be guessed afterwards.
+pub(super) type Origin = [u8; 32];
+
+/// `None` unless the disk keeps a file's number, and its time of creation to under a millisecond.
+pub(super) fn origin(found: &Metadata, number: u64) -> Option<Origin> {
+    let created = found.created().ok()?.duration_since(SystemTime::UNIX_EPOCH).ok()?;
+    let both = [created.as_nanos(), number.into()].map(u128::to_le_bytes).concat();
+    (created.subsec_nanos() % 1_000_000 != 0).then(|| blake3::hash(&both).into())
+}
+
+pub(super) fn is_gone(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
 }
 
 impl Snapshot {
@@ -49,7 +64,15 @@ impl Snapshot {
         let (modified, identity) =
             (found.modified().ok(), identity(file.get_ref()).map_err(unreadable(path))?);
         let is_renumbered = is_renumbered(file.get_ref());
-        Ok(Self { size: found.len(), modified, identity, is_renumbered, hash: hasher.finalize() })
+        let origin = origin(&found, identity).filter(|_| !is_renumbered);
+        Ok(Self {
+            size: found.len(),
+            modified,
+            identity,
+            is_renumbered,
+            origin,
+            hash: hasher.finalize(),
+        })
     }
 
     /// Passes the file to `send`, and fails by its end unless it is the surveyed content.
@@ -58,11 +81,9 @@ impl Snapshot {
         path: &Path,
         send: &mut impl FnMut(&[u8]) -> io::Result<()>,
     ) -> Result<(), SourceError> {
-        let mut file = open_regular(path).map_err(|error| match error.kind() {
-            io::ErrorKind::NotFound | io::ErrorKind::NotADirectory => {
-                SourceError::Removed(path.into())
-            }
-            _ => unreadable(path)(error),
+        let mut file = open_regular(path).map_err(|error| match is_gone(&error) {
+            true => SourceError::Removed(path.into()),
+            false => unreadable(path)(error),
         })?;
         let mut buffer = vec![0; self.size.min(CHUNK_BYTES as u64 - 1) as usize + 1];
         let mut hasher = blake3::Hasher::new();

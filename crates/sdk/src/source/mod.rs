@@ -10,27 +10,31 @@ mod held;
 mod packed;
 mod secrets;
 mod stream;
+mod ticket;
 mod walk;
 
 use std::{
     ffi::{OsStr, OsString},
     io,
     path::{Path, PathBuf},
-    sync::OnceLock,
+    sync::{OnceLock, mpsc},
+    time::{Duration, Instant},
 };
 
 pub use error::SourceError;
 use file::Snapshot;
 pub use held::HeldPipe;
 pub(crate) use packed::no_worker;
-use shelf_client::PUBLISH_BYTES_MAX;
+use parking_lot::Mutex;
+use shelf_client::{PUBLISH_BYTES_MAX, Ticket};
 pub use shelf_runtime::disk::open_regular as open_surveyed;
+use walk::Choice;
 pub use walk::{Skipped, Survey};
-
-use crate::{checkpoint, home::Home};
 
 /// The most that [`Source::read_chunks`] passes on at once.
 pub const CHUNK_BYTES: usize = 256 << 10;
+/// How often a running publish looks at its source, unless that takes over a tenth of the time.
+const WATCH_EVERY: Duration = Duration::from_millis(100);
 const UNTITLED: &str = "untitled";
 
 /// Something to publish. Its methods read the disk, and block.
@@ -41,8 +45,10 @@ pub struct Source {
     content: Content,
     /// Its stripes, and the length of the name that they were counted with.
     metered: OnceLock<(usize, u32)>,
-    /// Set if it goes on with a publish that version 0.4 began, whose ticket had every file's number.
-    has_earlier_ticket: OnceLock<()>,
+    /// Set if it goes on with a publish that version 0.4 or 0.5 began.
+    earlier_ticket: OnceLock<Ticket>,
+    /// The tokens that it was last said to cost.
+    pub(crate) quoted: Mutex<Option<u32>>,
     /// Set once its containers have been searched for secrets.
     pub(crate) is_searched: OnceLock<()>,
 }
@@ -62,6 +68,16 @@ impl Source {
     /// Reads all of a file or folder once. `-` means standard input, and `hidden` takes in a
     /// folder's hidden entries.
     pub fn survey(path: &Path, hidden: bool) -> Result<Self, SourceError> {
+        Self::survey_without(path, hidden, Vec::new())
+    }
+
+    /// The same, but a folder leaves out the files that the caller writes to. Each is given by its
+    /// [`place_of`](shelf_runtime::disk::place_of).
+    pub fn survey_without(
+        path: &Path,
+        hidden: bool,
+        outputs: Vec<(u64, u64)>,
+    ) -> Result<Self, SourceError> {
         let pipe = Self::untitled(path.into(), Content::Pipe);
         if path == "-" {
             let content = stream::Stamp::of_input().map_or(Content::Pipe, Content::Redirected);
@@ -82,7 +98,7 @@ impl Source {
             return Err(SourceError::Secret(path.into()));
         }
         let content = if found.is_dir() {
-            Content::Folder(Survey::of(&real, hidden)?)
+            Content::Folder(Survey::of(&real, Choice { hidden, outputs })?)
         } else if found.len() > PUBLISH_BYTES_MAX {
             return Err(SourceError::TooLarge);
         } else {
@@ -113,7 +129,8 @@ impl Source {
             path,
             content,
             metered: OnceLock::new(),
-            has_earlier_ticket: OnceLock::new(),
+            earlier_ticket: OnceLock::new(),
+            quoted: Mutex::default(),
             is_searched: OnceLock::new(),
         }
     }
@@ -141,30 +158,6 @@ impl Source {
             Content::Folder(survey) => Some(survey.manifest.stream_bytes()),
             Content::Pipe | Content::Redirected(_) | Content::Output(_) => None,
         }
-    }
-
-    /// Names this exact source for a resume. Once the source is gone or changed, nobody can work
-    /// the ticket out again, not even from the published file.
-    pub fn ticket(&self) -> Option<[u8; 32]> {
-        self.ticket_with(self.has_earlier_ticket.get().is_some())
-    }
-
-    /// Takes over the ticket of a publish from a card or a share that an older version left in `home`.
-    pub fn resume_in(&self, home: &Home) {
-        let is_renumbered = self.snapshots().any(|(_, file)| file.is_renumbered);
-        if is_renumbered && self.ticket_with(true).is_some_and(|it| checkpoint::exists(home, &it)) {
-            self.has_earlier_ticket.get_or_init(|| ());
-        }
-    }
-
-    fn ticket_with(&self, every_identity: bool) -> Option<[u8; 32]> {
-        // Even one stack is resumed, since its token may have been spent.
-        self.size()?;
-        let mut ticket = blake3::Hasher::new_derive_key("lanternshelf 2 source ticket");
-        ticket.update(self.path.as_os_str().as_encoded_bytes()).update(&[0]);
-        ticket.update(self.folder().map_or(&[], |survey| survey.manifest.encoded()));
-        self.snapshots().for_each(|(_, file)| file.add_to(&mut ticket, every_identity));
-        Some(ticket.update(self.name.as_bytes()).finalize().into())
     }
 
     /// Passes the whole stream to `send`, in chunks of 1 to [`CHUNK_BYTES`] bytes.
@@ -196,10 +189,6 @@ impl Source {
 
     /// Reads every file again, and fails if any entry has changed, come or gone since the survey.
     pub fn ensure_unchanged(&self) -> Result<(), SourceError> {
-        if matches!(self.content, Content::Redirected(old) if stream::Stamp::of_input() != Some(old))
-        {
-            return Err(SourceError::Changed("standard input".into()));
-        }
         self.snapshots().try_for_each(|(path, file)| match file.read(&path, &mut |_| Ok(())) {
             // Taking away our right to read a file is a change of mode, not of content.
             Err(SourceError::Unreadable { cause, .. })
@@ -209,6 +198,36 @@ impl Source {
                 Ok(())
             }
             result => result,
+        })?;
+        self.ensure_looks_unchanged()
+    }
+
+    /// Returns as soon as the source is seen to change, or with `None` once `running` is dropped.
+    /// A publish reads far ahead of what it pays for, so its reads would show a change too late.
+    pub fn wait_for_change(&self, running: &mpsc::Receiver<()>) -> Option<SourceError> {
+        let mut pause = WATCH_EVERY;
+        while running.recv_timeout(pause) == Err(mpsc::RecvTimeoutError::Timeout) {
+            let began = Instant::now();
+            // Whatever else is wrong may pass, and the last reading has the last word.
+            if let Some(change) = self.ensure_looks_unchanged().err().filter(SourceError::is_change)
+            {
+                return Some(change);
+            }
+            pause = WATCH_EVERY.max(began.elapsed() * 10);
+        }
+        None
+    }
+
+    /// Goes by names, sizes and times, and reads no file.
+    fn ensure_looks_unchanged(&self) -> Result<(), SourceError> {
+        if matches!(self.content, Content::Redirected(old) if stream::Stamp::of_input() != Some(old))
+        {
+            return Err(SourceError::Changed("standard input".into()));
+        }
+        self.snapshots().try_for_each(|(path, file)| match path.metadata() {
+            Err(error) if file::is_gone(&error) => Err(SourceError::Removed(path)),
+            Ok(found) if !file.looks_like(Ok(found.clone())) => Err(SourceError::Changed(path)),
+            _ => Ok(()),
         })?;
         self.folder().map_or(Ok(()), |survey| survey.ensure_same_entries(&self.path))
     }
@@ -244,30 +263,4 @@ impl Source {
 
 fn unreadable(path: &Path) -> impl Fn(io::Error) -> SourceError {
     |cause| SourceError::Unreadable { path: path.into(), cause }
-}
-
-#[cfg(test)]
-mod ticket_tests {
-    use super::*;
-
-    #[test]
-    fn a_publish_that_0_4_began_from_a_card_keeps_its_ticket() {
-        let folder = tempfile::tempdir().unwrap();
-        let (home, path) =
-            (Home::at(&folder.path().join("home")).unwrap(), folder.path().join("a"));
-        home.create().unwrap();
-        std::fs::write(&path, "text").unwrap();
-        let mut source = Source::survey(&path, false).unwrap();
-        let earlier = source.ticket().unwrap();
-        let Content::File(file) = &mut source.content else { unreachable!() };
-        file.is_renumbered = true;
-        source.resume_in(&home);
-        assert_ne!(source.ticket(), Some(earlier));
-
-        std::fs::create_dir(home.checkpoints_path()).unwrap();
-        let name = checkpoint::name(&home.secret().unwrap(), &earlier);
-        std::fs::write(home.checkpoints_path().join(name), "notes").unwrap();
-        source.resume_in(&home);
-        assert_eq!(source.ticket(), Some(earlier));
-    }
 }

@@ -11,9 +11,13 @@ use shelf_format::{
     folder::{ENTRIES_MAX, FolderError, Manifest},
     secrets,
 };
-use shelf_runtime::disk::{is_marked_hidden, name_from_bytes};
+use shelf_runtime::disk::{is_marked_hidden, name_from_bytes, place_of};
 
-use super::{Snapshot, SourceError, unreadable};
+use super::{
+    Snapshot, SourceError,
+    file::{Origin, origin},
+    unreadable,
+};
 use crate::home;
 
 /// What Windows and macOS leave in folders. A copy to another disk drops the mark that hid them.
@@ -43,16 +47,26 @@ pub struct Survey {
     /// One for each file of the manifest.
     pub(super) files: Vec<Snapshot>,
     pub skipped: Vec<Skipped>,
-    /// Whether hidden entries were taken in.
-    hidden: bool,
+    pub(super) choice: Choice,
+    pub(super) origin: Option<Origin>,
+}
+
+/// Which entries a survey takes in.
+#[derive(Clone, Default)]
+pub(super) struct Choice {
+    pub(super) hidden: bool,
+    /// The places of files that the publishing command writes to.
+    pub(super) outputs: Vec<(u64, u64)>,
 }
 
 impl Survey {
-    pub(super) fn of(root: &Path, hidden: bool) -> Result<Self, SourceError> {
+    pub(super) fn of(root: &Path, choice: Choice) -> Result<Self, SourceError> {
         if home::is_home(root) {
             return Err(SourceError::Home(root.into()));
         }
-        let mut survey = Self { hidden, ..Self::default() };
+        let found = root.metadata().map_err(unreadable(root))?;
+        let origin = origin(&found, place_of(&found).unwrap_or_default().1);
+        let mut survey = Self { choice, origin, ..Self::default() };
         survey.visit(root, 0)?;
         if survey.names().any(secrets::are_in) {
             return Err(SourceError::Secret(root.into()));
@@ -79,7 +93,7 @@ impl Survey {
 
     /// Lists the folder again, and names an entry that has come or gone.
     pub(super) fn ensure_same_entries(&self, root: &Path) -> Result<(), SourceError> {
-        let mut now = Self { hidden: self.hidden, ..Self::default() };
+        let mut now = Self { choice: self.choice.clone(), ..Self::default() };
         match now.visit(root, 0) {
             Err(SourceError::Unreadable { path, cause }) => {
                 return match cause.kind() {
@@ -125,7 +139,7 @@ impl Survey {
         names.sort_unstable_by(|a, b| a.as_encoded_bytes().cmp(b.as_encoded_bytes()));
         for name in names {
             let path = folder.join(&name);
-            if !self.hidden && (is_hidden_name(&name) || is_marked_hidden(&path)) {
+            if !self.choice.hidden && (is_hidden_name(&name) || is_marked_hidden(&path)) {
                 self.skipped.push(Skipped { path, reason: "hidden" });
                 continue;
             }
@@ -138,6 +152,10 @@ impl Survey {
             }
             if found.is_dir() && home::is_home(&path) {
                 self.skipped.push(Skipped { path, reason: "a client's home, with its secrets" });
+                continue;
+            }
+            if place_of(&found).is_some_and(|it| self.choice.outputs.contains(&it)) {
+                self.skipped.push(Skipped { path, reason: "this command's own output" });
                 continue;
             }
             let size = found.is_file().then_some(found.len());
@@ -183,7 +201,7 @@ mod tests {
 
     /// The names that go, and how many entries are skipped.
     fn survey(folder: &Path, hidden: bool) -> (Vec<String>, usize) {
-        let survey = Survey::of(folder, hidden).unwrap();
+        let survey = Survey::of(folder, Choice { hidden, ..Choice::default() }).unwrap();
         let name = |path: PathBuf| path.file_name().unwrap().to_str().unwrap().to_owned();
         (survey.paths(folder).map(name).collect(), survey.skipped.len())
     }

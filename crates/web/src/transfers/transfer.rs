@@ -16,7 +16,7 @@ use shelf_net::host::{Pool, Task};
 use shelf_sdk::{
     Error,
     saving::{Destination, Renamed},
-    source::{Source, SourceError},
+    source::Source,
 };
 
 use crate::{Site, names, picker::Place, random_id, unix_seconds};
@@ -154,10 +154,7 @@ impl Transfer {
         let _task = host.spawn_owned(Pool::Work, async move {
             let outcome = job.run(&site, &progress, has_begun).await;
             let phase = outcome.unwrap_or_else(|error| Phase::Failed {
-                is_outdated: matches!(
-                    error.downcast_ref(),
-                    Some(Error::Source(SourceError::Changed(_) | SourceError::Removed(_)))
-                ),
+                is_outdated: error.downcast_ref().is_some_and(Error::is_outdated),
                 message: site.refusal(error).1,
             });
             let _ = site.transfers.with(&id, |transfer| transfer.phase = phase);

@@ -1,24 +1,20 @@
 //! The record that lets an interrupted publish resume, and tells a searcher nothing.
 //!
-//! It is a version byte, a random seed, and a record for each stack. The salt comes from
-//! the seed, the compressor and the start of the content, and each record is encrypted under its own stack's
-//! ciphertext. So only someone who has the content can read any of it.
+//! It is a version byte, a random seed, and records for each stack. The salt comes from the seed,
+//! the compressor and the start of the content, and each stack is encrypted under its own
+//! ciphertext. So only someone who has the content can read any of them.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    io,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use parking_lot::Mutex;
 use shelf_format::{Stack, StripeName, layout::COMPRESSOR};
 use shelf_net::host::Host;
 
-use super::{PublishError, Ticket, tickets::voucher_alias};
+use super::{PublishError, Reuse, Ticket, sent::Sent, tickets::voucher_alias};
 use crate::wallet::{Purpose, Tag};
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 /// Up to this version, a publish had a short root.
 const VERSION_WITH_SHORT_ROOT: u8 = 2;
 /// Version 0.3's files do not say which stacks are paid for.
@@ -31,7 +27,7 @@ const RECORD_BYTES: usize = TAG_BYTES + NONCE_LEN + PLAIN_BYTES + 16;
 /// A checkpoint of this length is of a publish that has uploaded and paid nothing.
 pub const CHECKPOINT_HEADER_BYTES: usize = RECORD_BYTES;
 /// More than the largest publish writes.
-const RECORDS_MAX: usize = 1 << 18;
+const RECORDS_MAX: usize = 1 << 19;
 
 /// A file that only grows. Its methods may block. Its owner deletes it once the key is out.
 pub trait Checkpoint: Send + Sync {
@@ -60,8 +56,14 @@ pub(super) struct Log {
     /// Unlike the salt, it is in no file, so no reader of the file can work it out.
     secret: [u8; 32],
     file: Arc<dyn Checkpoint>,
-    records: BTreeMap<[u8; TAG_BYTES], Vec<u8>>,
+    pub(super) records: Records,
+}
+
+/// What a checkpoint held when it was read.
+pub(super) struct Records {
     header: [u8; RECORD_BYTES],
+    /// A later record replaces an earlier one with the same tag.
+    by_tag: BTreeMap<[u8; TAG_BYTES], Vec<u8>>,
 }
 
 /// How far earlier runs of a publish got. It can be read without the content.
@@ -100,23 +102,17 @@ impl Log {
             host: host.clone(),
             secret: blake3::derive_key("lanternshelf 2 filler secret", header),
             file,
-            // A later record of the same load replaces an earlier one.
-            records: records(&saved).map(|(tag, rest)| (*tag, rest.to_vec())).collect(),
-            header: header.try_into().expect("the header is one record"),
+            records: Records::in_file(&saved),
         };
         Ok((log, salt(COMPRESSOR, first_chunk, header)))
     }
 
     pub(super) fn has_short_root(&self) -> bool {
-        self.header[0] <= VERSION_WITH_SHORT_ROOT
+        self.records.header[0] <= VERSION_WITH_SHORT_ROOT
     }
 
     pub(super) fn purpose(&self) -> Tag {
-        purpose(&self.header)
-    }
-
-    pub(super) fn earlier(&self) -> Earlier {
-        Earlier::of(self.records.keys().collect(), &self.header)
+        purpose(&self.records.header)
     }
 
     pub(super) async fn mark(&self, load: bytes::Bytes) -> Mark {
@@ -132,7 +128,7 @@ impl Log {
 
     /// The stack that an earlier run made for this load, and its new stripe.
     pub(super) fn find(&self, mark: &Mark) -> Option<(Stack, StripeName)> {
-        let mut record = self.records.get(&mark.tag)?.clone();
+        let mut record = self.records.by_tag.get(&mark.tag)?.clone();
         let (nonce, sealed) = record.split_first_chunk_mut()?;
         let plain = mark
             .key
@@ -143,9 +139,11 @@ impl Log {
         Some((stack, *stack.stripes().get(usize::from(*new.first()?))?))
     }
 
+    /// Call it before the new stripe, or the way to assemble it, leaves.
     pub(super) async fn note(
         &self,
         mark: Mark,
+        sent: Sent,
         stack: Stack,
         new: StripeName,
     ) -> Result<(), PublishError> {
@@ -159,12 +157,14 @@ impl Log {
                 &mut sealed,
             )
             .expect("a record is far below the cipher's limit");
-        self.append([&mark.tag[..], &nonce, &sealed].concat()).await
+        let mut sent = [&sent_tag(&mark.tag)[..], &sent.to_bytes()].concat();
+        sent.resize(RECORD_BYTES, 0);
+        self.append([&sent[..], &mark.tag, &nonce, &sealed].concat()).await
     }
 
     /// Notes that every stack is sealed, before the wallet forgets which tokens paid for them.
     pub(super) async fn note_saved(&self) -> Result<(), PublishError> {
-        self.note_tag(saved_tag(&self.header)).await
+        self.note_tag(saved_tag(&self.records.header)).await
     }
 
     /// Notes that a token has paid for the stack whose mark has this tag.
@@ -174,7 +174,7 @@ impl Log {
 
     /// Whether an earlier run noted that, or was of a version that noted no payments.
     pub(super) fn is_paid(&self, stack: &[u8; TAG_BYTES]) -> bool {
-        self.header[0] == VERSION_WITHOUT_PAYMENTS || self.records.contains_key(&paid_tag(stack))
+        self.records.header[0] == VERSION_WITHOUT_PAYMENTS || self.records.is_paid(stack)
     }
 
     async fn note_tag(&self, tag: [u8; TAG_BYTES]) -> Result<(), PublishError> {
@@ -189,28 +189,51 @@ impl Log {
     }
 }
 
-impl Earlier {
+impl Records {
+    /// A file that is not sound has none.
     pub(super) fn in_file(saved: &[u8]) -> Self {
-        match saved.get(..RECORD_BYTES).filter(|header| is_sound(header)) {
-            Some(header) => Self::of(records(saved).map(|it| it.0).collect(), header),
-            None => Self::default(),
-        }
+        let Some((header, rest)) = saved.split_first_chunk().filter(|it| is_sound(it.0)) else {
+            return Self { header: [0; RECORD_BYTES], by_tag: BTreeMap::new() };
+        };
+        let records = rest.chunks_exact(RECORD_BYTES).take(RECORDS_MAX);
+        let records = records.filter_map(<[u8]>::split_first_chunk);
+        Self { header: *header, by_tag: records.map(|(tag, rest)| (*tag, rest.to_vec())).collect() }
     }
 
+    pub(super) fn was_saved(&self) -> bool {
+        self.by_tag.contains_key(&saved_tag(&self.header))
+    }
+
+    /// Each load that may have left, and whether it is paid for. Before version 4 none was noted.
+    pub(super) fn sent(&self) -> Vec<(Sent, bool)> {
+        let sent = |stack| Sent::from_bytes(self.by_tag.get(&sent_tag(stack))?);
+        self.by_tag.keys().filter_map(|stack| Some((sent(stack)?, self.is_paid(stack)))).collect()
+    }
+
+    pub(super) fn earlier(&self, reuse: Reuse) -> Earlier {
+        let (Reuse::AllBut(stale), true) = (reuse, is_sound(&self.header)) else {
+            return Earlier::default();
+        };
+        let (was_saved, paid) =
+            (self.was_saved(), self.by_tag.keys().filter(|it| self.is_paid(it)).count());
+        let notes = self.by_tag.len() - usize::from(was_saved);
+        let counts_all = was_saved || self.header[0] == VERSION_WITHOUT_PAYMENTS;
+        let stacks = if counts_all { notes - paid - self.sent().len() } else { paid };
+        let (purpose, has_begun) = (Some(purpose(&self.header)), notes > 0);
+        Earlier { stacks: (stacks as u32).saturating_sub(stale), was_saved, purpose, has_begun }
+    }
+
+    fn is_paid(&self, stack: &[u8; TAG_BYTES]) -> bool {
+        self.by_tag.contains_key(&paid_tag(stack))
+    }
+}
+
+impl Earlier {
     /// A voucher's checkpoint is empty, then [`VOUCHER_ASKED`], and then the voucher.
     pub(super) fn of_voucher(ticket: Ticket, saved: &[u8]) -> Self {
         let (has_begun, was_saved) = (!saved.is_empty(), saved.len() > VOUCHER_ASKED.len());
         let purpose = Some(Tag::of(&voucher_alias(ticket)));
         Self { stacks: has_begun.into(), was_saved, purpose, has_begun }
-    }
-
-    fn of(mut tags: BTreeSet<&[u8; TAG_BYTES]>, header: &[u8]) -> Self {
-        let was_saved = tags.remove(&saved_tag(header));
-        let paid = tags.iter().filter(|stack| tags.contains(&paid_tag(stack))).count();
-        let counts_all = was_saved || header[0] == VERSION_WITHOUT_PAYMENTS;
-        let stacks = if counts_all { tags.len() - paid } else { paid };
-        let (purpose, has_begun) = (Some(purpose(header)), !tags.is_empty());
-        Self { stacks: stacks as u32, was_saved, purpose, has_begun }
     }
 
     /// Whose offers this work can use. Version 0.4 did not note whose they are.
@@ -231,11 +254,6 @@ impl Earlier {
     }
 }
 
-/// The tag and the rest of each record after the header.
-fn records(saved: &[u8]) -> impl Iterator<Item = (&[u8; TAG_BYTES], &[u8])> {
-    saved.chunks_exact(RECORD_BYTES).skip(1).take(RECORDS_MAX).filter_map(<[u8]>::split_first_chunk)
-}
-
 fn purpose(header: &[u8]) -> Tag {
     Tag::of(&StripeName(blake3::derive_key("lanternshelf 5 purpose", header)))
 }
@@ -246,6 +264,10 @@ fn saved_tag(header: &[u8]) -> [u8; TAG_BYTES] {
 
 fn paid_tag(stack: &[u8; TAG_BYTES]) -> [u8; TAG_BYTES] {
     tag("lanternshelf 4 paid tag", stack)
+}
+
+fn sent_tag(stack: &[u8; TAG_BYTES]) -> [u8; TAG_BYTES] {
+    tag("lanternshelf 6 sent tag", stack)
 }
 
 fn tag(context: &str, of: &[u8]) -> [u8; TAG_BYTES] {
@@ -289,9 +311,9 @@ mod tests {
         for version in [2, 3] {
             let (header, paid) = (record(&[version]), note("lanternshelf 4 paid tag", &[1; 16]));
             let mut file = [header.clone(), record(&[1; 16]), paid, record(&[3; 16])].concat();
-            assert_eq!(Earlier::in_file(&file).credit(&mut 5), 1);
+            assert_eq!(Records::in_file(&file).earlier(Reuse::ALL).credit(&mut 5), 1);
             file.extend(note("lanternshelf 4 saved tag", &header));
-            assert_eq!(Earlier::in_file(&file).credit(&mut 0), 2);
+            assert_eq!(Records::in_file(&file).earlier(Reuse::ALL).credit(&mut 0), 2);
         }
     }
 

@@ -14,6 +14,7 @@ mod reservation;
 mod resume;
 mod room;
 mod seconds;
+mod sent;
 mod share;
 mod shipping;
 mod source;
@@ -41,6 +42,7 @@ pub use self::{
     checkpoint::{CHECKPOINT_HEADER_BYTES, Checkpoint},
     meter::Meter,
     plan::{Cost, Plan},
+    sent::{Likeness, Reuse},
     tickets::{Checkpoints, CheckpointsInMemory, Ticket},
     work::Work,
 };
@@ -78,7 +80,11 @@ pub struct Draft {
     pub kind: Kind,
     /// Lets a later publish of the same content skip what this one uploaded and paid for.
     pub ticket: Option<Ticket>,
-    /// Does the same without a ticket, for a caller that keeps the checkpoint itself.
+    /// What it can use of the ticket's checkpoint, if the content may have changed. See [`Likeness`].
+    pub reuse: Reuse,
+    /// The tokens that the reporter was told it would cost. It is refused if it would cost more.
+    pub due_max: Option<u32>,
+    /// Lets it resume without a ticket, for a caller that keeps the checkpoint itself.
     pub checkpoint: Option<Arc<dyn Checkpoint>>,
     /// The least that the content takes once compressed, or 0 if that is not known. With it, a
     /// large publish that cannot fit is refused at its start.
@@ -94,6 +100,8 @@ impl Draft {
             name: name.into(),
             kind,
             ticket: None,
+            reuse: Reuse::ALL,
+            due_max: None,
             checkpoint: None,
             stored_bytes_min: 0,
             avoid: BTreeSet::new(),
@@ -109,7 +117,7 @@ impl Draft {
     pub fn plan(&self) -> Plan {
         // Only a publish can say what the caller's own checkpoint has paid for.
         let stripes = if self.checkpoint.is_some() { 0 } else { self.stripes_min() };
-        Plan::of(stripes, self.ticket)
+        Plan::reusing(stripes, self.ticket, self.reuse)
     }
 
     fn stripes_min(&self) -> u32 {
@@ -159,6 +167,13 @@ pub enum PublishError {
     TooFewReceipts,
     #[error("this is being published already. Wait for that to end, or cancel it")]
     UnderWay,
+    #[error(
+        "nothing was published, because its cost has risen: an earlier try has been finished or \
+         forgotten meanwhile. Publish it again for a new summary"
+    )]
+    CostRose,
+    #[error("an earlier try sent other content, which this one cannot build on. Publish it again")]
+    OtherContent,
     #[error("a publication holds up to 32 GiB. Publish smaller parts")]
     TooLarge,
     #[error("the name is longer than {NAME_BYTES_MAX} bytes. Rename it")]
@@ -226,10 +241,10 @@ impl Publisher {
         if draft.name.len() > NAME_BYTES_MAX {
             return Err(PublishError::NameTooLong);
         }
-        let avoid = std::mem::take(&mut draft.avoid);
+        let (avoid, reuse) = (std::mem::take(&mut draft.avoid), draft.reuse);
         let (mut source, log) = Source::open(self, draft, reader).await?;
         let (room, began) = (Room::new(&self.carrier, self.payer.clone()), Instant::now());
-        let bill = work.bill(log.earlier());
+        let bill = work.bill(log.records.earlier(reuse));
         source.size_up(&room, bill.as_ref()).await?;
         let payer = work.payer.on_behalf_of(log.purpose());
         let staging = Staging::new(self, &payer, &log, avoid, &room, bill.as_ref(), progress);

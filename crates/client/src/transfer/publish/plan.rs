@@ -4,7 +4,12 @@ use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use super::{PublishError, Publisher, checkpoint::Earlier, tickets::Ticket, work::LOCK_PATIENCE};
+use super::{
+    PublishError, Publisher, Reuse,
+    checkpoint::{Earlier, Records},
+    tickets::Ticket,
+    work::LOCK_PATIENCE,
+};
 use crate::wallet::{Amount, Purpose, Wallet};
 
 /// All that one action will pay for: a file, or a post with its copies, pages and room.
@@ -13,7 +18,7 @@ pub struct Plan(Vec<Part>);
 
 #[derive(Clone, Copy)]
 enum Part {
-    Stripes(u32, Option<Ticket>),
+    Stripes(u32, Option<Ticket>, Reuse),
     Voucher(Ticket),
 }
 
@@ -35,12 +40,17 @@ pub struct Cost {
 impl Plan {
     /// The plan of one publish.
     pub fn of(stripes: u32, ticket: Option<Ticket>) -> Self {
-        Self(vec![Part::Stripes(stripes, ticket)])
+        Self::reusing(stripes, ticket, Reuse::ALL)
+    }
+
+    /// The same, for content that may have changed since the checkpoint of `ticket` was written.
+    pub fn reusing(stripes: u32, ticket: Option<Ticket>, reuse: Reuse) -> Self {
+        Self(vec![Part::Stripes(stripes, ticket, reuse)])
     }
 
     /// Adds this many new stripes. What the checkpoint of `ticket` has paid for is taken off.
     pub fn add(&mut self, stripes: u32, ticket: Option<Ticket>) {
-        self.0.push(Part::Stripes(stripes, ticket));
+        self.0.push(Part::Stripes(stripes, ticket, Reuse::ALL));
     }
 
     /// Adds one voucher, which is free if it is kept under `ticket`.
@@ -66,11 +76,11 @@ impl Publisher {
     ) -> Result<Cost, PublishError> {
         for part in &plan.0 {
             // What a running publish has paid is no credit, since it will remove its checkpoint.
-            if let Part::Stripes(_, Some(ticket)) = *part
+            if let Part::Stripes(_, Some(ticket), _) = *part
                 && self.tickets.stays_in_use(ticket, LOCK_PATIENCE).await
             {
                 let whole =
-                    |part: &Part| if let Part::Stripes(count, _) = part { *count } else { 1 };
+                    |part: &Part| if let Part::Stripes(count, ..) = part { *count } else { 1 };
                 let due = plan.0.iter().map(whole).fold(0, u32::saturating_add);
                 let left = Some(wallet.left_beside_others(&wallet.balance()));
                 let shortfall = Some(PublishError::UnderWay.to_string());
@@ -93,9 +103,9 @@ impl Publisher {
         let (mut all, mut resumable) = (Reckoning::default(), wallet.balance().resumable);
         for part in &plan.0 {
             let (whole, earlier) = match *part {
-                Part::Stripes(stripes, None) => (stripes, Earlier::default()),
-                Part::Stripes(stripes, Some(ticket)) => {
-                    (stripes, Earlier::in_file(&self.tickets.load(ticket).await?))
+                Part::Stripes(stripes, None, _) => (stripes, Earlier::default()),
+                Part::Stripes(stripes, Some(ticket), reuse) => {
+                    (stripes, Records::in_file(&self.tickets.load(ticket).await?).earlier(reuse))
                 }
                 Part::Voucher(ticket) => {
                     (1, Earlier::of_voucher(ticket, &self.tickets.load(ticket).await?))
@@ -122,6 +132,11 @@ impl Cost {
     /// What will be left afterwards. `None` if that is not known, or there is too little.
     pub fn leaves_bytes(&self) -> Option<u64> {
         Some(Amount(self.left?.checked_sub(self.due)?).bytes())
+    }
+
+    /// Whether another publish of the same source is running.
+    pub fn is_under_way(&self) -> bool {
+        self.shortfall == Some(PublishError::UnderWay.to_string())
     }
 
     /// False if the allowance is known to be too small.

@@ -15,7 +15,11 @@ use tokio::{
 };
 
 use super::{
-    Draft, LOADS_AHEAD_MAX, PublishError, Publisher, checkpoint::Log, room::Room, work::Bill,
+    Draft, LOADS_AHEAD_MAX, PublishError, Publisher,
+    checkpoint::Log,
+    room::Room,
+    sent::{Likeness, Place, Sent},
+    work::Bill,
 };
 use crate::transfer::memory::acquire;
 
@@ -33,8 +37,8 @@ pub(super) struct Source<'a> {
     host: Host,
     input: Input<'a>,
     /// Away while a blocking job has it.
-    writer: Option<Writer>,
-    ready: VecDeque<Bytes>,
+    writer: Option<(Writer, Likeness)>,
+    ready: VecDeque<(Bytes, Sent)>,
     /// Whether every load of the current level has been made.
     level_ended: bool,
     chunks: super::share::Share,
@@ -62,6 +66,7 @@ pub(super) struct StackLoad {
     pub(super) bytes: Bytes,
     /// Roughly how much content it stands for. The credits add up to the exact size.
     pub(super) credit: u64,
+    pub(super) sent: Sent,
 }
 
 impl<'a> Source<'a> {
@@ -76,11 +81,13 @@ impl<'a> Source<'a> {
         let stacks_expected = draft.stripes_min() as usize;
         let first = input.read_chunk().await?;
         let (log, salt) = Log::open(host, draft.checkpoint, &first).await?;
+        let likeness = Likeness::to(&log.records, &draft.name);
         let writer = Writer::new(salt, draft.name, draft.kind);
+        let writer = if log.has_short_root() { writer.with_short_root() } else { writer };
         let mut source = Self {
             host: host.clone(),
             input,
-            writer: Some(if log.has_short_root() { writer.with_short_root() } else { writer }),
+            writer: Some((writer, likeness)),
             ready: VecDeque::new(),
             level_ended: false,
             chunks: publisher.chunks.share().await,
@@ -140,19 +147,23 @@ impl<'a> Source<'a> {
             let chunk = self.input.read_chunk().await?;
             self.take_in(chunk).await?;
         }
-        let Some(bytes) = self.ready.pop_front() else { return Ok(None) };
+        let Some((bytes, sent)) = self.ready.pop_front() else { return Ok(None) };
         drop(self.ahead.split(self.ahead.num_permits().saturating_sub(self.ready.len())));
         // One stack's worth is always held back for the root.
         let shares = self.ready.len() as u64 + 2;
-        Ok(Some(StackLoad { bytes, credit: self.credit(shares) }))
+        Ok(Some(StackLoad { bytes, credit: self.credit(shares), sent }))
     }
 
-    /// Indexes the level that `stacks` hold. Gives the root and its credit if that was the last.
-    pub(super) async fn climb(&mut self, stacks: Vec<Stack>) -> Option<(Root, u64)> {
-        if let Some(root) = self.write(move |writer| writer.climb(&stacks)).await {
-            return Some((root, self.credit(1)));
+    /// Indexes the level that `stacks` hold. Gives the root and its load if that was the last.
+    pub(super) async fn climb(&mut self, stacks: Vec<Stack>) -> Option<(Root, StackLoad)> {
+        let climb = move |writer: &mut Writer, likeness: &mut Likeness| {
+            writer.climb(&stacks).map(|root| (root, likeness.sent(Place::Root)))
+        };
+        if let Some((root, sent)) = self.write(climb).await {
+            let load = StackLoad { bytes: root.load.clone(), credit: self.credit(1), sent };
+            return Some((root, load));
         }
-        self.ready = self.write(Writer::end_level).await.into();
+        self.ready = self.write(|writer, likeness| end_level(writer, likeness)).await.into();
         self.loads += self.ready.len();
         None
     }
@@ -165,14 +176,19 @@ impl<'a> Source<'a> {
         let last = chunk.len() < CHUNK_BYTES;
         self.level_ended = last;
         self.uncredited += chunk.len() as u64;
-        let loads = self.write(move |writer| {
-            let mut loads = writer.push(&chunk);
-            if last {
-                loads.extend(writer.end_level());
+        let loads = self.write(move |writer, likeness| {
+            likeness.push(&chunk);
+            if likeness.is_ruled_out(last) {
+                return Err(PublishError::OtherContent);
             }
-            loads
+            let sent = likeness.sent(Place::Body);
+            let mut loads = Vec::from_iter(writer.push(&chunk).into_iter().map(|it| (it, sent)));
+            if last {
+                loads.extend(end_level(writer, likeness));
+            }
+            Ok(loads)
         });
-        let loads = loads.await;
+        let loads = loads.await?;
         self.loads += loads.len();
         self.ready.extend(loads);
         Ok(())
@@ -186,13 +202,19 @@ impl<'a> Source<'a> {
 
     async fn write<T: Send + 'static>(
         &mut self,
-        job: impl FnOnce(&mut Writer) -> T + Send + 'static,
+        job: impl FnOnce(&mut Writer, &mut Likeness) -> T + Send + 'static,
     ) -> T {
         let mut writer = self.writer.take().expect("a cancelled publish is not polled again");
-        let (result, writer) = self.host.blocking(move || (job(&mut writer), writer)).await;
+        let (result, writer) =
+            self.host.blocking(move || (job(&mut writer.0, &mut writer.1), writer)).await;
         self.writer = Some(writer);
         result
     }
+}
+
+fn end_level(writer: &mut Writer, likeness: &Likeness) -> Vec<(Bytes, Sent)> {
+    let sent = likeness.sent(Place::End);
+    writer.end_level().into_iter().map(|load| (load, sent)).collect()
 }
 
 impl Input<'_> {

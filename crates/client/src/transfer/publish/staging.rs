@@ -122,9 +122,8 @@ impl<'a> Staging<'a> {
         loop {
             let stacks = self.make_level(source, &mut uploads, &mut for_root).await?;
             stripes.extend(stacks.iter().flat_map(Stack::stripes));
-            if let Some((root, credit)) = source.climb(stacks).await {
+            if let Some((root, load)) = source.climb(stacks).await {
                 let (pair, place) = for_root.expect("the first level ends with the root's place");
-                let load = StackLoad { bytes: root.load.clone(), credit };
                 let stack = match self.resume_or_make(load, pair, place).await? {
                     Stacked::Made(made) => send(&mut uploads, made).await,
                     Stacked::Resumed(stack) => stack,
@@ -230,7 +229,7 @@ impl<'a> Staging<'a> {
             .ok_or(PublishError::NoRandomizers)?;
         let tag = mark.tag;
         self.picker.note(upload.name, stack.stripes());
-        self.log.note(mark, stack, upload.name).await?;
+        self.log.note(mark, load.sent, stack, upload.name).await?;
         let shipped = shipped.map(|it| (it, randomizers));
         Ok(Stacked::Made(Box::new(Made { stack, upload, tag, credit, shipped, _place: place })))
     }

@@ -12,12 +12,12 @@ use shelf_format::StripeName;
 use shelf_net::host::Host;
 use tokio::time::{Instant, sleep};
 
-use super::{Checkpoint, PublishError};
+use super::{Checkpoint, PublishError, work::LOCK_PATIENCE};
 
 const IN_MEMORY_MAX: usize = 256;
 const LOCK_PAUSE: Duration = Duration::from_millis(20);
 
-/// Names exactly one thing to pay for. It unlocks the checkpoint, so it must be impossible to
+/// Names one thing to pay for. It unlocks the checkpoint, so it must be impossible to
 /// guess from what is published.
 pub type Ticket = [u8; 32];
 
@@ -106,8 +106,29 @@ impl Tickets {
     /// Leaves alone a checkpoint that another publish has taken over.
     pub(in crate::transfer) async fn remove(&self, ticket: Ticket) {
         let Some(_locked) = self.lock(ticket, Duration::ZERO).await else { return };
-        let store = self.store.lock().clone();
+        self.clear(Some(ticket)).await;
+    }
+
+    /// Removes a checkpoint whose lock the caller has.
+    pub(super) async fn clear(&self, locked: Option<Ticket>) {
+        let (Some(ticket), store) = (locked, self.store.lock().clone()) else { return };
         self.host.blocking(move || store.remove(&ticket)).await;
+    }
+
+    /// Puts a checkpoint under another ticket, unless that has one or either is in use.
+    pub(in crate::transfer) async fn hand_over(
+        &self,
+        from: Ticket,
+        to: Ticket,
+    ) -> Result<(), PublishError> {
+        let locks = (self.lock(from, LOCK_PATIENCE).await, self.lock(to, Duration::ZERO).await);
+        if matches!(locks, (Some(_), Some(_))) && self.load(to).await?.is_empty() {
+            let saved = self.load(from).await?;
+            // First, since two checkpoints with one salt would not know what the other has sent.
+            self.clear(Some(from)).await;
+            self.replace(to, saved).await?;
+        }
+        Ok(())
     }
 }
 

@@ -15,7 +15,7 @@ use shelf_net::{token::witness::Voucher, wire};
 use tokio::io::AsyncRead;
 
 use super::{
-    Checkpoint, Draft, Payer, Plan, PublishError, Publisher,
+    Checkpoint, Draft, Payer, Plan, PublishError, Publisher, Reuse,
     checkpoint::{Earlier, InMemory, VOUCHER_ASKED},
     plan::Reckoning,
     tickets::{Ticket, voucher_alias},
@@ -93,8 +93,20 @@ impl Work {
         mut open: impl FnMut() -> Option<R>,
         progress: &Progress,
     ) -> Result<FileKey, PublishError> {
+        let (plan, mut locked) = (draft.plan(), None);
         if let Some(ticket) = draft.ticket {
             draft.checkpoint = self.lock(ticket).await?;
+            locked = draft.checkpoint.is_some().then_some(ticket);
+        }
+        // Only under the lock can no other publish finish, and take the credit with it.
+        if let Some((due_max, wallet)) = draft.due_max.zip(self.payer.wallet())
+            && self.publisher.reckon(wallet, &plan).await?.due > due_max
+        {
+            return Err(PublishError::CostRose);
+        }
+        if draft.reuse == Reuse::Nothing {
+            self.publisher.tickets.clear(locked).await;
+            draft.reuse = Reuse::ALL;
         }
         draft.checkpoint.get_or_insert_with(|| Arc::new(InMemory::default()));
         for _ in 0..RUNS_MAX {
@@ -102,6 +114,10 @@ impl Work {
             progress.restart();
             match self.publisher.run(self, draft.clone(), Box::pin(content), progress).await {
                 Err(PublishError::Reclaimed) => {}
+                Err(PublishError::OtherContent) => {
+                    self.publisher.tickets.clear(locked).await;
+                    return Err(PublishError::OtherContent);
+                }
                 Err(PublishError::PassRefused) if self.budget.is_some() => {
                     return Err(WalletError::Refused.into());
                 }

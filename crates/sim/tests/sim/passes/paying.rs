@@ -1,5 +1,6 @@
 //! Allowance is spent only on what is stored, once each, and only after the whole cost is checked (R24).
 
+mod changes;
 mod long_notices;
 mod setbacks;
 

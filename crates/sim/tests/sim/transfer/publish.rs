@@ -380,11 +380,20 @@ fn a_resumed_publish_skips_what_is_staged_and_its_record_tells_nothing() {
         let secrets = first.iter().map(|name| &name.0[..8]).chain([&content[..8], b"secret m"]);
         secrets.for_each(|secret| assert!(record.windows(8).all(|window| window != secret)));
 
-        // One record is torn, and the file has changed within another stack.
+        // With the old salt, a key would let a courier test guesses at a byte that has gone up.
+        let mut struck_out = content.clone();
+        struck_out[STRIPE_DATA_BYTES + 1] ^= 1;
+        for other in [&struck_out[..], &content[..6 * STRIPE_DATA_BYTES]] {
+            let outcome = publish(&publisher, &file, other).await;
+            assert!(matches!(outcome, Err(PublishError::OtherContent)));
+            assert!(stored(&rig.heard()).is_empty());
+        }
+
+        // One record is torn, and the file has changed past what was sent.
         file.0.lock().truncate(record.len() - 10);
-        content[STRIPE_DATA_BYTES + 1] ^= 1;
+        content[7 * STRIPE_DATA_BYTES + 1] ^= 1;
         let key = publish(&publisher, &file, &content[..]).await.unwrap();
-        assert!((3..=4).contains(&stored(&rig.heard()).len()));
+        assert!((2..=3).contains(&stored(&rig.heard()).len()));
         assert!(publisher.fetch_bytes(&key).await.unwrap() == content);
     });
 }

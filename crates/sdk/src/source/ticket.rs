@@ -1,0 +1,158 @@
+//! How a source finds the checkpoint of an earlier try.
+//!
+//! The ticket comes of what only this disk knows of the source, so once that is deleted nobody can
+//! work the ticket out again, not even from the published file.
+
+use std::io;
+
+use shelf_client::{Likeness, Reuse, Ticket};
+
+use super::{Source, SourceError, file::Snapshot};
+use crate::{checkpoint, home::Home};
+
+/// Which files' times and numbers are in a ticket that names one state of a source.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Stamps {
+    /// A shell empties the key's file anew for each try.
+    OfFilesWithContent,
+    AsIn0_5,
+    /// With numbers that last only until the disk is mounted again.
+    AsIn0_4,
+}
+
+impl Source {
+    /// Names this source for a resume. A pipe has none.
+    ///
+    /// It stays the same when the source is touched, renamed or written to, if the disk keeps a
+    /// fine time of each file's creation. Elsewhere it names this exact state.
+    pub fn ticket(&self) -> Option<Ticket> {
+        // Even one stack is resumed, since its token may have been spent.
+        self.size()?;
+        let ticket = self.earlier_ticket.get().copied().or_else(|| self.lasting_ticket());
+        Some(ticket.unwrap_or_else(|| self.exact_ticket(Stamps::OfFilesWithContent)))
+    }
+
+    /// Settles the ticket, and says what a publish can use of the checkpoint that `home` has under
+    /// it. That reads as much of the source as was sent.
+    pub fn resume_in(&self, home: &Home) -> Result<Reuse, SourceError> {
+        if self.size().is_some() && home.checkpoints_path().exists() {
+            let mut earlier =
+                [Stamps::AsIn0_5, Stamps::AsIn0_4].into_iter().map(|it| self.exact_ticket(it));
+            if let Some(ticket) = earlier.find(|it| checkpoint::peek(home, it).is_some()) {
+                self.earlier_ticket.get_or_init(|| ticket);
+            }
+        }
+        let saved = self.ticket().and_then(|ticket| checkpoint::peek(home, &ticket));
+        saved.map_or(Ok(Reuse::ALL), |saved| self.reuse_of(&saved))
+    }
+
+    /// The ticket of what has taken this source's place, as an editor's new file does, if that can
+    /// go on from this source's checkpoint.
+    pub fn successor_in(&self, home: &Home) -> Option<Ticket> {
+        let ticket = self.ticket()?;
+        let saved = checkpoint::peek(home, &ticket)?;
+        let choice = self.folder().map(|survey| survey.choice.clone()).unwrap_or_default();
+        let mut successor = Self::survey_without(&self.path, choice.hidden, choice.outputs).ok()?;
+        successor.name.clone_from(&self.name);
+        let its_own = successor.ticket().filter(|it| *it != ticket)?;
+        // What 0.5 began does not say what it has sent.
+        let can_go_on = self.earlier_ticket.get().is_none()
+            && successor.reuse_of(&saved).ok()? != Reuse::Nothing;
+        can_go_on.then_some(its_own)
+    }
+
+    fn reuse_of(&self, saved: &[u8]) -> Result<Reuse, SourceError> {
+        let mut likeness = Likeness::to_checkpoint(saved, &self.name);
+        let read = self.read(&mut |part| {
+            likeness.push(part);
+            if likeness.needs_more() { Ok(()) } else { Err(io::ErrorKind::Interrupted.into()) }
+        });
+        match read {
+            Ok(()) | Err(SourceError::Cancelled(_)) => Ok(likeness.reuse(self.size().unwrap_or(0))),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// A folder outlasts its files, so its largest file is part of its ticket.
+    fn lasting_ticket(&self) -> Option<Ticket> {
+        let mut ticket = blake3::Hasher::new_derive_key("lanternshelf 6 source ticket");
+        if let Some(survey) = self.folder() {
+            ticket.update(&survey.origin?);
+        }
+        let largest = self.files_as_surveyed().filter(|it| it.size > 0).max_by_key(|it| it.size)?;
+        Some(ticket.update(&largest.origin?).finalize().into())
+    }
+
+    fn exact_ticket(&self, stamps: Stamps) -> Ticket {
+        let mut ticket = blake3::Hasher::new_derive_key(match stamps {
+            Stamps::OfFilesWithContent => "lanternshelf 6 exact source ticket",
+            Stamps::AsIn0_5 | Stamps::AsIn0_4 => "lanternshelf 2 source ticket",
+        });
+        ticket.update(self.path.as_os_str().as_encoded_bytes()).update(&[0]);
+        ticket.update(self.folder().map_or(&[], |survey| survey.manifest.encoded()));
+        let is_blank = self.files_as_surveyed().all(|it| it.size == 0);
+        for file in self.files_as_surveyed() {
+            if file.size > 0 || is_blank || stamps != Stamps::OfFilesWithContent {
+                file.add_to(&mut ticket, stamps == Stamps::AsIn0_4);
+            }
+        }
+        ticket.update(self.name.as_bytes()).finalize().into()
+    }
+
+    fn files_as_surveyed(&self) -> impl Iterator<Item = &Snapshot> {
+        match &self.content {
+            super::Content::File(file) => std::slice::from_ref(file).iter(),
+            _ => self.folder().map_or(&[][..], |survey| &survey.files).iter(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, time::UNIX_EPOCH};
+
+    use super::{super::Content, *};
+
+    #[test]
+    fn a_publish_that_0_4_or_0_5_began_from_a_card_keeps_its_ticket() {
+        for stamps in [Stamps::AsIn0_4, Stamps::AsIn0_5] {
+            let folder = tempfile::tempdir().unwrap();
+            let (home, path) =
+                (Home::at(&folder.path().join("home")).unwrap(), folder.path().join("a"));
+            home.create().unwrap();
+            fs::write(&path, "text").unwrap();
+            let mut source = Source::survey(&path, false).unwrap();
+            let Content::File(file) = &mut source.content else { unreachable!() };
+            file.is_renumbered = true;
+            let earlier = source.exact_ticket(stamps);
+            source.resume_in(&home).unwrap();
+            assert_ne!(source.ticket(), Some(earlier));
+
+            fs::create_dir(home.checkpoints_path()).unwrap();
+            let name = checkpoint::name(&home.secret().unwrap(), &earlier);
+            fs::write(home.checkpoints_path().join(name), "notes").unwrap();
+            source.resume_in(&home).unwrap();
+            assert_eq!(source.ticket(), Some(earlier));
+        }
+    }
+
+    #[test]
+    fn a_folder_keeps_its_ticket_when_its_key_file_is_emptied_and_loses_it_with_its_files() {
+        let folder = tempfile::tempdir().unwrap();
+        let (memo, key) = (folder.path().join("memo"), folder.path().join("key.txt"));
+        let tickets = |day: u64| {
+            let time = UNIX_EPOCH + std::time::Duration::from_secs(day * 86_400);
+            fs::File::create(&key).unwrap().set_modified(time).unwrap();
+            let source = Source::survey(folder.path(), false).unwrap();
+            [source.ticket().unwrap(), source.exact_ticket(Stamps::OfFilesWithContent)]
+        };
+        fs::write(&memo, "text").unwrap();
+        let first = tickets(1);
+        assert_eq!(tickets(2), first);
+        // Someone who has the published file puts it back. The old one keeps its number from it.
+        let _old = fs::File::open(&memo).unwrap();
+        fs::remove_file(&memo).unwrap();
+        fs::write(&memo, "text").unwrap();
+        assert!(tickets(1).iter().all(|it| !first.contains(it)));
+    }
+}
