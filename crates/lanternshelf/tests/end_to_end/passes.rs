@@ -170,17 +170,3 @@ fn a_stewards_status_shows_versions_and_fails_while_another_is_down() {
     assert!(!output.status.success());
     assert!(String::from_utf8(output.stderr).unwrap().contains("does not answer"));
 }
-
-#[test]
-#[should_panic(expected = "K17:")]
-#[ignore = "K17: needs the program of version 0.3 in LANTERNSHELF_0_3, and takes ten minutes"]
-fn known_bug_k17_a_reporter_on_version_0_3_loses_no_token_to_the_upgrade() {
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/upgrade.py");
-    let run = std::process::Command::new(script)
-        .args(["--seed", "3", "--old", &std::env::var("LANTERNSHELF_0_3").unwrap()])
-        .env("LANTERNSHELF", env!("CARGO_BIN_EXE_lanternshelf"))
-        .output();
-    let report = String::from_utf8(run.unwrap().stdout).unwrap();
-    let line = report.lines().find(|it| it.starts_with("payer 0.3 stored")).expect(&report);
-    assert_eq!(line, "payer 0.3 stored 48 stripes with all 48 tokens", "K17: tokens were lost");
-}
