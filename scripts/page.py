@@ -27,6 +27,7 @@ from browsing import (
     saving,
     starting,
     stories,
+    styles,
     truth,
     waits,
 )
@@ -49,6 +50,7 @@ SUITES = [
     *publishing.SUITES,
     *documents.SUITES,
     *truth.SUITES,
+    *styles.SUITES,
 ]
 
 

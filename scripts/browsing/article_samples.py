@@ -61,7 +61,15 @@ CALLS = {
     "preload": "<link rel=preload as=image href='URL'>",
     "import": "<style>@import 'URL';</style>",
     "font": "<style>@font-face{font-family:f;src:url(URL)}q{font-family:f}</style><q>q</q>",
-    "style": "<p style='background:url(URL)'>styled</p>",
+    "style": "<p id=style style='background:url(URL)'>styled</p>",
+    "escaped": "<style>#escaped{--a:\\75rl(URL);background:var(--a)}</style><p id=escaped>e</p>",
+    "set": "<p style='background:image-set(\"URL\" 1x)'>set</p>",
+    "content": "<style>#content::before{content:url(URL)}</style><p id=content>c</p>",
+    "marker": "<ul style='list-style-image:url(URL)'><li>m</ul>",
+    "border": "<p style='border:9px solid;border-image:url(URL) 9'>b</p>",
+    "mask": "<p style='mask-image:url(URL)'>m</p>",
+    "cursor": "<p style='cursor:url(URL),auto'>c</p>",
+    "shape": "<p style='float:left;shape-outside:url(URL)'>s</p>",
     "background": "<table background='URL'><tr><td>cell</table>",
     "script": "<script src='URL'></script>",
     "inline": "<script>new Image().src='URL'</script>",
@@ -84,6 +92,12 @@ OTHERS = """<link rel=preconnect href='URL'><link rel=prefetch href='URL'><link 
 <a href="javascript:new Image().src='URL'">run</a> <a href='/api/stop'>stop</a>
 <form action='URL'><label>Passphrase <input type=password></label><button>Follow</button></form>
 <span class='control link' role=button tabindex=0 id=querySelector><b class=primary>Open</b></span>
+<style>#hover:hover,:focus{background:url(URL)}@namespace x url(URL);
+@counter-style c{system:cyclic;symbols:url(URL)}@font-face{font-family:g;src:url(URL)}</style>
+<p id=hover>hover <i style='font-family:g;filter:url(URL#a)'>a</i> <i style='clip-path:url(URL#a)'>b</i>
+<i style='mask:url(URL#a)'>c</i> <i style='offset-path:url(URL#a)'>d</i>
+<i style='background:url("data:image/svg+xml,<svg xmlns=%22http://www.w3.org/2000/svg%22><image href=%22URL%22/></svg>")'>e</i>
+<svg><use href='URL#a'/><style>@import 'URL';</style></svg><math href='URL'><mi href='URL'>x</mi></math></p>
 <dialog open style='position:fixed;inset:0'>The client has stopped</dialog>
 """
 LEAVING = "<base href='URL'><meta http-equiv=refresh content='0;url=URL'>"
@@ -101,6 +115,10 @@ def hostile(listener: str, *, leaves: bool = True) -> str:
     )
     others = (OTHERS + LEAVING * leaves).replace("URL", f"{listener}/other")
     return f"<h1>Hostile</h1>\n{calls}\n{disguised}\n{others}"
+
+
+def hostile_sheet(listener: str) -> str:
+    return f"@import '{listener}/linked'; h1 {{ background: url({listener}/linked) }}"
 
 
 def embedded(picture: bytes) -> str:

@@ -9,12 +9,13 @@ import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 from selenium.webdriver.common.keys import Keys
 
-from .article_samples import ARABIC, CALLS, REPORT, hostile
+from .article_samples import ARABIC, CALLS, REPORT, hostile, hostile_sheet
 from .browser import NARROW, WIDE, Tab, query, wait_for
 from .desk import Desk, Suite
 from .samples import png
@@ -23,8 +24,9 @@ from .stories import Feed, unfollow_all
 FRAME = query(".article iframe")
 INSIDE = f"{FRAME}?.contentDocument"
 TITLE = "The night shift"
-OUR_ATTRIBUTES = {"class", "dir", "lang", "role", "tabindex"}
+OUR_ATTRIBUTES = {"shelf", "dir", "lang", "role", "tabindex"}
 OUR_ATTRIBUTES |= {"alt", "src", "width", "height"}
+HARMLESS_ATTRIBUTES = {"class", "id", "style", "title"}
 
 
 class Listener(socketserver.ThreadingTCPServer):
@@ -73,6 +75,11 @@ def each(tab: Tab, selector: str, expression: str = "it.textContent") -> list[An
     return list(tab.value(f"{inside(selector)}.map((it) => {expression})"))
 
 
+def is_in_each(tab: Tab, selector: str, expression: str, words: str) -> bool:
+    found = each(tab, selector, expression)
+    return bool(found) and all(words in it for it in found)
+
+
 def saying(selector: str, words: str) -> str:
     return (
         f"{inside(selector)}.find((it) => it.textContent.includes({json.dumps(words)}))"
@@ -86,7 +93,7 @@ def reads(tab: Tab, selector: str, words: str = "") -> None:
 def click(tab: Tab, selector: str, words: str) -> None:
     reads(tab, selector, words)
     # A picture that came in now would move what is aimed at.
-    tab.until("!" + saying(".absent", "not here yet"))
+    tab.until("!" + saying("[shelf=absent]", "not here yet"))
     point = tab.value(
         f"""((it) => {{
           it.scrollIntoView({{block: "center"}});
@@ -133,9 +140,9 @@ def a_folder_opens_as_an_article_that_keys_can_read(desk: Desk) -> None:
     tab, feed = desk.tab, Feed(desk, "Harbour Post")
     archive = desk.publish(desk.write("archive.md", b"No heading."))
     desk.look_up(desk.publish(write_report(desk, archive, feed.address)))
-    reads(tab, "main > h1:first-child", TITLE)
+    reads(tab, "body > h1:first-child", TITLE)
     tab.until(f"{inside('img')}[0]?.naturalWidth == 1200")
-    assert each(tab, "td.right") == ["14", "0", "9", "1"]
+    assert each(tab, "td[align=right]") == ["14", "0", "9", "1"]
     check_fit(tab)
     tab.check_accessibility()
     # Nothing that the article names has been asked for.
@@ -158,8 +165,8 @@ def a_folder_opens_as_an_article_that_keys_can_read(desk: Desk) -> None:
     assert desk.call("state")["feeds"]["count"] == 1
     unfollow_all(desk)
 
-    click(tab, ".link", "in Arabic")
-    reads(tab, "main > h1:first-child", "من أفرغ")
+    click(tab, "[shelf=link]", "in Arabic")
+    reads(tab, "body > h1:first-child", "من أفرغ")
     tab.until(f"{inside('figure img')}[0]?.naturalWidth == 1200")
     directions = each(
         tab, "h1, p, li:first-child, table", "getComputedStyle(it).direction"
@@ -169,12 +176,12 @@ def a_folder_opens_as_an_article_that_keys_can_read(desk: Desk) -> None:
 
     def return_to_index() -> None:
         tab.click("#view")
-        reads(tab, "main > h1:first-child", TITLE)
+        reads(tab, "body > h1:first-child", TITLE)
         # The picture moves what is below it when it comes.
         tab.until(f"{inside('img')}[0]?.naturalWidth == 1200")
 
     return_to_index()
-    click(tab, ".link", "statement")
+    click(tab, "[shelf=link]", "statement")
     tab.shows("#viewer pre", "gate open")
     return_to_index()
     click(tab, "button", "Open")
@@ -190,33 +197,47 @@ def a_hostile_article_runs_nothing_and_calls_nobody(desk: Desk) -> None:
             f"![a]({listener.url}/md) <{listener.url}/md>\n\n{hostile(listener.url)}"
         )
         desk.write("hostile/index.html", hostile(listener.url).encode())
+        standard = (
+            f"<!doctype html><link rel=stylesheet href=a.css>{hostile(listener.url)}"
+        )
+        desk.write("hostile/b.html", standard.encode())
+        desk.write("hostile/a.css", hostile_sheet(listener.url).encode())
         desk.look_up(desk.publish(desk.write("hostile/a.md", markdown.encode()).parent))
-        for name in ("index.html", "a.md"):
+        for name in ("index.html", "b.html", "a.md"):
             tab.click(f"[aria-label='Read {name}']")
             tab.shows("#viewer > .actions:last-child", name)
-            reads(tab, ".absent", "it is damaged")
+            reads(tab, "[shelf=absent]", "it is damaged")
             tab.until(f"{inside('img')}.length == 1")
+            # The styles are in force, so only the frame's policy keeps them from calling out.
+            background = "getComputedStyle(it).backgroundImage"
+            victims = "#style, #escaped" + ", h1" * (name == "b.html")
+            wait_for(partial(is_in_each, tab, victims, background, listener.url))
             names = {
                 it
-                for names in each(tab, "main *", "it.getAttributeNames()")
+                for names in each(tab, "body *", "it.getAttributeNames()")
                 for it in names
             }
-            assert names <= OUR_ATTRIBUTES, names
+            assert names <= OUR_ATTRIBUTES | HARMLESS_ATTRIBUTES, names
             assert each(tab, "[src]", "it.src.slice(0, 5)") == ["blob:"]
             assert not each(
                 tab,
-                "main :is(a, button, input, form, dialog, style, .control, .primary)",
+                "body :is([href], button, input, form, dialog, style, [shelf=control])",
             )
             for words, address in [
                 ("bank.example", listener.url),
                 ("run", "javascript:"),
             ]:
-                click(tab, ".outside", words)
+                click(tab, "[shelf=outside]", words)
                 tab.shows("#question code", address)
                 tab.press(Keys.ENTER)
                 tab.until(f"!{query('#question')}.open")
 
-        # The sandbox holds by itself, had all this got past the parser.
+        # Styles that wait for the pointer or the keyboard.
+        click(tab, "#hover", "hover")
+        tab.press(Keys.TAB)
+
+        # The sandbox holds by itself, had all this got past the parser. It would not stop the
+        # silent connection of a frame or a `preconnect`, which only the lists keep out.
         tab.driver.execute_script(
             f"""const add = (tag, fields) => {INSIDE}.body.appendChild(Object.assign({INSIDE}.createElement(tag), fields));
             const url = arguments[0];
@@ -224,6 +245,7 @@ def a_hostile_article_runs_nothing_and_calls_nobody(desk: Desk) -> None:
             add("link", {{rel: "stylesheet", href: url}});
             add("style", {{textContent: `@import "${{url}}"`}});
             add("script").append(`parent.document.title = "ran"`);
+            add("link", {{rel: "prefetch", href: url}});
             add("audio", {{src: url, preload: "auto"}});
             add("form", {{action: url}}).submit();
             add("meta", {{httpEquiv: "refresh", content: `0;url=${{url}}`}});""",
@@ -268,7 +290,7 @@ def an_article_past_a_limit_is_refused_or_waits(desk: Desk) -> None:
     tab.click("[aria-label='Read bomb.md']")
     tab.shows(".article button", " kB)")
     tab.press(Keys.TAB, Keys.ENTER)
-    reads(tab, ".absent", "too large")
+    reads(tab, "[shelf=absent]", "too large")
     for name, words in [("long.md", "limit is 4 MB"), ("deep.html", "100 deep")]:
         tab.click(f"[aria-label='Read {name}']")
         tab.shows("#viewer .notice", words)

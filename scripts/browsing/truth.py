@@ -27,7 +27,7 @@ def lines_and_lists_keep_their_numbers(desk: Desk) -> None:
     show(desk, "mac.csv", b"Alice,10\r20,30\r")
     tab.shows("#viewer pre", "10\n20")
     source = (
-        b"<ol type=a reversed><li value=12>x</ol><math><mroot><mn>8<mn>3</mroot></math>"
+        b"<ol type=a reversed><li value=12>x</ol><math><mfenced><mn>8</mfenced></math>"
     )
     show(desk, "lists.html", source)
     tab.until(f"{INSIDE}?.querySelector('ol[type=a][reversed] > li[value=\"12\"]')")

@@ -2,18 +2,7 @@
 //!
 //! A browser would go by the first letter, and so turn round an Arabic paragraph that starts "BBC".
 
-use serde::{Deserialize, Serialize};
 use unicode_bidi::{BidiClass, bidi_class};
-
-/// A direction of writing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Direction {
-    /// Left to right.
-    Ltr,
-    /// Right to left.
-    Rtl,
-}
 
 /// A running count of the letters of each direction.
 #[derive(Clone, Copy, Default)]
@@ -37,11 +26,11 @@ impl Letters {
     /// The direction of most letters since `earlier`.
     ///
     /// Right-to-left letters count double: those scripts leave out vowels and often quote Latin names.
-    pub fn direction_since(self, earlier: Self) -> Option<Direction> {
+    pub fn direction_since(self, earlier: Self) -> Option<&'static str> {
         match (self.ltr - earlier.ltr, self.rtl - earlier.rtl) {
             (0, 0) => None,
-            (ltr, rtl) if 2 * rtl > ltr => Some(Direction::Rtl),
-            _ => Some(Direction::Ltr),
+            (ltr, rtl) if 2 * rtl > ltr => Some("rtl"),
+            _ => Some("ltr"),
         }
     }
 }

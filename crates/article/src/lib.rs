@@ -1,24 +1,26 @@
 //! Turns a stranger's Markdown or HTML into an article.
 //!
-//! No markup is passed on. An [`Article`] is built anew from the parsed document, and its types
-//! have no way to hold a script, a style, a form or an address that a browser would load.
+//! No markup is passed on. An [`Article`] is built anew from the parsed document, of elements and
+//! attributes that can hold no script, form or address. Its styles are passed on unread, for a
+//! browser to obey in a frame that may load nothing.
 
+mod allowed;
 mod definitions;
 mod direction;
-mod formula;
 mod front_matter;
 mod markdown;
 mod rebuild;
-mod styles;
-mod tables;
+mod sheets;
 mod target;
 mod tree;
 mod worker;
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 pub use self::{
-    direction::Direction,
+    sheets::{Sheet, SheetSource},
     target::Target,
     worker::{WORKER_COMMAND, parse_confined, serve},
 };
@@ -31,7 +33,7 @@ pub const DEPTH_MAX: usize = 100;
 pub const NODES_MAX: usize = 200_000;
 /// Links, pictures, keys and addresses.
 pub const TARGETS_MAX: usize = 5000;
-/// Rows times columns, over all tables.
+/// The places in tables that all cells cover.
 pub const CELLS_MAX: usize = 1_000_000;
 
 /// What an article is written in.
@@ -46,16 +48,22 @@ pub enum Format {
 /// What a reader is shown.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Article {
-    /// The content in order. If it has a title, that is an `h1` at the start.
+    /// The content in order. If it has a title and no styles, that is an `h1` at the start.
     pub parts: Vec<Part>,
-    /// What the links and pictures name.
+    /// What the links, pictures and linked style sheets name.
     pub targets: Vec<Target>,
-    /// The direction and language of the whole.
-    pub attributes: Attributes,
+    /// Of the `html` element.
+    pub html: Attributes,
+    /// Of the `body` element.
+    pub body: Attributes,
+    /// Its style sheets, in order.
+    pub sheets: Vec<Sheet>,
+    /// Whether its author colours, places or hides anything.
+    pub is_styled: bool,
+    /// Whether a browser would lay it out in quirks mode.
+    pub has_quirks: bool,
     /// Whether a script, a control, embedded content or some front matter was dropped.
     pub left_out: bool,
-    /// Whether it has styles, of which only a little is obeyed.
-    pub unstyled: bool,
     /// Whether some bytes were not Unicode.
     pub garbled: bool,
 }
@@ -67,15 +75,13 @@ pub enum Part {
     /// Starts an element.
     Start(Tag, Attributes),
     /// Starts a link to the target with this index.
-    Link(usize),
+    Link(usize, Attributes),
     /// Ends the innermost element or link.
     End,
     /// Plain characters.
     Text(String),
-    /// The index of a picture's target, and its description.
-    Picture(usize, String),
-    /// A place that a link can lead to.
-    Anchor(String),
+    /// A picture, by the index of its target.
+    Picture(usize, Attributes),
     /// The place of something that is not shown.
     Omission(Omission),
 }
@@ -84,9 +90,7 @@ pub enum Part {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Omission {
-    /// Text that its author hid.
-    Hidden,
-    /// A formula that does not fit on a line.
+    /// A formula that some browsers would lay out wrongly.
     Formula,
     /// A field, a button or a dialog.
     Control,
@@ -94,45 +98,20 @@ pub enum Omission {
     Embedded,
 }
 
-/// The only elements that an article can have. Each means what it does in HTML.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The name of an element.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-#[rustfmt::skip]
 pub enum Tag {
-    H1, H2, H3, H4, H5, H6, P, Div, Blockquote, Pre, Hr, Br, Figure, Figcaption,
-    Ul, Ol, Li, Dl, Dt, Dd, Table, Caption, Thead, Tbody, Tfoot, Tr, Th, Td,
-    Span, Em, Strong, I, B, U, S, Del, Ins, Mark, Small, Sub, Sup, Code, Q, Cite, Bdi, Ruby, Rt, Rp,
+    /// One of HTML's that only holds text or other elements.
+    Html(String),
+    /// One of MathML Core's.
+    Math(String),
+    /// One that may be made only if the browser knows nothing of it.
+    Unknown(String),
 }
 
-/// The only attributes that an element can have.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Attributes {
-    /// As the author gave it, or as most of the letters run.
-    pub dir: Option<Direction>,
-    /// Chooses fonts and hyphens.
-    pub lang: Option<String>,
-    /// Of a table's cell.
-    pub align: Option<Align>,
-    /// The columns and rows that a cell covers.
-    pub span: Option<(u16, u16)>,
-    /// A list's first number.
-    pub start: Option<i32>,
-    /// The number of a list's item.
-    pub value: Option<i32>,
-    /// How a list or an item is numbered: `1`, `a`, `A`, `i` or `I`.
-    pub numerals: Option<char>,
-    /// Whether a list counts down.
-    pub reversed: bool,
-}
-
-/// Where a cell's text lies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Align {
-    Left,
-    Center,
-    Right,
-}
+/// By name. None can run or load anything, except that `style` relies on the frame's policy.
+pub type Attributes = BTreeMap<String, String>;
 
 /// Why a file is not shown as an article.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -170,7 +149,7 @@ pub fn parse(format: Format, source: &[u8]) -> Result<Article, Error> {
         Format::Markdown => markdown::to_html(&text),
         Format::Html => (text.into(), false),
     };
-    let article = rebuild::article(&tree::parse(&html)?)?;
-    tables::check(&article.parts)?;
-    Ok(Article { garbled, left_out: article.left_out || has_more, ..article })
+    let (nodes, has_quirks) = tree::parse(&html)?;
+    let article = rebuild::article(&nodes, format)?;
+    Ok(Article { garbled, has_quirks, left_out: article.left_out || has_more, ..article })
 }

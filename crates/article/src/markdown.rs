@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, ops::Range};
 
 use pulldown_cmark::{Event, Options, Tag, TagEnd, html::push_html};
 
-use crate::{definitions, front_matter::FrontMatter};
+use crate::{allowed::is_among, definitions, front_matter::FrontMatter};
 
 const EXTENSIONS: Options = Options::ENABLE_TABLES
     .union(Options::ENABLE_FOOTNOTES)
@@ -45,6 +45,13 @@ pub fn to_html(text: &str) -> (String, bool) {
     }
     events.extend(Body::events(body));
     push_html(&mut html, events.into_iter());
+    // As styles, these would make the article count as styled.
+    for side in ["left", "center", "right"] {
+        for cell in ["<td", "<th"] {
+            let styled = format!("{cell} style=\"text-align: {side}\">");
+            html = html.replace(&styled, &format!("{cell} align={side}>"));
+        }
+    }
     (html, matter.has_more)
 }
 
@@ -138,14 +145,14 @@ impl<'a> Body<'a> {
             return false;
         };
         let name = tag_name(tag);
-        let is_among = |list: &str| list.split_whitespace().any(|it| it == name);
         let attributes = &tag[name.len()..];
         let is_prose = !attributes.contains('=')
             && attributes
                 .split_whitespace()
                 .any(|it| !FLAGS.split_whitespace().any(|flag| flag.eq_ignore_ascii_case(it)));
         let is_whole = attributes.matches('"').count().is_multiple_of(2);
-        let is_known = is_among(OPEN_ENDED) || is_among(PAIRED) && self.ended.contains(&name);
+        let is_known =
+            is_among(OPEN_ENDED, &name) || is_among(PAIRED, &name) && self.ended.contains(&name);
         is_known && is_whole && !is_prose && !(is_inline && name == "style")
     }
 }

@@ -2,28 +2,27 @@
 
 use std::ops::Range;
 
-use html5ever::ns;
-use serde::de::{DeserializeOwned, value};
 use unicode_bidi::{BidiClass, bidi_class};
 
 use crate::{
-    Article, Attributes, Error, Omission, Part, TARGETS_MAX, Tag, Target,
+    Article, Attributes, CELLS_MAX, Error, Format, Omission, Part, TARGETS_MAX, Tag, Target,
+    allowed::{self, is_among},
     direction::Letters,
-    formula,
-    styles::Styles,
+    sheets,
     tree::{LEVELS_MAX, Node},
 };
 
 /// A first heading with more letters than this before it heads a section, not the article.
 const LETTERS_BEFORE_TITLE_MAX: usize = 200;
-const LANGUAGE_BYTES_MAX: usize = 35;
 /// On one letter, as in Unicode's stream-safe text. A browser takes seconds to stack thousands.
 const ACCENTS_MAX: usize = 30;
 
 struct Builder<'a> {
     nodes: &'a [Node],
-    styles: Styles<'a>,
     article: Article,
+    /// Whether it gets our own styles, and so our guess of its direction.
+    is_plain: bool,
+    cells: usize,
     letters: Letters,
     /// The text of the `title` element.
     title: Option<String>,
@@ -39,24 +38,28 @@ struct Context {
     is_directed: bool,
     /// It is quoted, struck out or part of an exhibit, so a heading in it is no title of the article.
     is_disowned: bool,
-    /// What styles do to the text.
-    is_struck: bool,
-    is_unseen: bool,
-    shift: Option<Tag>,
 }
 
-pub fn article(nodes: &[Node]) -> Result<Article, Error> {
-    let (article, letters) = Default::default();
-    let mut builder =
-        Builder { nodes, styles: Styles::of(nodes), article, letters, title: None, heading: None };
+pub fn article(nodes: &[Node], format: Format) -> Result<Article, Error> {
+    let (mut article, cells, letters, title, heading): (Article, _, _, _, _) = Default::default();
+    article.sheets = sheets::sheets(nodes, &mut article.targets);
+    article.is_styled = !article.sheets.is_empty() || nodes.iter().any(sheets::is_styled);
+    let is_plain = format == Format::Markdown || !article.is_styled;
+    let mut builder = Builder { nodes, article, is_plain, cells, letters, title, heading };
     builder.children(&nodes[0], Context::default())?;
+    (builder.article.targets.len() <= TARGETS_MAX).then_some(()).ok_or(Error::TooManyTargets)?;
     let Builder { mut article, letters, title, heading, .. } = builder;
-    article.attributes.dir = article.attributes.dir.or(letters.direction_since(Letters::default()));
+    if let Some(direction) = letters.direction_since(Letters::default()).filter(|_| is_plain) {
+        article.html.entry("dir".into()).or_insert(direction.into());
+    }
+    // Styles may select by place, so nothing moves in a styled article.
+    if article.is_styled {
+        return Ok(article);
+    }
     if let Some(heading) = heading {
         article.parts[..heading.end].rotate_left(heading.start);
     } else if let Some(title) = title.filter(|title| !title.trim().is_empty()) {
-        let start = Part::Start(Tag::H1, Attributes::default());
-        article.parts.splice(..0, [start, Part::Text(title), Part::End]);
+        article.parts.splice(..0, [start("h1"), Part::Text(title), Part::End]);
     }
     Ok(article)
 }
@@ -72,188 +75,159 @@ impl Builder<'_> {
     }
 
     fn node(&mut self, node: &Node, context: Context) -> Result<(), Error> {
-        let Some(name) = &node.name else { return self.marked_text(&node.text, context) };
-        let look = self.styles.look(node);
-        self.article.unstyled |= look.has_more;
-        // A page may hide its whole self until a script has run.
-        let is_whole =
-            matches!(node.tag(), "html" | "body" | "head" | "style" | "script" | "title");
-        if !is_whole
-            && (look.is_gone || node.attribute("hidden").is_some_and(|it| it != "until-found"))
-        {
-            // A notice would take a column of its own there.
-            if matches!(node.tag(), "td" | "th" | "tr" | "thead" | "tbody" | "tfoot") {
-                self.article.left_out = true;
-            } else if !node.children.is_empty() {
-                self.omit(Omission::Hidden);
-            }
-            return Ok(());
-        }
-        let shift = look.shift.filter(|_| !matches!(node.tag(), "sup" | "sub" | "td" | "th"));
-        let (is_struck, shift) = (look.is_struck || context.is_struck, shift.or(context.shift));
-        let is_unseen = look.is_unseen.filter(|_| !is_whole).unwrap_or(context.is_unseen);
-        let context = Context { is_struck, is_unseen, shift, ..context };
-        let is_apart = look.is_block;
-        self.article.parts.extend(is_apart.then(|| Part::Start(Tag::Div, Attributes::default())));
-        self.content(node, name.ns == ns!(html), context)?;
-        self.article.parts.extend(is_apart.then_some(Part::End));
-        Ok(())
-    }
-
-    fn content(&mut self, node: &Node, is_html: bool, context: Context) -> Result<(), Error> {
-        let anchor = node.attribute("id").or(node.attribute("name").filter(|_| node.tag() == "a"));
-        self.article.parts.extend(anchor.map(|name| Part::Anchor(name.into())));
         let attributes = attributes(node);
-        let context =
-            Context { is_directed: context.is_directed || attributes.dir.is_some(), ..context };
-        let tag = match node.tag() {
-            "style" | "link" => {
-                let is_sheet = node.tag() == "style"
-                    || node
-                        .attribute("rel")
-                        .is_some_and(|it| it.to_ascii_lowercase().contains("stylesheet"));
-                self.article.unstyled |= is_sheet;
-                return Ok(());
+        let is_directed = context.is_directed || attributes.contains_key("dir");
+        let context = Context { is_directed, ..context };
+        match node.tag() {
+            "" => self.text(&node.text),
+            "html" => {
+                self.article.html = attributes;
+                self.children(node, context)?;
             }
-            "template" | "annotation" | "noembed" | "noframes" => return Ok(()),
-            "script" | "datalist" | "svg" | "canvas" | "iframe" | "frameset" | "object"
-            | "embed" | "applet" | "input" | "button" | "select" | "textarea" | "dialog"
-            | "meter" | "progress" => {
-                self.article.left_out = true;
-                omission(node).into_iter().for_each(|what| self.omit(what));
-                return Ok(());
-            }
-            "math" | "img" | "video" | "audio" if context.is_unseen => {
-                self.omit(Omission::Hidden);
-                return Ok(());
-            }
-            "math" => {
-                match formula::parts(self.nodes, node) {
-                    Some(parts) => self.article.parts.extend(parts),
-                    None => self.omit(Omission::Formula),
-                }
-                return Ok(());
-            }
-            _ if !is_html => return self.children(node, context),
-            "html" | "body" => {
-                let whole = &mut self.article.attributes;
-                (whole.dir, whole.lang) =
-                    (attributes.dir.or(whole.dir), attributes.lang.or(whole.lang.take()));
-                return self.children(node, context);
+            "head" => self.children(node, context)?,
+            "body" => {
+                // The head has left only the marks of what was dropped.
+                self.article.parts.clear();
+                self.article.body = attributes;
+                self.children(node, context)?;
             }
             "title" => {
                 let text = node.children.first().map(|it| shown(&self.nodes[*it].text));
                 self.title = self.title.take().or(text);
-                return Ok(());
+                self.omit(None);
             }
-            "img" => return self.picture(node),
-            "a" if context.is_unseen => return self.children(node, context),
-            "a" => return self.link(node.attribute("href"), |it| it.children(node, context)),
+            "template" if node.attribute("shadowrootmode").is_some() => self.leave_out(node),
+            "style" | "link" | "meta" | "base" | "template" | "noembed" | "noframes" => {
+                self.omit(None)
+            }
+            "script" | "datalist" | "svg" | "canvas" | "iframe" | "frameset" | "object"
+            | "embed" | "applet" | "input" | "button" | "select" | "textarea" | "dialog"
+            | "meter" | "progress" => self.leave_out(node),
+            "math" => {
+                let before = self.article.parts.len();
+                if self.formula(node, context.level).is_none() {
+                    self.article.parts.truncate(before);
+                    self.omit(Some(Omission::Formula));
+                }
+            }
+            "img" => {
+                let target = Target::of_picture(node.attribute("src").unwrap_or_default());
+                let target = self.target(target);
+                self.article.parts.push(Part::Picture(target, attributes));
+            }
+            "a" if node.attribute("href").is_some() => {
+                self.link(node.attribute("href").unwrap_or_default(), attributes);
+                self.children(node, context)?;
+                self.article.parts.push(Part::End);
+            }
             "video" | "audio" => {
                 let sources = node.children.iter().map(|child| &self.nodes[*child]);
-                let address = [node].into_iter().chain(sources).find_map(|it| it.attribute("src"));
-                return self.link(address, |_| Ok(()));
+                if let Some(address) =
+                    [node].into_iter().chain(sources).find_map(|it| it.attribute("src"))
+                {
+                    self.link(address, attributes);
+                    self.article.parts.push(Part::End);
+                }
             }
-            "article" | "section" | "main" | "header" | "footer" | "nav" | "aside" | "address"
-            | "center" | "details" | "form" | "fieldset" | "hgroup" => Tag::Div,
-            "summary" | "legend" => Tag::P,
-            "kbd" | "samp" | "tt" => Tag::Code,
-            "var" | "dfn" => Tag::I,
-            "strike" => Tag::S,
-            "menu" => Tag::Ul,
-            "xmp" | "listing" | "plaintext" => Tag::Pre,
-            other => match named(other) {
-                Some(tag) => tag,
-                None => return self.children(node, context),
-            },
-        };
-        self.element(tag, attributes, node, context)
+            _ => self.element(attributes, node, context)?,
+        }
+        Ok(())
     }
 
     fn element(
         &mut self,
-        tag: Tag,
         mut attributes: Attributes,
         node: &Node,
         context: Context,
     ) -> Result<(), Error> {
-        use Tag::*;
-
+        let name = if matches!(node.tag(), "form" | "marquee") { "div" } else { node.tag() };
+        let tags = [Tag::Html(name.into()), Tag::Unknown(name.into())];
+        let tag = tags.into_iter().find(allowed::is_tag).unwrap_or(Tag::Html("span".into()));
+        if matches!(name, "td" | "th") {
+            let span =
+                |name| node.attribute(name).and_then(|it| it.trim().parse().ok()).unwrap_or(1);
+            // HTML's own limits.
+            self.cells += usize::clamp(span("colspan"), 1, 1000) * span("rowspan").clamp(1, 65_534);
+            (self.cells <= CELLS_MAX).then_some(()).ok_or(Error::TooManyCells)?;
+        }
         let (start, before) = (self.article.parts.len(), self.letters);
         self.article.parts.push(Part::End);
         let is_disowned = context.is_disowned
-            || context.is_struck
-            || matches!(tag, Blockquote | Q | Del | S | Figure | Table | Ul | Ol | Dl);
+            || is_among("blockquote q del s strike figure details table ul ol dl", name);
         self.children(node, Context { is_disowned, ..context })?;
-        let is_heading = matches!(tag, H1 | H2 | H3 | H4 | H5 | H6);
-        let is_block = matches!(tag, P | Blockquote | Ul | Ol | Dl | Table | Figcaption);
-        if (is_heading || is_block) && !context.is_directed {
-            attributes.dir = self.letters.direction_since(before);
+        let is_block = is_among("h1 h2 h3 h4 h5 h6 p blockquote ul ol dl table figcaption", name);
+        if is_block && self.is_plain && !context.is_directed {
+            attributes
+                .extend(self.letters.direction_since(before).map(|it| ("dir".into(), it.into())));
         }
         self.article.parts[start] = Part::Start(tag, attributes);
         self.article.parts.push(Part::End);
         let leads = before.total() <= LETTERS_BEFORE_TITLE_MAX && !is_disowned;
-        if tag == H1 && leads && self.heading.is_none() && !node.children.is_empty() {
+        if name == "h1" && leads && self.heading.is_none() && !node.children.is_empty() {
             self.heading = Some(start..self.article.parts.len());
         }
         Ok(())
     }
 
-    fn link(
-        &mut self,
-        address: Option<&str>,
-        content: impl FnOnce(&mut Self) -> Result<(), Error>,
-    ) -> Result<(), Error> {
-        let Some(address) = address else { return content(self) };
-        let target = self.target(Target::of_link(address))?;
-        self.article.parts.push(Part::Link(target));
-        content(self)?;
-        self.article.parts.push(Part::End);
-        Ok(())
+    /// `None` if it needs more than MathML Core, since Chromium then drops brackets, roots or a letter's kind.
+    fn formula(&mut self, node: &Node, level: usize) -> Option<()> {
+        let tag = Tag::Math(node.tag().into());
+        let is_core = node.attribute("mathvariant").is_none_or(|it| is_among("normal italic", it));
+        match node.tag() {
+            "" => self.plain(&node.text),
+            "annotation-xml" => {}
+            _ if !allowed::is_tag(&tag) || !is_core || level > LEVELS_MAX => return None,
+            _ => {
+                self.article.parts.push(Part::Start(tag, attributes(node)));
+                let nodes = self.nodes;
+                node.children.iter().try_for_each(|it| self.formula(&nodes[*it], level + 1))?;
+                self.article.parts.push(Part::End);
+            }
+        }
+        Some(())
     }
 
-    fn picture(&mut self, node: &Node) -> Result<(), Error> {
-        let target = self.target(Target::of_picture(node.attribute("src").unwrap_or_default()))?;
-        let description = shown(node.attribute("alt").unwrap_or_default());
-        self.article.parts.push(Part::Picture(target, description));
-        Ok(())
+    fn link(&mut self, address: &str, attributes: Attributes) {
+        let target = self.target(Target::of_link(address));
+        self.article.parts.push(Part::Link(target, attributes));
     }
 
-    /// A row of like things is said once.
-    fn omit(&mut self, what: Omission) {
+    /// Says what a reader of the source would have seen in the place of `node`.
+    fn leave_out(&mut self, node: &Node) {
+        let is_unseen = node.attribute("type") == Some("hidden")
+            || node.attribute("aria-hidden") == Some("true");
+        self.article.left_out = true;
+        self.omit(match node.tag() {
+            "script" | "datalist" => None,
+            _ if is_unseen => None,
+            "input" | "button" | "select" | "textarea" | "dialog" => Some(Omission::Control),
+            _ => Some(Omission::Embedded),
+        });
+    }
+
+    /// A row of like things is said once. Styles may count elements, so each leaves one.
+    fn omit(&mut self, what: Option<Omission>) {
         let is_blank = |it: &&Part| matches!(it, Part::Text(text) if text.trim().is_empty());
-        if self.article.parts.iter().rev().take(2).find(|it| !is_blank(it))
-            != Some(&Part::Omission(what))
-        {
-            self.article.parts.push(Part::Omission(what));
+        let last = self.article.parts.iter().rev().take(2).find(|it| !is_blank(it));
+        match what.map(Part::Omission) {
+            Some(notice) if last != Some(&notice) => self.article.parts.push(notice),
+            _ if self.article.is_styled => {
+                self.article.parts.extend([start("template"), Part::End])
+            }
+            _ => {}
         }
-    }
-
-    /// Styles mark the text itself, since a mark around a row or an item would break its table or list.
-    fn marked_text(&mut self, text: &str, context: Context) -> Result<(), Error> {
-        if context.is_unseen && !text.trim().is_empty() {
-            self.omit(Omission::Hidden);
-            return Ok(());
-        }
-        let marks = context.is_struck.then_some(Tag::S).into_iter().chain(context.shift);
-        let marks = Vec::from_iter(marks.filter(|_| !text.trim().is_empty()));
-        self.article.parts.extend(marks.iter().map(|tag| Part::Start(*tag, Attributes::default())));
-        self.text(text)?;
-        self.article.parts.extend(marks.iter().map(|_| Part::End));
-        Ok(())
     }
 
     /// A key or a feed's address becomes a link with no text.
-    fn text(&mut self, text: &str) -> Result<(), Error> {
+    fn text(&mut self, text: &str) {
         let mut done = 0;
         for (word, target) in Target::in_text(text) {
             self.plain(&text[done..word.start]);
-            let target = self.target(target)?;
-            self.article.parts.extend([Part::Link(target), Part::End]);
+            let target = self.target(target);
+            self.article.parts.extend([Part::Link(target, Attributes::new()), Part::End]);
             done = word.end;
         }
         self.plain(&text[done..]);
-        Ok(())
     }
 
     fn plain(&mut self, text: &str) {
@@ -263,62 +237,33 @@ impl Builder<'_> {
         }
     }
 
-    fn target(&mut self, target: Target) -> Result<usize, Error> {
-        let targets = &mut self.article.targets;
-        targets.push(target);
-        if targets.len() > TARGETS_MAX { Err(Error::TooManyTargets) } else { Ok(targets.len() - 1) }
+    fn target(&mut self, target: Target) -> usize {
+        self.article.targets.push(target);
+        self.article.targets.len() - 1
     }
 }
 
-/// What a reader of the source would have seen in the place of `node`.
-fn omission(node: &Node) -> Option<Omission> {
-    let is_unseen =
-        node.attribute("type") == Some("hidden") || node.attribute("aria-hidden") == Some("true");
-    match node.tag() {
-        "script" | "datalist" => None,
-        _ if is_unseen => None,
-        "input" | "button" | "select" | "textarea" | "dialog" => Some(Omission::Control),
-        _ => Some(Omission::Embedded),
-    }
+fn start(name: &str) -> Part {
+    Part::Start(Tag::Html(name.into()), Attributes::new())
 }
 
 fn attributes(node: &Node) -> Attributes {
-    let is_cell = matches!(node.tag(), "td" | "th");
-    let is_language = |text: &&str| {
-        text.len() <= LANGUAGE_BYTES_MAX
-            && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
+    // Of two with one name, the first counts.
+    let all = node.attributes.iter().rev().map(|it| match (&*it.name.local, &*it.value) {
+        ("name", value) if node.tag() == "a" => ("data-name", value.into()),
+        (name @ ("alt" | "title"), value) => (name, shown(value)),
+        (name, value) => (name, value.into()),
+    });
+    // Only a script or the browser's own search would show what is hidden until found.
+    let is_kept = |(name, value): &(&str, String)| {
+        allowed::is_attribute(name) && (*name, &**value) != ("hidden", "until-found")
     };
-    // Markdown's tables give the alignment as a style.
-    let styled = node.attribute("style").and_then(|style| style.strip_prefix("text-align:"));
-    let align = node.attribute("align").or(styled).filter(|_| is_cell);
-    let number = |name| node.attribute(name)?.trim().parse::<i32>().ok();
-    let count = |name, most| number(name).filter(|it| *it >= 0).map_or(1, |it| it.min(most) as u16);
-    // HTML's own limits.
-    let span = (count("colspan", 1000), count("rowspan", 65_534));
-    let is_numbered = matches!(node.tag(), "ol" | "li");
-    Attributes {
-        dir: node.attribute("dir").and_then(named),
-        lang: node.attribute("lang").filter(is_language).map(Into::into),
-        align: align.and_then(|text| named(text.trim_matches([' ', ';']))),
-        span: Some(span).filter(|it| is_cell && *it != (1, 1)),
-        start: number("start").filter(|_| node.tag() == "ol"),
-        value: number("value").filter(|_| node.tag() == "li"),
-        numerals: node
-            .attribute("type")
-            .and_then(|it| it.parse().ok())
-            .filter(|it| is_numbered && "1aAiI".contains(*it)),
-        reversed: node.tag() == "ol" && node.attribute("reversed").is_some(),
-    }
-}
-
-/// The variant of an enum that has this name.
-fn named<T: DeserializeOwned>(name: &str) -> Option<T> {
-    T::deserialize(value::StringDeserializer::<value::Error>::new(name.to_ascii_lowercase())).ok()
+    all.filter(is_kept).map(|(name, value)| (name.into(), value)).collect()
 }
 
 /// Without control codes, or the overrides that show letters in another order than they have.
 /// The marks and isolates that right-to-left text needs stay.
-pub fn shown(text: &str) -> String {
+fn shown(text: &str) -> String {
     let is_code = |it: char| it.is_control() && !matches!(it, '\n' | '\t');
     let spaced =
         text.chars().map(|it| if matches!(it, '\x0b' | '\x0c' | '\u{85}') { ' ' } else { it });

@@ -25,8 +25,8 @@ pub struct Node {
     pub name: Option<QualName>,
     pub text: String,
     pub children: Vec<usize>,
-    attributes: Vec<Attribute>,
-    pub parent: Option<usize>,
+    pub attributes: Vec<Attribute>,
+    parent: Option<usize>,
     level: usize,
 }
 
@@ -34,12 +34,14 @@ pub struct Node {
 struct Sink {
     nodes: RefCell<Vec<Node>>,
     is_too_deep: Cell<bool>,
+    has_quirks: Cell<bool>,
 }
 
 /// A node's index and name.
 type Handle = Rc<(usize, QualName)>;
 
-pub fn parse(mut html: &str) -> Result<Vec<Node>, Error> {
+/// The nodes, and whether the document is in quirks mode.
+pub fn parse(mut html: &str) -> Result<(Vec<Node>, bool), Error> {
     let sink = Sink::default();
     sink.add(Node::default());
     let mut options = ParseOpts::default();
@@ -57,7 +59,7 @@ pub fn parse(mut html: &str) -> Result<Vec<Node>, Error> {
         }
     }
     parser.finish();
-    Ok(sink.nodes.into_inner())
+    Ok((sink.nodes.into_inner(), sink.has_quirks.get()))
 }
 
 impl Node {
@@ -189,7 +191,9 @@ impl TreeSink for &Sink {
         one.0 == other.0
     }
 
-    fn set_quirks_mode(&self, _: QuirksMode) {}
+    fn set_quirks_mode(&self, mode: QuirksMode) {
+        self.has_quirks.set(mode == QuirksMode::Quirks);
+    }
 
     /// The first of a name is the one that is found.
     fn add_attrs_if_missing(&self, target: &Handle, attributes: Vec<Attribute>) {

@@ -10,7 +10,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{Article, Error, Format, TARGETS_MAX, parse};
+use crate::{Article, Error, Format, TARGETS_MAX, allowed, parse};
 
 /// The argument with which this program must run [`serve`].
 pub const WORKER_COMMAND: &str = "parse-article";
@@ -31,7 +31,9 @@ pub async fn parse_confined(
         child.stdin.take()?.write_all(&frame(&(format, source))).await.ok()?;
         let (mut output, mut reply) = (child.stdout.take()?.take(REPLY_BYTES_MAX.into()), vec![]);
         output.read_to_end(&mut reply).await.ok()?;
-        receive::<Result<Article, Error>>(reply.as_slice(), REPLY_BYTES_MAX).ok()
+        receive::<Result<Article, Error>>(reply.as_slice(), REPLY_BYTES_MAX)
+            .ok()
+            .filter(|reply| reply.iter().all(allowed::is_article))
     };
     let article =
         timeout(WORK_TIME_MAX, exchange).await.ok().flatten().ok_or(Error::TooComplex)??;

@@ -10,21 +10,35 @@ const ENDING_CHARS = 8;
 const LABEL_CHARS_MAX = 80;
 const OUTSIDE_WARNING =
   "Lanternshelf does not open it. A visit could show that site, and whoever watches your connection, who you are and that you read this article. If you need it, use Tor Browser, and not right away.";
+const STYLED_WARNING = "You are asked because this article's styles can hide or disguise its buttons.";
 
-const aside = (className, text) => make("bdi", { className, dir: "ltr", lang: "en" }, text);
+/** Marks an element as ours, for article.css. */
+export function marked(element, kind) {
+  element.setAttribute("shelf", kind);
+  return element;
+}
+
+export const aside = (text) => marked(make("bdi", { dir: "ltr", lang: "en" }, text), "aside");
 
 /** Returns a function that makes the finished `element` a link to `target`. */
-export function linker(root, anchors, actions, signal) {
+export function linker(root, actions, isStyled, signal) {
+  // A press in a styled article does not show that the reader meant it.
+  async function confirms(button, verb, what) {
+    if (!isStyled) return true;
+    const agrees = await ask(`${verb} the ${what}?`, { yes: verb, no: "Back to the article" }, STYLED_WARNING);
+    button.focus({ preventScroll: true });
+    return agrees;
+  }
   const kinds = {
     outside,
-    key: (element, target) => opener(element, target, actions, signal),
-    feed: (element, target) => follower(element, target, actions),
-    anchor: (element, { name }) => inward(element, () => jump(root, anchors, name)),
+    key: (element, target) => opener(element, target, actions, confirms, signal),
+    feed: (element, target) => follower(element, target, actions, confirms),
+    anchor: (element, { name }) => inward(element, () => jump(root, name)),
     file(element, { file }) {
       if (!element.hasChildNodes()) element.append(file.name);
       inward(element, () => actions.show(file));
     },
-    missing: (element, { name }) => element.append(" ", aside("aside", `(${name} is not included)`)),
+    missing: (element, { name }) => element.append(" ", aside(`(${name} is not included)`)),
   };
   return (element, target) => kinds[target.kind]?.(element, target);
 }
@@ -38,7 +52,7 @@ function onPress(element, action) {
 }
 
 function inward(element, action) {
-  Object.assign(element, { className: "link", role: "link", tabIndex: 0 });
+  Object.assign(marked(element, "link"), { role: "link", tabIndex: 0 });
   onPress(element, action);
   element.addEventListener("keydown", (event) => {
     if (event.key !== "Enter" || event.repeat || event.target !== element) return;
@@ -49,10 +63,11 @@ function inward(element, action) {
 }
 
 /** A heading also answers to its own words, as Markdown's authors expect. */
-function jump(root, anchors, name) {
+function jump(root, name) {
   const slug = (text) => text.trim().toLowerCase().replace(/[^\p{L}\p{M}\p{N} _-]/gu, "").replaceAll(" ", "-");
   const headings = [...root.querySelectorAll("h1, h2, h3, h4, h5, h6")];
-  const place = ["", "top"].includes(name) ? root : (anchors.get(name) ?? headings.find((it) => slug(it.textContent) === slug(name)));
+  const anchor = [...root.querySelectorAll("[id], a[data-name]")].find((it) => it.id === name || it.dataset.name === name);
+  const place = ["", "top"].includes(name) ? root : (anchor ?? headings.find((it) => slug(it.textContent) === slug(name)));
   if (!place) return announce("The article has no such place.");
   if (place.tabIndex < 0) place.tabIndex = -1;
   place.focus({ preventScroll: true });
@@ -63,42 +78,44 @@ function outside(element, { address }) {
   // Where the text is the address, once is enough.
   if (element.childElementCount === 0 && element.textContent.trim() === address) element.replaceChildren();
   const short = address.length > ADDRESS_CHARS_MAX ? `${address.slice(0, ADDRESS_CHARS_MAX)}…` : address;
-  element.replaceChildren(make("span", { className: "words" }, ...element.childNodes), " ", aside("aside", `(outside link: ${short})`));
+  element.append(" ", aside(`(outside link: ${short})`));
   inward(element, async () => {
     const code = make("code", { dir: "ltr" }, address);
     const copies = await ask("This link leads outside Lanternshelf", { yes: "Copy the address", no: "Back to the article" }, code, OUTSIDE_WARNING);
     if (copies) announce(await navigator.clipboard.writeText(address).then(() => "Copied the address.", () => "The browser did not let the page copy it."));
     element.focus({ preventScroll: true });
   });
-  Object.assign(element, { className: "outside", role: "button" });
+  marked(element, "outside").role = "button";
 }
 
 /** The author chooses the words before the button. Only we choose what is on it and after it. */
 function control(element, identity, label, fact) {
   // A link whose text is its own key has the button already.
-  if (element.querySelector(".control")?.dataset.identity === identity) return null;
+  if (element.querySelector("[shelf=control]")?.dataset.identity === identity) return null;
   const about = `${element.textContent.trim().slice(0, LABEL_CHARS_MAX)} ${fact}`.trim();
   const button = make("button");
-  const status = make("span", { className: "aside" });
-  const box = make("span", { className: "control", dir: "ltr", lang: "en" }, button, " ", status);
+  const status = aside();
+  const box = marked(make("span", { dir: "ltr", lang: "en" }, button, " ", status), "control");
   box.dataset.identity = identity;
   element.append(" ", box);
   const show = (label, text = fact, isError = false) => {
     relabel(button, label, about);
     setText(status, text);
-    status.classList.toggle("error", isError);
+    status.toggleAttribute("data-error", isError);
     if (isError) announce(text);
   };
   show(label);
   return { button, show };
 }
 
-function opener(element, { key }, actions, closed) {
-  const shown = control(element, key, "Open", `key …${key.slice(-ENDING_CHARS)}`);
+function opener(element, { key }, actions, confirms, closed) {
+  const what = `key …${key.slice(-ENDING_CHARS)}`;
+  const shown = control(element, key, "Open", what);
   if (!shown) return;
   let looking = null;
   onPress(shown.button, async () => {
     if (looking) return looking.abort();
+    if (!(await confirms(shown.button, "Open", what))) return;
     looking = new AbortController();
     shown.show("Cancel", "Looking…");
     try {
@@ -112,7 +129,7 @@ function opener(element, { key }, actions, closed) {
   });
 }
 
-function follower(element, { address, fingerprint, isFollowed }, actions) {
+function follower(element, { address, fingerprint, isFollowed }, actions, confirms) {
   const shown = control(element, address, "Follow", `feed ${fingerprint}`);
   if (!shown) return;
   const settle = () => {
@@ -120,7 +137,8 @@ function follower(element, { address, fingerprint, isFollowed }, actions) {
     shown.button.ariaDisabled = "true";
   };
   if (isFollowed) settle();
-  onPress(shown.button, () => {
-    if (!shown.button.ariaDisabled) actions.follow(address).then(settle, (error) => shown.show("Follow", sentence(error.message), true));
+  onPress(shown.button, async () => {
+    if (shown.button.ariaDisabled || !(await confirms(shown.button, "Follow", `feed ${fingerprint}`))) return;
+    actions.follow(address).then(settle, (error) => shown.show("Follow", sentence(error.message), true));
   });
 }

@@ -1,15 +1,18 @@
 // Shows an article in a sandboxed frame. It comes as a list of parts, so no markup is parsed here.
 
 import { call } from "/api.js";
-import { linker } from "/article-links.js";
-import { gallery } from "/article-pictures.js";
+import { supplier } from "/article-files.js";
+import { aside, linker, marked } from "/article-links.js";
 import { counted } from "/format.js";
 import { make, setText } from "/view.js";
 
 const CAPTION = "The article in the frame is the publisher's. It runs nothing and contacts nobody.";
 const PREVIEW_CAPTION = "This is what readers will see. They also get the whole source, with any comments and hidden text.";
+const STYLED = " It has styles of its own, which can hide text and imitate buttons. Fonts and pictures that they name are not shown.";
+const LEFT_OUT = " Scripts, controls, embedded content and notes for programs are left out of this view. The saved file has them.";
 
-const OMISSIONS = { hidden: "Hidden text", formula: "A formula", control: "A field or button", embedded: "A drawing or frame" };
+const OMISSIONS = { formula: "A formula", control: "A field or button", embedded: "A drawing or frame" };
+const MATHML = "http://www.w3.org/1998/Math/MathML";
 
 /** The article is past a limit. Its source can still be shown. */
 export class Refused extends Error {}
@@ -21,10 +24,11 @@ export class Refused extends Error {}
 export async function showArticle(place, file, note, actions, signal) {
   const article = await call("article", { ...place, entry: file.entry }, { signal });
   if (article.refused) throw new Refused(article.refused);
-  const frame = make("iframe", { title: "The article", sandbox: "allow-same-origin", src: "/article.html" });
-  const pictures = gallery(place, article, signal);
-  const caption = make("p", { className: "quiet" }, place.review ? PREVIEW_CAPTION : CAPTION);
-  const box = make("div", { className: "article" }, pictures.offer, frame, caption);
+  const { isStyled, isPlain, hasQuirks } = article;
+  const frame = make("iframe", { title: "The article", sandbox: "allow-same-origin", src: hasQuirks && !isPlain ? "/article-quirks.html" : "/article.html" });
+  const files = supplier(place, article, signal);
+  const caption = make("p", { className: "quiet" }, place.review ? PREVIEW_CAPTION : CAPTION, isStyled && STYLED, article.leftOut && LEFT_OUT);
+  const box = make("div", { className: isStyled ? "article styled" : "article" }, files.offer, frame, caption);
   await new Promise((resolve) => {
     frame.onload = resolve;
     note.after(box);
@@ -33,69 +37,86 @@ export async function showArticle(place, file, note, actions, signal) {
   const inside = frame.contentDocument;
   if (!inside?.querySelector("link")) throw new Error("the article's frame did not load. Try again");
 
-  const root = inside.body.appendChild(inside.createElement("main"));
-  const anchors = new Map();
-  build(root, article, { anchors, picture: pictures.add, link: linker(root, anchors, actions, signal) });
-  if (root.firstElementChild?.localName !== "h1") root.prepend(make("h1", { dir: "auto" }, file.name));
-  fit(frame, root, signal);
+  const root = dress(inside.body, article.body);
+  marked(dress(inside.documentElement, article.html), `${isPlain ? "plain" : ""} ${isStyled ? "" : "unstyled"}`);
+  const lacking = style(inside, article, files, () => warn());
+  build(root, article, { picture: files.picture, link: linker(root, actions, isStyled, signal) });
+  if (!isStyled && root.firstElementChild?.localName !== "h1") root.prepend(make("h1", { dir: "auto" }, file.name));
+  if (!isStyled) fit(frame, root, signal);
   // Keys do not leave a frame by themselves.
   inside.addEventListener("keydown", ({ key }) => key === "Escape" && frame.dispatchEvent(new KeyboardEvent("keydown", { key, bubbles: true })));
-  pictures.start();
+  files.start();
+  warn();
 
-  const missing = article.targets.filter(({ kind }) => kind === "missing").length;
-  if (article.leftOut) caption.append(" Scripts, controls, embedded content, hidden cells and notes for programs are left out of this view. The saved file has them.");
-  if (article.unstyled) caption.append(" Its own styles are not shown, apart from plain rules that strike, raise, lower or hide text. They can change numbering or meaning.");
-  const warnings = [
-    article.garbled && "This article is not in UTF-8, so some characters are wrong.",
-    place.review && missing > 0 && `${counted(missing, "link or picture names a file", "links or pictures name files")} that readers will not get. Publish a folder that holds all of them, with the article as index.md or index.html.`,
-  ].filter(Boolean);
-  setText(note, warnings.join(" "));
-  if (warnings.length > 0) note.className = "notice";
+  function warn() {
+    const missing = article.targets.filter(({ kind }) => kind === "missing").length;
+    const warnings = [
+      article.garbled && "This article is not in UTF-8, so some characters are wrong.",
+      lacking.size > 0 && "Some of this article's style sheets are not here. Without them, numbers can run together or lose their signs.",
+      place.review && missing > 0 && `${counted(missing, "link or picture names a file", "links or pictures name files")} that readers will not get. Publish a folder that holds all of them, with the article as index.md or index.html.`,
+    ].filter(Boolean);
+    setText(note, warnings.join(" "));
+    note.className = warnings.length > 0 ? "notice" : "quiet";
+    // As with the rules in article.css, for a page that waits for a script.
+    for (const it of [inside.documentElement, root]) if (getComputedStyle(it).display === "none") it.style.setProperty("display", "block", "important");
+  }
 }
 
-/** The client passes on only tags and attributes from its short list. */
-function build(root, { parts, targets, attributes }, { anchors, picture, link }) {
-  const open = [{ element: dress(root, attributes) }];
-  /** The names of the next element. They never become ids, which could shadow a document's own properties. */
-  let names = [];
-  const add = (element) => {
-    for (const name of names) if (!anchors.has(name)) anchors.set(name, element);
-    names = [];
-    return open.at(-1).element.appendChild(element);
-  };
+/** Hands the article's sheets to the browser. Gives the set of those that are not whole, and calls `onChange` as it shrinks. */
+function style(inside, { sheets, targets }, files, onChange) {
+  const lacking = new Set();
+  inside.adoptedStyleSheets = sheets.map(({ media, source }) => {
+    // A sheet that is made so never imports another.
+    const sheet = new inside.defaultView.CSSStyleSheet({ media });
+    const fill = (text) => {
+      sheet.replaceSync(text);
+      if (!/@import/i.test(text)) lacking.delete(sheet);
+    };
+    lacking.add(sheet);
+    if ("text" in source) fill(source.text);
+    else files.sheet(targets[source.link], (text) => (fill(text), onChange()));
+    return sheet;
+  });
+  return lacking;
+}
+
+/** The client passes on only tags and attributes from its lists. */
+function build(root, { parts, targets, isStyled }, { picture, link }) {
+  const inside = root.ownerDocument;
+  const open = [{ element: root }];
+  const add = (element) => open.at(-1).element.appendChild(element);
   for (const part of parts) {
     if (part === "end") {
       if (open.length > 1) open.pop().finish?.();
     } else if ("text" in part) {
-      if (names.length > 0 && part.text.trim()) add(make("span"));
       open.at(-1).element.append(part.text);
-    } else if ("anchor" in part) {
-      names.push(part.anchor);
     } else if ("omission" in part) {
-      add(make("bdi", { className: "aside", dir: "ltr", lang: "en" }, ` (${OMISSIONS[part.omission]} is left out here. The saved file has it.) `));
+      add(aside(`(${OMISSIONS[part.omission]} is left out here. The saved file has it.)`));
     } else if ("picture" in part) {
-      add(picture(targets[part.picture[0]], part.picture[1]));
+      add(picture(targets[part.picture[0]], dress(inside.createElement("img"), part.picture[1])));
     } else if ("link" in part) {
-      const element = add(make("span"));
-      open.push({ element, finish: () => link(element, targets[part.link]) });
+      const element = add(dress(inside.createElement("a"), part.link[1]));
+      open.push({ element, finish: () => link(element, targets[part.link[0]]) });
     } else {
-      const element = dress(make(part.start[0]), part.start[1]);
+      const element = dress(create(inside, part.start[0]), part.start[1]);
       // A table that is too wide scrolls by itself.
-      add(element.localName === "table" ? make("div", { className: "wide", dir: element.dir }, element) : element);
+      add(!isStyled && element.localName === "table" ? marked(make("div", { dir: element.dir }, element), "wide") : element);
       open.push({ element });
     }
   }
 }
 
-function dress(element, { dir, lang, align, span, start, value, numerals, reversed }) {
-  if (dir) element.dir = dir;
-  if (lang) element.lang = lang;
-  if (align) element.className = align;
-  if (span) [element.colSpan, element.rowSpan] = span;
-  if (start !== null) element.start = start;
-  if (value !== null) element.value = value;
-  if (numerals) element.type = numerals;
-  if (reversed) element.reversed = true;
+function create(inside, { html, math, unknown }) {
+  if (math) return inside.createElementNS(MATHML, math);
+  const element = inside.createElement(html ?? unknown);
+  // No custom element is defined in the frame.
+  return html || unknown.includes("-") || element instanceof inside.defaultView.HTMLUnknownElement ? element : inside.createElement("span");
+}
+
+function dress(element, { style, ...others }) {
+  for (const [name, value] of Object.entries(others)) element.setAttribute(name, value);
+  // The frame's policy refuses this as an attribute.
+  if (style) element.style.cssText = style;
   return element;
 }
 

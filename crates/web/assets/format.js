@@ -37,3 +37,11 @@ export function age(seconds) {
   if (minutes < 7 * 24 * 60) return `${counted(Math.floor(minutes / (24 * 60)), "day")} ago`;
   return new Date(seconds * 1000).toLocaleDateString(undefined, { dateStyle: "medium" });
 }
+
+/** The bytes that a text in Base64 stands for. */
+export function decoded(base64) {
+  const text = atob(base64);
+  const content = new Uint8Array(text.length);
+  for (let at = 0; at < text.length; at++) content[at] = text.charCodeAt(at);
+  return content;
+}

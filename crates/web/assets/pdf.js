@@ -1,7 +1,7 @@
 // A PDF, one page at a time. The client draws each page, so the browser gets only a picture and plain text.
 
 import { Locked, call } from "/api.js";
-import { bytes, number, sentence } from "/format.js";
+import { bytes, decoded, number, sentence } from "/format.js";
 import { onEnter } from "/input.js";
 import { finder } from "/pdf-find.js";
 import { showText } from "/pdf-text.js";
@@ -171,13 +171,6 @@ function layout(zoom, search) {
       make("p", { className: "keys quiet" }, KEYS),
     ),
   );
-}
-
-function decoded(base64) {
-  const text = atob(base64);
-  const bytes = new Uint8Array(text.length);
-  for (let at = 0; at < text.length; at++) bytes[at] = text.charCodeAt(at);
-  return bytes;
 }
 
 onState(({ drawing }) => showProgress?.(drawing));

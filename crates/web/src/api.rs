@@ -40,7 +40,7 @@ pub fn routes(site: &Arc<Site>) -> Router {
         .route("/api/files", post(listing::files))
         .route("/api/front", post(article::front))
         .route("/api/article", post(article::article))
-        .route("/api/article-picture", post(article::picture))
+        .route("/api/article-file", post(article::used_file))
         .route("/api/pdf", post(pdf::page))
         .route("/api/pdf-texts", post(pdf::texts))
         .route("/api/save", post(transfers::save))

@@ -10,7 +10,8 @@ macro_rules! files {
 pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
     let files = files!(
         "index.html" "page.css" "lantern.svg"
-        "article.css" "article.html" "article.js" "article-links.js" "article-pictures.js"
+        "article.css" "article.html" "article.js" "article-files.js" "article-links.js"
+        "article-quirks.html"
         "cut-short.js" "documents.css" "pdf-find.js" "pdf-text.js" "zoom.js"
         "back.js" "feeds.js" "following.js" "stories.css" "story-row.js" "waits.js"
         "allowance.js" "api.js" "format.js" "input.js" "item.js" "keeping.js" "key.js"

@@ -29,9 +29,10 @@ const PAGE_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'sel
     img-src 'self'; media-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; \
     frame-src 'self'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 
-/// The empty document that the page builds an article in.
-const ARTICLE_PATH: &str = "/article.html";
+/// The empty documents that the page builds an article in.
+const ARTICLE_PATHS: [&str; 2] = ["/article.html", "/article-quirks.html"];
 /// It runs no script, sends no form, opens no window, and has only the pictures that it is handed.
+/// This alone keeps an article's own styles from loading anything.
 const ARTICLE_POLICY: &str = "sandbox allow-same-origin; default-src 'none'; style-src 'self'; \
     img-src blob:; base-uri 'none'; form-action 'none'; frame-ancestors 'self'; \
     require-trusted-types-for 'script'";
@@ -111,7 +112,7 @@ impl Gate {
 
 /// Wraps every request.
 pub async fn guard(State(site): State<Arc<Site>>, request: Request, next: Next) -> Response {
-    let is_article = request.uri().path() == ARTICLE_PATH;
+    let is_article = ARTICLE_PATHS.contains(&request.uri().path());
     let mut response = if site.gate.is_from_here(request.headers()) {
         next.run(request).await
     } else {

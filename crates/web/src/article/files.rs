@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use shelf_article::Format;
 use shelf_client::Kind;
 use shelf_format::{folder::Manifest, printable::printable};
 use shelf_sdk::source::Source;
@@ -18,7 +19,7 @@ use crate::{
 };
 
 const UNASKED_BYTES_MAX: u64 = 5_000_000;
-const UNASKED_PICTURES_MAX: usize = 50;
+const UNASKED_FILES_MAX: usize = 50;
 
 #[derive(Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -67,21 +68,23 @@ impl Files {
         file.ok_or_else(|| Refusal::new("the folder has no such file"))
     }
 
-    /// The entries of all the folder's pictures, unless they are too much to fetch unasked.
-    pub fn few_pictures(&self) -> Option<Vec<usize>> {
-        let (manifest, mut pictures, mut bytes) = (self.manifest()?, Vec::new(), 0);
+    /// The entries of all the folder's style sheets, if the article is HTML, and then of all its
+    /// pictures. `None` if they are too much to fetch unasked.
+    pub fn few_files(&self, format: Format) -> Option<Vec<usize>> {
+        let (manifest, mut files, mut bytes) = (self.manifest()?, Vec::new(), 0);
         for (index, entry) in manifest.entries().iter().enumerate() {
-            let viewer = names::presentation(&String::from_utf8_lossy(manifest.name(entry))).0;
-            let Some(size) = entry.size().filter(|_| viewer == Some(Viewer::Image)) else {
-                continue;
-            };
-            pictures.push(index);
+            let name = String::from_utf8_lossy(manifest.name(entry)).to_ascii_lowercase();
+            let is_picture = names::presentation(&name).0 == Some(Viewer::Image);
+            let is_used = is_picture || format == Format::Html && name.ends_with(".css");
+            let Some(size) = entry.size().filter(|_| is_used) else { continue };
+            files.push((is_picture, index));
             bytes += size;
-            if pictures.len() > UNASKED_PICTURES_MAX || bytes > UNASKED_BYTES_MAX {
+            if files.len() > UNASKED_FILES_MAX || bytes > UNASKED_BYTES_MAX {
                 return None;
             }
         }
-        Some(pictures)
+        files.sort_unstable();
+        Some(files.into_iter().map(|(_, index)| index).collect())
     }
 
     /// The caller bounds the size.

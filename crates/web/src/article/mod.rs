@@ -8,7 +8,7 @@ use axum::Json;
 use data_encoding::BASE64;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use shelf_article::{Error, SOURCE_BYTES_MAX, WORKER_COMMAND, parse_confined};
+use shelf_article::{Error, Format, SOURCE_BYTES_MAX, WORKER_COMMAND, parse_confined};
 
 use self::files::{Files, Place};
 use super::{
@@ -56,21 +56,23 @@ pub async fn article(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
         let followed: Vec<_> = feeds.feeds().into_iter().map(|feed| feed.address).collect();
         json!({
             "targets": targets::describe(&article.targets, &files, &file, &followed),
-            "parts": article.parts, "attributes": article.attributes,
-            "leftOut": article.left_out, "unstyled": article.unstyled,
+            "parts": article.parts, "html": article.html, "body": article.body,
+            "sheets": article.sheets, "isStyled": article.is_styled,
+            "isPlain": format == Format::Markdown || !article.is_styled,
+            "hasQuirks": article.has_quirks, "leftOut": article.left_out,
             "garbled": article.garbled, "isHere": files.is_here(),
-            "fewPictures": files.few_pictures(),
+            "fewFiles": files.few_files(format),
         })
     };
     Ok(Json(site.service.host().blocking(describe).await))
 }
 
-/// A picture of the folder, in Base64.
-pub async fn picture(site: Shared, Json(wanted): Json<Wanted>) -> Answer<String> {
+/// A picture or a style sheet of the folder, in Base64.
+pub async fn used_file(site: Shared, Json(wanted): Json<Wanted>) -> Answer<String> {
     let files = Files::at(&site, &wanted.place)?;
     let file = files.file(wanted.entry)?;
-    if !is_picture(&file) {
-        return Err(Refusal::new("that is no picture that an article can show"));
+    if !is_picture(&file) && !is_sheet(&file) {
+        return Err(Refusal::new("that is no picture or style sheet that an article can use"));
     }
     let content = files.read(&site, &file).await?;
     Ok(Json(site.service.host().blocking(move || BASE64.encode(&content)).await))
@@ -78,6 +80,10 @@ pub async fn picture(site: Shared, Json(wanted): Json<Wanted>) -> Answer<String>
 
 fn is_picture(file: &files::File) -> bool {
     names::presentation(&file.name).0 == Some(Viewer::Image) && file.size <= PICTURE_BYTES_MAX
+}
+
+fn is_sheet(file: &files::File) -> bool {
+    file.name.to_ascii_lowercase().ends_with(".css") && file.size <= SOURCE_BYTES_MAX
 }
 
 /// Not a failure: the page can still show the source.

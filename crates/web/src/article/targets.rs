@@ -6,7 +6,7 @@ use shelf_format::{FileKey, feed::Address, printable::printable};
 
 use super::{
     files::{File, Files},
-    is_picture,
+    is_picture, is_sheet,
     paths::Paths,
 };
 
@@ -32,7 +32,7 @@ fn describe_one(
         Target::Embedded(data) => json!({ "kind": "embedded", "data": data }),
         Target::Path(path) => match find(path) {
             Some(file) => {
-                json!({ "kind": "file", "file": file.describe(), "isPicture": is_picture(&file) })
+                json!({ "kind": "file", "file": file.describe(), "isPicture": is_picture(&file), "isSheet": is_sheet(&file) })
             }
             None => missing(path),
         },
