@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub const VERSION: u32 = 1;
 /// Below the ports that Linux hands to outgoing connections.
-const FIRST_PORTS: RangeInclusive<u16> = 10_000..=31_000;
+const FIRST_PORTS: RangeInclusive<u16> = 10_000..=29_000;
 /// 127.2.0.0 to 127.254.0.0, clear of the loopback addresses that systems use.
 const FIRST_ADDRESSES: RangeInclusive<u32> = 0x7f02_0000..=0x7ffe_0000;
 const PLACEMENTS_MAX: usize = 100;
@@ -47,7 +47,7 @@ impl Topology {
     pub fn new(servers: usize, stewards: usize, capacity: u64, grace_seconds: u64) -> Result<Self> {
         let mut rng = StdRng::from_seed(shelf_runtime::random());
         let place = |_| {
-            let ip = Ipv4Addr::from_bits(rng.random_range(FIRST_ADDRESSES) & !0x7ff | 1);
+            let ip = Ipv4Addr::from_bits(rng.random_range(FIRST_ADDRESSES) & !0xfff | 1);
             let first = SocketAddrV4::new(ip, rng.random_range(FIRST_PORTS));
             Self {
                 version: VERSION,
@@ -165,10 +165,10 @@ mod tests {
 
     #[test]
     fn the_largest_network_has_distinct_loopback_addresses_and_low_ports() {
-        let plan = Topology::new(1000, 15, 0, 0).unwrap();
+        let plan = Topology::new(crate::up::SERVERS_MAX, 15, 0, 0).unwrap();
         let addresses: Vec<_> = plan.nodes().map(|node| plan.address(node)).collect();
-        assert_eq!(addresses.iter().map(SocketAddrV4::ip).collect::<BTreeSet<_>>().len(), 1015);
-        assert_eq!(plan.ports().len(), 1015);
+        assert_eq!(addresses.iter().map(SocketAddrV4::ip).collect::<BTreeSet<_>>().len(), 3015);
+        assert_eq!(plan.ports().len(), 3015);
         assert!(addresses.iter().all(|at| at.ip().is_loopback() && at.port() < 32_768));
     }
 }

@@ -21,7 +21,7 @@ use shelf_runtime::{Machine, files};
 use super::{Node, PLAN_FILE, Testnet, Topology, in_parallel};
 
 const SERVERS_MIN: usize = 12;
-const SERVERS_MAX: usize = 1000;
+pub(crate) const SERVERS_MAX: usize = 3000;
 const STEWARDS_USUAL: usize = 3;
 const CAPACITY_USUAL: ByteSize = ByteSize::mib(96);
 const GRACE_USUAL: Duration = Duration::from_secs(20);
@@ -32,7 +32,7 @@ const SHARED_NETWORK_FILE: &str = "../../network.toml";
 /// What is left out stays as it was, or takes its default in a new network.
 #[derive(Clone, Default, clap::Args)]
 pub struct Options {
-    /// How many servers, from 12 to 1,000
+    /// How many servers, from 12 to 3,000
     #[arg(long, value_name = "N")]
     pub servers: Option<usize>,
     /// Each holder's whole disk allowance [default: 96MiB]
