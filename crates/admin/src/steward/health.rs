@@ -12,7 +12,7 @@ use shelf_net::{
     rpc::CallError,
 };
 use shelf_server::{
-    mint::AskLedger,
+    mint::AskSlots,
     steward::{AmISilent, AskMemory, ComparePasses, Memory},
 };
 
@@ -44,8 +44,7 @@ pub fn troubles(remote: &Remote, directory: &Directory) -> Result<BTreeMap<Serve
     let (up, down): (Vec<&Contact>, Vec<_>) = stewards.iter().partition(has_answered);
     let up: Vec<_> = up.into_iter().copied().collect();
     let replies = remote.call_stewards(&up, &ComparePasses)?;
-    let ledgers =
-        remote.call_stewards(&up, &AskLedger { after: None, rows_max: 0, only_stopped: true })?;
+    let ledgers = remote.call_stewards(&up, &AskSlots { after: None, items_max: 0 })?;
     let is_suspended = |id: &ServerId| {
         ledgers.iter().any(|(of, page)| of == id && matches!(page, Ok(Some(it)) if it.is_suspended))
     };

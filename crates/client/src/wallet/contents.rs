@@ -1,6 +1,6 @@
 //! What a wallet holds, and the records that change it.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -8,9 +8,11 @@ use shelf_format::{PassKey, StripeName};
 use shelf_net::{
     identity::ServerId,
     records::State,
-    token::{Fingerprint, KeyId, Period, Salt},
+    token::{Fingerprint, Issuer, KeyId, Period, Salt, slot::Claim},
 };
 use zeroize::Zeroizing;
+
+use super::batch::Seed;
 
 /// A batch's number, and a token's index in it.
 pub type Place = (u32, usize);
@@ -24,6 +26,9 @@ pub struct Tag([u8; 16]);
 pub struct Contents {
     pub(super) batches: BTreeMap<u32, Batch>,
     pub(super) accounts: BTreeMap<(PassKey, KeyId), Account>,
+    /// What a period's batches follow from, so that a backup from the period before can make them
+    /// again. It goes with the first token that is erased.
+    pub(super) seeds: BTreeMap<(PassKey, Period), Seed>,
     /// The keys that each steward last said it sees.
     pub(super) views: BTreeMap<(Period, ServerId), Vec<Fingerprint>>,
     /// The stewards that a majority last said are down, and that have not answered since.
@@ -37,18 +42,21 @@ pub struct Contents {
 pub struct Batch {
     pub period: Period,
     pub signers: Vec<KeyId>,
-    pub tokens: Vec<Slot>,
+    pub tokens: Vec<Held>,
     /// The pass that drew it. It is saved as a record of its own.
     #[serde(skip)]
     pub owner: Option<PassKey>,
     /// Whether version 0.3 drew it, which asked for no views. It is saved as a record of its own.
     #[serde(skip)]
     pub predates_views: bool,
-    /// How many tokens the pass had drawn before it, unless version 0.4 or 0.3 drew it. It is saved
-    /// as a record of its own.
+    /// The slot that it is, or is a part of, unless a version before 0.6 drew it. It is saved as a
+    /// record of its own.
     #[serde(skip)]
-    pub before: Option<u32>,
-    /// Whether it has had a majority's signatures, which later stewards may need more of. It is
+    pub claim: Option<Claim>,
+    /// Its first token's place in the allowance. It is saved as a record of its own.
+    #[serde(skip)]
+    pub first: u32,
+    /// Whether a majority have agreed to it, even if they are not the stewards any more. It is
     /// saved as a record of its own.
     #[serde(skip)]
     pub is_issued: bool,
@@ -56,7 +64,7 @@ pub struct Batch {
 
 /// One token.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Slot {
+pub struct Held {
     /// Of its key, and of its blinding.
     pub seed: Zeroizing<[u8; 32]>,
     /// One for each of the batch's signers. It is empty if that steward left this token out.
@@ -69,7 +77,7 @@ pub struct Slot {
     #[serde(skip)]
     pub purpose: Option<Tag>,
     /// Of an erased token, what the stewards who have yet to sign its batch were or will be sent.
-    /// They count a draw once only if it is repeated exactly. Each is saved as a record of its own.
+    /// They sign a piece only if it is repeated exactly. Each is saved as a record of its own.
     #[serde(skip)]
     pub blinded: BTreeMap<KeyId, Bytes>,
 }
@@ -119,8 +127,12 @@ pub enum Record {
     Down(Vec<ServerId>),
     Blinded(Place, KeyId, Bytes),
     PredatesViews(u32),
-    Before(u32, u32),
+    First(u32, u32),
     Issued(u32),
+    Claim(u32, Claim),
+    /// A batch that won no vote.
+    Dropped(u32),
+    Seed(PassKey, Period, Seed),
 }
 
 impl Tag {
@@ -147,7 +159,7 @@ impl Usage {
     }
 }
 
-impl Slot {
+impl Held {
     pub fn new(seed: [u8; 32], usage: Usage) -> Self {
         let (signatures, salt, purpose, blinded) = Default::default();
         Self { seed: seed.into(), signatures, usage, salt, purpose, blinded }
@@ -155,16 +167,38 @@ impl Slot {
 }
 
 impl Batch {
-    pub fn new(period: Period, tokens: Vec<Slot>) -> Self {
+    pub fn new(period: Period, tokens: Vec<Held>) -> Self {
         Self {
             period,
             signers: Vec::new(),
             tokens,
             owner: None,
             predates_views: false,
-            before: None,
+            claim: None,
+            first: 0,
             is_issued: false,
         }
+    }
+
+    pub fn places(&self) -> Range<u32> {
+        self.first..self.first.saturating_add(self.tokens.len() as u32)
+    }
+
+    pub fn has_vote_of(&self, steward: &Issuer) -> bool {
+        self.claim.as_ref().is_some_and(|it| it.vote_of(&steward.contact.id).is_some())
+    }
+
+    /// All but what its tokens save by themselves.
+    pub fn records(&self, number: u32) -> Vec<Record> {
+        let records = [
+            Some(Record::Batch(number, self.clone())),
+            self.owner.map(|pass| Record::Owner(number, pass)),
+            self.predates_views.then_some(Record::PredatesViews(number)),
+            self.claim.as_ref().map(|_| Record::First(number, self.first)),
+            self.claim.clone().map(|claim| Record::Claim(number, claim)),
+            self.is_issued.then_some(Record::Issued(number)),
+        ];
+        records.into_iter().flatten().collect()
     }
 
     /// How many of `keys` have signed it.
@@ -181,7 +215,7 @@ impl Batch {
 
     /// How many of its tokens `test` picks.
     pub fn count(&self, test: impl Fn(Usage) -> bool) -> u32 {
-        self.tokens.iter().filter(|slot| test(slot.usage)).count() as u32
+        self.tokens.iter().filter(|held| test(held.usage)).count() as u32
     }
 }
 
@@ -205,34 +239,35 @@ impl Contents {
         let batches = std::mem::take(&mut self.batches).into_values();
         for mut batch in batches {
             for tokens in std::mem::take(&mut batch.tokens).chunks(size).map(<[_]>::to_vec) {
-                let after = batch.before.map(|it| it.saturating_add(tokens.len() as u32));
-                self.batches.insert(self.next_number(), Batch { tokens, ..batch.clone() });
-                batch.before = after;
+                let part = Batch { tokens, ..batch.clone() };
+                batch.first = part.places().end;
+                self.batches.insert(self.next_number(), part);
             }
         }
     }
 
     /// Every token, with its place.
-    pub(super) fn slots(&self) -> impl Iterator<Item = (Place, &Slot)> + Clone {
+    pub(super) fn tokens(&self) -> impl Iterator<Item = (Place, &Held)> + Clone {
         self.batches.iter().flat_map(|(number, batch)| {
-            batch.tokens.iter().enumerate().map(|(index, slot)| ((*number, index), slot))
+            batch.tokens.iter().enumerate().map(|(index, held)| ((*number, index), held))
         })
     }
 
-    pub(super) fn slot_mut(&mut self, (batch, index): Place) -> Option<&mut Slot> {
+    pub(super) fn held_mut(&mut self, (batch, index): Place) -> Option<&mut Held> {
         self.batches.get_mut(&batch)?.tokens.get_mut(index)
     }
 
     /// Changes a token, unless it has been erased.
-    fn edit(&mut self, place: Place, change: impl FnOnce(&mut Slot)) {
-        if let Some(slot) = self.slot_mut(place).filter(|slot| !slot.usage.is_erased()) {
-            change(slot);
+    fn edit(&mut self, place: Place, change: impl FnOnce(&mut Held)) {
+        if let Some(held) = self.held_mut(place).filter(|held| !held.usage.is_erased()) {
+            change(held);
         }
     }
 
     pub(super) fn forget_before(&mut self, oldest: Period) {
         self.batches.retain(|_, batch| batch.period >= oldest);
         self.accounts.retain(|_, account| account.period >= oldest);
+        self.seeds.retain(|(_, period), _| *period >= oldest);
         self.views.retain(|(period, _), _| *period >= oldest);
     }
 }
@@ -254,9 +289,14 @@ impl State for Contents {
             Record::PredatesViews(number) => {
                 self.batches.entry(number).and_modify(|batch| batch.predates_views = true);
             }
-            Record::Before(number, tokens) => {
-                self.batches.entry(number).and_modify(|batch| batch.before = Some(tokens));
+            Record::First(number, place) => {
+                self.batches.entry(number).and_modify(|batch| batch.first = place);
             }
+            Record::Claim(number, claim) => {
+                self.batches.entry(number).and_modify(|batch| batch.claim = Some(claim));
+            }
+            Record::Dropped(number) => drop(self.batches.remove(&number)),
+            Record::Seed(pass, period, seed) => drop(self.seeds.insert((pass, period), seed)),
             Record::Issued(number) => {
                 self.batches.entry(number).and_modify(|batch| batch.is_issued = true);
             }
@@ -264,17 +304,17 @@ impl State for Contents {
             Record::Signed { batch, signer, signatures } => {
                 let Some(batch) = self.batches.get_mut(&batch) else { return };
                 batch.signers.push(signer);
-                for (slot, signature) in batch.tokens.iter_mut().zip(signatures) {
-                    slot.signatures.extend((!slot.usage.is_erased()).then_some(signature));
-                    slot.blinded.remove(&signer);
+                for (held, signature) in batch.tokens.iter_mut().zip(signatures) {
+                    held.signatures.extend((!held.usage.is_erased()).then_some(signature));
+                    held.blinded.remove(&signer);
                 }
             }
-            Record::Used(place, usage) => self.edit(place, |slot| slot.usage = usage),
-            Record::Salt(place, salt) => self.edit(place, |slot| slot.salt = Some(salt)),
-            Record::Purpose(place, tag) => self.edit(place, |slot| slot.purpose = Some(tag)),
+            Record::Used(place, usage) => self.edit(place, |held| held.usage = usage),
+            Record::Salt(place, salt) => self.edit(place, |held| held.salt = Some(salt)),
+            Record::Purpose(place, tag) => self.edit(place, |held| held.purpose = Some(tag)),
             Record::Down(stewards) => self.down = stewards,
             Record::Blinded(place, signer, message) => {
-                drop(self.slot_mut(place).map(|slot| slot.blinded.insert(signer, message)));
+                drop(self.held_mut(place).map(|held| held.blinded.insert(signer, message)));
             }
             Record::Account(signer, account) => {
                 for batch in self.batches.values_mut().filter(|it| it.period == account.period) {
@@ -287,27 +327,21 @@ impl State for Contents {
     }
 
     fn records(&self) -> Vec<Record> {
-        let batches = self.batches.iter().map(|(number, it)| Record::Batch(*number, it.clone()));
-        let owners = self.batches.iter().filter_map(|(number, it)| Some((*number, it.owner?)));
+        let batches = self.batches.iter().flat_map(|(number, it)| it.records(*number));
+        let seeds =
+            self.seeds.iter().map(|(&(pass, period), it)| Record::Seed(pass, period, it.clone()));
         let accounts = self.accounts.iter().map(|((_, id), it)| Record::Account(*id, it.clone()));
         let views =
             self.views.iter().map(|((period, id), it)| Record::View(*period, *id, it.clone()));
-        let owners = owners.map(|(number, pass)| Record::Owner(number, pass));
-        let old = self.batches.iter().filter(|(_, batch)| batch.predates_views);
-        let owners = owners.chain(old.map(|(number, _)| Record::PredatesViews(*number)));
-        let before = |(number, it): (&u32, &Batch)| Some(Record::Before(*number, it.before?));
-        let owners = owners.chain(self.batches.iter().filter_map(before));
-        let issued = self.batches.iter().filter(|(_, batch)| batch.is_issued);
-        let owners = owners.chain(issued.map(|(number, _)| Record::Issued(*number)));
-        let details = self.slots().flat_map(|(place, slot)| {
-            let salt = slot.salt.map(|salt| Record::Salt(place, salt));
-            let purpose = slot.purpose.map(|tag| Record::Purpose(place, tag));
-            let blinded = slot.blinded.iter();
+        let details = self.tokens().flat_map(|(place, held)| {
+            let salt = held.salt.map(|salt| Record::Salt(place, salt));
+            let purpose = held.purpose.map(|tag| Record::Purpose(place, tag));
+            let blinded = held.blinded.iter();
             let blinded = blinded.map(move |(id, it)| Record::Blinded(place, *id, it.clone()));
             blinded.chain(salt).chain(purpose)
         });
         let down = (!self.down.is_empty()).then(|| Record::Down(self.down.clone()));
-        batches.chain(owners).chain(details).chain(accounts).chain(views).chain(down).collect()
+        batches.chain(seeds).chain(details).chain(accounts).chain(views).chain(down).collect()
     }
 }
 
@@ -328,7 +362,7 @@ mod tests {
     }
 
     fn batch(number: u32, size: u8) -> Record {
-        let tokens = (0..size).map(|seed| Slot::new([seed; 32], Usage::Fresh)).collect();
+        let tokens = (0..size).map(|seed| Held::new([seed; 32], Usage::Fresh)).collect();
         Record::Batch(number, Batch::new(PERIOD, tokens))
     }
 
@@ -373,7 +407,7 @@ mod tests {
         let (steward, key) = (wire::decode(&[2; 32]).unwrap(), wire::decode(&[1; 8]).unwrap());
         let pinned: [(Record, &[&[u8]]); 6] = [
             (Record::Issued(3), &[&[12, 3]]),
-            (Record::Before(3, 9), &[&[11, 3, 9]]),
+            (Record::First(3, 9), &[&[11, 3, 9]]),
             (Record::PredatesViews(3), &[&[10, 3]]),
             (Record::Purpose((3, 9), Tag([7; 16])), &[&[7, 3, 9], &[7; 16]]),
             (Record::Down(vec![steward]), &[&[8, 1], &[2; 32]]),
@@ -388,12 +422,12 @@ mod tests {
     fn a_salt_stays_with_its_token_until_that_is_erased() {
         let salts = |contents: &Contents| {
             let batches = read(contents.records()).batches.into_values();
-            Vec::from_iter(batches.flat_map(|it| it.tokens).map(|slot| slot.salt))
+            Vec::from_iter(batches.flat_map(|it| it.tokens).map(|held| held.salt))
         };
         let mut contents = read(vec![batch(0, 3), Record::Salt((0, 2), [7; 16])]);
         contents.split_batches(2);
         assert_eq!(salts(&contents), [None, None, Some([7; 16])]);
-        *contents.slot_mut((1, 0)).unwrap() = Slot::new([0; 32], Usage::Erased);
+        *contents.held_mut((1, 0)).unwrap() = Held::new([0; 32], Usage::Erased);
         assert_eq!(salts(&contents), [None; 3]);
     }
 }

@@ -6,7 +6,9 @@ use rand::Rng;
 use shelf_net::token::{KeyId, Period};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::{DrawState, Wallet, circuit::DrawCircuit, round::Round};
+use super::{
+    DrawState, Wallet, batch::Seed, circuit::DrawCircuit, contents::Contents, round::Round,
+};
 
 /// How often the calendar is looked at.
 const TICK: Duration = Duration::from_secs(60);
@@ -59,7 +61,7 @@ impl Wallet {
         loop {
             let (generation, now) = (directory.generation(), Instant::now());
             if now >= rewrite_at || self.balance().supply == DrawState::Unsaved {
-                self.forget_old_periods().await;
+                self.turn_the_calendar().await;
                 rewrite_at = now + REWRITE_INTERVAL;
             }
             self.recount(self.saved.lock().await.state());
@@ -196,10 +198,16 @@ impl Wallet {
         self.periods(lead).map(|period| (period, self.issuers(period).ids)).collect()
     }
 
-    async fn forget_old_periods(&self) {
+    async fn turn_the_calendar(&self) {
         // Our own clock alone must not be able to erase tokens that are good.
         let date = self.host().unix_time().min(self.carrier.directory().signed_at());
-        let _ = self.rewrite(|it| it.forget_before(Period::oldest_at(date))).await;
+        let (next, seed) =
+            ((self.pass.key(), self.period().next()), Seed::new(self.host().random()));
+        let turn = |contents: &mut Contents| {
+            contents.forget_before(Period::oldest_at(date));
+            contents.seeds.entry(next).or_insert(seed);
+        };
+        let _ = self.rewrite(turn).await;
     }
 }
 

@@ -44,6 +44,15 @@ impl Issuers {
         Self { period, all, ids, majority: token::majority(roster) }
     }
 
+    pub fn have_voted_for(&self, batch: &Batch) -> bool {
+        self.all.iter().filter(|it| batch.has_vote_of(it)).count() >= self.majority
+    }
+
+    /// Whether each of them should sign `batch`.
+    pub fn owe(&self, batch: &Batch) -> bool {
+        batch.is_issued || batch.votes(&self.ids) >= self.majority
+    }
+
     /// The largest amount that a majority of the stewards reach.
     pub fn agreed(&self, amounts: impl Iterator<Item = u32>) -> u32 {
         agreed(amounts, self.majority).unwrap_or(0)
@@ -89,7 +98,8 @@ impl<'a> Holdings<'a> {
 
     /// The stewards whose signature some token lacks, by their place among the issuers.
     pub fn missing_signers(&self) -> Vec<usize> {
-        let is_missing = |id| self.signed().any(|(_, batch)| !batch.signers.contains(id));
+        let owed = self.batches().filter(|(_, batch)| self.issuers.owe(batch));
+        let is_missing = |id| owed.clone().any(|(_, batch)| !batch.signers.contains(id));
         let ids = self.issuers.ids.iter().enumerate();
         ids.filter(|(_, id)| is_missing(*id)).map(|(steward, _)| steward).collect()
     }
@@ -180,12 +190,11 @@ impl<'a> Holdings<'a> {
 
     /// What the stewards still grant, beyond the batches that are made.
     fn undrawn(&self) -> u32 {
-        let unissued = |(id, account): (&KeyId, &Account)| {
-            let unsigned = self.batches().filter(|(_, batch)| !batch.signers.contains(id));
-            let unsigned: u32 = unsigned.map(|(_, batch)| batch.count(|_| true)).sum();
-            account.allowance.saturating_sub(account.issued).saturating_sub(unsigned)
-        };
-        self.issuers.agreed(self.accounts().map(unissued))
+        let unwon = self.batches().filter(|(_, batch)| !self.is_signed(batch));
+        let unwon = unwon.filter(|(_, batch)| !self.issuers.have_voted_for(batch));
+        let unwon: u32 = unwon.map(|(_, batch)| batch.count(|_| true)).sum();
+        let unissued = self.accounts().map(|(_, it)| it.allowance.saturating_sub(it.issued));
+        self.issuers.agreed(unissued).saturating_sub(unwon)
     }
 
     /// Whether the token at `place` could be told from those that other reporters draw now.
@@ -218,5 +227,5 @@ impl<'a> Holdings<'a> {
 }
 
 fn tokens((number, batch): (u32, &Batch)) -> impl Iterator<Item = (Place, Usage)> + Clone {
-    batch.tokens.iter().enumerate().map(move |(index, slot)| ((number, index), slot.usage))
+    batch.tokens.iter().enumerate().map(move |(index, held)| ((number, index), held.usage))
 }

@@ -160,8 +160,8 @@ impl Wallet {
 
 fn with_ids<'a>(contents: &Contents, places: impl IntoIterator<Item = &'a Place>) -> Sample {
     let with_id = |place: &Place| {
-        let slot = contents.batches.get(&place.0)?.tokens.get(place.1)?;
-        Some((*place, TokenId::of(&Pass::from_seed(*slot.seed).key())))
+        let held = contents.batches.get(&place.0)?.tokens.get(place.1)?;
+        Some((*place, TokenId::of(&Pass::from_seed(*held.seed).key())))
     };
     places.into_iter().filter_map(with_id).collect()
 }

@@ -3,6 +3,7 @@
 //! Nothing that a publish does leads to a draw (R22).
 
 mod balance;
+mod batch;
 mod budget;
 mod circuit;
 mod contents;
@@ -25,7 +26,7 @@ use shelf_net::{
     records::{RecordFile, Saved},
     token::{
         Period,
-        draw::{DRAW_TOKENS_MAX, PIECE_TOKENS},
+        slot::{PIECE_TOKENS, SLOT_TOKENS_MAX},
     },
 };
 use tokio::{
@@ -244,5 +245,5 @@ impl Wallet {
 
 /// The most tokens that a lane carries to a steward within one circuit's life.
 fn batch_tokens(lane: Lane) -> usize {
-    if lane.up_rate() < Lane::Desk.up_rate() { PIECE_TOKENS } else { DRAW_TOKENS_MAX }
+    if lane.up_rate() < Lane::Desk.up_rate() { PIECE_TOKENS } else { SLOT_TOKENS_MAX }
 }

@@ -11,7 +11,7 @@ use zeroize::Zeroizing;
 use super::{
     Balance, DrawState, Purpose, Wallet, WalletError,
     budget::TOP_UP_PATIENCE,
-    contents::{Contents, Place, Record, Slot, Tag, Usage},
+    contents::{Contents, Held, Place, Record, Tag, Usage},
     holdings::Holdings,
 };
 
@@ -143,8 +143,8 @@ impl Wallet {
     /// only if there are too few others.
     fn make_out(&self, holdings: &Holdings, place: Place, subject: &StripeName) -> Token {
         let batch = &holdings.contents.batches[&place.0];
-        let slot = &batch.tokens[place.1];
-        let all = batch.signers.iter().copied().zip(slot.signatures.iter().cloned());
+        let held = &batch.tokens[place.1];
+        let all = batch.signers.iter().copied().zip(held.signatures.iter().cloned());
         let mut signatures: Vec<_> =
             all.filter(|(id, it)| !it.is_empty() && holdings.issuers.ids.contains(id)).collect();
         signatures.shuffle(&mut self.host().rng());
@@ -157,7 +157,7 @@ impl Wallet {
         signatures.sort();
         Token {
             period: batch.period,
-            stamp: Pass::from_seed(*slot.seed).stamp(subject),
+            stamp: Pass::from_seed(*held.seed).stamp(subject),
             signatures,
         }
     }
@@ -169,10 +169,10 @@ impl Wallet {
         for (number, batch) in &saved.state().batches {
             let mut to_sign = self.issuers(batch.period).all;
             to_sign.retain(|it| !batch.signers.contains(&it.key_id()));
-            for (index, slot) in batch.tokens.iter().enumerate() {
-                let Some(usage) = pick((*number, index), slot.usage) else { continue };
-                let erased = Slot::new(self.host().random(), usage);
-                picked.push(((*number, index), slot.seed.clone(), to_sign.clone(), erased));
+            for (index, held) in batch.tokens.iter().enumerate() {
+                let Some(usage) = pick((*number, index), held.usage) else { continue };
+                let erased = Held::new(self.host().random(), usage);
+                picked.push(((*number, index), held.seed.clone(), to_sign.clone(), erased));
             }
         }
         if picked.is_empty() {
@@ -181,7 +181,7 @@ impl Wallet {
         // Without its seed, what was blinded says nothing about a token.
         let keep_blinded = move || {
             let keep =
-                |(place, seed, to_sign, mut erased): (_, Zeroizing<_>, Vec<Issuer>, Slot)| {
+                |(place, seed, to_sign, mut erased): (_, Zeroizing<_>, Vec<Issuer>, Held)| {
                     let token = (Pass::from_seed(*seed).key(), &*seed);
                     let blind = |it: &Issuer| {
                         Some((it.key_id(), it.keys.tokens.blind([token])?.messages().pop()?))
@@ -192,10 +192,13 @@ impl Wallet {
             Vec::from_iter(picked.into_iter().map(keep))
         };
         let erased = self.host().blocking(keep_blinded).await;
-        let notes = erased.iter().map(|(place, slot)| Record::Used(*place, slot.usage)).collect();
+        let notes = erased.iter().map(|(place, held)| Record::Used(*place, held.usage)).collect();
         let overwrite = |contents: &mut Contents| {
             for (place, erased) in erased {
-                *contents.slot_mut(place).expect("the wallet has been locked") = erased;
+                let batch = &contents.batches[&place.0];
+                let spent_from = (batch.owner, batch.period);
+                contents.seeds.retain(|(pass, period), _| (Some(*pass), *period) != spent_from);
+                *contents.held_mut(place).expect("the wallet has been locked") = erased;
             }
         };
         let outcome = saved.rewrite_or_note(self.host(), overwrite, notes).await;
@@ -205,9 +208,9 @@ impl Wallet {
 
     /// Erases the tokens that an earlier run could only note as erased.
     pub(super) async fn erase_noted(&self) {
-        let is_noted = |slot: &Slot| slot.usage.is_erased() && !slot.signatures.is_empty();
+        let is_noted = |held: &Held| held.usage.is_erased() && !held.signatures.is_empty();
         let saved = self.saved.lock().await;
-        let noted = saved.state().slots().filter(|(_, slot)| is_noted(slot));
+        let noted = saved.state().tokens().filter(|(_, held)| is_noted(held));
         let noted = BTreeSet::from_iter(noted.map(|(place, _)| place));
         drop(saved);
         if !noted.is_empty() {

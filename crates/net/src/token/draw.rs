@@ -1,32 +1,26 @@
 //! Drawing tokens: a reporter's request and a steward's reply, which the courier between them
 //! cannot read.
 
+use std::ops::Range;
+
 use aws_lc_rs::{
     aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey},
     agreement::{self, PrivateKey, UnparsedPublicKey, X25519},
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use shelf_format::{Pass, PassKey, Stamp, StripeName};
+use shelf_format::{Pass, PassKey, Stamp, StripeName, signing::Signature};
 use zeroize::Zeroizing;
 
-use super::{Fingerprint, Issuer, Period};
+use super::{
+    Fingerprint, Issuer, KeyId, Period,
+    slot::{Claim, Mark, SLOT_TOKENS_MAX},
+};
 use crate::{
     identity::{Identity, ServerId},
     rpc::Call,
     wire,
 };
-
-/// The most tokens in one draw.
-pub const DRAW_TOKENS_MAX: usize = 128;
-/// A steward counts a draw in pieces of this many tokens, so it can be repeated piece by piece.
-/// That is 4 KB, which a slow lane carries in seconds.
-pub const PIECE_TOKENS: usize = 16;
-/// The whole of a request for a [`View`]. It is too short to be a [`Request`].
-const ASK_VIEW: u8 = 1;
-/// Stands for the signatures in a reply that has none to give, if the steward reads a [`Claim`].
-/// Version 0.4 answers no request that has one.
-pub const READS_CLAIMS: Bytes = Bytes::from_static(b"this steward can read the claims");
 
 /// An encrypted [`Question`]. A courier passes it on, and returns the encrypted answer.
 #[derive(Clone, Serialize, Deserialize)]
@@ -43,9 +37,10 @@ impl Call for Draw {
 }
 
 /// What a [`Draw`] asks of a steward.
+#[derive(Serialize, Deserialize)]
 pub enum Question {
     /// Answer: a [`Reply`].
-    Tokens(Request, Option<Claim>),
+    Tokens(Box<Request>),
     /// Answer: a [`View`]. It names no pass.
     View,
 }
@@ -61,26 +56,21 @@ pub struct View {
     pub silent: Vec<ServerId>,
 }
 
-/// Asks a steward to sign blinded tokens. With none, it only asks for the [`Account`].
+/// Asks a steward to vote for a slot, and to sign its blinded tokens if it is won. With neither,
+/// it only asks for the [`Account`].
 #[derive(Serialize, Deserialize)]
 pub struct Request {
     pub period: Period,
+    /// The key that the tokens are blinded for.
+    pub key: KeyId,
+    /// With the first token's place. Tokens that a version before 0.6 drew have none.
+    pub claim: Option<(Claim, u32)>,
     pub blinded: Vec<Bytes>,
     /// The pass's signature on the above and on the draw's keys.
     stamp: Stamp,
 }
 
-/// Where a request's tokens lie in the pass's allowance. Being blind, they do not show a steward
-/// whether they are new, or were drawn from the others before.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Claim {
-    /// How many tokens the pass had drawn before these, in all its homes.
-    pub before: u32,
-    /// Whether they have yet to be signed by a majority.
-    pub is_new: bool,
-}
-
-/// A steward's answer. `None` if it grants that pass nothing for that period.
+/// A steward's answer. `None` if it grants that pass nothing, and has done nothing for it.
 pub type Reply = Option<Account>;
 
 /// Where one pass stands with one steward in one period.
@@ -88,12 +78,15 @@ pub type Reply = Option<Account>;
 pub struct Account {
     /// In tokens.
     pub allowance: u32,
-    /// Tokens that it knows to be drawn, those of this reply included.
-    pub issued: u32,
+    /// The places that it gives to no new slot.
+    pub taken: Vec<Range<u32>>,
+    /// The slots that it knows, if it was asked for nothing else.
+    pub marks: Vec<Mark>,
     /// The secret half of the period's permit key.
     pub permit_seed: [u8; 32],
-    /// One for each blinded token, or none if they would pass the allowance. See [`READS_CLAIMS`].
-    /// Among tokens that are not new, one is empty if a copy of the home has sent another in its place.
+    pub vote: Option<Signature>,
+    /// One for each blinded token, or none. Under a key that the slot does not name, one is empty
+    /// if a copy of the home has sent another token in its place.
     pub signatures: Vec<Bytes>,
 }
 
@@ -108,32 +101,27 @@ impl Draw {
     pub fn new(
         issuer: &Issuer,
         pass: &Pass,
+        claim: Option<(Claim, u32)>,
         blinded: Vec<Bytes>,
         seed: &[u8; 32],
     ) -> Option<(Self, Channel)> {
-        Self::encrypted(&issuer.draw_key, seed, |it| it.request(issuer, pass, blinded))
+        let (period, key) = (issuer.keys.period, issuer.key_id());
+        let request = Request { period, key, claim, blinded, stamp: Stamp::NONE };
+        Self::encrypted(&issuer.draw_key, seed, |channel| {
+            let stamp = pass.stamp(&channel.subject(&request));
+            Question::Tokens(Box::new(Request { stamp, ..request }))
+        })
     }
 
-    /// The same with a claim, for a steward that reads them.
-    pub fn claiming(
-        issuer: &Issuer,
-        pass: &Pass,
-        blinded: Vec<Bytes>,
-        claim: Claim,
-        seed: &[u8; 32],
-    ) -> Option<(Self, Channel)> {
-        Self::encrypted(&issuer.draw_key, seed, |it| (it.request(issuer, pass, blinded), claim))
-    }
-
-    /// Asks the steward with this key for its [`View`]. One of version 0.3 gives no answer.
+    /// Asks the steward with this key for its [`View`].
     pub fn for_view(draw_key: &[u8; 32], seed: &[u8; 32]) -> Option<(Self, Channel)> {
-        Self::encrypted(draw_key, seed, |_| ASK_VIEW)
+        Self::encrypted(draw_key, seed, |_| Question::View)
     }
 
-    fn encrypted<T: Serialize>(
+    fn encrypted(
         draw_key: &[u8; 32],
         seed: &[u8; 32],
-        message: impl FnOnce(&Channel) -> T,
+        message: impl FnOnce(&Channel) -> Question,
     ) -> Option<(Self, Channel)> {
         let key = private_key(seed);
         let sender = public_key(&key);
@@ -165,16 +153,16 @@ impl DrawKey {
     /// The question, if it is sound. A request for tokens must be signed by its pass.
     pub fn open(&self, draw: &Draw) -> Option<(Question, Channel)> {
         let channel = Channel::agree(&self.0, &draw.sender, [draw.sender, self.public()])?;
-        if channel.decrypt(&[0; 32], &draw.request) == Some(ASK_VIEW) {
-            return Some((Question::View, channel));
-        }
-        let (request, claim): (Request, _) = match channel.decrypt(&[0; 32], &draw.request) {
-            Some((request, claim)) => (request, Some(claim)),
-            None => (channel.decrypt(&[0; 32], &draw.request)?, None),
+        let question = channel.decrypt(&[0; 32], &draw.request)?;
+        let is_sound = match &question {
+            Question::View => true,
+            Question::Tokens(request) => {
+                request.blinded.len() <= SLOT_TOKENS_MAX
+                    && request.claim.iter().all(|(claim, _)| claim.slot.mark().is_sound())
+                    && request.stamp.covers(&channel.subject(request))
+            }
         };
-        let is_sound = request.blinded.len() <= DRAW_TOKENS_MAX
-            && request.stamp.covers(&channel.subject(request.period, &request.blinded));
-        is_sound.then_some((Question::Tokens(request, claim), channel))
+        is_sound.then_some((question, channel))
     }
 }
 
@@ -204,14 +192,8 @@ impl Channel {
         agreement::agree(own, UnparsedPublicKey::new(&X25519, other), (), join).ok()
     }
 
-    fn request(&self, issuer: &Issuer, pass: &Pass, blinded: Vec<Bytes>) -> Request {
-        let period = issuer.keys.period;
-        let stamp = pass.stamp(&self.subject(period, &blinded));
-        Request { period, blinded, stamp }
-    }
-
-    fn subject(&self, period: Period, blinded: &[Bytes]) -> StripeName {
-        let message = Zeroizing::new(wire::encode(&(&self.0[..], period, blinded)));
+    fn subject(&self, Request { period, key, claim, blinded, .. }: &Request) -> StripeName {
+        let message = Zeroizing::new(wire::encode(&(&self.0[..], period, key, claim, blinded)));
         StripeName(blake3::derive_key("lanternshelf 2 draw request", &message))
     }
 

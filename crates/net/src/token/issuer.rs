@@ -6,7 +6,11 @@ use serde::{Deserialize, Serialize};
 use shelf_format::PassKey;
 
 use super::{Period, blind};
-use crate::{identity::Contact, roster::Roster, wire};
+use crate::{
+    identity::{Contact, ServerId},
+    roster::Roster,
+    wire,
+};
 
 /// Names one steward's token key for one period.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -41,6 +45,15 @@ pub struct Issuer {
     pub keys: PeriodKeys,
 }
 
+impl KeyId {
+    /// It covers the steward's id, so that a steward who lists another's key does not share its id.
+    pub fn of(steward: &ServerId, key: &blind::PublicKey) -> Self {
+        let hash =
+            blake3::derive_key("lanternshelf 2 token key id", &wire::encode(&(steward, key)));
+        Self(*hash.first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
 impl Issuer {
     /// The stewards that have keys for `period`, in the network's order.
     pub fn all(roster: &Roster, period: Period) -> Vec<Self> {
@@ -51,11 +64,8 @@ impl Issuer {
         published(roster).filter_map(issuer).collect()
     }
 
-    /// It covers the steward's id, so that a steward who lists another's key does not share its id.
     pub fn key_id(&self) -> KeyId {
-        let subject = wire::encode(&(self.contact.id, &self.keys.tokens));
-        let hash = blake3::derive_key("lanternshelf 2 token key id", &subject);
-        KeyId(*hash.first_chunk().expect("a hash has 32 bytes"))
+        KeyId::of(&self.contact.id, &self.keys.tokens)
     }
 
     pub fn fingerprint(&self) -> Fingerprint {

@@ -8,6 +8,7 @@ pub mod draw;
 mod issuer;
 mod period;
 mod signer;
+pub mod slot;
 pub mod witness;
 
 use bytes::Bytes;
@@ -31,7 +32,7 @@ pub const TOKEN_BYTES: u64 = STRIPE_DATA_BYTES as u64;
 pub enum Payment {
     /// By a pass that has no limit.
     Unlimited(Stamp),
-    /// As version 0.3 offers a token.
+    /// A token that version 0.3 had first offered, with no salt.
     Token(Token),
     SaltedToken(Token, Salt),
 }

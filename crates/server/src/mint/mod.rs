@@ -1,9 +1,11 @@
 //! A steward's part in rationed passes: it keeps the allowances, and signs tokens blind.
 
-mod counting;
+mod copying;
+mod drawing;
 mod ledger;
 mod orders;
 mod recovery;
+mod slots;
 mod stops;
 
 use std::{
@@ -15,7 +17,6 @@ use std::{
     },
 };
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use shelf_format::{Pass, PassKey};
 use shelf_net::{
@@ -25,32 +26,29 @@ use shelf_net::{
     roster::Directory,
     rpc::{Peers, Router},
     token::{
-        Issuer, IssuerKeys, Period, PeriodKeys,
+        self, Issuer, IssuerKeys, Period, PeriodKeys,
         blind::SecretKey,
-        draw::{Account, Claim, Draw, DrawKey, Question, READS_CLAIMS, Reply, Request, View},
+        draw::{Draw, DrawKey, View},
     },
     wire,
 };
 use tokio::sync::Semaphore;
 
-use self::counting::Verdict;
 pub use self::{
+    copying::{AskSlots, SlotsPage},
     ledger::{Counts, Grant, Ledger, Record},
     orders::{
         ALLOWANCE_BYTES_MAX, GrantError, ListGrants, ListLoneStops, PASSES_MAX, SetGrants, StopPass,
     },
-    recovery::{AskLedger, LedgerPage},
+    slots::Standing,
     stops::{Stop, StopState},
 };
 
 /// Draws that are signed at once. The steward's other work must still get a processor.
 const SIGNERS: usize = 2;
-/// Passes whose draws are being signed or wait for it. A courier waits only 6 s for a reply.
-const DRAWING_MAX: usize = 32;
-/// Draws of one pass that are being signed or wait for it, since homes can share a pass.
-const DRAWS_PER_PASS_MAX: usize = 4;
 /// The last period, this one and the next, and one that a wrong clock made.
 const PERIODS_LISTED_MAX: usize = 4;
+const TOKEN_KEY_LABEL: &str = "lanternshelf 5 token key";
 
 /// Issues one steward's share of the tokens.
 pub struct Mint {
@@ -102,6 +100,7 @@ impl Mint {
 
     /// Answers the other stewards, and orders from the steward's own key.
     pub(crate) fn steward_routes(self: &Arc<Self>, router: &mut Router) {
+        self.copying_route(router);
         self.recovery_route(router);
         self.stop_route(router);
         let mint = self.clone();
@@ -129,16 +128,22 @@ impl Mint {
     /// Makes the keys of this period and the next, forgets old ones, and returns what the
     /// steward's list should hold. `None` while there is no pass to issue to.
     pub async fn renew_keys(&self) -> io::Result<Option<Vec<u8>>> {
-        let (host, mut ledger) = (&self.host, self.ledger.lock().await);
-        if ledger.state().grants.is_empty() {
+        if !self.has_grants().await {
             return Ok(None);
         }
+        let (host, mut ledger) = (&self.host, self.ledger.lock().await);
         let (now, oldest) = (host.unix_time(), self.oldest_period());
         if ledger.state().keys.is_empty()
             && ledger.state().counts.is_none()
             && !self.is_checked.load(Ordering::Acquire)
         {
             ledger.add(host, vec![Record::Counts(Counts::Unchecked)]).await?;
+        }
+        if ledger.state().old_through.is_none() {
+            let last = ledger.state().keys.keys().next_back().copied();
+            let last =
+                last.map_or(Period(0), |it| it.min(Period::at(now + Period::DRAW_AHEAD * 2)));
+            ledger.add(host, vec![Record::OldThrough(last)]).await?;
         }
         if ledger.state().keys.keys().any(|period| *period < oldest) {
             ledger.rewrite(host, |ledger| ledger.forget_before(oldest)).await?;
@@ -150,7 +155,7 @@ impl Mint {
         for period in periods.chain([Period::at(now), Period::at(now).next()]) {
             if !ledger.state().keys.contains_key(&period) {
                 // From the steward's key, so that tokens stay good when it is restored.
-                let seed = self.seed("lanternshelf 5 token key", period);
+                let seed = seed(&self.identity, TOKEN_KEY_LABEL, period);
                 let key = host.blocking(move || SecretKey::generate_der(&seed)).await;
                 ledger.add(host, vec![Record::Key(period, key)]).await?;
             }
@@ -161,28 +166,29 @@ impl Mint {
             let known = self.keys.lock().get(&period).cloned();
             let key = known.or_else(decode).ok_or(io::ErrorKind::InvalidData)?;
             let permits = Pass::from_seed(self.permit_seed(period)).key();
-            let keys = PeriodKeys { period, tokens: key.public(), permits };
-            // Version 0.4 drew its keys at random, so a restore loses them.
-            let Some(lost) =
-                listed.iter().find(|it| it.period == period && it.tokens != keys.tokens)
-            else {
-                self.keys.lock().insert(period, key);
-                periods.push(keys);
-                continue;
-            };
-            self.keys.lock().remove(&period);
-            let state = ledger.state();
-            if !state.has_counts_for(period) {
-                // Its tokens must count until we can sign them again.
-                periods.push(lost.clone());
-                continue;
-            }
-            if state.counted().any(|(of, pass)| of == period && state.issued(of, pass) > 0) {
-                ledger.rewrite(host, |ledger| ledger.start_over(period)).await?;
-            }
-            periods.push(keys);
+            periods.push(PeriodKeys { period, tokens: key.public(), permits });
+            self.keys.lock().insert(period, key);
+        }
+        // Only a steward that has caught up knows who serves now.
+        if self.is_checked.load(Ordering::Acquire) {
+            let network = self.directory.network();
+            let drawable = periods.iter().map(|it| it.period).filter(|it| it.is_drawable_at(now));
+            let served =
+                drawable.flat_map(|period| network.stewards.iter().map(move |it| (period, it.id)));
+            let new = served.filter(|it| !ledger.state().served.contains(it));
+            let records = new.map(|(period, steward)| Record::Served(period, steward)).collect();
+            self.save(&mut ledger, records).await;
         }
         Ok(Some(wire::encode(&IssuerKeys { draw_key: self.draw_key.public(), periods })))
+    }
+
+    /// What is in force for `pass`.
+    async fn allowance(&self, pass: &PassKey) -> Option<Grant> {
+        self.ledger.lock().await.state().grants.get(pass).copied()
+    }
+
+    async fn has_grants(&self) -> bool {
+        !self.ledger.lock().await.state().grants.is_empty()
     }
 
     /// Our own clock alone must not be able to end a period that is in use.
@@ -190,38 +196,15 @@ impl Mint {
         Period::oldest_at(self.host.unix_time().min(self.directory.signed_at()))
     }
 
-    /// The keys in our own list.
+    /// Our keys, as the roster has them.
     fn listed_keys(&self) -> Vec<PeriodKeys> {
-        let own = self.directory.list_of(&ServerId::of(&self.identity));
-        let keys = own.and_then(|list| wire::decode::<IssuerKeys>(list.issuer()).ok());
-        keys.map_or_else(Vec::new, |keys| keys.periods)
+        let (roster, me) = (self.directory.current(), ServerId::of(&self.identity));
+        let own = token::published(&roster).find(|(steward, _)| steward.id == me);
+        own.map_or_else(Vec::new, |(_, keys)| keys.periods)
     }
 
     fn owned_by(&self, peer: ServerId) -> Result<&Self, GrantError> {
         (peer == ServerId::of(&self.identity)).then_some(self).ok_or(GrantError::NotOwner)
-    }
-
-    async fn draw(self: Arc<Self>, draw: Draw) -> Option<Bytes> {
-        let (question, channel) = self.draw_key.open(&draw)?;
-        let Question::Tokens(request, claim) = question else {
-            return Some(channel.reply(&self.view(), self.host.random()));
-        };
-        let (pass, period) = (request.pass(), request.period);
-        let key = self.keys.lock().get(&period).cloned();
-        let key = key.filter(|_| period.is_drawable_at(self.host.unix_time()))?;
-        let line = self.join_line(pass)?;
-        let _turn = line.acquire().await;
-        let reply = self.issue(key, request, claim).await?;
-        Some(channel.reply(&reply, self.host.random()))
-    }
-
-    /// A place among the draws of `pass`, which lasts until it is dropped.
-    fn join_line(&self, pass: PassKey) -> Option<Arc<Semaphore>> {
-        let (mut drawing, draws) = (self.drawing.lock(), |it: &_| Arc::strong_count(it) - 1);
-        drawing.retain(|_, line| draws(line) > 0);
-        (drawing.len() < DRAWING_MAX || drawing.contains_key(&pass)).then_some(())?;
-        let line = drawing.entry(pass).or_insert_with(|| Arc::new(Semaphore::new(1)));
-        (draws(line) < DRAWS_PER_PASS_MAX).then(|| line.clone())
     }
 
     /// Sets which stewards reporters are told are down for everyone.
@@ -240,37 +223,6 @@ impl Mint {
         }
     }
 
-    /// Counts the draw durably before it signs, so that no crash can raise an allowance.
-    async fn issue(
-        &self,
-        key: Arc<SecretKey>,
-        request: Request,
-        claim: Option<Claim>,
-    ) -> Option<Reply> {
-        let (pass, period) = (request.pass(), request.period);
-        let mut ledger = self.ledger.lock().await;
-        let Some(&Grant::Tokens(allowance)) = ledger.state().grants.get(&pass) else {
-            return Some(None);
-        };
-        ledger.state().has_counts_for(period).then_some(())?;
-        let Verdict { records, signs } = ledger.state().count(&request, claim, allowance);
-        self.save(&mut ledger, records).await?;
-        let issued = ledger.state().drawn(period, pass);
-        drop(ledger);
-        let (blinded, mut signatures) = (request.blinded, Vec::new());
-        if blinded.is_empty() {
-            signatures.push(READS_CLAIMS);
-        } else if signs.contains(&true) {
-            let _signer = self.signers.acquire().await;
-            let sign = move |(it, signs): (Bytes, _)| {
-                if signs { key.sign(&it) } else { Some(Bytes::new()) }
-            };
-            let sign_all = move || blinded.into_iter().zip(signs).map(sign).collect::<Option<_>>();
-            signatures = self.host.blocking(sign_all).await?;
-        }
-        Some(Some(Account { allowance, issued, permit_seed: self.permit_seed(period), signatures }))
-    }
-
     async fn save(&self, ledger: &mut Saved<Ledger>, records: Vec<Record>) -> Option<()> {
         if records.is_empty() {
             return Some(());
@@ -280,12 +232,34 @@ impl Mint {
     }
 
     fn permit_seed(&self, period: Period) -> [u8; 32] {
-        self.seed("lanternshelf 2 permit key", period)
+        seed(&self.identity, "lanternshelf 2 permit key", period)
     }
+}
 
-    fn seed(&self, label: &str, period: Period) -> [u8; 32] {
-        let material =
-            zeroize::Zeroizing::new(wire::encode(&(self.identity.expose_seed(), period)));
-        blake3::derive_key(label, &material)
+fn seed(identity: &Identity, label: &str, period: Period) -> [u8; 32] {
+    let material = zeroize::Zeroizing::new(wire::encode(&(identity.expose_seed(), period)));
+    blake3::derive_key(label, &material)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The `rsa` crate does not promise which key a seed gives. If an update changes it, a restored
+    /// steward loses the keys that its reporters' tokens were signed with.
+    #[test]
+    fn a_restored_steward_makes_the_token_keys_that_version_0_5_made() {
+        let steward = Identity::from_seed([1; 32]);
+        let pinned = [
+            (700, "ab34007b8d0d334d7c7bff736a93654c"),
+            (701, "31d6bc4f9ec8d43e96f7195c424b0a08"),
+            (702, "5437add1fd85b7b04b7a4ba11d21f32c"),
+        ];
+        let made = pinned.map(|(period, _)| {
+            let der = SecretKey::generate_der(&seed(&steward, TOKEN_KEY_LABEL, Period(period)));
+            let modulus = wire::encode(&SecretKey::from_der(&der).unwrap().public());
+            blake3::hash(&modulus).to_hex()[..32].to_owned()
+        });
+        assert_eq!(made, pinned.map(|it| it.1));
     }
 }

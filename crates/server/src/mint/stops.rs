@@ -20,7 +20,10 @@ use shelf_net::{
     wire,
 };
 
-use super::{Grant, Ledger, LedgerPage, Mint, Record, recovery::ROWS_MAX};
+use super::{
+    Grant, Ledger, Mint, Record,
+    recovery::{LedgerPage, ROWS_MAX},
+};
 
 const LABEL: &str = "lanternshelf 5 stop";
 /// How long an order to stop waits for the other stewards. They also compare every minute.

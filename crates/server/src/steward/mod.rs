@@ -291,7 +291,7 @@ impl Shared {
         loop {
             let mut pause = detector::TICK;
             if self.caught_up.load(Ordering::Acquire) && self.mint.check_ledger().await {
-                let is_level = self.mint.compare_ledgers().await;
+                let is_level = self.mint.compare_ledgers().await && self.mint.copy_slots().await;
                 self.has_compared_ledgers.store(true, Ordering::Release);
                 pause = if is_level { LEDGER_GAP } else { RECOVERY_GAP };
             }

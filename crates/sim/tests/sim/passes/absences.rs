@@ -135,22 +135,13 @@ fn a_refresh_that_reaches_nobody_says_so() {
     });
 }
 
-/// The wallet's file without the records that version 0.3 did not write.
-fn as_of_version_0_3(wallet: &[u8]) -> Vec<u8> {
-    let (mut old, mut rest) = (wallet[..1].to_vec(), &wallet[1..]);
-    while let Some(length) = rest.first_chunk() {
-        let record = rest.split_off(..4 + u32::from_le_bytes(*length) as usize + 8).unwrap();
-        old.extend(if record[4] <= 3 { record } else { &[] });
-    }
-    old
-}
-
 #[test]
 fn a_home_of_version_0_3_publishes_after_an_upgrade_while_two_stewards_are_down() {
     World::run(6, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let pass = new_pass(&cluster, 4).await;
-        let mut wallet = as_of_version_0_3(&Home::new(&cluster, &pass).await.stop());
+        let mut wallet =
+            super::slots::without_records(&Home::new(&cluster, &pass).await.stop(), 4..);
         cluster.stewards[1..].iter().for_each(|it| it.machine.kill());
         for _ in 0..2 {
             let home = Home::open(&cluster, &pass, wallet).await;
@@ -217,12 +208,9 @@ fn homes_share_one_allowance_although_a_steward_dies_during_a_draw() {
 }
 
 /// How many of a home's tokens stand out after Cy, who missed its draw, has signed a second home's.
-fn standing_out_after_a_second_home(is_cy_old: bool) -> u32 {
+fn standing_out_after_a_second_home() -> u32 {
     World::run(9, async move |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
-        if is_cy_old {
-            super::claims::read_no_claims(&cluster, vec![&cluster.stewards[2]], None);
-        }
         let pass = new_pass(&cluster, 8).await;
         let wallet = drawn_without_one(&cluster, &pass).await.stop();
         cluster.stewards[2].restart();
@@ -241,13 +229,7 @@ fn standing_out_after_a_second_home(is_cy_old: bool) -> u32 {
 
 #[test]
 fn a_second_home_leaves_the_first_homes_tokens_room_to_be_signed() {
-    assert_eq!(standing_out_after_a_second_home(false), 0, "its tokens stand out for good");
-}
-
-#[test]
-#[should_panic(expected = "B83:")]
-fn known_bug_b83_it_does_with_a_steward_on_version_0_4() {
-    assert_eq!(standing_out_after_a_second_home(true), 0, "B83: its tokens stand out for good");
+    assert_eq!(standing_out_after_a_second_home(), 0, "its tokens stand out for good");
 }
 
 #[test]

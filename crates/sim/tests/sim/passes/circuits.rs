@@ -25,14 +25,17 @@ async fn errands_of_a_reporter(
     bytes: usize,
 ) -> Vec<(ServerId, Errand)> {
     let seen = Arc::new(Mutex::new(Vec::new()));
+    let home = Home::launch(cluster, &new_pass(cluster, 24).await, lane, Vec::new());
     for courier in cluster.house(House::Courier) {
-        let (seen, id) = (seen.clone(), courier.id());
+        let (seen, id, carrier) = (seen.clone(), courier.id(), home.client.carrier().clone());
         courier.set_courier_lie(Some(Arc::new(move |honest, errand| {
+            if let Errand::PickVia { courier, .. } = &errand {
+                assert!(!carrier.paths().concat().contains(courier));
+            }
             seen.lock().push((id, errand.clone()));
             async move { honest.answer(errand).await }.boxed()
         })));
     }
-    let home = Home::launch(cluster, &new_pass(cluster, 24).await, lane, Vec::new());
     home.client.ready().await;
     home.drawn().await;
     // A link's first long-lived circuit would end during a slow publish, which has its own test.
@@ -42,10 +45,6 @@ async fn errands_of_a_reporter(
     }
     home.client.publish_bytes("", cluster.world.random_bytes(bytes)).await.unwrap();
     sleep(5 * SECOND).await;
-    let paths = home.client.carrier().paths().concat();
-    for (_, errand) in seen.lock().iter() {
-        assert!(!matches!(errand, Errand::PickVia { courier, .. } if paths.contains(courier)));
-    }
     home.machine.kill();
     std::mem::take(&mut seen.lock())
 }

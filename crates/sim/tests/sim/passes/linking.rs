@@ -56,7 +56,7 @@ fn eavesdrop(cluster: &Cluster) -> Arc<Mutex<Seen>> {
                 (Errand::Draw { steward, draw }, Ok(reply)) => {
                     let (question, channel) = keys[&steward].open(&draw).unwrap();
                     // A request for a steward's view is the same from every reporter.
-                    let Question::Tokens(request, _) = question else { return answer };
+                    let Question::Tokens(request) = question else { return answer };
                     let signatures = channel.read_reply(reply).unwrap().unwrap().signatures;
                     let own = log.by_pass.entry(request.pass()).or_default();
                     own.push(wire::encode(&request.pass()).into());

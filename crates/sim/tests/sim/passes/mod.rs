@@ -2,7 +2,6 @@
 
 mod absences;
 mod circuits;
-mod claims;
 mod homes;
 mod linking;
 mod notices;
@@ -11,6 +10,7 @@ mod posts;
 mod reporters;
 mod restores;
 mod seats;
+mod slots;
 mod stewards;
 mod stops;
 mod thieves;

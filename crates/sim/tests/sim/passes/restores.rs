@@ -88,10 +88,8 @@ fn known_bug_b39_stewards_that_are_all_restored_at_once_issue_only_what_is_left(
     assert_eq!(drawn, 2, "B39: a drawn allowance was issued again");
 }
 
-/// A restored steward must sign what was drawn while it was down, and cannot tell which that is.
 #[test]
-#[should_panic(expected = "B39:")]
-fn known_bug_b39_restored_stewards_sign_no_second_allowance_for_an_altered_client() {
+fn restored_stewards_sign_no_second_allowance_for_an_altered_client() {
     World::run(1, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let pass = new_pass(&cluster, 4).await;
@@ -102,7 +100,7 @@ fn known_bug_b39_restored_stewards_sign_no_second_allowance_for_an_altered_clien
         let mut thief = super::thieves::Thief::at(&cluster, &cluster.servers[0]);
         thief.draw_for(&pass, 4, &[0, 1], 2, |_| true).await;
         let signed = thief.tokens.iter().filter(|(_, it)| it.signatures.len() == 2).count();
-        assert_eq!(signed, 0, "B39: a drawn allowance was signed again");
+        assert_eq!(signed, 0, "a drawn allowance was signed again");
     });
 }
 
@@ -111,19 +109,19 @@ fn one_stewards_false_count_gives_a_restored_one_no_more_to_sign() {
     World::run(1, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let (pass, liar) = (new_pass(&cluster, 4).await, &cluster.stewards[1]);
-        let (host, mut ledger) =
-            (liar.machine.host(), Saved::<Ledger>::open(liar.ledger.clone()).unwrap());
-        let period = Period::at(host.unix_time());
-        let count = Record::Drawn { period, pass: pass.key(), tokens: 1000, draws: Vec::new() };
-        ledger.add(&host, vec![count]).await.unwrap();
-        liar.restart();
+        super::slots::as_an_old_ledger(liar, &pass, 1000).await;
+        let period = Period::at(liar.machine.host().unix_time());
         restore(&cluster, &cluster.stewards[..1], &pass, 4).await;
-        let mut thief = super::thieves::Thief::at(&cluster, &cluster.servers[0]);
+        let thief = super::thieves::Thief::at(&cluster, &cluster.servers[0]);
         let issuers = shelf_net::token::Issuer::all(&thief.roster(), period);
         let restored =
-            issuers.iter().position(|it| it.contact == cluster.stewards[0].machine.contact());
-        thief.draw_for(&pass, 12, &[restored.unwrap()], 1, |_| true).await;
-        assert_eq!(thief.tokens.iter().filter(|(_, it)| !it.signatures.is_empty()).count(), 4);
+            issuers.iter().find(|it| it.contact == cluster.stewards[0].machine.contact());
+        let mut signed = 0;
+        for token in 1..=12 {
+            let blinded = vec![vec![token; 256].into()];
+            signed += thief.ask(restored.unwrap(), &pass, None, blinded).await.signatures.len();
+        }
+        assert_eq!(signed, 4);
     });
 }
 

@@ -1,10 +1,11 @@
 //! The dead give up their seats, and no change of seats lets a token pay twice.
 
 use shelf_net::{
-    roster::{House, Member},
+    errand::{Errand, Refusal},
+    roster::{House, Member, Operator},
     seats::Group,
     token::{
-        Period, Token,
+        Payment, Period, Token,
         witness::{TokenId, Voucher},
     },
     wire,
@@ -556,5 +557,31 @@ fn a_token_stays_spent_when_all_24_who_keep_it_retire_together() {
         sleep(2 * GRACE).await;
         assert_eq!(spender.0.roster().len(), 36);
         assert_eq!(spender.offer(2, Err(SpendRefusal::Spent)).await, 12);
+    });
+}
+
+#[test]
+fn among_three_operators_a_holder_that_cannot_write_stops_no_token() {
+    World::run(7, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { newcomers: 9, ..plan(3) });
+        let spender = Spender::new(&cluster, 16).await;
+        let member = |index: usize| cluster.servers[index].member;
+        let [a, b, c] = [member(1).operator, member(2).operator, Operator::named("c")];
+        for (index, operator) in [(4, a), (5, b), (8, c), (11, c)] {
+            assert_eq!(cluster.order(Order::Admit(Member { operator, ..member(index) })).await, 3);
+        }
+        sleep(GRACE).await;
+        cluster.servers[4].spent_disk.set_read_only(true);
+        let courier = cluster.servers[2].with(|it| it.courier().clone()).unwrap();
+        for (key, token) in &spender.0.tokens {
+            let pay = |stripe| {
+                let name = StripeName([stripe; 32]);
+                let token = Token { stamp: key.stamp(&name), ..token.clone() };
+                courier.answer(Errand::Pay { name, payment: Payment::Token(token) })
+            };
+            assert_eq!(spender.witnesses(key).len(), 6);
+            pay(1).await.unwrap();
+            assert_eq!(pay(2).await, Err(Refusal::Spent));
+        }
     });
 }

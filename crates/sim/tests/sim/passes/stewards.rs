@@ -22,7 +22,7 @@ use shelf_sim::{
 };
 use tokio::{sync::Notify, time::timeout};
 
-use super::{claims::read_no_claims, *};
+use super::*;
 
 const TEN_MINUTES: Duration = Duration::from_secs(600);
 
@@ -98,6 +98,8 @@ fn nine_publishes_give_nine_keys_at_whichever_step_a_steward_is_replaced() {
                 sleep(10 * SECOND).await;
                 *is_holding.lock() = true;
                 has_begun.notified().await;
+                // One token may happen to show only the two stewards who stay.
+                sleep(2 * SECOND).await;
                 change([ann, bo, &di]).await;
             };
             let (keys, ()) =
@@ -112,7 +114,7 @@ fn nine_publishes_give_nine_keys_at_whichever_step_a_steward_is_replaced() {
 }
 
 /// A pass spends its two tokens, two stewards are replaced, and its allowance becomes `tokens`.
-fn drawn_by_new_homes_from_new_stewards(tokens: u32, homes: usize, are_old: bool) -> u32 {
+fn drawn_by_new_homes_from_new_stewards(tokens: u32, homes: usize) -> u32 {
     World::run(8, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let [ann, bo, _] = &cluster.stewards[..] else { unreachable!() };
@@ -126,7 +128,6 @@ fn drawn_by_new_homes_from_new_stewards(tokens: u32, homes: usize, are_old: bool
         let ed = candidate(&cluster, &pass, tokens).await;
         change([ann, &di, &ed]).await;
         sleep(10 * SECOND).await;
-        read_no_claims(&cluster, if are_old { vec![ann, &di, &ed] } else { Vec::new() }, None);
         let mut drawn = 0;
         for _ in 0..homes {
             let lists = ann.directory().to_file().directory();
@@ -141,14 +142,12 @@ fn drawn_by_new_homes_from_new_stewards(tokens: u32, homes: usize, are_old: bool
 
 #[test]
 fn replacing_two_stewards_gives_a_new_home_no_second_allowance() {
-    assert_eq!(drawn_by_new_homes_from_new_stewards(2, 1, false), 0);
+    assert_eq!(drawn_by_new_homes_from_new_stewards(2, 1), 0);
 }
 
 #[test]
 fn two_new_stewards_issue_a_new_home_only_what_a_raise_adds() {
-    for are_old in [false, true] {
-        assert_eq!(drawn_by_new_homes_from_new_stewards(3, 1, are_old), 1);
-    }
+    assert_eq!(drawn_by_new_homes_from_new_stewards(3, 1), 1);
 }
 
 #[test]
@@ -176,7 +175,7 @@ fn a_stop_outlives_the_replacement_of_a_steward_who_made_it() {
 /// A new steward must sign a home's tokens again, and cannot tell them from new ones.
 #[test]
 fn two_new_stewards_issue_what_a_raise_adds_to_only_one_home() {
-    let drawn = drawn_by_new_homes_from_new_stewards(3, 2, false);
+    let drawn = drawn_by_new_homes_from_new_stewards(3, 2);
     assert_eq!(drawn, 1, "a spent allowance was issued again");
 }
 
@@ -260,15 +259,17 @@ fn tokens_stand_out_until_a_steward_that_was_down_or_refused_signs_within_ten_mi
     for is_down in [true, false] {
         World::run(4, async move |world| {
             let cluster = Cluster::start(&world, ClusterSpec::default());
-            let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
-            new_pass(&cluster, 1).await;
-            let pass = Pass::rationed([1; 32]);
-            for steward in [ann, bo] {
-                grant(steward, &pass, 6).await;
-            }
+            let (cy, pass) = (&cluster.stewards[2], new_pass(&cluster, 6).await);
+            let refuse = || {
+                let refusing = refuse_draws_at(cy.machine.contact().id);
+                cluster
+                    .house(House::Courier)
+                    .for_each(|it| it.set_courier_lie(Some(refusing.clone())));
+            };
             if is_down {
-                grant(cy, &pass, 6).await;
-                cy.machine.kill();
+                cy.machine.kill()
+            } else {
+                refuse()
             }
             let home = Home::new(&cluster, &pass).await;
             // Long enough for the retries to have slowed down all that they ever will.
@@ -277,20 +278,13 @@ fn tokens_stand_out_until_a_steward_that_was_down_or_refused_signs_within_ten_mi
                 // Everyone draws alike, until the steward is back and refuses this pass alone.
                 assert_eq!(home.wallet().balance().caution(2), None);
                 cy.restart();
-                let refusing = refuse_draws_at(cy.machine.contact().id);
-                cluster
-                    .house(House::Courier)
-                    .for_each(|it| it.set_courier_lie(Some(refusing.clone())));
+                refuse();
                 sleep(TEN_MINUTES).await;
             }
             let caution = home.wallet().balance().caution(2).unwrap();
             assert!(caution.starts_with("1.0 MiB of what this would spend would stand out"));
 
-            if is_down {
-                cluster.house(House::Courier).for_each(|it| it.set_courier_lie(None));
-            } else {
-                grant(cy, &pass, 6).await
-            }
+            cluster.house(House::Courier).for_each(|it| it.set_courier_lie(None));
             let mended = home.wallet().wait_for(|balance| balance.standing_out == 0);
             let balance = timeout(TEN_MINUTES, mended).await.unwrap();
             assert_eq!((balance.unspent, balance.caution(6)), (6, None));
@@ -325,9 +319,9 @@ fn tokens_that_stand_out_are_spent_last_and_only_if_the_reporter_agrees() {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let pass = new_pass(&cluster, 3).await;
         let home = Home::new(&cluster, &pass).await;
-        for steward in &cluster.stewards[..2] {
-            grant(steward, &pass, 30).await;
-        }
+        set_grant(&cluster, &pass, Grant::Tokens(30)).await;
+        let refusing = refuse_draws_at(cluster.stewards[2].machine.contact().id);
+        cluster.house(House::Courier).for_each(|it| it.set_courier_lie(Some(refusing.clone())));
         let balance = home.refresh().await;
         assert_eq!((balance.unspent, balance.standing_out), (30, 27));
         assert!(balance.caution(3).is_none() && balance.caution(4).is_some());

@@ -307,10 +307,8 @@ fn known_bug_b245_a_sole_founders_stop_is_not_made_final_by_a_restore_of_the_sec
     });
 }
 
-/// A blind signature under a new key could as well be for a new token.
 #[test]
-#[should_panic(expected = "B357:")]
-fn known_bug_b357_a_stopped_pass_keeps_tokens_from_version_0_4_through_restores() {
+fn a_stopped_pass_keeps_tokens_from_version_0_4_through_restores() {
     World::run(17, async |world| {
         let cluster = super::restores::start_with_random_keys(&world).await;
         let pass = new_pass(&cluster, 4).await;
@@ -321,7 +319,7 @@ fn known_bug_b357_a_stopped_pass_keeps_tokens_from_version_0_4_through_restores(
         }
         let home = Home::launch(&cluster, &pass, Lane::Desk, wallet);
         sleep(3 * MINUTE).await;
-        assert_eq!(home.unspent(), 4, "B357: its tokens were lost");
+        assert_eq!(home.unspent(), 4);
     });
 }
 

@@ -1,6 +1,6 @@
 //! A stolen pass, with a server's help, stores at most twice its allowance.
 
-use std::future::ready;
+use std::{collections::VecDeque, future::ready};
 
 use bytes::Bytes;
 use rand::seq::SliceRandom;
@@ -11,7 +11,8 @@ use shelf_net::{
     rpc::Peers,
     token::{
         Issuer, Payment, Period, Token,
-        draw::Draw,
+        draw::{Account, Draw},
+        slot::{Claim, Slot, draw_hash},
         witness::{TokenId, Voucher},
     },
 };
@@ -75,23 +76,50 @@ impl<'a> Thief<'a> {
         let (roster, mut rng) = (self.accomplice.directory().current(), self.cluster.world.rng());
         let period = Period::at(self.accomplice.machine.host().unix_time());
         let issuers = Issuer::all(&roster, period);
-        let mut turns = stewards.iter().cycle().map(|steward| &issuers[*steward]);
+        let mut turns = stewards.iter().cycle();
+        // Each steward is sent other tokens for the same places.
+        let mut queues = Vec::from_iter(issuers.iter().map(|_| VecDeque::new()));
         for _ in 0..tokens {
             let keys = std::iter::repeat_with(|| Pass::from_seed(rng.random()));
             let key = keys.take(100_000).find(&is_wanted).expect("the accomplice has a group");
-            let mut signatures = Vec::new();
-            for issuer in turns.by_ref().take(signatures_each) {
-                let blinded = issuer.keys.tokens.blind([(key.key(), &rng.random())]).unwrap();
-                let (draw, channel) =
-                    Draw::new(issuer, pass, blinded.messages(), &rng.random()).unwrap();
-                let reply = self.peers.call(&issuer.contact, &draw, SECOND).await.unwrap().unwrap();
-                let signed = channel.read_reply(&reply).unwrap().unwrap().signatures;
-                let signed = blinded.unblind(&signed).into_iter().flatten();
-                signatures.extend(signed.map(|signature| (issuer.key_id(), signature)));
+            for &steward in turns.by_ref().take(signatures_each) {
+                let blinded = issuers[steward].keys.tokens.blind([(key.key(), &rng.random())]);
+                queues[steward].push_back((self.tokens.len(), blinded.unwrap()));
             }
-            let token = Token { period, stamp: Stamp::NONE, signatures };
-            self.tokens.push((key, token));
+            self.tokens.push((key, Token { period, stamp: Stamp::NONE, signatures: Vec::new() }));
         }
+        for place in 0..queues.iter().map(VecDeque::len).max().unwrap() as u32 {
+            let next = issuers.iter().zip(&mut queues);
+            let next = Vec::from_iter(next.filter_map(|(to, it)| Some((to, it.pop_front()?))));
+            let pieces =
+                next.iter().map(|(to, it)| (to.key_id(), vec![draw_hash(&it.1.messages())]));
+            let slot = Slot { places: place..place + 1, tag: [0; 8], pieces: pieces.collect() };
+            let mut claim = Claim { slot, votes: Vec::new() };
+            for issuer in &issuers {
+                let vote =
+                    self.ask(issuer, pass, Some((claim.clone(), place)), Vec::new()).await.vote;
+                claim.votes.extend(vote.map(|it| (issuer.contact.id, it)));
+            }
+            for (issuer, (token, blinded)) in next {
+                let account =
+                    self.ask(issuer, pass, Some((claim.clone(), place)), blinded.messages());
+                let signed = blinded.unblind(&account.await.signatures).into_iter().flatten();
+                self.tokens[token].1.signatures.extend(signed.map(|it| (issuer.key_id(), it)));
+            }
+        }
+    }
+
+    pub async fn ask(
+        &self,
+        issuer: &Issuer,
+        pass: &Pass,
+        claim: Option<(Claim, u32)>,
+        blinded: Vec<Bytes>,
+    ) -> Account {
+        let seed = self.cluster.world.rng().random();
+        let (draw, channel) = Draw::new(issuer, pass, claim, blinded, &seed).unwrap();
+        let reply = self.peers.call(&issuer.contact, &draw, SECOND).await.unwrap().unwrap();
+        channel.read_reply(&reply).unwrap().unwrap()
     }
 
     /// Offers each token for three stripes at once, with the witnesses split between them, and
@@ -234,8 +262,6 @@ fn many_homes_share_one_allowance_whether_they_copy_the_pass_or_the_whole_home()
 
         let wallet = homes[3].file.lock().clone();
         homes.extend(join_all((0..3).map(|_| Home::open(&cluster, &pass, wallet.clone()))).await);
-        // The home that won the draw may have lost one steward to another. A thief does not mind.
-        homes.iter_mut().for_each(|it| it.client = it.client.standing_out(true));
         let published: usize =
             join_all(homes.iter().map(|it| it.spend_all(&cluster))).await.iter().sum();
         assert!((ALLOWANCE as usize / 2..=ALLOWANCE as usize).contains(&published), "{published}");

@@ -1,17 +1,19 @@
-//! Homes tell the stewards what their pass has drawn, and make do where a steward cannot be told.
+//! Homes share an allowance slot by slot, through races, lost homes and changes of stewards.
 
 use std::collections::BTreeMap;
 
 use futures::FutureExt;
 use shelf_net::{
     errand::{Errand, Refusal},
+    records::Saved,
     roster::House,
     rpc::Peers,
     token::{
         Issuer, Period,
-        draw::{Draw, DrawKey, Question, READS_CLAIMS},
+        draw::{Draw, DrawKey, Question, Request},
     },
 };
+use shelf_server::mint::{Ledger, Record};
 use shelf_sim::{
     ClusterSpec, World,
     cluster::{Lie, SimSteward},
@@ -23,41 +25,31 @@ use super::{
     *,
 };
 
-/// Has the `old` stewards answer draws as version 0.4 does. If `only_signer` is given, no tokens
-/// reach any other steward.
-pub(super) fn read_no_claims(
-    cluster: &Cluster,
-    old: Vec<&SimSteward>,
-    only_signer: Option<&SimSteward>,
-) {
-    let id = |it: &SimSteward| it.machine.contact().id;
+/// Which requests a draw is broken off at.
+type Step = fn(&Request) -> bool;
+const VOTES: Step = |it| it.claim.is_some();
+const SIGNATURES: Step = |it| !it.blinded.is_empty();
+
+/// Has a new home draw while that step reaches only one steward, and returns its wallet.
+async fn broken_draw(cluster: &Cluster, pass: &Pass, step: Step, only: &SimSteward) -> Vec<u8> {
+    let others = cluster.stewards.iter().filter(|it| it.machine.id() != only.machine.id());
     let keys =
-        cluster.stewards.iter().chain(old.clone()).map(|it| (id(it), DrawKey::of(&it.identity)));
-    let (keys, old) = (BTreeMap::from_iter(keys), Vec::from_iter(old.into_iter().map(id)));
-    let only_signer = only_signer.map(id);
+        BTreeMap::from_iter(others.map(|it| (it.machine.contact().id, DrawKey::of(&it.identity))));
     let lie: Lie = Arc::new(move |honest, errand| {
-        let mut old_channel = None;
         if let Errand::Draw { steward, draw } = &errand
-            && let Some(key) = keys.get(steward)
-            && let Some((Question::Tokens(request, claim), channel)) = key.open(draw)
+            && let Some((Question::Tokens(request), _)) =
+                keys.get(steward).and_then(|it| it.open(draw))
+            && step(&request)
         {
-            let is_cut =
-                !request.blinded.is_empty() && only_signer.is_some_and(|it| it != *steward);
-            if is_cut || claim.is_some() && old.contains(steward) {
-                return async { Err(Refusal::Busy) }.boxed();
-            }
-            old_channel = old.contains(steward).then_some(channel);
+            return async { Err(Refusal::Busy) }.boxed();
         }
-        async move {
-            let answer = honest.answer(errand).await?;
-            let Some(channel) = old_channel else { return Ok(answer) };
-            let mut reply = channel.read_reply(&answer).unwrap();
-            reply.iter_mut().for_each(|it| it.signatures.retain(|it| *it != READS_CLAIMS));
-            Ok(channel.reply(&reply, *answer.first_chunk().unwrap()))
-        }
-        .boxed()
+        async move { honest.answer(errand).await }.boxed()
     });
     cluster.house(House::Courier).for_each(|it| it.set_courier_lie(Some(lie.clone())));
+    let (none, wallet) = draw(cluster, pass, Vec::new()).await;
+    assert_eq!(none, 0);
+    cluster.house(House::Courier).for_each(|it| it.set_courier_lie(None));
+    wallet
 }
 
 async fn draw(cluster: &Cluster, pass: &Pass, wallet: Vec<u8>) -> (u32, Vec<u8>) {
@@ -65,43 +57,19 @@ async fn draw(cluster: &Cluster, pass: &Pass, wallet: Vec<u8>) -> (u32, Vec<u8>)
     (home.unspent(), home.stop())
 }
 
-#[test]
-fn homes_share_one_allowance_whichever_stewards_run_version_0_4() {
-    crate::in_parallel(1..8usize, |&old| {
-        World::run(7, async move |world| {
-            let cluster = Cluster::start(&world, ClusterSpec::default());
-            let stewards = cluster.stewards.iter().enumerate();
-            let old = stewards.filter(|it| old >> it.0 & 1 == 1).map(|it| it.1);
-            read_no_claims(&cluster, old.collect(), None);
-            let (pass, mut drawn) = (new_pass(&cluster, 8).await, Vec::new());
-            for (steward, allowance) in cluster.stewards.iter().zip([8, 16, 16]) {
-                set_grant(&cluster, &pass, Grant::Tokens(allowance)).await;
-                steward.machine.kill();
-                drawn.push(draw(&cluster, &pass, Vec::new()).await.0);
-                steward.restart();
-                sleep(30 * SECOND).await;
-            }
-            assert_eq!(drawn, [8, 8, 0]);
-        });
-    });
-}
-
 /// What three homes draw of 16 tokens. The second is killed when only Ann has signed its batch,
 /// and completes it with Cy, who missed the first home's draw.
-fn drawn_around_a_kill(is_cy_old: bool) -> [u32; 3] {
+fn drawn_around_a_kill(step: Step) -> [u32; 3] {
     World::run(8, async move |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
-        let (pass, old) = (new_pass(&cluster, 8).await, Vec::from_iter(is_cy_old.then_some(cy)));
+        let pass = new_pass(&cluster, 8).await;
         cy.machine.kill();
         let (first, _) = draw(&cluster, &pass, Vec::new()).await;
         cy.restart();
         set_grant(&cluster, &pass, Grant::Tokens(16)).await;
         sleep(30 * SECOND).await;
-        read_no_claims(&cluster, old.clone(), Some(ann));
-        let (none, wallet) = draw(&cluster, &pass, Vec::new()).await;
-        assert_eq!(none, 0);
-        read_no_claims(&cluster, old, None);
+        let wallet = broken_draw(&cluster, &pass, step, ann).await;
         bo.machine.kill();
         let (second, _) = draw(&cluster, &pass, wallet).await;
         bo.restart();
@@ -113,25 +81,17 @@ fn drawn_around_a_kill(is_cy_old: bool) -> [u32; 3] {
 
 #[test]
 fn homes_share_one_allowance_although_one_is_killed_as_a_steward_dies() {
-    assert_eq!(drawn_around_a_kill(false), [8, 8, 0]);
-}
-
-#[test]
-#[should_panic(expected = "B83:")]
-fn known_bug_b83_so_they_do_with_a_steward_on_version_0_4() {
-    assert_eq!(drawn_around_a_kill(true), [8, 8, 0], "B83: the homes drew too much");
+    assert_eq!([VOTES, SIGNATURES].map(drawn_around_a_kill), [[8, 8, 0]; 2]);
 }
 
 #[test]
 fn a_batch_that_one_steward_signed_is_counted_once_by_a_restored_one() {
-    for allowance in [4, 8] {
+    for (allowance, step) in [(4, VOTES), (8, VOTES), (4, SIGNATURES), (8, SIGNATURES)] {
         World::run(9, async move |world| {
             let cluster = Cluster::start(&world, ClusterSpec::default());
             let [ann, _, cy] = &cluster.stewards[..] else { unreachable!() };
             let pass = new_pass(&cluster, 4).await;
-            read_no_claims(&cluster, Vec::new(), Some(ann));
-            let (_, wallet) = draw(&cluster, &pass, Vec::new()).await;
-            read_no_claims(&cluster, Vec::new(), None);
+            let wallet = broken_draw(&cluster, &pass, step, ann).await;
             restore(&cluster, &cluster.stewards[1..2], &pass, 4).await;
             set_grant(&cluster, &pass, Grant::Tokens(allowance)).await;
             cy.machine.kill();
@@ -277,24 +237,24 @@ fn a_steward_signs_a_draw_that_it_missed_although_the_pass_has_been_lowered_sinc
 }
 
 #[test]
-#[should_panic(expected = "B320:")]
-fn known_bug_b320_it_does_although_one_of_the_signers_was_lost_before_it_returned() {
-    assert_eq!(tokens_after_a_missed_raise(true), (16, 0), "B320: tokens were lost");
+fn it_does_although_one_of_the_signers_was_lost_before_it_returned() {
+    assert_eq!(tokens_after_a_missed_raise(true), (16, 0));
 }
 
 /// A home draws 8 tokens from the only steward, spends 3, and has an added steward sign the rest.
-/// Returns how many good tokens its backup has then. `age` edits the wallet as it was drawn.
-fn backups_tokens_after_an_added_steward(age: fn(Vec<u8>) -> Vec<u8>, is_bo_old: bool) -> u32 {
+/// Returns how many good tokens its backup has then. With `is_old`, version 0.4 drew them.
+fn backups_tokens_after_an_added_steward(is_old: bool) -> u32 {
     World::run(13, async move |world| {
         let cluster = Cluster::start(&world, ClusterSpec { stewards: 1, ..ClusterSpec::default() });
         let (pass, ann) = (new_pass(&cluster, 8).await, &cluster.stewards[0]);
-        let backup = age(draw(&cluster, &pass, Vec::new()).await.1);
+        let mut backup = draw(&cluster, &pass, Vec::new()).await.1;
+        if is_old {
+            as_an_old_ledger(ann, &pass, 8).await;
+            backup = without_records(&backup, 11..);
+        }
         let home = Home::open(&cluster, &pass, backup.clone()).await;
         home.file(&cluster, 3).await.unwrap();
         let (wallet, bo) = (home.stop(), candidate(&cluster, &pass, 8).await);
-        if is_bo_old {
-            read_no_claims(&cluster, vec![&bo], None);
-        }
         let cards = vec![ann.machine.contact(), bo.machine.contact()];
         let (steward, order) = (ann.steward(), shelf_server::steward::Order::Stewards(cards));
         assert_eq!(
@@ -315,46 +275,69 @@ fn backups_tokens_after_an_added_steward(age: fn(Vec<u8>) -> Vec<u8>, is_bo_old:
     })
 }
 
-/// Leaves out the records that say how a batch was drawn, which version 0.4 did not write.
-fn as_version_0_4_drew_it(wallet: Vec<u8>) -> Vec<u8> {
-    let (mut old, mut rest) = (wallet[..1].to_vec(), &wallet[1..]);
-    while let Some(length) = rest.first_chunk() {
-        let record = rest.split_off(..12 + u32::from_le_bytes(*length) as usize).unwrap();
-        if !matches!(record[4], 11 | 12) {
-            old.extend(record);
+/// Leaves out the kinds of record that an earlier version did not write.
+pub(super) fn without_records(file: &[u8], kinds: std::ops::RangeFrom<u8>) -> Vec<u8> {
+    let old = records(file).filter(|it| !kinds.contains(&it[4]));
+    [&file[..1]].into_iter().chain(old).flatten().copied().collect()
+}
+
+/// Each with its length, which its kind follows, and its checksum.
+fn records(file: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let mut rest = &file[1..];
+    std::iter::from_fn(move || {
+        rest.split_off(..12 + u32::from_le_bytes(*rest.first_chunk()?) as usize)
+    })
+}
+
+/// Restarts a steward with a ledger of version 0.5, which has counted `tokens` and has no slots.
+pub(super) async fn as_an_old_ledger(steward: &SimSteward, pass: &Pass, tokens: u32) {
+    let (old, host) = (without_records(&steward.ledger.lock(), 11..), steward.machine.host());
+    *steward.ledger.lock() = old;
+    let period = Period::at(host.unix_time());
+    let count = Record::Drawn { period, pass: pass.key(), tokens, draws: Vec::new() };
+    Saved::<Ledger>::open(steward.ledger.clone()).unwrap().add(&host, vec![count]).await.unwrap();
+    steward.restart();
+    sleep(5 * SECOND).await;
+}
+
+#[test]
+fn what_version_0_5_drew_counts_as_used_and_gets_a_signature_that_it_lacked() {
+    World::run(13, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let pass = new_pass(&cluster, 20).await;
+        cluster.stewards[2].machine.kill();
+        let wallet = without_records(&draw(&cluster, &pass, Vec::new()).await.1, 13..);
+        cluster.stewards[2].restart();
+        for (steward, tokens) in cluster.stewards.iter().zip([20, 20, 0]) {
+            as_an_old_ledger(steward, &pass, tokens).await;
         }
-    }
-    old
+        set_grant(&cluster, &pass, Grant::Tokens(23)).await;
+        assert_eq!(draw(&cluster, &pass, Vec::new()).await.0, 3);
+        let home = reopen(&cluster, &pass, wallet).await;
+        let balance = home.wallet().balance();
+        assert_eq!((balance.unspent, balance.standing_out, balance.elsewhere), (20, 0, 3));
+        assert!(home.wallet().balance().caution(20).is_none() && home.memo(&cluster).await.is_ok());
+    });
 }
 
 #[test]
 fn a_backup_keeps_its_tokens_although_the_majority_has_grown() {
-    assert_eq!(backups_tokens_after_an_added_steward(|it| it, false), 5);
+    assert_eq!(backups_tokens_after_an_added_steward(false), 5);
 }
 
 #[test]
-#[should_panic(expected = "B321:")]
-fn known_bug_b321_so_does_one_whose_tokens_version_0_4_drew() {
-    let tokens = backups_tokens_after_an_added_steward(as_version_0_4_drew_it, false);
-    assert_eq!(tokens, 5, "B321: tokens were lost");
-}
-
-#[test]
-#[should_panic(expected = "B270:")]
-fn known_bug_b270_so_does_one_whose_new_steward_runs_version_0_4() {
-    assert_eq!(backups_tokens_after_an_added_steward(|it| it, true), 5, "B270: tokens were lost");
+fn so_does_one_whose_tokens_version_0_4_drew() {
+    assert_eq!(backups_tokens_after_an_added_steward(true), 5);
 }
 
 /// One steward has signed a home's batch when a second home asks. The first starts again after
 /// `delay`, and then waits over half a minute for a circuit. Returns each home's tokens, and how
 /// many of them stand out.
-fn tokens_after_a_race(delay: Duration) -> [(u32, u32); 2] {
+fn tokens_after_a_race(delay: Duration, step: Step) -> [(u32, u32); 2] {
     World::run(14, async move |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let pass = new_pass(&cluster, 8).await;
-        read_no_claims(&cluster, Vec::new(), Some(&cluster.stewards[0]));
-        let (_, wallet) = draw(&cluster, &pass, Vec::new()).await;
-        read_no_claims(&cluster, Vec::new(), None);
+        let wallet = broken_draw(&cluster, &pass, step, &cluster.stewards[0]).await;
         let loser = Home::launch(&cluster, &pass, Lane::Desk, Vec::new());
         loser.client.ready().await;
         sleep(delay).await;
@@ -366,13 +349,14 @@ fn tokens_after_a_race(delay: Duration) -> [(u32, u32); 2] {
 
 #[test]
 fn a_home_that_loses_the_race_for_a_batch_leaves_the_winner_every_signature() {
-    assert_eq!(tokens_after_a_race(2 * SECOND), [(8, 0), (0, 0)]);
+    assert_eq!(tokens_after_a_race(2 * SECOND, SIGNATURES), [(8, 0), (0, 0)]);
 }
 
 #[test]
-#[should_panic(expected = "B325:")]
-fn known_bug_b325_it_does_although_the_winner_is_held_up_for_over_a_minute() {
-    assert_eq!(tokens_after_a_race(35 * SECOND), [(8, 0), (0, 0)], "B325: tokens stand out");
+fn it_does_although_the_winner_is_held_up_for_over_a_minute() {
+    assert_eq!(tokens_after_a_race(35 * SECOND, SIGNATURES), [(8, 0), (0, 0)]);
+    // With one vote it has won nothing, and the other home gets that steward's signature too.
+    assert_eq!(tokens_after_a_race(35 * SECOND, VOTES), [(0, 0), (8, 0)]);
 }
 
 #[test]
@@ -383,9 +367,7 @@ fn a_steward_that_was_down_during_a_race_signs_for_the_winner_although_the_loser
         cluster.stewards[0].machine.kill();
         sleep(120 * SECOND).await;
         // No steward gets the loser's batch.
-        read_no_claims(&cluster, Vec::new(), Some(&cluster.stewards[0]));
-        let (_, loser) = draw(&cluster, &pass, Vec::new()).await;
-        read_no_claims(&cluster, Vec::new(), None);
+        let loser = broken_draw(&cluster, &pass, VOTES, &cluster.stewards[0]).await;
         let (drawn, winner) = draw(&cluster, &pass, Vec::new()).await;
         assert_eq!(drawn, 8);
         cluster.stewards[0].restart();
@@ -398,13 +380,11 @@ fn a_steward_that_was_down_during_a_race_signs_for_the_winner_although_the_loser
 }
 
 #[test]
-fn a_home_that_is_lost_with_one_signature_does_not_withhold_the_allowance() {
+fn a_home_that_is_lost_with_one_vote_does_not_withhold_the_allowance() {
     World::run(15, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let pass = new_pass(&cluster, 8).await;
-        read_no_claims(&cluster, Vec::new(), Some(&cluster.stewards[0]));
-        draw(&cluster, &pass, Vec::new()).await;
-        read_no_claims(&cluster, Vec::new(), None);
+        broken_draw(&cluster, &pass, VOTES, &cluster.stewards[0]).await;
         let home = Home::launch(&cluster, &pass, Lane::Desk, Vec::new());
         sleep(120 * SECOND).await;
         assert_eq!(home.unspent(), 8);
@@ -437,9 +417,59 @@ fn a_steward_answers_two_homes_of_one_pass_at_once() {
         let ask = async |seed| {
             let blinded = issuer.keys.tokens.blind([(pass.key(), &[seed; 32])]);
             let messages = blinded.unwrap().messages();
-            let (draw, _) = Draw::new(issuer, &pass, messages, &[seed; 32]).unwrap();
+            let (draw, _) = Draw::new(issuer, &pass, None, messages, &[seed; 32]).unwrap();
             peers.call(&issuer.contact, &draw, 6 * SECOND).await.unwrap().is_some()
         };
         assert_eq!(join_all([1, 2].map(ask)).await, [true; 2]);
     });
+}
+
+#[test]
+fn homes_that_draw_a_raise_at_the_same_moment_lose_none_of_it_while_a_steward_is_down() {
+    crate::in_parallel(0..3usize, |&down| {
+        World::run(down as u64, async move |world| {
+            let cluster = Cluster::start(&world, ClusterSpec::default());
+            let pass = new_pass(&cluster, 4).await;
+            let homes = join_all([(); 3].map(|()| Home::new(&cluster, &pass))).await;
+            set_grant(&cluster, &pass, Grant::Tokens(12)).await;
+            cluster.stewards[down].machine.kill();
+            sleep(60 * SECOND).await;
+            let balances = join_all(homes.iter().map(Home::refresh)).await;
+            assert_eq!(balances.iter().map(|it| it.unspent).sum::<u32>(), 12);
+        });
+    });
+}
+
+#[test]
+fn a_backup_from_the_period_before_gets_what_is_left_and_a_seized_home_shows_no_spent_token() {
+    World::run(17, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let pass = new_pass(&cluster, 20).await;
+        let (_, backup) = draw(&cluster, &pass, Vec::new()).await;
+        let machines = cluster.servers.iter().map(|it| &it.machine);
+        machines
+            .chain(cluster.stewards.iter().map(|it| &it.machine))
+            .for_each(|it| it.jump_clock(MONTH_SECONDS));
+        sleep(60 * SECOND).await;
+        let open = async || {
+            let home = Home::launch(&cluster, &pass, Lane::Desk, backup.clone());
+            home.machine.jump_clock(MONTH_SECONDS);
+            sleep(180 * SECOND).await;
+            assert_eq!((home.unspent(), home.warnings()), (20, String::new()));
+            home
+        };
+        let home = open().await;
+        home.file(&cluster, 3).await.unwrap();
+        let seized = home.stop();
+        let seeds = seed_records(&backup);
+        assert!(seeds.len() == 1 && seed_records(&seized).is_disjoint(&seeds));
+        let restored = open().await;
+        assert!(restored.file(&cluster, 18).await.is_err());
+        assert_eq!(restored.unspent(), 17);
+        restored.memo(&cluster).await.unwrap();
+    });
+}
+
+fn seed_records(file: &[u8]) -> BTreeSet<Vec<u8>> {
+    records(file).filter(|it| it[4] == 15).map(<[u8]>::to_vec).collect()
 }

@@ -1,0 +1,85 @@
+//! Making a batch for a slot, and blinding it for each steward.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use shelf_format::Pass;
+use shelf_net::{
+    token::{
+        Issuer, Period,
+        blind::Blinded,
+        slot::{Claim, PIECE_TOKENS, Slot, draw_hash},
+    },
+    wire,
+};
+use zeroize::Zeroizing;
+
+use super::contents::{Batch, Held, Usage};
+
+/// All that a new batch follows from.
+pub(super) type Seed = Zeroizing<[u8; 32]>;
+
+/// A batch, as one steward is asked to sign it.
+pub(super) struct BlindBatch {
+    /// For each token, the message that was kept when it was erased, if one was.
+    kept: Vec<Option<Bytes>>,
+    others: Blinded,
+}
+
+/// The tag of the slot that `seed` gives in these places.
+pub(super) fn tag(seed: &Seed, places: &Range<u32>) -> [u8; 8] {
+    let hash = derive("lanternshelf 6 slot tag", seed, places);
+    *hash.first_chunk().expect("a hash has 32 bytes")
+}
+
+fn derive(label: &str, seed: &Seed, places: &Range<u32>) -> [u8; 32] {
+    blake3::derive_key(label, &Zeroizing::new(wire::encode(&(seed, places))))
+}
+
+/// A batch with a claim that has no votes yet, and how it is blinded for each issuer. This blocks.
+pub(super) fn make(
+    seed: &Seed,
+    period: Period,
+    places: Range<u32>,
+    issuers: &[Issuer],
+) -> (Batch, Vec<Option<BlindBatch>>) {
+    let token = |at| Held::new(derive("lanternshelf 6 token", seed, &(at..at + 1)), Usage::Fresh);
+    let mut batch = Batch::new(period, places.clone().map(token).collect());
+    let blinded = Vec::from_iter(issuers.iter().map(|it| BlindBatch::new(&batch, it)));
+    let pieces = issuers.iter().zip(&blinded).filter_map(|(issuer, blinded)| {
+        let hashes = blinded.as_ref()?.messages().chunks(PIECE_TOKENS).map(draw_hash).collect();
+        Some((issuer.key_id(), hashes))
+    });
+    batch.first = places.start;
+    let slot = Slot { tag: tag(seed, &places), places, pieces: pieces.collect() };
+    batch.claim = Some(Claim { slot, votes: Vec::new() });
+    (batch, blinded)
+}
+
+impl BlindBatch {
+    pub fn new(batch: &Batch, issuer: &Issuer) -> Option<Self> {
+        let (id, tokens) = (issuer.key_id(), batch.tokens.iter());
+        let others = tokens.clone().filter(|it| !it.blinded.contains_key(&id));
+        let others = others.map(|it| (Pass::from_seed(*it.seed).key(), &*it.seed));
+        let kept = tokens.map(|it| it.blinded.get(&id).cloned()).collect();
+        Some(Self { kept, others: issuer.keys.tokens.blind(others)? })
+    }
+
+    pub fn messages(&self) -> Vec<Bytes> {
+        self.merge(self.others.messages())
+    }
+
+    /// A signature for each token, or `None` unless all are right. An erased token's is of no use.
+    /// With `may_lack` some may be empty: a copy of this home has spent those.
+    pub fn unblind(&self, signatures: Vec<Bytes>, may_lack: bool) -> Option<Vec<Bytes>> {
+        let is_whole = may_lack || signatures.iter().all(|it| !it.is_empty());
+        (signatures.len() == self.kept.len() && is_whole).then_some(())?;
+        let others = signatures.into_iter().zip(&self.kept).filter(|(_, kept)| kept.is_none());
+        Some(self.merge(self.others.unblind_some(&Vec::from_iter(others.map(|it| it.0)))?))
+    }
+
+    fn merge(&self, others: Vec<Bytes>) -> Vec<Bytes> {
+        let mut others = others.into_iter();
+        self.kept.iter().filter_map(|kept| kept.clone().or_else(|| others.next())).collect()
+    }
+}

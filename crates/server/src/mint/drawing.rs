@@ -1,0 +1,115 @@
+//! Answering a reporter's draw.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use bytes::Bytes;
+use shelf_format::PassKey;
+use shelf_net::{
+    identity::ServerId,
+    token::{
+        KeyId,
+        blind::SecretKey,
+        draw::{Account, Draw, Question, Reply, Request},
+        slot::{Ballot, Claim},
+    },
+};
+use tokio::sync::Semaphore;
+
+use super::{Grant, Ledger, Mint, Record, Standing, slots::Signing};
+
+/// Passes whose draws are being signed or wait for it. A courier waits only 6 s for a reply.
+const DRAWING_MAX: usize = 32;
+/// Draws of one pass that are being signed or wait for it, since homes can share a pass.
+const DRAWS_PER_PASS_MAX: usize = 4;
+
+impl Mint {
+    pub(super) async fn draw(self: Arc<Self>, draw: Draw) -> Option<Bytes> {
+        let (question, channel) = self.draw_key.open(&draw)?;
+        let Question::Tokens(request) = question else {
+            return Some(channel.reply(&self.view(), self.host.random()));
+        };
+        let key = self.keys.lock().get(&request.period).cloned()?;
+        let is_ours = request.key == KeyId::of(&ServerId::of(&self.identity), &key.public());
+        (is_ours && request.period.is_drawable_at(self.host.unix_time())).then_some(())?;
+        let line = self.join_line(request.pass())?;
+        let _turn = line.acquire().await;
+        let reply = self.issue(key, *request).await?;
+        Some(channel.reply(&reply, self.host.random()))
+    }
+
+    /// A place among the draws of `pass`, which lasts until it is dropped.
+    fn join_line(&self, pass: PassKey) -> Option<Arc<Semaphore>> {
+        let (mut drawing, draws) = (self.drawing.lock(), |it: &_| Arc::strong_count(it) - 1);
+        drawing.retain(|_, line| draws(line) > 0);
+        (drawing.len() < DRAWING_MAX || drawing.contains_key(&pass)).then_some(())?;
+        let line = drawing.entry(pass).or_insert_with(|| Arc::new(Semaphore::new(1)));
+        (draws(line) < DRAWS_PER_PASS_MAX).then(|| line.clone())
+    }
+
+    /// Saves what it votes for and signs before it does, so that no crash can raise an allowance.
+    async fn issue(&self, key: Arc<SecretKey>, request: Request) -> Option<Reply> {
+        let (pass, period) = (request.pass(), request.period);
+        let granted = match self.allowance(&pass).await {
+            Some(Grant::Tokens(allowance)) => Some(allowance),
+            Some(Grant::Stopped) | None => None,
+        };
+        let (allowance, mut ledger) = (granted.unwrap_or(0), self.ledger.lock().await);
+        let (state, mut records) = (ledger.state(), Vec::new());
+        state.has_slots_for(period).then_some(())?;
+        let slots = state.slots(period, pass);
+        let (vote, signing) = match &request.claim {
+            Some((claim, first)) => {
+                let ballot = Ballot { period, pass, mark: claim.slot.mark() };
+                let is_won = |votes| self.is_won(state, claim, ballot, votes);
+                let standing = slots.judge(ballot.mark, allowance, is_won);
+                let risen = standing.filter(|it| Some(it) > slots.marks.get(&ballot.mark));
+                records.extend(risen.map(|it| Record::Slot(period, pass, ballot.mark, it)));
+                let sign = |_| slots.sign(&claim.slot, request.key, *first, &request.blinded);
+                let signing = standing.filter(|it| *it == Standing::Won).and_then(sign);
+                (standing.map(|_| ballot.sign(&self.identity)), signing)
+            }
+            None if request.blinded.is_empty() || Some(period) > state.old_through => (None, None),
+            None => (None, slots.sign_old(&request.blinded, allowance)),
+        };
+        // What was drawn stays good, whatever has become of the pass.
+        if granted.is_none() && vote.is_none() && signing.is_none() {
+            return Some(None);
+        }
+        let Signing { signs, hashes: draws, old_tokens: tokens } = signing.unwrap_or_default();
+        records.extend((!draws.is_empty()).then_some(Record::Drawn {
+            period,
+            pass,
+            tokens,
+            draws,
+        }));
+        self.save(&mut ledger, records).await?;
+        let slots = ledger.state().slots(period, pass);
+        let is_greeting = request.claim.is_none() && request.blinded.is_empty();
+        let marks = slots.marks.keys().copied().take_while(|_| is_greeting).collect();
+        let (taken, permit_seed) = (slots.taken(), self.permit_seed(period));
+        drop(ledger);
+        let mut signatures = Vec::new();
+        if !signs.is_empty() {
+            let _signer = self.signers.acquire().await;
+            let sign = move |(it, signs): (Bytes, _)| {
+                if signs { key.sign(&it) } else { Some(Bytes::new()) }
+            };
+            let all = request.blinded.into_iter().zip(signs);
+            signatures = self.host.blocking(move || all.map(sign).collect::<Option<_>>()).await?;
+        }
+        Some(Some(Account { allowance, taken, marks, permit_seed, vote, signatures }))
+    }
+
+    /// A former steward's vote counts only for the periods in which we saw it serve, and beside a
+    /// present one's. So a key that was seized and removed is soon worth nothing.
+    fn is_won(&self, ledger: &Ledger, claim: &Claim, ballot: Ballot, with_ours: bool) -> bool {
+        let (network, me) = (self.directory.network(), ServerId::of(&self.identity));
+        let present = BTreeSet::from_iter(network.stewards.iter().map(|it| it.id));
+        let served = ledger.served.iter().filter(|it| it.0 == ballot.period).map(|it| it.1);
+        let mut voters = BTreeSet::from_iter(served.chain(present.iter().copied()));
+        voters.retain(|id| {
+            *id == me && with_ours || claim.vote_of(id).is_some_and(|it| ballot.is_signed(id, it))
+        });
+        voters.len() >= network.majority() && !voters.is_disjoint(&present)
+    }
+}
