@@ -67,7 +67,7 @@ fn the_page_lets_in_only_its_own_tab_and_serves_files_as_inert_ranges() {
     let ticket = site.token.clone();
     let calls = "state stop find open close files pdf pdf-texts save steer unfinished remove-unfinished \
         browse save-in review publish qr stories item-stories follow unfollow keep feed \
-        arrived mark-read feed-entries front article article-file review-post \
+        arrived saved-share mark-read feed-entries front article article-file review-post \
         unfinished-publishing forget-publishing \
         create-feed post refresh-allowance";
     for name in calls.split(' ') {
