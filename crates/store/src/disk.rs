@@ -3,9 +3,15 @@
 use std::{
     fs::{File, OpenOptions, TryLockError},
     io::{self, ErrorKind},
+    ops::Range,
     os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::Path,
 };
+
+use crate::page::PAGE_BYTES;
+
+/// Linux caches a file in units of up to this, and drops only those that a range covers whole.
+const CACHE_UNIT_MAX: u64 = 2 << 20;
 
 /// A fixed number of bytes. A write may be torn or lost until the next `sync` returns.
 #[expect(clippy::len_without_is_empty, reason = "an empty disk is of no use")]
@@ -18,8 +24,10 @@ pub trait Disk: Send + Sync {
     /// Says that from now on, reads and writes are small and scattered.
     fn expect_random_access(&self) {}
 
-    /// Has the next read of these synced bytes come from the device, and not from a cache.
-    fn forget_cached(&self, _offset: u64, _len: usize) {}
+    /// Like [`Self::read_at`] for whole, synced pages, from the device and not from a cache.
+    fn read_device(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        self.read_at(offset, bytes)
+    }
 
     /// Whether writes are known to fail, without trying one.
     fn is_read_only(&self) -> bool {
@@ -32,8 +40,13 @@ pub fn lost_write() -> io::Error {
     io::Error::other("what was written does not read back")
 }
 
+/// A disk whose every read reaches the device.
+pub struct Device<'a>(pub &'a dyn Disk);
+
 pub struct FileDisk {
     file: File,
+    /// The same file past the system's cache, if its filesystem allows that.
+    direct: Option<File>,
     len: u64,
     read_only: bool,
 }
@@ -43,7 +56,7 @@ impl FileDisk {
     pub fn create(path: &Path, len: u64) -> io::Result<Self> {
         let file =
             OpenOptions::new().read(true).write(true).create_new(true).mode(0o600).open(path)?;
-        Self { file, len, read_only: false }.locked()
+        Self::new(file, path, len, false).locked()
     }
 
     /// Opens a file for this process alone, and only for reading if it cannot be written.
@@ -52,7 +65,9 @@ impl FileDisk {
     pub fn open(path: &Path) -> io::Result<Self> {
         use ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
         match OpenOptions::new().read(true).write(true).open(path) {
-            Ok(file) => Self { len: file.metadata()?.len(), file, read_only: false }.locked(),
+            Ok(file) => {
+                file.metadata().and_then(|it| Self::new(file, path, it.len(), false).locked())
+            }
             Err(error) if matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem) => {
                 Self::inspect(path)?.locked()
             }
@@ -63,7 +78,13 @@ impl FileDisk {
     /// Opens a file for reading, beside a server that may be using it.
     pub fn inspect(path: &Path) -> io::Result<Self> {
         let file = File::open(path)?;
-        Ok(Self { len: file.metadata()?.len(), file, read_only: true })
+        file.metadata().map(|it| Self::new(file, path, it.len(), true))
+    }
+
+    fn new(file: File, path: &Path, len: u64, read_only: bool) -> Self {
+        let inode = |file: &File| file.metadata().map(|it| (it.dev(), it.ino())).ok();
+        let direct = open_direct(path).filter(|direct| inode(direct) == inode(&file));
+        Self { file, direct, len, read_only }
     }
 
     fn locked(self) -> io::Result<Self> {
@@ -109,13 +130,64 @@ impl Disk for FileDisk {
         }
     }
 
-    #[cfg(target_os = "linux")]
-    fn forget_cached(&self, offset: u64, len: usize) {
-        let len = std::num::NonZeroU64::new(len as u64);
-        let _ = rustix::fs::fadvise(&self.file, offset, len, rustix::fs::Advice::DontNeed);
+    fn read_device(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        let end = offset + bytes.len() as u64;
+        if let Some(direct) = &self.direct {
+            // A block that stayed in the cache would show by its speed that it is new.
+            drop_cached(&self.file, offset..end);
+            let mut buffer = vec![0; bytes.len() + PAGE_BYTES];
+            let start = buffer.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
+            let aligned = &mut buffer[start..start + bytes.len()];
+            match direct.read_exact_at(aligned, offset) {
+                // The device has larger sectors, or the filesystem takes the flag and no such read.
+                Err(error) if error.kind() == ErrorKind::InvalidInput => {}
+                read => return read.map(|()| bytes.copy_from_slice(aligned)),
+            }
+        }
+        let units = offset - offset % CACHE_UNIT_MAX..end.next_multiple_of(CACHE_UNIT_MAX);
+        drop_cached(&self.file, units);
+        self.read_at(offset, bytes)
     }
 
     fn is_read_only(&self) -> bool {
         self.read_only
     }
 }
+
+impl Disk for Device<'_> {
+    fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        self.0.read_device(offset, bytes)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_at(offset, bytes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+
+    fn len(&self) -> u64 {
+        self.0.len()
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn open_direct(path: &Path) -> Option<File> {
+    let flag = rustix::fs::OFlags::DIRECT.bits().cast_signed();
+    OpenOptions::new().read(true).custom_flags(flag).open(path).ok()
+}
+
+#[cfg(target_os = "linux")]
+fn drop_cached(file: &File, range: Range<u64>) {
+    let len = std::num::NonZeroU64::new(range.end - range.start);
+    let _ = rustix::fs::fadvise(file, range.start, len, rustix::fs::Advice::DontNeed);
+}
+
+#[cfg(not(target_os = "linux"))]
+fn open_direct(_: &Path) -> Option<File> {
+    None
+}
+
+#[cfg(not(target_os = "linux"))]
+fn drop_cached(_: &File, _: Range<u64>) {}

@@ -18,7 +18,7 @@ use rand::{RngCore, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
 use crate::{
     Disk, StoreError, StoreKey,
-    disk::lost_write,
+    disk::{Device, lost_write},
     page::{CONTENT_BYTES, PAGE_BYTES},
     watched::Watched,
 };
@@ -76,8 +76,7 @@ impl RecordsHealth {
     /// Reads a page from the device, so that one which hangs shows although nothing is written.
     pub fn probe(&self) {
         let disk = self.disk.lock().clone();
-        disk.forget_cached(0, PAGE_BYTES);
-        let _ = disk.read_at(0, &mut [0; PAGE_BYTES]);
+        let _ = disk.read_device(0, &mut [0; PAGE_BYTES]);
     }
 
     /// A number for the oldest call that the disk has not answered. It stays while that call hangs.
@@ -116,7 +115,7 @@ impl Records {
         let mut this =
             Self { disk, shown_disk, is_failing, key, rng, pages, page_of, bytes, next, rescue };
         for page in 0..this.pages.len() {
-            for record in this.read_page(page)? {
+            for record in this.read_page(&*this.disk, page)? {
                 this.assign(page, (RecordId::of(&record), record));
             }
         }
@@ -205,10 +204,10 @@ impl Records {
             return Ok(());
         }
         self.disk.sync()?;
-        self.disk.forget_cached(0, self.pages.len() * PAGE_BYTES);
         let mut copies = BTreeMap::new();
         for page in 0..self.pages.len() {
-            let ids = self.read_page(page)?.into_iter().map(|it| RecordId::of(&it));
+            let ids =
+                self.read_page(&Device(&*self.disk), page)?.into_iter().map(|it| RecordId::of(&it));
             let is_copy = |id: &RecordId| self.page_of.get(id).is_some_and(|it| *it != page);
             copies.extend(ids.filter(is_copy).map(|id| (id, page)));
         }
@@ -262,8 +261,11 @@ impl Records {
         }
         self.disk.sync()?;
         for (page, content) in &written {
-            self.disk.forget_cached((page * PAGE_BYTES) as u64, PAGE_BYTES);
-            if !self.read_page(*page)?.iter().eq(content.iter().map(|(_, record)| record)) {
+            if !self
+                .read_page(&Device(&*self.disk), *page)?
+                .iter()
+                .eq(content.iter().map(|(_, record)| record))
+            {
                 return Err(lost_write().into());
             }
         }
@@ -299,9 +301,9 @@ impl Records {
         self.disk.write_at(offset, &self.key.seal(PLACE_BASE + offset, &content, &mut self.rng))
     }
 
-    fn read_page(&self, page: usize) -> Result<Vec<Bytes>, StoreError> {
+    fn read_page(&self, disk: &dyn Disk, page: usize) -> Result<Vec<Bytes>, StoreError> {
         let (offset, mut sealed) = ((page * PAGE_BYTES) as u64, [0; PAGE_BYTES]);
-        let is_read = self.disk.read_at(offset, &mut sealed).is_ok();
+        let is_read = disk.read_at(offset, &mut sealed).is_ok();
         let content = self.key.open(PLACE_BASE + offset, &mut sealed).filter(|_| is_read);
         let mut rest = match content {
             Some([VERSION, rest @ ..]) => rest,

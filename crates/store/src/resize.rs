@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
 use crate::{
     Disk, SLOT_BYTES, StoreError, StoreKey,
-    disk::lost_write,
+    disk::{Device, lost_write},
     layout::{Layout, SLOTS_PER_PAGE},
     page::PAGE_BYTES,
     slot::Volume,
@@ -95,8 +95,7 @@ pub fn resize(
         new.layout.write_header(disk, key, offset, &mut rng)?;
         disk.sync()?;
     }
-    disk.forget_cached(first, PAGE_BYTES);
-    if Layout::read(disk, key)? != new.layout {
+    if Layout::read(&Device(disk), key)? != new.layout {
         return Err(lost_write().into());
     }
     // Only now, since the old layout may lack the slots that these blocks went to.
@@ -109,8 +108,7 @@ pub fn resize(
     }
     disk.sync()?;
 
-    disk.forget_cached(0, new.layout.slot_offset(0) as usize);
-    let after = new.read_table()?.entries;
+    let after = Volume { disk: &Device(disk), ..new }.read_table()?.entries;
     if entries
         .iter()
         .zip(&after)

@@ -11,6 +11,7 @@ use shelf_format::{Block, BlockAddress, CheckedBlock, Proof, Stamp};
 
 use crate::{
     Disk, StoreError, StoreKey,
+    disk::Device,
     layout::{Layout, SLOT_BYTES},
     page::{self, PAGE_BYTES, TAG_BYTES},
 };
@@ -56,8 +57,7 @@ impl Volume<'_> {
 
     /// Like [`Self::read_block`], from the device itself. The slot must have been synced.
     pub fn read_back(&self, slot: u32) -> Result<CheckedBlock, StoreError> {
-        self.disk.forget_cached(self.layout.slot_offset(slot), SLOT_BYTES);
-        self.read_block(slot)
+        Volume { disk: &Device(self.disk), ..*self }.read_block(slot)
     }
 
     pub fn read_block_at(&self, offset: u64) -> Result<CheckedBlock, StoreError> {

@@ -16,10 +16,9 @@ use shelf_format::{BlockAddress, CheckedBlock};
 
 use crate::{
     Disk, StoreError, StoreKey,
-    disk::lost_write,
+    disk::{Device, lost_write},
     index::{Index, Summary},
     layout::{Layout, slots_in},
-    page::PAGE_BYTES,
     resize::write_noise,
     slot::Volume,
     table::{FREE, UNKNOWN, page_of},
@@ -150,12 +149,12 @@ impl Store {
 
     /// Reads and checks a block. One that is damaged is an error once, and absent from then on.
     pub fn get(&self, address: &BlockAddress) -> Result<Option<CheckedBlock>, StoreError> {
-        self.find(address.position(), |block| block.address == *address)
+        self.find(&self.disk, address.position(), |block| block.address == *address)
     }
 
     /// Like [`Self::get`], by position.
     pub fn get_at(&self, position: u64) -> Result<Option<CheckedBlock>, StoreError> {
-        self.find(position, |_| true)
+        self.find(&self.disk, position, |_| true)
     }
 
     /// Every intact block at `position`. Unlike [`Self::get_at`], it fails only if the disk does.
@@ -218,9 +217,9 @@ impl Store {
             let mut writer = self.writer.lock();
             writer.unreadable.take(&(entry, slot))?;
             let read = if entry == UNKNOWN {
-                self.volume().read_block(slot)
+                self.volume().read_back(slot)
             } else {
-                self.read(entry, slot)
+                self.read(&Device(&self.disk), entry, slot)
             };
             let block = read.inspect_err(|it| self.set_aside(&mut writer, entry, slot, it)).ok()?;
             // If the table on disk still says unknown, the next start reads the slot again.
@@ -243,13 +242,14 @@ impl Store {
         if self.is_given_up.load(Relaxed) {
             return Ok(());
         }
-        let [first, spare] = self.layout.header_offsets().map(|offset| {
-            self.disk.forget_cached(offset, PAGE_BYTES);
-            self.layout.is_header_at(&self.disk, &self.key, offset)
-        });
+        let device = Device(&self.disk);
+        let [first, spare] = self
+            .layout
+            .header_offsets()
+            .map(|offset| self.layout.is_header_at(&device, &self.key, offset));
         if !matches!((&first, &spare), (Ok(true), Ok(true))) {
             let mut writer = self.writer.lock();
-            let mended = self.layout.write(&self.disk, &self.key, &mut writer.rng);
+            let mended = self.layout.write(&device, &self.key, &mut writer.rng);
             // A disk that refuses still serves.
             let _ = mended.and_then(|()| self.disk.sync());
         }
@@ -258,10 +258,12 @@ impl Store {
 
     /// Like [`Self::get_at`], from the device itself.
     pub fn read_back(&self, position: u64) -> Result<Option<CheckedBlock>, StoreError> {
-        for slot in self.slots_at(position) {
-            self.disk.forget_cached(self.layout.slot_offset(slot), crate::SLOT_BYTES);
-        }
-        self.get_at(position)
+        self.find(&Device(&self.disk), position, |_| true)
+    }
+
+    /// Like [`Self::get`], from the device itself.
+    pub fn get_back(&self, address: &BlockAddress) -> Result<Option<CheckedBlock>, StoreError> {
+        self.find(&Device(&self.disk), address.position(), |block| block.address == *address)
     }
 
     /// A number for the oldest call that the disk has not answered. It stays while that call hangs.
@@ -431,12 +433,13 @@ impl Store {
 
     fn find(
         &self,
+        disk: &dyn Disk,
         position: u64,
         wanted: impl Fn(&CheckedBlock) -> bool,
     ) -> Result<Option<CheckedBlock>, StoreError> {
         let mut outcome = Ok(None);
         for slot in self.slots_at(position) {
-            let read = self.read(position, slot).map(Some).or_else(|_| {
+            let read = self.read(disk, position, slot).map(Some).or_else(|_| {
                 // The slot may have been changing under us. Look again while nothing can change.
                 let mut writer = self.writer.lock();
                 let listed = self.slots_at(position).contains(&slot);
@@ -451,8 +454,8 @@ impl Store {
         outcome
     }
 
-    fn read(&self, position: u64, slot: u32) -> Result<CheckedBlock, StoreError> {
-        let block = self.volume().read_block(slot)?;
+    fn read(&self, disk: &dyn Disk, position: u64, slot: u32) -> Result<CheckedBlock, StoreError> {
+        let block = Volume { disk, ..self.volume() }.read_block(slot)?;
         if block.address.position() != position {
             return Err(StoreError::Damaged);
         }
@@ -468,14 +471,14 @@ impl Store {
         }
     }
 
-    /// Reads a listed slot, and stops listing it if that fails, so that repair brings a new copy.
+    /// Reads a listed slot from the device, and unlists it if that fails, so that repair replaces it.
     fn read_or_drop(
         &self,
         writer: &mut Writer,
         position: u64,
         slot: u32,
     ) -> Result<CheckedBlock, StoreError> {
-        self.read(position, slot).inspect_err(|error| {
+        self.read(&Device(&self.disk), position, slot).inspect_err(|error| {
             self.index.write().unlist(slot);
             self.set_aside(writer, position, slot, error);
             let mut damage = self.damage.lock();
@@ -498,7 +501,7 @@ impl Store {
     /// Lists again each slot at `position` that can now be read.
     fn retry_unreadable(&self, writer: &mut Writer, position: u64) {
         for slot in writer.take_unreadable(position) {
-            match self.read(position, slot) {
+            match self.read(&Device(&self.disk), position, slot) {
                 Ok(_) => self.index.write().list(slot),
                 Err(_) => drop(writer.unreadable.insert((position, slot))),
             }
@@ -549,7 +552,6 @@ impl Store {
         }
         self.disk.sync()?;
         for page in pages {
-            self.disk.forget_cached(self.layout.table_offset(page), PAGE_BYTES);
             if volume.read_table_page(page).is_ok_and(|found| found != Some(entries(page))) {
                 return Err(lost_write());
             }

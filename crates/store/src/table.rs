@@ -57,10 +57,10 @@ impl Volume<'_> {
         Ok(table)
     }
 
-    /// The entries of one page, unless it is damaged.
+    /// The entries of one page as the device has it, unless it is damaged.
     pub fn read_table_page(&self, page: usize) -> io::Result<Option<Vec<u64>>> {
         let mut bytes = [0; PAGE_BYTES];
-        self.disk.read_at(self.layout.table_offset(page), &mut bytes)?;
+        self.disk.read_device(self.layout.table_offset(page), &mut bytes)?;
         Ok(self.open_table_page(page, &mut bytes))
     }
 

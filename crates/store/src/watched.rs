@@ -60,8 +60,8 @@ impl Disk for Watched {
         self.disk.expect_random_access();
     }
 
-    fn forget_cached(&self, offset: u64, len: usize) {
-        self.call(|disk| disk.forget_cached(offset, len));
+    fn read_device(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        self.call(|disk| disk.read_device(offset, bytes))
     }
 
     fn is_read_only(&self) -> bool {

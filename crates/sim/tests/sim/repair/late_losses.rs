@@ -64,7 +64,7 @@ impl Disk for Cached {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.forget_cached(offset, bytes.len());
+        self.1.lock().retain(|at, _| !(offset..offset + bytes.len() as u64).contains(at));
         self.0.write_at(offset, bytes)
     }
 
@@ -76,7 +76,7 @@ impl Disk for Cached {
         self.0.len()
     }
 
-    fn forget_cached(&self, offset: u64, len: usize) {
-        self.1.lock().retain(|at, _| !(offset..offset + len as u64).contains(at));
+    fn read_device(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        self.0.read_at(offset, bytes)
     }
 }
