@@ -4,7 +4,7 @@ use std::{path::Path, time::Duration};
 
 use shelf_client::{
     Client,
-    carrier::{FastRecord, Settings},
+    carrier::{FastRecord, Outage, Settings},
 };
 use shelf_format::Pass;
 use shelf_net::{lane::Lane, roster::NetworkFile};
@@ -58,7 +58,10 @@ impl Entrance {
     /// Waits until `client` is ready, for a minute at most.
     pub async fn ready(client: &Client) -> Result<(), Error> {
         let ready = shelf_net::awake::timeout(JOIN_PATIENCE, client.carrier().ready()).await;
-        ready.map_err(|_| Error::NoCircuit)
+        ready.map_err(|_| match client.carrier().status().outage {
+            Some(Outage::Full) => Error::LaneRefused(client.carrier().lane()),
+            _ => Error::NoCircuit,
+        })
     }
 
     fn start(&self, machine: &Machine, lane: Lane, fast_record: Option<FastRecord>) -> Client {

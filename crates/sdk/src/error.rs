@@ -39,6 +39,9 @@ pub enum Error {
     /// A client that keeps nothing on disk was not ready in time.
     #[error("a client got no circuit in 60 s. Are the servers up, and not full?")]
     NoCircuit,
+    /// The same, because the servers turn its lane down.
+    #[error("the servers have too little bandwidth left for the {0} lane. Choose a slower one")]
+    LaneRefused(shelf_net::lane::Lane),
 }
 
 impl Error {

@@ -31,8 +31,8 @@ pub struct Args {
     /// How many stripes to add. Each takes 2.4 MB across the fleet, for good
     #[arg(long, default_value_t = 20_000)]
     count: u64,
-    /// The lane of the client that does it
-    #[arg(long, default_value_t = Lane::Newsroom)]
+    /// The lane of the client that does it. The servers make the stripes, so a faster one gains little
+    #[arg(long, default_value_t = Lane::Desk)]
     lane: Lane,
 }
 
