@@ -48,6 +48,8 @@ const GIVE_WAY_TIME: Duration = Duration::from_millis(3500);
 const SAMPLE_AGE_MAX: Duration = Duration::from_secs(1);
 /// A courier goes on with a store that the publish no longer waits for, usually for less than this.
 const STORE_TIME: Duration = Duration::from_secs(1);
+/// How long to wait for a newer roster, when more holders answer than this one lists.
+const ROSTER_WAIT: Duration = Duration::from_secs(5);
 const ABANDONS_AT_ONCE: usize = 32;
 const GIVE_BACK_MAX: Duration = Duration::from_secs(60);
 
@@ -320,7 +322,13 @@ impl Room {
                 continue;
             };
             self.session.succeeded();
-            let roster = self.session.carrier.directory().current();
+            // A roster from before the fleet grew would make too little of the room.
+            let directory = self.session.carrier.directory();
+            let generation = directory.generation();
+            if signed.len() > shelf_net::room::sample(&directory.current(), &nonce).len() {
+                let _ = timeout(ROSTER_WAIT, directory.changed(generation)).await;
+            }
+            let roster = directory.current();
             let check = move || {
                 (Vacancy::proved(&roster, &nonce, &signed), full_holders(&roster, &nonce, &signed))
             };
