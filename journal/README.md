@@ -12,6 +12,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [ring-points](ring-points.md): Scale ring points by the network's usual capacity.
 - [guards-hold-nothing](guards-hold-nothing.md): Guards store no blocks.
 - [repair](repair.md): Holders compare digests and pull missing copies.
+- [last-copies](last-copies.md): A last copy is always repaired, within a budget for each operator.
 - [repair-queue](repair-queue.md): Which of the repair queue's special rules are worth keeping.
 - [changing-in-place](changing-in-place.md): Resize and move a server without handing its blocks over.
 

@@ -26,3 +26,17 @@ The argument above shows that no wait covers every publish. But nearly all publi
 **Tests.** In `repair::retiring`: `a_block_has_three_copies_while_its_signers_are_unharmed` and `signers_give_up_their_surplus_copies_once_the_key_must_have_come`. The first was the expected failure.
 
 **Left.** A publish that seals for longer than the wait, a signer that restarts meanwhile, and a store that is three fifths full. So the simulator's check keeps its excuse. Test: `known_bug_k30_so_it_has_when_the_seals_take_longer_than_the_signers_wait`.
+
+## The client checks again
+
+The signers' wait left long seals, restarts and full stores. All three are one case: a disk is lost between a seal and the key, and it does not matter whose.
+
+**Fix.** After the seals, the client checks each stripe that it asked to seal over 30 s ago, and seals it again if a copy is missing. If that fails, so does the publish. It makes one pass, so it ends. A check's answer is about 25 bytes, and a seal's has 72 signatures.
+
+**What failed.** I first counted from when the receipts arrived. On `pocket`, holders sign all of a file's stripes in the first seconds, and the receipts take 44 s to come down: 13 stripes were short at the key.
+
+**Cost.** Couriers hear the names of such stripes a second time.
+
+**Left.** A disk that is lost after a stripe's last seal or check: the last 30 s, or the length of the pass. No protocol can close that.
+
+**Test.** `repair::retiring::a_disk_that_is_lost_during_long_seals_costs_no_copy_at_the_key` replaces the expected failure, which had no client.

@@ -23,6 +23,8 @@ pub struct Status {
     pub remains: usize,
     /// What a retiring server has yet to hand over, in words.
     pub waits: Vec<String>,
+    /// Why its blocks are among that.
+    pub delays: Vec<String>,
     /// Set while a guard still has blocks from version 0.2.
     pub drain: Option<DrainProgress>,
 }

@@ -24,12 +24,12 @@ use crate::{
 const CALL_CONNECTIONS_MAX: usize = 8192;
 
 /// The kinds of the holder's calls, of repair's, and of those about notices, parcels and picks.
-const BLOCK_CALLS: [RangeInclusive<u8>; 7] =
-    [10..=19, 50..=59, 60..=69, 70..=79, 100..=100, 103..=103, 115..=115];
-/// A guard hands in the blocks that it held before, and says whether it has any left, and which.
+const BLOCK_CALLS: [RangeInclusive<u8>; 8] =
+    [10..=19, 50..=59, 60..=69, 70..=79, 100..=100, 103..=103, 115..=115, 131..=131];
+/// A guard hands in the blocks that it held before, and says whether it has any left.
 const DRAIN: u8 = 57;
 /// Holders that know of no feed also ask it for the notices that it had.
-const DRAINING: [u8; 5] = [58, 62, 63, 77, 100];
+const DRAINING: [u8; 4] = [58, 62, 63, 100];
 
 /// Whether this server answers a call of this kind from `peer`. Calls about blocks run between
 /// holders only, because a guard could match them to its clients (R10).

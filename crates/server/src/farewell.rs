@@ -14,7 +14,7 @@ use shelf_net::{
 };
 use tokio::time::sleep;
 
-use crate::{Node, holder::Holder, repair::Repair, retirement::Wait};
+use crate::{Node, holder::Holder, retirement::Wait};
 
 /// `server retire` waits this long for a steward that is down.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -43,7 +43,6 @@ impl Call for HasRetired {
 pub(crate) struct Leaver {
     node: Arc<Node>,
     holder: Arc<Holder>,
-    repair: Arc<Repair>,
     blocks: Wait,
     unreadable: Wait,
     retired: Gauge,
@@ -53,7 +52,6 @@ impl Leaver {
     pub(crate) fn start(
         node: Arc<Node>,
         holder: Arc<Holder>,
-        repair: Arc<Repair>,
         router: &mut Router,
         registry: &mut Registry,
     ) -> Arc<Self> {
@@ -62,7 +60,7 @@ impl Leaver {
         registry.register("retired", help, retired.clone());
         let blocks = node.retirement.wait_for("blocks still wait for three other holders");
         let unreadable = node.retirement.wait_for("blocks cannot be read from the disk");
-        let this = Arc::new(Self { node, holder, repair, blocks, unreadable, retired });
+        let this = Arc::new(Self { node, holder, blocks, unreadable, retired });
         let asked = this.clone();
         router.route::<HasRetired>(move |_, HasRetired| ready(asked.has_retired()));
         this.node.host.spawn(Pool::Work, this.clone().say_farewell());
@@ -72,7 +70,10 @@ impl Leaver {
     /// Counts afresh, so that nobody is told of a retirement on an old count.
     pub(crate) fn waits(&self) -> Vec<String> {
         let store = self.holder.store();
-        self.blocks.set(store.len().saturating_sub(self.repair.remains()));
+        if !self.node.retirement.has_begun() {
+            return Vec::new();
+        }
+        self.blocks.set(store.len().saturating_sub(self.holder.unsaved_len()));
         self.unreadable.set(store.unlisted());
         self.node.retirement.waits()
     }

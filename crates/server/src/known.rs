@@ -1,204 +1,136 @@
-//! Does the network know this stripe?
+//! Asks which operators have a block, before a copy that nobody has paid for is stored.
 //!
-//! A copy that nobody has paid for is stored only if it does. The word of the copy's source does
-//! not count, so no one operator can bring in a stripe. Houses play no part, because a saved stripe
-//! may be left in only one. Cheap questions come first, and settle nearly every block.
+//! One operator's word never shows that the network knows a block, since it may have invented it.
+//! The rightful holders are asked first, and settle nearly every block.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
-use futures::{
-    StreamExt,
-    future::join_all,
-    stream::{BoxStream, FuturesUnordered},
-};
-use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
+use futures::{Stream, StreamExt, stream::FuturesUnordered};
 use shelf_format::{BlockAddress, COLUMNS, DATA_COLUMNS, StripeName};
 use shelf_net::{
-    roster::{House, Member, Operator},
-    rpc::{CallError, Peers},
+    placement,
+    roster::{Member, Operator},
+    rpc::Peers,
 };
 
 use crate::{
-    Node,
-    holder::calls::{HOLDINGS_MAX, Has, Held, Holdings},
+    Node, displaced,
+    holder::calls::{HOLDINGS_MAX, Held, Holdings},
 };
 
-/// How many columns of a stripe to ask one other operator about, and how many it takes.
-const SAMPLES: [(usize, usize); 2] = [(3, 3), (8, 6)];
-/// If the samples fail, the stripe must be decodable, with this many columns at other operators.
-const INDEPENDENT_COLUMNS_MIN: usize = 4;
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// A block, and an operator that says it has it.
-pub type Claim = (BlockAddress, Operator);
+/// A way to ask who has copies that are held at least as `least`.
+pub struct Inquiry<'a> {
+    pub node: &'a Arc<Node>,
+    pub peers: &'a Peers,
+    pub least: Held,
+}
 
-/// A way to ask other servers what they hold.
-pub trait LookUp {
-    /// The blocks that one of the candidates chosen by `whom` says it has.
-    fn held(
+/// Whom to ask about a block.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reach {
+    Rightful,
+    /// Its candidates, and the servers that are known to have displaced copies near it.
+    Candidates,
+    /// The same, after asking all holders where they have displaced copies.
+    Displaced,
+}
+
+/// The operators that have each block.
+type Owners = BTreeMap<BlockAddress, BTreeSet<Operator>>;
+
+impl<'a> Inquiry<'a> {
+    /// Those of `blocks` that no other operator than that of `source` says it has.
+    pub async fn unseconded(
         &self,
-        addresses: Vec<BlockAddress>,
-        whom: Whom,
-    ) -> impl Future<Output = BTreeSet<BlockAddress>> + Send;
-
-    /// The claims of every server that may have one of the blocks, as they come in.
-    fn claims(&self, addresses: Vec<BlockAddress>) -> BoxStream<'_, Vec<Claim>>;
-}
-
-/// The server that a copy comes from.
-#[derive(Clone, Copy)]
-pub struct Source(pub Member);
-
-/// Which of a block's candidates to ask.
-#[derive(Clone, Copy)]
-pub enum Whom {
-    /// The first that another operator runs.
-    FirstBut(Operator),
-    /// The first that is not in this house.
-    FirstOutside(House),
-    All,
-}
-
-impl Source {
-    /// Those of `blocks` that it may have invented. `secret` chooses the samples.
-    pub async fn invented(
-        self,
-        mut blocks: Vec<BlockAddress>,
-        look_up: &impl LookUp,
-        secret: &[u8; 32],
-    ) -> Vec<BlockAddress> {
-        let stripes = |left: &[BlockAddress]| BTreeSet::from_iter(left.iter().map(|it| it.stripe));
-        let other = Whom::FirstBut(self.0.operator);
-        let held = look_up.held(blocks.clone(), other).await;
-        blocks.retain(|address| !held.contains(address));
-        for (asked, needed) in SAMPLES {
-            let sample = |stripe| secret_order(secret, stripe).into_iter().take(asked);
-            let samples = stripes(&blocks).into_iter().flat_map(sample).collect();
-            let held = look_up.held(samples, other).await;
-            blocks.retain(|it| sample(it.stripe).filter(|it| held.contains(it)).count() < needed);
-        }
-        let mut answers = look_up.claims(stripes(&blocks).into_iter().flat_map(columns).collect());
-        let mut claims = BTreeSet::new();
-        while !blocks.is_empty()
-            && let Some(answer) = answers.next().await
-        {
-            let news = BTreeSet::from_iter(answer.iter().map(|(address, _)| address.stripe));
-            claims.extend(answer);
-            blocks.retain(|it| {
-                !news.contains(&it.stripe)
-                    || !self.is_seconded(*it, &claims) && !self.is_readable(it.stripe, &claims)
-            });
+        mut blocks: BTreeSet<BlockAddress>,
+        source: &Member,
+    ) -> BTreeSet<BlockAddress> {
+        let roster = self.node.directory.current();
+        // Where the source's copy is displaced, the others are likely to be.
+        let is_placed =
+            |it: &BlockAddress| placement::allows(roster.ring(), it.position(), &source.id());
+        let widest =
+            if blocks.iter().all(is_placed) { Reach::Candidates } else { Reach::Displaced };
+        for reach in [Reach::Rightful, widest] {
+            if blocks.is_empty() {
+                break;
+            }
+            let mut claims = self.claims(blocks.iter().copied().collect(), reach).await;
+            while !blocks.is_empty()
+                && let Some((operator, held)) = claims.next().await
+            {
+                blocks.retain(|it| operator == source.operator || !held.contains(it));
+            }
         }
         blocks
     }
 
-    /// Whether `claims` show a stripe that can be decoded, and that others have a part of.
-    pub fn is_readable(self, stripe: StripeName, claims: &BTreeSet<Claim>) -> bool {
-        let held = columns(stripe).filter(|it| operators(*it, claims).next().is_some());
-        let seconded = columns(stripe).filter(|it| self.is_seconded(*it, claims));
-        // Guards from version 0.2 may have the other half.
-        let needed = if self.0.house == House::Guard { DATA_COLUMNS / 2 } else { DATA_COLUMNS };
-        held.count() >= needed && seconded.count() >= INDEPENDENT_COLUMNS_MIN
-    }
-
-    fn is_seconded(self, address: BlockAddress, claims: &BTreeSet<Claim>) -> bool {
-        operators(address, claims).any(|operator| operator != self.0.operator)
-    }
-}
-
-impl Whom {
-    /// The chosen ones, in the order given.
-    pub fn among<'a>(self, candidates: impl IntoIterator<Item = &'a Member>) -> Vec<&'a Member> {
-        let mut candidates = candidates.into_iter();
-        match self {
-            Self::FirstBut(except) => Vec::from_iter(candidates.find(|it| it.operator != except)),
-            Self::FirstOutside(house) => Vec::from_iter(candidates.find(|it| it.house != house)),
-            Self::All => candidates.collect(),
-        }
-    }
-}
-
-/// [`LookUp::claims`] of copies that are held at least as `least`.
-pub fn claims<'a>(
-    node: &Node,
-    peers: &'a Peers,
-    addresses: Vec<BlockAddress>,
-    least: Held,
-    limit: Duration,
-) -> BoxStream<'a, Vec<Claim>> {
-    claims_by(node, peers, addresses, least, limit, |holder| holder.operator)
-}
-
-/// Like [`claims`], with each holder's word counted as that of the operator that `speaker` gives.
-pub fn claims_by<'a>(
-    node: &Node,
-    peers: &'a Peers,
-    addresses: Vec<BlockAddress>,
-    least: Held,
-    limit: Duration,
-    speaker: impl Fn(&Member) -> Operator,
-) -> BoxStream<'a, Vec<Claim>> {
-    let (roster, mut questions) = (node.directory.current(), BTreeMap::new());
-    for address in addresses {
-        for holder in node.displaced.places(&roster, address.position()) {
-            questions.entry(holder.id()).or_insert((*holder, Vec::new())).1.push(address);
-        }
-    }
-    let answers = FuturesUnordered::new();
-    for (holder, addresses) in questions.into_values() {
-        if !peers.is_suspect(&holder.id()) {
-            let operator = speaker(&holder);
-            answers.push(async move {
-                let said = holdings(peers, &holder, &addresses, limit).await.unwrap_or_default();
-                let held = addresses.into_iter().zip(said).filter(|(_, held)| *held >= least);
-                held.map(|(address, _)| (address, operator)).collect()
-            });
-        }
-    }
-    answers.boxed()
-}
-
-/// One holder's word on each block, or `None` if it gives none.
-pub async fn holdings(
-    peers: &Peers,
-    holder: &Member,
-    addresses: &[BlockAddress],
-    limit: Duration,
-) -> Option<Vec<Held>> {
-    let (to, mut said) = (&holder.contact, Vec::new());
-    for chunk in addresses.chunks(HOLDINGS_MAX) {
-        match peers.call(to, &Holdings(chunk.to_vec()), limit).await {
-            Ok(held) if held.len() == chunk.len() => said.extend(held),
-            // Version 0.4 answers for one block at a time.
-            Err(CallError::Unsupported) => {
-                let calls = Vec::from_iter(chunk.iter().map(|it| Has { address: *it }));
-                let mut answers = Vec::new();
-                answers.extend(calls.iter().map(|call| peers.call(to, call, limit)));
-                for held in join_all(answers).await {
-                    said.push(held.ok()?);
+    /// Whether two operators have the block, or its stripe can be decoded without any one of them.
+    /// Whoever brought such a stripe in has paid, or has been charged, for 16 of its columns.
+    pub async fn is_known(&self, address: BlockAddress) -> bool {
+        let (stripe, mut owners) = (Vec::from_iter(columns(address.stripe)), Owners::new());
+        for (addresses, reach) in [
+            (vec![address], Reach::Rightful),
+            (stripe.clone(), Reach::Rightful),
+            (stripe, Reach::Displaced),
+        ] {
+            let mut claims = self.claims(addresses, reach).await;
+            while let Some((operator, held)) = claims.next().await {
+                held.into_iter().for_each(|it| _ = owners.entry(it).or_default().insert(operator));
+                if owners.get(&address).is_some_and(|it| it.len() > 1) || needs_nobody(&owners) {
+                    return true;
                 }
             }
-            _ => return None,
         }
+        false
     }
-    Some(said)
+
+    /// Each server's operator, and which of the blocks it has, as the answers come in.
+    pub async fn claims(
+        &self,
+        addresses: Vec<BlockAddress>,
+        reach: Reach,
+    ) -> impl Stream<Item = (Operator, Vec<BlockAddress>)> + Unpin + use<'a> {
+        let &Self { node, peers, least } = self;
+        if reach == Reach::Displaced {
+            displaced::refresh(node).await;
+        }
+        let (roster, mut questions) = (node.directory.current(), BTreeMap::new());
+        for address in addresses {
+            for holder in match reach {
+                Reach::Rightful => placement::holders(roster.ring(), address.position()),
+                _ => node.displaced.places(&roster, address.position()),
+            } {
+                questions.entry(holder.id()).or_insert((*holder, Vec::new())).1.push(address);
+            }
+        }
+        questions.retain(|id, _| !peers.is_suspect(id));
+        let ask = |(holder, addresses): (Member, Vec<_>)| async move {
+            let call = Holdings(addresses);
+            let said = peers.call(&holder.contact, &call, CALL_TIMEOUT).await.unwrap_or_default();
+            let held = call.0.into_iter().zip(said).filter(|(_, held)| *held >= least);
+            (holder.operator, Vec::from_iter(held.map(|it| it.0)))
+        };
+        FuturesUnordered::from_iter(questions.into_values().map(ask))
+    }
 }
+
+const _: () = assert!(COLUMNS <= HOLDINGS_MAX);
 
 /// Every block of a stripe.
 pub fn columns(stripe: StripeName) -> impl Iterator<Item = BlockAddress> {
     (0..COLUMNS as u8).map(move |column| BlockAddress { stripe, column })
 }
 
-fn operators(address: BlockAddress, claims: &BTreeSet<Claim>) -> impl Iterator<Item = Operator> {
-    let all = (address, Operator([0; 4]))..=(address, Operator([u8::MAX; 4]));
-    claims.range(all).map(|(_, operator)| *operator)
-}
-
-/// A stripe's columns in an order that nobody else knows, and that asking again does not change.
-fn secret_order(secret: &[u8; 32], stripe: StripeName) -> Vec<BlockAddress> {
-    let mut order: Vec<_> = columns(stripe).collect();
-    order.shuffle(&mut StdRng::from_seed(blake3::keyed_hash(secret, &stripe.0).into()));
-    order
+/// Whether one stripe's columns are enough to decode it, whichever operator is left out.
+fn needs_nobody(owners: &Owners) -> bool {
+    let mut sole = BTreeMap::<_, usize>::new();
+    owners.values().filter(|it| it.len() == 1).for_each(|it| *sole.entry(it).or_default() += 1);
+    owners.len() - sole.into_values().max().unwrap_or(0) >= DATA_COLUMNS
 }

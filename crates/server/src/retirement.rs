@@ -48,7 +48,7 @@ impl Retirement {
             UNCOUNTED => Some(format!("some {what}")),
             left => Some(format!("{left} {what}")),
         };
-        self.waits.lock().iter().filter(|_| self.has_begun()).filter_map(line).collect()
+        self.waits.lock().iter().filter_map(line).collect()
     }
 }
 

@@ -20,7 +20,7 @@ use crate::{
     fitness::Fitness,
     holder::{Holder, Space},
     relay::{Answers, Relay},
-    repair::{Repair, drain::Drainer},
+    repair::{Charge, Repair, drain::Drainer},
     usage::{self, Usage},
 };
 
@@ -77,9 +77,8 @@ impl Server {
         let courier = Courier::new(node.clone(), &mut registry);
         let relay = Relay::new(node.clone(), wrap(courier.clone()), &mut registry);
         let repair = Repair::start(node.clone(), holder.clone(), &mut router, &mut registry);
-        let drainer = Drainer::start(node.clone(), holder.clone(), &mut router);
-        let leaver =
-            Leaver::start(node.clone(), holder.clone(), repair.clone(), &mut router, &mut registry);
+        let drainer = Drainer::start(repair.clone(), &mut router);
+        let leaver = Leaver::start(node.clone(), holder.clone(), &mut router, &mut registry);
         crate::notices::start(&node, notices, &mut router, &mut registry);
         crate::depot::route(node.clone(), holder.store().is_empty(), &mut router);
         crate::gossip::start(&node, &mut router);
@@ -130,6 +129,11 @@ impl Server {
         self.parts.status()
     }
 
+    /// The copies that it has taken on one operator's word.
+    pub fn charges(&self) -> Vec<Charge> {
+        self.parts.repair.charges()
+    }
+
     /// Hands every block over. Each leaves only once three other servers have signed for it.
     pub fn retire(&self) {
         self.parts.retire();
@@ -160,8 +164,9 @@ impl Parts {
             publish_room: holder.room(Space::Open),
             disk: holder.disk_state(),
             retiring: holder.is_retiring(),
-            remains: self.repair.remains(),
+            remains: if holder.is_retiring() { holder.unsaved_len() } else { 0 },
             waits: self.leaver.waits(),
+            delays: self.repair.delays(),
             drain: self.drainer.progress(),
         }
     }
@@ -174,7 +179,6 @@ impl Parts {
 
     fn retire(&self) {
         self.holder.retire();
-        self.repair.hand_over_all(self.drainer.clone());
         self.node.retirement.begin();
     }
 }

@@ -86,6 +86,7 @@ mod tests {
             stewards_heard: Vec::new(),
             applications: 0,
             usage: Some(usage(now)),
+            unpaid: Vec::new(),
             days: days.iter().copied().map(usage).collect(),
         }
     }

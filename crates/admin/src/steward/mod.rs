@@ -13,6 +13,7 @@ mod second;
 mod seeding;
 mod status;
 mod succession;
+mod unpaid;
 
 use std::{io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 

@@ -25,6 +25,7 @@ use super::{
     orders::{front_page_name, pass_id},
     remote::Remote,
     succession::command_for,
+    unpaid::UnpaidStatus,
 };
 use crate::volunteer::rough_rate;
 
@@ -53,6 +54,7 @@ struct Status {
     room: Option<Outlook>,
     /// By house, in bytes a second.
     bandwidth: BTreeMap<House, Outlook>,
+    unpaid: Vec<UnpaidStatus>,
     /// What to do.
     next: Vec<String>,
     steward_cards: Vec<StewardStatus>,
@@ -154,11 +156,13 @@ impl Status {
             front_page: roster.front_page().map(front_page_name),
             room: Outlook::of_room(report),
             bandwidth: House::ALL.into_iter().filter_map(lanes).collect(),
+            unpaid: report.unpaid.iter().map(UnpaidStatus::new).collect(),
             next: Vec::new(),
             steward_cards: steward_cards.collect(),
             passes: passes.collect(),
             servers,
         };
+        status.problems.extend(status.unpaid.iter().filter_map(UnpaidStatus::problem));
         if status.is_steward && status.caught_up {
             status.next = [status.needs(), open_decisions(directory, me)].concat();
         }
@@ -243,6 +247,7 @@ impl Status {
         }
         let room = self.room.map(|room| outlook(&room, |bytes| ByteSize(bytes).to_string()));
         writeln!(text, "room      {}", room.as_deref().unwrap_or("not measured yet"))?;
+        self.unpaid.iter().try_for_each(|it| writeln!(text, "unpaid    {it}"))?;
         writeln!(text, "overdue   {} present servers do not answer this steward", self.missing)?;
         writeln!(text, "front     {}", self.front_page.as_deref().unwrap_or("no front page"))?;
         for PassStatus { id, state } in &self.passes {

@@ -22,7 +22,7 @@ use shelf_server::{
     control::{Inspect, Retire},
     fitness::CUT_OFF,
     holder::DiskState,
-    repair::drain::DrainProgress,
+    repair::{alarm, drain::DrainProgress},
 };
 use shelf_store::SLOT_BYTES;
 use tokio::time::{Instant, sleep};
@@ -83,7 +83,23 @@ impl Report {
                  run `lanternshelf server resize`",
             ),
         ];
-        alarms.into_iter().filter_map(|(is_raised, text)| is_raised.then_some(text)).collect()
+        let alarms = alarms.into_iter().chain(alarm::ALL.map(|(name, text)| (is_set(name), text)));
+        alarms.filter_map(|(is_raised, text)| is_raised.then_some(text)).collect()
+    }
+
+    /// What a retiring server still waits for, and why.
+    fn retirement(&self) -> Vec<String> {
+        let Status { house, waits, delays, drain, .. } = &self.status;
+        let why = match (house, drain) {
+            (None, _) => vec!["the stewards do not list this server, so others take nothing from it. `lanternshelf server check` says why".to_owned()],
+            (_, Some(DrainProgress { left, without_room })) => vec![format!(
+                "a guard removes its blocks only at the end: {left} are left to hand over, and the holders have no room for {without_room}"
+            )],
+            (_, None) => delays.clone(),
+        };
+        // The line about blocks is the first.
+        let why = why.iter().filter(|_| !waits.is_empty()).map(|it| format!("  {it}"));
+        waits.iter().take(1).cloned().chain(why).chain(waits.iter().skip(1).cloned()).collect()
     }
 }
 
@@ -113,7 +129,8 @@ impl Folder {
         let (mut was_done, mut give_up_at) = (false, Instant::now() + UNREADABLE_WAIT);
         loop {
             sleep(RETIRE_POLL).await;
-            let Report { status, metrics, .. } = self.status(machine).await?;
+            let report = self.status(machine).await?;
+            let Report { status, metrics, .. } = &report;
             if !status.retiring {
                 bail!("the server is no longer retiring. Run this command again");
             }
@@ -132,21 +149,11 @@ impl Folder {
             // Twice, in case a write was already on its way to the disk.
             let is_done = status.waits.is_empty() && gauge("retired") != Some(0);
             if std::mem::replace(&mut was_done, is_done) && was_done {
-                return finish_retiring(&status);
-            }
-            // A guard removes no block until it has handed over all that it can.
-            let waiting = status.drain.map_or(waiting, |it| it.left);
-            let stranded = gauge("repair_stranded_blocks");
-            if waiting > 0 && stranded >= Some(waiting as u64) {
-                bail!(
-                    "no other server takes the last {waiting} blocks, because those that answer \
-                     have too little of their stripes. They may be of unfinished uploads, or of \
-                     files whose other holders are down or lost. All other blocks are handed \
-                     over. The server keeps trying: keep its folder, and tell the stewards"
-                );
+                return finish_retiring(status);
             }
             if !status.waits.is_empty() && next_report <= Instant::now() {
-                status.waits.iter().for_each(|wait| eprintln!("{wait}"));
+                report.retirement().iter().for_each(|line| eprintln!("{line}"));
+                report.alarms().iter().for_each(|alarm| eprintln!("ALARM: {alarm}"));
                 next_report = Instant::now() + RETIRE_REPORT_INTERVAL;
             }
         }
@@ -254,6 +261,7 @@ impl fmt::Display for Report {
                 )?,
             }
         }
+        self.retirement().iter().try_for_each(|line| writeln!(f, "Retiring {line}"))?;
         let (sent, received) = (ByteSize(self.bytes_sent), ByteSize(self.bytes_received));
         writeln!(f, "Traffic  {sent} sent and {received} received since it started")?;
         let disk = match disk {

@@ -135,10 +135,15 @@ impl Copies {
         self.find(|counts| columns(counts) >= DATA_COLUMNS)
     }
 
-    /// Whether a seal could put back what is missing. Holders take such copies only if the
-    /// middles have four of its columns, which four blocks with all their copies show.
+    /// Whether a seal could put back what is missing. Holders take such copies only if the stripe
+    /// can be decoded without any one operator, which columns with two copies show.
     pub(super) fn can_seal(&self) -> Finding {
-        self.find(|counts| columns(counts) >= DATA_COLUMNS && full_columns(counts) >= 4)
+        self.find(|counts| counts.iter().filter(|it| **it > 1).count() >= DATA_COLUMNS)
+    }
+
+    /// Whether every copy was seen.
+    pub(super) fn is_whole(&self) -> bool {
+        full_columns(self.seen()) == COLUMNS
     }
 
     /// Whether five copies in six were seen. Losing so few keeps no stripe from being sealed.

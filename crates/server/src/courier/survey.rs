@@ -19,7 +19,7 @@ use super::gather::{Gatherer, READ_CALL_MAX};
 use crate::{
     displaced,
     holder::calls::{Has, Held, PickRandomizers},
-    known::{self, columns},
+    known::{Inquiry, Reach, columns},
 };
 
 /// A pick draws on up to this many holders at once, so that no one of them chooses it all.
@@ -140,9 +140,9 @@ async fn is_disowned(
 /// Whether another operator has saved some of the stripe, which newcomers to the ring may lack.
 async fn is_saved_elsewhere(gatherer: &Gatherer, source: &Member, stripe: StripeName) -> bool {
     let Gatherer { node, peers, .. } = gatherer;
-    displaced::refresh(node).await;
-    let claims = known::claims(node, peers, columns(stripe).collect(), Held::Saved, READ_CALL_MAX);
-    claims.any(async |them| them.iter().any(|(_, operator)| *operator != source.operator)).await
+    let inquiry = Inquiry { node, peers, least: Held::Saved };
+    let claims = inquiry.claims(columns(stripe).collect(), Reach::Displaced).await;
+    claims.any(async |(operator, held)| operator != source.operator && !held.is_empty()).await
 }
 
 /// For each column, how many operators say that they hold it, and how many more might.

@@ -18,7 +18,6 @@ mod write_backs;
 mod young;
 
 use std::{
-    collections::BTreeSet,
     io::ErrorKind,
     ops::RangeInclusive,
     sync::{
@@ -90,8 +89,6 @@ pub struct Holder {
     write_backs: Mutex<WriteBacks>,
     reservations: Mutex<Reservations>,
     shares: Shares,
-    /// Picks the columns that [`admission`] samples.
-    secret: [u8; 32],
     /// Stripes whose voucher has been checked.
     paid: Mutex<Expiring<StripeName, ()>>,
     /// The positions that it has lately signed sealed receipts for, and when.
@@ -108,9 +105,8 @@ impl Holder {
     /// Starts the holder's tasks, which end when it is dropped.
     pub fn new(node: Arc<Node>, store: Arc<Store>, registry: &mut Registry) -> Arc<Self> {
         let (writes, queue) = mpsc::channel(commit::QUEUE_MAX);
-        let grace = node.directory.network().grace;
+        let (grace, rng) = (node.directory.network().grace, node.host.rng());
         let holder = Arc::new(Self {
-            secret: node.host.random(),
             node,
             store,
             writes,
@@ -136,7 +132,7 @@ impl Holder {
         }
         holder.take_stock();
         holder.node.host.spawn(Pool::Work, commit::run(Arc::downgrade(&holder), queue));
-        holder.node.host.spawn(Pool::Work, watchdog::run(Arc::downgrade(&holder)));
+        holder.node.host.spawn(Pool::Work, watchdog::run(Arc::downgrade(&holder), rng));
         holder
     }
 
@@ -177,7 +173,6 @@ impl Holder {
         if unsaved.is_leaving(position) || !self.store.contains_at(position) {
             return false;
         }
-        unsaved.doubted.remove(&position);
         if let Some(address) = unsaved.clear(position) {
             let new = self.tracks_reuse(&address).then_some(address.stripe);
             self.randomizers.lock().note_saved(position, new, self.wait_for_release());
@@ -192,24 +187,6 @@ impl Holder {
         let signed_at = *self.sealed.lock().get(&position)?;
         (self.is_retiring() || self.room(Space::Open) > self.reserve(Space::Open))
             .then(|| signed_at + sealing_time(self.node.directory.network().grace))
-    }
-
-    /// Begins to ask whether these permanent copies were ever saved. Vouching for one ends that.
-    pub fn doubt(&self, positions: BTreeSet<u64>) {
-        self.unsaved.lock().doubted = positions;
-    }
-
-    /// Lets a copy give way again, if it is still [in doubt](Self::doubt). Says whether it does.
-    pub fn unsave(&self, address: BlockAddress) -> bool {
-        let position = address.position();
-        let is_only_one = self.store.shared_positions(position..=position).is_empty();
-        let mut unsaved = self.unsaved.lock();
-        // A retiring holder counts such copies in another way.
-        is_only_one
-            && !self.is_retiring()
-            && self.sealed.lock().get(&position).is_none()
-            && self.store.contains_at(position)
-            && unsaved.mark_again(address, self.upload_due())
     }
 
     /// Starts reporting changes to their one listener. Those that it is too slow for are dropped.
@@ -275,7 +252,7 @@ impl Holder {
     }
 
     /// The slots that a write in `space` must leave empty.
-    fn reserve(&self, space: Space) -> usize {
+    pub(crate) fn reserve(&self, space: Space) -> usize {
         match space {
             Space::Open => (self.store.slots() * REPAIR_RESERVE_PERCENT).div_ceil(100),
             Space::Reserve => 0,

@@ -120,7 +120,7 @@ impl Holder {
         let _turn = self.shares.turn(peer, DiskWork::Write).await;
         let block = block.check().map_err(|_| Refusal::Malformed)?;
         let address = block.address;
-        let kept = self.keep_sent(block, peer, &reason, &nonce).await;
+        let kept = self.keep_sent(block, &reason, &nonce).await;
         kept.inspect_err(|_| _ = self.metrics.refused.inc())?;
         if matches!(reason, Reason::Seal(_)) {
             self.sealed.lock().insert(address.position(), Instant::now());

@@ -1,7 +1,7 @@
 //! The copies that no receipt or proof has vouched for, which give way when room is needed (R17).
 //!
 //! The marks live in memory only. So no disk shows them (R14), and a restart makes every copy
-//! permanent, until the other holders show that it was never saved.
+//! permanent. Nothing marks a permanent copy again (C3).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -27,8 +27,6 @@ pub struct Unsaved {
     queue: BTreeSet<(Due, u64)>,
     /// Being erased, so nothing may vouch for them.
     leaving: BTreeSet<u64>,
-    /// Permanent copies that may turn out to be unsaved, and that nothing has vouched for since.
-    pub doubted: BTreeSet<u64>,
     /// How many of the marked copies are still being written.
     arriving: usize,
     /// What [`Self::usable`] was before the commit that is under way.
@@ -42,15 +40,6 @@ impl Unsaved {
             self.set(address, Some(due));
             self.arriving += 1;
         }
-    }
-
-    /// Marks a copy that is on the disk, if it is doubted, and says whether it did.
-    pub fn mark_again(&mut self, address: BlockAddress, due: Instant) -> bool {
-        let is_marked = self.marks.len() < MARKS_MAX && self.doubted.remove(&address.position());
-        if is_marked {
-            self.set(address, Some(due));
-        }
-        is_marked
     }
 
     /// Puts a marked copy first in line. Any other is left alone.

@@ -9,7 +9,7 @@ use std::{
 };
 
 use futures::future::join;
-use rand::{SeedableRng, rngs::StdRng};
+use rand::rngs::StdRng;
 use shelf_net::roster::House;
 use tokio::time::{Instant, sleep};
 
@@ -25,10 +25,11 @@ const FAILED_PROBES_MAX: u32 = 3;
 const SAMPLES: usize = 8;
 
 /// Runs for as long as the holder lives.
-pub async fn run(holder: Weak<Holder>) {
+pub async fn run(holder: Weak<Holder>, rng: StdRng) {
     // Ticks since the probe's job was handed to a thread. It waits if other files hang them all.
     let (job_ticks, call_ticks) = (AtomicU32::new(0), AtomicU32::new(0));
-    join(tick(&holder, &job_ticks, &call_ticks), probe(&holder, &job_ticks, &call_ticks)).await;
+    join(tick(&holder, &job_ticks, &call_ticks), probe(&holder, &job_ticks, &call_ticks, rng))
+        .await;
 }
 
 /// `job_ticks` is 0 while no job waits.
@@ -49,10 +50,13 @@ async fn tick(holder: &Weak<Holder>, job_ticks: &AtomicU32, call_ticks: &AtomicU
     }
 }
 
-async fn probe(holder: &Weak<Holder>, job_ticks: &AtomicU32, call_ticks: &AtomicU32) {
-    let Some(secret) = holder.upgrade().map(|it| it.secret) else { return };
-    let (mut failed, mut rng) =
-        (0, StdRng::from_seed(blake3::derive_key("lanternshelf disk probes", &secret)));
+async fn probe(
+    holder: &Weak<Holder>,
+    job_ticks: &AtomicU32,
+    call_ticks: &AtomicU32,
+    mut rng: StdRng,
+) {
+    let mut failed = 0;
     loop {
         sleep(PROBE_PAUSE).await;
         let Some(holder) = holder.upgrade() else { return };

@@ -10,6 +10,8 @@ use shelf_format::{Block, BlockAddress, CheckedBlock};
 use shelf_net::{identity::ServerId, rpc::Call};
 use shelf_store::Summary;
 
+use super::Charge;
+
 /// Positions or addresses in one call.
 pub const LIST_MAX: usize = 2048;
 /// Ranges in one [`Digest`].
@@ -97,6 +99,14 @@ pub struct Rebuild(pub Vec<BlockAddress>);
 #[derive(Serialize, Deserialize)]
 pub struct Stranded(pub Vec<BlockAddress>);
 
+/// After a refusal: "Was that because my operator has used up its budget with you?"
+#[derive(Serialize, Deserialize)]
+pub struct IsOverBudget;
+
+/// Asks what a holder has charged to each operator. It tells only a steward.
+#[derive(Serialize, Deserialize)]
+pub struct ListCharges;
+
 /// Fetches blocks from a server that offered to [`Supply`] them. The reply covers as many of the
 /// first positions as the sender's cap allows.
 #[derive(Serialize, Deserialize)]
@@ -146,6 +156,8 @@ pub struct Drained {
     pub proofs: Vec<Option<[u8; 32]>>,
     /// Whether the holder has room outside its repair reserve.
     pub has_room: bool,
+    /// Whether the guard's operator has used up its budget here.
+    pub is_over_budget: bool,
     /// Whether it takes no blocks for now, because repair needs its bandwidth.
     pub is_busy: bool,
 }
@@ -153,10 +165,6 @@ pub struct Drained {
 /// Asks a guard whether it still has blocks from version 0.2. It names no block.
 #[derive(Serialize, Deserialize)]
 pub struct IsDraining;
-
-/// Asks a guard which of these it has. One with no blocks says `None`, so ask about none first.
-#[derive(Serialize, Deserialize)]
-pub struct StillHas(pub Vec<BlockAddress>);
 
 /// Takes every byte of the block to make, and is worthless for another server or another time.
 pub fn proof(block: &CheckedBlock, prover: &ServerId, nonce: &[u8; 32]) -> [u8; 32] {
@@ -186,7 +194,8 @@ calls! {
     59: Rebuild => Vec<bool>;
     75: Retiring => Option<Vec<bool>>;
     76: Twins => Vec<Option<BlockAddress>>;
-    77: StillHas => Option<Vec<bool>>;
     103: Stranded => ();
     115: TakeOver => Vec<bool>;
+    130: ListCharges => Vec<Charge>;
+    131: IsOverBudget => bool;
 }

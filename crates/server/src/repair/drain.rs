@@ -16,7 +16,7 @@ use std::{
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use shelf_format::{BlockAddress, CheckedBlock};
+use shelf_format::{COLUMNS, CheckedBlock};
 use shelf_net::{
     host::Pool,
     identity::ServerId,
@@ -28,15 +28,12 @@ use shelf_store::{Store, StoreError};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
-    calls::{BLOCKS_MAX, Drain, IsDraining, LIST_MAX, PROOFS_MAX, Prove, StillHas, proof},
+    Repair,
+    calls::{BLOCKS_MAX, Drain, IsDraining, PROOFS_MAX, Prove, proof},
     each,
     machine::{Cap, REPAIR_DEADLINE, back_off},
-    remains::{self, Fate},
 };
-use crate::{
-    Node,
-    holder::{Holder, calls::Held},
-};
+use crate::{Node, holder::Holder};
 
 /// Blocks in memory at once.
 const BATCH_BLOCKS: usize = 256;
@@ -51,13 +48,13 @@ const PROOFS_FRESH_FOR: Duration = Duration::from_secs(120);
 pub struct Drainer {
     node: Arc<Node>,
     holder: Arc<Holder>,
+    repair: Arc<Repair>,
     store: Arc<Store>,
     cap: Mutex<Cap>,
     started: Mutex<Instant>,
     left: AtomicUsize,
     without_room: AtomicUsize,
-    refused: AtomicUsize,
-    /// Set while no holder would take any of the blocks that are left, or the disk fails.
+    /// Set while the holders take none of the few blocks that are left, or the disk fails.
     is_stalled: AtomicBool,
 }
 
@@ -86,46 +83,32 @@ enum Standing {
     Refused,
 }
 
-/// Why a block still lacks three holders.
-#[derive(Clone, Copy, PartialEq)]
-enum Obstacle {
-    NoRoom,
-    /// Every candidate has answered, and some would not keep it.
-    Refused,
-    /// Holders are busy, silent or too few.
-    Delay,
-}
-
 /// A block, and what its candidates have said.
 type Pending = (CheckedBlock, BTreeMap<ServerId, Standing>);
 
 impl Drainer {
-    /// Answers [`IsDraining`] and [`StillHas`], and drains whenever this is a guard with anything to hand over.
-    pub fn start(node: Arc<Node>, holder: Arc<Holder>, router: &mut Router) -> Arc<Self> {
+    /// Answers [`IsDraining`], and drains whenever this is a guard with anything to hand over.
+    pub fn start(repair: Arc<Repair>, router: &mut Router) -> Arc<Self> {
+        let (node, holder) = (repair.node.clone(), repair.holder.clone());
         let store = holder.store().clone();
         let (started, left) = (Instant::now(), store.len().into());
         let cap = Mutex::new(Cap::new(started, node.limits.repair_budget()));
-        let (started, (without_room, refused, is_stalled)) = (started.into(), Default::default());
+        let (started, (without_room, is_stalled)) = (started.into(), Default::default());
         let drainer = Arc::new(Self {
             node,
             holder,
+            repair,
             store,
             cap,
             started,
             left,
             without_room,
-            refused,
             is_stalled,
         });
         let own = drainer.clone();
-        // Holders hold some repair back during a drain, so one with only remains that they turn down is none.
+        // Holders hold some repair back during a drain, so one that has stalled is none.
         let is_draining = move || !own.store.is_empty() && !own.is_stalled.load(Relaxed);
         router.route::<IsDraining>(move |_, _| ready(is_draining()));
-        let store = drainer.store.clone();
-        router.route::<StillHas>(move |_, StillHas(addresses)| {
-            let has = addresses.iter().take(LIST_MAX).map(|it| store.contains(it));
-            ready((!store.is_empty()).then(|| has.collect()))
-        });
         drainer.node.host.spawn(Pool::Work, drainer.clone().run());
         drainer
     }
@@ -135,12 +118,6 @@ impl Drainer {
         let (left, without_room) = (self.left.load(Relaxed), self.without_room.load(Relaxed));
         let has_blocks = !self.store.is_empty() || self.store.unlisted() > 0;
         (self.is_guard() && has_blocks).then_some(DrainProgress { left, without_room })
-    }
-
-    /// How many blocks the holders turn down for want of their stripes, if this is a guard.
-    pub(super) fn refused(&self) -> Option<usize> {
-        let is_stalled = self.is_stalled.load(Relaxed);
-        self.is_guard().then(|| if is_stalled { self.refused.load(Relaxed) } else { 0 })
     }
 
     fn is_guard(&self) -> bool {
@@ -200,13 +177,12 @@ impl Drainer {
         self.is_stalled.store(false, Relaxed);
         let mut left = self.blocking(|store| store.positions(..)).await;
         let (grace, mut tries) = (self.node.directory.network().grace, 0);
-        let (mut absent_since, mut has_warned) = (None, false);
         loop {
             let before = left.len();
             if self.is_guard() {
                 left = self.pass(&left).await;
                 if left.is_empty() {
-                    left = self.remove_all_but(left).await?;
+                    left = self.remove_proved().await?;
                 }
                 if left.is_empty() {
                     if self.store.unlisted() > 0 {
@@ -216,36 +192,20 @@ impl Drainer {
                 }
             }
             tries = if left.len() < before { 0 } else { tries + 1 };
-            let fates = if tries > 0 { self.fates(left.clone()).await } else { None };
-            let turned_down = self.refused.load(Relaxed) + self.without_room.load(Relaxed);
-            self.is_stalled.store(fates.is_some() && turned_down >= left.len(), Relaxed);
-            // Every holder must answer, and for a whole grace period, in case they were being refilled.
-            if fates.is_none_or(|fates| fates.contains(&Fate::Unknown)) {
-                absent_since = None;
-            } else if absent_since.get_or_insert_with(Instant::now).elapsed() >= grace {
-                // That nobody has their stripes does not show that these were never saved.
-                if !std::mem::replace(&mut has_warned, true) {
-                    log::warn!(
-                        "no holder takes the last {} blocks, as the network has too little of their stripes. They may be of unfinished uploads, or the last copies of saved files, so this guard keeps them and tries again",
-                        left.len()
-                    );
-                }
-                left = self.remove_all_but(left).await?;
-            }
+            // So few third copies could not use up the holders' reserve.
+            let is_few = left.len() <= COLUMNS.max(self.store.slots() / 50);
+            self.is_stalled.store(tries > 0 && is_few, Relaxed);
             // A pass reads all that is left, so a large store rests for long after one that did nothing.
             let rest = Duration::from_millis(if tries > 0 { left.len() as u64 * 10 } else { 0 });
-            // What nobody takes is offered ever more rarely.
-            let unwanted_for = absent_since.map_or(Duration::ZERO, |it| it.elapsed().min(PATIENCE));
-            sleep(back_off(grace, tries).max(rest.min(REPAIR_DEADLINE)).max(unwanted_for)).await;
+            sleep(back_off(grace, tries).max(rest.min(REPAIR_DEADLINE))).await;
         }
     }
 
-    /// Removes each block outside `left` that three holders prove now, and returns all that stay.
+    /// Removes each block that three holders prove now, and returns all that stay.
     /// Their earlier proofs may be days old, and they may have lost their disks since.
-    async fn remove_all_but(&self, left: Vec<u64>) -> Result<Vec<u64>, StoreError> {
+    async fn remove_proved(&self) -> Result<Vec<u64>, StoreError> {
         self.blocking(Store::relist_readable).await;
-        let mut handed_over = self.blocking(|store| store.positions(..)).await;
-        handed_over.retain(|position| left.binary_search(position).is_err());
+        let handed_over = self.blocking(|store| store.positions(..)).await;
         for batch in handed_over.chunks(BATCH_BLOCKS).map(<[u64]>::to_vec) {
             let blocks = self.blocking(move |store| read(store, &batch)).await;
             let mut proved = Vec::from_iter(blocks.iter().map(|it| it.address));
@@ -261,36 +221,19 @@ impl Drainer {
         Ok(left)
     }
 
-    async fn fates(&self, positions: Vec<u64>) -> Option<Vec<Fate>> {
-        let ask = async |holder: Member, addresses: Vec<BlockAddress>| {
-            let prove = Prove { addresses, nonce: self.node.host.random() };
-            let (call, peers) = (Drain { blocks: Vec::new(), prove }, self.node.peers.background());
-            let proofs = peers.call(&holder.contact, &call, CALL_TIMEOUT).await.ok()?.proofs;
-            Some(
-                proofs.iter().map(|it| if it.is_some() { Held::Saved } else { Held::No }).collect(),
-            )
-        };
-        if !self.is_guard() {
-            return None;
-        }
-        remains::fates(&self.node, &self.store, positions, ask).await
-    }
-
     /// Tries each block once, and returns those that still lack three holders.
     async fn pass(&self, positions: &[u64]) -> Vec<u64> {
-        let (mut left, mut without_room, mut refused) = (Vec::new(), 0, 0);
+        let (mut left, mut without_room) = (Vec::new(), 0);
         for (done, batch) in positions.chunks(BATCH_BLOCKS).enumerate() {
             let batch = batch.to_vec();
             let blocks = self.blocking(move |store| read(store, &batch)).await;
-            for (position, obstacle) in self.hand_over(blocks).await {
+            for (position, lacks_room) in self.hand_over(blocks).await {
                 left.push(position);
-                without_room += usize::from(obstacle == Obstacle::NoRoom);
-                refused += usize::from(obstacle == Obstacle::Refused);
+                without_room += usize::from(lacks_room);
             }
             let untried = positions.len().saturating_sub((done + 1) * BATCH_BLOCKS);
             self.left.store(left.len() + untried, Relaxed);
         }
-        self.refused.store(refused, Relaxed);
         if self.without_room.swap(without_room, Relaxed) == 0 && without_room > 0 {
             log::warn!(
                 "the holders have no room for {without_room} blocks. This guard keeps its store until room is added"
@@ -301,8 +244,8 @@ impl Drainer {
         left
     }
 
-    /// Returns the blocks that lack three holders.
-    async fn hand_over(&self, blocks: Vec<CheckedBlock>) -> Vec<(u64, Obstacle)> {
+    /// Returns the blocks that lack three holders, and whether that is for want of room.
+    async fn hand_over(&self, blocks: Vec<CheckedBlock>) -> Vec<(u64, bool)> {
         let roster = self.node.directory.current();
         let mut pending: Vec<Pending> =
             blocks.into_iter().map(|it| (it, BTreeMap::new())).collect();
@@ -340,17 +283,9 @@ impl Drainer {
         let unfinished = |item: &Pending| {
             let chosen = chosen(item);
             let proofs = chosen.iter().filter(|it| item.1[&it.id()] == Standing::Proved).count();
-            let any = |standing| item.1.values().any(|it| *it == standing);
-            // A block that all refuse reaches every candidate, so it meets any that is full.
-            let refusals = item.1.values().filter(|it| **it == Standing::Refused).count();
-            let obstacle = if chosen.len() < COPIES && any(Standing::Full) && refusals < COPIES {
-                Obstacle::NoRoom
-            } else if any(Standing::Refused) && !any(Standing::Later) {
-                Obstacle::Refused
-            } else {
-                Obstacle::Delay
-            };
-            (proofs < COPIES).then(|| (item.0.address.position(), obstacle))
+            let lacks_room =
+                chosen.len() < COPIES && item.1.values().any(|it| *it == Standing::Full);
+            (proofs < COPIES).then(|| (item.0.address.position(), lacks_room))
         };
         pending.iter().filter_map(unfinished).collect()
     }
@@ -381,13 +316,16 @@ impl Drainer {
         let Ok(reply) = reply else {
             return (holder.id(), all.into_iter().map(|it| (it, later)).collect());
         };
+        if reply.is_over_budget {
+            self.repair.refused.raise();
+        }
         let mut proofs = reply.proofs.into_iter();
         let judge = |(index, block, is_sent): (usize, CheckedBlock, bool)| {
             let standing = match proofs.next().flatten() {
                 Some(given) if given == proof(&block, &holder.id(), &nonce) => Standing::Proved,
                 _ if !reply.has_room => Standing::Full,
                 _ if reply.is_busy => later,
-                _ if is_sent => Standing::Refused,
+                _ if is_sent || reply.is_over_budget => Standing::Refused,
                 _ => Standing::Wants,
             };
             (index, standing)

@@ -9,6 +9,7 @@ use prometheus_client::{
 #[derive(Default)]
 pub struct Metrics {
     pub received: Counter,
+    pub charged: Counter,
     pub sent: Counter,
     pub decoded: Counter,
     pub beyond_repair: Counter,
@@ -19,7 +20,6 @@ pub struct Metrics {
     pub calls: Counter,
     pub backlog: Gauge,
     pub unsettled: Gauge,
-    pub stranded: Gauge,
 }
 
 impl Metrics {
@@ -27,6 +27,7 @@ impl Metrics {
         let (metrics, registry) = (Self::default(), registry.sub_registry_with_prefix("repair"));
         for (name, help, counter) in [
             ("blocks_received", "Blocks copied from other servers", &metrics.received),
+            ("charged_blocks", "Copies taken on one operator's word", &metrics.charged),
             ("blocks_sent", "Blocks copied to other servers", &metrics.sent),
             ("stripes_decoded", "Stripes decoded because a block had no copy", &metrics.decoded),
             ("stripes_beyond_repair", "Times a stripe had too few columns", &metrics.beyond_repair),
@@ -45,11 +46,6 @@ impl Metrics {
         for (name, help, gauge) in [
             ("backlog_blocks", "Blocks that this server has promised to fetch", &metrics.backlog),
             ("unsettled_segments", "Ring segments that wait for a survey", &metrics.unsettled),
-            (
-                "stranded_blocks",
-                "Blocks that nobody takes from a retiring server",
-                &metrics.stranded,
-            ),
         ] {
             registry.register(name, help, gauge.clone());
         }

@@ -2,26 +2,21 @@
 //!
 //! The [`machine`] holds all state and decides what to do and when. This file runs it: one task
 //! feeds it events, and carries out its [`jobs`]. [`serve`] answers other servers. The rules for a
-//! single block are in [`plan`].
+//! single block are in [`plan`], and [`budget`] bounds what one operator can have stored unpaid.
 
-mod admission;
+pub mod alarm;
+mod budget;
 pub mod calls;
 pub mod drain;
 mod jobs;
 mod machine;
 mod metrics;
 mod plan;
-mod remains;
 mod serve;
 mod survey;
 mod twins;
-mod unwanted;
 
-use std::{
-    ops::RangeInclusive,
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use futures::{
     FutureExt, StreamExt,
@@ -29,6 +24,7 @@ use futures::{
 };
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
+use rangemap::RangeInclusiveMap;
 use shelf_format::BlockAddress;
 use shelf_net::{
     host::Pool,
@@ -38,15 +34,17 @@ use shelf_net::{
 use shelf_store::{Store, Summary};
 use tokio::{
     sync::{Notify, Semaphore, mpsc},
-    time::{Instant, sleep_until},
+    time::{Instant, sleep, sleep_until},
 };
 
+pub use self::budget::{Charge, bucket};
 use self::{
+    alarm::Alarm,
+    budget::Budget,
     calls::{Intake, LIST_MAX, Need, Possession},
-    drain::Drainer,
     machine::{Event, Machine},
     metrics::Metrics,
-    unwanted::Unwanted,
+    plan::Delay,
 };
 use crate::{
     Node,
@@ -55,6 +53,10 @@ use crate::{
 };
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A retirement that has moved nothing for this long tries the unreadable slots again.
+const RELIST_PAUSE: Duration = Duration::from_secs(10);
+/// A peer of another version then counts as silent, since a liar can answer so for ever.
+const UPGRADE_TIME: Duration = Duration::from_secs(7 * 24 * 3600);
 /// Peers that one job calls at once.
 const FAN_OUT: usize = 32;
 
@@ -71,14 +73,14 @@ pub struct Repair {
     changed: Notify,
     /// Repair's own jobs share one blocking thread, and its answers two. The rest are for reads.
     job_thread: Semaphore,
-    /// Picks the columns that [`admission`] samples.
-    secret: [u8; 32],
-    /// Set once the holder retires.
-    counting: OnceLock<()>,
-    /// The permanent copies that [`remains`] has found to be of unfinished uploads.
-    remains: Mutex<remains::Count>,
-    unwanted: Unwanted,
-    has_started_empty: bool,
+    budget: Mutex<Budget>,
+    /// Why a retiring holder's blocks are still here, by the last survey of each range.
+    delays: Mutex<RangeInclusiveMap<u64, Delay>>,
+    /// The peers that answer that they speak another version, and since when.
+    other_versions: Mutex<BTreeMap<ServerId, Instant>>,
+    refusing: Alarm,
+    refused: Alarm,
+    lone_copy: Alarm,
 }
 
 impl Repair {
@@ -107,37 +109,42 @@ impl Repair {
             metrics: Metrics::new(registry),
             changed: Notify::new(),
             job_thread: Semaphore::new(1),
-            counting: OnceLock::new(),
-            remains: Mutex::default(),
-            unwanted: Unwanted::new(),
-            has_started_empty: holder.store().is_empty(),
-            secret: node.host.random(),
+            budget: Mutex::default(),
+            delays: Mutex::default(),
+            other_versions: Mutex::default(),
+            refusing: Alarm::start(&node, registry, alarm::REFUSING),
+            refused: Alarm::start(&node, registry, alarm::REFUSED),
+            lone_copy: Alarm::start(&node, registry, alarm::LONE_COPY),
             node,
             holder,
             peers,
         });
         serve::add_routes(&repair, router);
-        repair.node.host.spawn(Pool::Work, repair.clone().watch_unwanted());
-        repair.node.host.spawn(Pool::Work, repair.clone().find_unsaved());
+        repair.node.host.spawn(Pool::Work, repair.clone().hand_over_all());
         repair.node.host.spawn(Pool::Work, repair.clone().run(generation, repair.holder.changes()));
         repair
     }
 
-    /// Hands over the blocks of a holder that is retiring. Each is removed once three other servers
-    /// have proved that they hold it, so it is safe to switch off once only [`Self::remains`] are left.
-    pub fn hand_over_all(self: &Arc<Self>, drainer: Arc<Drainer>) {
-        self.handle(Event::Check([0..=u64::MAX].into()));
-        self.counting
-            .get_or_init(|| self.node.host.spawn(Pool::Work, self.clone().count_remains(drainer)));
+    /// Why a retiring holder still has blocks, in words.
+    pub fn delays(&self) -> Vec<String> {
+        let delays = self.delays.lock().clone().into_iter();
+        let mut delays = Vec::from_iter(delays.filter(|it| self.has_any(&it.0)).map(|it| it.1));
+        delays.sort_unstable_by(|a, b| b.cmp(a));
+        delays.dedup_by_key(|it| std::mem::discriminant(it));
+        delays.iter().map(Delay::to_string).collect()
     }
 
-    /// How many of a retiring holder's blocks are known to be of uploads that were never finished.
-    pub fn remains(&self) -> usize {
-        if self.holder.is_retiring() {
-            let counted = *self.remains.lock();
-            counted.left_among(self.store.len()) + self.holder.unsaved_len()
-        } else {
-            0
+    /// Once the holder retires, each block is removed when three other servers have proved it.
+    async fn hand_over_all(self: Arc<Self>) {
+        self.node.retirement.begun().await;
+        self.handle(Event::Check([0..=u64::MAX].into()));
+        loop {
+            let before = self.store.len();
+            sleep(RELIST_PAUSE).await;
+            if self.store.len() == before && self.store.unlisted() > 0 {
+                let readable = self.work(|repair| repair.store.relist_readable()).await;
+                self.handle(Event::Check(readable.into_iter().map(|it| it..=it).collect()));
+            }
         }
     }
 
@@ -209,7 +216,20 @@ impl Repair {
         limit: Duration,
     ) -> Result<C::Reply, CallError> {
         let contact = self.node.directory.current().admitted(&peer).map(|it| it.contact);
-        self.peers.call(&contact.ok_or(CallError::Unreachable)?, call, limit).await
+        let reply = self.peers.call(&contact.ok_or(CallError::Unreachable)?, call, limit).await;
+        let mut other_versions = self.other_versions.lock();
+        match reply {
+            Err(CallError::OtherVersion) => {
+                _ = other_versions.entry(peer).or_insert_with(Instant::now)
+            }
+            _ => _ = other_versions.remove(&peer),
+        }
+        reply
+    }
+
+    /// Whether the peer is waiting to be upgraded. Nothing is known of its blocks, and none is lost.
+    fn speaks_other_version(&self, peer: &ServerId) -> bool {
+        self.other_versions.lock().get(peer).is_some_and(|since| since.elapsed() < UPGRADE_TIME)
     }
 
     /// Whether a saved copy is here. Repair neither counts nor sends any other (R17).

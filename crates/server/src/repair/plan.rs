@@ -4,6 +4,7 @@
 //! block to the same server, which fetches it once (R13).
 
 use std::{
+    fmt,
     ops::{Range, RangeInclusive},
     sync::Arc,
 };
@@ -13,6 +14,7 @@ use shelf_net::{
     placement::{COPIES, PER_HOUSE},
     roster::{House, Member, Operator},
 };
+use tokio::time::Instant;
 
 use super::calls::{Intake, Need, Possession};
 
@@ -36,8 +38,6 @@ pub struct Candidate {
     operator: Operator,
     house: House,
     pub answer: Answer,
-    /// Whether it runs version 0.4, if that has been asked.
-    pub is_old: Option<bool>,
 }
 
 /// What a candidate has said.
@@ -45,6 +45,8 @@ pub enum Answer {
     NotAsked,
     /// Silence is no proof of loss (R5). Only leaving the roster starts repair.
     Silent,
+    /// It runs, and speaks another version. Unlike silence, that is never passed over.
+    OtherVersion,
     /// One state for each of the group's blocks.
     Given(Intake, Vec<State>),
 }
@@ -65,8 +67,6 @@ pub enum State {
 #[derive(Debug, PartialEq, Eq)]
 pub enum NextAction {
     Ask(Vec<usize>),
-    /// Find out whether this one [is old](Candidate::is_old).
-    AskVersion(usize),
     Offer(Vec<usize>, Need),
     /// Offer it as a move, in place of a retiring server's copy. A refusal leads to a fallback.
     HandOver(Vec<usize>),
@@ -77,6 +77,16 @@ pub enum NextAction {
         keepers: [usize; COPIES],
         is_moving: bool,
     },
+}
+
+/// Why a retiring holder still has a block, the gravest last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Delay {
+    Copying,
+    /// A publish may count this copy towards its key until then.
+    Key(Instant),
+    Silence,
+    NoPlace,
 }
 
 /// The candidates at which a block's copies are, or would be put.
@@ -101,7 +111,6 @@ impl Group {
             operator: member.operator,
             house: member.house,
             answer: Answer::NotAsked,
-            is_old: None,
         });
         let (positions, candidates) = (positions.into(), candidates.collect());
         Self { range, positions, candidates, is_overdue: false, asks_retiring: false }
@@ -135,7 +144,7 @@ impl Group {
         }
         let says = |it: &usize, said| self.state(*it, block) == Some(State::Said(said));
         let holders = self.holders(block);
-        let Some(&(mut keepers)) = holders.first_chunk() else {
+        let Some(&keepers) = holders.first_chunk() else {
             // A receiver that hears of every source can pick one that is not busy.
             let awaiting = walk.expected.iter().filter(|it| says(it, Possession::Awaits));
             let covered = self.one_per_operator(holders.iter().chain(&walk.expected).copied());
@@ -151,25 +160,10 @@ impl Group {
         let mut better = self.one_per_operator(best);
         better.truncate(COPIES);
         better.retain(|it| !holders.contains(it));
-        let mut moves: Vec<_> =
+        let moves: Vec<_> =
             better.iter().filter(|it| says(it, Possession::Lacks)).copied().collect();
-        // Version 0.4 knows no limit for a house, and gives up a copy that has three ahead of it.
-        // So the first three keep theirs until it is upgraded, or the block would go to and fro.
-        let mut firsts = holders.clone();
-        firsts.sort_unstable();
-        let (last, is_old) = (firsts[COPIES - 1], |it: usize| self.candidates[it].is_old);
-        let mut behind = keepers.iter().chain(&moves).filter(|it| **it > last);
-        if let Some(&unknown) = behind.find(|it| is_old(**it).is_none()) {
-            return NextAction::AskVersion(unknown);
-        }
-        let gives_up = |it: &usize| *it > last && is_old(*it) == Some(true);
-        let is_waiting = keepers.iter().any(gives_up);
-        if is_waiting {
-            keepers.copy_from_slice(&firsts[..COPIES]);
-        }
-        moves.retain(|it| !gives_up(it));
         if moves.is_empty() {
-            NextAction::Kept { keepers, is_moving: is_waiting || !better.is_empty() }
+            NextAction::Kept { keepers, is_moving: !better.is_empty() }
         } else {
             NextAction::Offer(moves, Need::Move)
         }
@@ -216,9 +210,34 @@ impl Group {
             && self.plan(block) == NextAction::Short
     }
 
+    /// What keeps a block that is [short](NextAction::Short) from its copies.
+    pub fn delay(&self, block: usize) -> Delay {
+        let expected = self.walk(block).expected;
+        if expected.iter().any(|it| self.room(*it).is_none()) {
+            Delay::Silence
+        } else if self.holders(block).len() + expected.len() < COPIES {
+            Delay::NoPlace
+        } else {
+            Delay::Copying
+        }
+    }
+
+    /// How many operators are known to have the block, those that retire included.
+    pub fn copies(&self, block: usize) -> usize {
+        let has = |it: &usize| {
+            matches!(self.state(*it, block), Some(State::Said(Possession::Holds) | State::Retiring))
+        };
+        self.one_per_operator((0..self.candidates.len()).filter(has)).len()
+    }
+
     /// Whether a retiring server says that it has yet to hand the block over.
     pub fn is_retiring(&self, block: usize) -> bool {
         (0..self.candidates.len()).any(|it| self.state(it, block) == Some(State::Retiring))
+    }
+
+    /// Whether a candidate that speaks another version may have the blocks.
+    pub fn is_unknown(&self) -> bool {
+        self.candidates.iter().any(|it| matches!(it.answer, Answer::OtherVersion))
     }
 
     /// Whether a candidate has agreed to fetch a copy, or is silent and may have one.
@@ -264,6 +283,7 @@ impl Group {
                         continue;
                     }
                 }
+                (Answer::OtherVersion, _) => walk.expected.push(index),
                 _ if std::mem::take(&mut may_pass_over) => continue,
                 _ => walk.expected.push(index),
             }
@@ -304,7 +324,7 @@ impl Group {
     pub fn room(&self, candidate: usize) -> Option<Intake> {
         match self.candidates[candidate].answer {
             Answer::Given(room, _) => Some(room),
-            Answer::NotAsked | Answer::Silent => None,
+            _ => None,
         }
     }
 }
@@ -322,7 +342,31 @@ impl Candidate {
     fn states(&self) -> Option<&[State]> {
         match &self.answer {
             Answer::Given(_, states) => Some(states),
-            Answer::NotAsked | Answer::Silent => None,
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for Delay {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Copying => f.write_str(
+                "some are being copied, as fast as `repair_rate` allows here and at the receivers",
+            ),
+            Self::Key(until) => write!(
+                f,
+                "some were published just now, and stay for up to {} s more, as that publish may \
+                 still count on them",
+                until.saturating_duration_since(Instant::now()).as_secs() + 1
+            ),
+            Self::Silence => f.write_str(
+                "some should go to servers that do not answer or run another version, until those \
+                 return or the stewards drop them",
+            ),
+            Self::NoPlace => f.write_str(
+                "some have no three other operators that take them: those are full, busy or retiring \
+                 too. If this lasts, the stewards must admit more holders",
+            ),
         }
     }
 }
@@ -341,6 +385,7 @@ mod tests {
             let answer = match &word[1..] {
                 "?" => Answer::NotAsked,
                 "silent" => Answer::Silent,
+                "other" => Answer::OtherVersion,
                 "holds" => given(Intake::Open, Possession::Holds),
                 "awaits" => given(Intake::Open, Possession::Awaits),
                 "open" => given(Intake::Open, Possession::Lacks),
@@ -353,13 +398,7 @@ mod tests {
             };
             let operator = Operator([word.as_bytes()[0]; 4]);
             let house = if word < "7" { House::Middle } else { House::Courier };
-            Candidate {
-                id: ServerId(PublicKey([0; 32])),
-                operator,
-                house,
-                answer,
-                is_old: Some(false),
-            }
+            Candidate { id: ServerId(PublicKey([0; 32])), operator, house, answer }
         };
         Group {
             candidates: words.split(' ').map(candidate).collect(),
@@ -418,24 +457,6 @@ mod tests {
     }
 
     #[test]
-    fn a_server_on_version_0_4_neither_gets_nor_replaces_a_copy_that_it_would_give_up() {
-        let waiting = || Kept { keepers: [0, 1, 3], is_moving: true };
-        for (answers, is_old, plan) in [
-            ("1holds 2holds 7reserve 3holds 8open", None, AskVersion(4)),
-            ("1holds 2holds 7reserve 3holds 8holds", None, AskVersion(4)),
-            ("1holds 2holds 7reserve 3holds 8open", Some(true), waiting()),
-            ("1holds 2holds 7reserve 3holds 8holds", Some(true), waiting()),
-            // With only two copies ahead of it, it keeps its own.
-            ("1holds 2holds 7closed 3closed 8open", Some(true), Offer(vec![4], ThirdCopy)),
-            ("1holds 2holds 7reserve 3reserve 8open 9holds", None, Offer(vec![4], Move)),
-        ] {
-            let mut group = group(answers);
-            group.candidates[4].is_old = is_old;
-            assert_eq!(group.plan(0), plan, "{answers}");
-        }
-    }
-
-    #[test]
     fn a_refused_offer_goes_to_the_next_candidate_and_an_accepted_one_no_further() {
         let mut group = group("1holds 2holds 3open 4open 5open");
         group.candidates[2].record_offer(0, true, false);
@@ -461,6 +482,7 @@ mod tests {
             ("1holds 2silent 7silent 8silent 3open 9open", Offer(vec![4, 5], SecondCopy)),
             ("1holds 2holds 7silent 8silent 9open", Offer(vec![4], ThirdCopy)),
             ("1holds 2holds 7silent 8silent 9reserve", Short),
+            ("1holds 2other 7other 8open 3open", Short),
         ] {
             assert_eq!(group(answers).plan(0), Short, "{answers}");
             assert_eq!(Group { is_overdue: true, ..group(answers) }.plan(0), plan, "{answers}");

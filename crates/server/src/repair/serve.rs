@@ -21,9 +21,9 @@ use tokio::{
 use super::{
     Repair,
     calls::{
-        BLOCKS_MAX, Digest, Digests, Drain, Drained, LIST_MAX, Need, Nudge, PROOFS_MAX, Prove,
-        Pull, RANGES_MAX, Rebuild, Refill, Retiring, STRANDED_MAX, Stranded, Supply, TakeOver,
-        Twins, Which, proof,
+        BLOCKS_MAX, Digest, Digests, Drain, Drained, IsOverBudget, LIST_MAX, ListCharges, Need,
+        Nudge, PROOFS_MAX, Prove, Pull, RANGES_MAX, Rebuild, Refill, Retiring, STRANDED_MAX,
+        Stranded, Supply, TakeOver, Twins, Which, proof,
     },
     machine::{Capacity, Event, FetchQueue},
 };
@@ -69,16 +69,27 @@ pub fn add_routes(repair: &Arc<Repair>, router: &mut Router) {
         repair.holder.is_retiring().then(|| held.collect())
     });
     service.route(router, |repair, peer, Supply(offers)| {
-        // Only `Rebuild` names the block that a decode needs.
-        let offers =
-            at_most(&offers, LIST_MAX).iter().map(|(at, need)| (*at, Need::SecondCopy.max(*need)));
-        repair.take_up(
-            offers,
+        // Only `Rebuild` names the block that a decode needs. A disk that failed is tried with moves.
+        let most = if repair.refuses_writes() { Need::Move } else { Need::SecondCopy };
+        let offers = at_most(&offers, LIST_MAX).iter().map(|(at, need)| (*at, most.max(*need)));
+        // A last copy that would only be fetched and turned down should go to a fallback.
+        let is_last = |it: &(u64, Need)| it.1 == Need::SecondCopy && !repair.has_saved(it.0);
+        let mut left = repair.affordable(&peer, offers.clone().filter(is_last).count());
+        let is_covered = |it| !is_last(&it) || left.checked_sub(1).map(|it| left = it).is_some();
+        let covered = Vec::from_iter(offers.clone().map(is_covered));
+        let accepted = repair.take_up(
+            offers.zip(&covered).filter(|it| *it.1).map(|it| it.0),
             |it| it.0,
             Need::Move,
             |queue, now, offers, capacity| queue.offer(now, peer, offers, capacity),
-        )
+        );
+        let mut accepted = accepted.into_iter();
+        covered.iter().map(|it| *it && accepted.next() == Some(true)).collect()
     });
+    service.route(router, |repair, peer, ListCharges| {
+        repair.node.directory.network().steward(&peer).map_or(Vec::new(), |_| repair.charges())
+    });
+    service.route(router, |repair, peer, IsOverBudget| repair.refuses(&peer));
     service.route(router, |repair, peer, TakeOver(positions)| {
         repair.take_up(
             at_most(&positions, LIST_MAX).iter().map(|at| (*at, Need::Move)),
@@ -100,13 +111,7 @@ pub fn add_routes(repair: &Arc<Repair>, router: &mut Router) {
     service.route(router, |repair, _, Twins(addresses)| {
         at_most(&addresses, PROOFS_MAX).iter().map(|it| repair.twin_of(it)).collect()
     });
-    service.route(router, |repair, peer, Refill| {
-        if repair.has_few_operators() {
-            repair.offer_all_again();
-        }
-        repair.unwanted.offer_all_to_0_4();
-        repair.handle(Event::PeerWiped(peer));
-    });
+    service.route(router, |repair, peer, Refill| repair.handle(Event::PeerWiped(peer)));
     let own = service.clone();
     router.route::<Nudge>(move |peer, call| own.clone().nudge(peer, call));
     let own = service.clone();
@@ -171,7 +176,6 @@ impl Service {
             let read =
                 |at: Option<u64>| repair.store.get_at(at?).ok()?.map(CheckedBlock::into_inner);
             let blocks: Vec<_> = held.into_iter().map(read).collect();
-            blocks.iter().flatten().for_each(|it| repair.unwanted.note_sent(it.address.position()));
             repair.metrics.sent.inc_by(blocks.iter().flatten().count() as u64);
             blocks
         })
@@ -198,17 +202,18 @@ impl Service {
         let spare = repair.machine.lock().queue.take_spare(start, offered);
         let blocks = blocks.into_iter().take(spare.unwrap_or(0));
         let mut blocks: Vec<_> = blocks.filter_map(|block| block.check().ok()).collect();
-        let invented =
-            repair.invented(blocks.iter().map(|it| (it.address, None)).collect(), peer).await;
+        let bill = repair.charge(blocks.iter().map(|it| (it.address, None)).collect(), peer).await;
         repair.metrics.received.inc_by(blocks.len() as u64);
-        blocks.retain(|block| !invented.contains(&block.address));
+        blocks.retain(|block| !bill.refused.contains(&block.address));
         join_all(blocks.into_iter().map(|block| repair.holder.keep_copy(block, Space::Open))).await;
+        repair.settle(bill);
         let proofs = self.work(true, move |repair| repair.prove(&prove)).await;
         let ticks = start.elapsed().div_duration_f64(DRAIN_TICK) as u32 + 1;
         sleep_until(start + DRAIN_TICK * ticks).await;
         Drained {
             proofs,
             has_room: repair.holder.room(Space::Open) > 0,
+            is_over_budget: repair.refuses(&peer),
             is_busy: spare != Some(offered),
         }
     }
@@ -288,7 +293,7 @@ impl Repair {
             let is_leaving =
                 self.holder.is_retiring() || self.machine.lock().leaving.contains(&position);
             let block = (!is_leaving && self.has_saved(position))
-                .then(|| self.store.get(address))?
+                .then(|| self.store.get_back(address))?
                 .ok()??;
             self.holder.vouch(position).then(|| proof(&block, &self.node.id, nonce))
         };

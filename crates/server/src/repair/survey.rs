@@ -7,19 +7,19 @@ use std::{
 };
 
 use shelf_format::BlockAddress;
-use shelf_net::{identity::ServerId, placement::Placement, rpc::CallError};
+use shelf_net::{identity::ServerId, placement::Placement};
 use shelf_store::Summary;
 
 use super::{
-    CALL_TIMEOUT, Repair,
+    Repair,
     calls::{
-        Digest, Intake, LIST_MAX, Need, Possession, RANGES_MAX, Retiring, Supply, TakeOver, Which,
+        Digest, Intake, IsOverBudget, LIST_MAX, Need, Possession, RANGES_MAX, Retiring, Supply,
+        TakeOver, Which,
     },
     each,
     machine::Event,
     plan::{Answer, Group, NextAction, State},
 };
-use crate::{holder::calls::Holdings, known::Whom};
 
 /// A digest of fewer blocks would save nothing over naming them.
 const DIGEST_MIN: usize = 4;
@@ -34,8 +34,6 @@ type Planner = fn(&Group, usize) -> NextAction;
 struct Request {
     questions: Vec<Question>,
     offers: Vec<Offer>,
-    /// The groups that need to know its version, each with its index among their candidates.
-    versions: BTreeSet<(usize, usize)>,
 }
 
 struct Question {
@@ -57,8 +55,8 @@ struct Offer {
     needs_reserve: bool,
 }
 
-/// An answer to each question, whether each offer was accepted, and whether the peer is old.
-type Reply = (Vec<Answer>, Vec<bool>, bool);
+/// An answer to each question, and whether each offer was accepted.
+type Reply = (Vec<Answer>, Vec<bool>);
 
 impl Repair {
     /// Asks and offers until no plan calls for more. `groups` ascend and do not overlap.
@@ -71,9 +69,9 @@ impl Repair {
         let (mut replies, mut silent) = (Vec::new(), BTreeSet::new());
         loop {
             let requests;
-            let step = move |_: &Self| {
-                for (request, reply) in replies {
-                    record(&mut groups, request, reply);
+            let step = move |repair: &Self| {
+                for (peer, request, reply) in replies {
+                    record(&mut groups, request, reply, repair.speaks_other_version(&peer));
                 }
                 (next_requests(&groups, plan), groups)
             };
@@ -90,32 +88,30 @@ impl Repair {
             replies = Vec::new();
             for (peer, request, reply) in each(requests, send).await {
                 silent.extend(reply.is_none().then_some(peer));
-                replies.push((request, reply));
+                replies.push((peer, request, reply));
             }
         }
     }
 
-    /// Asks who holds each block, among the candidates that `whom` chooses.
+    /// Asks who holds each block.
     pub(super) async fn look_up(
         self: &Arc<Self>,
         addresses: Vec<BlockAddress>,
-        whom: Whom,
     ) -> BTreeMap<BlockAddress, Group> {
-        self.find(addresses, whom, false).await
+        self.find(addresses, false).await
     }
 
-    /// Like [`Self::look_up`] among all, and also asks what retiring servers still have.
+    /// Like [`Self::look_up`], and also asks what retiring servers still have.
     pub(super) async fn look_up_with_retiring(
         self: &Arc<Self>,
         addresses: Vec<BlockAddress>,
     ) -> BTreeMap<BlockAddress, Group> {
-        self.find(addresses, Whom::All, true).await
+        self.find(addresses, true).await
     }
 
     async fn find(
         self: &Arc<Self>,
         mut addresses: Vec<BlockAddress>,
-        whom: Whom,
         asks_retiring: bool,
     ) -> BTreeMap<BlockAddress, Group> {
         if addresses.is_empty() {
@@ -127,7 +123,7 @@ impl Repair {
             addresses.sort_by_cached_key(BlockAddress::position);
             let group = |at| {
                 let placement = Placement::of(roster.ring(), at);
-                let candidates = whom.among(placement.candidates().iter().copied());
+                let candidates = placement.candidates().iter().copied();
                 Group { asks_retiring, ..Group::new(at..=at, vec![at], candidates) }
             };
             (addresses.iter().map(BlockAddress::position).map(group).collect(), addresses)
@@ -154,38 +150,21 @@ impl Repair {
         for offers in alike.flat_map(|it| it.chunks(LIST_MAX)) {
             accepted.extend(self.offer(peer, offers).await.filter(|it| it.len() == offers.len())?);
         }
-        Some((answers, accepted, !request.versions.is_empty() && self.is_old(peer).await?))
+        let mut offers = request.offers.iter().zip(&accepted);
+        if offers.any(|(offer, is_accepted)| offer.need == Need::SecondCopy && !is_accepted)
+            && self.call(peer, &IsOverBudget).await == Some(true)
+        {
+            self.refused.raise();
+        }
+        Some((answers, accepted))
     }
 
     async fn offer(&self, peer: ServerId, offers: &[Offer]) -> Option<Vec<bool>> {
-        let mut least_urgent = Need::Move;
         if offers[0].needs_reserve {
-            self.metrics.calls.inc();
-            let call = TakeOver(offers.iter().map(|it| it.position).collect());
-            match self.call_within(peer, &call, CALL_TIMEOUT).await {
-                // Version 0.4 opens its reserve only to urgent copies.
-                Err(CallError::Unsupported) => least_urgent = Need::ThirdCopy,
-                reply => return reply.ok(),
-            }
+            self.call(peer, &TakeOver(offers.iter().map(|it| it.position).collect())).await
+        } else {
+            self.call(peer, &Supply(offers.iter().map(|it| (it.position, it.need)).collect())).await
         }
-        self.supply(
-            peer,
-            offers.iter().map(|it| (it.position, it.need.min(least_urgent))).collect(),
-        )
-        .await
-    }
-
-    /// Leaves out what version 0.4 would accept, fetch and turn down. That still counts as accepted,
-    /// so the block goes on to the fallbacks no sooner than it would have.
-    async fn supply(&self, peer: ServerId, offers: Vec<(u64, Need)>) -> Option<Vec<bool>> {
-        let withheld =
-            Vec::from_iter(offers.iter().map(|it| self.unwanted.is_withheld_from_0_4(it.0)));
-        if !withheld.contains(&true) || !self.is_old(peer).await? {
-            return self.call(peer, &Supply(offers)).await;
-        }
-        let rest = offers.into_iter().zip(&withheld).filter(|it| !it.1).map(|it| it.0);
-        let mut accepted = self.call(peer, &Supply(rest.collect())).await?.into_iter();
-        withheld.into_iter().map(|it| if it { Some(true) } else { accepted.next() }).collect()
     }
 
     /// A retiring peer says that it lacks every block. This finds those that it still has.
@@ -206,14 +185,6 @@ impl Repair {
             for ((_, state), _) in chunk.iter_mut().zip(held).filter(|(_, has)| *has) {
                 **state = State::Retiring;
             }
-        }
-    }
-
-    /// Whether the peer runs version 0.4, which does not know [`Holdings`].
-    async fn is_old(&self, peer: ServerId) -> Option<bool> {
-        match self.call_within(peer, &Holdings(Vec::new()), CALL_TIMEOUT).await {
-            Ok(_) => Some(false),
-            Err(error) => (error == CallError::Unsupported).then_some(true),
         }
     }
 
@@ -286,10 +257,6 @@ fn next_requests(groups: &[Group], plan: Planner) -> BTreeMap<ServerId, Request>
             };
             match plan(group, run.start) {
                 NextAction::Ask(candidates) => to_ask.extend(candidates),
-                NextAction::AskVersion(candidate) => {
-                    let request = requests.entry(group.candidates[candidate].id).or_default();
-                    request.versions.insert((index, candidate));
-                }
                 NextAction::Offer(candidates, need) => {
                     offer_to(candidates, need, need != Need::Move)
                 }
@@ -316,18 +283,16 @@ fn next_requests(groups: &[Group], plan: Planner) -> BTreeMap<ServerId, Request>
     requests
 }
 
-fn record(groups: &mut [Group], request: Request, reply: Option<Reply>) {
-    let Request { questions, offers, versions } = request;
-    let Some((answers, accepted, is_old)) = reply else {
-        let asked = questions.iter().map(|it| (it.group, it.candidate)).chain(versions);
+fn record(groups: &mut [Group], request: Request, reply: Option<Reply>, is_other_version: bool) {
+    let Request { questions, offers } = request;
+    let Some((answers, accepted)) = reply else {
+        let asked = questions.iter().map(|it| (it.group, it.candidate));
         for (group, candidate) in asked.chain(offers.iter().map(|it| (it.group, it.candidate))) {
-            groups[group].candidates[candidate].answer = Answer::Silent;
+            groups[group].candidates[candidate].answer =
+                if is_other_version { Answer::OtherVersion } else { Answer::Silent };
         }
         return;
     };
-    for (group, candidate) in versions {
-        groups[group].candidates[candidate].is_old = Some(is_old);
-    }
     for (question, answer) in questions.into_iter().zip(answers) {
         groups[question.group].candidates[question.candidate].answer = answer;
     }

@@ -38,14 +38,11 @@ impl Repair {
         }
         let call = Twins(blocks.iter().map(|it| it.address).collect());
         let mut theirs = self.call(peer, &call).await.into_iter().flatten();
-        // Version 0.4 does not answer that.
-        let ours =
-            self.work(move |repair| Vec::from_iter(call.0.iter().map(|it| repair.twin_of(it))));
         let mut rest = Vec::new();
-        for (block, ours) in blocks.into_iter().zip(ours.await) {
+        for block in blocks {
             let address = block.address;
             let is_twin = |it: &BlockAddress| *it != address && it.position() == address.position();
-            if theirs.next().flatten().filter(is_twin).or(ours).is_some() {
+            if theirs.next().flatten().is_some_and(|it| is_twin(&it)) {
                 let (block, nonce) = (block.into_inner(), self.node.host.random());
                 self.call(peer, &Put { block, reason: Reason::WriteBack, nonce }).await;
             } else {

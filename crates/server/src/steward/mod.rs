@@ -15,6 +15,7 @@ mod probes;
 mod signer;
 mod switch;
 mod unordered;
+mod unpaid;
 mod voting;
 mod withdrawals;
 
@@ -48,6 +49,7 @@ use shelf_net::{
     rpc::Peers,
 };
 use tokio::time::{Instant, sleep};
+pub use unpaid::Unpaid;
 pub use withdrawals::Changes;
 
 use self::{detector::FailureDetector, probes::Probes};
@@ -128,6 +130,7 @@ struct Shared {
     /// Also held while the records are edited.
     save_records: tokio::sync::Mutex<Save<Records>>,
     usage: Mutex<Option<FleetUsage>>,
+    unpaid: Mutex<Vec<Unpaid>>,
     mint: Arc<Mint>,
 }
 
@@ -147,6 +150,7 @@ impl Steward {
             records: Mutex::new(records),
             save_records: tokio::sync::Mutex::new(save_records),
             usage: Mutex::default(),
+            unpaid: Mutex::default(),
             mint: Mint::new(
                 host.clone(),
                 identity.clone(),
@@ -166,6 +170,7 @@ impl Steward {
             shared.host.spawn_owned(Pool::Work, shared.clone().listen()),
             shared.host.spawn_owned(Pool::Work, shared.clone().keep_voting()),
             shared.host.spawn_owned(Pool::Work, shared.clone().survey_fleet()),
+            shared.host.spawn_owned(Pool::Work, shared.clone().survey_unpaid()),
             shared.host.spawn_owned(Pool::Work, shared.clone().watch_council()),
             shared.host.spawn_owned(Pool::Work, shared.clone().publish_token_keys()),
             shared.host.spawn_owned(Pool::Work, shared.clone().ask_memories()),
@@ -217,6 +222,7 @@ impl Shared {
             stewards_heard,
             applications: records.queue.undecided().count(),
             usage: *self.usage.lock(),
+            unpaid: self.unpaid.lock().clone(),
             days: records.days.clone(),
         }
     }

@@ -110,6 +110,8 @@ pub struct Report {
     pub applications: usize,
     /// The latest sums over the fleet.
     pub usage: Option<FleetUsage>,
+    /// The operators that holders have charged for copies.
+    pub unpaid: Vec<super::Unpaid>,
     /// One for each of the last 30 days, oldest first, and for today.
     pub days: Vec<FleetUsage>,
 }

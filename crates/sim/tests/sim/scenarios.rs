@@ -32,9 +32,9 @@ fn the_first_seeds_with_partial_faults_keep_every_promise() {
 fn the_first_seeds_with_posts_tokens_and_decisions_keep_every_promise() {
     in_parallel(FIRST_LASTING_SEED..FIRST_LASTING_SEED + 4, |&seed| {
         let mut report = Scenario::from_seed(seed).run();
-        // The present feeds, repair and roster break these.
+        // The present feeds and roster break these.
         use Promise::*;
-        report.violations.retain(|it| ![F2, F6, Closing, C1, S3, S4, T4].contains(&it.promise));
+        report.violations.retain(|it| ![F2, F6, Closing, S3, S4, T4].contains(&it.promise));
         assert_eq!(report.violations, [], "`seeds replay {seed}` shows more");
         assert!(report.posts > 0 && report.tokens > 0);
     });

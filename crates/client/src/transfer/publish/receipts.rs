@@ -1,7 +1,9 @@
 //! Storing and sealing stripes, and checking the receipts that prove it (P1, R3).
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future::ready, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, future::ready, stream};
 use rand::seq::SliceRandom;
 use shelf_format::{Stripe, StripeName};
 use shelf_net::{
@@ -11,7 +13,7 @@ use shelf_net::{
     receipt::{Nonce, Stage, StripeReceipts},
     token::Payment,
 };
-use tokio::{sync::Mutex, task::yield_now};
+use tokio::{sync::Mutex, task::yield_now, time::Instant};
 
 use super::{
     PublishError,
@@ -26,6 +28,8 @@ use crate::transfer::{
 
 const SEALS_AT_ONCE: usize = 256;
 const CHECKS_AT_ONCE: usize = 128;
+/// A disk may have been lost since an older seal, so its stripe is checked before the key is given.
+const SEAL_TRUSTED_FOR: Duration = Duration::from_secs(30);
 /// Answers that a stripe cannot be put together, after which it is uploaded whole.
 const MISSES_MAX: u32 = 12;
 const LACK_BELIEVED_BYTES: u64 = 2 * PART_BYTES_MAX as u64;
@@ -174,7 +178,7 @@ pub(super) async fn seal_all(
     names.dedup();
     names.shuffle(&mut session.host().rng());
     let checking = &Mutex::new(());
-    let seal = |name| {
+    let sealed = |name| {
         payer.permitted(session, move |key| {
             let seal = move |nonce| Errand::seal(name, nonce, &key);
             let tries = session.tries_to_seal();
@@ -182,7 +186,19 @@ pub(super) async fn seal_all(
                 .collect(seal, || ready(Ok(())))
         })
     };
-    stream::iter(names).map(seal).buffer_unordered(SEALS_AT_ONCE).try_collect().await
+    // Holders may have signed long before a slow lane brings their receipts.
+    let seal = |name| {
+        let asked_at = Instant::now();
+        sealed(name).map_ok(move |()| (name, asked_at))
+    };
+    let seals = stream::iter(names).map(seal).buffer_unordered(SEALS_AT_ONCE);
+    let mut old: Vec<_> = seals.try_collect().await?;
+    old.retain(|(_, at)| at.elapsed() > SEAL_TRUSTED_FOR);
+    let renew = async |(name, _)| {
+        if Copies::of(session, name).await?.is_whole() { Ok(()) } else { sealed(name).await }
+    };
+    let renewals = Vec::from_iter(old.into_iter().map(renew));
+    stream::iter(renewals).buffer_unordered(CHECKS_AT_ONCE).try_collect().await
 }
 
 /// The tries at getting one stripe's receipts.

@@ -14,8 +14,10 @@ use tokio::time::Instant;
 use crate::repair::{
     Repair,
     calls::Possession,
-    machine::{Attempt, Event, Loss, Ranges, Review, Risk, Surplus, Surveyed, Unsettled},
-    plan::{Answer, Group, NextAction, State},
+    machine::{
+        Attempt, Event, Loss, REPAIR_DEADLINE, Ranges, Review, Risk, Surplus, Surveyed, Unsettled,
+    },
+    plan::{Answer, Delay, Group, NextAction, State},
 };
 
 /// These bound a survey's memory.
@@ -131,7 +133,6 @@ impl Repair {
                 blocks += positions.len();
                 let unsaved = self.holder.unsaved_in(start..=end);
                 positions.retain(|position| unsaved.binary_search(position).is_err());
-                self.unwanted.withhold(&mut positions);
                 if !positions.is_empty() {
                     let mut group = self.own_group(&roster, start..=end, positions);
                     group.is_overdue = attempt.short_since.is_some_and(|at| now > at + patience);
@@ -155,7 +156,7 @@ impl Repair {
         let answer = Answer::Given(self.room(), vec![state; positions.len()]);
         let mut group = Group { asks_retiring: true, ..Group::new(range, positions, candidates) };
         if let Some(me) = group.candidates.iter_mut().find(|it| it.id == self.node.id) {
-            (me.answer, me.is_old) = (answer, Some(false));
+            me.answer = answer;
         }
         group
     }
@@ -163,9 +164,18 @@ impl Repair {
     fn conclude(&self, group: &Group, attempt: Attempt, surveyed: &mut Surveyed) {
         surveyed.blocks += group.positions.len();
         let (mut is_short, mut is_settled, mut kept_until) = (false, true, None);
+        // The loss was a grace period old when the first survey saw it.
+        let allowed = REPAIR_DEADLINE.saturating_sub(self.node.directory.network().grace);
+        let is_late =
+            attempt.short_since.is_some_and(|at| at.elapsed() >= allowed.max(REPAIR_DEADLINE / 2));
+        let mut delay = Delay::Copying;
         for run in group.runs() {
             let NextAction::Kept { keepers, is_moving } = group.plan(run.start) else {
                 (is_short, is_settled) = (true, false);
+                delay = delay.max(group.delay(run.start));
+                if is_late && group.copies(run.start) < 2 {
+                    self.lone_copy.raise();
+                }
                 continue;
             };
             let keepers = keepers.map(|keeper| group.candidates[keeper].id);
@@ -183,6 +193,10 @@ impl Repair {
                 is_settled = false;
                 surveyed.surplus.push(Surplus { positions, keepers });
             }
+        }
+        if self.holder.is_retiring() {
+            let delay = delay.max(kept_until.map_or(delay, Delay::Key));
+            self.delays.lock().insert(group.range.clone(), delay);
         }
         if let Some(due) = kept_until.filter(|_| is_settled) {
             surveyed.postponed.push((group.range.clone(), Attempt::first(due)));

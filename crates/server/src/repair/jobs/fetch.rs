@@ -7,8 +7,8 @@ use shelf_format::{BlockAddress, COLUMNS, CheckedBlock, DATA_COLUMNS};
 use shelf_net::{errand::Refusal, placement::COPIES};
 
 use crate::{
-    holder::Space,
-    known::Whom,
+    holder::{Space, calls::Held},
+    known::Inquiry,
     repair::{
         Repair,
         calls::{Need, Pull},
@@ -25,6 +25,8 @@ impl Repair {
             // A write-back was quicker.
             let arrived = fetch.positions.iter().take_while(|it| self.has_saved(**it));
             (arrived.map(|_| Delivery::Kept).collect(), 0)
+        } else if !self.may_decode(&fetch).await {
+            (vec![Delivery::Rejected], 0)
         } else {
             let fetched = match fetch.address {
                 Some(address) => Some(self.decode(address).await),
@@ -36,6 +38,15 @@ impl Repair {
             }
         };
         Event::Fetched { fetch, deliveries, received }
+    }
+
+    /// Nobody is charged for a decode, or a rogue could spend the budget of whoever asks for it. A
+    /// stripe that needs one operator's columns is decoded once those have their second copies.
+    async fn may_decode(&self, fetch: &Fetch) -> bool {
+        let Some(address) = fetch.address else { return true };
+        Inquiry { node: &self.node, peers: &self.peers, least: Held::Unsaved }
+            .is_known(address)
+            .await
     }
 
     /// The first blocks of `fetch`, and how many of them came. One wrong block spoils the reply.
@@ -76,16 +87,17 @@ impl Repair {
         blocks: Vec<Option<CheckedBlock>>,
         fetch: &Fetch,
     ) -> Vec<Delivery> {
-        let offered = blocks.iter().zip(&fetch.seconders);
+        let offered = blocks.iter().zip(&fetch.seconders).filter(|_| fetch.address.is_none());
         let offered = offered.filter_map(|(block, other)| Some((block.as_ref()?.address, *other)));
-        let mut unwanted = self.invented(offered.collect(), fetch.source).await;
+        let bill = self.charge(offered.collect(), fetch.source).await;
+        let mut unwanted = bill.refused.clone();
         // The reserve is for missing copies, so the source's word that one is missing is checked.
         // A retiring server's copy counts as missing here.
         let mut short = BTreeSet::new();
         if self.holder.room(Space::Open) < blocks.len() {
             let addresses = blocks.iter().flatten().map(|it| it.address);
             let admitted = addresses.filter(|it| !unwanted.contains(it)).collect();
-            let groups = self.look_up(admitted, Whom::All).await.into_iter();
+            let groups = self.look_up(admitted).await.into_iter();
             for (address, group) in groups {
                 if group.holders(0).len() < COPIES {
                     short.insert(address);
@@ -107,6 +119,8 @@ impl Repair {
                 Err(_) => Delivery::Rejected,
             },
         };
-        join_all(blocks.into_iter().map(keep)).await
+        let deliveries = join_all(blocks.into_iter().map(keep)).await;
+        self.settle(bill);
+        deliveries
     }
 }

@@ -14,7 +14,7 @@ use shelf_net::{identity::ServerId, rpc::CallError};
 
 use crate::{
     holder::calls::Get,
-    known::{Whom, columns},
+    known::columns,
     repair::{
         CALL_TIMEOUT, Repair,
         calls::{LIST_MAX, Rebuild},
@@ -52,11 +52,13 @@ impl Repair {
             waits.get(address).map_or(0, |it| it.div_duration_f64(grace) as usize)
         };
         let is_lost = |address: &_, group: &Group| {
-            group.holders(0).is_empty() && (graces(address) > 0 || !group.is_expected(0))
+            group.holders(0).is_empty()
+                && !group.is_unknown()
+                && (graces(address) > 0 || !group.is_expected(0))
         };
 
         let (mut settled, mut lost, mut unproven) = (Vec::new(), BTreeSet::new(), Vec::new());
-        for (address, group) in self.look_up(waits.keys().copied().collect(), Whom::All).await {
+        for (address, group) in self.look_up(waits.keys().copied().collect()).await {
             match group.holders(0).len() {
                 0 => lost.extend(is_lost(&address, &group).then_some(address)),
                 1 if graces(&address) == 0 => {}

@@ -9,12 +9,9 @@ use rand::seq::IteratorRandom;
 use shelf_format::BlockAddress;
 use shelf_net::{identity::ServerId, roster::House};
 
-use crate::{
-    known::Whom,
-    repair::{
-        Repair,
-        calls::{STRANDED_MAX, Stranded},
-    },
+use crate::repair::{
+    Repair,
+    calls::{STRANDED_MAX, Stranded},
 };
 
 const HELPERS_TRIED: usize = 8;
@@ -43,14 +40,11 @@ impl Repair {
         peer: ServerId,
         blocks: Vec<BlockAddress>,
     ) {
-        let mut groups = self.look_up(blocks, Whom::All).await;
+        let mut groups = self.look_up(blocks).await;
         groups.retain(|_, group| {
             matches!(group.holders(0)[..], [only] if group.candidates[only].id == peer)
                 && !group.is_expected(0)
         });
-        // The takers would hold an invented block against this server.
-        let invented = self.invented(groups.keys().map(|it| (*it, None)).collect(), peer).await;
-        groups.retain(|address, _| !invented.contains(address));
         self.request_rebuilds(groups.into_iter().map(|(at, it)| (at, it.takers(0))).collect())
             .await;
     }

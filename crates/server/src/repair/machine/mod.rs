@@ -1,7 +1,6 @@
 //! All of repair's state. [`Event`]s and the time go in, and [`Job`]s come out. No I/O, no clock.
 
 mod cap;
-mod departures;
 mod losses;
 mod messages;
 mod queue;
@@ -9,7 +8,7 @@ mod routines;
 mod schedule;
 mod suspects;
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;
 mod timers;
 
 use std::{
@@ -38,7 +37,6 @@ pub use self::{
     schedule::Attempt,
 };
 use self::{
-    departures::Departures,
     losses::{LOSSES_KEPT_FOR, Searches},
     routines::{HURRIED_SCRUB_PAUSE, Scrub},
     schedule::Schedule,
@@ -78,8 +76,6 @@ pub struct Machine {
     pub send_cap: SendCap,
     /// Surplus copies that are about to be removed. This server proves none of them.
     pub leaving: BTreeSet<u64>,
-    /// Who has lately left the roster.
-    pub departures: Departures,
 
     me: ServerId,
     grace: Duration,
@@ -101,8 +97,6 @@ pub struct Machine {
     searches: Searches,
     suspects: Suspects,
     damaged: Vec<u64>,
-    /// When this server found that its store was empty, and should not have been.
-    wiped_at: Option<Instant>,
     sweep: Sweep,
     scrub: Scrub,
     /// Whether guards still have blocks from version 0.2. `None` until one has said.
@@ -123,7 +117,6 @@ impl Machine {
             queue: FetchQueue::new(now, rate, fetch_within(grace)),
             send_cap: SendCap::new(now, rate),
             leaving: BTreeSet::new(),
-            departures: Departures::new(now, &me, &roster),
             me,
             grace,
             is_active: is_listed_holder(&roster, &me),
@@ -139,7 +132,6 @@ impl Machine {
             suspects: Suspects::default(),
             damaged: Vec::new(),
             sweep: Sweep::first(me, roster.clone()),
-            wiped_at: None,
             scrub: Scrub::first(now, &mut rng),
             are_guards_draining: None,
             roster,
@@ -216,7 +208,6 @@ impl Machine {
             }
             Event::Swept(swept) => {
                 if swept.lacks_blocks {
-                    self.wiped_at = self.wiped_at.or(swept.is_store_empty.then_some(now));
                     self.timers.request(Duty::Announce, now);
                 }
                 let pause = self.sweep.advance(&swept, &mut self.rng);
@@ -277,11 +268,6 @@ impl Machine {
         need < Need::ThirdCopy || need == Need::ThirdCopy && self.are_guards_draining == Some(false)
     }
 
-    /// Whether this server has lately started with an empty store where it should have had blocks.
-    pub fn was_wiped(&self, now: Instant) -> bool {
-        self.wiped_at.is_some_and(|at| now < at + LOSSES_KEPT_FOR)
-    }
-
     /// Whether a peer has lately listed blocks that it could not prove.
     pub fn distrusts(&self, peer: &ServerId) -> bool {
         self.distrusted.contains_key(peer)
@@ -332,8 +318,6 @@ impl Machine {
     fn roster_changed(&mut self, now: Instant, roster: Arc<Roster>) {
         let was_active =
             std::mem::replace(&mut self.is_active, is_listed_holder(&roster, &self.me));
-        let before = placement::HOLDER_HOUSES.iter().flat_map(|house| self.roster.house(*house));
-        self.departures.note(now, &self.me, before, &roster);
         self.roster = roster.clone();
         // A random wait also makes many changes one.
         let spread = stagger::window(&roster);

@@ -16,12 +16,12 @@ fn identity(number: u16) -> Identity {
     Identity::from_seed(blake3::hash(&number.to_le_bytes()).into())
 }
 
-pub(super) fn id(number: u16) -> ServerId {
+pub fn id(number: u16) -> ServerId {
     ServerId::of(&identity(number))
 }
 
 /// A roster of these servers. Server 0 is a guard, and server 1 a middle.
-pub(super) fn roster(servers: impl Iterator<Item = u16>) -> Arc<Roster> {
+pub fn roster(servers: impl Iterator<Item = u16>) -> Arc<Roster> {
     let contact = |number| Contact { id: id(number), address: ([127, 0, 0, 1], 1).into() };
     let member = |number| Member::new(contact(number), House::ALL[usize::from(number % 3)], [0; 8]);
     let (steward, members) = (identity(u16::MAX), Vec::from_iter(servers.map(member)));

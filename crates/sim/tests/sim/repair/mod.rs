@@ -1,5 +1,6 @@
 //! Repair with no reader and no key, over the real servers and stewards.
 
+mod budget;
 mod busy;
 mod capped;
 mod failing;
@@ -8,6 +9,7 @@ mod healing;
 mod late_losses;
 mod one_house;
 mod one_operator;
+mod other_version;
 mod refilling;
 mod remains;
 mod retiring;

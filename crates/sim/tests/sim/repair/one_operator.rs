@@ -1,5 +1,6 @@
 //! A stripe whose last copies are all with one operator looks like one that it has invented.
 
+use shelf_format::BLOCK_BYTES;
 use shelf_server::steward::Order;
 
 use super::*;
@@ -7,7 +8,7 @@ use super::*;
 const HOUR: Duration = Duration::from_secs(3600);
 
 /// Leaves all of a saved stripe on one holder, and nowhere else. Returns the other holders.
-fn leave_with_one(cluster: &Cluster) -> Vec<&SimServer> {
+pub fn leave_with_one(cluster: &Cluster) -> Vec<&SimServer> {
     let (stripe, mut others) = (cluster.seed_stripes[0], all_holders(cluster));
     let keeper = others.remove(0);
     for address in blocks(cluster).filter(|it| it.stripe == stripe) {
@@ -26,19 +27,56 @@ async fn revoke(cluster: &Cluster, lost: &[&SimServer]) {
 }
 
 #[test]
-fn it_is_repaired_once_two_other_operators_have_lost_holders_and_not_before() {
-    for is_revoked in [false, true] {
+fn it_is_repaired_whether_or_not_others_have_lost_holders() {
+    for (servers, lost, is_revoked) in
+        [(12, 0, false), (12, 1, false), (12, 2, true), (45, 2, false)]
+    {
         World::run(1, async |world| {
-            let cluster = settled(&world, ClusterSpec::default()).await;
+            let cluster = settled(&world, ClusterSpec { servers, ..Default::default() }).await;
             let others = leave_with_one(&cluster);
-            others[0].kill();
-            sleep(P4 / 6).await;
-            assert_eq!(short_of_copies(&cluster), COLUMNS);
-            others[1].kill();
-            revoke(&cluster, if is_revoked { &others[..2] } else { &[] }).await;
+            all_holders(&cluster)[0].restart();
+            others[..lost].iter().for_each(|it| it.kill());
+            revoke(&cluster, if is_revoked { &others[..lost] } else { &[] }).await;
             heals_within(&cluster, P4).await;
         });
     }
+}
+
+/// B365.
+#[test]
+fn holders_that_restart_while_they_are_refilled_from_it_get_every_block() {
+    World::run(4, async |world| {
+        let cluster = settled(&world, ClusterSpec::default()).await;
+        let (keeper, others) = (all_holders(&cluster)[0], &all_holders(&cluster)[1..]);
+        for address in blocks(&cluster) {
+            let block = holders(&cluster, &address)[0].store().get(&address).unwrap().unwrap();
+            keeper.store().put(&[block]).unwrap();
+        }
+        keeper.limits.lock().repair_rate = Some(BLOCK_BYTES as u64);
+        keeper.restart();
+        others.iter().for_each(|it| it.wipe());
+        for _ in 0..3 {
+            others.iter().for_each(|it| it.restart());
+            sleep(PROMPT).await;
+            assert!(
+                others.iter().any(|it| !it.store().is_empty()) && short_of_copies(&cluster) > 0
+            );
+        }
+        heals_within(&cluster, P4).await;
+        assert_eq!(cluster.metric("repair_budget_refus"), 0.0);
+    });
+}
+
+#[test]
+fn its_lost_columns_are_decoded_once_the_rest_have_spread() {
+    World::run(5, async |world| {
+        let cluster = settled(&world, ClusterSpec::default()).await;
+        leave_with_one(&cluster);
+        let lost = Vec::from_iter(addresses(cluster.seed_stripes[0]).step_by(3));
+        all_holders(&cluster)[0].store().remove_all(&lost).unwrap();
+        all_holders(&cluster).iter().for_each(|it| it.restart());
+        heals_within(&cluster, P4).await;
+    });
 }
 
 #[test]
@@ -79,7 +117,6 @@ fn a_new_holder_takes_it_although_the_losses_were_before_its_time() {
 }
 
 #[test]
-#[should_panic(expected = "B365:")]
-fn known_bug_b365_so_does_an_old_one() {
-    assert_eq!(short_after_old_losses(false), 0, "B365: a stripe keeps its one copy");
+fn so_does_an_old_one() {
+    assert_eq!(short_after_old_losses(false), 0);
 }

@@ -1,4 +1,4 @@
-//! A restart forgets which copies are unsaved, and the other holders still know.
+//! A restart forgets which copies are unsaved. They are then permanent, whatever others say (C3).
 
 use std::future::ready;
 
@@ -17,31 +17,18 @@ fn unsaved(server: &SimServer) -> usize {
 }
 
 #[test]
-fn unfinished_uploads_give_their_room_back_after_a_restart() {
+fn they_get_three_copies_after_a_restart_and_nobody_is_charged() {
     World::run(8, async |world| {
         let cluster = settled(&world, ClusterSpec::default()).await;
-        let holder = &cluster.servers[1];
-        let room = || holder.status().unwrap().publish_room;
-        let before = room();
-        upload(&cluster).await;
+        let (holder, name) = (&cluster.servers[1], upload(&cluster).await);
         sleep(2 * SECOND).await;
-        assert_eq!(room(), before);
+        let own = Vec::from_iter(addresses(name).filter(|it| holder.store().contains(it)));
         holder.restart();
-        sleep(2 * P4).await;
-        assert_eq!(room(), before, "copies that nobody sealed no longer give way");
-    });
-}
-
-#[test]
-fn they_stay_unsaved_while_every_holder_restarts_in_turn() {
-    World::run(1, async |world| {
-        let cluster = settled(&world, ClusterSpec::default()).await;
-        upload(&cluster).await;
-        for holder in all_holders(&cluster) {
-            holder.restart();
-            sleep(8 * PROMPT).await;
-        }
-        assert_eq!(cluster.metric("holder_unsaved_blocks") as usize, 3 * COLUMNS);
+        sleep(4 * PROMPT).await;
+        assert!(!own.is_empty() && own.iter().all(|it| holders(&cluster, it).len() >= 3));
+        let stored: usize = addresses(name).map(|it| holders(&cluster, &it).len()).sum();
+        assert_eq!(stored - cluster.metric("holder_unsaved_blocks") as usize, 3 * own.len());
+        assert_eq!(cluster.metric("repair_charged_blocks"), 0.0);
     });
 }
 
@@ -79,13 +66,13 @@ fn a_seal_saves_them_whenever_it_comes() {
 }
 
 #[test]
-fn half_of_the_operators_cannot_have_the_last_copies_of_a_saved_stripe_give_way() {
+fn all_other_operators_cannot_have_the_last_copies_of_a_saved_stripe_give_way() {
     World::run(4, async |world| {
         let cluster = settled(&world, ClusterSpec::default()).await;
         let (all, lost) = (all_holders(&cluster), addresses(cluster.seed_stripes[0]));
         let lost = Vec::from_iter(lost);
         all[1..].iter().for_each(|it| it.store().remove_all(&lost).unwrap());
-        for liar in &all[1..5] {
+        for liar in &all[1..] {
             liar.restart_answering(|_, router| {
                 router.route::<Holdings>(|_, it| ready(vec![Held::Unsaved; it.0.len()]));
             });

@@ -1,8 +1,10 @@
 //! A retirement ends although uploads were left unfinished, and never while a saved block waits.
 
+use futures::{FutureExt, future::LocalBoxFuture};
 use rand::Rng;
+use shelf_client::{Draft, Kind, Progress};
 use shelf_format::Stripe;
-use shelf_net::{errand::Errand, token::Payment};
+use shelf_net::{errand::Errand, lane::Lane, token::Payment};
 use shelf_server::{repair::calls::Prove, steward::Order};
 use shelf_sim::Packet;
 
@@ -38,8 +40,8 @@ fn unfinished_uploads_do_not_hold_up_a_retirement() {
             retiring.with(|server| server.retire());
             sleep(3 * PROMPT).await;
             assert_eq!(waiting(retiring), 0, "after restarting {restarted:?}");
-            // What a whole house has made permanent looks saved, and is handed over.
-            assert_eq!(retiring.store().is_empty(), restarted.len() == 4);
+            // What a restart has made permanent looks saved, and is handed over.
+            assert_eq!(retiring.store().is_empty(), !restarted.is_empty());
             retiring.kill();
             assert_eq!(short_of_copies(&cluster), 0);
         });
@@ -77,28 +79,19 @@ fn saved_blocks_that_cannot_be_handed_over_are_not_taken_for_remains() {
 
 #[test]
 fn remains_that_have_gone_from_the_disk_excuse_no_saved_block() {
-    // A restart makes them permanent, and they are then counted in another way.
-    for restarts in [false, true] {
-        World::run(2, async |world| {
-            let cluster = settled(&world, ClusterSpec::default()).await;
-            let (retiring, damaged) = (&cluster.servers[1], cluster.seed_stripes[0]);
-            let remains = Vec::from_iter(addresses(upload(&cluster).await));
-            let damaged = Vec::from_iter(addresses(damaged));
-            for other in all_holders(&cluster).iter().skip(1) {
-                other.store().remove_all(&damaged).unwrap();
-            }
-            let last = damaged.iter().filter(|it| retiring.store().contains(it)).count();
-            if restarts {
-                retiring.restart();
-            }
-            retiring.with(|server| server.retire());
-            sleep(cluster.plan.grace + 3 * PROMPT).await;
-            assert!(retiring.status().unwrap().remains > 0);
-            assert_eq!(waiting(retiring), last);
-            retiring.store().remove_all(&remains).unwrap();
-            assert_eq!(retiring.status().unwrap().remains, 0, "restarts: {restarts}");
-        });
-    }
+    World::run(2, async |world| {
+        let cluster = settled(&world, ClusterSpec::default()).await;
+        let retiring = &cluster.servers[1];
+        let remains = Vec::from_iter(addresses(upload(&cluster).await));
+        let saved = blocks(&cluster).filter(|it| retiring.store().contains(it)).count();
+        all_holders(&cluster).iter().skip(1).for_each(|it| it.disk.set_read_only(true));
+        retiring.with(|server| server.retire());
+        sleep(cluster.plan.grace + 3 * PROMPT).await;
+        assert!(retiring.status().unwrap().remains > 0);
+        assert_eq!(waiting(retiring), saved);
+        retiring.store().remove_all(&remains).unwrap();
+        assert_eq!((retiring.status().unwrap().remains, retiring.metric("retired")), (0, 0.0));
+    });
 }
 
 #[test]
@@ -168,7 +161,7 @@ fn a_copy_does_not_go_on_a_proof_that_grew_old_while_another_was_awaited() {
 }
 
 #[test]
-fn the_last_copies_of_a_damaged_stripe_are_not_taken_for_remains() {
+fn the_last_copies_of_a_damaged_stripe_are_handed_over() {
     World::run(5, async |world| {
         let cluster = settled(&world, ClusterSpec::default()).await;
         let retiring = &cluster.servers[1];
@@ -177,11 +170,11 @@ fn the_last_copies_of_a_damaged_stripe_are_not_taken_for_remains() {
         for other in all_holders(&cluster).iter().skip(1) {
             other.store().remove_all(&damaged).unwrap();
         }
-        let last = damaged.iter().filter(|it| retiring.store().contains(it)).count();
+        let last = Vec::from_iter(damaged.iter().filter(|it| retiring.store().contains(it)));
         retiring.with(|server| server.retire());
         sleep(cluster.plan.grace + 3 * PROMPT).await;
-        assert_eq!(waiting(retiring), last);
-        assert_eq!(retiring.metric("repair_stranded_blocks"), last as f64);
+        assert!(retiring.store().is_empty() && !last.is_empty());
+        assert!(last.into_iter().all(|it| holders(&cluster, it).len() == 3));
     });
 }
 
@@ -194,14 +187,16 @@ fn a_holder_stops_sending_the_remains_that_a_restart_made_permanent() {
         }
         sleep(2 * SECOND).await;
         let restarted = &cluster.servers[1];
-        let (held, remains) = (restarted.store().len(), restarted.metric("holder_unsaved_blocks"));
+        let (held, remains) =
+            (restarted.store().positions(..), restarted.metric("holder_unsaved_blocks"));
         restarted.restart();
         sleep(4 * PROMPT).await;
         let sent = cluster.metric("repair_blocks_sent");
         sleep(P4).await;
         assert_eq!(cluster.metric("repair_blocks_sent"), sent);
         assert!(sent <= 10.0 * remains, "{sent} blocks for {remains} copies");
-        assert_eq!(restarted.store().len(), held);
+        let copies = |at| cluster.running().filter(|it| it.store().contains_at(at)).count();
+        assert!(held.into_iter().all(|it| copies(it) >= 3));
     });
 }
 
@@ -248,10 +243,54 @@ fn a_block_has_three_copies_while_its_signers_are_unharmed() {
     assert_eq!(short_at_a_key_after(PROMPT), 0);
 }
 
+/// K30. The seals outlast the signers' wait, and no repair comes before the key.
 #[test]
-#[should_panic(expected = "K30:")]
-fn known_bug_k30_so_it_has_when_the_seals_take_longer_than_the_signers_wait() {
-    assert_eq!(short_at_a_key_after(4 * PROMPT), 0, "K30: a key would come with two copies");
+fn a_disk_that_is_lost_during_long_seals_costs_no_copy_at_the_key() {
+    World::run(7, async |world| {
+        let plan = ClusterSpec { grace: P4, seed_stripes: 40, slots: 800, ..Default::default() };
+        let cluster = settled(&world, plan).await;
+        let (client, progress) = (cluster.client(Lane::Pocket).await, Progress::default());
+        let content = world.random_bytes(2_600_000);
+        let publish = client.publish(Draft::new("file", Kind::File), &content[..], &progress);
+        let lose_disk = async {
+            while !progress.sealing() {
+                sleep(SECOND).await;
+            }
+            sleep(PROMPT).await;
+            cluster.servers[1].wipe();
+            world.elapsed()
+        };
+        let (key, lost_at) = futures::join!(publish, lose_disk);
+        println!("the key came {:?} after the loss", world.elapsed() - lost_at);
+        assert_eq!(client.check(&key.unwrap()).await.unwrap().degraded, 0);
+    });
+}
+
+#[test]
+fn a_retirement_says_why_it_waits() {
+    type Cause = fn(&Cluster, StripeName) -> LocalBoxFuture<'_, ()>;
+    let causes: [(&str, Cause); 3] = [
+        ("published just now", |cluster, name| {
+            let seal = Errand::seal(name, [0; 16], &cluster.pass);
+            async { drop(cluster.courier().answer(seal).await.unwrap()) }.boxed_local()
+        }),
+        ("do not answer", |cluster, _| async { cluster.servers[2].kill() }.boxed_local()),
+        ("full, busy or retiring", |cluster, _| {
+            let others = all_holders(cluster).into_iter().skip(1).take(5);
+            async { others.for_each(|it| _ = it.with(|server| server.retire())) }.boxed_local()
+        }),
+    ];
+    for (words, cause) in causes {
+        World::run(7, async |world| {
+            let cluster = settled(&world, ClusterSpec::default()).await;
+            cause(&cluster, upload(&cluster).await).await;
+            cluster.servers[1].with(|server| server.retire());
+            sleep(PROMPT).await;
+            let status = cluster.servers[1].status().unwrap();
+            assert!(status.waits[0].contains("three other holders"), "{status:?}");
+            assert!(status.delays[0].contains(words), "{status:?}");
+        });
+    }
 }
 
 #[test]

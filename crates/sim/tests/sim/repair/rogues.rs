@@ -352,7 +352,7 @@ fn known_bug_k42_two_operators_together_store_nothing_without_a_pass() {
 }
 
 #[test]
-fn a_server_with_the_pass_cannot_fill_the_repair_reserve() {
+fn a_server_with_the_pass_is_charged_for_at_most_half_of_the_repair_reserve() {
     World::run(13, async |world| {
         let cluster = settled(&world, ClusterSpec { slots: 200, ..ClusterSpec::default() }).await;
         let (mut invented, mut rng) = (std::collections::BTreeMap::new(), world.rng());
@@ -375,6 +375,7 @@ fn a_server_with_the_pass_cannot_fill_the_repair_reserve() {
         while all_holders(&cluster).iter().all(|it| it.store().room() > 55) {
             cluster.plant_random();
         }
+        let before = Vec::from_iter(all_holders(&cluster).iter().map(|it| it.store().room()));
         rogue(&cluster).restart_answering(|node, router| {
             let store = rogue(&cluster).store();
             answer_surveys(router, move |position| store.contains_at(position));
@@ -391,8 +392,13 @@ fn a_server_with_the_pass_cannot_fill_the_repair_reserve() {
             });
         });
         sleep(6 * cluster.plan.grace).await;
-        let room: Vec<_> = all_holders(&cluster).iter().map(|it| it.store().room()).collect();
-        assert!(room.iter().all(|room| *room >= 40), "free slots: {room:?}");
+        for (holder, room) in all_holders(&cluster).into_iter().zip(before) {
+            let charges = holder.with(|server| server.charges()).unwrap_or_default();
+            assert!(
+                charges.iter().all(|it| it.copies as usize + 20 <= room),
+                "{charges:?} of {room}"
+            );
+        }
         cluster.servers[1].kill();
         sleep(cluster.plan.grace + PROMPT).await;
         assert_eq!(short_of_copies(&cluster), 0);
@@ -421,48 +427,5 @@ fn a_flood_of_repair_calls_takes_one_thread_and_one_turn_in_two() {
         let (answers, waited) = futures::join!(flood, probe);
         assert!(answers.iter().all(Result::is_ok));
         assert!(waited < 6 * job_time, "{waited:?}");
-    });
-}
-
-/// As version 0.4 does with the remains of an upload, for want of a word from the other house.
-#[test]
-fn a_block_that_a_receiver_fetches_and_never_keeps_is_not_sent_for_ever() {
-    World::run(6, async |world| {
-        let cluster = settled(&world, ClusterSpec::default()).await;
-        super::retiring::upload(&cluster).await;
-        for courier in cluster.house(House::Courier) {
-            let (store, seeds) = (courier.store(), Vec::from_iter(blocks(&cluster)));
-            let saved = seeds.iter().filter(|it| store.contains(it)).map(|it| it.position());
-            let saved = Vec::from_iter(saved);
-            courier.restart_answering(|node, router| {
-                let node = node.clone();
-                let state = move |at| {
-                    if saved.contains(&at) { Possession::Holds } else { Possession::Lacks }
-                };
-                router.route::<Digest>(|_, _| {
-                    ready(Digests { room: Intake::Open, is_empty: false, summaries: Vec::new() })
-                });
-                router.route::<Which>(move |_, it| {
-                    ready((Intake::Open, it.0.into_iter().map(&state).collect()))
-                });
-                router.route::<Supply>(move |peer, Supply(offers)| {
-                    let (own, call) = (node.clone(), pull(offers.iter().map(|it| it.0).collect()));
-                    let source = node.directory.current().member(&peer).unwrap().contact;
-                    node.host.spawn(Pool::Work, async move {
-                        let _ = own.peers.call(&source, &call, CALL_TIMEOUT).await;
-                    });
-                    ready(vec![true; offers.len()])
-                });
-            });
-        }
-        cluster.house(House::Middle).for_each(SimServer::restart);
-        let sent = || -> f64 {
-            cluster.house(House::Middle).map(|it| it.metric("repair_blocks_sent")).sum()
-        };
-        sleep(P4 / 6).await;
-        let before = sent();
-        assert!(before > 0.0);
-        sleep(4 * cluster.plan.grace).await;
-        assert_eq!(sent(), before, "the remains are still being sent");
     });
 }

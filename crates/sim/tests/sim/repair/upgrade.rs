@@ -1,7 +1,7 @@
 //! Disks as version 0.2 left them, with a copy of every block on a guard.
 
 use rand::Rng;
-use shelf_format::{BLOCK_BYTES, Stripe};
+use shelf_format::{BLOCK_BYTES, CheckedBlock, Stripe};
 use shelf_net::{roster::Member, rpc::Peers};
 use shelf_server::{
     holder::{DiskState, REPAIR_RESERVE_PERCENT},
@@ -31,6 +31,15 @@ fn upgraded(world: &World, plan: ClusterSpec, stripes: usize) -> Cluster {
     }
     cluster.servers.iter().for_each(SimServer::restart);
     cluster
+}
+
+/// Restarts `guard` with a block of a stripe that no other server has.
+fn give_lone_block(cluster: &Cluster, guard: &SimServer) -> CheckedBlock {
+    let stripe = Stripe::padded(&[], &cluster.world.rng().random());
+    let block = stripe.block(0, cluster.pass.stamp(&stripe.name()));
+    guard.store().put(std::slice::from_ref(&block)).unwrap();
+    guard.restart();
+    block
 }
 
 fn is_drained(cluster: &Cluster) -> bool {
@@ -135,23 +144,13 @@ fn on_a_full_network_guards_keep_their_blocks_and_say_so_until_room_is_added() {
 }
 
 #[test]
-fn a_guard_keeps_only_the_blocks_that_no_holder_takes() {
+fn a_guard_hands_over_blocks_whose_stripes_nobody_knows() {
     World::run(4, async |world| {
-        let cluster = upgraded(&world, ClusterSpec::default(), 4);
-        for guard in cluster.house(House::Guard).take(3) {
-            let stripe = Stripe::padded(&[], &world.rng().random());
-            guard.store().put(&[stripe.block(0, cluster.pass.stamp(&stripe.name()))]).unwrap();
-            guard.restart();
-        }
-        for _ in 0..2 {
-            keeps_three_copies_for(&cluster, 3 * cluster.plan.grace).await;
-            let held = cluster.house(House::Guard).map(|it| it.store().len());
-            assert_eq!(Vec::from_iter(held), [1, 1, 1, 0]);
-        }
-        let progress = cluster.servers[0].status().unwrap().drain.unwrap();
-        assert_eq!((progress.left, progress.without_room), (1, 0));
-        cluster.house(House::Guard).for_each(|it| it.store().clear().unwrap());
-        assert_in_place(&cluster);
+        let (cluster, mut lone) = (upgraded(&world, ClusterSpec::default(), 4), Vec::new());
+        cluster.house(House::Guard).take(3).for_each(|it| lone.push(give_lone_block(&cluster, it)));
+        keeps_three_copies_for(&cluster, 3 * cluster.plan.grace).await;
+        assert!(is_drained(&cluster));
+        assert!(lone.iter().all(|it| holders(&cluster, &it.address).len() == 3));
     });
 }
 
@@ -244,21 +243,22 @@ fn a_guard_that_is_made_a_holder_again_during_its_drain_keeps_its_store() {
 }
 
 #[test]
-fn a_guard_keeps_a_stripe_that_only_a_silent_holder_could_know_and_holds_up_no_repair() {
+fn a_guard_keeps_a_block_whose_holder_is_silent_and_holds_up_no_repair() {
     World::run(7, async |world| {
         let cluster = upgraded(&world, ClusterSpec { servers: 36, ..ClusterSpec::default() }, 1);
-        let (guard, silent) = (&cluster.servers[0], &cluster.servers[1]);
-        let stripe = Stripe::padded(&[], &world.rng().random());
-        guard.store().put(&[stripe.block(0, cluster.pass.stamp(&stripe.name()))]).unwrap();
-        guard.restart();
+        cluster.stewards.iter().for_each(|it| it.machine.kill());
+        let (guard, roster) = (&cluster.servers[0], cluster.servers[0].directory().current());
+        let lone = give_lone_block(&cluster, guard).address;
+        let [silent, asker] = [0, 1]
+            .map(|it| cluster.server(&placement::holders(roster.ring(), lone.position())[it].id()));
         silent.kill();
         keeps_three_copies_for(&cluster, 6 * cluster.plan.grace).await;
-        let peers = Peers::new(cluster.servers[2].machine.host(), cluster.servers[2].id());
+        let peers = Peers::new(asker.machine.host(), asker.id());
         assert_eq!(peers.call(&guard.member.contact, &IsDraining, PROMPT).await, Ok(false));
-        assert!(!guard.store().is_empty());
+        assert!(guard.store().contains(&lone));
         silent.restart();
         keeps_three_copies_for(&cluster, 4 * cluster.plan.grace).await;
-        assert_eq!(cluster.house(House::Guard).map(|it| it.store().len()).sum::<usize>(), 1);
+        assert!(is_drained(&cluster) && holders(&cluster, &lone).len() == 3);
     });
 }
 
@@ -284,55 +284,50 @@ fn a_guard_asks_again_for_proofs_that_revoked_holders_gave() {
 }
 
 #[test]
-fn a_retiring_guard_calls_only_those_blocks_stranded_that_the_holders_refuse() {
+fn a_retiring_guard_is_done_only_once_a_slow_drain_has_handed_over_every_block() {
     World::run(8, async |world| {
         let cluster = upgraded(&world, ClusterSpec::default(), 20);
-        let (guard, stripe) = (&cluster.servers[0], Stripe::padded(&[], &world.rng().random()));
-        guard.store().put(&[stripe.block(0, cluster.pass.stamp(&stripe.name()))]).unwrap();
+        let (guard, lone) = (&cluster.servers[0], give_lone_block(&cluster, &cluster.servers[0]));
         for server in &cluster.servers {
             server.limits.lock().repair_rate = Some(BLOCK_BYTES as u64 / 2);
             server.restart();
         }
         guard.with(|server| server.retire());
-        let stranded = || guard.metric("repair_stranded_blocks");
-        while guard.status().unwrap().drain.unwrap().left > 1 {
-            assert!(world.elapsed() < P4 && stranded() == 0.0, "{} are stranded", stranded());
+        while guard.metric("retired") == 0.0 {
+            assert!(world.elapsed() < P4);
             sleep(Duration::from_secs(1)).await;
         }
         assert!(world.elapsed() > 3 * cluster.plan.grace);
-        sleep(4 * cluster.plan.grace).await;
-        assert_eq!(stranded(), 1.0);
+        assert!(guard.store().is_empty() && holders(&cluster, &lone.address).len() == 3);
     });
 }
 
 /// Leaves a block of an unknown stripe on a retiring guard, with `closed` holders that take nothing.
-/// Returns whether the guard then says that it is draining, and how many blocks it calls stranded.
-fn remains_beside_closed_holders(closed: usize) -> (bool, f64) {
+/// Returns whether the guard then says that it is draining, and how many blocks it has.
+fn remains_beside_closed_holders(closed: usize) -> (bool, usize) {
     World::run(8, async |world| {
         let cluster = upgraded(&world, ClusterSpec::default(), 0);
-        let (guard, stripe) = (&cluster.servers[0], Stripe::padded(&[], &world.rng().random()));
-        let holders = all_holders(&cluster);
+        let (guard, holders) = (&cluster.servers[0], all_holders(&cluster));
         holders[..closed].iter().for_each(|it| _ = it.with(|server| server.retire()));
-        guard.store().put(&[stripe.block(0, cluster.pass.stamp(&stripe.name()))]).unwrap();
-        guard.restart();
+        give_lone_block(&cluster, guard);
         guard.with(|server| server.retire());
         sleep(6 * cluster.plan.grace).await;
         let (peers, contact) =
             (Peers::new(holders[0].machine.host(), holders[0].id()), guard.member.contact);
         let ask = async move { peers.call(&contact, &IsDraining, PROMPT).await };
         let is_draining = holders[0].machine.spawn(ask).await.unwrap().unwrap();
-        (is_draining, guard.metric("repair_stranded_blocks"))
+        (is_draining, guard.store().len())
     })
 }
 
 #[test]
-fn a_guards_remains_are_stranded_although_one_holder_is_full() {
-    assert_eq!(remains_beside_closed_holders(1), (false, 1.0));
+fn a_guards_remains_are_handed_over_although_one_holder_is_full() {
+    assert_eq!(remains_beside_closed_holders(1), (false, 0));
 }
 
 #[test]
 fn a_guards_remains_do_not_close_the_reserve_of_a_full_network() {
-    assert!(!remains_beside_closed_holders(8).0);
+    assert_eq!(remains_beside_closed_holders(8), (false, 1));
 }
 
 #[test]
@@ -377,13 +372,12 @@ fn holders_that_start_after_the_guards_keep_their_reserve() {
 fn a_guard_does_not_erase_a_block_that_it_failed_to_read() {
     World::run(9, async |world| {
         let cluster = upgraded(&world, ClusterSpec::default(), 1);
-        let (guard, stripe) = (&cluster.servers[0], Stripe::padded(&[], &world.rng().random()));
-        let block = stripe.block(0, cluster.pass.stamp(&stripe.name()));
-        guard.store().put(std::slice::from_ref(&block)).unwrap();
-        guard.restart();
+        all_holders(&cluster).iter().for_each(|it| it.disk.set_read_only(true));
+        let (guard, block) = (&cluster.servers[0], give_lone_block(&cluster, &cluster.servers[0]));
         sleep(3 * cluster.plan.grace).await;
         guard.disk.set_failing_reads(true);
         assert!(guard.store().get(&block.address).is_err());
+        all_holders(&cluster).iter().for_each(|it| it.disk.set_read_only(false));
         sleep(10 * cluster.plan.grace).await;
         guard.disk.set_failing_reads(false);
         guard.restart();

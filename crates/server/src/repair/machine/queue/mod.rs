@@ -33,8 +33,7 @@ const CHOICE_MAX: usize = 4 * BLOCKS_MAX;
 /// Bounds the search for third copies to give up.
 const SEARCH_MAX: usize = 8192;
 /// A block that was not admitted counts as a move for this long, when its source offers it again.
-/// A holder that restarted during an upload offers its remains for ever, and they must not
-/// take the turns and the room of the saved blocks that only it has.
+/// A source that lies about what is missing must not take the turns and the room of real copies.
 const DEMOTED_FOR: Duration = Duration::from_secs(600);
 const DEMOTED_MAX: usize = 65_536;
 
